@@ -106,6 +106,7 @@ impl From<TransactionError> for ApiError {
             | TransactionError::InvalidThreshold { .. }
             | TransactionError::InvalidBlockLimit(_)
             | TransactionError::InvalidAssetDefinition
+            | TransactionError::InvalidCompound(_)
             | TransactionError::Skipped(_)
             | TransactionError::SmallOrderKey(_) => ErrorCode::InvalidTransaction,
             TransactionError::InvalidSignature => ErrorCode::InvalidSignature,

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tilbury_types::{
-    Action, Address, Amount, AssetFees, AssetId, AssetRecord, Endpoint, GovernanceAction, GovernanceState, Height,
-    STAKING_ASSET, SignerSet, StakingAction, Term, Transfer,
+    Action, Address, Amount, AssetFees, AssetId, AssetRecord, Compound, Endpoint, GovernanceAction, GovernanceState,
+    Height, Instruction, Leg, STAKING_ASSET, SignerSet, StakingAction, Term, Transfer,
 };
 use utoipa::ToSchema;
 
@@ -103,17 +103,53 @@ pub fn describe_amount(assets: &[AssetRecord], asset: AssetId, amount: Amount) -
 /// Returns every field of `action` in plain words, on one line. Text that the sender chose is quoted and escaped.
 pub fn describe_action(assets: &[AssetRecord], action: &Action) -> String {
     match action {
-        Action::Transfer(Transfer { recipient, lane, asset, amount, reference }) => {
-            let describe_reference = |view: ReferenceView| match view.text.filter(|_| view.kind != "refund") {
-                Some(text) => format!(", {} {text:?}", view.kind),
-                None => format!(", {} {}", view.kind, view.hex),
-            };
-            let purpose = ReferenceView::new(reference).map(describe_reference).unwrap_or_default();
-            format!("pay {} to {recipient}, lane {lane}{purpose}", describe_amount(assets, *asset, *amount))
-        }
+        Action::Transfer(transfer) => describe_transfer(assets, transfer),
         Action::Staking(action) => describe_staking(assets, action),
         Action::Governance(request) => describe_governance(assets, &request.action),
+        Action::Compound(compound) => describe_compound(assets, compound),
     }
+}
+
+/// As [`describe_action`], for one leg of a compound transaction.
+pub fn describe_leg(assets: &[AssetRecord], leg: &Leg) -> String {
+    match leg {
+        Leg::Transfer(transfer) => describe_transfer(assets, transfer),
+        Leg::Staking(action) => describe_staking(assets, action),
+        Leg::Governance(request) => describe_governance(assets, &request.action),
+        Leg::PayInvoice { transfer, expiry_s } => {
+            format!("{}, for a request that expires at Unix time {expiry_s}", describe_transfer(assets, transfer))
+        }
+        Leg::Cancel { .. } => "cancel the idempotency key".into(),
+        Leg::SetKeyQuota { asset, quota, .. } => {
+            let quota = quota.map_or("an equal share".into(), |quota| format!("{quota} entries"));
+            format!("set the key quota of {} to {quota}", AmountView::new(assets, *asset, Amount(0)).asset)
+        }
+    }
+}
+
+fn describe_compound(assets: &[AssetRecord], compound: &Compound) -> String {
+    let Compound { is_atomic, is_offline, previous, max_fees, instructions } = compound;
+    let mut clauses = Vec::from_iter(is_atomic.then(|| "atomic".to_string()));
+    clauses.extend(is_offline.then(|| "offline".to_string()));
+    clauses.extend(previous.map(|id| format!("after transaction {id}")));
+    clauses.extend(max_fees.iter().map(|(asset, fee)| format!("fees up to {}", describe_amount(assets, *asset, *fee))));
+    for Instruction { owner, key, legs } in instructions {
+        let owner = owner.map_or("the sender".into(), |owner| owner.to_string());
+        let key = key.map(|key| format!(" with idempotency key {} until Unix time {}", key.id, key.deadline_s));
+        let legs = Vec::from_iter(legs.iter().map(|leg| describe_leg(assets, leg)));
+        clauses.push(format!("as {owner}{}: {}", key.unwrap_or_default(), legs.join(", then ")));
+    }
+    clauses.join("; ")
+}
+
+fn describe_transfer(assets: &[AssetRecord], transfer: &Transfer) -> String {
+    let Transfer { recipient, lane, asset, amount, reference } = transfer;
+    let describe_reference = |view: ReferenceView| match view.text.filter(|_| view.kind != "refund") {
+        Some(text) => format!(", {} {text:?}", view.kind),
+        None => format!(", {} {}", view.kind, view.hex),
+    };
+    let purpose = ReferenceView::new(reference).map(describe_reference).unwrap_or_default();
+    format!("pay {} to {recipient}, lane {lane}{purpose}", describe_amount(assets, *asset, *amount))
 }
 
 fn describe_staking(assets: &[AssetRecord], action: &StakingAction) -> String {

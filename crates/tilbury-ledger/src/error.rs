@@ -70,9 +70,9 @@ pub enum LedgerError {
     #[error("batches do not match the block's batch_digests")]
     BatchMismatch,
     /// The batches hold too many transactions.
-    #[error("block has {count} transaction signatures, above the block limit {limit}")]
+    #[error("block has {count} transaction signatures or legs, above the block limit {limit}")]
     TooManyTransactions {
-        /// Number of signatures in the batches.
+        /// The weight of the batches.
         count: usize,
         /// The limit in the parent's state.
         limit: u32,
@@ -88,9 +88,14 @@ pub enum LedgerError {
     /// The proposer is not a seat of the block's term.
     #[error("proposer {0} is not a seat of the validator set")]
     UnknownProposer(SeatIndex),
-    /// A version 1 block has a transaction of a later version.
-    #[error("version 1 block has a transaction that needs protocol version 2")]
-    TransactionVersion,
+    /// A block has a transaction of a later protocol version.
+    #[error("version {version} block has a transaction that needs protocol version {required}")]
+    TransactionVersion {
+        /// The block's version.
+        version: u16,
+        /// The first version that has the transaction.
+        required: u16,
+    },
     /// The chain has activated a protocol version that this program lacks. The block need not be invalid.
     #[error(
         "the chain has activated protocol version {version}, but this program supports at most {max_version}: upgrade it"

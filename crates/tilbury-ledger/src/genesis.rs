@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{
     Allocation, Amount, AssetId, Domain, Genesis, GenesisError, Hasher, LagState, PROTOCOL_VERSION_1,
-    PROTOCOL_VERSION_2, PROTOCOL_VERSION_3, STAKING_ASSET, to_version_3_allocations_hash,
+    PROTOCOL_VERSION_2, PROTOCOL_VERSION_3, ProtocolRules, STAKING_ASSET, to_version_3_allocations_hash,
 };
 
 use crate::allocations::compute_version_2_hash;
@@ -35,10 +35,11 @@ pub(crate) fn build_genesis_state(
         return Err(GenesisError::AssetCount(0).into());
     }
     let (store, version) = load_allocations(genesis, carried, allocation_count, allocations)?;
-    let lag_state = (version > PROTOCOL_VERSION_1).then_some(LagState::NEW_CHAIN);
+    let rules = ProtocolRules::for_version(version);
+    let lag_state = rules.has_rounds.then_some(LagState::NEW_CHAIN);
     let (chain, header) = (Chain::from_genesis(genesis), genesis.build_header());
     let mut staking = Staking::from_genesis(Arc::clone(&chain), genesis, &header)?;
-    staking.is_version_2 = lag_state.is_some();
+    staking.rules = rules;
     let mut governance = Governance::from_genesis(genesis, version);
     carried.map_or(Ok(()), |carried| governance.load_carried_state(carried))?;
     let state = State {

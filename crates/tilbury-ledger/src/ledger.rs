@@ -7,7 +7,7 @@ use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::state::StatePath;
 use tilbury_types::{
     AccountRecord, Address, Allocation, Batch, BatchEntry, Block, BlockTemplate, BlsSignature, Body, Genesis, Hash,
-    Header, LagState, MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_2, PROTOCOL_VERSION_3, ValidatorSet,
+    Header, LATEST_PROTOCOL_VERSION, LagState, MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_2, ValidatorSet,
     compute_attestations_root,
 };
 
@@ -18,7 +18,7 @@ use crate::state::branches::Branches;
 use crate::state::finalized::ProvableState;
 use crate::state::replay::ReplayKey;
 use crate::state::snapshot::read_snapshot;
-use crate::validation::{check_block, check_derived_fields, check_operation_keys, derive_header, needs_version_2};
+use crate::validation::{check_block, check_derived_fields, check_operation_keys, derive_header};
 use crate::{
     AllocationReader, ExecutedBlock, FinalizedState, InitialState, LedgerError, MAX_OPERATION_KEY_COUNT,
     MAX_UNFINALIZED_BLOCK_COUNT, OperationRejection, Snapshot, SnapshotError, StakingView,
@@ -107,7 +107,7 @@ impl Ledger {
         let provable =
             trusted.map(|header| Arc::new(ProvableState { header: header.clone(), state: Arc::clone(&state) }));
         let branches = Branches::new(state, store);
-        Self { branches, provable, finalized_block: None, max_protocol_version: PROTOCOL_VERSION_3 }
+        Self { branches, provable, finalized_block: None, max_protocol_version: LATEST_PROTOCOL_VERSION }
     }
 
     /// Returns the highest protocol version that this ledger signals and executes.
@@ -257,9 +257,8 @@ impl Ledger {
         }
         let mut free_count = parent.governance.state.block_limit as usize;
         candidates.retain(|batch| {
-            let is_selected =
-                batch.count_signatures() <= free_count && (parent.lag_state.is_some() || !needs_version_2(batch));
-            free_count -= if is_selected { batch.count_signatures() } else { 0 };
+            let is_selected = batch.get_weight() <= free_count && batch.get_min_version() <= parent.get_child_version();
+            free_count -= if is_selected { batch.get_weight() } else { 0 };
             is_selected
         });
         candidates

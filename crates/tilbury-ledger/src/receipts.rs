@@ -71,6 +71,7 @@ impl Receipts {
         let entry = get_entry(&self.batches, position);
         let detail = match entry.to_transaction().body.action {
             Action::Transfer(transfer) => ReceiptDetail::Transfer { transfer, incoming_sequence },
+            Action::Compound(_) => unreachable!("no block up to LATEST_PROTOCOL_VERSION has a compound transaction"),
             Action::Staking(_) => ReceiptDetail::Staking,
             Action::Governance(request) => ReceiptDetail::Governance(request),
         };

@@ -63,19 +63,16 @@ fn check_chosen_fields(parent: &State, header: &Header, batches: &[Arc<Batch>]) 
     if ![Hash::ZERO, parent.governance.compute_signal(u16::MAX)].contains(&header.extension_hash) {
         return Err(LedgerError::HeaderMismatch("extension_hash"));
     }
-    if header.protocol_version == PROTOCOL_VERSION_1 && batches.iter().any(|batch| needs_version_2(batch)) {
-        return Err(LedgerError::TransactionVersion);
+    let (version, required) = (header.protocol_version, batches.iter().map(|batch| batch.get_min_version()).max());
+    if let Some(required) = required.filter(|required| *required > version) {
+        return Err(LedgerError::TransactionVersion { version, required });
     }
-    let count = batches.iter().map(|batch| batch.count_signatures()).sum();
+    let count = batches.iter().map(|batch| batch.get_weight()).sum();
     let limit = parent.governance.state.block_limit;
     if count > limit as usize {
         return Err(LedgerError::TooManyTransactions { count, limit });
     }
     Ok(())
-}
-
-pub(crate) fn needs_version_2(batch: &Batch) -> bool {
-    batch.get_entries().iter().any(|entry| entry.needs_version_2())
 }
 
 /// Checks the rules that depend on the protocol version of `block`, and returns the lag state after it.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, Ed25519Signature, TransactionError};
 
-/// Maximum number of keys in a [`SignerSet`], and of signatures of a transaction.
+/// Maximum number of keys in a [`SignerSet`], and of signatures of a transaction that is not a compound one.
 pub const MAX_SIGNER_COUNT: usize = 10;
 
 /// Consent to a transaction ID. Every signature is of [`crate::TransactionId::to_message`].
@@ -16,6 +16,8 @@ pub enum Authorization {
     /// A signature by the key that is the sender's address.
     Ed25519(Ed25519Signature),
     /// Signatures by 1 to [`MAX_SIGNER_COUNT`] keys, in strictly ascending order of key. It needs protocol version 2.
+    ///
+    /// The parties of a compound transaction share one list, of up to [`crate::MAX_COMPOUND_SIGNATURE_COUNT`] keys.
     Multisignature(Vec<(Address, Ed25519Signature)>),
 }
 
@@ -27,9 +29,9 @@ impl Authorization {
         Self::Multisignature(signatures)
     }
 
-    pub(crate) fn check_structure(&self) -> Result<(), TransactionError> {
+    pub(crate) fn check_structure(&self, max_count: usize) -> Result<(), TransactionError> {
         match self {
-            Self::Multisignature(signatures) if !is_valid_key_list(signatures.iter().map(|(key, _)| key)) => {
+            Self::Multisignature(signatures) if !is_valid_key_list(signatures.iter().map(|it| &it.0), max_count) => {
                 Err(TransactionError::InvalidKeyList("signatures"))
             }
             _ => Ok(()),
@@ -58,7 +60,7 @@ impl SignerSet {
     }
 
     pub(crate) fn check_structure(&self) -> Result<(), TransactionError> {
-        if !is_valid_key_list(self.keys.iter()) {
+        if !is_valid_key_list(self.keys.iter(), MAX_SIGNER_COUNT) {
             return Err(TransactionError::InvalidKeyList("signers"));
         }
         if !(1..=self.keys.len()).contains(&self.threshold.into()) {
@@ -68,6 +70,6 @@ impl SignerSet {
     }
 }
 
-fn is_valid_key_list<'a>(keys: impl ExactSizeIterator<Item = &'a Address>) -> bool {
-    (1..=MAX_SIGNER_COUNT).contains(&keys.len()) && keys.is_sorted_by(|first, second| first < second)
+fn is_valid_key_list<'a>(keys: impl ExactSizeIterator<Item = &'a Address>, max_count: usize) -> bool {
+    (1..=max_count).contains(&keys.len()) && keys.is_sorted_by(|first, second| first < second)
 }

@@ -14,7 +14,7 @@ use crate::{
 
 /// The size of the transaction count at the start of a batch.
 const COUNT_SIZE: usize = size_of::<u32>();
-/// Maximum number of signatures in a batch, and therefore of transactions.
+/// Maximum weight of a batch of several transactions, and therefore their number. A heavier transaction is a batch alone.
 pub const MAX_BATCH_TRANSACTION_COUNT: usize = 2048;
 /// Maximum encoded size of a batch.
 pub const MAX_BATCH_SIZE: usize = COUNT_SIZE + MAX_BATCH_TRANSACTION_COUNT * crate::MAX_TRANSACTION_SIZE;
@@ -42,8 +42,8 @@ pub enum BatchError {
     /// The encoding is too large.
     #[error("batch has {0} bytes, above the limit of {MAX_BATCH_SIZE}")]
     TooLarge(usize),
-    /// The batch is empty or has too many signatures.
-    #[error("batch has {0} signatures, expected 1 to {MAX_BATCH_TRANSACTION_COUNT}")]
+    /// The batch is empty or too heavy.
+    #[error("batch has {0} signatures or legs, expected 1 to {MAX_BATCH_TRANSACTION_COUNT}")]
     TransactionCount(usize),
     /// The encoding is malformed.
     #[error(transparent)]
@@ -63,43 +63,52 @@ pub struct Batch {
     bytes: Bytes,
     entries: Vec<BatchEntry>,
     signature_count: usize,
+    weight: usize,
+    min_version: u16,
 }
 
 impl Batch {
     /// Builds a batch from `entries`.
     ///
     /// # Errors
-    /// Returns [`BatchError::TransactionCount`] if `entries` is empty or too long.
+    /// Returns [`BatchError`] if `entries` is empty, too heavy or too large.
     pub fn new(entries: Vec<BatchEntry>) -> Result<Self, BatchError> {
-        let signature_count = check_signature_count(entries.iter().map(BatchEntry::count_signatures).sum())?;
         let mut bytes = Vec::with_capacity(COUNT_SIZE + entries.iter().map(|entry| entry.bytes.len()).sum::<usize>());
         encode_into(&(entries.len() as u32), &mut bytes);
         entries.iter().for_each(|entry| bytes.extend_from_slice(&entry.bytes));
-        Ok(Self::from_parts(bytes, entries.iter().map(|entry| (entry.id, entry.layout)), signature_count))
+        check_size(bytes.len())?;
+        Self::from_parts(bytes, entries.iter().map(|entry| (entry.id, (entry.layout, entry.bytes.len()))))
     }
 
     fn from_parts(
         bytes: Vec<u8>,
-        items: impl Iterator<Item = (TransactionId, EntryLayout)>,
-        signature_count: usize,
-    ) -> Self {
+        items: impl Iterator<Item = (TransactionId, (EntryLayout, usize))>,
+    ) -> Result<Self, BatchError> {
         let bytes = Bytes::from(bytes);
         let mut remainder = bytes.slice(COUNT_SIZE..);
-        let entries =
-            items.map(|(id, layout)| BatchEntry { id, bytes: remainder.split_to(layout.length.into()), layout });
-        Self { digest: Self::compute_digest(&bytes), entries: entries.collect(), bytes, signature_count }
+        let (mut signature_count, mut weight, mut min_version) = (0, 0, 0);
+        let entries = Vec::from_iter(items.map(|(id, (layout, length))| {
+            let entry = BatchEntry { id, bytes: remainder.split_to(length), layout };
+            signature_count += entry.count_signatures();
+            weight += entry.get_weight();
+            min_version = entry.get_min_version().max(min_version);
+            entry
+        }));
+        if entries.len() != 1 {
+            check_weight(weight)?;
+        }
+        Ok(Self { digest: Self::compute_digest(&bytes), entries, bytes, signature_count, weight, min_version })
     }
 
     /// Splits `entries` into the longest runs that each fit in a batch.
     pub fn split_entries(mut entries: &[BatchEntry]) -> impl Iterator<Item = &[BatchEntry]> {
         core::iter::from_fn(move || {
-            let mut signature_count = 0;
+            let (mut weight, mut size) = (0, COUNT_SIZE);
             let is_within_limit = |entry: &&BatchEntry| {
-                signature_count += entry.count_signatures();
-                signature_count <= MAX_BATCH_TRANSACTION_COUNT
+                (weight, size) = (weight + entry.get_weight(), size + entry.bytes.len());
+                weight <= MAX_BATCH_TRANSACTION_COUNT && size <= MAX_BATCH_SIZE
             };
-            let run_length = entries.iter().take_while(is_within_limit).count();
-            entries.split_off(..run_length).filter(|run| !run.is_empty())
+            entries.split_off(..entries.iter().take_while(is_within_limit).count().max(1))
         })
     }
 
@@ -108,25 +117,22 @@ impl Batch {
     /// # Errors
     /// Returns [`BatchError`] if the encoding or any transaction is malformed.
     pub fn decode(chain_id: &ChainId, bytes: Vec<u8>) -> Result<Self, BatchError> {
-        if bytes.len() > MAX_BATCH_SIZE {
-            return Err(BatchError::TooLarge(bytes.len()));
-        }
+        check_size(bytes.len())?;
         let (count_bytes, mut remainder) = bytes.split_at(COUNT_SIZE.min(bytes.len()));
-        let count = check_signature_count(decode::<u32>(count_bytes)? as usize)?;
+        let count = check_weight(decode::<u32>(count_bytes)? as usize)?;
         let (mut layouts, mut messages) = (Vec::with_capacity(count), MessageList::with_capacity(count));
         for _ in 0..count {
-            let layout = EntryLayout::parse_bytes(chain_id, remainder)?;
+            let (layout, length) = EntryLayout::parse_bytes(chain_id, remainder)?;
             messages.push_message(Domain::TransactionId, |message| {
                 message.extend_from_slice(&chain_id.0);
-                message.extend_from_slice(&remainder[..layout.body_length.into()]);
+                message.extend_from_slice(layout.get_body(&remainder[..length]));
             });
-            remainder = &remainder[layout.length.into()..];
-            layouts.push(layout);
+            remainder = &remainder[length..];
+            layouts.push((layout, length));
         }
         decode::<()>(remainder)?;
-        let signature_count = check_signature_count(layouts.iter().map(EntryLayout::count_signatures).sum())?;
         let ids = messages.compute_hashes().into_iter().map(|hash| TransactionId(hash.0));
-        Ok(Self::from_parts(bytes, ids.zip(layouts), signature_count))
+        Self::from_parts(bytes, ids.zip(layouts))
     }
 
     /// Returns the digest of the batch that `bytes` encodes. It covers the signatures.
@@ -144,7 +150,17 @@ impl Batch {
         &self.bytes
     }
 
-    /// Returns the number of signatures, which is what the block limit counts.
+    /// Returns the sum of [`BatchEntry::get_weight`], which is what the block limit counts.
+    pub fn get_weight(&self) -> usize {
+        self.weight
+    }
+
+    /// Returns the first protocol version whose blocks can hold this batch.
+    pub fn get_min_version(&self) -> u16 {
+        self.min_version
+    }
+
+    /// Returns the number of signatures, which determines the cost of verification.
     pub fn count_signatures(&self) -> usize {
         self.signature_count
     }
@@ -155,6 +171,10 @@ impl Batch {
     }
 }
 
-fn check_signature_count(count: usize) -> Result<usize, BatchError> {
+fn check_size(size: usize) -> Result<(), BatchError> {
+    (size <= MAX_BATCH_SIZE).then_some(()).ok_or(BatchError::TooLarge(size))
+}
+
+fn check_weight(count: usize) -> Result<usize, BatchError> {
     (1..=MAX_BATCH_TRANSACTION_COUNT).contains(&count).then_some(count).ok_or(BatchError::TransactionCount(count))
 }

@@ -1,6 +1,7 @@
 //! A transaction that stays in its encoding.
 //!
 //! Nearly every transaction is a *plain transfer*: a transfer with one `Ed25519` signature that is not an offline one.
+//! It is either an `Action::Transfer`, or the only leg of the sender's keyed instruction in a compound without options.
 //! Its fields are read at fixed offsets. Any other transaction is decoded when its fields are needed.
 
 use alloc::string::ToString;
@@ -8,10 +9,12 @@ use alloc::string::ToString;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 
+use crate::compound::OFFLINE_FLAG;
 use crate::transaction::{OFFLINE_TAG, check_validity_window};
 use crate::{
-    Address, Amount, AssetId, BatchError, ChainId, DecodeError, Domain, Ed25519Signature, Lane, MAX_LANE_COUNT,
-    Transaction, TransactionError, TransactionId, decode, encode, hash_bytes, is_small_order_key,
+    Action, Address, Amount, AssetId, BatchError, ChainId, DecodeError, Domain, Ed25519Signature, IdempotencyKey,
+    KeyId, Lane, MAX_LANE_COUNT, PROTOCOL_VERSION_1, PROTOCOL_VERSION_4, Transaction, TransactionError, TransactionId,
+    decode, encode, hash_bytes, is_small_order_key,
 };
 
 const SENDER_OFFSET: usize = 4;
@@ -19,11 +22,19 @@ const SALT_OFFSET: usize = 36;
 const EXPIRY_OFFSET: usize = 44;
 /// The offset of the action's tag, or of [`OFFLINE_TAG`].
 const TAG_OFFSET: usize = 52;
-const RECIPIENT_OFFSET: usize = 53;
-const LANE_OFFSET: usize = 85;
-const ASSET_OFFSET: usize = 87;
-const AMOUNT_OFFSET: usize = 89;
-const REFERENCE_OFFSET: usize = 97;
+const COMPOUND_TAG: u8 = 3;
+/// The start of a keyed plain transfer's action: the tag, no flags, one instruction, no other owner, and `Some` key.
+const KEYED_HEADER: [u8; 6] = [COMPOUND_TAG, 0, 1, 0, 0, 1];
+const KEY_OFFSET: usize = TAG_OFFSET + KEYED_HEADER.len();
+const DEADLINE_OFFSET: usize = KEY_OFFSET + size_of::<KeyId>();
+const LEG_COUNT_OFFSET: usize = DEADLINE_OFFSET + size_of::<u32>();
+const KEYED_LEG_OFFSET: usize = LEG_COUNT_OFFSET + size_of::<u16>();
+/// The offsets of a transfer's fields from its tag.
+const RECIPIENT_OFFSET: usize = 1;
+const LANE_OFFSET: usize = 33;
+const ASSET_OFFSET: usize = 35;
+const AMOUNT_OFFSET: usize = 37;
+const REFERENCE_OFFSET: usize = 45;
 /// The size of `Authorization::Ed25519`.
 const SINGLE_AUTHORIZATION_SIZE: usize = 65;
 /// The size of a key with its signature in `Authorization::Multisignature`, and of the tag and the count before them.
@@ -41,50 +52,71 @@ pub struct PlainTransfer {
     pub amount: Amount,
 }
 
-/// The lengths of a well-formed transaction at the start of a byte string.
+/// What parsing has found out about a well-formed transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct EntryLayout {
-    pub(crate) length: u16,
-    pub(crate) body_length: u16,
-    is_plain_transfer: bool,
+    authorization_length: u16,
+    leg_count: u16,
+    fee_asset: AssetId,
+    min_version: u8,
+    /// The offset of the transfer's tag, or zero unless the transaction is a plain transfer.
+    transfer_offset: u8,
 }
 
 impl EntryLayout {
-    /// Parses the transaction at the start of `bytes`.
+    /// Parses the transaction at the start of `bytes`, and also returns its length.
     #[inline]
-    pub(crate) fn parse_bytes(chain_id: &ChainId, bytes: &[u8]) -> Result<Self, BatchError> {
-        if let Some(layout) = Self::parse_plain_transfer(chain_id, bytes) {
-            return Ok(layout);
+    pub(crate) fn parse_bytes(chain_id: &ChainId, bytes: &[u8]) -> Result<(Self, usize), BatchError> {
+        if let Some(parsed) = Self::parse_plain_transfer(chain_id, bytes) {
+            return Ok(parsed);
         }
         let mut remainder = bytes;
         let transaction = Transaction::deserialize(&mut remainder);
         let transaction = transaction.map_err(|error| DecodeError(error.to_string()))?;
         transaction.check_structure(chain_id)?;
-        let length = bytes.len() - remainder.len();
-        let body_length = length - encode(&transaction.authorization).len();
-        Ok(Self { length: length as u16, body_length: body_length as u16, is_plain_transfer: false })
+        let action = &transaction.body.action;
+        let layout = Self {
+            authorization_length: encode(&transaction.authorization).len() as u16,
+            leg_count: if let Action::Compound(compound) = action { compound.count_legs() as u16 } else { 1 },
+            fee_asset: action.get_fee_asset(),
+            min_version: transaction.get_min_version() as u8,
+            transfer_offset: 0,
+        };
+        Ok((layout, bytes.len() - remainder.len()))
+    }
+
+    /// Returns the part of the transaction's encoding `bytes` that its ID covers.
+    #[inline]
+    pub(crate) fn get_body<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+        &bytes[..bytes.len() - usize::from(self.authorization_length)]
     }
 
     #[inline]
-    pub(crate) fn count_signatures(&self) -> usize {
-        (usize::from(self.length - self.body_length) / KEYED_SIGNATURE_SIZE).max(1)
-    }
-
-    #[inline]
-    fn parse_plain_transfer(chain_id: &ChainId, bytes: &[u8]) -> Option<Self> {
-        let reference_length = match *bytes.get(REFERENCE_OFFSET..)?.first_chunk()? {
+    fn parse_plain_transfer(chain_id: &ChainId, bytes: &[u8]) -> Option<(Self, usize)> {
+        let is_keyed = bytes.get(TAG_OFFSET..KEYED_LEG_OFFSET)?.starts_with(&KEYED_HEADER)
+            && u16::from_le_bytes(read_array(bytes, LEG_COUNT_OFFSET)) == 1;
+        let (offset, min_version) =
+            if is_keyed { (KEYED_LEG_OFFSET, PROTOCOL_VERSION_4) } else { (TAG_OFFSET, PROTOCOL_VERSION_1) };
+        let reference_length = match *bytes.get(offset + REFERENCE_OFFSET..)?.first_chunk()? {
             [0, _] => 1,
             [1 | 2, length] if usize::from(length) <= crate::MAX_SHORT_BYTES_LENGTH => 2 + usize::from(length),
             [3, _] => 33,
             _ => return None,
         };
-        let body_length = REFERENCE_OFFSET + reference_length;
+        let body_length = offset + REFERENCE_OFFSET + reference_length;
         let length = body_length + SINGLE_AUTHORIZATION_SIZE;
         let is_plain_transfer = bytes.len() >= length
             && read_array(bytes, 0) == chain_id.get_prefix()
-            && (bytes[TAG_OFFSET], bytes[body_length]) == (0, 0)
-            && u16::from_le_bytes(read_array(bytes, LANE_OFFSET)) < MAX_LANE_COUNT;
-        is_plain_transfer.then_some(Self { length: length as u16, body_length: body_length as u16, is_plain_transfer })
+            && (bytes[offset], bytes[body_length]) == (0, 0)
+            && u16::from_le_bytes(read_array(bytes, offset + LANE_OFFSET)) < MAX_LANE_COUNT;
+        let layout = Self {
+            authorization_length: SINGLE_AUTHORIZATION_SIZE as u16,
+            leg_count: 1,
+            fee_asset: AssetId(u16::from_le_bytes(read_array(bytes, offset + ASSET_OFFSET))),
+            min_version: min_version as u8,
+            transfer_offset: offset as u8,
+        };
+        is_plain_transfer.then_some((layout, length))
     }
 }
 
@@ -111,10 +143,9 @@ impl BatchEntry {
     pub fn new(chain_id: &ChainId, transaction: Transaction) -> Result<Self, TransactionError> {
         transaction.check_structure(chain_id)?;
         let bytes = encode(&transaction);
-        let layout =
+        let (layout, _) =
             EntryLayout::parse_bytes(chain_id, &bytes).expect("a well-formed transaction has a valid encoding");
-        let id =
-            TransactionId(hash_bytes(Domain::TransactionId, &[&chain_id.0, &bytes[..layout.body_length.into()]]).0);
+        let id = TransactionId(hash_bytes(Domain::TransactionId, &[&chain_id.0, layout.get_body(&bytes)]).0);
         Ok(Self { id, bytes: bytes.into(), layout })
     }
 
@@ -153,46 +184,69 @@ impl BatchEntry {
         u64::from_le_bytes(read_array(&self.bytes, EXPIRY_OFFSET))
     }
 
-    /// Returns whether the transaction has [`crate::TransactionBody::offline_max_fee`].
+    /// See [`crate::TransactionBody::is_offline`].
     #[inline]
     pub fn is_offline(&self) -> bool {
-        self.bytes[TAG_OFFSET] == OFFLINE_TAG
+        let [tag, flags] = read_array(&self.bytes, TAG_OFFSET);
+        tag == OFFLINE_TAG || (tag == COMPOUND_TAG && flags & OFFLINE_FLAG != 0)
+    }
+
+    /// Returns whether the action is [`Action::Compound`].
+    #[inline]
+    pub fn is_compound(&self) -> bool {
+        self.bytes[TAG_OFFSET] == COMPOUND_TAG
     }
 
     /// Returns the encoding of [`crate::TransactionBody::action`].
     #[inline]
     pub fn get_action_bytes(&self) -> &[u8] {
-        let offset = TAG_OFFSET + if self.is_offline() { 1 + size_of::<Amount>() } else { 0 };
-        &self.bytes[offset..self.layout.body_length.into()]
+        let offset = TAG_OFFSET + if self.bytes[TAG_OFFSET] == OFFLINE_TAG { 1 + size_of::<Amount>() } else { 0 };
+        &self.layout.get_body(&self.bytes)[offset..]
     }
 
-    /// Returns the recipient if the action is a transfer, plain or not.
+    /// Returns the encoding of the transfer, as an [`Action`] or a [`crate::Leg`], if the transaction is a plain transfer.
+    #[inline]
+    pub fn get_plain_transfer_bytes(&self) -> Option<&[u8]> {
+        let offset = usize::from(self.layout.transfer_offset);
+        (offset > 0).then(|| &self.layout.get_body(&self.bytes)[offset..])
+    }
+
+    /// Returns the recipient if the transaction is a plain transfer or any other [`Action::Transfer`].
     #[inline]
     pub fn get_recipient(&self) -> Option<Address> {
-        let action = self.get_action_bytes();
-        (action[0] == 0).then(|| Address(read_array(action, RECIPIENT_OFFSET - TAG_OFFSET)))
+        let action = self.get_plain_transfer_bytes().unwrap_or_else(|| self.get_action_bytes());
+        (action[0] == 0).then(|| Address(read_array(action, RECIPIENT_OFFSET)))
     }
 
-    /// Returns the transfer if the transaction is a plain transfer.
+    /// Returns the transfer if the transaction is a plain transfer, with or without a key.
     #[inline]
     pub fn get_plain_transfer(&self) -> Option<PlainTransfer> {
-        self.layout.is_plain_transfer.then(|| PlainTransfer {
-            lane: Lane(u16::from_le_bytes(read_array(&self.bytes, LANE_OFFSET))),
-            asset: AssetId(u16::from_le_bytes(read_array(&self.bytes, ASSET_OFFSET))),
-            amount: Amount(u64::from_le_bytes(read_array(&self.bytes, AMOUNT_OFFSET))),
+        self.get_plain_transfer_bytes().map(|bytes| PlainTransfer {
+            lane: Lane(u16::from_le_bytes(read_array(bytes, LANE_OFFSET))),
+            asset: self.layout.fee_asset,
+            amount: Amount(u64::from_le_bytes(read_array(bytes, AMOUNT_OFFSET))),
         })
     }
 
-    /// See [`crate::Action::get_fee_asset`].
+    /// Returns the idempotency key if the transaction is a plain transfer that has one.
     #[inline]
-    pub fn get_fee_asset(&self) -> AssetId {
-        self.get_plain_transfer().map_or_else(|| self.to_transaction().body.action.get_fee_asset(), |it| it.asset)
+    pub fn get_plain_key(&self) -> Option<IdempotencyKey> {
+        (usize::from(self.layout.transfer_offset) == KEYED_LEG_OFFSET).then(|| IdempotencyKey {
+            id: KeyId(read_array(&self.bytes, KEY_OFFSET)),
+            deadline_s: u32::from_le_bytes(read_array(&self.bytes, DEADLINE_OFFSET)),
+        })
     }
 
-    /// See [`Transaction::needs_version_2`].
+    /// See [`Action::get_fee_asset`].
     #[inline]
-    pub fn needs_version_2(&self) -> bool {
-        !self.layout.is_plain_transfer && self.to_transaction().needs_version_2()
+    pub fn get_fee_asset(&self) -> AssetId {
+        self.layout.fee_asset
+    }
+
+    /// See [`Transaction::get_min_version`].
+    #[inline]
+    pub fn get_min_version(&self) -> u16 {
+        self.layout.min_version.into()
     }
 
     /// See [`crate::TransactionBody::check_window`].
@@ -220,7 +274,7 @@ impl BatchEntry {
     /// Iterates over the signatures with their keys.
     #[inline]
     pub fn iterate_signatures(&self) -> impl Iterator<Item = (Address, Ed25519Signature)> {
-        let authorization = &self.bytes[self.layout.body_length.into()..];
+        let authorization = &self.bytes[self.layout.get_body(&self.bytes).len()..];
         let single =
             (authorization[0] == 0).then(|| (self.get_sender(), Ed25519Signature(read_array(authorization, 1))));
         let items = if single.is_some() { &[][..] } else { &authorization[MULTISIGNATURE_HEADER_SIZE..] };
@@ -229,10 +283,16 @@ impl BatchEntry {
         single.into_iter().chain(items.chunks_exact(KEYED_SIGNATURE_SIZE).map(read_item))
     }
 
-    /// Returns the number of signatures, which is what the limits of batches and blocks count.
+    /// Returns the number of signatures, which determines the cost of verification.
     #[inline]
     pub fn count_signatures(&self) -> usize {
-        self.layout.count_signatures()
+        (usize::from(self.layout.authorization_length) / KEYED_SIGNATURE_SIZE).max(1)
+    }
+
+    /// Returns the number of legs or of signatures, whichever is higher. The limits of batches and blocks count this.
+    #[inline]
+    pub fn get_weight(&self) -> usize {
+        self.count_signatures().max(self.layout.leg_count.into())
     }
 
     /// Verifies every signature. The ledger checks that their keys authorize the sender's account.

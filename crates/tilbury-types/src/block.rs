@@ -8,12 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::hash::Hash;
 use crate::{Attestation, BlsSignature, Domain, Height, Operation, SeatIndex, Slot, Statement, hash_value};
 
-/// The `protocol_version` of the genesis header and of the first release's blocks.
-pub const PROTOCOL_VERSION_1: u16 = 1;
-/// The `protocol_version` of blocks that rounds decide. `docs/ledger.md` lists the rules that it adds.
-pub const PROTOCOL_VERSION_2: u16 = 2;
-/// The `protocol_version` that delays fee rises and extends single-use salts. See `docs/ledger.md`.
-pub const PROTOCOL_VERSION_3: u16 = 3;
 /// Maximum number of batches that a block names.
 pub const MAX_BLOCK_BATCH_COUNT: usize = 2048;
 /// Maximum number of operations in a block. This space is separate from the transaction limit.

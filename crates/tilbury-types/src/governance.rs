@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::hash::Hash;
 use crate::state::{hash_state_root, is_valid_asset_definition};
+use crate::transaction::check_key;
 use crate::{
     Address, Amount, AssetId, AssetRecord, Domain, MAX_BATCH_TRANSACTION_COUNT, SignerSet, Term, TransactionError,
     hash_value,
@@ -43,7 +44,7 @@ pub enum GovernanceAction {
     SetSigners(SignerSet),
     /// The authority: passes its role to this account.
     SetAuthority(Address),
-    /// The authority: sets the maximum number of signatures in the batches of a block.
+    /// The authority: sets the maximum weight of the batches of a block.
     SetBlockLimit(u32),
     /// The authority: adds an asset with the next [`AssetId`] and no supply.
     AddAsset {
@@ -92,13 +93,13 @@ impl GovernanceAction {
         }
     }
 
-    /// Returns the keys that gain a right by this action, with the name of their field.
-    pub(crate) fn list_granted_keys(&self) -> (&'static str, &[Address]) {
+    /// Checks the keys that gain a right by this action.
+    pub(crate) fn check_keys(&self) -> Result<(), TransactionError> {
         match self {
-            Self::SetSigners(signers) => ("signer", &signers.keys),
-            Self::SetAuthority(authority) => ("authority", core::slice::from_ref(authority)),
-            Self::AddAsset { issuer, .. } | Self::SetIssuer(_, issuer) => ("issuer", core::slice::from_ref(issuer)),
-            _ => ("", &[]),
+            Self::SetSigners(signers) => signers.keys.iter().try_for_each(|key| check_key("signer", &key.0)),
+            Self::SetAuthority(authority) => check_key("authority", &authority.0),
+            Self::AddAsset { issuer, .. } | Self::SetIssuer(_, issuer) => check_key("issuer", &issuer.0),
+            _ => Ok(()),
         }
     }
 }
@@ -121,7 +122,7 @@ pub struct GovernanceState {
     pub schedule: Option<VersionSchedule>,
     /// The account with the role of the authority.
     pub authority: Address,
-    /// Maximum number of signatures in the batches of the next block.
+    /// Maximum weight of the batches of the next block. See [`crate::BatchEntry::get_weight`].
     pub block_limit: u32,
     /// The assets with their current supply, fee and issuer, indexed by [`AssetId`].
     pub assets: Vec<AssetRecord>,

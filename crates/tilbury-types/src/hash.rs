@@ -13,6 +13,13 @@ define_bytes! {
 }
 
 impl Hash {
+    /// Returns the first `LENGTH` bytes.
+    #[inline]
+    pub fn to_prefix<const LENGTH: usize>(&self) -> [u8; LENGTH] {
+        const { assert!(LENGTH <= size_of::<Self>()) };
+        core::array::from_fn(|index| self.0[index])
+    }
+
     /// Returns the concatenation of `pair`.
     #[inline]
     pub fn join_pair(pair: &[Self; 2]) -> [u8; 64] {
@@ -98,6 +105,16 @@ pub enum Domain {
     GrantRequest = 35,
     /// A vote key's signature of a grant.
     Grant = 36,
+    /// The name and part index from which a key's ID is derived.
+    KeyId = 37,
+    /// The owner and ID of an idempotency key.
+    KeyEntry = 38,
+    /// The transfer and expiry of a paid invoice.
+    InvoiceEntry = 39,
+    /// The `allocations_hash` of a chain that starts with protocol version 4.
+    Version4Allocations = 40,
+    /// The ID from which those of a term's reward receipts are derived.
+    RewardId = 41,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

@@ -8,7 +8,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::mutation::{self, Mutation};
-use crate::{Attestation, ChainParameters, Header, Height, PROTOCOL_VERSION_2, Term, Vote};
+use crate::{Attestation, ChainParameters, Header, Height, Term, Vote};
 
 /// Maximum distance from a valid block to the highest block that its branch records as final.
 pub const MAX_FINALITY_LAG: u64 = 3;
@@ -55,7 +55,7 @@ impl LagState {
         let term = parameters.get_term(height);
         if self.is_lag_rule_active {
             Height(height.0.saturating_sub(MAX_FINALITY_LAG))
-        } else if height == parameters.get_last_height(term) && root.protocol_version >= PROTOCOL_VERSION_2 {
+        } else if height == parameters.get_last_height(term) && root.get_rules().has_rounds {
             root.height
         } else {
             Height(0)
@@ -75,7 +75,7 @@ impl LagState {
         height: Height,
         attestations: &[Attestation],
     ) -> Result<Self, LagRuleError> {
-        let is_version_2_root = root.protocol_version >= PROTOCOL_VERSION_2;
+        let is_version_2_root = root.get_rules().has_rounds;
         let mut recorded_final_height = self.recorded_final_height;
         for Attestation { vote, .. } in attestations {
             let root_height = parameters.get_root_height(vote.term);

@@ -77,6 +77,41 @@ define_result_codes! {
     TOO_MANY_ASSETS = 22, "too_many_assets";
     /// The version is below the one in effect, or the term has opened.
     INVALID_SCHEDULE = 23, "invalid_schedule";
+    /// Refusal: another instruction of the owner has used the idempotency key.
+    KEY_USED = 24, "key_used";
+    /// Refusal: the key's deadline has passed, or is more than [`crate::MAX_KEY_LIFETIME_S`] ahead.
+    INVALID_DEADLINE = 25, "invalid_deadline";
+    /// Refusal: the key table has no capacity for the key.
+    QUOTA_EXCEEDED = 26, "quota_exceeded";
+    /// Refusal: another instruction of the atomic transaction was refused.
+    OTHER_INSTRUCTION_REFUSED = 27, "other_instruction_refused";
+    /// Another leg of the atomic transaction failed.
+    ABORTED = 28, "aborted";
+    /// A cancellation has used its key.
+    CANCELLED = 29, "cancelled";
+    /// The sender has paid the fee of another owner's leg.
+    SPONSORED = 30, "sponsored";
+    /// An earlier leg has paid the invoice.
+    INVOICE_PAID = 31, "invoice_paid";
+    /// The invoice's expiry has passed, or is more than [`crate::MAX_KEY_LIFETIME_S`] ahead.
+    INVALID_EXPIRY = 32, "invalid_expiry";
+    /// The key table has no capacity for the invoice.
+    INVOICE_QUOTA_EXCEEDED = 33, "invoice_quota_exceeded";
+    /// The issuer has frozen the account of the leg's owner in the asset.
+    OWNER_FROZEN = 34, "owner_frozen";
+    /// The key quota was set.
+    QUOTA_SET = 35, "quota_set";
+    /// The asset does not exist, or the assigned quotas would exceed the capacity of the key table.
+    INVALID_QUOTA = 36, "invalid_quota";
+    /// The transaction has a single-use salt, but its sender has used an idempotency key.
+    UPGRADE_REQUIRED = 37, "upgrade_required";
+}
+
+impl ResultCode {
+    /// Returns whether the leg's instruction was refused: its fees are paid, no leg has run, and it has not used its key.
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::KEY_USED | Self::INVALID_DEADLINE | Self::QUOTA_EXCEEDED | Self::OTHER_INSTRUCTION_REFUSED)
+    }
 }
 
 impl fmt::Display for ResultCode {
@@ -104,12 +139,12 @@ pub enum ReceiptDetail {
     Governance(Box<GovernanceRequest>),
 }
 
-/// The result of an executed transaction.
+/// The result of an executed transaction, or of one leg of a compound transaction.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
-    /// The transaction's ID.
+    /// The transaction's ID. For a leg, see [`crate::KeyedReceiptId`] and [`TransactionId::to_receipt_id`].
     pub id: TransactionId,
-    /// The transaction's sender.
+    /// The transaction's sender, or the leg's owner.
     pub sender: Address,
     /// Position among the sender's receipts, starting at 1.
     pub outgoing_sequence: u64,

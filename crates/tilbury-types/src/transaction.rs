@@ -9,18 +9,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Amount, AssetId, Authorization, BlsPublicKey, BlsSignature, ChainId, Domain, Ed25519SecretKey,
-    Ed25519Signature, GovernanceRequest, Lane, MAX_LANE_COUNT, NetworkKey, ShortBytes, Stake, TransactionError,
+    Address, Amount, AssetId, Authorization, BlsPublicKey, BlsSignature, ChainId, Compound, Domain, Ed25519SecretKey,
+    Ed25519Signature, GovernanceRequest, Lane, MAX_COMPOUND_SIGNATURE_COUNT, MAX_LANE_COUNT, MAX_SIGNER_COUNT,
+    NetworkKey, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, ShortBytes, Stake, TransactionError,
     hash_value, is_small_order_key,
 };
 
 /// Maximum distance from a block's timestamp to the `valid_until_ms` of a transaction that it executes.
 pub const MAX_VALIDITY_MS: u64 = 5 * 60 * 1000;
-/// The same for a transaction with [`TransactionBody::offline_max_fee`].
+/// The same for an offline transaction. See [`TransactionBody::is_offline`].
 pub const MAX_OFFLINE_VALIDITY_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 /// Maximum length of [`Endpoint::address`].
 pub const MAX_ENDPOINT_ADDRESS_LENGTH: usize = 255;
-/// Upper bound of the encoded size of a well-formed transaction, per signature.
+/// Upper bound of the encoded size of a well-formed transaction, per signature, unless it is a compound one.
 pub const MAX_TRANSACTION_SIZE: usize = 640;
 /// The byte before [`TransactionBody::offline_max_fee`]. No [`Action`] has this tag.
 pub(crate) const OFFLINE_TAG: u8 = 255;
@@ -139,15 +140,56 @@ pub enum Action {
     Staking(StakingAction),
     /// A governance action. It needs protocol version 2.
     Governance(Box<GovernanceRequest>),
+    /// Instructions with idempotency keys and many legs. It needs protocol version 4.
+    Compound(Box<Compound>),
+}
+
+impl Transfer {
+    pub(crate) fn check_structure(&self) -> Result<(), TransactionError> {
+        (self.lane.0 < MAX_LANE_COUNT).then_some(()).ok_or(TransactionError::InvalidLane(self.lane))
+    }
+
+    pub(crate) fn check_keys(&self) -> Result<(), TransactionError> {
+        check_key("recipient", &self.recipient.0)
+    }
+}
+
+impl StakingAction {
+    fn get_endpoint(&self) -> Option<&Endpoint> {
+        match self {
+            Self::Register(registration) => Some(&registration.endpoint),
+            Self::SetEndpoint(endpoint) => Some(endpoint),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn check_structure(&self) -> Result<(), TransactionError> {
+        let length = self.get_endpoint().map_or(0, |endpoint| endpoint.address.len());
+        (length <= MAX_ENDPOINT_ADDRESS_LENGTH).then_some(()).ok_or(TransactionError::AddressTooLong(length))
+    }
+
+    pub(crate) fn check_keys(&self) -> Result<(), TransactionError> {
+        match self {
+            Self::Admit(owner) => check_key("owner", &owner.0),
+            _ => self.get_endpoint().map_or(Ok(()), |endpoint| check_key("network_key", &endpoint.network_key.0)),
+        }
+    }
+}
+
+pub(crate) fn check_key(field_name: &'static str, key: &[u8; 32]) -> Result<(), TransactionError> {
+    if is_small_order_key(key) { Err(TransactionError::SmallOrderKey(field_name)) } else { Ok(()) }
 }
 
 impl Action {
-    /// Returns the asset in which the sender pays the fee.
+    /// Returns the asset in which the sender pays the fee. For a compound transaction, it is that of the first leg.
     pub fn get_fee_asset(&self) -> AssetId {
         match self {
             Self::Transfer(transfer) => transfer.asset,
             Self::Staking(_) => crate::STAKING_ASSET,
             Self::Governance(request) => request.fee_asset,
+            Self::Compound(compound) => {
+                compound.iterate_legs().next().map_or(crate::STAKING_ASSET, |(_, leg)| leg.get_fee_asset())
+            }
         }
     }
 }
@@ -235,19 +277,18 @@ impl TransactionBody {
         if self.chain_prefix != chain_id.get_prefix() {
             return Err(TransactionError::ForeignChain(self.chain_prefix));
         }
-        let address_length = match &self.action {
-            Action::Transfer(transfer) if transfer.lane.0 >= MAX_LANE_COUNT => {
-                return Err(TransactionError::InvalidLane(transfer.lane));
-            }
-            Action::Staking(StakingAction::Register(registration)) => registration.endpoint.address.len(),
-            Action::Staking(StakingAction::SetEndpoint(endpoint)) => endpoint.address.len(),
-            Action::Governance(request) => return request.action.check_structure(),
-            _ => 0,
-        };
-        if address_length > MAX_ENDPOINT_ADDRESS_LENGTH {
-            return Err(TransactionError::AddressTooLong(address_length));
+        match &self.action {
+            Action::Transfer(transfer) => transfer.check_structure(),
+            Action::Staking(action) => action.check_structure(),
+            Action::Governance(request) => request.action.check_structure(),
+            Action::Compound(_) if self.offline_max_fee.is_some() => Err(crate::CompoundError::OfflineMaxFee.into()),
+            Action::Compound(compound) => compound.check_structure(&self.sender),
         }
-        Ok(())
+    }
+
+    /// Returns whether the transaction has [`Self::offline_max_fee`] or [`Compound::is_offline`].
+    pub fn is_offline(&self) -> bool {
+        self.offline_max_fee.is_some() || matches!(&self.action, Action::Compound(compound) if compound.is_offline)
     }
 
     /// Checks that no account or network key that the transaction names has small order.
@@ -257,23 +298,12 @@ impl TransactionBody {
     /// # Errors
     /// Returns [`TransactionError::SmallOrderKey`] with the name of the field.
     pub fn check_keys(&self) -> Result<(), TransactionError> {
-        let check_key = |field_name, key| match is_small_order_key(key) {
-            true => Err(TransactionError::SmallOrderKey(field_name)),
-            false => Ok(()),
-        };
         check_key("sender", &self.sender.0)?;
         match &self.action {
-            Action::Transfer(transfer) => check_key("recipient", &transfer.recipient.0),
-            Action::Staking(StakingAction::Admit(owner)) => check_key("owner", &owner.0),
-            Action::Staking(StakingAction::Register(registration)) => {
-                check_key("network_key", &registration.endpoint.network_key.0)
-            }
-            Action::Staking(StakingAction::SetEndpoint(endpoint)) => check_key("network_key", &endpoint.network_key.0),
-            Action::Staking(_) => Ok(()),
-            Action::Governance(request) => {
-                let (field_name, keys) = request.action.list_granted_keys();
-                keys.iter().try_for_each(|key| check_key(field_name, &key.0))
-            }
+            Action::Transfer(transfer) => transfer.check_keys(),
+            Action::Staking(action) => action.check_keys(),
+            Action::Governance(request) => request.action.check_keys(),
+            Action::Compound(compound) => compound.check_keys(),
         }
     }
 
@@ -282,7 +312,7 @@ impl TransactionBody {
     /// # Errors
     /// Returns [`TransactionError`] if `time_ms` is after or before the validity window.
     pub fn check_window(&self, time_ms: u64) -> Result<(), TransactionError> {
-        check_validity_window(self.valid_until_ms, self.offline_max_fee.is_some(), time_ms)
+        check_validity_window(self.valid_until_ms, self.is_offline(), time_ms)
     }
 }
 
@@ -309,7 +339,7 @@ impl Transaction {
         Self { body, authorization }
     }
 
-    /// Signs `body` with each of `keys`, which are signers of its sender's account.
+    /// Signs `body` with each of `keys`, which are signers of the accounts of its sender and any other owners.
     pub fn sign_with_keys(chain_id: &ChainId, keys: &[&Ed25519SecretKey], body: TransactionBody) -> Self {
         let message = body.compute_id(chain_id).to_message();
         let signatures = keys.iter().map(|key| (key.get_address(), key.sign(&message))).collect();
@@ -318,7 +348,9 @@ impl Transaction {
 
     /// Checks the body and the list of signatures.
     pub(crate) fn check_structure(&self, chain_id: &ChainId) -> Result<(), TransactionError> {
-        self.body.check_structure(chain_id).and_then(|()| self.authorization.check_structure())
+        let is_compound = matches!(self.body.action, Action::Compound(_));
+        let max_count = if is_compound { MAX_COMPOUND_SIGNATURE_COUNT } else { MAX_SIGNER_COUNT };
+        self.body.check_structure(chain_id).and_then(|()| self.authorization.check_structure(max_count))
     }
 
     /// Iterates over the signatures with their keys.
@@ -330,10 +362,12 @@ impl Transaction {
         single.into_iter().chain(multiple.iter().map(|(key, signature)| (key, signature)))
     }
 
-    /// Returns whether a version 1 block, and a node of that version, cannot hold this transaction.
-    pub fn needs_version_2(&self) -> bool {
-        self.body.offline_max_fee.is_some()
-            || matches!(self.body.action, Action::Governance(_))
-            || matches!(self.authorization, Authorization::Multisignature(_))
+    /// Returns the first protocol version whose blocks can hold this transaction.
+    pub fn get_min_version(&self) -> u16 {
+        match (&self.body.action, self.body.offline_max_fee, &self.authorization) {
+            (Action::Compound(_), ..) => PROTOCOL_VERSION_4,
+            (Action::Transfer(_) | Action::Staking(_), None, Authorization::Ed25519(_)) => PROTOCOL_VERSION_1,
+            _ => PROTOCOL_VERSION_2,
+        }
     }
 }

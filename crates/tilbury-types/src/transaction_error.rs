@@ -1,8 +1,8 @@
 //! The reasons for which a transaction is refused or skipped.
 
 use crate::{
-    Address, Amount, AssetId, Lane, MAX_BLOCK_LIMIT, MAX_ENDPOINT_ADDRESS_LENGTH, MAX_LANE_COUNT,
-    MAX_OFFLINE_VALIDITY_MS, MAX_SIGNER_COUNT, MAX_VALIDITY_MS, MIN_BLOCK_LIMIT,
+    Address, Amount, AssetId, CompoundError, Lane, MAX_BLOCK_LIMIT, MAX_ENDPOINT_ADDRESS_LENGTH, MAX_LANE_COUNT,
+    MAX_OFFLINE_VALIDITY_MS, MAX_SIGNER_COUNT, MAX_VALIDITY_MS, MIN_BLOCK_LIMIT, TransactionId,
 };
 
 /// A transaction is invalid.
@@ -64,6 +64,9 @@ pub enum TransactionError {
     /// A new asset's code or precision is invalid.
     #[error("an asset must have a code of 1 to 12 uppercase letters or digits, and at most 18 decimals")]
     InvalidAssetDefinition,
+    /// A compound transaction is malformed.
+    #[error(transparent)]
+    InvalidCompound(#[from] CompoundError),
     /// A block on the compared state would skip the transaction.
     #[error(transparent)]
     Skipped(#[from] SkipReason),
@@ -73,8 +76,27 @@ pub enum TransactionError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SkipReason {
     /// The transaction is of a kind that the chain's protocol version lacks.
-    #[error("transaction needs protocol version 2, but the chain has version 1")]
-    NeedsVersion2,
+    #[error("transaction needs protocol version {required}, but the chain has version {current}")]
+    NeedsVersion {
+        /// The first version that has this kind of transaction.
+        required: u16,
+        /// The chain's version.
+        current: u16,
+    },
+    /// No block can hold the transaction.
+    #[error("transaction has {weight} legs, above the block limit {limit}")]
+    AboveBlockLimit {
+        /// The transaction's weight.
+        weight: usize,
+        /// The limit in the compared state.
+        limit: u32,
+    },
+    /// The transaction that [`crate::Compound::previous`] names has not executed, or had a refusal.
+    #[error("previous transaction {0} has not executed, or was refused")]
+    PreviousNotExecuted(TransactionId),
+    /// An owner other than the sender has not authorized the transaction.
+    #[error("the signatures do not reach the threshold of the account of owner {0}")]
+    OwnerNotAuthorized(Address),
     /// The fee asset does not exist.
     #[error("asset {0} does not exist")]
     UnknownAsset(AssetId),
@@ -92,7 +114,7 @@ pub enum SkipReason {
     /// The issuer has frozen the sender's holding of the fee asset.
     #[error("the sender's account is frozen in asset {0}")]
     SenderFrozen(AssetId),
-    /// The fee exceeds the maximum of an offline transaction.
+    /// The fee exceeds the signed maximum.
     #[error("fee {fee} is above max_fee {max_fee}")]
     FeeAboveMaximum {
         /// The fee in the compared state.

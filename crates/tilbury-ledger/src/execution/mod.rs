@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tilbury_types::merkle::{MerkleFrontier, MerkleTree};
-use tilbury_types::{
-    Batch, Block, BlockId, Hash, Header, LagState, Operation, PROTOCOL_VERSION_2, STAKING_ASSET, ValidatorSet,
-};
+use tilbury_types::{Batch, Block, BlockId, Hash, Header, LagState, Operation, STAKING_ASSET, ValidatorSet};
 
 use self::preparation::{count_replay_keys, prepare_runs};
 use self::transactions::Executor;
@@ -36,7 +34,7 @@ pub struct ExecutedBlock {
     pub child_validator_set: Arc<ValidatorSet>,
     /// The set that a child's `elected_set_hash` names.
     pub child_elected_set: Arc<ValidatorSet>,
-    /// Maximum number of signatures in the batches of a child.
+    /// Maximum weight of the batches of a child.
     pub child_block_limit: u32,
     /// The operations of the body that had an effect, in order.
     pub applied_operations: Vec<Operation>,
@@ -62,9 +60,8 @@ pub(crate) fn execute_block(
     mut accounts: WorkingSet,
 ) -> (ExecutedBlock, State, WorkingSet) {
     let CheckedBlock { block: Block { header, attestations, body, .. }, batches, .. } = checked;
-    let (time_ms, is_version_2) =
-        (parent.chain.parameters.get_slot_start_ms(header.slot), header.protocol_version >= PROTOCOL_VERSION_2);
-    let runs = prepare_runs(batches, time_ms, header.protocol_version);
+    let (time_ms, rules) = (parent.chain.parameters.get_slot_start_ms(header.slot), header.get_rules());
+    let runs = prepare_runs(batches, time_ms, rules);
     let groups: Vec<_> = runs.iter().map(|run| &run.parties).collect();
     accounts.load_groups(&groups, |address, prefix| parent.governance.has_controls(address, prefix));
     let mut executor = Executor {
@@ -78,7 +75,7 @@ pub(crate) fn execute_block(
         governance: parent.governance.clone(),
         action_counts: BTreeMap::new(),
     };
-    executor.staking.is_version_2 = is_version_2;
+    executor.staking.rules = rules;
     executor.governance.advance_caps(parent.get_time_ms(), time_ms);
     let proposer_key = parent.staking.validator_set.get_seats()[usize::from(header.proposer.0)].vote_key;
     executor.governance.record_signal(proposer_key, header.extension_hash != Hash::ZERO);

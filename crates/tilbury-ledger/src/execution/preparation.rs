@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tilbury_types::{Batch, PROTOCOL_VERSION_2, PROTOCOL_VERSION_3, PlainTransfer, is_single_use_salt};
+use tilbury_types::{Batch, PlainTransfer, ProtocolRules, is_single_use_salt};
 
 use crate::parallel::map_tasks;
 use crate::receipts::EntryPosition;
@@ -32,8 +32,8 @@ pub(super) struct PreparedRun {
     key_counts: BTreeMap<u64, usize>,
 }
 
-/// Prepares the transactions of a block of protocol `version` with the timestamp `time_ms`.
-pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, version: u16) -> Vec<PreparedRun> {
+/// Prepares the transactions of a block with `rules` and the timestamp `time_ms`.
+pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, rules: ProtocolRules) -> Vec<PreparedRun> {
     let (mut ranges, mut total_count) = (Vec::<(std::ops::Range<usize>, usize)>::new(), 0);
     for (index, batch) in batches.iter().enumerate() {
         let count = batch.get_entries().len();
@@ -48,20 +48,19 @@ pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, version: u16) -
         let mut key_counts = BTreeMap::new();
         for batch_index in range {
             for (entry_index, entry) in (0..).zip(batches[batch_index].get_entries()) {
-                if entry.check_window(time_ms).is_err()
-                    || (version >= PROTOCOL_VERSION_2 && entry.check_keys().is_err())
+                if entry.check_window(time_ms).is_err() || (rules.skips_small_order_keys && entry.check_keys().is_err())
                 {
                     continue;
                 }
                 let (sender, replay_key) = (entry.get_sender(), ReplayKey::from_entry(entry));
-                let has_single_use_salt = version >= PROTOCOL_VERSION_2 && is_single_use_salt(entry.get_salt());
-                let is_long_lived = version >= PROTOCOL_VERSION_3 && entry.is_offline();
+                let has_single_use_salt = rules.has_single_use_salts && is_single_use_salt(entry.get_salt());
+                let is_long_lived = rules.has_long_lived_salts && entry.is_offline();
                 let salt_second = has_single_use_salt.then(|| ReplayKey::get_salt_second(time_ms, is_long_lived));
                 *key_counts.entry(replay_key.expiry_second).or_default() += 1;
                 if let Some(second) = salt_second {
                     *key_counts.entry(second).or_default() += 1;
                     // Whether the sender has a signer set is known only during execution.
-                    if version >= PROTOCOL_VERSION_3 && !is_long_lived {
+                    if rules.has_long_lived_salts && !is_long_lived {
                         *key_counts.entry(ReplayKey::get_salt_second(time_ms, true)).or_default() += 1;
                     }
                 }

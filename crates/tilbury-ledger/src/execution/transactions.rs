@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tilbury_types::{
-    Action, Address, Amount, Batch, PROTOCOL_VERSION_3, PlainTransfer, ResultCode, Transaction, TransactionBody,
-    Transfer,
+    Action, Address, Amount, Batch, PlainTransfer, ResultCode, Transaction, TransactionBody, Transfer,
 };
 
 use super::preparation::{PreparedEntry, PreparedRun};
@@ -76,7 +75,7 @@ impl Executor<'_> {
 
     /// Returns the bucket of the single-use salt of `body`, for which preparation has chosen `default_second`.
     fn choose_salt_second(&self, body: &TransactionBody, default_second: u64) -> Option<u64> {
-        if self.governance.state.protocol_version < PROTOCOL_VERSION_3 {
+        if !self.governance.get_rules().has_long_lived_salts {
             return (!matches!(body.action, Action::Staking(_))).then_some(default_second);
         }
         // Another signer of a shared account can hold an offline transaction of the same row.
@@ -154,6 +153,7 @@ impl Executor<'_> {
             Action::Transfer(Transfer { lane, asset, amount, .. }) => {
                 self.execute_transfer(PlainTransfer { lane, asset, amount }, parties, fee, terms)
             }
+            Action::Compound(_) => unreachable!("no block up to LATEST_PROTOCOL_VERSION has a compound transaction"),
             Action::Staking(ref action) => {
                 let context =
                     ActionContext { sender, governance, time_ms: self.time_ms, action_counts: &mut self.action_counts };

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::{AssetFees, AssetId, MAX_VALIDITY_MS, PROTOCOL_VERSION_3};
+use tilbury_types::{AssetFees, AssetId, MAX_VALIDITY_MS};
 
 use super::Governance;
 
@@ -35,9 +35,7 @@ impl Governance {
 
     /// Publishes `fees` for the existing `asset` in a block with the timestamp `time_ms`.
     pub(super) fn set_fees(&mut self, asset: AssetId, fees: AssetFees, time_ms: u64) {
-        if let Some(charged) =
-            self.get_charged_fees(asset).filter(|_| self.state.protocol_version >= PROTOCOL_VERSION_3)
-        {
+        if let Some(charged) = self.get_charged_fees(asset).filter(|_| self.get_rules().delays_fee_rises) {
             self.fee_caps.insert(asset, FeeCap { fees: charged, end_ms: time_ms.saturating_add(FEE_RISE_DELAY_MS) });
         }
         let (state, index) = (self.modify_state(), usize::from(asset.0));

@@ -9,7 +9,7 @@ mod versions;
 
 use std::sync::Arc;
 
-use tilbury_types::{Address, Amount, BlsPublicKey, Genesis, GovernanceState, PROTOCOL_VERSION_2};
+use tilbury_types::{Address, Amount, BlsPublicKey, Genesis, GovernanceState, PROTOCOL_VERSION_2, ProtocolRules};
 
 pub(crate) use self::charges::FeeTerms;
 pub(crate) use self::fee_caps::FeeCaps;
@@ -33,7 +33,8 @@ pub(crate) struct Governance {
 impl Governance {
     /// Returns the initial state of a chain that starts with `first_version`. Version 1 gives accounts no price.
     pub(crate) fn from_genesis(genesis: &Genesis, first_version: u16) -> Self {
-        let price_factor = if first_version >= PROTOCOL_VERSION_2 { DEFAULT_ACCOUNT_PRICE_FACTOR } else { 0 };
+        let price_factor =
+            if ProtocolRules::for_version(first_version).has_governance { DEFAULT_ACCOUNT_PRICE_FACTOR } else { 0 };
         let state = GovernanceState {
             protocol_version: first_version.max(PROTOCOL_VERSION_2),
             schedule: None,
@@ -61,6 +62,11 @@ impl Governance {
         self.modify_state().account_prices.clone_from(&carried.account_prices);
         carried.controls.iter().for_each(|controls| self.controls.insert(Arc::new(controls.clone())));
         Ok(())
+    }
+
+    /// Returns the rules of the next block, unless that can still be a version 1 block.
+    pub(crate) fn get_rules(&self) -> ProtocolRules {
+        ProtocolRules::for_version(self.state.protocol_version)
     }
 
     pub(crate) fn get_controls(&self, address: &Address) -> Option<&AccountControls> {

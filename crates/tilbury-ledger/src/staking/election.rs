@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use tilbury_types::{Address, BlsPublicKey, Seat, Stake, compute_weight_cap, is_quorum};
+use tilbury_types::{Address, BlsPublicKey, ProtocolRules, Seat, Stake, compute_weight_cap, is_quorum};
 
 /// A seat of the current set.
 #[derive(Clone, Copy, Debug)]
@@ -38,8 +38,7 @@ pub(super) struct Contender {
 pub(super) struct Election {
     pub(super) seat_count: usize,
     pub(super) max_swap_count: usize,
-    /// Version 2 limits a seat's weight to less than a third of the set's, and demotes withholding owners.
-    pub(super) is_version_2: bool,
+    pub(super) rules: ProtocolRules,
     /// In seat order.
     pub(super) incumbents: Vec<Incumbent>,
     pub(super) contenders: Vec<Contender>,
@@ -59,7 +58,7 @@ impl Election {
     /// Returns the elected seats, or `None` if the current set stays because their ready members hold no quorum.
     pub(super) fn elect_seats(&self) -> Option<Vec<Seat>> {
         let mut members = self.fill_seats(&self.rank_contenders());
-        if self.is_version_2 {
+        if self.rules.caps_seat_weights {
             let weight_cap = compute_weight_cap(&members.iter().map(|member| member.seat.stake).collect::<Vec<_>>());
             members.iter_mut().for_each(|member| member.seat.stake = member.seat.stake.min(weight_cap));
         }
@@ -98,7 +97,7 @@ impl Election {
         let total_stake = sum_stakes(self.incumbents.iter().map(|incumbent| &incumbent.seat));
         let proposers = self.incumbents.iter().filter(|incumbent| incumbent.has_proposed);
         let proposer_stake = sum_stakes(proposers.map(|incumbent| &incumbent.seat));
-        let has_enough_proposers = if self.is_version_2 {
+        let has_enough_proposers = if self.rules.has_checkpoint_duty {
             proposer_stake.0 > total_stake.0 / 2
         } else {
             is_quorum(proposer_stake, total_stake)
@@ -107,7 +106,7 @@ impl Election {
         for (contender, index) in ranking.iter().rev().filter(|_| has_enough_proposers) {
             let incumbent = index.map(|index| &self.incumbents[index]);
             let is_unready = !contender.is_ready && incumbent.is_some_and(|incumbent| !incumbent.is_ready);
-            let is_demotable = if self.is_version_2 { contender.is_withholding } else { is_unready };
+            let is_demotable = if self.rules.has_checkpoint_duty { contender.is_withholding } else { is_unready };
             let seat_stake = incumbent.map_or(Stake(0), |incumbent| incumbent.seat.stake);
             if let Some(remainder) = allowance.checked_sub(seat_stake).filter(|_| is_demotable) {
                 allowance = remainder;

@@ -15,8 +15,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tilbury_types::{
-    Address, BlsPublicKey, Endpoint, Genesis, GenesisError, GenesisValidator, Header, Seat, SeatIndex, Stake, Term,
-    ValidatorSet,
+    Address, BlsPublicKey, Endpoint, Genesis, GenesisError, GenesisValidator, Header, ProtocolRules, Seat, SeatIndex,
+    Stake, Term, ValidatorSet,
 };
 
 pub(crate) use self::actions::ActionContext;
@@ -32,8 +32,8 @@ use crate::{CandidateView, StakingView, UnbondingView};
 #[derive(Clone, Debug)]
 pub(crate) struct Staking {
     chain: Arc<Chain>,
-    /// Whether the rules of protocol version 2 apply. The state commits to it through its lag state.
-    pub(crate) is_version_2: bool,
+    /// The rules in effect. Staking reads only those of version 2, to which the state commits through its lag state.
+    pub(crate) rules: ProtocolRules,
     /// The term of the block's child.
     open_term: OpenTerm,
     /// The term of the latest election.
@@ -59,7 +59,7 @@ impl Staking {
         let validator_set = Arc::new(genesis.build_validator_set()?);
         let mut staking = Self {
             chain,
-            is_version_2: false,
+            rules: header.get_rules(),
             open_term: OpenTerm::new(Term(0), header, &validator_set),
             elected_term: Term(0),
             confirmed_term: Term(0),

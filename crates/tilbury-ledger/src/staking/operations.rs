@@ -141,7 +141,7 @@ impl Staking {
             | Operation::FenceNonce { vote_key, .. } => vote_key,
         };
         let is_in_use = |record: &Arc<VoteKeyRecord>| {
-            let has_duty = self.is_version_2 && record.has_checkpoint_duty(self.open_term.term);
+            let has_duty = self.rules.has_checkpoint_duty && record.has_checkpoint_duty(self.open_term.term);
             has_duty || record.last_seated_term >= Some(self.open_term.term) || self.is_current_key(record)
         };
         if self.vote_keys.get(vote_key).is_some_and(is_in_use) { 1 } else { 2 }
@@ -201,7 +201,9 @@ impl Staking {
     /// Returns the slashable keys that `evidence` convicts: at least one.
     fn find_offenders(&self, evidence: &Evidence, time_ms: u64) -> Result<Vec<BlsPublicKey>, OperationRejection> {
         let statements: &[SignedStatement] = match evidence {
-            Evidence::Conflict(pair) if !self.is_version_2 && !pair[0].statement.conflicts_with(&pair[1].statement) => {
+            Evidence::Conflict(pair)
+                if !self.rules.has_rounds && !pair[0].statement.conflicts_with(&pair[1].statement) =>
+            {
                 return Err(OperationRejection::NoSlashableOffender);
             }
             Evidence::Conflict(pair) => &pair[..],

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::{Hash, Term, ValidatorSet};
+use tilbury_types::{Hash, ProtocolRules, Term, ValidatorSet};
 
 use super::checkpoint_duty::find_duty_keys;
 use super::records::{Candidate, Table};
@@ -62,7 +62,7 @@ impl Staking {
     pub(crate) fn read_snapshot(
         chain: Arc<Chain>,
         summary: StakingSummary,
-        is_version_2: bool,
+        rules: ProtocolRules,
         reader: &mut impl Read,
     ) -> Result<Self, SnapshotError> {
         let previous_set = summary.previous_set_hash.map(|hash| read_set(hash, reader)).transpose()?;
@@ -75,7 +75,7 @@ impl Staking {
             duty_keys: find_duty_keys(&vote_keys, summary.open_term.term),
             electable_owners: Arc::new(electable_candidates.map(|candidate| candidate.owner).collect()),
             chain,
-            is_version_2,
+            rules,
             open_term: summary.open_term,
             elected_term: summary.elected_term,
             confirmed_term: summary.confirmed_term,

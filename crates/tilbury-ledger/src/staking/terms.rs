@@ -127,7 +127,7 @@ impl Staking {
         Election {
             seat_count: self.chain.parameters.seat_count.into(),
             max_swap_count: self.chain.parameters.max_swap_count.into(),
-            is_version_2: self.is_version_2,
+            rules: self.rules,
             incumbents: incumbents.collect(),
             contenders: contenders.collect(),
         }

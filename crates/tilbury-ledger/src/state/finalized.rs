@@ -108,7 +108,7 @@ impl FinalizedState {
         &self.state.governance.state
     }
 
-    /// Returns the maximum number of signatures in the batches of a child of the finalized block.
+    /// Returns the maximum weight of the batches of a child of the finalized block.
     pub fn get_block_limit(&self) -> u32 {
         self.get_governance().block_limit
     }
@@ -141,15 +141,16 @@ impl FinalizedState {
     /// # Errors
     /// Returns the reason why that block would skip the transaction.
     pub fn quote_fee(&self, entry: &BatchEntry) -> Result<(Amount, Amount), SkipReason> {
+        let (required, current) = (entry.get_min_version(), self.state.get_child_version());
+        if required > current {
+            return Err(SkipReason::NeedsVersion { required, current });
+        }
         let (address, governance) = (entry.get_sender(), &self.state.governance);
         let prefix = PathPrefix::from_address(&address);
         let terms = match entry.get_plain_transfer().filter(|_| !governance.has_controls(&address, prefix)) {
             Some(transfer) => FeeTerms::for_transfer(transfer.asset),
             None => {
                 let transaction = entry.to_transaction();
-                if self.state.lag_state.is_none() && transaction.needs_version_2() {
-                    return Err(SkipReason::NeedsVersion2);
-                }
                 governance.check_controls(&transaction)?;
                 FeeTerms::from_body(&transaction.body)
             }

@@ -18,7 +18,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::hash_state_root;
 use tilbury_types::{
-    Amount, BlockId, BlsPublicKey, ChainId, Domain, GovernanceState, Hash, Header, LagState, hash_value,
+    Amount, BlockId, BlsPublicKey, ChainId, Domain, GovernanceState, Hash, Header, LagState, PROTOCOL_VERSION_1,
+    hash_value,
 };
 
 use crate::StakingView;
@@ -102,6 +103,11 @@ impl State {
     /// Returns the block's timestamp.
     pub(crate) fn get_time_ms(&self) -> u64 {
         self.chain.parameters.get_slot_start_ms(self.header.slot)
+    }
+
+    /// Returns the lowest protocol version that a child can have.
+    pub(crate) fn get_child_version(&self) -> u16 {
+        if self.lag_state.is_some() { self.governance.state.protocol_version } else { PROTOCOL_VERSION_1 }
     }
 
     pub(crate) fn build_summary(&self) -> SystemSummary {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::merkle::{MerkleFrontier, hash_history_leaf};
 use tilbury_types::state::hash_state_root;
-use tilbury_types::{Genesis, Hash, Header, PROTOCOL_VERSION_1};
+use tilbury_types::{Genesis, Hash, Header, PROTOCOL_VERSION_1, ProtocolRules};
 
 use crate::account::Account;
 use crate::chain::Chain;
@@ -126,7 +126,9 @@ pub(crate) fn read_snapshot(
     let lag_state = extension.as_ref().map(|extension| extension.lag_state);
     check_section("summary", hash_state_root(&accounts_root, &system_hash) == trusted.state_root)?;
     check_section("chain ID", summary.chain_id == chain.id)?;
-    let staking = Staking::read_snapshot(Arc::clone(&chain), summary.staking, lag_state.is_some(), reader)?;
+    let version = extension.as_ref().map_or(PROTOCOL_VERSION_1, |extension| extension.governance.protocol_version);
+    let staking =
+        Staking::read_snapshot(Arc::clone(&chain), summary.staking, ProtocolRules::for_version(version), reader)?;
     let governance = match extension {
         Some(Version2Summary { controls, signalling_keys, governance, fee_caps, .. }) => Governance {
             state: governance,

@@ -78,9 +78,12 @@ fn version_1_block_holds_no_new_kind_of_transaction_and_an_upgrade_adds_no_price
     for transaction in &transactions {
         let batches = chain.build_batches(std::slice::from_ref(transaction));
         let state = chain.ledger.get_finalized_state();
-        assert_eq!(state.quote_fee(&batches[0].get_entries()[0]), Err(SkipReason::NeedsVersion2));
+        assert_eq!(
+            state.quote_fee(&batches[0].get_entries()[0]),
+            Err(SkipReason::NeedsVersion { required: 2, current: 1 })
+        );
         let result = chain.ledger.build_block(chain.build_template(), Vec::new(), &batches);
-        assert_eq!(result.unwrap_err(), LedgerError::TransactionVersion);
+        assert_eq!(result.unwrap_err(), LedgerError::TransactionVersion { version: 1, required: 2 });
         assert_eq!(chain.ledger.filter_batches(&chain.get_id(0).hash, batches), []);
     }
     chain.protocol_version = PROTOCOL_VERSION_2;

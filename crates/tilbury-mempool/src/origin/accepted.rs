@@ -46,6 +46,7 @@ pub(super) fn hash_signers(entry: &BatchEntry) -> u64 {
 fn compute_cost(entry: &BatchEntry, Quote { fee, balance }: Quote, reserved_total: u64) -> Option<u64> {
     let remaining_balance = balance.saturating_sub(reserved_total).checked_sub(fee)?;
     let decode_amount = || match entry.to_transaction().body.action {
+        Action::Compound(_) => 0,
         Action::Transfer(transfer) => transfer.amount.0,
         Action::Staking(StakingAction::Bond(stake)) => stake.0,
         Action::Staking(_) | Action::Governance(_) => 0,

@@ -109,6 +109,7 @@ impl Ledger {
             Action::Transfer(transfer) => ReceiptDetail::Transfer { transfer, incoming_sequence: 1 },
             Action::Governance(request) => ReceiptDetail::Governance(request),
             Action::Staking(_) => ReceiptDetail::Staking,
+            Action::Compound(_) => unreachable!("the payer signs no compound transaction"),
         };
         let outgoing_sequence = self.receipts.len() as u64 + 1;
         let receipt = Receipt { id, sender: body.sender, outgoing_sequence, fee: Amount(0), code, detail };

@@ -27,7 +27,44 @@ fn build_transactions() -> Vec<Transaction> {
         let offline = Transaction { body: offline_body, ..single.clone() };
         [Transaction::sign_with_keys(&CHAIN_ID, &[&keys[0], &keys[1]], single.body.clone()), offline, single]
     };
-    references.map(to_transfer).into_iter().chain(others).flat_map(sign_variants).collect()
+    let actions = Vec::from_iter(references.map(to_transfer).into_iter().chain(others));
+    let sign_compound = |compound: Compound| {
+        let single = Transaction::sign(&CHAIN_ID, &keys[0], 1, 2000, compound.into());
+        [Transaction::sign_with_keys(&CHAIN_ID, &[&keys[0], &keys[1]], single.body.clone()), single]
+    };
+    let compounds = build_compounds(&actions, recipient).into_iter().flat_map(sign_compound);
+    actions.into_iter().flat_map(sign_variants).chain(compounds).collect()
+}
+
+/// Returns each of `actions` with a key, and then variants of the first one that are not plain transfers.
+fn build_compounds(actions: &[Action], owner: Address) -> Vec<Compound> {
+    let key = Some(IdempotencyKey { id: KeyId([5; 16]), deadline_s: 77 });
+    let legs = Vec::from_iter(actions.iter().map(|action| Leg::try_from(action.clone()).unwrap()));
+    let plain = Compound::new(key, legs[..1].to_vec());
+    let invoice = Leg::PayInvoice { transfer: legs[0].get_transfer().unwrap().clone(), expiry_s: 9 };
+    let cancellation = Instruction { owner: Some(owner), key, legs: vec![Leg::Cancel { fee_asset: AssetId(2) }] };
+    let (previous, max_fees) = (Some(TransactionId([4; 32])), vec![(AssetId(1), Amount(9))]);
+    let variants = [
+        Compound::new(None, legs[..1].to_vec()),
+        Compound::new(key, vec![legs[0].clone(), invoice, legs[1].clone()]),
+        Compound { is_atomic: true, instructions: vec![cancellation, plain.instructions[0].clone()], ..plain.clone() },
+        Compound { is_offline: true, previous, max_fees, ..plain },
+    ];
+    legs.into_iter().map(|leg| Compound::new(key, vec![leg])).chain(variants).collect()
+}
+
+/// Returns the transfer and the key of `transaction` if it is a plain transfer.
+fn decode_plain_transfer(transaction: &Transaction) -> Option<(&Transfer, Option<IdempotencyKey>)> {
+    let is_single = matches!(transaction.authorization, Authorization::Ed25519(_)) && !transaction.body.is_offline();
+    match &transaction.body.action {
+        Action::Transfer(transfer) if is_single => Some((transfer, None)),
+        Action::Compound(compound) if is_single => {
+            let (instruction, leg) = compound.iterate_legs().next()?;
+            let (transfer, key) = (leg.get_transfer()?, Some(instruction.key?));
+            (**compound == Compound::new(key, vec![Leg::Transfer(transfer.clone())])).then_some((transfer, key))
+        }
+        _ => None,
+    }
 }
 
 /// Asserts that [`Batch::decode`] accepts `bytes` exactly if decoding does, and then reads the same fields.
@@ -54,8 +91,13 @@ fn assert_matches_decoding(bytes: Vec<u8>) -> bool {
         let signatures: Vec<_> = transaction.iterate_signatures().map(|(key, signature)| (*key, *signature)).collect();
         assert_eq!((entry.count_signatures(), entry.iterate_signatures().collect()), (signatures.len(), signatures));
         let transfer = if let Action::Transfer(transfer) = &body.action { Some(transfer) } else { None };
-        assert_eq!(entry.get_recipient(), transfer.map(|transfer| transfer.recipient));
-        let plain = transfer.filter(|_| !transaction.needs_version_2());
+        let (plain, key) = decode_plain_transfer(transaction).unzip();
+        assert_eq!(entry.get_recipient(), transfer.or(plain).map(|transfer| transfer.recipient));
+        let leg_count = if let Action::Compound(compound) = &body.action { compound.count_legs() } else { 1 };
+        assert_eq!(
+            (entry.get_plain_key(), entry.is_offline(), entry.get_min_version(), entry.get_weight()),
+            (key.flatten(), body.is_offline(), transaction.get_min_version(), entry.count_signatures().max(leg_count))
+        );
         assert_eq!(
             entry.get_plain_transfer(),
             plain.map(|&Transfer { lane, asset, amount, .. }| PlainTransfer { lane, asset, amount })

@@ -1,0 +1,231 @@
+//! Compound transactions: instructions of one or more owners, with many legs, under one set of signatures.
+
+use alloc::boxed::Box;
+use alloc::string::ToString;
+use alloc::vec;
+use alloc::vec::Vec;
+
+use borsh::io::{self, ErrorKind, Read, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::transaction::check_key;
+use crate::{Action, Address, Amount, AssetId, IdempotencyKey, Leg, MAX_SIGNER_COUNT, TransactionError, TransactionId};
+
+/// Maximum number of legs of a transaction.
+pub const MAX_LEG_COUNT: usize = 16_384;
+/// Maximum number of distinct accounts that authorize a transaction: its sender and the owners of its instructions.
+pub const MAX_PARTY_COUNT: usize = 8;
+/// Maximum number of signatures of a compound transaction.
+pub const MAX_COMPOUND_SIGNATURE_COUNT: usize = MAX_PARTY_COUNT * MAX_SIGNER_COUNT;
+/// Maximum encoded size of a [`Compound`]. With all its signatures, the transaction fits in a batch.
+pub const MAX_COMPOUND_SIZE: usize = 1_300_000;
+
+const ATOMIC_FLAG: u8 = 1;
+pub(crate) const OFFLINE_FLAG: u8 = 2;
+const PREVIOUS_FLAG: u8 = 4;
+const MAX_FEES_FLAG: u8 = 8;
+
+/// The legs of one owner that share an idempotency key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Instruction {
+    /// The account that the legs act for, or `None` for the transaction's sender.
+    pub owner: Option<Address>,
+    /// The key. Without one, only the transaction's ID prevents a second execution.
+    pub key: Option<IdempotencyKey>,
+    /// At least one leg, in execution order.
+    pub legs: Vec<Leg>,
+}
+
+impl Instruction {
+    /// Returns the account that the legs act for, in a transaction of `sender`.
+    pub fn get_owner(&self, sender: &Address) -> Address {
+        self.owner.unwrap_or(*sender)
+    }
+}
+
+/// The action of a compound transaction, whose sender pays all fees. It needs protocol version 4.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Compound {
+    /// Whether all legs take effect or none.
+    pub is_atomic: bool,
+    /// Whether the transaction can be valid for up to [`crate::MAX_OFFLINE_VALIDITY_MS`].
+    pub is_offline: bool,
+    /// An offline transaction with the same `valid_until_ms`. This one is skipped until that has run without a refusal.
+    pub previous: Option<TransactionId>,
+    /// The highest total fee in each listed asset, in ascending order of asset. An offline transaction lists all its assets.
+    pub max_fees: Vec<(AssetId, Amount)>,
+    /// At least one instruction, in execution order.
+    pub instructions: Vec<Instruction>,
+}
+
+/// A [`Compound`] is invalid in every state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CompoundError {
+    /// There are no legs or too many.
+    #[error("transaction has {0} legs, expected 1 to {MAX_LEG_COUNT}")]
+    LegCount(usize),
+    /// An instruction is empty.
+    #[error("an instruction has no legs")]
+    EmptyInstruction,
+    /// There are too many owners.
+    #[error("the sender and the owners are more than {MAX_PARTY_COUNT} accounts")]
+    TooManyParties,
+    /// The encoding is too large.
+    #[error("instructions have {0} bytes, above the limit of {MAX_COMPOUND_SIZE}")]
+    TooLarge(usize),
+    /// A leg for which [`Leg::is_combinable`] is false is not alone.
+    #[error("a staking or governance action other than a mint or burn must be its transaction's only leg")]
+    UncombinableLeg,
+    /// A [`Leg::Cancel`] is misplaced.
+    #[error("a cancellation must be the only leg of an instruction with an idempotency key")]
+    InvalidCancellation,
+    /// `max_fees` is unordered or repeats an asset.
+    #[error("max_fees must be in strictly ascending order of asset")]
+    UnorderedMaxFees,
+    /// An offline transaction does not limit one of its fees.
+    #[error("max_fees of an offline transaction lacks asset {0}")]
+    MissingMaxFee(AssetId),
+    /// `previous` is set without `is_offline`.
+    #[error("previous is set, but is_offline is false")]
+    PreviousWithoutOffline,
+    /// The body has the field of the older offline encoding.
+    #[error("offline_max_fee is set, but a compound transaction uses is_offline and max_fees")]
+    OfflineMaxFee,
+}
+
+impl Compound {
+    /// Returns the action that consists of one instruction of the sender.
+    pub fn new(key: Option<IdempotencyKey>, legs: Vec<Leg>) -> Self {
+        Self { instructions: vec![Instruction { owner: None, key, legs }], ..Self::default() }
+    }
+
+    /// Returns the number of legs of all instructions.
+    pub fn count_legs(&self) -> usize {
+        self.instructions.iter().map(|instruction| instruction.legs.len()).sum()
+    }
+
+    /// Iterates over all legs in execution order, each with its instruction.
+    pub fn iterate_legs(&self) -> impl Iterator<Item = (&Instruction, &Leg)> {
+        self.instructions.iter().flat_map(|instruction| instruction.legs.iter().map(move |leg| (instruction, leg)))
+    }
+
+    /// Returns `sender` and then each other owner once, in order of appearance.
+    pub fn list_parties(&self, sender: &Address) -> Vec<Address> {
+        let mut parties = vec![*sender];
+        for owner in self.instructions.iter().filter_map(|instruction| instruction.owner) {
+            // One party above the limit shows that the transaction is malformed, and bounds the search.
+            if parties.len() <= MAX_PARTY_COUNT && !parties.contains(&owner) {
+                parties.push(owner);
+            }
+        }
+        parties
+    }
+
+    /// Returns the highest total fee in `asset`, or `None` if it has no limit.
+    pub fn get_max_fee(&self, asset: AssetId) -> Option<Amount> {
+        let index = self.max_fees.binary_search_by_key(&asset, |(asset, _)| *asset).ok()?;
+        Some(self.max_fees[index].1)
+    }
+
+    pub(crate) fn check_structure(&self, sender: &Address) -> Result<(), TransactionError> {
+        let check_condition = |is_valid: bool, error: CompoundError| is_valid.then_some(()).ok_or(error);
+        let leg_count = self.count_legs();
+        check_condition((1..=MAX_LEG_COUNT).contains(&leg_count), CompoundError::LegCount(leg_count))?;
+        check_condition(self.instructions.iter().all(|it| !it.legs.is_empty()), CompoundError::EmptyInstruction)?;
+        check_condition(self.list_parties(sender).len() <= MAX_PARTY_COUNT, CompoundError::TooManyParties)?;
+        check_condition(self.is_offline || self.previous.is_none(), CompoundError::PreviousWithoutOffline)?;
+        let is_ascending = self.max_fees.is_sorted_by(|first, second| first.0 < second.0);
+        check_condition(is_ascending, CompoundError::UnorderedMaxFees)?;
+        for (instruction, leg) in self.iterate_legs() {
+            leg.check_structure()?;
+            check_condition(leg_count == 1 || leg.is_combinable(), CompoundError::UncombinableLeg)?;
+            let can_cancel = instruction.key.is_some() && instruction.legs.len() == 1;
+            check_condition(can_cancel || !matches!(leg, Leg::Cancel { .. }), CompoundError::InvalidCancellation)?;
+            let asset = leg.get_fee_asset();
+            check_condition(
+                !self.is_offline || self.get_max_fee(asset).is_some(),
+                CompoundError::MissingMaxFee(asset),
+            )?;
+        }
+        let size = borsh::object_length(self).expect("the size of a value in memory fits in usize");
+        Ok(check_condition(size <= MAX_COMPOUND_SIZE, CompoundError::TooLarge(size))?)
+    }
+
+    pub(crate) fn check_keys(&self) -> Result<(), TransactionError> {
+        self.instructions.iter().filter_map(|it| it.owner).try_for_each(|owner| check_key("owner", &owner.0))?;
+        self.iterate_legs().try_for_each(|(_, leg)| leg.check_keys())
+    }
+
+    fn compute_flags(&self) -> u8 {
+        u8::from(self.is_atomic) * ATOMIC_FLAG
+            + u8::from(self.is_offline) * OFFLINE_FLAG
+            + u8::from(self.previous.is_some()) * PREVIOUS_FLAG
+            + u8::from(!self.max_fees.is_empty()) * MAX_FEES_FLAG
+    }
+}
+
+impl From<Compound> for Action {
+    fn from(compound: Compound) -> Self {
+        Self::Compound(Box::new(compound))
+    }
+}
+
+/// Writes `items` after a `u16` count. The count saturates only for a list that `check_structure` refuses.
+fn write_list<T: BorshSerialize>(items: &[T], writer: &mut impl Write) -> io::Result<()> {
+    u16::try_from(items.len()).unwrap_or(u16::MAX).serialize(writer)?;
+    items.iter().try_for_each(|item| item.serialize(writer))
+}
+
+fn read_list<T, R: Read>(reader: &mut R, mut read_item: impl FnMut(&mut R) -> io::Result<T>) -> io::Result<Vec<T>> {
+    let count = u16::deserialize_reader(reader)?;
+    // The count is untrusted, so only the usual list of one item is allocated exactly.
+    let mut items = Vec::with_capacity(count.min(1).into());
+    (0..count).try_for_each(|_| read_item(reader).map(|item| items.push(item))).map(|()| items)
+}
+
+impl BorshSerialize for Instruction {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.owner, self.key).serialize(writer)?;
+        write_list(&self.legs, writer)
+    }
+}
+
+impl BorshSerialize for Compound {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.compute_flags().serialize(writer)?;
+        self.previous.map_or(Ok(()), |previous| previous.serialize(writer))?;
+        if !self.max_fees.is_empty() {
+            write_list(&self.max_fees, writer)?;
+        }
+        write_list(&self.instructions, writer)
+    }
+}
+
+impl BorshDeserialize for Compound {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let flags = u8::deserialize_reader(reader)?;
+        let has_flag = |flag| flags & flag != 0;
+        let previous = has_flag(PREVIOUS_FLAG).then(|| TransactionId::deserialize_reader(reader)).transpose()?;
+        let max_fees =
+            if has_flag(MAX_FEES_FLAG) { read_list(reader, BorshDeserialize::deserialize_reader)? } else { Vec::new() };
+        // A decoded leg can be 60 times as large as its encoding, so the limit applies before the allocation.
+        let mut leg_count = 0;
+        let mut read_leg = |reader: &mut R| {
+            leg_count += 1;
+            if leg_count > MAX_LEG_COUNT {
+                return Err(io::Error::new(ErrorKind::InvalidData, CompoundError::LegCount(leg_count).to_string()));
+            }
+            Leg::deserialize_reader(reader)
+        };
+        let instructions = read_list(reader, |reader| {
+            let (owner, key) = BorshDeserialize::deserialize_reader(reader)?;
+            Ok(Instruction { owner, key, legs: read_list(reader, &mut read_leg)? })
+        })?;
+        let (is_atomic, is_offline) = (has_flag(ATOMIC_FLAG), has_flag(OFFLINE_FLAG));
+        let compound = Self { is_atomic, is_offline, previous, max_fees, instructions };
+        if compound.compute_flags() != flags {
+            return Err(io::Error::new(ErrorKind::InvalidData, "flags have an unknown bit or announce empty max_fees"));
+        }
+        Ok(compound)
+    }
+}

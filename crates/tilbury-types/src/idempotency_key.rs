@@ -1,0 +1,99 @@
+//! Idempotency keys, and the receipt IDs of compound transactions.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Address, ChainId, Domain, Hash, TransactionId, hash_bytes};
+
+/// Maximum distance from a block's timestamp to the deadline of a key, or the expiry of an invoice, that it accepts.
+pub const MAX_KEY_LIFETIME_S: u32 = 15 * 24 * 60 * 60;
+
+define_bytes! {
+    /// Identifies an instruction among those of its owner.
+    KeyId[16]
+}
+define_bytes! {
+    /// The start of the receipt IDs of one idempotency key, or of the unkeyed receipts of one transaction.
+    ReceiptPrefix[24]
+}
+
+/// Makes an instruction execute at most once: until the deadline, the ledger refuses its owner's others with this `id`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct IdempotencyKey {
+    /// The identifier that the owner has chosen.
+    pub id: KeyId,
+    /// The last Unix second in which the instruction can execute.
+    pub deadline_s: u32,
+}
+
+impl KeyId {
+    /// Returns the ID of part `part_index` of the batch `name`.
+    pub fn derive(name: &[u8], part_index: u32) -> Self {
+        Self(hash_bytes(Domain::KeyId, &[&part_index.to_le_bytes(), name]).to_prefix())
+    }
+
+    /// Returns the hash from which the key's table entry and its receipt prefix are derived.
+    pub fn compute_digest(&self, owner: &Address) -> Hash {
+        hash_bytes(Domain::KeyEntry, &[&owner.0, &self.0])
+    }
+
+    /// Returns the prefix of the IDs of the receipts that this key of `owner` yields on the chain `chain_id`.
+    pub fn compute_receipt_prefix(&self, chain_id: &ChainId, owner: &Address) -> ReceiptPrefix {
+        ReceiptPrefix::from_digest(chain_id, &self.compute_digest(owner))
+    }
+}
+
+impl ReceiptPrefix {
+    /// Converts a result of [`KeyId::compute_digest`]. The XOR separates chains without a second hash.
+    #[inline]
+    pub fn from_digest(chain_id: &ChainId, digest: &Hash) -> Self {
+        Self(core::array::from_fn(|index| digest.0[index] ^ chain_id.0[index]))
+    }
+}
+
+/// The fields of the receipt ID of a leg whose instruction has used its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct KeyedReceiptId {
+    /// The result of [`KeyId::compute_receipt_prefix`].
+    pub prefix: ReceiptPrefix,
+    /// The key's deadline.
+    pub deadline_s: u32,
+    /// The number of legs of the instruction.
+    pub leg_count: u16,
+    /// The index of this leg in the instruction.
+    pub leg_index: u16,
+}
+
+impl KeyedReceiptId {
+    /// Splits any `id`. The result is meaningful only if its prefix is that of a known key.
+    pub fn from_id(id: &TransactionId) -> Self {
+        let suffix = u64::from_be_bytes(*id.0.last_chunk().expect("an ID has 32 bytes"));
+        let prefix = ReceiptPrefix(Hash(id.0).to_prefix());
+        Self { prefix, deadline_s: (suffix >> 32) as u32, leg_count: (suffix >> 16) as u16, leg_index: suffix as u16 }
+    }
+
+    /// Concatenates the fields. The integers are big-endian, so that the IDs of an instruction ascend with its legs.
+    #[inline]
+    pub fn to_id(&self) -> TransactionId {
+        let suffix = u64::from(self.deadline_s) << 32 | u64::from(self.leg_count) << 16 | u64::from(self.leg_index);
+        let mut id = TransactionId::ZERO;
+        let (prefix_bytes, suffix_bytes) = id.0.split_at_mut(size_of::<ReceiptPrefix>());
+        prefix_bytes.copy_from_slice(&self.prefix.0);
+        suffix_bytes.copy_from_slice(&suffix.to_be_bytes());
+        id
+    }
+}
+
+impl TransactionId {
+    /// Returns the ID of this transaction's receipt at `position`, unless that has a [`KeyedReceiptId`].
+    ///
+    /// A leg's position is its index among all legs, and that of its `sponsored` receipt is higher by their number.
+    /// Position 0 has the transaction's own ID.
+    #[inline]
+    #[must_use]
+    pub fn to_receipt_id(&self, position: usize) -> Self {
+        let mut id = *self;
+        let suffix = id.0.last_chunk_mut().expect("an ID has 32 bytes");
+        *suffix = (u32::from_be_bytes(*suffix) ^ position as u32).to_be_bytes();
+        id
+    }
+}

@@ -1,0 +1,60 @@
+//! The protocol versions, and the capabilities that each one has. `docs/ledger.md` specifies the rules.
+
+/// The `protocol_version` of the genesis header and of the first release's blocks.
+pub const PROTOCOL_VERSION_1: u16 = 1;
+/// The `protocol_version` that adds rounds and governance.
+pub const PROTOCOL_VERSION_2: u16 = 2;
+/// The `protocol_version` that delays fee rises and extends single-use salts.
+pub const PROTOCOL_VERSION_3: u16 = 3;
+/// The `protocol_version` that adds compound transactions and idempotency keys.
+pub const PROTOCOL_VERSION_4: u16 = 4;
+/// The highest version that this code executes. New chains start with it.
+pub const LATEST_PROTOCOL_VERSION: u16 = PROTOCOL_VERSION_3;
+
+/// The capabilities of one protocol version. Code tests these fields, and compares no version numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct ProtocolRules {
+    /// Rounds decide each block, and the lag rule bounds the number of unfinalized blocks.
+    pub has_rounds: bool,
+    /// The state root commits to a [`crate::GovernanceState`], and accounts have a price.
+    pub has_governance: bool,
+    /// Former validators must sign checkpoints, or they rank last in elections.
+    pub has_checkpoint_duty: bool,
+    /// An election limits each seat's weight to less than a third of the set's.
+    pub caps_seat_weights: bool,
+    /// A transaction that names a small-order key is skipped.
+    pub skips_small_order_keys: bool,
+    /// See [`crate::to_single_use_salt`].
+    pub has_single_use_salts: bool,
+    /// Single-use salts cover staking actions, and last a week for offline transactions and shared accounts.
+    pub has_long_lived_salts: bool,
+    /// A rise of a fee is charged only after the transactions that were signed before it have expired.
+    pub delays_fee_rises: bool,
+    /// Blocks can hold [`crate::Compound`] transactions, and the state has a table of idempotency keys.
+    pub has_compound_transactions: bool,
+}
+
+impl ProtocolRules {
+    /// Returns the rules of `version`. A version above the latest has the latest rules.
+    pub const fn for_version(version: u16) -> Self {
+        Self {
+            has_rounds: version >= PROTOCOL_VERSION_2,
+            has_governance: version >= PROTOCOL_VERSION_2,
+            has_checkpoint_duty: version >= PROTOCOL_VERSION_2,
+            caps_seat_weights: version >= PROTOCOL_VERSION_2,
+            skips_small_order_keys: version >= PROTOCOL_VERSION_2,
+            has_single_use_salts: version >= PROTOCOL_VERSION_2,
+            has_long_lived_salts: version >= PROTOCOL_VERSION_3,
+            delays_fee_rises: version >= PROTOCOL_VERSION_3,
+            has_compound_transactions: version >= PROTOCOL_VERSION_4,
+        }
+    }
+}
+
+impl crate::Header {
+    /// Returns the rules under which this block executes.
+    pub const fn get_rules(&self) -> ProtocolRules {
+        ProtocolRules::for_version(self.protocol_version)
+    }
+}
