@@ -4,6 +4,7 @@ import solc from "solc";
 
 const CONTRACT_FILES = {
   TilburyBridge: "src/TilburyBridge.sol",
+  ParkedPaymentReader: "src/ParkedPaymentReader.sol",
   TestToken: "test/TestToken.sol",
   VerifierHarness: "test/VerifierHarness.sol",
 };

@@ -17,9 +17,12 @@ struct Window {
 library RateLimits {
     /// @notice Moves `window` to the present, and returns its total, which includes the last `periodS` seconds.
     function advanceWindow(Window storage window, uint256 periodS) internal returns (uint256) {
-        uint256 subperiod = (block.timestamp * (WINDOW_SUBPERIOD_COUNT - 1)) / periodS;
+        uint256 subperiod;
+        unchecked {
+            subperiod = (block.timestamp * (WINDOW_SUBPERIOD_COUNT - 1)) / periodS;
+        }
+        if (subperiod == window.lastSubperiod) return window.totalAmount;
         uint256 elapsedCount = subperiod - window.lastSubperiod;
-        if (elapsedCount == 0) return window.totalAmount;
         uint64 totalAmount = window.totalAmount;
         for (uint256 age; age < elapsedCount && totalAmount != 0; ++age) {
             uint256 index = (subperiod - age) % WINDOW_SUBPERIOD_COUNT;
@@ -30,9 +33,11 @@ library RateLimits {
         return totalAmount;
     }
 
-    /// @notice Adds `amount` to the last subperiod of `window`.
+    /// @notice Adds `amount` to the last subperiod of `window`. The caller has checked that the total stays below 2^64.
     function addAmount(Window storage window, uint64 amount) internal {
-        window.totalAmount += amount;
-        window.amounts[window.lastSubperiod % WINDOW_SUBPERIOD_COUNT] += amount;
+        unchecked {
+            window.totalAmount += amount;
+            window.amounts[window.lastSubperiod % WINDOW_SUBPERIOD_COUNT] += amount;
+        }
     }
 }

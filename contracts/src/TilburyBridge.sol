@@ -27,7 +27,15 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         InexactAmount,
         AboveLimit,
         TransferFailed,
-        RateLimited
+        RateLimited,
+        AboveSenderQuota
+    }
+
+    /// @dev How much of the reserve a payout may use.
+    enum ReserveAccess {
+        None,
+        SenderQuota,
+        Full
     }
 
     /// @dev `limit` is in base units of the Tilbury asset. The structure fits in one slot.
@@ -44,6 +52,16 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         uint64 amount;
     }
 
+    /// @dev What one sender has used of an asset's reserve in the period with `periodIndex`.
+    struct ReserveUsage {
+        uint64 periodIndex;
+        uint64 amount;
+    }
+
+    /// @dev The last quarter of an asset's limit is its reserve. Payouts below it need no storage per sender.
+    uint256 private constant RESERVE_DIVISOR = 4;
+    /// @dev In each period, `payOut` pays one sender at most a hundredth of the limit from the reserve.
+    uint256 private constant SENDER_QUOTA_DIVISOR = 100;
     /// @dev A transfer of `payOut` gets exactly this much gas. So a relayer cannot park a payment by withholding gas,
     /// and a recipient that the token calls cannot stop the lane by consuming it.
     uint256 private constant TRANSFER_GAS = 300_000;
@@ -74,6 +92,7 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
     /// @notice The parked payments. The amount of any other is zero.
     mapping(uint64 sequence => Payment) public parkedPayments;
     mapping(uint16 asset => Window) private _windows;
+    mapping(uint16 asset => mapping(bytes32 sender => ReserveUsage)) private _reserveUsages;
 
     /// @notice These sequence numbers are paid, except those with a `Parked` event.
     event Processed(uint256 firstSequence, uint256 lastSequence);
@@ -129,14 +148,15 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         emit Processed(firstSequence, sequence - 1);
     }
 
-    /// @notice Pays a parked payment whose cause has ended. Anyone may call it. The token gets all gas.
+    /// @notice Pays a parked payment whose cause has ended, but not from the reserve. Anyone may call it. The token
+    /// gets all gas.
     function retryPayment(uint64 sequence) external {
-        _payParked(sequence, parkedPayments[sequence].recipient);
+        _payParked(sequence, parkedPayments[sequence].recipient, ReserveAccess.None);
     }
 
     /// @notice Pays a parked payment to `recipient`, within the rate limit.
     function redirectPayment(uint64 sequence, address recipient) external onlyRole(DEFAULT_ADMIN_ROLE) {
-        _payParked(sequence, recipient);
+        _payParked(sequence, recipient, ReserveAccess.Full);
     }
 
     /// @notice Forgets a parked payment. Call it before refunding that payment on Tilbury.
@@ -201,21 +221,22 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
             uint16(receipt.readUint16(ASSET_OFFSET)),
             uint64(receipt.readUint64(AMOUNT_OFFSET))
         );
-        Outcome outcome = _transferTokens(recipient, asset, amount, TRANSFER_GAS);
+        bytes32 sender = receipt.readWord(SENDER_OFFSET);
+        Outcome outcome = _transferTokens(sender, recipient, asset, amount, ReserveAccess.SenderQuota, TRANSFER_GAS);
         if (outcome == Outcome.RateLimited) return false;
         if (outcome != Outcome.Paid) {
             Payment memory payment = Payment(recipient, asset, amount);
             parkedPayments[uint64(sequence)] = payment;
-            emit Parked(sequence, outcome, receipt.readWord(0), receipt.readWord(SENDER_OFFSET), payment);
+            emit Parked(sequence, outcome, receipt.readWord(0), sender, payment);
         }
         return true;
     }
 
-    function _payParked(uint64 sequence, address recipient) private nonReentrant {
+    function _payParked(uint64 sequence, address recipient, ReserveAccess access) private nonReentrant {
         _checkUsable();
         Payment memory payment = _removeParked(sequence);
         // A failure reverts, so the caller gains nothing by withholding gas.
-        Outcome outcome = _transferTokens(recipient, payment.asset, payment.amount, gasleft());
+        Outcome outcome = _transferTokens(0, recipient, payment.asset, payment.amount, access, gasleft());
         require(outcome == Outcome.Paid, StillUnpayable(outcome));
         emit Resolved(sequence, recipient);
     }
@@ -227,9 +248,11 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
     }
 
     function _transferTokens(
+        bytes32 sender,
         address recipient,
         uint16 asset,
         uint256 amount,
+        ReserveAccess access,
         uint256 gasLimit
     ) private returns (Outcome) {
         Asset storage record = assets[asset];
@@ -244,13 +267,37 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
             uint256 scale = 10 ** uint256(decimalShift < 0 ? -decimalShift : decimalShift);
             if (decimalShift < 0 && amount % scale != 0) return Outcome.InexactAmount;
             Window storage window = _windows[asset];
-            if (window.advanceWindow(PERIOD_S) + amount > limit) return Outcome.RateLimited;
+            uint256 totalAmount = window.advanceWindow(PERIOD_S) + amount;
+            if (totalAmount > limit - limit / RESERVE_DIVISOR) {
+                // A payment that waits at the limit is processed again, so it uses no quota yet.
+                bool isWaiting = totalAmount > limit;
+                if (access != ReserveAccess.Full) {
+                    uint256 quota = access == ReserveAccess.None ? 0 : limit / SENDER_QUOTA_DIVISOR;
+                    if (!_useQuota(_reserveUsages[asset][sender], amount, quota, isWaiting)) {
+                        return Outcome.AboveSenderQuota;
+                    }
+                }
+                if (isWaiting) return Outcome.RateLimited;
+            }
             if (!_callTransfer(token, recipient, decimalShift < 0 ? amount / scale : amount * scale, gasLimit)) {
                 return Outcome.TransferFailed;
             }
             window.addAmount(uint64(amount));
         }
         return Outcome.Paid;
+    }
+
+    /// @dev It returns whether `amount` fits what `usage` leaves of `quota`, and then adds it, unless `isWaiting`.
+    function _useQuota(
+        ReserveUsage storage usage,
+        uint256 amount,
+        uint256 quota,
+        bool isWaiting
+    ) private returns (bool isWithinQuota) {
+        uint256 periodIndex = block.timestamp / PERIOD_S;
+        if (usage.periodIndex == periodIndex) amount += usage.amount;
+        isWithinQuota = amount <= quota;
+        if (isWithinQuota && !isWaiting) (usage.periodIndex, usage.amount) = (uint64(periodIndex), uint64(amount));
     }
 
     /// @dev `SafeERC20.trySafeTransfer` with a gas limit, which that library does not offer.

@@ -8,11 +8,10 @@ that, and stayed stalled.
 **Cause.** It recorded each offer before the node had accepted it, so the next attempt outbid a transaction that did not
 exist.
 
-**Fix.** An offer is recorded after acceptance, or after a refusal whose message is about the fee or a known transaction. Any
-other refusal clears it. A failed poll for the receipt had the same effect as a refusal, and now continues until the
+**Fix.** Fees rise only above [a transaction that the node holds](../relayer-transactions.md). A first fix still recorded offers that were
+refused as underpriced, which compounded the priority fee. A failed poll for the receipt had the same effect as a refusal, and now continues until the
 replacement timeout.
 
-**Cost.** JSON-RPC has no error code for these refusals, so the relayer matches five phrases. After an unrelated failure, it
-climbs again from the market price to a stuck transaction's fee.
+**Cost.** JSON-RPC has no error code for these refusals, so the relayer matches five phrases.
 
 **Test.** `evm_refused_transactions_do_not_raise_the_fee`.

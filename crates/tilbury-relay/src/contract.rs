@@ -7,3 +7,9 @@ alloy::sol!(
     TilburyBridge,
     "artifacts/TilburyBridge.json"
 );
+
+alloy::sol!(
+    #[sol(rpc, all_derives)]
+    ParkedPaymentReader,
+    "artifacts/ParkedPaymentReader.json"
+);

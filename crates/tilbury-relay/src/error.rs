@@ -1,5 +1,6 @@
 //! The reasons for which a step of a relayer fails.
 
+use alloy::primitives::TxHash;
 use tilbury_client::GatewayError;
 use tilbury_types::{Height, Term};
 
@@ -12,6 +13,12 @@ pub enum RelayError {
     /// The contract refuses the call.
     #[error("the contract refuses the call: {0}")]
     Reverted(String),
+    /// The cause of a parked payment has not ended.
+    #[error("the contract cannot pay the parked payment: {0}")]
+    Unpayable(&'static str),
+    /// A transaction was mined, and has reverted.
+    #[error("transaction {0} has failed")]
+    Failed(TxHash),
     /// A simulation has failed without a verdict of the contract, for example above the block gas limit.
     #[error("the simulation fails: {0}")]
     SimulationFailed(String),
@@ -22,6 +29,31 @@ pub enum RelayError {
         nonce: u64,
         /// Its fee, in wei.
         max_fee_per_gas: u128,
+    },
+    /// The account has a transaction that this process did not send, and must not replace.
+    #[error(
+        "the account has a pending transaction with nonce {nonce} that this process did not send: wait until it is \
+         mined, or replace it in the wallet that sent it"
+    )]
+    ForeignTransaction {
+        /// Its nonce.
+        nonce: u64,
+    },
+    /// A transaction was not mined within the confirmation timeout, and can still be mined.
+    #[error("the outcome is unknown: one of the transactions {hashes:?}, with nonce {nonce}, can still be mined")]
+    UnknownOutcome {
+        /// Its nonce.
+        nonce: u64,
+        /// Its hash, and those of its replacements.
+        hashes: Vec<TxHash>,
+    },
+    /// The transaction of an earlier process cannot be continued.
+    #[error("transaction {hash} cannot be resumed: {cause}")]
+    NotResumable {
+        /// Its hash.
+        hash: TxHash,
+        /// The reason.
+        cause: &'static str,
     },
     /// A gateway is unreachable, or has refused a request.
     #[error(transparent)]

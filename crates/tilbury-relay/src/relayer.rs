@@ -1,11 +1,10 @@
-//! The order in which a relayer serves the contract: conflicts, payments, validator sets, and the trusting period.
+//! The order in which a relayer serves the contract: conflicts, parked and new payments, validator sets, and the trusting period.
 
 use std::sync::Arc;
 
-use alloy::primitives::{Address, TxHash};
+use alloy::primitives::Address;
 use alloy::rpc::types::TransactionRequest;
 use alloy::sol_types::SolCall;
-use serde::Serialize;
 use tilbury_client::{Gateway, GatewayError, GatewayPool, get_unix_time_ms};
 use tilbury_types::{BlockId, FinalityProof, Height, Proof};
 
@@ -13,8 +12,9 @@ use crate::contract::TilburyBridge::submitProofCall;
 use crate::fork::{Claim, Fork, ForkCall};
 use crate::partner::RecoverySearch;
 use crate::planner::{ATTESTATION_DISTANCE, Planner};
+use crate::retries::Retries;
 use crate::views::{Source, Views};
-use crate::{BridgeState, Partner, RelayError};
+use crate::{BridgeState, Partner, RelayError, Step};
 
 /// Without payments, the contract is updated after this fraction of the trusting period.
 const REFRESH_DIVISOR: u64 = 4;
@@ -22,20 +22,9 @@ const REFRESH_DIVISOR: u64 = 4;
 const MIN_REFRESH_GAIN_DIVISOR: u64 = 64;
 /// Maximum number of payments in one transaction. If every transfer consumes its gas limit, they still fit in the
 /// 2^24 gas that EIP-7825 allows.
-const MAX_BATCH_PAYMENT_COUNT: u64 = 32;
+pub(crate) const MAX_BATCH_PAYMENT_COUNT: u64 = 32;
 /// Age of a gateway's head, in slots, above which the relayer no longer waits for a block to record its attestation.
 const HALT_SLOT_COUNT: u64 = 8;
-
-/// A mined transaction of a relayer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Step {
-    /// `conflict`, `set_change`, `payout` or `refresh`.
-    pub kind: &'static str,
-    /// The transaction.
-    pub transaction: TxHash,
-    /// The gas that it used.
-    pub gas_used: u64,
-}
 
 /// A relayer of one contract.
 pub struct Relayer {
@@ -49,6 +38,7 @@ pub struct Relayer {
     recovery_search: RecoverySearch,
     /// For each gateway, the number of payments in its next batch. It is halved when a batch is too slow or too large.
     batch_sizes: Vec<u64>,
+    retries: Retries,
     step_count: usize,
 }
 
@@ -64,6 +54,7 @@ impl Relayer {
             recovery_search: RecoverySearch::default(),
             pool,
             batch_sizes,
+            retries: Retries::default(),
             step_count: 0,
         }
     }
@@ -126,6 +117,15 @@ impl Relayer {
         // The chain of a gateway that is behind the contract was not compared with the contract's.
         if source.head.get_proven_header().height < state.finalized.height {
             return Ok(None);
+        }
+        // Parked payments are older than the next ones. Their retries do not refresh the contract.
+        if !is_refresh_due(state, &source.head) {
+            match self.retries.retry_next_payment(&mut self.partner, self.contract, state.next_sequence).await {
+                Ok(Some(receipt)) => return Ok(Some(Step::from_receipt("retry", self.contract, &receipt))),
+                Ok(None) => {}
+                Err(cause @ RelayError::NotMined { .. }) => return Err(cause),
+                Err(cause) => tracing::warn!(%cause, "retry of a parked payment failed"),
+            }
         }
         let result = self.relay_payments(&planner, &source, self.batch_sizes[index]).await;
         self.adjust_batch_size(index, &result);
@@ -239,8 +239,8 @@ impl Relayer {
     }
 
     async fn send_call(&mut self, kind: &'static str, calldata: Vec<u8>) -> Result<Option<Step>, RelayError> {
-        let receipt = self.partner.send_transaction(self.build_request(calldata)).await?;
-        Ok(Some(Step { kind, transaction: receipt.transaction_hash, gas_used: receipt.gas_used }))
+        let receipt = self.partner.send_relayer_transaction(self.contract, self.build_request(calldata)).await?;
+        Ok(Some(Step::from_receipt(kind, self.contract, &receipt)))
     }
 }
 

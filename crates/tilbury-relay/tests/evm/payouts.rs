@@ -16,6 +16,12 @@ fn build_valid_payment(sequence: u64, amount: u64) -> Receipt {
     build_payment(sequence, 0, amount, &RECIPIENT.to_string())
 }
 
+/// Returns a payment of a new sender's whole quota.
+fn build_quota_payment(sequence: u64) -> Receipt {
+    let receipt = build_valid_payment(sequence, LIMIT / 100);
+    Receipt { sender: Address(receipt.id.0), ..receipt }
+}
+
 #[tokio::test]
 #[ignore = "needs anvil"]
 async fn evm_forged_replayed_and_out_of_order_payments_revert() {
@@ -117,7 +123,7 @@ async fn evm_parks_what_it_cannot_pay_and_resolves_each_once() {
     assert_eq!(fetch_balance(&coarse_token, RECIPIENT).await, 3);
 
     let retry = retryPaymentCall { sequence: 5 };
-    assert_eq!(get_error_name(fixture.send_call(&retry).await), "StillUnpayable");
+    assert_eq!(get_error_name(fixture.send_call(&retry).await), "TransferFailed");
     fixture.admin.send_transaction(token.setBlocked(blocked, false).into_transaction_request()).await.unwrap();
     fixture.send_call(&retry).await.unwrap();
     let (redirect, cancel) =
@@ -139,7 +145,9 @@ async fn evm_rate_limit_delays_a_payment_and_little_gas_does_not_park_it() {
     let token = fixture.add_token(0, 2).await;
     let now_s = tilbury_client::get_unix_time_ms() / 1000;
     fixture.advance_time(PERIOD_S - now_s % PERIOD_S + PERIOD_S / 2).await;
-    let call = fixture.append_payments(vec![build_valid_payment(1, LIMIT), build_valid_payment(2, 1)], &[0, 1]);
+    let mut receipts = vec![build_valid_payment(1, LIMIT * 3 / 4)];
+    receipts.extend((2..=26).map(build_quota_payment).chain([build_valid_payment(27, 1)]));
+    let call = fixture.append_payments(receipts, &Vec::from_iter(0..27));
     let error = fixture.relayer.get_provider().call(fixture.build_request(&call).gas_limit(500_000)).await.unwrap_err();
     let cause = error.as_error_resp().unwrap().as_decoded_error();
     assert_eq!(cause, Some(tilbury_relay::contract::TilburyBridge::InsufficientGas));
@@ -159,12 +167,12 @@ async fn evm_rate_limit_delays_a_payment_and_little_gas_does_not_park_it() {
 async fn evm_each_payout_leaves_the_window_of_the_rate_limit_at_its_own_time() {
     let mut fixture = Fixture::create().await;
     fixture.add_token(0, 2).await;
-    let receipts = (1..=8).map(|sequence| build_valid_payment(sequence, LIMIT / 2)).collect();
-    let first_call = fixture.append_payments(receipts, &[0]);
+    let receipts = (1..=400).map(build_quota_payment).collect();
+    let first_call = fixture.append_payments(receipts, &Vec::from_iter(0..50));
     fixture.send_call(&first_call).await.unwrap();
-    let call = build_payout(&fixture.chain, fixture.chain.prove_finality(Height(1)), &Vec::from_iter(0..8));
+    let call = build_payout(&fixture.chain, fixture.chain.prove_finality(Height(1)), &Vec::from_iter(0..400));
     // The last pause is a multiple of the window's length.
-    for (period_tenths, next_sequence) in [(6, 3), (6, 4), (6, 5), (6, 6), (160, 8)] {
+    for (period_tenths, next_sequence) in [(6, 101), (6, 151), (6, 201), (6, 251), (160, 351)] {
         fixture.advance_time(PERIOD_S * period_tenths / 10).await;
         fixture.send_call(&call).await.unwrap();
         assert_eq!(fixture.fetch_state().await.next_sequence, next_sequence);
@@ -199,16 +207,40 @@ async fn evm_retry_pays_a_transfer_that_needs_more_gas_than_a_batch_gives_it() {
 
 #[tokio::test]
 #[ignore = "needs anvil"]
-#[should_panic(expected = "known issue: one sender's payment of the limit delays all others")]
-async fn known_issue_evm_one_sender_can_exhaust_the_rate_limit() {
+async fn evm_one_sender_cannot_exhaust_the_rate_limit() {
     let mut fixture = Fixture::create().await;
     let token = fixture.add_token(0, 2).await;
     let own_payment = build_payment(1, 0, LIMIT, &EvmAddress::repeat_byte(7).to_string());
     let other_payment = Receipt { sender: Address([9; 32]), ..build_valid_payment(2, 1) };
     let call = fixture.append_payments(vec![own_payment, other_payment], &[0, 1]);
     fixture.send_call(&call).await.unwrap();
-    let balance = fetch_balance(&token, RECIPIENT).await;
-    assert_eq!(balance, 1, "known issue: one sender's payment of the limit delays all others");
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, 1);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_sender_takes_only_its_quota_from_the_reserve_by_split_payments_and_retries() {
+    let mut fixture = Fixture::create().await;
+    let token = fixture.add_token(0, 2).await;
+    let amounts = [LIMIT * 3 / 4, LIMIT / 200, LIMIT / 200, 1, 2];
+    let mut receipts: Vec<_> =
+        (1..).zip(amounts).map(|(sequence, amount)| build_valid_payment(sequence, amount)).collect();
+    receipts.push(build_quota_payment(6));
+    let call = fixture.append_payments(receipts, &Vec::from_iter(0..6));
+    fixture.send_call(&call).await.unwrap();
+    let paid_amount = u128::from(LIMIT) * 77 / 100;
+    assert_eq!((fetch_balance(&token, RECIPIENT).await, fixture.fetch_state().await.next_sequence), (paid_amount, 7));
+    let retry = retryPaymentCall { sequence: 4 };
+    assert_eq!(get_error_name(fixture.send_call(&retry).await), "AboveSenderQuota");
+    fixture.send_as_admin(&redirectPaymentCall { sequence: 5, recipient: RECIPIENT }).await.unwrap();
+    fixture.advance_time(PERIOD_S * 16 / 15).await;
+    fixture.send_call(&retry).await.unwrap();
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, paid_amount + 3);
+
+    let receipts = vec![build_valid_payment(7, LIMIT * 3 / 4 - 1), build_valid_payment(8, LIMIT / 100)];
+    let call = fixture.append_payments(receipts, &[0, 1]);
+    fixture.send_call(&call).await.unwrap();
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, paid_amount + 2 + u128::from(LIMIT) * 76 / 100);
 }
 
 #[tokio::test]

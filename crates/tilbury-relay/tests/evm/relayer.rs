@@ -31,7 +31,7 @@ struct Setup {
     relayer: Relayer,
 }
 
-fn create_relayer(fixture: &Fixture, gateways: &[MockGateway]) -> Relayer {
+pub(crate) fn create_relayer(fixture: &Fixture, gateways: &[MockGateway]) -> Relayer {
     create_relayer_with_partner(connect_partner(&fixture.node, 1), fixture, gateways)
 }
 
@@ -63,7 +63,7 @@ fn append_block_at(chain: &mut TestChain, time_ms: u64) {
 }
 
 /// Runs `step_count` steps, and returns the kinds of the mined transactions.
-async fn run_steps(relayer: &mut Relayer, step_count: usize) -> Vec<&'static str> {
+pub(crate) async fn run_steps(relayer: &mut Relayer, step_count: usize) -> Vec<&'static str> {
     let mut kinds = Vec::new();
     for _ in 0..step_count {
         let step = relayer.run_step().await.inspect_err(|cause| println!("{cause}"));
@@ -346,7 +346,11 @@ async fn evm_gateway_that_withholds_handoffs_causes_one_set_change_for_a_waiting
 #[tokio::test]
 #[ignore = "needs anvil"]
 async fn evm_relayer_refuses_a_padded_proof_that_the_rate_limit_hides_from_the_contract() {
-    let Setup { fixture: _fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    let Setup { mut fixture, mut lane, gateways, .. } = create_setup().await;
+    // In this contract, one payment can use the whole limit.
+    fixture.replace_bridge(&read_released_bytecode(), 1, &lane.chain.create_client()).await;
+    fixture.add_token(0, 2).await;
+    let mut relayer = create_relayer(&fixture, &gateways);
     (0..3).for_each(|_| append_payment(&mut lane, LIMIT));
     lane.chain.extend_to(Height(7));
     gateways[0].set_handler(move |url| {

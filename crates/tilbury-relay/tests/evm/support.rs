@@ -25,19 +25,25 @@ pub(crate) fn connect_partner(node: &EvmNode, account_index: usize) -> Partner {
 }
 
 pub(crate) fn create_partner(url: &str, key: &str) -> Partner {
-    Partner::new(PartnerConfig {
+    Partner::new(build_partner_config(url, key))
+}
+
+pub(crate) fn build_partner_config(url: &str, key: &str) -> PartnerConfig {
+    PartnerConfig {
         url: url.parse().unwrap(),
         client: alloy::transports::http::reqwest::Client::builder().no_proxy().build().unwrap(),
         signer: key.parse().unwrap(),
         max_fee_per_gas: u128::MAX,
         replacement_timeout: Duration::from_secs(120),
-    })
+        confirmation_timeout: Duration::from_secs(120),
+    }
 }
 
 /// Returns the name of the contract's error.
 pub(crate) fn get_error_name<T: std::fmt::Debug>(result: Result<T, RelayError>) -> String {
     match result {
         Err(RelayError::Reverted(cause)) => cause.split('(').next().unwrap().into(),
+        Err(RelayError::Unpayable(cause)) => cause.into(),
         other => panic!("expected a revert, got {other:?}"),
     }
 }
@@ -54,6 +60,11 @@ pub(crate) fn build_payment(incoming_sequence: u64, asset: u16, amount: u64, par
         code: ResultCode::SUCCESS,
         detail: ReceiptDetail::Transfer { transfer, incoming_sequence },
     }
+}
+
+/// Returns the bytecode of the contract of version 0.3.0.
+pub(crate) fn read_released_bytecode() -> Vec<u8> {
+    hex::decode(include_str!("../fixtures/bridge-e9de842.hex").trim()).unwrap()
 }
 
 /// The chain has 45 seats and 12-block epochs, and began 10 minutes ago.

@@ -1,17 +1,20 @@
 //! `tilbury relay`: deploys, administers and serves the bridge contract on an EVM chain.
 
+use std::fmt::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use alloy::primitives::Address as EvmAddress;
+use alloy::primitives::{Address as EvmAddress, TxHash};
 use alloy::transports::http::reqwest::{Client, ClientBuilder};
 use anyhow::{Context, anyhow, ensure};
-use serde_json::json;
-use tilbury_client::{GatewayPool, QueryClient, QueryConfig, read_small_file};
+use serde_json::{Value, json};
+use tilbury_client::{GatewayPool, read_small_file};
 use tilbury_consumer::read_light_client;
-use tilbury_light::{LightClient, VerifiedAccount};
-use tilbury_relay::{BridgeConfig, Partner, PartnerConfig, Relayer, deploy_bridge, set_asset, trust_header};
+use tilbury_relay::{
+    BridgeConfig, BridgeState, ParkedPayment, Partner, PartnerConfig, RelayError, Relayer, check_first_sequence,
+    deploy_bridge, fetch_first_sequence, set_asset, trust_header,
+};
 use tilbury_types::{Address, Lane};
 
 use super::client_arguments::{GatewayArguments, GenesisArguments, create_lane_parser, create_runtime};
@@ -22,6 +25,7 @@ const WEI_PER_GWEI: u128 = 1_000_000_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// It is divided among the addresses of a host name, so that a dead one leaves time for the next.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const SAME_COMMAND: &str = "this command again";
 
 /// Deploy and serve the contract that pays out a lane's final payments on an EVM chain.
 #[derive(clap::Args)]
@@ -53,6 +57,8 @@ enum Command {
     Deploy {
         #[command(flatten)]
         partner: PartnerArguments,
+        #[command(flatten)]
+        transaction: TransactionArguments,
         /// A state file that `tilbury light sync` has brought up to date.
         #[arg(long, value_name = "FILE")]
         state: PathBuf,
@@ -62,9 +68,8 @@ enum Command {
         /// The lane of that account. No other bridge may pay it out.
         #[arg(long, default_value = "0", value_parser = create_lane_parser())]
         lane: Lane,
-        /// The first payment to pay out: 1 for a new lane, and otherwise the one after the last that was paid.
-        #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
-        first_sequence: u64,
+        #[command(flatten)]
+        start: StartArguments,
         /// A gateway that proves the payments before a --first-sequence above 1. Repeat it for failover.
         #[arg(long = "gateway", value_name = "URL", value_delimiter = ',')]
         gateway_urls: Vec<String>,
@@ -79,6 +84,8 @@ enum Command {
         #[command(flatten)]
         target: ContractArguments,
         #[command(flatten)]
+        transaction: TransactionArguments,
+        #[command(flatten)]
         genesis: GenesisArguments,
         /// The asset's code.
         #[arg(long)]
@@ -86,7 +93,7 @@ enum Command {
         /// The token's contract.
         #[arg(long, value_parser = parse_evm_address)]
         token: EvmAddress,
-        /// The most that is paid in any period. A single payment above it is parked.
+        /// The most that is paid in any period. Its last quarter is reserved for at most 1% per sender.
         #[arg(long, value_name = "AMOUNT")]
         limit: String,
     },
@@ -97,6 +104,8 @@ enum Command {
     Trust {
         #[command(flatten)]
         target: ContractArguments,
+        #[command(flatten)]
+        transaction: TransactionArguments,
         /// A state file that follows the true chain.
         #[arg(long, value_name = "FILE")]
         state: PathBuf,
@@ -104,7 +113,7 @@ enum Command {
         #[arg(long)]
         allow_lower_height: bool,
     },
-    /// Show what the contract trusts, and its next sequence number.
+    /// Show what the contract trusts, its next sequence number, and its parked payments.
     #[command(after_help = "Example:\n  tilbury relay status --rpc-url URL --key relayer.key --contract 0x...")]
     Status {
         #[command(flatten)]
@@ -129,6 +138,27 @@ struct PartnerArguments {
 }
 
 #[derive(clap::Args)]
+struct TransactionArguments {
+    /// Time after which the outcome of a transaction that is not mined is reported as unknown.
+    #[arg(long, default_value_t = 600)]
+    timeout_s: u64,
+    /// Continue the transaction of an interrupted or timed-out run with the same arguments, and send no second one.
+    #[arg(long, value_name = "HASH")]
+    resume: Option<TxHash>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct StartArguments {
+    /// The first payment to pay out: 1 for a new lane, and otherwise the one after the last that `tilbury bridge` paid.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    first_sequence: Option<u64>,
+    /// The frozen contract that has paid the lane so far. The new one continues at its next payment.
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_evm_address)]
+    previous_contract: Option<EvmAddress>,
+}
+
+#[derive(clap::Args)]
 struct ContractArguments {
     #[command(flatten)]
     partner: PartnerArguments,
@@ -147,17 +177,33 @@ fn create_client_builder() -> ClientBuilder {
 
 impl PartnerArguments {
     fn create_partner(&self) -> anyhow::Result<Partner> {
+        self.create_config().map(Partner::new)
+    }
+
+    fn create_config(&self) -> anyhow::Result<PartnerConfig> {
         let (path, content) = (self.key.display(), read_small_file(&self.key)?);
         let mode = std::fs::metadata(&self.key)?.permissions().mode();
         ensure!(mode & 0o077 == 0, "{path} is accessible to other users; set its mode with chmod 600");
         let signer = String::from_utf8_lossy(&content).trim().parse();
-        Ok(Partner::new(PartnerConfig {
+        Ok(PartnerConfig {
             url: self.rpc_url.parse().context("--rpc-url is not a URL")?,
             client: create_client_builder().build()?,
             signer: signer.map_err(|_| anyhow!("{path} does not hold a private key of 64 hexadecimal digits"))?,
             max_fee_per_gas: u128::from(self.max_fee_gwei) * WEI_PER_GWEI,
             replacement_timeout: Duration::from_millis(self.replacement_timeout_ms),
-        }))
+            confirmation_timeout: Duration::MAX,
+        })
+    }
+}
+
+impl TransactionArguments {
+    fn create_partner(&self, arguments: &PartnerArguments) -> anyhow::Result<Partner> {
+        let confirmation_timeout = Duration::from_secs(self.timeout_s);
+        let mut partner = Partner::new(PartnerConfig { confirmation_timeout, ..arguments.create_config()? });
+        if let Some(hash) = self.resume {
+            partner.resume_transaction(hash);
+        }
+        Ok(partner)
     }
 }
 
@@ -173,17 +219,33 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
             let relayer = Relayer::new(partner, target.contract, gateways.create_pool()?);
             return run_relayer(relayer, Duration::from_millis(poll_interval_ms), output).await;
         }
-        Command::Deploy { partner, state, address, lane, first_sequence, gateway_urls, period_s } => {
-            let (mut partner, client) = (partner.create_partner()?, read_light_client(&state)?);
-            let config = BridgeConfig { account: address, lane, first_sequence, period_s };
-            check_first_sequence(&config, &client, &gateway_urls).await?;
-            let contract = deploy_bridge(&mut partner, client.get_chain_id(), client.get_parameters(), config).await?;
+        Command::Deploy { partner, transaction, state, address, lane, start, gateway_urls, period_s } => {
+            // The state's height bounds the earlier payments, so it is read before a key that can block.
+            let client = read_light_client(&state)?;
+            let mut partner = transaction.create_partner(&partner)?;
+            let mut config =
+                BridgeConfig { account: address, lane, first_sequence: start.first_sequence.unwrap_or(1), period_s };
+            if let Some(contract) = start.previous_contract {
+                config.first_sequence =
+                    fetch_first_sequence(&partner, contract, (*client.get_chain_id(), address, lane)).await?;
+            } else if config.first_sequence > 1 {
+                ensure!(
+                    !gateway_urls.is_empty(),
+                    "--first-sequence {} needs a --gateway that proves the earlier payments",
+                    config.first_sequence
+                );
+                check_first_sequence(&config, &client, GatewayPool::new(&gateway_urls)?).await?;
+            }
+            let contract = (deploy_bridge(&mut partner, client.get_chain_id(), client.get_parameters(), config).await)
+                .map_err(|error| add_resume_hint(error, SAME_COMMAND))?;
             (trust_header(&mut partner, contract, &client).await)
+                .map_err(|error| add_resume_hint(error, "that command"))
                 .with_context(|| format!("contract {contract} is deployed; start it with `tilbury relay trust`"))?;
             (partner, contract)
         }
-        Command::SetAsset { target, genesis, asset, token, limit } => {
-            let (mut partner, (genesis, assets)) = (target.partner.create_partner()?, genesis.read_chain()?);
+        Command::SetAsset { target, transaction, genesis, asset, token, limit } => {
+            let (mut partner, (genesis, assets)) =
+                (transaction.create_partner(&target.partner)?, genesis.read_chain()?);
             let chain_id = partner.fetch_state(target.contract).await?.chain_id;
             ensure!(chain_id == genesis.compute_chain_id(), "--genesis is not that of the contract's chain {chain_id}");
             let (asset, limit) = assets.parse_price(Some(&asset), &limit).context("invalid --asset or --limit")?;
@@ -194,11 +256,12 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
                 token,
                 limit,
             )
-            .await?;
+            .await
+            .map_err(|error| add_resume_hint(error, SAME_COMMAND))?;
             (partner, target.contract)
         }
-        Command::Trust { target, state, allow_lower_height } => {
-            let (mut partner, client) = (target.partner.create_partner()?, read_light_client(&state)?);
+        Command::Trust { target, transaction, state, allow_lower_height } => {
+            let (mut partner, client) = (transaction.create_partner(&target.partner)?, read_light_client(&state)?);
             let (height, contract_height) =
                 (client.get_finalized_height(), partner.fetch_state(target.contract).await?.finalized.height);
             ensure!(
@@ -206,60 +269,63 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
                 "--state has height {height}, below the contract's {contract_height}: run `tilbury light sync`, or \
                  pass --allow-lower-height if the contract has followed a false chain"
             );
-            trust_header(&mut partner, target.contract, &client).await?;
+            trust_header(&mut partner, target.contract, &client)
+                .await
+                .map_err(|error| add_resume_hint(error, SAME_COMMAND))?;
             (partner, target.contract)
         }
-        Command::Status { target } => (target.partner.create_partner()?, target.contract),
+        Command::Status { target } => {
+            return print_status(&target.partner.create_partner()?, target.contract, output).await;
+        }
     };
-    let state = partner.fetch_state(contract).await?;
+    let state = (partner.fetch_state(contract).await)
+        .with_context(|| format!("the transaction has succeeded, but contract {contract} cannot be read"))?;
+    let (view, text) = describe_state(contract, &state);
+    output.print_result(&view, text)
+}
+
+/// Adds the command that continues the transaction to an error that reports an unknown outcome.
+fn add_resume_hint(error: RelayError, command: &str) -> anyhow::Error {
+    match &error {
+        RelayError::UnknownOutcome { hashes, .. } if let Some(hash) = hashes.last() => {
+            anyhow!("{error}; to continue, run {command} with --resume {hash}")
+        }
+        _ => error.into(),
+    }
+}
+
+fn describe_state(contract: EvmAddress, state: &BridgeState) -> (Value, String) {
     let (status, height) = (state.get_unusable_cause().unwrap_or("usable"), state.finalized.height);
     let view = json!({
         "contract": contract, "status": status, "chain_id": state.chain_id, "address": state.account, "lane": state.lane,
         "finalized_height": height, "finalized_hash": state.finalized.hash, "next_sequence": state.next_sequence,
     });
-    output.print_result(
-        &view,
-        format!("contract {contract} is {status} at height {height}; next payment {}", state.next_sequence),
-    )
+    (view, format!("contract {contract} is {status} at height {height}; next payment {}", state.next_sequence))
 }
 
-/// Checks that the payments before `config.first_sequence` exist. The contract would otherwise skip future ones.
-async fn check_first_sequence(
-    config: &BridgeConfig,
-    client: &LightClient,
-    gateway_urls: &[String],
-) -> anyhow::Result<()> {
-    let BridgeConfig { account, lane, first_sequence, .. } = *config;
-    if first_sequence == 1 {
-        return Ok(());
+async fn print_status(partner: &Partner, contract: EvmAddress, output: Output) -> anyhow::Result<()> {
+    let state = partner.fetch_state(contract).await?;
+    let payments = partner.fetch_parked_payments(contract, state.next_sequence).await?;
+    let (mut view, mut text) = describe_state(contract, &state);
+    write!(text, "; {} parked", payments.len())?;
+    let mut payment_views = Vec::new();
+    for ParkedPayment { sequence, recipient, asset, amount } in payments {
+        let cause = partner.fetch_parking_cause(contract, sequence).await?;
+        let verdict = cause.as_deref().unwrap_or("payable");
+        write!(text, "\n  #{sequence}: {amount} base units of asset {} to {recipient}: {verdict}", asset.0)?;
+        payment_views.push(json!({
+            "sequence": sequence, "recipient": recipient, "asset_id": asset, "base_units": amount, "cause": cause,
+        }));
     }
-    ensure!(
-        !gateway_urls.is_empty(),
-        "--first-sequence {first_sequence} needs a --gateway that proves the earlier payments"
-    );
-    let pool = GatewayPool::new(gateway_urls)?;
-    let create_query = |config| QueryClient::new(pool.clone(), client.clone(), config);
-    let count_payments =
-        |account: VerifiedAccount| account.get_record().map_or(0, |record| record.get_incoming_sequence(lane));
-    // An old counter is a lower bound, so a lane can also move during a halt.
-    let max_staleness = Duration::from_millis(client.get_parameters().trusting_period_ms);
-    let mut query = create_query(QueryConfig { max_staleness, ..QueryConfig::default() });
-    let mut payment_count = count_payments(query.fetch_account(&account).await?.0);
-    if payment_count + 1 < first_sequence {
-        payment_count = count_payments(create_query(QueryConfig::default()).fetch_settled_account(&account).await?.0);
-    }
-    ensure!(
-        payment_count + 1 >= first_sequence,
-        "lane {lane} has {payment_count} payments, so a contract with --first-sequence {first_sequence} would skip future ones"
-    );
-    Ok(())
+    view["parked"] = payment_views.into();
+    output.print_result(&view, text)
 }
 
 async fn run_relayer(mut relayer: Relayer, poll_interval: Duration, output: Output) -> anyhow::Result<()> {
     loop {
         match relayer.run_step().await {
             Ok(Some(step)) => {
-                output.print_result(&step, format!("{}: {}, {} gas", step.kind, step.transaction, step.gas_used))?;
+                output.print_result(&step, step.to_string())?;
                 continue;
             }
             Ok(None) => {}

@@ -113,10 +113,17 @@ fn evm_balances_equal_the_payments_across_kills_a_second_relayer_a_stuck_transac
     let administrator = node.keys[0].parse::<PrivateKeySigner>().unwrap().address();
     let data = alloy::hex::encode_prefixed(&alloy::primitives::keccak256("freezeClient()")[..4]);
     call_node("eth_sendTransactionSync", json!([{"from": administrator, "to": contract, "data": data}]));
+    let move_command =
+        format!("relay deploy {} --previous-contract {contract}", arguments.split(" --first").next().unwrap());
+    assert_eq!(workspace.run_command(&move_command)[0]["next_sequence"], status["next_sequence"]);
+    assert!(
+        workspace.run_failing_command(&format!("{move_command} --lane 1")).contains("another chain, account or lane")
+    );
     let trust_command = format!("relay trust {} --state light.state", format_target(0));
     assert!(workspace.run_failing_command(&trust_command).contains("--state has height 0, below"));
     drop(relayers);
     assert_eq!(workspace.run_command(&format!("{trust_command} --allow-lower-height"))[0]["status"], "usable");
+    assert!(workspace.run_failing_command(&move_command).contains("is not frozen"));
 
     let next_sequence = u64::from(ROUND_COUNT) * u64::from(ROW_COUNT) + 1;
     let deploy_command = format!("relay deploy {}", arguments.strip_suffix(" 1").unwrap());
@@ -125,9 +132,17 @@ fn evm_balances_equal_the_payments_across_kills_a_second_relayer_a_stuck_transac
     let gateway = gateways.split(',').next().unwrap();
     let next_command = format!("{deploy_command} {} {gateway}", next_sequence + 1);
     assert!(workspace.run_failing_command(&next_command).contains("would skip future ones"));
-    let payment = format!("--key payer.key --to {bridge_address} --asset USD --amount 1 --finality commit");
+    let payment = format!("--key payer.key --to {bridge_address} --asset USD --amount 1");
     workspace.run_command(&format!("transfer --genesis genesis.json {gateway} {payment}"));
+    assert!(workspace.run_failing_command(&next_command).contains("would skip future ones"));
+    workspace.run_command(&format!("light sync --state light.state {gateway}"));
     assert_eq!(workspace.run_command(&next_command)[0]["next_sequence"], next_sequence + 1);
+
+    // That payment names no recipient.
+    let _relayer = start_relayer(1);
+    wait_until("the payment is parked", || fetch_status()["parked"] != json!([]));
+    let parked = &fetch_status()["parked"][0];
+    assert_eq!((&parked["sequence"], &parked["cause"]), (&json!(next_sequence), &json!("BadAddress")));
 }
 
 #[test]
@@ -145,8 +160,7 @@ fn error_does_not_show_the_access_key_of_the_rpc_url() {
 
 /// A FIFO as `--key` blocks the started command, without a timeout, until the payment is final.
 #[test]
-#[should_panic(expected = "known issue: a payment during the deployment confirms a high --first-sequence")]
-fn known_issue_payment_during_the_deployment_confirms_a_high_first_sequence() {
+fn payment_during_the_deployment_does_not_confirm_a_high_first_sequence() {
     let cluster = Cluster::start(16);
     let (workspace, gateways) = (&cluster.workspace, cluster.format_gateway_arguments());
     let (gateway, address) = (gateways.split(',').next().unwrap(), cluster.get_address(0));
@@ -174,5 +188,10 @@ fn known_issue_payment_during_the_deployment_confirms_a_high_first_sequence() {
         drop(fifo);
         deployment.join().unwrap()
     });
-    assert!(is_refused_after_payment, "known issue: a payment during the deployment confirms a high --first-sequence");
+    assert!(is_refused_after_payment);
+    wait_until("a state after the payment confirms the number", || {
+        assert!(is_refused("evm.key"));
+        workspace.run_command(&format!("light sync --state light.state {gateway}"));
+        !is_refused("evm.key")
+    });
 }

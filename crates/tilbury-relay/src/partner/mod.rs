@@ -1,24 +1,23 @@
-//! The partner chain: reading the contract, and getting transactions mined.
+//! The partner chain: reading the contract, and simulating calls.
+
+mod transactions;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use alloy::eips::BlockId as EvmBlockId;
-use alloy::eips::eip1559::Eip1559Estimation;
-use alloy::primitives::{Address, Bytes};
+use alloy::primitives::{Address, Bytes, TxHash};
 use alloy::providers::{DynProvider, Provider, ProviderBuilder};
-use alloy::rpc::types::{BlockOverrides, Header, TransactionReceipt, TransactionRequest};
+use alloy::rpc::types::{BlockOverrides, Header, TransactionRequest};
 use alloy::signers::local::PrivateKeySigner;
 use alloy::transports::http::reqwest::{Client, Url};
 use alloy::transports::{TransportError, TransportResult};
 use tilbury_types::{Address as Account, BlockId, ChainId, ChainParameters, Hash, Height, Lane, Term};
 
+use self::transactions::Submissions;
 use crate::RelayError;
 use crate::contract::TilburyBridge::{self, TilburyBridgeErrors};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Parts of the messages with which nodes refuse a transaction because of its fee, or of one that is pending.
-const FEE_REFUSALS: [&str; 5] = ["underpriced", "replace", "already known", "already imported", "known transaction"];
+use crate::parked::get_cause_name;
 
 /// How to reach the partner chain, and what to pay there.
 #[derive(Clone)]
@@ -33,6 +32,8 @@ pub struct PartnerConfig {
     pub max_fee_per_gas: u128,
     /// Time after which an unmined transaction is replaced by one with a higher fee.
     pub replacement_timeout: Duration,
+    /// Time after which [`Partner::send_transaction`] reports an unknown outcome.
+    pub confirmation_timeout: Duration,
 }
 
 /// What the contract trusts and has paid.
@@ -93,8 +94,10 @@ pub(crate) struct RecoverySearch {
 pub struct Partner {
     provider: DynProvider,
     config: PartnerConfig,
-    /// The nonce and the fees of the latest transaction that the node has accepted, or has refused for its fees.
-    last_offer: Option<(u64, Eip1559Estimation)>,
+    /// The latest transactions of a relayer.
+    relayer_submissions: Submissions,
+    /// The transaction that the next [`Partner::send_transaction`] continues.
+    resumed_hash: Option<TxHash>,
     /// Once a mined transaction has failed: the timestamp of the block with the latest one, and when it was read.
     clock_sample: Option<(u64, Instant)>,
 }
@@ -104,7 +107,7 @@ impl Partner {
     pub fn new(config: PartnerConfig) -> Self {
         let builder = ProviderBuilder::new().wallet(config.signer.clone());
         let provider = builder.connect_reqwest(config.client.clone(), config.url.clone()).erased();
-        Self { provider, config, last_offer: None, clock_sample: None }
+        Self { provider, config, relayer_submissions: Submissions::default(), resumed_hash: None, clock_sample: None }
     }
 
     /// Returns the provider, which signs with the configured account.
@@ -119,8 +122,12 @@ impl Partner {
 
     pub(crate) fn convert_error(&self, error: impl Into<alloy::contract::Error>) -> RelayError {
         let error = error.into();
-        if let Some(cause) = error.as_decoded_interface_error::<TilburyBridgeErrors>() {
-            return RelayError::Reverted(format!("{cause:?}"));
+        match error.as_decoded_interface_error::<TilburyBridgeErrors>() {
+            Some(TilburyBridgeErrors::StillUnpayable(error)) => {
+                return RelayError::Unpayable(get_cause_name(error.cause));
+            }
+            Some(cause) => return RelayError::Reverted(format!("{cause:?}")),
+            None => {}
         }
         let (message, url) = (error.to_string(), &self.config.url);
         let secrets = [url.password(), url.query(), Some(url.path()).filter(|path| *path != "/")];
@@ -246,91 +253,9 @@ impl Partner {
         let call = async |time| self.provider.call(request.clone()).latest().with_block_overrides_opt(time).await;
         self.run_simulation(&self.fetch_header(EvmBlockId::latest()).await?, call).await
     }
-
-    /// Simulates `request`, sends it, and waits until it is mined.
-    ///
-    /// It uses the account's first unmined nonce, so it replaces a transaction that is stuck, even an earlier process's.
-    ///
-    /// # Errors
-    /// Returns [`RelayError::Reverted`] or [`RelayError::SimulationFailed`] if the call fails, and
-    /// [`RelayError::NotMined`] or [`RelayError::Partner`] if the caller should try again. That attempt offers a higher
-    /// fee if it replaces a transaction.
-    pub async fn send_transaction(&mut self, request: TransactionRequest) -> Result<TransactionReceipt, RelayError> {
-        let (provider, sender) = (self.provider.clone(), self.get_sender());
-        let (request, latest) = (request.from(sender), self.fetch_header(EvmBlockId::latest()).await?);
-        let estimate_gas =
-            async |time| provider.estimate_gas(request.clone()).latest().with_block_overrides_opt(time).await;
-        let gas = self.run_simulation(&latest, estimate_gas).await?;
-        let prepare_offer = async {
-            let nonce = provider.get_transaction_count(sender).latest().await?;
-            TransportResult::Ok((nonce, provider.estimate_eip1559_fees().await?))
-        };
-        let (nonce, estimate) = prepare_offer.await.map_err(|error: TransportError| self.convert_error(error))?;
-        let replaced_fees = self.last_offer.take().filter(|offer| offer.0 == nonce).map(|offer| offer.1);
-        let fees = choose_fees(estimate, replaced_fees, self.config.max_fee_per_gas);
-        let request = (request.nonce(nonce).gas_limit((gas + gas / 8).min(latest.gas_limit.max(gas))))
-            .max_fee_per_gas(fees.max_fee_per_gas)
-            .max_priority_fee_per_gas(fees.max_priority_fee_per_gas);
-        let result = provider.send_transaction(request).await;
-        self.last_offer = result.as_ref().err().is_none_or(is_fee_refusal).then_some((nonce, fees));
-        let hash = *result.map_err(|error| self.convert_error(error))?.tx_hash();
-        let wait_until_mined = async {
-            loop {
-                // A failed request says nothing about the transaction, so it is no reason to replace it.
-                if let Ok(Some(receipt)) = provider.get_transaction_receipt(hash).await {
-                    return receipt;
-                }
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        };
-        let receipt = (tokio::time::timeout(self.config.replacement_timeout, wait_until_mined).await)
-            .map_err(|_| RelayError::NotMined { nonce, max_fee_per_gas: fees.max_fee_per_gas })?;
-        // A local clock that is ahead of the chain's would otherwise let the same transaction fail again.
-        if (!receipt.status() || self.clock_sample.is_some())
-            && let Some(hash) = receipt.block_hash
-            && let Ok(header) = self.fetch_header(hash.into()).await
-        {
-            self.clock_sample = Some((header.timestamp, Instant::now()));
-        }
-        if !receipt.status() {
-            return Err(RelayError::Reverted(format!("transaction {} has failed", receipt.transaction_hash)));
-        }
-        Ok(receipt)
-    }
 }
 
 fn is_answer(error: &alloy::contract::Error) -> bool {
     let alloy::contract::Error::TransportError(error) = error else { return false };
     error.is_error_resp() || error.as_transport_err().is_some_and(|kind| kind.is_http_error())
-}
-
-fn is_fee_refusal(error: &TransportError) -> bool {
-    let message = error.as_error_resp().map(|error| error.message.to_lowercase()).unwrap_or_default();
-    FEE_REFUSALS.iter().any(|part| message.contains(part))
-}
-
-/// Nodes accept a replacement only if both of its fees are at least 10% higher.
-fn choose_fees(estimate: Eip1559Estimation, replaced: Option<Eip1559Estimation>, limit: u128) -> Eip1559Estimation {
-    let choose_fee = |get_fee: fn(Eip1559Estimation) -> u128| {
-        let raised_fee = replaced.map_or(0, |replaced| get_fee(replaced).saturating_add(get_fee(replaced) / 4 + 1));
-        get_fee(estimate).max(raised_fee).min(limit)
-    };
-    Eip1559Estimation {
-        max_fee_per_gas: choose_fee(|fees| fees.max_fee_per_gas),
-        max_priority_fee_per_gas: choose_fee(|fees| fees.max_priority_fee_per_gas),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn replacement_raises_both_fees_up_to_the_limit() {
-        let build_fees =
-            |max_fee_per_gas, max_priority_fee_per_gas| Eip1559Estimation { max_fee_per_gas, max_priority_fee_per_gas };
-        assert_eq!(choose_fees(build_fees(100, 0), None, 1000), build_fees(100, 0));
-        assert_eq!(choose_fees(build_fees(90, 0), Some(build_fees(100, 0)), 1000), build_fees(126, 1));
-        assert_eq!(choose_fees(build_fees(2000, 40), Some(build_fees(100, 8)), 1000), build_fees(1000, 40));
-    }
 }
