@@ -31,7 +31,7 @@ mod subscription;
 
 pub use clock::get_unix_time_ms;
 pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, StorageError, describe_failures};
-pub use gateway::{Gateway, GatewayPool, ProbingResolver, limit_response_time};
+pub use gateway::{Gateway, GatewayPool, ProbingResolver, create_http_client_builder, limit_response_time};
 pub use invoice_error::InvoiceError;
 pub use payment_request::{PaymentRequest, PaymentRequestError};
 pub use query::{CatchUpStatistics, QueryClient, QueryConfig, ReceiptsResult, fetch_claim};

@@ -1,22 +1,21 @@
-//! Secret key files, which only their owner can read.
+//! Key files and other secrets. [`read_secret_file`] reads all of them.
 //!
 //! A key file is the JSON object `{"format_version": 1, "kind": ..., "secret": ...}`. `secret` is 64 hexadecimal
 //! digits: an Ed25519 seed for account and network keys, and a big-endian scalar for vote keys. No error message
 //! contains any part of a file.
 
+mod secret;
 #[cfg(feature = "pkcs11")]
 pub mod token;
 
-use std::fs::File;
-use std::io::{self, Read};
-use std::os::unix::fs::PermissionsExt;
+use std::io;
 use std::path::{Path, PathBuf};
 
+pub use secret::{SecretFileCause, SecretFileError, read_secret_file, resolve_secret_argument};
 use serde::{Deserialize, Serialize};
 use tilbury_types::{BlsSecretKey, Ed25519SecretKey};
 
 const FORMAT_VERSION: u16 = 1;
-const MAX_FILE_SIZE: u64 = 4096;
 
 /// What a key signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,12 +42,12 @@ pub struct KeyFileError {
 /// The cause of a [`KeyFileError`].
 #[derive(Debug, thiserror::Error)]
 pub enum KeyFileCause {
-    /// A system call failed.
+    /// The file cannot be written.
     #[error(transparent)]
     Io(#[from] io::Error),
-    /// Users other than the owner have access.
-    #[error("mode is {0:o}, which gives other users access; set it with chmod 600")]
-    Permissions(u32),
+    /// The file cannot be read, or other users have access.
+    #[error(transparent)]
+    Unreadable(#[from] SecretFileCause),
     /// The content is not a key of a supported format version.
     #[error("content is not a valid key of format_version {FORMAT_VERSION}")]
     Malformed,
@@ -85,6 +84,7 @@ struct KeyDocument {
 impl SecretKey {
     /// Generates a random key of `kind`.
     pub fn generate(kind: KeyKind) -> Self {
+        secret::disable_memory_dumps();
         match kind {
             KeyKind::Account => Self::Account(Ed25519SecretKey::from_seed(rand::random())),
             KeyKind::Vote => Self::Vote(BlsSecretKey::from_seed(rand::random())),
@@ -127,12 +127,7 @@ impl SecretKey {
     }
 
     fn read_document(path: &Path) -> Result<Self, KeyFileCause> {
-        let file = File::open(path)?;
-        let mode = file.metadata()?.permissions().mode() & 0o777;
-        if mode & 0o077 != 0 {
-            return Err(KeyFileCause::Permissions(mode));
-        }
-        let KeyDocument { kind, secret, .. } = serde_json::from_reader(io::BufReader::new(file.take(MAX_FILE_SIZE)))
+        let KeyDocument { kind, secret, .. } = serde_json::from_str(&secret::read_text(path)?)
             .ok()
             .filter(|document: &KeyDocument| document.format_version == FORMAT_VERSION)
             .ok_or(KeyFileCause::Malformed)?;
@@ -183,6 +178,8 @@ pub fn read_network_key(path: &Path) -> Result<Ed25519SecretKey, KeyFileError> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
 
     #[test]
@@ -205,6 +202,9 @@ mod tests {
         let cause = read_account_key(&path).unwrap_err().cause;
         assert!(matches!(cause, KeyFileCause::Kind { actual: KeyKind::Network, expected: KeyKind::Account }));
         std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o644)).unwrap();
-        assert!(matches!(read_network_key(&path).unwrap_err().cause, KeyFileCause::Permissions(0o644)));
+        assert!(matches!(
+            read_network_key(&path).unwrap_err().cause,
+            KeyFileCause::Unreadable(SecretFileCause::Permissions(0o644))
+        ));
     }
 }

@@ -8,7 +8,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::header::{self, HeaderName};
-use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url, redirect};
+use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
     BINARY_MEDIA_TYPE, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE, MAX_SERVER_MESSAGE_SIZE, ReceiptPage,
@@ -49,13 +49,8 @@ pub(super) struct LinkConfig {
 
 impl LinkConfig {
     fn build_client(&self, url: &Url) -> Client {
-        let builder = (Client::builder().tls_backend_preconfigured(self.tls.clone()).http1_only().referer(false))
-            // Heartbeats and timeouts detect a dead peer, and keepalive probes would triple an idle terminal's traffic.
-            .tcp_keepalive(None)
-            .redirect(redirect::Policy::none())
-            .dns_resolver(super::ProbingResolver::new(url))
-            .user_agent(concat!("tilbury/", env!("CARGO_PKG_VERSION")));
-        let builder = if self.uses_proxy { builder } else { builder.no_proxy() };
+        // Heartbeats and timeouts detect a dead peer, and keepalive probes would triple an idle terminal's traffic.
+        let builder = super::http_client::create_builder(url, self.tls.clone(), self.uses_proxy).tcp_keepalive(None);
         builder.build().expect("a client with a preconfigured rustls backend loads no resources")
     }
 

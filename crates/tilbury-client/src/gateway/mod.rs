@@ -3,6 +3,7 @@
 #[cfg(feature = "simulated-delay")]
 mod delay;
 mod http;
+mod http_client;
 mod pool;
 mod resolver;
 mod selector;
@@ -11,6 +12,7 @@ pub(crate) mod tls;
 
 pub use http::{Gateway, limit_response_time};
 pub(crate) use http::{WebSocket, encode_submission};
+pub use http_client::create_http_client_builder;
 pub use pool::GatewayPool;
 pub use resolver::ProbingResolver;
 pub(crate) use selector::GatewaySelector;

@@ -14,13 +14,12 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
 pub(crate) use position::WebhookPosition;
-use reqwest::{Client, Url, header, redirect};
+use reqwest::{Client, Url, header};
 use sha2::{Digest, Sha256};
 
 use crate::consumer::open_any_database;
 use crate::{PaymentHandler, PaymentRecord, read_gaps, read_payment_records};
-use tilbury_client::internal::build_system_config;
-use tilbury_client::{ProbingResolver, StorageError, get_unix_time_ms};
+use tilbury_client::{StorageError, create_http_client_builder, get_unix_time_ms};
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -81,9 +80,7 @@ impl Webhook {
         // From now on, pruning waits for the deliveries.
         position.write_sequence(next_sequence)?;
         // A redirect would turn the request into a GET, whose success says nothing about the payment.
-        let builder =
-            Client::builder().tls_backend_preconfigured(build_system_config()).redirect(redirect::Policy::none());
-        let builder = builder.dns_resolver(ProbingResolver::new(&url));
+        let builder = create_http_client_builder(&url);
         Ok(Self {
             client: builder.timeout(RESPONSE_TIMEOUT).build().expect("a preconfigured backend loads no resources"),
             url,

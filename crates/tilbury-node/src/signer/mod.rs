@@ -145,7 +145,11 @@ pub(crate) fn read_retired_vote_keys(config: &NodeConfig) -> Result<Vec<BlsSecre
         tracing::info!(vote_key = %key.get_public_key(), "signing checkpoints with a retired vote key");
         Ok(key)
     };
-    std::fs::read_dir(&directory).map_err(to_error)?.map(read_key).collect()
+    // A Kubernetes volume has the hidden directories `..data` and `..TIMESTAMP` beside the links to its files.
+    let is_visible = |entry: &std::io::Result<std::fs::DirEntry>| {
+        !entry.as_ref().is_ok_and(|entry| entry.file_name().as_encoded_bytes().starts_with(b".."))
+    };
+    std::fs::read_dir(&directory).map_err(to_error)?.filter(is_visible).map(read_key).collect()
 }
 
 fn read_identity(config: &NodeConfig) -> Result<SignerIdentity, NodeError> {

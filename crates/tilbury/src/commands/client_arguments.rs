@@ -8,6 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tilbury_api::FinalityMode;
 use tilbury_client::{ClientError, GatewayPool, read_small_file};
 use tilbury_consumer::read_light_client;
+use tilbury_keys::resolve_secret_argument;
 use tilbury_light::VerifyError;
 use tilbury_payment_file::{PaymentRow, ReadOptions, read_payment_file_ignoring};
 use tilbury_types::{Address, Genesis, Lane, MAX_LANE_COUNT, is_small_order_key};
@@ -40,9 +41,10 @@ impl GenesisArguments {
 
 #[derive(clap::Args)]
 pub(super) struct GatewayArguments {
-    /// A gateway's http or https URL, with USER:PASSWORD@ if it needs them. Repeat it, or separate URLs with commas, for
-    /// failover.
+    /// A gateway's http or https URL, or @FILE for a private file that holds one with USER:PASSWORD@. Repeat it, or
+    /// separate values with commas, for failover.
     #[arg(long = "gateway", value_name = "URL", required = true, value_delimiter = ',')]
+    #[arg(value_parser = resolve_secret_argument)]
     urls: Vec<String>,
 }
 

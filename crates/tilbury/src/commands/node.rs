@@ -42,8 +42,14 @@ pub(super) fn parse_block_id(text: &str) -> anyhow::Result<BlockId> {
 
 pub(super) fn read_config(path: &Path) -> anyhow::Result<(NodeConfig, Option<GatewayConfig>)> {
     let config = NodeConfig::read_file(path)?;
-    let gateway_config = (config.gateway.clone().map(|section| section.try_into()).transpose())
-        .with_context(|| format!("{}: invalid [gateway] section", path.display()))?;
+    let mut gateway_config: Option<GatewayConfig> =
+        (config.gateway.clone().map(|section| section.try_into()).transpose())
+            .with_context(|| format!("{}: invalid [gateway] section", path.display()))?;
+    for url in gateway_config.iter_mut().flat_map(|config| &mut config.receipt_sources) {
+        if let Some(url_path) = url.strip_prefix('@') {
+            *url = tilbury_keys::read_secret_file(&path.with_file_name(url_path)).context("invalid receipt_sources")?;
+        }
+    }
     Ok((config, gateway_config))
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tilbury_api::{SeatHealth, paths};
 use tilbury_client::{GatewayPool, limit_response_time};
+use tilbury_keys::resolve_secret_argument;
 
 use super::client_arguments::create_runtime;
 use crate::output::Output;
@@ -16,7 +17,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 #[command(after_help = "Example:\n  tilbury seats --node http://127.0.0.1:7401")]
 pub(crate) struct Arguments {
     /// The admin API of any node, or the public API of a gateway.
-    #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:7401")]
+    #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:7401", value_parser = resolve_secret_argument)]
     node: String,
 }
 

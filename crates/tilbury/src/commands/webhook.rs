@@ -3,18 +3,19 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use tilbury_client::read_small_file;
 use tilbury_consumer::{PaymentHandler, PaymentRecord, Webhook};
+use tilbury_keys::resolve_secret_argument;
 
 use super::consumer_assets::ConsumerAssets;
 use crate::output::Output;
 
 #[derive(clap::Args)]
 pub(super) struct WebhookArguments {
-    /// Send each payment's JSON line to this URL, in order, until it answers with a 2xx status.
-    #[arg(long, value_name = "URL", requires = "webhook_secret")]
+    /// Send each payment's JSON line to this URL, in order, until it answers with a 2xx status. @FILE reads the URL
+    /// from a private file.
+    #[arg(long, value_name = "URL", requires = "webhook_secret", value_parser = resolve_secret_argument)]
     webhook: Option<String>,
-    /// The file with the Base64 secret that signs those requests, such as from `openssl rand -base64 32`.
+    /// The private file with the Base64 secret that signs those requests, such as from `openssl rand -base64 32`.
     #[arg(long, value_name = "FILE", requires = "webhook")]
     webhook_secret: Option<PathBuf>,
 }
@@ -25,8 +26,8 @@ impl WebhookArguments {
             Webhook::record_disabled_start(database_path)?;
             return Ok(None);
         };
-        let secret = read_small_file(path).context("cannot read --webhook-secret")?;
-        Ok(Some(Webhook::open(database_path, url, &String::from_utf8_lossy(&secret))?))
+        let secret = tilbury_keys::read_secret_file(path).context("cannot read --webhook-secret")?;
+        Ok(Some(Webhook::open(database_path, url, &secret)?))
     }
 }
 

@@ -45,6 +45,14 @@ fn credentials_in_a_url_are_sent_and_never_printed() {
 }
 
 #[test]
+fn credentials_come_from_a_private_file() {
+    let (workspace, (address, heads)) = (Workspace::create(), start_server(|_| "401 Unauthorized".into()));
+    workspace.write_secret_file("gateway.url", format!("http://till:secret@{address}\n"));
+    workspace.run_failing_command("staking status --gateway @gateway.url");
+    assert!(heads.try_recv().unwrap().contains("authorization: Basic dGlsbDpzZWNyZXQ="));
+}
+
+#[test]
 fn redirect_is_followed() {
     let sender = Sender::create();
     let gateway_url = sender.get_gateway_url();

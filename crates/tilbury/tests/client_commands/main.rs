@@ -16,6 +16,7 @@ mod payer_links;
 mod paying_once;
 mod payments;
 mod relay;
+mod secrets;
 mod sender;
 mod shared_accounts;
 mod statement;

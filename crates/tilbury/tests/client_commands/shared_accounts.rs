@@ -102,7 +102,7 @@ fn token_key_signs_online_and_offline_and_helps_to_replace_a_lost_signer() {
     let mut command = Command::new("softhsm2-util");
     command.args("--init-token --free --label treasury --pin 1234 --so-pin 5678".split(' '));
     assert!(command.env("SOFTHSM2_CONF", workspace.get_path("softhsm2.conf")).output().unwrap().status.success());
-    workspace.write_file("pin", "1234\n");
+    workspace.write_secret_file("pin", "1234\n");
     let [alice, _, carol] = share_account(&cluster, TOKEN_KEY);
     let error = workspace.run_failing_command(&format!("key generate --kind account --output {TOKEN_KEY}"));
     assert!(error.ends_with("expected 0"), "{error}");
@@ -118,7 +118,13 @@ fn token_key_signs_online_and_offline_and_helps_to_replace_a_lost_signer() {
     assert!(workspace.run_failing_command(&format!("{payment} --key bob.key")).contains("needs 2 of its signers"));
     workspace.run_command(&format!("{payment} --key dave.key"));
     assert_eq!(cluster.fetch_balance(2), "1000007.00");
-    workspace.write_file("pin", "4321");
+    for (attribute, expected_error) in [("serial=0000", "0 tokens match"), ("id=%99", "has 0 Ed25519 keys")] {
+        let error =
+            workspace.run_failing_command(&format!("key show {}", TOKEN_KEY.replace('?', &format!(";{attribute}?"))));
+        assert!(error.contains(expected_error), "{error}");
+    }
+    workspace.run_command(&format!("key show {}", TOKEN_KEY.replace('?', ";model=SoftHSM%20v2;type=private?")));
+    workspace.write_secret_file("pin", "4321");
     let error = workspace.run_failing_command(&format!("key show {TOKEN_KEY}"));
     assert!(error.contains("PIN is incorrect") && !error.contains("4321"), "{error}");
 }

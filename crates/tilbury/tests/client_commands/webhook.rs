@@ -15,9 +15,9 @@ fn failing_receiver_acts_on_each_payment_once_and_in_order_across_a_crash() {
         "bridge {chain} --state bridge.db --address {address} --webhook {} --webhook-secret secret",
         receiver.url
     );
-    workspace.write_file("secret", "c2hvcnQ=");
+    workspace.write_secret_file("secret", "c2hvcnQ=");
     assert!(workspace.run_failing_command(&bridge).contains("at least 24 bytes"));
-    workspace.write_file("secret", WEBHOOK_SECRET);
+    workspace.write_secret_file("secret", WEBHOOK_SECRET);
 
     let process = workspace.spawn_command(&bridge, "bridge.out");
     wait_until("the bridge has subscribed", || !workspace.read_output("bridge.out").is_empty());
@@ -39,7 +39,7 @@ fn webhook_sends_a_new_asset_in_its_own_unit_despite_a_hangup_and_a_closed_stand
     let (cluster, receiver) = (Cluster::start(100_000), WebhookReceiver::start());
     let (workspace, chain, address) = (&cluster.workspace, cluster.format_chain_arguments(), cluster.get_address(2));
     workspace.run_command(&format!("governance {chain} --export-assets old.assets"));
-    workspace.write_file("secret", WEBHOOK_SECRET);
+    workspace.write_secret_file("secret", WEBHOOK_SECRET);
     let proxy = FaultyProxy::start(chain.rsplit([' ', ',']).next().unwrap(), ProxyFault::LostGovernance);
     let mut command = workspace.build_command(&format!(
         "terminal --genesis genesis.json --gateway {} --state till.db --address {address} --assets old.assets \

@@ -54,6 +54,15 @@ impl Workspace {
         std::fs::write(self.get_path(file_name), content).unwrap();
     }
 
+    pub(crate) fn write_secret_file(&self, file_name: &str, content: impl AsRef<[u8]>) {
+        self.write_file(file_name, content);
+        self.set_mode(file_name, tilbury_files::PRIVATE_MODE);
+    }
+
+    pub(crate) fn set_mode(&self, file_name: &str, mode: u32) {
+        std::fs::set_permissions(self.get_path(file_name), std::os::unix::fs::PermissionsExt::from_mode(mode)).unwrap();
+    }
+
     pub(crate) fn read_file(&self, file_name: &str) -> Vec<u8> {
         std::fs::read(self.get_path(file_name)).unwrap()
     }

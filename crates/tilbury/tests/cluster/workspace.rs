@@ -86,10 +86,16 @@ impl Workspace {
 
     fn visit_processes(&self, mut visit_process: impl FnMut(&sysinfo::Process)) {
         let mut system = System::new().unwrap();
-        let refresh_kind = ProcessRefreshKind::nothing().without_tasks().with_cwd(UpdateKind::Always);
+        let refresh_kind =
+            ProcessRefreshKind::nothing().without_tasks().with_cwd(UpdateKind::Always).with_cmd(UpdateKind::Always);
         system.refresh_processes_specifics(ProcessesToUpdate::All, false, refresh_kind);
         let directory = self.get_path().canonicalize().unwrap();
-        system.processes().values().filter(|process| process.cwd() == Some(&directory)).for_each(&mut visit_process);
+        // A node is not dumpable, so only root can read its working directory. Its configuration file has an absolute path.
+        let is_in_workspace = |process: &&sysinfo::Process| {
+            process.cwd() == Some(&directory)
+                || process.cmd().iter().any(|argument| Path::new(argument).starts_with(&directory))
+        };
+        system.processes().values().filter(is_in_workspace).for_each(&mut visit_process);
     }
 
     /// Returns the number of live processes that descend from the commands of this workspace.

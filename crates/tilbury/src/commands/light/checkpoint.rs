@@ -11,6 +11,7 @@ use tilbury_client::{
     to_finality_rule,
 };
 use tilbury_consumer::{open_state_store, read_light_client};
+use tilbury_keys::resolve_secret_argument;
 use tilbury_light::{CheckpointFile, LightClient, Settings};
 use tilbury_types::{Address, BlockId, Hash, Height};
 
@@ -40,7 +41,7 @@ pub(super) struct InitArguments {
     #[arg(long, value_name = "FILE", conflicts_with = "gateways")]
     checkpoint: Option<PathBuf>,
     /// Gateways to ask for the operator's checkpoint, if the genesis block is older than the trusting period.
-    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',')]
+    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',', value_parser = resolve_secret_argument)]
     gateways: Vec<String>,
     /// The certificates that count as proof of finality.
     #[arg(long, default_value = "direct-child", value_parser = create_finality_parser())]
@@ -93,7 +94,7 @@ pub(super) struct CreateArguments {
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
     /// A gateway's http or https URL. Repeat it, or separate URLs with commas.
-    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',')]
+    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',', value_parser = resolve_secret_argument)]
     gateways: Vec<String>,
     /// Send the file to every --gateway, which then serves it to clients.
     #[arg(long, requires = "gateways")]
@@ -158,7 +159,7 @@ pub(super) struct ImportArguments {
     /// The checkpoint file.
     checkpoint: Option<PathBuf>,
     /// Instead of a file: gateways to ask for the operator's latest one.
-    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',')]
+    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',', value_parser = resolve_secret_argument)]
     gateways: Vec<String>,
     /// The operator key to pin. It replaces a pinned one, as after a change of the authority.
     #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]

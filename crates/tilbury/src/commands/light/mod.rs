@@ -11,6 +11,7 @@ use anyhow::Context;
 use serde_json::json;
 use tilbury_client::{ClientError, QueryClient, QueryConfig, describe_failures};
 use tilbury_consumer::{open_state_store, read_light_client};
+use tilbury_keys::resolve_secret_argument;
 use tilbury_light::Verified;
 use tilbury_types::{TransactionId, encode};
 
@@ -87,7 +88,7 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
         /// Also submit the signatures to this gateway, so that the chain slashes those who signed both.
-        #[arg(long, value_name = "URL")]
+        #[arg(long, value_name = "URL", value_parser = resolve_secret_argument)]
         gateway: Option<String>,
         /// Also have the chain slash every signer of a checkpoint that it does not have. Pass it only if retired keys forged
         /// that checkpoint: after a fork, honest validators have signed the other chain's.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use tilbury_client::{ClientError, GatewayPool, QueryClient, QueryConfig, get_unix_time_ms, read_small_file};
 use tilbury_consumer::open_state_store;
+use tilbury_keys::resolve_secret_argument;
 use tilbury_light::{Recovery, VerifyError};
 use tilbury_types::{HeaderProof, Proof};
 
@@ -29,7 +30,7 @@ pub(super) struct Arguments {
     genesis: Option<PathBuf>,
     /// Gateways that link a proof of any age to the current chain. They need no trust. Without one, the check is offline,
     /// and the proof must be as recent as the state.
-    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',')]
+    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',', value_parser = resolve_secret_argument)]
     gateways: Vec<String>,
     /// Exit with 0 for every valid proof, also one of a failed transfer, a staking action, an account or a block.
     #[arg(long)]

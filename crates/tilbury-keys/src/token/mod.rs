@@ -1,6 +1,8 @@
 //! Ed25519 account keys in a PKCS#11 token, named by a URI of RFC 7512:
 //! `pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE`.
 
+mod uri;
+
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
@@ -12,6 +14,8 @@ use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHan
 use cryptoki::session::{Session, UserType};
 use cryptoki::types::AuthPin;
 use tilbury_types::{Address, Ed25519Signature};
+
+use self::uri::TokenUri;
 
 /// The scheme with which a key's name is a URI and not a path.
 pub const TOKEN_SCHEME: &str = "pkcs11:";
@@ -27,17 +31,18 @@ pub enum TokenError {
     /// The URI is malformed, incomplete, or contains the PIN.
     #[error("the URI must have the form pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE")]
     Uri,
+    /// The URI has a path attribute with this name that no Ed25519 key can be matched against.
+    #[error("the URI's attribute {0:?} is unknown, or does not select a key pair")]
+    UnsupportedAttribute(String),
     /// The file of `pin-source` is unreadable.
     #[error("cannot read pin-source: {0}")]
-    PinSource(std::io::Error),
-    /// The module has no token, or several, with the label.
-    #[error("{1} tokens have the label {0:?}, expected 1")]
-    TokenCount(String, usize),
-    /// The token has another number of keys with the label than the operation needs.
-    #[error("the token has {count} Ed25519 keys with the label {label:?}, expected {expected_count}")]
+    PinSource(crate::SecretFileError),
+    /// The module has no token, or several, that match the URI.
+    #[error("{0} tokens match the attributes of the URI, expected 1")]
+    TokenCount(usize),
+    /// The token has another number of matching keys than the operation needs.
+    #[error("the token has {count} Ed25519 keys with the object and id of the URI, expected {expected_count}")]
     KeyCount {
-        /// The value of `object`.
-        label: String,
         /// The number of keys.
         count: usize,
         /// The number that the operation needs.
@@ -51,10 +56,10 @@ pub enum TokenError {
     Module(#[from] Error),
 }
 
-/// A session with the token of a URI, in which the user is logged in, and the label of the URI's key.
+/// A session with the token of a URI, in which the user is logged in, and the attributes of the URI's key.
 struct KeyLocation {
     session: Session,
-    label: String,
+    key_attributes: Vec<Attribute>,
 }
 
 fn load_module(path: String) -> Result<Pkcs11, Error> {
@@ -69,33 +74,26 @@ fn load_module(path: String) -> Result<Pkcs11, Error> {
 
 impl KeyLocation {
     fn open(uri: &str) -> Result<Self, TokenError> {
-        let uri = pk11_uri_parser::parse(uri).ok().filter(|uri| uri.pin_value().is_none()).ok_or(TokenError::Uri)?;
-        let decode_field = |field: Option<&str>| {
-            let text = field.and_then(|text| percent_encoding::percent_decode_str(text).decode_utf8().ok());
-            text.map(String::from).ok_or(TokenError::Uri)
-        };
-        let [token, label, module_path, pin_source] =
-            [uri.token(), uri.object(), uri.module_path(), uri.pin_source()].map(decode_field);
-        let (token, label, pin_source) = (token?, label?, pin_source?);
-        let pin_path = pin_source.strip_prefix("file:").unwrap_or(&pin_source);
-        let pin = std::fs::read_to_string(pin_path).map_err(TokenError::PinSource)?;
-        let module = load_module(module_path?)?;
+        let uri = TokenUri::parse(uri)?;
+        let pin = crate::read_secret_file(&uri.pin_path).map_err(TokenError::PinSource)?;
+        let module = load_module(uri.module_path.clone())?;
         let mut slots = module.get_slots_with_initialized_token()?;
-        slots.retain(|slot| module.get_token_info(*slot).is_ok_and(|info| info.label() == token));
-        let [slot] = slots[..] else { return Err(TokenError::TokenCount(token, slots.len())) };
+        slots.retain(|slot| uri.matches_token(&module, *slot));
+        let [slot] = slots[..] else { return Err(TokenError::TokenCount(slots.len())) };
         let session = module.open_rw_session(slot)?;
-        match session.login(UserType::User, Some(&AuthPin::from(pin.trim_end_matches(['\r', '\n'])))) {
-            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(Self { session, label }),
+        match session.login(UserType::User, Some(&AuthPin::from(pin))) {
+            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => {
+                Ok(Self { session, key_attributes: uri.key_attributes })
+            }
             Err(error) => Err(error.into()),
         }
     }
 
     fn find_keys<const N: usize>(&self, class: ObjectClass) -> Result<[ObjectHandle; N], TokenError> {
-        let label = Attribute::Label(self.label.clone().into());
-        let handles =
-            self.session.find_objects(&[Attribute::Class(class), Attribute::KeyType(KeyType::EC_EDWARDS), label])?;
+        let kind = [Attribute::Class(class), Attribute::KeyType(KeyType::EC_EDWARDS)];
+        let handles = self.session.find_objects(&[&kind, &self.key_attributes[..]].concat())?;
         let count = handles.len();
-        handles.try_into().map_err(|_| TokenError::KeyCount { label: self.label.clone(), count, expected_count: N })
+        handles.try_into().map_err(|_| TokenError::KeyCount { count, expected_count: N })
     }
 
     fn into_key(self) -> Result<TokenKey, TokenError> {
@@ -134,7 +132,7 @@ impl TokenKey {
     pub fn generate(uri: &str) -> Result<Self, TokenError> {
         let location = KeyLocation::open(uri)?;
         location.find_keys::<0>(ObjectClass::PRIVATE_KEY)?;
-        let common = [Attribute::Token(true), Attribute::Label(location.label.clone().into())];
+        let common = [&[Attribute::Token(true)], &location.key_attributes[..]].concat();
         let public = [Attribute::EcParams(ED25519_PARAMETERS.into()), Attribute::Verify(true)];
         let private = [
             Attribute::Private(true),
