@@ -258,7 +258,7 @@ tests:
         exp_alerts:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
-              summary: The gateway lacks receipts that it should retain. Set gateway.receipt_sources.
+              summary: The gateway lacks receipts that it should retain. Set gateway.receipt_sources, or enlarge the disk.
   - interval: 1m
     input_series:
       - { series: 'tilbury_gateway_checkpoint_age_ratio{instance="faulty"}', values: 0.51x30 }
@@ -298,3 +298,15 @@ tests:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
               summary: A tenth of the blocks take over 2 s to become final. Run `tilbury seats`.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_seated{instance="faulty"}', values: 1x5 0x25 }
+      - { series: 'tilbury_seated{instance="restarted"}', values: 1x13 0x1 1x15 }
+      - { series: 'tilbury_seated{instance="standby"}', values: 0x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburySeatLost
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The validator had a seat within the last hour, and has none. See "Lost seat" in the runbook.

@@ -83,6 +83,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: This term's checkpoint signature is not on chain, so the seat can be lost.
+      - alert: TilburySeatLost
+        expr: tilbury_seated == 0 and max_over_time(tilbury_seated[1h]) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The validator had a seat within the last hour, and has none. See "Lost seat" in the runbook.
       - alert: TilburyJailed
         expr: tilbury_candidate_jailed == 1
         labels: { severity: critical }
@@ -134,9 +140,10 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The gateway lacks receipts that it should retain. Set gateway.receipt_sources.
+          summary: The gateway lacks receipts that it should retain. Set gateway.receipt_sources, or enlarge the disk.
       - alert: TilburyCheckpointOld
         expr: tilbury_gateway_checkpoint_age_ratio > 0.5
+        for: 5m
         labels: { severity: warning }
         annotations:
           summary: New clients will soon be unable to start. See "Publishing checkpoints" in the runbook.

@@ -6,6 +6,8 @@ const SILENCE_TIMEOUT_MS = 5_000;
 /** Time for a whole response. A page of receipts shrinks until it fits. A catch-up page cannot, so its time doubles. */
 const RESPONSE_TIMEOUT_MS = 15_000;
 const MAX_CATCH_UP_PAGE_TIMEOUT_MS = 8 * RESPONSE_TIMEOUT_MS;
+/** The module has one source and cannot shrink, so a download that progresses continues. This suffices at 10 kbit/s. */
+const MODULE_TIMEOUT_MS = 600_000;
 /** Time after which a request that waits for a catch-up fails, so that another gateway can continue it. */
 const CATCH_UP_TIMEOUT_MS = 15_000;
 /** Time that a new client has at least for the catch-up from its checkpoint. */
@@ -27,10 +29,8 @@ let compiledModule;
 
 async function compileModule() {
   const url = new URL("verifier.wasm", import.meta.url);
-  const isLocalFile = url.protocol === "file:";
-  return WebAssembly.compile(
-    isLocalFile ? await (await import("node:fs/promises")).readFile(url) : await fetchBytes(url, MAX_RESPONSE_SIZE),
-  );
+  if (url.protocol === "file:") return WebAssembly.compile(await (await import("node:fs/promises")).readFile(url));
+  return WebAssembly.compile(await fetchBytes(url, MAX_RESPONSE_SIZE, { timeoutMs: MODULE_TIMEOUT_MS }));
 }
 
 function buildGatewayError(message, code) {

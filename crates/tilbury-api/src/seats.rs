@@ -16,7 +16,7 @@ pub enum SeatProblem {
     Silent,
     /// A quorum finds it late, so it leaves its turns to other seats.
     Yielding,
-    /// This node finds it late, and no quorum does yet.
+    /// This node found it late within the last 10 s, and no quorum does now.
     Late,
     /// Final blocks have not recorded its vote for more than 8 blocks.
     MissingVotes,

@@ -16,6 +16,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{ApiError, ReceiptStream};
 
+/// The header with the chain ID in the answer to a subscription's handshake.
+pub const CHAIN_ID_HEADER: &str = "tilbury-chain-id";
+
 /// The certificates that a subscriber accepts as proof of finality.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]

@@ -4,6 +4,7 @@
 //! so a copy of that one file is complete. A commit whose fsync fails, or that a crash interrupts, leaves its journal,
 //! and SQLite then writes the old pages again. No process can therefore read a commit that only the page cache holds.
 
+use std::cell::Cell;
 use std::fmt::Display;
 use std::ops::Deref;
 use std::path::Path;
@@ -15,8 +16,10 @@ use tilbury_types::Amount;
 
 use crate::StorageError;
 
-/// Time for which a statement waits for the locks of other connections.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+thread_local! {
+    /// It is false during [`Database::run_without_waiting`]. Replacing the busy handler would need a mutable connection.
+    static WAITS_FOR_LOCKS: Cell<bool> = const { Cell::new(true) };
+}
 
 /// Changes a database from one format version to the next, inside an open transaction.
 pub type Migration = fn(&Connection) -> Result<(), StorageError>;
@@ -99,9 +102,9 @@ impl Database {
 
     /// Runs `access`, which fails with [`StorageError::Busy`] where it would wait for another connection's lock.
     pub fn run_without_waiting<T>(&self, access: impl FnOnce() -> Result<T, StorageError>) -> Result<T, StorageError> {
-        self.busy_timeout(Duration::ZERO)?;
+        WAITS_FOR_LOCKS.set(false);
         let result = access();
-        self.busy_timeout(BUSY_TIMEOUT)?;
+        WAITS_FOR_LOCKS.set(true);
         result
     }
 
@@ -110,8 +113,10 @@ impl Database {
     }
 
     fn connect(path: &Path, flags: OpenFlags) -> Result<Self, StorageError> {
-        let connection = Connection::open_with_flags(path, flags | OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-        connection.busy_timeout(BUSY_TIMEOUT)?;
+        let mut connection = Connection::open_with_flags(path, flags | OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        connection.busy_handler(Some(wait_for_database_lock))?;
+        // A container with a read-only root has no directory for temporary files.
+        connection.pragma_update(None, "temp_store", "memory")?;
         // EXTRA also syncs the directory after the journal is removed, which is the moment of the commit.
         match connection.pragma_update(None, "synchronous", "extra") {
             Err(error) if error.sqlite_error_code() == Some(ErrorCode::NotADatabase) => {
@@ -146,6 +151,10 @@ impl Database {
         }
         Ok(transaction.commit()?)
     }
+}
+
+fn wait_for_database_lock(attempt_index: i32) -> bool {
+    WAITS_FOR_LOCKS.get() && tilbury_files::wait_for_lock_retry("the database", attempt_index.unsigned_abs())
 }
 
 /// Returns the format version of `database`, which must be empty or of the kind that `format` describes.

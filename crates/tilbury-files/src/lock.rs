@@ -25,11 +25,17 @@ impl FileLock {
     /// Locks the file `lock_path`, which is created if necessary, and waits while the lock is held.
     ///
     /// # Errors
-    /// Returns the error of opening or locking `lock_path`.
+    /// Returns the error of opening or locking `lock_path`, or [`io::ErrorKind::TimedOut`] after the timeout of
+    /// [`crate::set_lock_timeout`].
     pub fn acquire(lock_path: &Path) -> io::Result<Self> {
-        let lock = Self::open_unlocked(lock_path)?;
-        lock.file.lock()?;
-        Ok(lock)
+        for attempt_index in 0.. {
+            match Self::try_acquire(lock_path)? {
+                Some(lock) => return Ok(lock),
+                None if crate::wait_for_lock_retry(lock_path.display(), attempt_index) => {}
+                None => break,
+            }
+        }
+        Err(io::Error::new(io::ErrorKind::TimedOut, "timed out while another process held the lock"))
     }
 
     /// As [`FileLock::acquire`], but returns `None` if the lock is held.

@@ -130,10 +130,23 @@ impl CheckpointStore {
         *self.directory_lock.lock() = None;
     }
 
-    /// Returns the slot of the newest file that is served.
-    pub(crate) fn find_newest_slot(&self, node: &dyn ChainNode) -> Option<Slot> {
+    /// Returns each operator that clients can have pinned, with the slot from which they start: that of its file, or else
+    /// of the genesis block. The slot is `None` for a former operator that has a successor.
+    pub(crate) fn list_start_slots(
+        &self,
+        node: &dyn ChainNode,
+        genesis_authority: Address,
+    ) -> HashMap<Address, Option<Slot>> {
         let files = self.files.read();
-        let served = files.iter().filter(|(operator, _)| self.check_operator(node, operator).is_ok());
-        served.map(|(_, file)| file.get_header().slot).max()
+        let find_slot = |operator: &Address| {
+            let slot = files.get(operator).map_or(Slot(0), |file| file.get_header().slot);
+            (*operator, self.check_operator(node, operator).is_ok().then_some(slot))
+        };
+        let operators = files.keys().chain(&self.configured_operators).chain([&genesis_authority]);
+        let mut slots: HashMap<_, _> = operators.map(find_slot).collect();
+        if slots.values().all(Option::is_none) {
+            slots.insert(genesis_authority, Some(Slot(0)));
+        }
+        slots
     }
 }

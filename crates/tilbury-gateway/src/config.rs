@@ -34,7 +34,8 @@ pub struct GatewayConfig {
     /// Age above which receipts are deleted. The default is 1.5 trusting periods, and at least 7 days, so that every
     /// client that can still catch up finds its receipts.
     pub receipt_retention_s: Option<NonZeroU64>,
-    /// Size of the receipt log above which the oldest receipts are deleted, whatever their age.
+    /// Size of the receipt log above which the oldest receipts are deleted, whatever their age. The default is 55%
+    /// of the disk space that is available to receipts at start.
     pub max_receipt_bytes: Option<u64>,
     /// Size of one file of the receipt log, which is the unit of deletion. Values above 2 GiB count as 2 GiB.
     pub segment_bytes: u64,

@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 
 use tilbury_client::{GatewayConfigError, GatewayPool};
 use tilbury_node::{ChainEvent, GatewayRole};
-use tilbury_storage::StorageError;
+use tilbury_storage::{IoContext, StorageError};
 use tilbury_types::{Genesis, Height};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
@@ -21,6 +21,7 @@ use crate::limits::Limits;
 use crate::prover::{ProofCaches, Prover, check_heights};
 use crate::push::{Dispatcher, SubscriberRegistry};
 use crate::receipts::archive::ReceiptArchive;
+use crate::receipts::disk_budget::measure_log_budget;
 use crate::receipts::fork_check::ForkCheck;
 use crate::receipts::imported_stores::ImportedStores;
 use crate::receipts::importer::ReceiptImporter;
@@ -101,9 +102,15 @@ impl Gateway {
     ///
     /// # Errors
     /// Returns [`GatewayError`] if the store is locked or damaged.
-    pub fn open(config: GatewayConfig, genesis: Arc<Genesis>, data_directory: &Path) -> Result<Self, GatewayError> {
-        let (receipt_directory, retention) =
-            (data_directory.join("receipts"), config.get_retention(&genesis.parameters));
+    pub fn open(mut config: GatewayConfig, genesis: Arc<Genesis>, data_directory: &Path) -> Result<Self, GatewayError> {
+        let receipt_directory = data_directory.join("receipts");
+        if config.max_receipt_bytes.is_none() && !config.archive {
+            let max_receipt_bytes =
+                measure_log_budget(&receipt_directory).add_context("measure", &receipt_directory)?;
+            tracing::info!(max_receipt_bytes, "size limit of the receipt log, derived from the free disk space");
+            config.max_receipt_bytes = Some(max_receipt_bytes);
+        }
+        let retention = config.get_retention(&genesis.parameters);
         let store = ReceiptStore::open(&receipt_directory, retention)?;
         check_chain(&store, &receipt_directory, &genesis)?;
         let receipts = Arc::new(ReceiptArchive {

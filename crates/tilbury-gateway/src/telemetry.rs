@@ -1,6 +1,7 @@
 //! The descriptions of the gateway's metrics, and the gauges that are sampled. `docs/gateway.md` lists them.
 
 use metrics::{describe_counter, describe_gauge, describe_histogram, gauge};
+use tilbury_types::Address;
 
 use crate::checkpoint_store::CheckpointStore;
 use crate::limits::Limits;
@@ -36,13 +37,18 @@ pub(crate) fn describe_metrics() {
         ("finalized_height", "The highest block that the gateway can prove final."),
         ("first_receipt_height", "The height from which the gateway has the receipts of every block."),
         ("missing_receipt_blocks", "Blocks within the retention period whose receipts the gateway lacks."),
-        ("checkpoint_age_ratio", "Age of the newest published checkpoint, as a fraction of the trusting period."),
+        ("checkpoint_age_ratio", "Age of an operator's newest checkpoint, as a fraction of the trusting period."),
     ] {
         describe_gauge!(format!("tilbury_gateway_{name}"), help);
     }
 }
 
-pub(crate) fn sample_gauges(prover: &Prover, limits: &Limits, checkpoints: &CheckpointStore) {
+pub(crate) fn sample_gauges(
+    prover: &Prover,
+    limits: &Limits,
+    checkpoints: &CheckpointStore,
+    genesis_authority: Address,
+) {
     gauge!("tilbury_gateway_connections").set(limits.connections.get_used_count() as f64);
     gauge!("tilbury_gateway_subscriptions").set(limits.subscriptions.get_used_count() as f64);
     let delay_ms = prover.node.get_progress().delivery_delay_ms.unwrap_or(0);
@@ -51,8 +57,10 @@ pub(crate) fn sample_gauges(prover: &Prover, limits: &Limits, checkpoints: &Chec
     gauge!("tilbury_gateway_buffered_bytes").set(pools.iter().map(|pool| pool.get_used_size() as f64).sum::<f64>());
     gauge!("tilbury_gateway_first_receipt_height").set(prover.get_first_receipt_height().0 as f64);
     let parameters = &prover.parameters;
-    // Until an operator publishes, new clients start from the genesis block.
-    let time_ms = checkpoints.find_newest_slot(&*prover.node).map(|slot| parameters.get_slot_start_ms(slot));
-    let age_ms = tilbury_node::get_time_ms().saturating_sub(time_ms.unwrap_or(parameters.genesis_time_ms));
-    gauge!("tilbury_gateway_checkpoint_age_ratio").set(age_ms as f64 / parameters.trusting_period_ms as f64);
+    for (operator, slot) in checkpoints.list_start_slots(&*prover.node, genesis_authority) {
+        let age_ms =
+            slot.map_or(0, |slot| tilbury_node::get_time_ms().saturating_sub(parameters.get_slot_start_ms(slot)));
+        gauge!("tilbury_gateway_checkpoint_age_ratio", "operator" => operator.to_string())
+            .set(age_ms as f64 / parameters.trusting_period_ms as f64);
+    }
 }

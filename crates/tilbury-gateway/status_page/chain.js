@@ -1,7 +1,7 @@
 // The live part of the page: health, heights, blocks and validators.
 
 import { fetchJson, fetchResponse, formatInteger, getElement, renderRows, setText } from "./common.js";
-import { CHECKING, HealthTracker, UNAVAILABLE } from "./health.js";
+import { CHECKING, HealthTracker, assessFailure } from "./health.js";
 
 const POLL_INTERVAL_MS = 250;
 const SEAT_POLL_INTERVAL_MS = 2000;
@@ -120,8 +120,9 @@ function fetchBlock(height) {
   });
 }
 
-function renderFailure() {
-  renderHealth(UNAVAILABLE);
+/** @param {{ code?: string | null }} error */
+function renderFailure(error) {
+  renderHealth(assessFailure(error));
   renderSeats([]);
   if (chain) chain.nextSeatsTimeMs = 0;
 }

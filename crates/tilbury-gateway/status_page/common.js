@@ -2,12 +2,30 @@
 
 const REQUEST_TIMEOUT_MS = 5000;
 
-/** A request failed. `code` is the gateway's error code, or `null` if no gateway answered. */
+/** A request failed. `code` is the gateway's error code, `offline` without a network, or `null` if no gateway answered. */
 export class RequestError extends Error {
   constructor(code) {
     super(code ?? "unavailable");
-    this.code = code;
+    this.code = code ?? (navigator.onLine ? null : "offline");
   }
+}
+
+/** The title and the cause of each failure that a later request can overcome. */
+const FAILURE_TEXTS = {
+  offline: ["Offline", "This device is offline"],
+  not_caught_up: ["Gateway unavailable", "This gateway is behind the chain"],
+  not_final: ["Not verified yet", "This gateway cannot prove it yet"],
+  overloaded: ["Gateway busy", "This gateway is overloaded"],
+  rate_limited: ["Gateway busy", "This gateway gets too many requests from your address"],
+  internal: ["Gateway failure", "This gateway cannot read its data"],
+};
+
+/**
+ * @param {{ code?: string | null }} error
+ * @returns {[title: string, cause: string]}
+ */
+export function describeFailure({ code }) {
+  return FAILURE_TEXTS[code] ?? ["Gateway unavailable", "This gateway does not answer, or your connection has failed"];
 }
 
 /** Fetches `path` relative to the page. Returns the `body` that `readBody` extracts, and the `headers`. */
@@ -16,7 +34,8 @@ export async function fetchResponse(path, readBody) {
   try {
     const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (response.ok) return { body: await readBody(response), headers: response.headers };
-    code = (await response.json()).code ?? null;
+    if (response.status === 429) code = "rate_limited";
+    code = (await response.json()).code ?? code;
   } catch {
     // The network failed, or a proxy answered with a page of its own.
   }

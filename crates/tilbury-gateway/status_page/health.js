@@ -1,6 +1,6 @@
 // Whether the chain advances. It follows the finalized height, and never reads the viewer's wall clock.
 
-import { formatInteger, formatTime } from "./common.js";
+import { describeFailure, formatInteger, formatTime } from "./common.js";
 
 const STALLED_SLOT_COUNT = 10;
 const MIN_STALL_MS = 3000;
@@ -8,12 +8,18 @@ const MIN_STALL_MS = 3000;
 const DATE_PRECISION_MS = 1000;
 
 export const CHECKING = { label: "Checking", level: "", isStale: false, notice: "" };
-export const UNAVAILABLE = {
-  label: "Unavailable",
-  level: "failure",
-  isStale: true,
-  notice: "This gateway does not answer. The figures below are out of date.",
-};
+const FAILURE_LABELS = { offline: "Offline", overloaded: "Busy", rate_limited: "Busy" };
+
+/**
+ * Returns the health after a request that failed with `error`.
+ * @param {{ code?: string | null }} error
+ */
+export function assessFailure(error) {
+  const [, cause] = describeFailure(error);
+  const label = FAILURE_LABELS[error.code];
+  const notice = `${cause}. The figures below are out of date.`;
+  return { label: label ?? "Unavailable", level: label ? "warning" : "failure", isStale: true, notice };
+}
 
 export class HealthTracker {
   #stallLimitMs;

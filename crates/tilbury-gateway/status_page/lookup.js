@@ -1,6 +1,6 @@
 // The transaction look-up. A verdict is shown only while the form holds the values that it was made for.
 
-import { RequestError, fetchJson, formatInteger, formatTime, getElement, renderRows, setText } from "./common.js";
+import { RequestError, describeFailure, fetchJson, formatInteger, formatTime, getElement, renderRows, setText } from "./common.js";
 import { ExplainedError, createLightClient, verifyReceipt } from "./verification.js";
 
 const REFRESH_INTERVAL_MS = 1000;
@@ -11,14 +11,6 @@ const FAILURE_CAUSES = {
   salt_used: "It repeats another transfer, which was paid.",
   recipient_frozen: "The asset's issuer has frozen the recipient's account.",
   fee_above_maximum: "The fee was above the maximum that the sender signed.",
-};
-/** The title and the cause of each refusal that a later request can overcome. */
-const REFUSAL_TEXTS = {
-  not_caught_up: ["Gateway unavailable", "is behind the chain"],
-  not_final: ["Not verified yet", "cannot prove it yet"],
-  overloaded: ["Gateway busy", "is overloaded"],
-  rate_limited: ["Gateway busy", "gets too many requests from your address"],
-  internal: ["Gateway failure", "cannot read its data"],
 };
 const REFERENCE_LABELS = { invoice: "Invoice", partner_address: "Partner account", refund: "Refund of" };
 
@@ -83,8 +75,8 @@ function describeError(error) {
     const detail = "This gateway lacks that part of the chain, so the result is unknown. Ask another gateway.";
     return { level: "warning", title: "Not on this gateway", detail };
   }
-  const [title, cause] = REFUSAL_TEXTS[error.code] ?? ["Gateway unavailable", "does not answer"];
-  const detail = `This gateway ${cause}, so the result is unknown. The page keeps trying.`;
+  const [title, cause] = describeFailure(error);
+  const detail = `${cause}, so the result is unknown. The page keeps trying.`;
   return { level: "warning", title, detail, isProvisional: true };
 }
 

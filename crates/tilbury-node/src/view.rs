@@ -46,6 +46,7 @@ pub(crate) struct NodeView {
     pub(crate) sample: Mutex<Option<ReplicaSample>>,
     /// The seats of the open term, at most a second old.
     pub(crate) seats: Mutex<Vec<SeatStatus>>,
+    pub(crate) lateness: Mutex<crate::admin::seat_health::LatenessHistory>,
     /// `None` while the ledger loads from disk, and unless the node runs for `signer recover`.
     pub(crate) recovery_outcome: Mutex<Option<RecoveryOutcome>>,
     pub(crate) chain_monitor: Mutex<ChainMonitor>,
@@ -87,6 +88,7 @@ impl NodeView {
             proven_state: RwLock::default(),
             sample: Mutex::default(),
             seats: Mutex::default(),
+            lateness: Mutex::default(),
             recovery_outcome: Mutex::default(),
             chain_monitor: Mutex::default(),
         }

@@ -342,7 +342,9 @@ async fn accept_subscription(
     upgrade: WebSocketUpgrade,
 ) -> Response {
     server.heartbeat_intervals_ms.lock().extend(query.heartbeat_ms);
-    upgrade.on_upgrade(move |socket| async move { drop(serve_subscription(&server, query, socket).await) })
+    let headers = [(tilbury_api::CHAIN_ID_HEADER, server.chain.create_client().get_chain_id().to_string())];
+    let serve_socket = move |socket| async move { drop(serve_subscription(&server, query, socket).await) };
+    (headers, upgrade.on_upgrade(serve_socket)).into_response()
 }
 
 async fn serve_subscription(

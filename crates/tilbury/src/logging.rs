@@ -1,8 +1,9 @@
-//! Logs of long-running commands. No state of standard error can block or end the process.
+//! The log of every command. No state of standard error can block or end the process.
 
 use std::io::IsTerminal;
 use std::time::Duration;
 
+use nix::sys::signal::{SigSet, SigmaskHow};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
@@ -17,8 +18,12 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Runs `command` with logs on standard error, and flushes them before it returns.
 ///
 /// The process exits at most [`FLUSH_TIMEOUT`] after `command` has returned or any thread has panicked.
-pub(crate) fn run_with_logging(output: Output, command: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
-    let _flush_guard = start_logging(output);
+pub(crate) fn run_with_logging(
+    output: Output,
+    level: LevelFilter,
+    command: impl FnOnce() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let _flush_guard = start_logging(output, level)?;
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         schedule_exit(101);
@@ -29,17 +34,20 @@ pub(crate) fn run_with_logging(output: Output, command: impl FnOnce() -> anyhow:
     result
 }
 
-fn start_logging(output: Output) -> WorkerGuard {
+fn start_logging(output: Output, level: LevelFilter) -> anyhow::Result<WorkerGuard> {
     let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LINE_COUNT).lossy(true);
+    // The thread inherits this mask, so it never receives a signal that the command has blocked in order to wait for it.
+    let signal_mask = SigSet::all().thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
     let (writer, flush_guard) = builder.thread_name("logging").finish(std::io::stderr());
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    signal_mask.thread_set_mask()?;
+    let filter = EnvFilter::builder().with_default_directive(level.into()).from_env_lossy();
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     if output.is_json {
         logger.json().flatten_event(true).init();
     } else {
         logger.with_ansi(std::io::stderr().is_terminal()).init();
     }
-    flush_guard
+    Ok(flush_guard)
 }
 
 /// At a thread limit the process ends without this timeout, so that it still reports its cause.
@@ -68,7 +76,7 @@ mod tests {
                 std::thread::sleep(CHILD_TIMEOUT);
                 std::process::exit(0)
             };
-            return run_with_logging(Output { is_json: false }, run_command).unwrap();
+            return run_with_logging(Output { is_json: false }, LevelFilter::INFO, run_command).unwrap();
         }
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["--nocapture", "panic_of_a_thread_ends_the_process"]).env(CHILD_VARIABLE, "1");

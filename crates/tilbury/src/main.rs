@@ -4,6 +4,7 @@ mod allocator;
 mod commands;
 #[cfg(feature = "test-tools")]
 mod heap_meter;
+mod init_process;
 mod logging;
 mod output;
 
@@ -11,6 +12,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+use crate::commands::Command;
 use crate::output::{ExitError, Output};
 
 /// A validator network with fast, provable finality, and light clients that trust no node.
@@ -22,15 +24,21 @@ struct Arguments {
     #[arg(long, global = true)]
     json: bool,
     #[command(subcommand)]
-    command: commands::Command,
+    command: Command,
 }
 
 fn main() -> ExitCode {
     allocator::configure_allocator();
     let arguments = Arguments::parse();
     let output = Output { is_json: arguments.json };
-    match arguments.command.run(output) {
-        Ok(()) => ExitCode::SUCCESS,
+    let result = match arguments.command {
+        // A node handles its signals, and an operator expects to find it as PID 1.
+        command if std::process::id() == 1 && !matches!(command, Command::Node(_)) => init_process::run_as_child(),
+        command => logging::run_with_logging(output, command.get_log_level(), || command.run(output))
+            .map(|()| ExitCode::SUCCESS),
+    };
+    match result {
+        Ok(exit_code) => exit_code,
         Err(error) => {
             output.print_error(&error);
             error.downcast_ref::<ExitError>().map_or(ExitCode::FAILURE, |error| error.code.into())

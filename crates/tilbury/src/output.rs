@@ -5,7 +5,7 @@ use std::io::Write;
 use std::sync::OnceLock;
 
 use serde::Serialize;
-use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
+use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder};
 
 /// Number of warnings that wait for standard error. Further ones are dropped.
 const MAX_QUEUED_WARNING_COUNT: usize = 1024;
@@ -64,10 +64,10 @@ impl Output {
     }
 }
 
-/// Makes another thread write the warnings, so that a full pipe blocks no caller. Dropping the result flushes them.
-pub(crate) fn start_warning_queue() -> WorkerGuard {
+/// Runs `command` while another thread writes its warnings, so that a full pipe does not block it.
+pub(crate) fn run_with_warning_queue(command: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
     let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_WARNING_COUNT).lossy(true);
-    let (queue, flush_guard) = builder.thread_name("warnings").finish(std::io::stderr());
+    let (queue, _flush_guard) = builder.thread_name("warnings").finish(std::io::stderr());
     WARNING_QUEUE.get_or_init(|| queue);
-    flush_guard
+    command()
 }

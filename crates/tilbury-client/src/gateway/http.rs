@@ -11,17 +11,19 @@ use reqwest::header::{self, HeaderName};
 use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
-    BINARY_MEDIA_TYPE, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE, MAX_SERVER_MESSAGE_SIZE, ReceiptPage,
-    ReceiptStream, Status, paths,
+    ApiError, BINARY_MEDIA_TYPE, CHAIN_ID_HEADER, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE,
+    MAX_SERVER_MESSAGE_SIZE, ReceiptPage, ReceiptStream, Status, paths,
 };
 use tilbury_light::MAX_PAGE_SIZE;
-use tilbury_types::{Height, Term, decode, encode};
+use tilbury_types::{ChainId, Height, Term, decode, encode};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::client::generate_key;
 use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
+use super::backends::PrunedPositions;
+use super::throttle::Throttle;
 use crate::GatewayError;
 use crate::query::format_receipts_path;
 
@@ -87,6 +89,8 @@ pub struct Gateway {
     received_size: AtomicU64,
     /// The number of receipts that the link to this gateway carries within a timeout.
     page_length: AtomicU64,
+    throttle: Throttle,
+    pub(super) pruned_positions: PrunedPositions,
 }
 
 fn read_min_time(time_us: &AtomicU64) -> Option<Duration> {
@@ -116,6 +120,8 @@ impl Gateway {
             delivery_delay_ms: AtomicU32::new(0),
             received_size: AtomicU64::new(0),
             page_length: AtomicU64::new(MAX_PAGE_LENGTH),
+            throttle: Throttle::default(),
+            pruned_positions: PrunedPositions::default(),
         }
     }
 
@@ -147,7 +153,12 @@ impl Gateway {
 
     /// As [`Gateway::fetch_status`], but leaves no idle connection at a gateway that the client does not use.
     pub(crate) async fn probe_status(&self) -> Result<Status, GatewayError> {
-        let request = self.build_request(Method::GET, paths::STATUS).header(header::CONNECTION, "close");
+        self.probe_json(paths::STATUS).await
+    }
+
+    /// As [`Gateway::fetch_json`], and closes the connection.
+    pub(super) async fn probe_json<T: DeserializeOwned>(&self, path_and_query: &str) -> Result<T, GatewayError> {
+        let request = self.build_request(Method::GET, path_and_query).header(header::CONNECTION, "close");
         decode_json(&self.send_request(request, MAX_RESPONSE_BODY_SIZE).await?)
     }
 
@@ -258,8 +269,20 @@ impl Gateway {
         result
     }
 
-    /// Opens a WebSocket. Returns `None` if the answer shows that a proxy does not pass the upgrade on.
-    pub(crate) async fn open_websocket(&self, path_and_query: &str) -> Result<Option<WebSocket>, GatewayError> {
+    /// Fails if the gateway answers within `timeout` that it serves another chain than `expected_chain_id`.
+    pub(crate) async fn check_chain(&self, expected_chain_id: ChainId, timeout: Duration) -> Result<(), GatewayError> {
+        let status = limit_response_time(timeout, self.fetch_status()).await;
+        check_chain_id(status.ok().map(|status| status.chain_id), expected_chain_id)
+    }
+
+    /// Opens a WebSocket to a gateway of `chain_id`. Returns `None` if the answer shows that a proxy does not pass the
+    /// upgrade on.
+    pub(crate) async fn open_websocket(
+        &self,
+        path_and_query: &str,
+        chain_id: ChainId,
+    ) -> Result<Option<WebSocket>, GatewayError> {
+        self.throttle.check_request()?;
         let start_time = Instant::now();
         // The TCP handshake takes a round trip, and the upgrade request one more delay.
         self.link.simulate_trips(3).await;
@@ -278,6 +301,7 @@ impl Gateway {
             };
         }
         check_handshake(&response, &key)?;
+        check_chain_id(parse_header(&response, CHAIN_ID_HEADER), chain_id)?;
         record_min_time(&self.min_handshake_time_us, start_time);
         let config = (WebSocketConfig::default().read_buffer_size(READ_BUFFER_SIZE).write_buffer_size(0))
             .max_write_buffer_size(READ_BUFFER_SIZE)
@@ -293,6 +317,7 @@ impl Gateway {
     }
 
     async fn send_request(&self, request: RequestBuilder, max_response_size: usize) -> Result<Bytes, GatewayError> {
+        self.throttle.check_request()?;
         let start_time = Instant::now();
         self.link.simulate_trips(1).await;
         let result = self.read_body(follow_redirects(request).await?, max_response_size).await;
@@ -302,9 +327,7 @@ impl Gateway {
 
     async fn read_body(&self, mut response: Response, max_size: usize) -> Result<Bytes, GatewayError> {
         let status = response.status();
-        if let Some(delay_ms) =
-            response.headers().get(DELIVERY_DELAY_HEADER).and_then(|it| it.to_str().ok()?.parse().ok())
-        {
+        if let Some(delay_ms) = parse_header(&response, DELIVERY_DELAY_HEADER) {
             self.delivery_delay_ms.store(delay_ms, Ordering::Relaxed);
         }
         // Copying each chunk at once lets the connection reuse its read buffer, which bounds a terminal's memory.
@@ -319,12 +342,33 @@ impl Gateway {
         if status.is_success() {
             return Ok(body.into());
         }
-        let error =
-            serde_json::from_slice(&body).map_or(GatewayError::HttpStatus(status.as_u16()), GatewayError::Refused);
-        if matches!(&error, GatewayError::Refused(error) if error.code == ErrorCode::NotCaughtUp) {
+        let error = match serde_json::from_slice(&body) {
+            Ok(error) => GatewayError::Refused(error),
+            Err(_) if status == StatusCode::TOO_MANY_REQUESTS => {
+                GatewayError::Refused(ApiError::new(ErrorCode::RateLimited, format!("HTTP status {status}")))
+            }
+            Err(_) => GatewayError::HttpStatus(status.as_u16()),
+        };
+        self.throttle.record_refusal(status, response.headers(), &error);
+        // Another backend of a load balancer can have another answer.
+        use ErrorCode::{NotCaughtUp, NotFound, Pruned};
+        if matches!(error, GatewayError::Refused(ApiError { code: NotCaughtUp | NotFound | Pruned, .. })) {
             self.close_connections();
         }
         Err(error)
+    }
+}
+
+fn parse_header<T: std::str::FromStr>(response: &Response, name: &str) -> Option<T> {
+    response.headers().get(name)?.to_str().ok()?.parse().ok()
+}
+
+fn check_chain_id(claimed_chain_id: Option<ChainId>, expected_chain_id: ChainId) -> Result<(), GatewayError> {
+    match claimed_chain_id {
+        Some(chain_id) if chain_id != expected_chain_id => {
+            Err(GatewayError::ForeignChain { chain_id, expected_chain_id })
+        }
+        _ => Ok(()),
     }
 }
 

@@ -1,5 +1,6 @@
 //! Access to gateways, and the choice between them. Nothing that this module returns is verified.
 
+mod backends;
 #[cfg(feature = "simulated-delay")]
 mod delay;
 mod http;
@@ -8,8 +9,10 @@ mod pool;
 mod resolver;
 mod selector;
 mod staleness;
+mod throttle;
 pub(crate) mod tls;
 
+pub(crate) use backends::Retained;
 pub use http::{Gateway, limit_response_time};
 pub(crate) use http::{WebSocket, encode_submission};
 pub use http_client::create_http_client_builder;

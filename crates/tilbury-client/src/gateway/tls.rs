@@ -44,7 +44,7 @@ pub(super) fn build_config(root_certificates: Vec<CertificateDer<'static>>) -> C
 }
 
 /// Returns settings that trust the system's root certificates.
-pub(super) fn build_system_config() -> ClientConfig {
+pub fn build_system_config() -> ClientConfig {
     create_builder().dangerous().with_custom_certificate_verifier(Arc::new(SystemVerifier)).with_no_client_auth()
 }
 

@@ -14,8 +14,8 @@ use std::time::Duration;
 pub(crate) use checkpoint::can_start_from_checkpoint;
 pub use claim::fetch_claim;
 pub use cross_check::MAX_CROSS_CHECK_COUNT;
-pub(crate) use receipts::check_sequences;
 pub use receipts::{ReceiptsResult, format_receipts_path};
+pub(crate) use receipts::{check_sequences, format_stream};
 use serde::de::DeserializeOwned;
 use tilbury_api::paths;
 use tilbury_light::{
@@ -428,12 +428,9 @@ impl QueryClient {
             Err(Failure::Client(error)) => return Err(error),
             Err(Failure::Gateway(error)) => error,
         };
-        let expected_chain_id = *self.light_client.get_chain_id();
-        if matches!(error, GatewayError::InvalidProof(_))
-            && let Ok(status) = limit_response_time(self.config.response_timeout, gateway.fetch_status()).await
-            && status.chain_id != expected_chain_id
-        {
-            error = GatewayError::ForeignChain { chain_id: status.chain_id, expected_chain_id };
+        if matches!(error, GatewayError::InvalidProof(_)) {
+            let chain_id = *self.light_client.get_chain_id();
+            error = gateway.check_chain(chain_id, self.config.response_timeout).await.err().unwrap_or(error);
         }
         self.selector.record_failure(&error);
         if matches!(error, GatewayError::Timeout(_))

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use tilbury_api::{ReceiptStream, StreamRange, paths};
+use tilbury_api::{ReceiptStream, paths};
 use tilbury_light::{Recovery, VerifiedReceipts, VerifyError};
 use tilbury_types::{FinalityProof, Height, Proof};
 use tokio::time::Instant;
 
 use super::{MAX_CATCH_UP_COUNT, QueryClient};
 use crate::error::Failure;
-use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms, limit_response_time};
+use crate::gateway::Retained;
+use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms};
 
 /// The answer of [`QueryClient::fetch_receipts`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,13 +25,7 @@ pub enum ReceiptsResult {
     },
 }
 
-/// One gateway's answer.
-enum Answer {
-    Page(Vec<VerifiedReceipts>),
-    Pruned { first_sequence: u64 },
-}
-
-fn format_stream(stream: ReceiptStream) -> String {
+pub(crate) fn format_stream(stream: ReceiptStream) -> String {
     let lane = stream.get_lane().map(|lane| format!("&lane={lane}")).unwrap_or_default();
     format!("address={}{lane}", stream.get_address())
 }
@@ -108,15 +103,15 @@ impl QueryClient {
                 let start_time = Instant::now();
                 let result = self.fetch_page(&gateway, stream, from_sequence, to_sequence).await;
                 match self.finish_attempt(&mut attempts, &gateway, result).await? {
-                    Some(Answer::Page(page)) if !page.is_empty() => {
+                    Some(Retained::Page(page)) if !page.is_empty() => {
                         // Otherwise short pages that each take almost a timeout could hold the caller for hours.
                         if start_time.elapsed() > self.config.response_timeout / 4 {
                             self.select_gateway(self.get_pool().find_available_index(index + 1).unwrap_or(index));
                         }
                         return Ok(ReceiptsResult::Page(page));
                     }
-                    Some(Answer::Page(_)) => _ = claims.insert(index, None),
-                    Some(Answer::Pruned { first_sequence }) => _ = claims.insert(index, Some(first_sequence)),
+                    Some(Retained::Page(_)) => _ = claims.insert(index, None),
+                    Some(Retained::Pruned { first_sequence }) => _ = claims.insert(index, Some(first_sequence)),
                     None => {}
                 }
             }
@@ -146,8 +141,8 @@ impl QueryClient {
             let gateway = self.selector.start_attempt().await;
             let result = self.fetch_page(&gateway, stream, from_sequence, None).await;
             match self.finish_attempt(&mut attempts, &gateway, result).await? {
-                Some(Answer::Page(page)) => return Ok(page),
-                Some(Answer::Pruned { .. }) => return Ok(Vec::new()),
+                Some(Retained::Page(page)) => return Ok(page),
+                Some(Retained::Pruned { .. }) => return Ok(Vec::new()),
                 None => {}
             }
         }
@@ -159,20 +154,14 @@ impl QueryClient {
         stream: ReceiptStream,
         from_sequence: u64,
         to_sequence: Option<u64>,
-    ) -> Result<Answer, Failure> {
+    ) -> Result<Retained<Vec<VerifiedReceipts>>, Failure> {
         let (timeout, mut catch_up_count) = (self.get_response_timeout(), 0);
         loop {
             let anchor_height = self.light_client.get_finalized_height();
             let page =
-                match gateway.fetch_receipt_page(stream, from_sequence, to_sequence, anchor_height, timeout).await {
-                    Err(error) if error.is_pruned() => {
-                        let path = format!("{}?{}", paths::STREAM_RANGE, format_stream(stream));
-                        let range: StreamRange = limit_response_time(timeout, gateway.fetch_json(&path)).await?;
-                        let first_sequence = range.find_retained_sequence(from_sequence);
-                        let is_consistent = first_sequence > from_sequence;
-                        return if is_consistent { Ok(Answer::Pruned { first_sequence }) } else { Err(error.into()) };
-                    }
-                    result => result?,
+                match gateway.fetch_retained_page(stream, from_sequence, to_sequence, anchor_height, timeout).await? {
+                    Retained::Page(page) => page,
+                    Retained::Pruned { first_sequence } => return Ok(Retained::Pruned { first_sequence }),
                 };
             let verify_proof = |proof| self.light_client.verify_payment(proof, get_unix_time_ms());
             match page.proofs.iter().map(verify_proof).collect::<Result<Vec<_>, VerifyError>>() {
@@ -187,7 +176,7 @@ impl QueryClient {
                     if !page.is_empty() && to_sequence.is_some_and(|to_sequence| end_sequence - 1 > to_sequence) {
                         return Err(GatewayError::Malformed("the page exceeds to_sequence".into()).into());
                     }
-                    return Ok(Answer::Page(page));
+                    return Ok(Retained::Page(page));
                 }
             }
         }

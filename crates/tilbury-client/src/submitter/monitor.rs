@@ -39,6 +39,9 @@ impl Shared {
                         self.fail_over(index, cause);
                     }
                 }
+                // A failover would send the unsettled transactions to the same gateway again.
+                Err(GatewayError::Refused(error))
+                    if super::is_overload(&error) && !self.pool.has_available_alternative(&route.gateway) => {}
                 Err(cause) => self.fail_over(index, cause),
             }
         }

@@ -11,8 +11,8 @@ use crate::query::QueryConfig;
 
 /// With its jitter, it lets an invoice count as unknown within 10 s of the last audit.
 const CONSUMER_AUDIT_INTERVAL: Duration = Duration::from_secs(6);
-/// It makes the gateway send a heartbeat every 58 s, which keeps a mapping of a NAT alive.
-const STANDING_SILENCE_TIMEOUT: Duration = Duration::from_secs(87);
+/// It makes the gateway send a heartbeat every 40 s, within the usual idle timeouts of proxies: 50 s and 60 s.
+const STANDING_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// With its jitter, the time between two audits is below an hour.
 const STANDING_AUDIT_INTERVAL: Duration = Duration::from_secs(45 * 60);
 
@@ -40,7 +40,7 @@ pub struct SubscriptionConfig {
     /// Whether the stream continues after receipts that no reachable gateway retains, with an [`crate::EventKind::Gap`].
     /// Set it if you record that event, as `Consumer` does. Otherwise the stream waits for such a gateway.
     pub skips_gaps: bool,
-    /// Whether a second connection, which costs about 12 MB a month, stays open at the preferred gateway. One slow gateway
+    /// Whether a second connection, which costs about 15 MB a month, stays open at the preferred gateway. One slow gateway
     /// then delays no receipt, and [`crate::Subscription::set_expecting`] can close the connection that the other settings
     /// describe. It is off by default because a short subscription gains little; turn it on for one that stays open
     /// (`journal/second-subscription.md`).

@@ -75,20 +75,19 @@ impl Session {
         let timeouts = [config.response_timeout, config.silence_timeout.min(config.response_timeout)];
         let [response_timeout, silence_timeout] = timeouts.map(|timeout| selector.scale_timeout(timeout));
         let (pool, gateway_index) = (selector.get_pool().clone(), selector.get_gateway_index());
-        let attempt = selector.start_attempt();
+        let (attempt, chain_id) = (selector.start_attempt(), *cursor.light_client.get_chain_id());
         async move {
             let (gateway, path) = (attempt.await, query.to_path_and_query());
-            let handshake = open_websocket(&gateway, &path, response_timeout > config.response_timeout);
+            let handshake = open_websocket(&gateway, &path, chain_id, response_timeout > config.response_timeout);
             let connection = match limit_response_time(response_timeout, handshake).await? {
                 Some(websocket) => {
                     Connection::WebSocket(WebSocketConnection::new(websocket, response_timeout, silence_timeout).into())
                 }
-                None => Connection::Polling(PollingConnection::new(
-                    gateway,
-                    query.get_stream(),
-                    response_timeout,
-                    Duration::from_millis(heartbeat_ms),
-                )),
+                None => {
+                    gateway.check_chain(chain_id, response_timeout).await?;
+                    let interval = Duration::from_millis(heartbeat_ms);
+                    Connection::Polling(PollingConnection::new(gateway, query.get_stream(), response_timeout, interval))
+                }
             };
             let mut session = Self {
                 connection,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tilbury_api::ClientMessage;
-use tilbury_types::encode;
+use tilbury_types::{ChainId, encode};
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::CloseFrame;
@@ -24,18 +24,19 @@ const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
 pub(super) async fn open_websocket(
     gateway: &Gateway,
     path: &str,
+    chain_id: ChainId,
     is_redialed: bool,
 ) -> Result<Option<WebSocket>, GatewayError> {
     let redial = async {
         sleep(REDIAL_INTERVAL).await;
         loop {
-            if let Ok(result) = timeout(REDIAL_INTERVAL, gateway.open_websocket(path)).await {
+            if let Ok(result) = timeout(REDIAL_INTERVAL, gateway.open_websocket(path, chain_id)).await {
                 return result;
             }
         }
     };
     tokio::select! {
-        result = gateway.open_websocket(path) => result,
+        result = gateway.open_websocket(path, chain_id) => result,
         result = redial, if is_redialed => result,
     }
 }

@@ -76,7 +76,7 @@ async fn idle_subscription_has_one_quiet_connection_and_still_receives_payments(
     subscription.set_expecting(false);
     chain.execute_transfers([build_transfer(1, "")]);
     assert_eq!(receive_payments(&mut subscription, 1).await, [(1, 0)]);
-    assert_eq!(gateways.each_ref().map(MockGateway::list_heartbeat_intervals_ms), [vec![58_000], vec![]]);
+    assert_eq!(gateways.each_ref().map(MockGateway::list_heartbeat_intervals_ms), [vec![40_000], vec![]]);
     subscription.set_expecting(true);
     while limit_time(subscription.receive_event()).await.unwrap().gateway_index == 0 {}
     assert_eq!(gateways[1].list_heartbeat_intervals_ms(), [1000]);

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod hedging;
+mod load_balancers;
 mod payment_request;
 mod reconnection;
 mod statement;

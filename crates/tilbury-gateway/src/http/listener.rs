@@ -55,7 +55,7 @@ pub(crate) fn start_server(address: SocketAddr, state: Arc<GatewayState>) -> io:
 async fn run_maintenance(state: Arc<GatewayState>) {
     loop {
         state.limits.prune_request_rates();
-        crate::telemetry::sample_gauges(&state.prover, &state.limits, &state.checkpoints);
+        crate::telemetry::sample_gauges(&state.prover, &state.limits, &state.checkpoints, state.genesis.authority);
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;
     }
 }

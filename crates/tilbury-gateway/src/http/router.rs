@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{Method, Uri, header};
+use axum::http::{HeaderValue, Method, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
@@ -55,9 +55,10 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::STREAM_RANGE, get(retention::get_stream_range))
         .route_layer(middleware::from_fn_with_state(state.clone(), require_caught_up));
     let subscription_guard = middleware::from_fn_with_state(state.clone(), subscription::wait_until_caught_up);
+    let readiness_route = (get(chain::check_readiness).options(chain::check_readiness).fallback(refuse_method))
+        .layer(SetResponseHeaderLayer::overriding(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*")));
     Router::new()
         .route(paths::STATUS, get(chain::get_status))
-        .route(paths::READINESS, get(chain::check_readiness))
         .route(paths::SUBSCRIPTION, get(subscription::open_subscription).route_layer(subscription_guard))
         .route(paths::SEATS, get(chain::get_seats))
         .route(paths::GENESIS, get(chain::get_genesis))
@@ -73,14 +74,19 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route_layer(middleware::from_fn(refuse_unknown_query))
         .merge(status_page::build_routes())
         .fallback(async |uri: Uri| Failure::new(ErrorCode::NotFound, format!("no such path: {}", uri.path())))
-        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
-            Failure::new(ErrorCode::MalformedRequest, format!("{} does not support {method}", uri.path()))
-        })
+        .method_not_allowed_fallback(refuse_method)
         .layer(middleware::from_fn_with_state(state.clone(), admit_request))
         // The API is public and uses no credentials, so any web page may call it.
         .layer(CorsLayer::permissive())
+        // No layer above may answer a health check. CORS accepts every OPTIONS request, which is HAProxy's default check,
+        // and a balancer shares its rate limit with its clients.
+        .route(paths::READINESS, readiness_route)
         .layer(SetResponseHeaderLayer::if_not_present(header::CACHE_CONTROL, NO_STORE))
         .with_state(state)
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> Failure {
+    Failure::new(ErrorCode::MalformedRequest, format!("{} does not support {method}", uri.path()))
 }
 
 /// Applies the client's rate limit, measures the request, and counts a large response against the shared limit.

@@ -5,9 +5,11 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::{Request, State};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
-use tilbury_api::{DEFAULT_HEARTBEAT_MS, ErrorCode, MAX_HEARTBEAT_MS, MIN_HEARTBEAT_MS, SubscriptionQuery, paths};
+use tilbury_api::{
+    CHAIN_ID_HEADER, DEFAULT_HEARTBEAT_MS, ErrorCode, MAX_HEARTBEAT_MS, MIN_HEARTBEAT_MS, SubscriptionQuery, paths,
+};
 use tokio::time::{Instant, sleep};
 
 use super::connection::Connection;
@@ -53,9 +55,11 @@ pub(super) async fn open_subscription(
     }
     let permit = state.limits.subscriptions.reserve(1)?;
     let limits = ReadLimits { buffer_size: MAX_CLIENT_MESSAGE_SIZE, max_message_size: MAX_CLIENT_MESSAGE_SIZE };
-    Ok(upgrade_connection(request, limits, state.limits.write_buffers.clone(), move |socket| {
+    let headers = [(CHAIN_ID_HEADER, state.chain_id.to_string())];
+    let response = upgrade_connection(request, limits, state.limits.write_buffers.clone(), move |socket| {
         let (address, interval) = (connection.client_address, Duration::from_millis(heartbeat_ms));
         run_subscription(state.prover.clone(), &state.subscribers, socket, address, query, interval)
             .map(move |()| drop((permit, connection)))
-    }))
+    });
+    Ok((headers, response).into_response())
 }

@@ -1,6 +1,7 @@
 //! The receipts that a gateway stores: its own store, the stores that it imports, and their checks.
 
 pub(crate) mod archive;
+pub(crate) mod disk_budget;
 pub(crate) mod fork_check;
 pub(crate) mod imported_stores;
 pub(crate) mod importer;

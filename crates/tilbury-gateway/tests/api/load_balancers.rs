@@ -3,7 +3,9 @@
 use std::sync::atomic::Ordering;
 
 use futures_util::SinkExt;
+use reqwest::Method;
 use tilbury_api::{ErrorCode, Status, SubmitMessage, SubmitReply, paths};
+use tilbury_gateway::GatewayConfig;
 use tilbury_types::{decode, encode};
 use tokio_tungstenite::tungstenite::Message;
 
@@ -56,4 +58,26 @@ async fn only_answers_that_never_change_may_be_cached() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn no_middleware_answers_a_health_check() {
+    let config = GatewayConfig { max_requests_per_second: 1.try_into().unwrap(), ..GatewayConfig::default() };
+    let (chain, client) = (ScriptedChain::start_with(config), reqwest::Client::builder().no_proxy().build().unwrap());
+    for (is_ready, expected_status) in [(true, 200), (false, 503)] {
+        chain.node.is_seat_reachable.store(is_ready, Ordering::Relaxed);
+        for method in [Method::GET, Method::HEAD, Method::OPTIONS] {
+            let response = client.request(method.clone(), format!("http://{}/ready", chain.address)).send().await;
+            assert_eq!(response.unwrap().status(), expected_status, "{method}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn handshake_of_a_subscription_names_the_chain() {
+    let chain = ScriptedChain::start();
+    let query = format!("address={}&lane=0&from_sequence=1&term=0&height=0", get_address(1));
+    let url = format!("ws://{}{}?{query}", chain.address, paths::SUBSCRIPTION);
+    let (_, response) = tokio_tungstenite::connect_async(url).await.unwrap();
+    assert_eq!(response.headers()[tilbury_api::CHAIN_ID_HEADER], chain.genesis.compute_chain_id().to_string());
 }

@@ -26,6 +26,19 @@ async fn page_allows_only_its_own_scripts() {
     assert!(policy.starts_with("default-src 'none'; script-src 'self' 'wasm-unsafe-eval';"), "{policy}");
 }
 
+#[tokio::test]
+async fn verifier_is_compressed_for_a_client_that_accepts_gzip() {
+    let chain = ScriptedChain::start();
+    let fetch_verifier = async |encodings| {
+        let request = chain.build_get("/verifier/verifier.wasm").header("accept-encoding", encodings);
+        request.send().await.unwrap().bytes().await.unwrap()
+    };
+    let (plain, compressed) = (fetch_verifier("gzip;q=0").await, fetch_verifier("deflate, gzip").await);
+    let mut decompressed = Vec::new();
+    std::io::copy(&mut flate2::read::GzDecoder::new(&compressed[..]), &mut decompressed).unwrap();
+    assert!(decompressed == plain && compressed.len() < plain.len() / 2, "{} bytes", compressed.len());
+}
+
 /// Runs `script_name` of `tests/browser` in a window of `width` pixels, on a chain with each kind of transaction.
 async fn run_browser_script(script_name: &str, width: u32) {
     let config = GatewayConfig { checkpoint_operators: vec![get_address(3)], ..GatewayConfig::default() };
@@ -91,6 +104,12 @@ async fn follow_script(chain: &mut ScriptedChain, script_name: &str, scenario: &
         }
     }
     assert!(script.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Chromium and `npm ci`"]
+async fn browser_verifies_a_payment_on_a_slow_link() {
+    run_browser_script("slow_link.js", WIDTHS[1]).await;
 }
 
 #[tokio::test]

@@ -39,6 +39,9 @@ await runWithPage(async (page) => {
   assert.equal(await page.innerText("#rotation"), "Term 2 starts at height 19. It changes 1 of 4 seats.");
   assert.deepEqual([await page.innerText("#latency"), await page.getAttribute("body", "class")], ["–", "stale"]);
   await checkLayout(page, "stalled");
+  await page.evaluate(() => window.scrollTo(0, document.body.scrollHeight));
+  assert.ok((await page.locator("#health").boundingBox()).y < 0);
+  assert.equal((await page.locator("#notice").boundingBox()).y, 0);
 
   await page.clock.setFixedTime(scenario.now_ms + 3_600_000);
   advanceChain("finalize");
@@ -76,5 +79,10 @@ await runWithPage(async (page) => {
   await waitForHealth("Unavailable");
   assert.equal(await page.getAttribute("body", "class"), "stale");
   assert.equal(await page.innerText(".live #seat-summary"), "The health of the seats is unknown.");
+  await page.route("**/v1/status", (route) => route.fulfill({ status: 429, body: "<html>Too Many Requests</html>" }));
+  await waitForHealth("Busy");
   await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.context().setOffline(true);
+  await waitForHealth("Offline");
+  assert.match(await page.innerText("#notice"), /^This device is offline/);
 });

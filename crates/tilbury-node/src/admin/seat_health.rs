@@ -1,11 +1,13 @@
 //! Joins what consensus, the network and the ledger know about each seat.
 
 use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 use metrics::{describe_gauge, gauge};
 use metrics_exporter_prometheus::PrometheusBuilder;
 use tilbury_api::{SeatHealth, SeatProblem};
 use tilbury_consensus::SeatStatus;
+use tilbury_types::BlsPublicKey;
 
 use crate::NodeHandle;
 
@@ -13,6 +15,22 @@ use crate::NodeHandle;
 const MAX_VOTE_AGE: u64 = 8;
 /// Clock error above which a seat has [`SeatProblem::WrongClock`], apart from the error of the measurement.
 const MAX_CLOCK_OFFSET_MS: u64 = 100;
+/// Time for which a seat keeps [`SeatProblem::Late`] after consensus last found it late.
+const LATENESS_HOLD_TIME: Duration = Duration::from_secs(10);
+
+/// When each seat was last late. Consensus forgets that within a slot, and a slow disk shows only while a round
+/// advances, so a single sample misses a seat that delays every block.
+#[derive(Default)]
+pub(crate) struct LatenessHistory(HashMap<BlsPublicKey, Instant>);
+
+impl LatenessHistory {
+    /// Records a sample of `seats` at the time `now`.
+    pub(crate) fn record_sample(&mut self, seats: &[SeatStatus], now: Instant) {
+        self.0.retain(|_, late_time| now - *late_time < LATENESS_HOLD_TIME);
+        let late_seats = seats.iter().filter(|seat| seat.peer.as_ref().is_some_and(|peer| peer.is_late));
+        self.0.extend(late_seats.map(|seat| (seat.vote_key, now)));
+    }
+}
 
 /// Returns the seats of the open term, or none while the node is loading.
 pub(crate) fn list_seat_health(node: &NodeHandle) -> Vec<SeatHealth> {
@@ -43,7 +61,9 @@ pub(crate) fn list_seat_health(node: &NodeHandle) -> Vec<SeatHealth> {
             SeatProblem::Disconnected => !is_connected,
             SeatProblem::Silent => is_connected && seat.is_silent,
             SeatProblem::Yielding => seat.is_yielding,
-            SeatProblem::Late => !seat.is_yielding && seat.peer.as_ref().is_some_and(|peer| peer.is_late),
+            SeatProblem::Late => {
+                !seat.is_yielding && is_connected && node.view.lateness.lock().0.contains_key(&seat.vote_key)
+            }
             SeatProblem::MissingVotes => vote_age > MAX_VOTE_AGE,
             SeatProblem::WrongClock => {
                 clock_offset_ms.unwrap_or(0).unsigned_abs() > MAX_CLOCK_OFFSET_MS + round_trip_ms.unwrap_or(0) / 2
@@ -93,5 +113,42 @@ fn record_seat(health: &SeatHealth) {
         ("tilbury_seat_last_recorded_vote_height", health.last_recorded_vote_height.map(|it| it.0 as f64)),
     ] {
         value.into_iter().for_each(|value| gauge!(name, &labels).set(value));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_consensus::SeatPeer;
+    use tilbury_types::{BlsSecretKey, Ed25519SecretKey, Height, SeatIndex};
+
+    use super::*;
+
+    #[test]
+    fn seat_stays_late_between_its_late_samples() {
+        let (mut history, start_time) = (LatenessHistory::default(), Instant::now());
+        let vote_key = BlsSecretKey::from_seed([1; 32]).get_public_key();
+        let network_key = Ed25519SecretKey::from_seed([1; 32]).get_network_key();
+        for (time_s, is_late, is_held) in
+            [(0, false, false), (1, true, true), (7, true, true), (16, false, true), (17, false, false)]
+        {
+            let peer = Some(SeatPeer {
+                network_key,
+                status_age_ms: 0,
+                status_delay_ms: 0,
+                execution_ms: 0,
+                finalized_height: Height(0),
+                is_late,
+            });
+            let seat = SeatStatus {
+                seat: SeatIndex(0),
+                vote_key,
+                peer,
+                is_silent: false,
+                is_yielding: false,
+                last_recorded_vote_height: None,
+            };
+            history.record_sample(&[seat], start_time + Duration::from_secs(time_s));
+            assert_eq!(history.0.contains_key(&vote_key), is_held, "after {time_s} s");
+        }
     }
 }

@@ -153,7 +153,9 @@ impl Publisher {
     }
 
     pub(super) fn publish_sample(&self, replica: &Replica) {
-        *self.view.seats.lock() = replica.get_engine().list_seats();
+        let seats = replica.get_engine().list_seats();
+        self.view.lateness.lock().record_sample(&seats, std::time::Instant::now());
+        *self.view.seats.lock() = seats;
         *self.view.recovery_outcome.lock() = replica.get_engine().get_recovery_outcome().cloned();
         let mempool = replica.get_mempool().get_metrics();
         let delay_ms = u32::try_from(mempool.delivery_delay_us / 1000).unwrap_or(u32::MAX);

@@ -203,7 +203,8 @@ pub(crate) fn load_signer(
     let state = match file.load(&|bytes| migrate_state(config, bytes, get_max_height(&parameters)))? {
         SignerContent::Valid(bytes) => decode(&bytes).map_err(|error| error.to_string()),
         SignerContent::Corrupt(reason) => Err(reason),
-        SignerContent::Missing => Err("the file does not exist".to_string()),
+        // That is normal before an import. A node that starts reports its fence.
+        SignerContent::Missing => return Ok((file, None)),
     };
     if let Err(reason) = &state {
         tracing::warn!(path = %path.display(), reason, "the signer file is unusable, so the validator is fenced");

@@ -140,9 +140,7 @@ impl ConsumerArguments {
             ..SubscriptionConfig::for_consumer(self.finality)
         };
         let mut webhook = self.webhook.open_webhook(&self.state)?;
-        // A cross-check that gets no proof is reported in the log.
-        let result = crate::logging::run_with_logging(output, || {
-            let _warning_queue = crate::output::start_warning_queue();
+        let result = crate::output::run_with_warning_queue(|| {
             let assets = ConsumerAssets {
                 list: AssetList::load(genesis, self.genesis.assets.as_deref())?.into(),
                 genesis,

@@ -44,6 +44,8 @@ mod transfer;
 mod trust_arguments;
 mod webhook;
 
+use tracing::level_filters::LevelFilter;
+
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
@@ -84,6 +86,17 @@ pub(crate) enum Command {
 }
 
 impl Command {
+    /// Returns the level of the command's log unless `RUST_LOG` sets another.
+    pub(crate) fn get_log_level(&self) -> LevelFilter {
+        match self {
+            Self::Node(_) | Self::Relay(_) | Self::Terminal(_) | Self::Bridge(_) => LevelFilter::INFO,
+            // Its injected faults cause warnings by design.
+            #[cfg(feature = "test-tools")]
+            Self::Simulate(_) => LevelFilter::OFF,
+            _ => LevelFilter::WARN,
+        }
+    }
+
     pub(crate) fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             #[cfg(feature = "test-tools")]

@@ -9,7 +9,6 @@ use tilbury_node::{GatewayRole, NodeConfig};
 use tilbury_types::{BlockId, Height};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::logging::run_with_logging;
 use crate::output::Output;
 
 /// Number of threads for sync and the admin API. Consensus, peers and gateway clients have threads of their own.
@@ -80,11 +79,9 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
-    run_with_logging(output, || {
-        let result = runtime.block_on(run_node(config, gateway_config));
-        runtime.shutdown_background();
-        result
-    })
+    let result = runtime.block_on(run_node(config, gateway_config));
+    runtime.shutdown_background();
+    result
 }
 
 async fn run_node(config: NodeConfig, gateway_config: Option<GatewayConfig>) -> anyhow::Result<()> {

@@ -165,6 +165,7 @@ impl PayerArguments {
         output: Output,
         use_payer: impl AsyncFnOnce(&mut Payer) -> Result<T, PayError>,
     ) -> anyhow::Result<(T, Payer)> {
+        self.timeout_s.inspect(|seconds| tilbury_files::set_lock_timeout(Duration::from_secs((*seconds).into())));
         let pool = self.chain.gateways.create_pool()?;
         let state = self.chain.trust.load_state(setup.genesis, &pool)?;
         let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

@@ -18,7 +18,6 @@ use tilbury_relay::{
 use tilbury_types::{Address, Lane};
 
 use super::client_arguments::{GatewayArguments, GenesisArguments, create_lane_parser, create_runtime};
-use crate::logging::run_with_logging;
 use crate::output::Output;
 
 const WEI_PER_GWEI: u128 = 1_000_000_000;
@@ -208,7 +207,7 @@ impl TransactionArguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    run_with_logging(output, || create_runtime()?.block_on(run_subcommand(arguments.command, output)))
+    create_runtime()?.block_on(run_subcommand(arguments.command, output))
 }
 
 async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> {

@@ -46,8 +46,9 @@ fn open_or_create_store(path: &Path, initial_client: &LightClient) -> anyhow::Re
     if !path.exists() {
         tilbury_files::create_directory(path.parent().context("the path has no directory")?)?;
         // Another command can have created the file first.
-        if let Ok(file) = StateFile::create(path, initial_client) {
-            return Ok(Box::new(file));
+        match StateFile::create(path, initial_client) {
+            Err(_) if path.exists() => {}
+            result => return Ok(Box::new(result?)),
         }
     }
     Ok(open_state_store(path)?)

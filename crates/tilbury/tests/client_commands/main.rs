@@ -9,6 +9,7 @@ mod evm_node;
 mod faulty_proxy;
 mod governance;
 mod http_clients;
+mod lock_waits;
 mod npm_payer;
 mod offline;
 mod operator_key;

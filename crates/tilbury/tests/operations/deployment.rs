@@ -76,3 +76,26 @@ fn votes_that_arrive_too_late_for_the_chain_count_as_missed() {
     assert!(network.validators[1].fetch_metric("tilbury_missed_votes_total") < missed_count / 2.0);
     assert_eq!(network.gateway.fetch_metric("tilbury_expected_votes_total"), 0.0);
 }
+
+#[test]
+fn checkpoint_of_another_operator_does_not_hide_the_age_of_the_default_one() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 1, "");
+    network.assemble_genesis();
+    network.gateway.set_config(&format!("gateway.checkpoint_operators = ['{}']", network.merchant));
+    network.start_nodes();
+    let url = network.gateway.get_gateway_url();
+    workspace.run_command("light init --state light.state --genesis genesis.json");
+    workspace.run_command(&format!(
+        "light create-checkpoint --state light.state --gateway {url} --publish --key merchant.key"
+    ));
+    let authority = workspace.run_command("key show authority.key")[0]["public_key"].as_str().unwrap().to_owned();
+    crate::workspace::wait_until("the authority's checkpoint is the older one", || {
+        let (_, metrics) = network.gateway.fetch_admin_page("/metrics").unwrap();
+        let [authority_ratio, operator_ratio] = [&authority, &network.merchant].map(|operator| {
+            let name = format!("tilbury_gateway_checkpoint_age_ratio{{operator=\"{operator}\"}} ");
+            metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse::<f64>().ok())
+        });
+        operator_ratio.is_some() && authority_ratio > operator_ratio
+    });
+}

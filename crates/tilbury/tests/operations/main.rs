@@ -2,6 +2,7 @@
 
 mod compressed_year;
 mod consumer_history;
+mod delivered_secrets;
 mod deployment;
 mod expired_nodes;
 mod faulty_peers;

@@ -101,7 +101,7 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
     let _terminal =
         Process::spawn(&mut operator.devnet.build_command(Released, &terminal), &operator.devnet.get_path("till"));
     let receiver = WebhookReceiver::start();
-    std::fs::write(operator.devnet.get_path("secret"), WEBHOOK_SECRET).unwrap();
+    tilbury_files::create_file(&operator.devnet.get_path("secret"), WEBHOOK_SECRET.as_bytes(), 0o600).unwrap();
     let webhook = format!("--webhook {} --webhook-secret secret {}", receiver.url, operator.chain);
     let terminal = format!("terminal --state second.db --address {second_employee} --accept-any-invoice {webhook}");
     let _second_terminal =

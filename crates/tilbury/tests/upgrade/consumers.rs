@@ -1,6 +1,5 @@
 //! The current binary continues from the client files that a released one has written, in their place.
 
-use std::fs;
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -27,7 +26,7 @@ fn released_bridge_continues_without_a_flag_and_its_backup_does_not() {
     let transfer = format!(
         "transfer {chain} --key net/keys/account-0.key --to {address} --asset USD --amount 1 --partner-address A"
     );
-    fs::write(devnet.get_path("webhook.secret"), WEBHOOK_SECRET).unwrap();
+    tilbury_files::create_file(&devnet.get_path("webhook.secret"), WEBHOOK_SECRET.as_bytes(), 0o600).unwrap();
     let receivers = [(); 2].map(|()| WebhookReceiver::start());
     let [released_webhook, current_webhook] =
         receivers.each_ref().map(|it| format!("--webhook {} --webhook-secret webhook.secret", it.url));

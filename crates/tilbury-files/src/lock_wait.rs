@@ -1,0 +1,38 @@
+//! The one way to wait for another process's lock: every wait is reported, and ends at the process's lock timeout.
+//!
+//! The state is global because SQLite's busy handler, which uses it too, is a plain function.
+
+use std::cell::Cell;
+use std::fmt::Display;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+const REPORT_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY_MS: u32 = 20;
+
+static LOCK_TIMEOUT_MS: AtomicU64 = AtomicU64::new(60_000);
+
+thread_local! {
+    /// The start of this thread's current wait, and whether that wait was reported.
+    static CURRENT_WAIT: Cell<(Instant, bool)> = Cell::new((Instant::now(), false));
+}
+
+/// Sets the time after which any wait of this process for a lock fails. The default is 60 s.
+pub fn set_lock_timeout(timeout: Duration) {
+    LOCK_TIMEOUT_MS.store(timeout.as_millis().try_into().unwrap_or(u64::MAX), Ordering::Relaxed);
+}
+
+/// Sleeps after the attempt with `attempt_index`, counted from 0, found `resource` locked. Returns `false` at the timeout.
+pub fn wait_for_lock_retry(resource: impl Display, attempt_index: u32) -> bool {
+    let (start_time, was_reported) = if attempt_index == 0 { (Instant::now(), false) } else { CURRENT_WAIT.get() };
+    let (elapsed, timeout) = (start_time.elapsed(), Duration::from_millis(LOCK_TIMEOUT_MS.load(Ordering::Relaxed)));
+    CURRENT_WAIT.set((start_time, elapsed >= REPORT_DELAY));
+    if elapsed >= timeout {
+        return false;
+    }
+    if elapsed >= REPORT_DELAY && !was_reported {
+        tracing::warn!("waiting up to {timeout:?} for another process, which may be suspended, to unlock {resource}");
+    }
+    std::thread::sleep(Duration::from_millis(attempt_index.clamp(1, MAX_RETRY_DELAY_MS).into()));
+    true
+}
