@@ -93,6 +93,11 @@ pub enum Request {
 }
 
 impl Request {
+    /// Returns the request for the set of `term`, without handoffs and checkpoint signatures.
+    pub(crate) fn for_set(term: Term) -> Self {
+        Self::Terms { first_term: term, last_term: term, min_signed_slot: Slot(u64::MAX) }
+    }
+
     /// Returns the number of fragments that the largest valid response needs.
     pub(crate) fn get_max_fragment_count(&self) -> u16 {
         let max_size = match self {

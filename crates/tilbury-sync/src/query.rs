@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tilbury_storage::TermRecord;
 use tilbury_types::merkle::MerkleFrontier;
-use tilbury_types::{Batch, Block, BlockId, FinalityProof, Hash, Header, Height, Slot, Term};
+use tilbury_types::{Batch, Block, BlockId, FinalityProof, Hash, Header, Height, Slot, Term, ValidatorSet};
 
 use crate::protocol::{Inventory, Request, SnapshotOffer};
 use crate::verifier::TrustedTerm;
@@ -12,11 +12,17 @@ use crate::verifier::TrustedTerm;
 #[derive(Clone, Debug)]
 pub(crate) enum Query {
     Inventory,
-    /// The blocks above the final header `parent`.
+    /// The blocks above the final header `parent`. `set` signs them, and is `None` if the store holds it.
     Range {
         parent: Box<Header>,
         last_height: Height,
         anchor: Option<BlockId>,
+        set: Option<Arc<ValidatorSet>>,
+    },
+    /// The set of `term`, whose final root names it by `hash`.
+    Set {
+        term: Term,
+        hash: Hash,
     },
     /// The block of a final header, with the first page of its batches if `includes_batches` is set.
     Block {
@@ -64,11 +70,12 @@ impl Query {
     pub(crate) fn to_request(&self) -> Request {
         match self {
             Self::Inventory => Request::Inventory,
-            Self::Range { parent, last_height, anchor } => Request::Range {
+            Self::Range { parent, last_height, anchor, .. } => Request::Range {
                 first_height: parent.height.next(),
                 last_height: *last_height,
                 anchor_height: anchor.map(|block| block.height),
             },
+            Self::Set { term, .. } => Request::for_set(*term),
             Self::Block { header, includes_batches } => Request::Batches {
                 height: header.height,
                 first_index: 0,
@@ -100,6 +107,7 @@ pub(crate) enum Response {
         headers: Vec<Header>,
         proof: Arc<FinalityProof>,
     },
+    Set(Arc<ValidatorSet>),
     /// `block` is present for [`Query::Block`].
     Batches {
         block: Option<Box<Block>>,

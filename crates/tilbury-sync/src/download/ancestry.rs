@@ -22,11 +22,14 @@ pub(super) struct AncestryCheck {
     descendant: BlockId,
 }
 
+pub(super) fn build_ancestry_query(ancestor: BlockId, descendant: BlockId) -> Query {
+    Query::Headers { first_height: ancestor.height, last_height: ancestor.height, anchor: descendant }
+}
+
 impl AncestryCheck {
     /// `descendant` must be higher than `ancestor`, and verified: a peer that contradicts it fails the sync.
     pub(super) fn start(session: &mut Session, ancestor: BlockId, descendant: BlockId) -> Self {
-        let query = Query::Headers { first_height: ancestor.height, last_height: ancestor.height, anchor: descendant };
-        session.requests.add_query(query, Target::AnySource);
+        session.requests.add_query(build_ancestry_query(ancestor, descendant), Target::AnySource);
         Self { ancestor, descendant }
     }
 
@@ -35,7 +38,7 @@ impl AncestryCheck {
         let Self { ancestor, descendant } = self;
         let proven_hash = match event {
             Event::Response(_, _, Response::Headers { headers, .. }) => headers.first()?.compute_hash(),
-            Event::Loss(Target::AnySource) => {
+            Event::Loss(_, Target::AnySource) => {
                 tracing::warn!(
                     "no peer proves that block {} descends from block {}",
                     descendant.height,

@@ -3,11 +3,15 @@
 mod ancestry;
 mod blocks;
 mod bodies;
+mod candidate;
 mod history;
 mod offer_check;
+mod pace;
 mod plan;
+mod review;
 mod run;
 mod session;
+mod signature_merge;
 mod snapshot;
 mod survey;
 mod transfer;

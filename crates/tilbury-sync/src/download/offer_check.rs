@@ -5,15 +5,17 @@
 //!
 //! A set can sign two forks, so its signature does not show that the snapshot continues this node's chain. Ancestry
 //! proofs show that, before anything of the snapshot's chain is stored.
+//!
+//! The offer determines the requests, so they are prefetched together, and their responses are verified in order.
 
 use std::sync::Arc;
 
-use tilbury_types::{BlockId, FinalityProof, Height, Term};
+use tilbury_types::{BlockId, FinalityProof, Height, NetworkKey, Term};
 
-use super::ancestry::{Ancestry, AncestryCheck};
-use super::history::HistoryDownload;
+use super::ancestry::{Ancestry, AncestryCheck, build_ancestry_query};
+use super::history::{HistoryDownload, get_min_signed_slot};
 use super::session::{Ending, Event, Session};
-use crate::protocol::MAX_HANDOFF_COUNT;
+use crate::protocol::{MAX_HANDOFF_COUNT, MAX_HEADER_COUNT, Request};
 use crate::query::{HandoffQuery, Query, Response};
 use crate::requests::Target;
 use crate::retention::HistoryRetention;
@@ -41,13 +43,17 @@ pub(super) struct OfferCheck {
 }
 
 impl OfferCheck {
-    pub(super) fn start(session: &mut Session, proof: Arc<FinalityProof>) -> Self {
+    /// `peer` has offered `proof`.
+    pub(super) fn start(session: &mut Session, peer: NetworkKey, proof: Arc<FinalityProof>) -> Self {
         let anchor = session.assess_trust().get_anchor().unwrap_or(session.finalized.compute_id());
         let finalized = session.finalized.compute_id();
         let step = match needs_ancestry_proof(finalized, anchor) {
             true => Step::AnchorAncestry(AncestryCheck::start(session, finalized, anchor)),
             false => start_first_term(session, anchor, proof.get_proven_header().height),
         };
+        for request in predict_requests(session, anchor, proof.get_proven_header().compute_id()) {
+            session.requests.prefetch_response(request, Target::Peer(peer));
+        }
         Self { proof, anchor, step }
     }
 
@@ -92,7 +98,7 @@ impl OfferCheck {
                     false => start_last_term(session, block),
                 };
             }
-            (_, Event::Response(..) | Event::Loss(_)) => return Some(Ending::Abandoned),
+            (_, Event::Response(..) | Event::Loss(..)) => return Some(Ending::Abandoned),
             _ => {}
         }
         None
@@ -106,6 +112,26 @@ impl OfferCheck {
         session.requests.add_query(Query::Handoffs(Box::new(query)), Target::AnySource);
         self.step = Step::Handoffs;
     }
+}
+
+/// Returns the requests that lead from `anchor` to a higher `block`, if the store holds nothing above `anchor`.
+fn predict_requests(session: &Session, anchor: BlockId, block: BlockId) -> Vec<Request> {
+    if block.height <= anchor.height {
+        return Vec::new();
+    }
+    let parameters = &session.config.parameters;
+    let (first_term, term) = (parameters.get_term(anchor.height), parameters.get_term(block.height));
+    let last_term = term.min(Term(first_term.0 + MAX_HANDOFF_COUNT));
+    let page_start_height = Height(block.height.0.saturating_sub(MAX_HEADER_COUNT - 1));
+    let first_height = parameters.get_root_height(term).max(anchor.height.next()).max(page_start_height);
+    let min_signed_slot = get_min_signed_slot(session);
+    let requests = [
+        Some(Request::Handoffs { first_term, last_term }),
+        needs_ancestry_proof(anchor, block).then(|| build_ancestry_query(anchor, block).to_request()),
+        Some(Request::Headers { first_height, last_height: block.height, anchor_height: block.height }),
+        (term > first_term).then_some(Request::Terms { first_term: term, last_term: term, min_signed_slot }),
+    ];
+    requests.into_iter().flatten().collect()
 }
 
 /// Every block descends from the genesis block.

@@ -1,133 +1,181 @@
-//! Asks every peer what it retains, until a good plan is known.
+//! Asks every peer at once what it retains, until a good plan is known. A slow peer delays it by a bounded time, which
+//! does not grow with the number of such peers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use tilbury_types::NetworkKey;
 
-use tilbury_types::{Height, NetworkKey};
-
-use super::plan::{Needs, Plan, rank_plans};
+use super::candidate::Candidate;
+use super::plan::{Plan, Planner};
 use super::session::{Event, Session};
 use crate::protocol::Inventory;
-use crate::query::{HandoffQuery, Query, Response};
+use crate::query::{HandoffQuery, Query};
 use crate::requests::{HEDGE_DELAY_US, SILENCE_TIMEOUT_US, Target};
 
 /// Time for further peers to connect and answer, before a node skips blocks that it wants to execute.
 const PEER_CONNECTION_TIME_US: u64 = 2_000_000;
-/// Number of blocks by which a snapshot must lead. Consensus obtains nearer blocks itself, and loses no receipt.
-const MIN_SNAPSHOT_LEAD: u64 = 4;
+/// Time in which any peer can send its inventory and then its samples.
+pub(super) const SAMPLING_TIME_US: u64 = 2 * HEDGE_DELAY_US;
 
 #[derive(Debug)]
 pub(super) struct Survey {
-    start_us: u64,
-    /// Whether this survey repeats one that has waited for further peers.
-    is_repeated: bool,
+    pub(super) start_us: u64,
+    /// The end of the wait for peers that have not connected or answered.
+    connection_deadline_us: u64,
     /// When a plan was first known.
     first_plan_us: Option<u64>,
     has_requested_handoffs: bool,
-    /// The peers that were asked, in order of preference.
-    peers: Vec<NetworkKey>,
-    awaited_peers: BTreeSet<NetworkKey>,
-    inventories: BTreeMap<NetworkKey, Inventory>,
-}
-
-/// Returns the lowest height of a snapshot that would help the node.
-pub(super) fn get_min_snapshot_height(session: &Session) -> Height {
-    session.min_snapshot_height.unwrap_or(Height(session.finalized.height.0 + MIN_SNAPSHOT_LEAD))
+    /// In order of preference.
+    pub(super) candidates: Vec<Candidate>,
 }
 
 impl Survey {
-    pub(super) fn start(session: &mut Session, preferred_peers: &[NetworkKey]) -> Self {
-        session.change_stage(Vec::new());
-        let mut survey = Self {
+    /// The time for further peers to connect counts from `search_start_us`.
+    pub(super) fn start(session: &mut Session, preferred_peers: &[NetworkKey], search_start_us: u64) -> Self {
+        let peers = session.list_sources(preferred_peers);
+        Self {
             start_us: session.time.monotonic_us,
-            is_repeated: false,
+            connection_deadline_us: (search_start_us + PEER_CONNECTION_TIME_US)
+                .max(session.time.monotonic_us + SAMPLING_TIME_US),
             first_plan_us: None,
             has_requested_handoffs: false,
-            peers: Vec::new(),
-            awaited_peers: BTreeSet::new(),
-            inventories: BTreeMap::new(),
+            candidates: peers.into_iter().map(|peer| Candidate::start(session, peer, true)).collect(),
+        }
+    }
+
+    /// See [`Candidate::handle_event`].
+    pub(super) fn handle_event(
+        &mut self,
+        session: &mut Session,
+        planner: &Planner,
+        samples_blocks: bool,
+        event: Event,
+    ) {
+        let (Event::Response(_, peer, _) | Event::Loss(_, Target::Peer(peer))) = event else { return };
+        if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.peer == peer) {
+            candidate.handle_event(session, planner, samples_blocks, event);
+        }
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.candidates.iter().all(|candidate| !candidate.is_awaited)
+    }
+
+    fn iterate_inventories(&self) -> impl Iterator<Item = (NetworkKey, &Inventory)> {
+        self.candidates.iter().filter_map(|candidate| Some((candidate.peer, candidate.inventory.as_ref()?)))
+    }
+
+    /// Returns whether most seated peers have pruned the next block, so that all its holders may be faulty. A node that
+    /// knows no seated peer takes the word of any.
+    pub(super) fn are_blocks_scarce(&self, session: &Session) -> bool {
+        let seats = &session.requests.ranking.seat_round_trips_us;
+        let has_pruned = |(peer, inventory): &(NetworkKey, &Inventory)| {
+            (seats.is_empty() || seats.contains_key(peer)) && inventory.first_height > session.finalized.height.next()
         };
-        survey.ask_peers(session, preferred_peers);
-        survey
+        2 * self.iterate_inventories().filter(has_pruned).count() > seats.len()
     }
 
-    fn ask_peers(&mut self, session: &mut Session, peers: &[NetworkKey]) {
-        for peer in peers {
-            if !self.peers.contains(peer) && !session.requests.has_failed(peer) {
-                self.peers.push(*peer);
-                self.awaited_peers.insert(*peer);
-                session.requests.add_query(Query::Inventory, Target::Peer(*peer));
+    /// Returns whether the sample of `plan` is verified.
+    fn is_verified(&self, plan: &Plan) -> bool {
+        plan.snapshot_height.is_none() || self.candidates.iter().any(|it| it.is_offer_verified && it.peer == plan.peer)
+    }
+
+    /// Returns the best plan so far. If `are_blocks_stalled`, scarce blocks are the last resort.
+    pub(super) fn find_best_plan(
+        &self,
+        session: &Session,
+        planner: &Planner,
+        are_blocks_stalled: bool,
+    ) -> Option<Plan> {
+        let limit = session.get_height_limit();
+        let is_trusted = |it: &&Candidate| it.inventory.as_ref().is_some_and(|it| it.finalized_height <= limit);
+        let mut plans: Vec<Plan> =
+            self.candidates.iter().filter(is_trusted).filter_map(|it| it.find_plan(session, planner)).collect();
+        let is_snapshot = |plan: &Plan| plan.snapshot_height.is_some();
+        if are_blocks_stalled && plans.iter().any(is_snapshot) && self.are_blocks_scarce(session) {
+            plans.retain(is_snapshot);
+        }
+        // Only its last chunk proves a snapshot. So peers without a seat have one attempt, and only to save receipts.
+        let is_seated = |plan: &Plan| session.requests.ranking.is_seated(&plan.peer);
+        if let Some(seated_count) = plans.iter().filter(|plan| is_seated(plan)).map(|plan| plan.skipped_count).min() {
+            let is_worth_attempt =
+                |plan: &Plan| !session.has_tried_unseated_snapshot && plan.skipped_count < seated_count;
+            plans.retain(|it| !is_snapshot(it) || is_seated(it) || planner.is_resumed_by(it) || is_worth_attempt(it));
+        }
+        if plans.iter().any(|plan| is_snapshot(plan) && is_seated(plan) && self.is_verified(plan)) {
+            plans.retain(|plan| self.is_verified(plan) || planner.is_resumed_by(plan));
+        }
+        plans.sort_by_key(|plan| !is_seated(plan));
+        planner.select_best_plan(&plans)
+    }
+
+    /// Returns the best plan, if there is any, once the survey is over.
+    pub(super) fn advance(&mut self, session: &mut Session, are_blocks_stalled: bool) -> Option<Option<Plan>> {
+        let is_open = !session.wait_until(self.connection_deadline_us);
+        for peer in session.list_sources(&[]) {
+            if self.candidates.iter().all(|candidate| candidate.peer != peer) {
+                self.candidates.push(Candidate::start(session, peer, is_open));
             }
         }
-    }
-
-    pub(super) fn handle_event(&mut self, event: Event) {
-        if let Event::Response(_, peer, _) | Event::Loss(Target::Peer(peer)) = &event {
-            self.awaited_peers.remove(peer);
-        }
-        if let Event::Response(_, peer, Response::Inventory(inventory)) = event {
-            self.inventories.insert(peer, inventory);
-        }
-    }
-
-    /// Returns the peers that have said that they do not hold the block at `height`.
-    pub(super) fn list_lacking_peers(&self, height: Height) -> Vec<NetworkKey> {
-        let lacks_block =
-            |inventory: &Inventory| !(inventory.first_height..=inventory.finalized_height).contains(&height);
-        self.inventories.iter().filter(|(_, inventory)| lacks_block(inventory)).map(|(peer, _)| *peer).collect()
-    }
-
-    /// Returns the plans, the best first, once the survey is over.
-    pub(super) fn advance(&mut self, session: &mut Session) -> Option<Vec<Plan>> {
-        let is_open = !session.wait_until(self.start_us + PEER_CONNECTION_TIME_US);
-        if is_open {
-            self.ask_peers(session, &session.connected_peers.clone());
-        }
-        let is_complete = self.awaited_peers.is_empty();
-        if !is_complete && !session.wait_until(self.start_us + HEDGE_DELAY_US) {
+        self.candidates.iter_mut().for_each(|candidate| candidate.refresh_inventory(session));
+        if !self.is_complete() && !session.wait_until(self.start_us + HEDGE_DELAY_US) {
             return None;
         }
-        let (needs, limit) = (describe_needs(session), session.get_height_limit());
-        let answers = self.peers.iter().filter_map(|peer| Some((*peer, self.inventories.get(peer)?.clone())));
-        let (trusted, untrusted): (Vec<_>, Vec<_>) = answers.partition(|(_, it)| it.finalized_height <= limit);
-        let plans = rank_plans(&needs, &trusted);
+        let planner = Planner::new(session);
+        let Some(plan) = self.find_best_plan(session, &planner, are_blocks_stalled) else {
+            // A peer has no plan while it sends the samples of a refreshed inventory.
+            let is_sampling = self.candidates.iter().any(|it| it.inventory.is_some() && !it.has_answered())
+                && !session.wait_until(self.connection_deadline_us + HEDGE_DELAY_US);
+            if is_sampling || !self.is_complete() || self.request_handoffs(session) {
+                return None;
+            }
+            self.report_missing_plan(session, &planner);
+            return Some(None);
+        };
+        session.is_beyond_trust = false;
+        self.is_settled(session, &planner, &plan).then_some(Some(plan))
+    }
+
+    /// Returns whether the wait for a better plan than `plan` is over.
+    fn is_settled(&mut self, session: &mut Session, planner: &Planner, plan: &Plan) -> bool {
+        let first_plan_us = *self.first_plan_us.get_or_insert(session.time.monotonic_us);
         // After an outage the peers return one by one, and any other plan discards the partial snapshot.
-        if let Some((peer, _)) = needs.partial_source.filter(|(peer, _)| !self.inventories.contains_key(peer))
-            && !plans.is_empty()
-            && !session.wait_until(*self.first_plan_us.get_or_insert(session.time.monotonic_us) + SILENCE_TIMEOUT_US)
+        let has_answered = |peer| self.candidates.iter().any(|it| it.peer == peer && it.has_answered());
+        if planner.partial_source.is_some_and(|(peer, _)| !has_answered(peer))
+            && !session.wait_until(first_plan_us + SILENCE_TIMEOUT_US)
         {
-            self.ask_peers(session, session.connected_peers.contains(&peer).then_some(peer).as_slice());
-            return None;
+            return false;
         }
-        let is_settled = !is_open
-            || self.is_repeated
-            || (is_complete && session.wait_until(session.connected_since_us + PEER_CONNECTION_TIME_US));
-        if !plans.first().map_or(is_complete, |plan| plan.skipped_count == 0 || is_settled) {
-            return None;
+        let mut awaited = self.candidates.iter().filter(|candidate| candidate.is_awaited);
+        if plan.skipped_count == 0 {
+            let ranking = &session.requests.ranking;
+            let is_reliable = ranking.is_seated(&plan.peer) && self.is_verified(plan);
+            return is_reliable
+                || !awaited.any(|candidate| ranking.is_seated(&candidate.peer))
+                || session.wait_until(self.start_us + SAMPLING_TIME_US);
         }
-        // The plan that skips the fewest blocks has the oldest snapshot, which its peer may have pruned during the wait.
-        let has_waited = session.time.monotonic_us >= self.start_us + HEDGE_DELAY_US;
-        if has_waited && !self.is_repeated && plans.first().is_some_and(|plan| plan.skipped_count > 0) {
-            *self = Self { is_repeated: true, ..Self::start(session, &self.peers) };
-            return self.advance(session);
+        let deadline_us = if self.is_complete() {
+            self.connection_deadline_us.min(session.connected_since_us + PEER_CONNECTION_TIME_US)
+        } else if awaited.any(|it| it.inventory.as_ref().is_some_and(|it| planner.claims_next_block(it))) {
+            self.connection_deadline_us + HEDGE_DELAY_US
+        } else {
+            self.connection_deadline_us
+        };
+        session.wait_until(deadline_us)
+    }
+
+    fn report_missing_plan(&self, session: &mut Session, planner: &Planner) {
+        let (limit, finalized_height) = (session.get_height_limit(), session.finalized.height);
+        session.is_beyond_trust = self.iterate_inventories().any(|(_, inventory)| inventory.finalized_height > limit);
+        let (first_height, last_height) = (planner.min_snapshot_height, planner.max_snapshot_height);
+        let is_pruned = self.iterate_inventories().any(|(_, it)| it.first_height > finalized_height.next());
+        if last_height < first_height && session.config.is_archive && is_pruned {
+            tracing::warn!("the peers lack the next block, and a snapshot would delete this archive's blocks");
         }
-        if plans.is_empty() && self.request_handoffs(session) {
-            return None;
-        }
-        session.is_beyond_trust = plans.is_empty() && !untrusted.is_empty();
-        if plans.is_empty() && needs.max_snapshot_height < needs.min_snapshot_height && session.config.is_archive {
-            let lacks_block = |inventory: &Inventory| inventory.first_height > session.finalized.height.next();
-            if self.inventories.values().any(lacks_block) {
-                tracing::warn!("the peers lack the next block, and a snapshot would delete this archive's blocks");
-            }
-        }
-        if plans.is_empty() && needs.ledger_height.is_none() && needs.max_snapshot_height == session.finalized.height {
-            let (first_height, last_height) = (needs.min_snapshot_height, needs.max_snapshot_height);
+        if planner.ledger_height.is_none() && last_height == finalized_height {
             tracing::warn!(
                 "no peer has a snapshot at heights {first_height} to {last_height}, and a later one would delete this \
                  archive's blocks; restore snapshots/, or set allocations_file if the log starts at block 1"
             );
         }
-        Some(plans)
     }
 
     /// Asks the peers that claim a later term to prove it, so that a node which cannot catch up still learns that it is
@@ -140,34 +188,16 @@ impl Survey {
         if std::mem::replace(&mut self.has_requested_handoffs, true) || !session.assess_trust().allows_participation() {
             return false;
         }
-        for (peer, inventory) in &self.inventories {
+        for candidate in &mut self.candidates {
+            let Some(inventory) = &candidate.inventory else { continue };
             let last_term = parameters.get_term(inventory.finalized_height).min(max_term);
-            if last_term > first_term && parameters.get_root_height(last_term) > session.proven_height {
+            let is_unproven = last_term > first_term && parameters.get_root_height(last_term) > session.proven_height;
+            if is_unproven && !session.requests.has_failed(&candidate.peer) {
                 let query = HandoffQuery { first_term, last_term, trusted: None, last_proof: None };
-                session.requests.add_query(Query::Handoffs(Box::new(query)), Target::Peer(*peer));
-                self.awaited_peers.insert(*peer);
+                candidate.add_query(session, Query::Handoffs(Box::new(query)));
+                candidate.is_awaited = true;
             }
         }
-        !self.awaited_peers.is_empty()
-    }
-}
-
-/// Returns the best way to catch up with `peer`.
-pub(super) fn find_plan(session: &Session, peer: NetworkKey, inventory: &Inventory) -> Option<Plan> {
-    rank_plans(&describe_needs(session), &[(peer, inventory.clone())]).pop()
-}
-
-fn describe_needs(session: &Session) -> Needs {
-    let config = &session.config;
-    let ledger_height = session.min_snapshot_height.is_none().then_some(session.finalized.height);
-    let keeps_blocks = config.is_archive && session.finalized.height > Height(0);
-    let replay_window_ms = if config.is_archive { u64::MAX } else { config.replay_window_ms };
-    Needs {
-        ledger_height,
-        min_snapshot_height: get_min_snapshot_height(session),
-        max_snapshot_height: if keeps_blocks { session.finalized.height } else { session.get_height_limit() },
-        max_chain_height: Height(session.finalized.height.0 + session.count_elapsed_slots().max(1)),
-        replay_block_count: replay_window_ms / config.parameters.slot_duration_ms,
-        partial_source: session.partial_snapshot.map(|partial| (partial.peer, partial.block.height)),
+        !self.is_complete()
     }
 }

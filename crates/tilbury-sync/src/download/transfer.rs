@@ -9,9 +9,8 @@ use siphasher::sip::SipHasher13;
 use tilbury_storage::SNAPSHOT_CHUNK_SIZE;
 use tilbury_types::{Height, NetworkKey};
 
-use super::plan::Plan;
+use super::plan::{Plan, Planner};
 use super::session::{Ending, Event, Session};
-use super::survey::find_plan;
 use crate::jobs::{Write, Written};
 use crate::protocol::{FRAGMENT_SIZE, MAX_OPEN_REQUEST_COUNT};
 use crate::query::{Query, Response};
@@ -105,10 +104,10 @@ impl Transfer {
                     self.queued_count += 1;
                 }
             }
-            (Event::Loss(Target::PeerWithRetries(_)), _) => return Some(Ending::Abandoned),
+            (Event::Loss(_, Target::PeerWithRetries(_)), _) => return Some(Ending::Abandoned),
             // Any snapshot shows the speed of a peer whose plan consists of blocks.
             (Event::Response(_, peer, Response::Inventory(inventory)), _)
-                if let Some(plan) = find_plan(session, peer, &inventory)
+                if let Some(plan) = Planner::new(session).find_claimed_plan(peer, &inventory)
                     && let Some(height) = plan.snapshot_height.or(inventory.snapshot_heights.first().copied()) =>
             {
                 session.requests.add_query(Query::Offer(height), Target::Peer(peer));
@@ -163,7 +162,9 @@ impl Transfer {
 
     fn start_due_probe(&mut self, session: &mut Session) {
         let Probe::Waiting { since_us, start_us } = self.probe else { return };
-        let is_candidate = |peer: &&NetworkKey| **peer != self.source.0 && !session.requests.is_excluded(peer);
+        let is_candidate = |peer: &&NetworkKey| {
+            session.requests.ranking.may_replace_source(peer, &self.source.0) && !session.requests.is_excluded(peer)
+        };
         // Each probe of a withholding peer costs a timeout, so the peers must not determine the order.
         let hasher = SipHasher13::new_with_keys(self.start_us, 0);
         let get_rank =
@@ -193,6 +194,7 @@ impl Transfer {
         }
         self.start_due_probe(session);
         if self.written_count == chunk_count {
+            session.record_download(received_size - self.initial_size, self.start_us);
             return Some(Ending::Complete);
         }
         session.wait_until(self.progress.0 + RESUMPTION_TIMEOUT_US).then_some(Ending::Interrupted)

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tilbury_storage::{TermElection, TermRecord};
 use tilbury_types::{
-    BlockId, BlsPublicKey, BlsSignature, Checkpoint, FinalityProof, HandoffProof, Header, Height, Slot, Term,
-    ValidatorSet,
+    BlockId, BlsPublicKey, BlsSignature, Checkpoint, FinalityProof, HandoffProof, Hash, Header, Height, Seat, Slot,
+    Term, ValidatorSet,
 };
 
 use super::chain_checks::{CheckResult, Checker, InvalidResponse, check_connection, check_count, check_parents};
@@ -38,6 +38,12 @@ fn check_signer_terms(
     if signer_terms.eq(first_term.0..last_term.0) { Ok(()) } else { Err(InvalidResponse::WrongItem("handoff").into()) }
 }
 
+/// Returns the set of `seats`, which must have `hash`.
+pub(super) fn check_set(seats: Vec<Seat>, hash: Hash) -> CheckResult<Arc<ValidatorSet>> {
+    let set = ValidatorSet::new(seats).ok().filter(|set| set.get_hash() == hash);
+    Ok(Arc::new(set.ok_or(InvalidResponse::WrongItem("validator set"))?))
+}
+
 /// The store holds the headers from the root of the first term to that of the last.
 pub(super) fn check_terms(
     checker: &Checker,
@@ -51,8 +57,7 @@ pub(super) fn check_terms(
         Ok(checker.read_header(height)?.ok_or(InvalidResponse::ForeignHeader(height))?)
     };
     let header = read_header(checker.parameters.get_root_height(terms.0))?;
-    let set = ValidatorSet::new(seats).ok().filter(|set| set.get_hash() == header.elected_set_hash);
-    let first = TrustedTerm { header, set: Arc::new(set.ok_or(InvalidResponse::WrongItem("validator set"))?) };
+    let first = TrustedTerm { set: check_set(seats, header.elected_set_hash)?, header };
     let sets = checker.verifier.verify_proofs(&first, &handoffs, None)?;
     // Retired keys can sign a handoff to a set that never served.
     for proven in handoffs.iter().map(|handoff| handoff.finality.get_proven_header()) {

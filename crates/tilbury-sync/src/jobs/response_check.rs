@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use tilbury_types::{Batch, BlockId, Hash, Header};
+use tilbury_types::{Batch, BlockId, Hash, Header, ValidatorSet};
 
 use super::chain_checks::{CheckResult, Checker, InvalidResponse, check_connection, check_count, decode_response};
-use super::history_check::{check_handoffs, check_headers, check_terms};
+use super::history_check::{check_handoffs, check_headers, check_set, check_terms};
 use crate::protocol::{
     BatchPage, BlockRange, Inventory, MAX_RANGE_LENGTH, MAX_SNAPSHOT_COUNT, MIN_BATCH_PAGE_SIZE, SnapshotOffer,
+    TermPage,
 };
 use crate::query::{Query, Response};
+use crate::verifier::TrustedTerm;
 
 pub(super) fn check_response(checker: &Checker, query: &Query, bytes: Vec<u8>) -> CheckResult<Response> {
     match query {
@@ -19,7 +21,10 @@ pub(super) fn check_response(checker: &Checker, query: &Query, bytes: Vec<u8>) -
             check_count("snapshots", count, count <= MAX_SNAPSHOT_COUNT)?;
             Ok(Response::Inventory(inventory))
         }
-        Query::Range { parent, anchor, .. } => check_range(checker, parent, *anchor, decode_response(&bytes)?),
+        Query::Range { parent, anchor, set, .. } => {
+            check_range(checker, parent, *anchor, set.clone(), decode_response(&bytes)?)
+        }
+        Query::Set { hash, .. } => Ok(Response::Set(check_set(decode_response::<TermPage>(&bytes)?.seats, *hash)?)),
         Query::Block { header, includes_batches } => {
             let BatchPage { block, batches } = decode_response(&bytes)?;
             let block = block.filter(|block| block.header == **header).ok_or(InvalidResponse::WrongItem("block"))?;
@@ -57,6 +62,7 @@ fn check_range(
     checker: &Checker,
     parent: &Header,
     anchor: Option<BlockId>,
+    set: Option<Arc<ValidatorSet>>,
     BlockRange { headers, proof, anchor_link }: BlockRange,
 ) -> CheckResult<Response> {
     check_count("headers", headers.len(), (1..=MAX_RANGE_LENGTH).contains(&(headers.len() as u64)))?;
@@ -65,7 +71,10 @@ fn check_range(
         return Err(InvalidResponse::Unconnected(proof.get_proven_header().compute_id()).into());
     }
     anchor.into_iter().try_for_each(|anchor| check_connection(&headers, anchor, anchor_link.as_ref()))?;
-    let term = checker.read_trusted_term(checker.parameters.get_open_term(parent.height))?;
+    let term = match set {
+        Some(set) => TrustedTerm { header: parent.clone(), set },
+        None => checker.read_trusted_term(checker.parameters.get_open_term(parent.height))?,
+    };
     checker.verifier.verify_proofs(&term, &[], Some(&proof))?;
     Ok(Response::Range { headers, proof: Arc::new(proof) })
 }

@@ -82,7 +82,7 @@ fn node_without_a_ledger_obtains_a_snapshot_by_itself() {
     Cluster::new(&cluster.node, &[&chain]).assert_equals_chain(&chain);
 }
 
-fn build_cluster(node: &Chain, peers: &[&Chain], replay_block_count: u64, is_archive: bool) -> Cluster {
+pub(crate) fn build_cluster(node: &Chain, peers: &[&Chain], replay_block_count: u64, is_archive: bool) -> Cluster {
     let config = SyncConfig { replay_window_ms: replay_block_count * SLOT_MS, is_archive, ..build_config(node, None) };
     Cluster::with_sync(node, peers, |time| ChainSync::new(config, node.get_tip(), time))
 }

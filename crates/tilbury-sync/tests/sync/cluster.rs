@@ -1,6 +1,7 @@
 //! Runs one syncing node against serving peers. Jobs and imports take one tick.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,6 +28,10 @@ pub(crate) struct Peer {
     sync: ChainSync,
     pub(crate) bytes_per_second: u64,
     pub(crate) tamper: Tamper,
+    /// The time by which it delays a refusal. Its other answers pass that one.
+    pub(crate) refusal_delay_us: u64,
+    /// Each refusal with the time at which it is sent.
+    delayed_refusals: VecDeque<(u64, Bytes)>,
     /// Every request that it has received.
     pub(crate) requests: Vec<Request>,
     pub(crate) sent_size: u64,
@@ -65,7 +70,8 @@ pub(crate) struct Cluster {
     start_ms: u64,
     now_us: u64,
     inputs: VecDeque<SyncInput>,
-    failed_peers: Option<Vec<usize>>,
+    /// The result of the latest sync, once it has ended.
+    pub(crate) failed_peers: Option<Vec<usize>>,
 }
 
 pub(crate) fn get_key(peer_index: usize) -> NetworkKey {
@@ -107,6 +113,10 @@ impl Peer {
         }
         if (self.tamper)(&request, &mut response) {
             let payloads = SyncMessage::split_response(id, response.as_deref()).into_iter().map(|it| encode(&it));
+            if response.is_none() && self.refusal_delay_us > 0 {
+                let send_us = time.monotonic_us + self.refusal_delay_us;
+                return self.delayed_refusals.extend(payloads.map(|payload| (send_us, payload.into())));
+            }
             self.outbox.extend(payloads.map(|payload| (payload.len() as u64, payload.into())));
         }
     }
@@ -137,6 +147,8 @@ impl Cluster {
             sync: ChainSync::new(build_config(chain, None), chain.get_tip(), time),
             bytes_per_second: UNLIMITED_RATE,
             tamper: Box::new(|_, _| true),
+            refusal_delay_us: 0,
+            delayed_refusals: VecDeque::new(),
             requests: Vec::new(),
             sent_size: 0,
             inbox: VecDeque::new(),
@@ -161,6 +173,16 @@ impl Cluster {
 
     pub(crate) fn get_elapsed_ms(&self) -> u64 {
         self.now_us / 1000
+    }
+
+    /// Gives seats to the peers with `indexes`, at unknown distances.
+    pub(crate) fn seat_peers(&mut self, indexes: Range<usize>) {
+        self.sync.set_seated_peers(indexes.map(|index| (get_key(index), None)));
+    }
+
+    /// Advances only the slot clock.
+    pub(crate) fn advance_clock(&mut self, duration_ms: u64) {
+        self.start_ms += duration_ms;
     }
 
     pub(crate) fn push_input(&mut self, input: SyncInput) {
@@ -205,6 +227,9 @@ impl Cluster {
             if self.is_link_down {
                 peer.inbox.clear();
                 peer.outbox.clear();
+            }
+            while let Some((_, payload)) = peer.delayed_refusals.pop_front_if(|entry| entry.0 <= self.now_us) {
+                peer.outbox.push_back((payload.len() as u64, payload));
             }
             let budget = peer.bytes_per_second.min(self.bytes_per_second / sender_count) * TICK_US / 1_000_000;
             let payloads = peer.transmit_messages(budget).into_iter();

@@ -147,7 +147,7 @@ fn peer_that_withholds_some_blocks_costs_one_hedge_delay() {
     let [honest_ms, faulty_ms] = [false, true].map(|is_withholding| {
         let mut cluster = Cluster::new(&node, &[&chain, &chain]);
         cluster.peers[0].tamper = Box::new(move |request, _| {
-            !(is_withholding && matches!(request, Request::Batches { height, .. } if height.0 % 4 == 0))
+            !(is_withholding && matches!(request, Request::Batches { height, .. } if height.0 % 4 <= 1))
         });
         cluster.run_sync();
         assert_eq!(cluster.node.get_tip(), chain.get_tip());

@@ -3,8 +3,10 @@
 mod catch_up;
 mod chain;
 mod cluster;
+mod false_claims;
 mod faulty_peers;
 mod old_chains;
 mod own_blocks;
+mod round_trips;
 mod slow_links;
 mod trust;
