@@ -6,7 +6,7 @@ use tilbury_consensus::{Message, Status};
 use tilbury_replica::ChainUpdate;
 
 use crate::cluster::{Cluster, Observation};
-use crate::format::{format_block, format_gossip, format_message, to_run_seconds};
+use crate::format::{format_block, format_gossip, format_message, format_sync_message, to_run_seconds};
 use crate::message::{Content, SentMessage};
 
 /// Receives one line per logged event.
@@ -33,7 +33,7 @@ impl Logger<'_> {
             Content::Consensus(Message::Status(_) | Message::Signer(_)) => return,
             Content::Consensus(message) => format_message(message),
             Content::Gossip(gossip) => format_gossip(gossip),
-            Content::Sync => format!("{} bytes of sync", message.payload.len()),
+            Content::Sync(message) => format_sync_message(message),
         };
         match message.recipients[..] {
             [recipient] => self.log_event(now_us, format_args!("n{} sends {text} to n{recipient}", message.sender)),

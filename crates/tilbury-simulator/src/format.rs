@@ -5,6 +5,7 @@ use std::fmt::{self, Display};
 use tilbury_consensus::Message;
 use tilbury_mempool::Gossip;
 use tilbury_replica::{NetworkEvent, ReplicaInput};
+use tilbury_sync::SyncMessage;
 use tilbury_types::{BlockId, RoundBlock, Statement, decode};
 
 use crate::GENESIS_TIME_MS;
@@ -70,6 +71,15 @@ pub(crate) fn format_gossip(gossip: &Gossip) -> String {
     }
 }
 
+/// The low 16 bits of an ID suffice to match a response with its request.
+pub(crate) fn format_sync_message(message: &SyncMessage) -> String {
+    match message {
+        SyncMessage::Request { id, request } => format!("sync request {} {request:?}", *id as u16),
+        SyncMessage::Fragment { id, bytes, .. } => format!("sync response {} of {} bytes", *id as u16, bytes.len()),
+        SyncMessage::Unavailable { id } => format!("sync refusal {}", *id as u16),
+    }
+}
+
 /// Returns the start of the debug text of `value`.
 fn format_start(value: &impl fmt::Debug) -> String {
     format!("{:.100}", format!("{value:?}"))
@@ -86,7 +96,7 @@ pub(crate) fn format_input(input: &ReplicaInput) -> Option<String> {
             format!("{} from n{}", format_gossip(gossip), to_node_index(peer))
         }
         ReplicaInput::Network(NetworkEvent::Sync(peer, payload)) => {
-            format!("{} bytes of sync from n{}", payload.len(), to_node_index(peer))
+            format!("{} from n{}", format_sync_message(&decode(payload).ok()?), to_node_index(peer))
         }
         other => format_start(other),
     })

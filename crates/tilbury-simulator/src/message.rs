@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tilbury_consensus::{Claim, Message};
 use tilbury_mempool::Gossip;
+use tilbury_sync::SyncMessage;
 use tilbury_types::{ChainId, Operation, Outbound, Priority, Statement, decode};
 
 use crate::MessageKind;
@@ -13,7 +14,7 @@ use crate::keys::{get_vote_key, sign_statement, to_node_index};
 pub(crate) enum Content {
     Consensus(Message),
     Gossip(Gossip),
-    Sync,
+    Sync(SyncMessage),
 }
 
 /// A message that a node has queued.
@@ -35,7 +36,7 @@ impl SentMessage {
             Priority::Fetch | Priority::Gossip => {
                 Content::Gossip(Gossip::decode(chain_id, &payload).expect("a replica's message is well-formed"))
             }
-            Priority::Sync => Content::Sync,
+            Priority::Sync => Content::Sync(decode(&payload).expect("a replica's message is well-formed")),
         };
         Self {
             sender,
@@ -58,7 +59,7 @@ impl SentMessage {
                 return MessageKind::Fetch;
             }
             Content::Gossip(_) => return MessageKind::Status,
-            Content::Sync => return MessageKind::Sync,
+            Content::Sync(_) => return MessageKind::Sync,
         };
         match message {
             Message::Proposal(_) | Message::Block(_) => MessageKind::Proposal,

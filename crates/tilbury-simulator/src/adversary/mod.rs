@@ -6,6 +6,7 @@
 mod attacks;
 mod batches;
 mod colluders;
+mod false_sources;
 mod forger;
 
 use std::collections::BTreeMap;
@@ -14,16 +15,18 @@ use bytes::Bytes;
 use rand::RngExt;
 use tilbury_consensus::Message;
 use tilbury_consensus::{SignerMessage, SignerState, SigningStatus};
+use tilbury_sync::SyncMessage;
 use tilbury_types::encode;
 
 use self::batches::PrivateBatches;
 pub(crate) use self::colluders::{Colluders, Stimulus};
+use self::false_sources::FalseSources;
 use crate::checks::Safety;
 use crate::cluster::Cluster;
 use crate::event_log::Logger;
 use crate::keys::FaultyValidators;
 use crate::message::{Content, SentMessage};
-use crate::{MessageKind, Random, Scenario, Strategy};
+use crate::{FalseClaim, MessageKind, Random, Scenario, Strategy};
 
 pub(crate) struct Adversary<'a> {
     scenario: &'a Scenario,
@@ -33,16 +36,25 @@ pub(crate) struct Adversary<'a> {
     /// By node index: the process of each twin that the node does not talk to, if any. `true` is the second one.
     hidden_twins: BTreeMap<usize, bool>,
     private_batches: PrivateBatches,
+    false_sources: FalseSources,
 }
 
 impl<'a> Adversary<'a> {
     pub(crate) fn new(scenario: &'a Scenario, random: Random) -> Self {
         let strategies = scenario.byzantine_validators.iter().copied().collect();
-        Self { scenario, random, strategies, hidden_twins: BTreeMap::new(), private_batches: PrivateBatches::default() }
+        let (hidden_twins, private_batches, false_sources) = Default::default();
+        Self { scenario, random, strategies, hidden_twins, private_batches, false_sources }
     }
 
     fn find_strategy(&self, cluster: &Cluster<'_>, node: usize) -> Option<Strategy> {
         self.strategies.get(&cluster.get_machines()[node].validator?).copied()
+    }
+
+    /// A Byzantine validator that the adversary has given up makes no false claim.
+    fn find_false_claim(&self, node: usize) -> Option<FalseClaim> {
+        let (_, claim) = self.scenario.false_sources.iter().find(|(source, _)| *source == node)?;
+        let was_byzantine = self.scenario.byzantine_validators.iter().any(|(validator, _)| *validator == node);
+        (!was_byzantine || self.strategies.contains_key(&node)).then_some(*claim)
     }
 
     /// Transmits any node's `message`, as far as the strategies of its sender and of its recipients allow.
@@ -53,6 +65,20 @@ impl<'a> Adversary<'a> {
         faulty: &FaultyValidators,
         message: &SentMessage,
     ) {
+        if let Content::Sync(content) = &message.content
+            && !self.scenario.false_sources.is_empty()
+        {
+            let recipient = message.recipients[0];
+            self.false_sources.observe_message(message, self.find_false_claim(recipient).is_some());
+            if let Some(claim) = self.find_false_claim(message.sender)
+                && !matches!(content, SyncMessage::Request { .. })
+            {
+                if let Some((payload, delay_us)) = self.false_sources.replace_response(message, claim) {
+                    message.transmit_payload(cluster, recipient, &payload, delay_us);
+                }
+                return;
+            }
+        }
         let (mut percentage, mut delay_us) = (100, 0);
         match self.find_strategy(cluster, message.sender) {
             _ if message.get_kind() == MessageKind::Status => {}

@@ -5,7 +5,8 @@ use rand::{RngExt, SeedableRng};
 use tilbury_types::{Height, Stake, Term};
 
 use super::{
-    BASE_STAKE, DamagedFiles, Direction, DiskDamage, Fault, FaultKind, MessageKind, Scenario, Strategy, Timing, Trigger,
+    BASE_STAKE, DamagedFiles, Direction, DiskDamage, FalseClaim, Fault, FaultKind, MessageKind, Scenario, Strategy,
+    Timing, Trigger,
 };
 use crate::Random;
 
@@ -61,6 +62,7 @@ impl Scenario {
         if let Some(strategy) = common_strategy.filter(|_| random.random_ratio(1, 8)) {
             scenario.byzantine_validators.push((seat_count, strategy));
         }
+        scenario.false_sources = draw_false_sources(&scenario);
         let timing = &scenario.timing;
         let is_local = timing.round_trips_ms == [[2]] && timing.vote_delay_ms == 0 && timing.clock_skew_ms == 0;
         if is_local && timing.jitter_ms <= 5 && random.random() {
@@ -76,6 +78,14 @@ impl Scenario {
         }
         scenario
     }
+}
+
+/// Makes the Byzantine validators of every second scenario false sources. Its separate stream changes no other draw.
+fn draw_false_sources(scenario: &Scenario) -> Vec<(usize, FalseClaim)> {
+    let random = &mut Random::seed_from_u64(!scenario.seed.rotate_left(32));
+    let source_count = if random.random() { scenario.byzantine_validators.len() } else { 0 };
+    let validators = scenario.byzantine_validators.iter().take(source_count);
+    validators.map(|(validator, _)| (*validator, draw_item(random, &FalseClaim::ALL))).collect()
 }
 
 fn draw_item<T: Copy>(random: &mut Random, items: &[T]) -> T {

@@ -39,6 +39,8 @@ pub struct Scenario {
     pub permanent_validators: Vec<usize>,
     /// The Byzantine validators.
     pub byzantine_validators: Vec<(usize, Strategy)>,
+    /// The nodes that make a false claim to a syncing peer, and refuse its other requests after 3.5 s.
+    pub false_sources: Vec<(usize, FalseClaim)>,
     /// Number of nodes without a vote key. They accept the transfers and measure their latency.
     pub gateway_count: usize,
     /// Delays and capacities in the absence of faults.
@@ -93,6 +95,24 @@ impl Strategy {
     }
 }
 
+/// What a node tells a syncing peer that it retains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FalseClaim {
+    /// Every block.
+    AllBlocks,
+    /// A snapshot just above the peer's finalized block, whose offer it refuses.
+    WithheldOffer,
+    /// The same snapshot, whose offer has an invalid proof.
+    OldSnapshot,
+    /// A snapshot far above the chain's tip, whose offer has an invalid proof.
+    FutureSnapshot,
+}
+
+impl FalseClaim {
+    /// Every variant.
+    pub const ALL: [Self; 4] = [Self::AllBlocks, Self::WithheldOffer, Self::OldSnapshot, Self::FutureSnapshot];
+}
+
 impl Scenario {
     /// Returns a run without faults on the reference network, with equal stakes, short epochs and the most swaps.
     pub fn new(seed: u64, seat_count: usize) -> Self {
@@ -104,6 +124,7 @@ impl Scenario {
             swap_count: seat_count / 3,
             permanent_validators: Vec::new(),
             byzantine_validators: Vec::new(),
+            false_sources: Vec::new(),
             gateway_count: 1,
             timing: Timing::build_reference(),
             faults: Vec::new(),

@@ -4,6 +4,7 @@ mod byzantine;
 mod catch_up;
 mod data_path;
 mod failure_cases;
+mod false_sources;
 mod lost_disks;
 mod named_scenarios;
 mod outages;
