@@ -1,5 +1,7 @@
 # What a payment file's reader may ignore
 
+The rules for unknown columns and titles have since been replaced by a [control total](control-total.md).
+
 ## Problem
 
 904d789 dropped every column that it did not know, with one warning for `name` and for `Currency Code` alike, and paid 250,000 NGN as USD. It

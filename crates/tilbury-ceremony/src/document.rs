@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 use serde::Deserialize;
 use tilbury_api::parse_amount;
 use tilbury_ledger::{ExportedState, InitialState};
-use tilbury_payment_file::{ReadOptions, read_payment_file};
+use tilbury_payment_file::{Layout, PaymentFileError, ReadOptions, SkipCause, Uninterpreted, read_unconfirmed_file};
 use tilbury_types::{Address, Allocation, Amount, AssetRecord, ChainParameters, DEFAULT_BLOCK_LIMIT, Stake};
 use toml::value::{Datetime, Offset};
 
@@ -135,7 +135,18 @@ impl Balances<'_> {
             Self::File(path) => (path, path.display()),
             Self::Exported(state) => return Ok(state),
         };
-        let read_rows = || read_payment_file(File::open(file_path)?, assets, ReadOptions::default());
+        let read_rows = || {
+            let file =
+                read_unconfirmed_file(File::open(file_path)?, assets, ReadOptions::default(), &Layout::default())?;
+            // The control total is each asset's supply, which every participant inspects. It excuses no skipped balance.
+            let can_hold_balance = |part: &&Uninterpreted| {
+                matches!(part, Uninterpreted::Column { .. } | Uninterpreted::Row { cause: SkipCause::NoRecipient, .. })
+            };
+            match file.get_uninterpreted().iter().find(can_hold_balance) {
+                Some(part) => Err(PaymentFileError::MissingTotal(part.clone())),
+                None => Ok(file.skip_confirmation()),
+            }
+        };
         let mut allocations = BTreeMap::new();
         // The reader's errors name options of `tilbury transfer`.
         let format_error = |message: String| {

@@ -84,6 +84,12 @@ pub(super) fn detect_separator(text: &str, asset: &AssetRecord) -> Option<Decima
     }
 }
 
+/// Returns whether `text` is zero, in digits or as the dash of an accounting format.
+pub(super) fn is_zero_amount(text: &str, asset: &AssetRecord) -> bool {
+    let number = strip_currency(text, asset);
+    number == "-" || (number.contains('0') && matches!(number.trim_matches('0'), "" | "." | ","))
+}
+
 /// Parses `text` as an amount of `asset`. Without a `separator`, both separators must give the same value.
 pub(super) fn parse_amount_cell(
     text: &str,

@@ -1,28 +1,35 @@
 //! The meaning of a header's cells.
 //!
-//! A column is used, is known to be descriptive, or is refused. No list of names can hold every spelling of a currency,
-//! a deduction or a hold, so the list that decides is the one of harmless names.
+//! A column is used, is known to be descriptive, or needs a confirmed total. No list of names can hold every spelling of a
+//! currency, a deduction or a hold, so the list that decides is the one of harmless names.
+
+use tilbury_types::AssetRecord;
+
+use crate::Layout;
+use crate::currency::{is_currency_sign, iterate_markers};
 
 /// Words of the names of columns that describe a row and cannot change a payment.
 const DESCRIPTIVE_WORDS: &str = "beneficiary business center centre city comment comments company contractor cost \
     country customer date department dept description division e email employee family first full given id index job \
     last line location mail merchant middle mobile month name no note notes nr number office payee period phone position \
     project recipient region remark remarks role row staff supplier surname team title unnamed vendor worker year";
-/// Words of the names of other columns that hold no money.
-const NONMONETARY_WORDS: &str = "approved area category checked class distance gender grade height hours language \
-    length level mileage sex shift size status time type volume weight";
-/// Abbreviations that describe a column's values, and name no currency.
-const DESCRIPTIVE_ABBREVIATIONS: &str = "bic dob fte hrs lbs mmm pcs pin qty ssn tin yes";
 
 /// A column that defines part of a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Column {
+pub enum Column {
+    /// The recipient's address.
     Recipient,
+    /// The amount.
     Amount,
+    /// The asset's code.
     Asset,
+    /// The recipient's lane.
     Lane,
+    /// The recipient's invoice identifier.
     Invoice,
+    /// The account on the partner ledger that the bridge pays.
     PartnerAddress,
+    /// The ID of the refunded payment.
     Refund,
 }
 
@@ -46,9 +53,9 @@ pub(super) fn strip_column_name(word: &str) -> &str {
 
 impl Column {
     /// Matches the header cell `name`, ignoring case, spaces and punctuation.
-    pub(super) fn from_name(name: &str) -> Option<Self> {
+    pub fn from_name(name: &str) -> Option<Self> {
         Some(match normalize_name(name).as_str() {
-            "recipient" | "recipientaddress" | "to" | "address" => Self::Recipient,
+            "recipient" | "recipientaddress" | "to" | "address" | "wallet" | "walletaddress" => Self::Recipient,
             "amount" | "paymentamount" => Self::Amount,
             "asset" | "assetcode" | "currency" | "currencycode" | "ccy" => Self::Asset,
             "lane" => Self::Lane,
@@ -58,6 +65,34 @@ impl Column {
             _ => return None,
         })
     }
+}
+
+/// Returns the column that the header cell `name` means. That of the amounts can name a currency, as "Amount (USD)" does.
+fn match_column(name: &str, assets: &[AssetRecord]) -> Option<Column> {
+    Column::from_name(name).or_else(|| {
+        let bare_name = normalize_name(&name.replacen(iterate_markers(name, assets).next()?, "", 1));
+        Column::from_name(bare_name.strip_suffix("in").unwrap_or(&bare_name)).filter(|column| *column == Column::Amount)
+    })
+}
+
+/// Returns the meaning of each of `names`, if they are a header: they include a recipient, an amount, and every name that
+/// `layout` maps. A mapping replaces the default names of its column.
+pub(super) fn match_header(names: &[&str], assets: &[AssetRecord], layout: &Layout) -> Option<Vec<Option<Column>>> {
+    let is_mapped = |column: &Column| layout.column_names.iter().any(|(mapped, _)| mapped == column);
+    let match_default = |name: &&str| {
+        match_column(name, assets).filter(|column| !is_mapped(column) && !is_ignored_name(name, &layout.ignored_names))
+    };
+    let mut columns = Vec::from_iter(names.iter().map(match_default));
+    for (column, mapped_name) in &layout.column_names {
+        let (has_exact_match, letters) = (names.contains(&mapped_name.as_str()), normalize_name(mapped_name));
+        let is_match = |name: &str| {
+            name == mapped_name || (!has_exact_match && !letters.is_empty() && normalize_name(name) == letters)
+        };
+        columns.iter_mut().zip(names).filter(|(_, name)| is_match(name)).for_each(|(entry, _)| *entry = Some(*column));
+    }
+    let mapped_columns = layout.column_names.iter().map(|(column, _)| *column);
+    let mut required_columns = mapped_columns.chain([Column::Recipient, Column::Amount]);
+    required_columns.all(|column| columns.contains(&Some(column))).then_some(columns)
 }
 
 /// Returns whether the header cell `name` consists of descriptive words, with or without separators between them.
@@ -73,18 +108,7 @@ pub(super) fn is_descriptive_name(name: &str) -> bool {
             }
         }
     }
-    is_boundary[letters.len()] || name == "#"
-}
-
-/// Returns whether the column `name` is known to hold no money, so that "km" or "ft" after it is no currency.
-pub(super) fn is_nonmonetary_name(name: &str) -> bool {
-    let letters = normalize_name(name);
-    (is_descriptive_name(name) && !is_note_name(name)) || NONMONETARY_WORDS.split(' ').any(|word| letters == word)
-}
-
-/// Returns whether the lower-case `word` is one of [`DESCRIPTIVE_ABBREVIATIONS`].
-pub(super) fn is_descriptive_abbreviation(word: &str) -> bool {
-    DESCRIPTIVE_ABBREVIATIONS.split(' ').any(|abbreviation| abbreviation == word)
+    (is_boundary[letters.len()] && !name.contains(is_currency_sign)) || name == "#"
 }
 
 /// Returns whether the descriptive column `name` holds free text.

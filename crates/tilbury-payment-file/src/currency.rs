@@ -21,7 +21,7 @@ static KNOWN_MARKERS: LazyLock<HashSet<&str>> =
     LazyLock::new(|| CURRENCY_SYMBOLS.split(' ').chain(OTHER_CODES.split(' ')).filter(|it| it.len() > 1).collect());
 
 /// Iterates over the pairs of [`CURRENCY_SYMBOLS`].
-pub(super) fn iterate_currencies() -> impl Iterator<Item = (&'static str, &'static str)> {
+fn iterate_currencies() -> impl Iterator<Item = (&'static str, &'static str)> {
     CURRENCY_SYMBOLS.split(' ').zip(CURRENCY_SYMBOLS.split(' ').skip(1)).step_by(2)
 }
 

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use crate::Uninterpreted;
+
 /// Maximum size of a payment file.
 pub const MAX_FILE_SIZE: u64 = 256 << 20;
 /// Maximum number of payments in a file.
@@ -83,17 +85,12 @@ pub enum RowProblem {
     /// A row above the header has a recipient and an amount.
     #[error("a payment is above the header")]
     PaymentAboveHeader,
-    /// A title names an asset, and rows without an asset cell would be paid in another.
-    #[error(
-        "the title names {title_code}, which can mean another currency, and rows without an asset would be paid in \
-         {default_code}; add an asset column, or remove that word"
-    )]
-    TitleAsset {
-        /// The asset in the title.
-        title_code: String,
-        /// The default asset.
-        default_code: String,
-    },
+    /// The sheet does not show the row, so its author may not intend it.
+    #[error("the row is hidden or filtered out; show it to pay it, or delete it")]
+    HiddenRow,
+    /// The cell with this name has a strikethrough font.
+    #[error("{0} is struck out; remove that format to pay the row, or delete the row")]
+    StruckCell(&'static str),
 }
 
 impl RowProblem {
@@ -130,33 +127,39 @@ pub enum PaymentFileError {
     #[error("the file is not a readable .xlsx workbook: {0}")]
     Workbook(#[from] calamine::XlsxError),
     /// Two sheets of a workbook have content, so one of them would be ignored.
-    #[error("the sheets {0:?} and {1:?} both have content; save a workbook with only the sheet to pay")]
+    #[error("the sheets {0:?} and {1:?} both have content; select one with --sheet")]
     SeveralSheets(String, String),
-    /// The sheet's name has this problem as a title.
-    #[error("the sheet's name {0:?} counts as a title, and {1}")]
-    SheetName(String, RowProblem),
-    /// The workbook's row with this number has a number that the spreadsheet has rounded.
-    #[error("line {0} has a number with more than 15 digits, which a spreadsheet rounds; enter it as text")]
-    RoundedNumber(u64),
+    /// The selected sheet does not exist.
+    #[error("the file has no sheet {name:?}; its sheets are {sheet_names:?}")]
+    MissingSheet {
+        /// The selected name.
+        name: String,
+        /// The names of the sheets. A CSV file has none.
+        sheet_names: Vec<String>,
+    },
     /// The file exceeds a limit.
     #[error("the file exceeds the limit of {MAX_ROW_COUNT} rows or {MAX_FILE_SIZE} bytes; split it")]
     TooLarge,
     /// No row names the required columns.
     #[error(
-        "none of the first {MAX_TITLE_ROW_COUNT} rows is a header with the columns recipient and amount; \
-         the file must be CSV text in UTF-8, or in UTF-16 with a byte order mark"
+        "none of the first {MAX_TITLE_ROW_COUNT} rows is a header with the columns recipient and amount, and every name of \
+         --column. Pass other names as in --column amount=\"Net Pay\". A file is an .xlsx workbook, or CSV text in UTF-8 or \
+         in UTF-16 with a byte order mark"
     )]
     MissingHeader,
     /// Two columns have the same meaning.
-    #[error("the columns {0:?} and {1:?} have the same meaning; rename or remove one")]
-    DuplicateColumn(String, String),
-    /// A column with data is neither part of a payment nor known to be descriptive.
     #[error(
-        "column {column_number}, {name:?}, has the value {value:?} in line {line_number}, which may change a payment. \
-         Rename the column to recipient, amount, asset, lane, reference, partner_address or refund, remove it, or \
-         pass --ignore-column {name:?}"
+        "the columns {0:?} and {1:?} have the same meaning; select one with --column, or drop one with --ignore-column"
     )]
-    UnknownColumn {
+    DuplicateColumn(String, String),
+    /// An unused column has another address or another currency than its row's payment.
+    #[error(
+        "column {column_number}, {name:?}, has the value {value:?} in line {line_number}, which is not that row's \
+         {field}. Pass --column {field}={name:?} to use it, or --ignore-column {name:?}"
+    )]
+    ConflictingColumn {
+        /// `recipient` or `asset`.
+        field: &'static str,
         /// The column's position, counted from 1.
         column_number: usize,
         /// Its header cell.
@@ -167,9 +170,22 @@ pub enum PaymentFileError {
         value: String,
     },
     /// The file has a header only.
-    #[error("the file has no payment below its header")]
+    #[error("no row below the header has a recipient's address and an amount above zero")]
     NoRows,
     /// Some rows are invalid.
     #[error("the file has invalid rows, and nothing was sent:{0}")]
     InvalidRows(RowProblems),
+    /// The file has content that can change the meaning of its amounts, and the user has stated no total.
+    #[error(
+        "{0}, so the file needs a control total. Pass the sum that you intend as --total AMOUNT ASSET, once for each asset"
+    )]
+    MissingTotal(Uninterpreted),
+    /// The user's totals are not those of the rows.
+    #[error("--total states {stated}, but {actual}")]
+    TotalMismatch {
+        /// The user's totals.
+        stated: String,
+        /// The number of payments, and their totals.
+        actual: String,
+    },
 }

@@ -3,12 +3,16 @@
 use csv::{ReaderBuilder, StringRecord};
 use tilbury_types::AssetRecord;
 
-use super::column::{Column, is_ignored_name, is_note_name};
+use super::Layout;
+use super::cell::is_formula_error;
+use super::column::{Column, is_note_name, match_header};
 use super::currency::iterate_markers;
 use super::error::{MAX_TITLE_ROW_COUNT, PaymentFileError, RowProblem};
 use super::workbook::{CellType, SheetRow};
 
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
+/// A word of this length in the recipients' column is a damaged or foreign address, and no label.
+const MIN_ADDRESS_LENGTH: usize = 25;
 const TOTAL_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 
 /// The content of a file.
@@ -45,6 +49,8 @@ pub(super) enum RowKind {
     /// The header, or a repetition of it.
     Header,
     Total,
+    /// A row below the header that has no recipient, such as a sign-off or a total in another language.
+    Text,
     Payment,
 }
 
@@ -87,19 +93,23 @@ pub(super) fn contains_address(text: &str) -> bool {
 
 impl<'a> Table<'a> {
     /// Finds the first row of `text` that names a recipient column and an amount column. Lines must end with `\n`.
-    pub(super) fn from_text(text: &'a str, ignored_names: &[String]) -> Result<Self, PaymentFileError> {
+    pub(super) fn from_text(text: &'a str, assets: &[AssetRecord], layout: &Layout) -> Result<Self, PaymentFileError> {
         let find_header = |delimiter| {
             let records = create_reader(text, delimiter).into_records().map_while(Result::ok);
             let records = records.filter(|record| !is_blank(record)).map(|record| (get_offset(&record), record));
-            Self::find_header(Content::Text { text, delimiter }, records, ignored_names)
+            Self::find_header(Content::Text { text, delimiter }, records, assets, layout)
         };
         Self::check_header(DELIMITERS.into_iter().filter_map(find_header).min_by_key(|table| table.header_position))
     }
 
     /// As [`Self::from_text`], for the `rows` of a sheet.
-    pub(super) fn from_sheet(rows: &'a [SheetRow], ignored_names: &[String]) -> Result<Self, PaymentFileError> {
+    pub(super) fn from_sheet(
+        rows: &'a [SheetRow],
+        assets: &[AssetRecord],
+        layout: &Layout,
+    ) -> Result<Self, PaymentFileError> {
         let records = rows.iter().map(|row| row.record.clone()).enumerate();
-        Self::check_header(Self::find_header(Content::Sheet(rows), records, ignored_names))
+        Self::check_header(Self::find_header(Content::Sheet(rows), records, assets, layout))
     }
 
     fn check_header(table: Option<Self>) -> Result<Self, PaymentFileError> {
@@ -116,13 +126,12 @@ impl<'a> Table<'a> {
     fn find_header(
         content: Content<'a>,
         records: impl Iterator<Item = (usize, StringRecord)>,
-        ignored_names: &[String],
+        assets: &[AssetRecord],
+        layout: &Layout,
     ) -> Option<Self> {
         records.take(MAX_TITLE_ROW_COUNT + 1).find_map(|(header_position, header)| {
-            let to_column = |name| Column::from_name(name).filter(|_| !is_ignored_name(name, ignored_names));
-            let columns: Vec<_> = header.iter().map(to_column).collect();
-            let is_header = columns.contains(&Some(Column::Recipient)) && columns.contains(&Some(Column::Amount));
-            is_header.then_some(Self { content, header_position, header, columns })
+            let columns = match_header(&Vec::from_iter(header.iter().map(str::trim)), assets, layout)?;
+            Some(Self { content, header_position, header, columns })
         })
     }
 
@@ -180,6 +189,8 @@ impl<'a> Table<'a> {
             RowKind::Header
         } else if row.is_total() {
             RowKind::Total
+        } else if row.lacks_recipient() {
+            RowKind::Text
         } else {
             RowKind::Payment
         }
@@ -211,8 +222,28 @@ impl Row<'_> {
         self.get_cell_type_at(self.table.find_column(column)?)
     }
 
-    pub(super) fn has_uncalculated_cell(&self) -> bool {
-        matches!(self.source, RowSource::Sheet(row) if row.has_uncalculated_cell())
+    pub(super) fn is_hidden(&self) -> bool {
+        matches!(self.source, RowSource::Sheet(row) if row.is_hidden)
+    }
+
+    /// Returns the non-empty cells as one text.
+    pub(super) fn join_cells(&self) -> String {
+        Vec::from_iter(self.iterate_cells().filter(|cell| !cell.is_empty())).join(", ")
+    }
+
+    /// Returns whether the author gave the row no recipient. A mistyped, misplaced or uncalculated one is an error instead.
+    fn lacks_recipient(&self) -> bool {
+        let cell = self.get_cell(Column::Recipient).unwrap_or_default();
+        let mut words = cell.split(|character: char| !character.is_ascii_alphanumeric());
+        let is_address_like = |word: &str| {
+            word.len() >= MIN_ADDRESS_LENGTH || word.get(..4).is_some_and(|prefix| prefix.eq_ignore_ascii_case("til1"))
+        };
+        let has_indirect_recipient = match self.get_cell_type(Column::Recipient) {
+            Some(CellType::Uncalculated | CellType::Error) => true,
+            Some(CellType::MergedWithRowAbove) => self.get_cell(Column::Amount).is_some(),
+            _ => is_formula_error(cell),
+        };
+        !(words.any(is_address_like) || has_indirect_recipient || self.iterate_cells().any(contains_address))
     }
 
     fn is_total(&self) -> bool {

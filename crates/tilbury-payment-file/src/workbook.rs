@@ -8,6 +8,7 @@ use calamine::{DataRef, Reader, Xlsx, XlsxError};
 use csv::StringRecord;
 
 use super::error::{MAX_FILE_SIZE, PaymentFileError};
+use super::hidden_rows::list_hidden_rows;
 use super::number_format::NumberFormat;
 
 /// The start of a ZIP archive.
@@ -35,8 +36,14 @@ pub(super) enum CellType {
     Error,
     /// A formula that no spreadsheet has calculated. Its text is empty.
     Uncalculated,
-    /// A part of a merged range, whose value is in another cell.
-    Merged,
+    /// A part of a merged range, whose value is in a cell to its left.
+    MergedWithinRow,
+    /// A part of a merged range, whose value is in an earlier row.
+    MergedWithRowAbove,
+    /// A number with more digits than a spreadsheet keeps.
+    Rounded,
+    /// Any value in a strikethrough font.
+    Struck,
 }
 
 /// A row that has a value or an uncalculated formula.
@@ -46,7 +53,8 @@ pub(super) struct SheetRow {
     pub(super) record: StringRecord,
     /// The types by column index, in ascending order.
     cell_types: Vec<(usize, CellType)>,
-    merged_columns: Vec<RangeInclusive<usize>>,
+    merged_columns: Vec<(RangeInclusive<usize>, CellType)>,
+    pub(super) is_hidden: bool,
 }
 
 impl SheetRow {
@@ -55,27 +63,22 @@ impl SheetRow {
     }
 
     pub(super) fn get_cell_type(&self, column_index: usize) -> Option<&CellType> {
-        if self.merged_columns.iter().any(|columns| columns.contains(&column_index)) {
-            return Some(&CellType::Merged);
+        if let Some((_, cell_type)) = self.merged_columns.iter().find(|(columns, _)| columns.contains(&column_index)) {
+            return Some(cell_type);
         }
         Some(&self.cell_types[self.cell_types.binary_search_by_key(&column_index, |(index, _)| *index).ok()?].1)
-    }
-
-    pub(super) fn has_uncalculated_cell(&self) -> bool {
-        self.cell_types.iter().any(|(_, cell_type)| *cell_type == CellType::Uncalculated)
     }
 }
 
 /// Returns the 15 digits that a spreadsheet displays at most, which omit the error of binary arithmetic.
-fn format_number(number: f64) -> Option<String> {
-    Some(format!("{number:.14e}").parse::<f64>().ok().filter(|it| it.abs() < MIN_ROUNDED_NUMBER)?.to_string())
+fn format_number(number: f64) -> String {
+    format!("{number:.14e}").parse().unwrap_or(number).to_string()
 }
 
-/// Returns the text of `value`, or `None` if it is a rounded number.
-fn format_cell(value: &DataRef) -> Option<String> {
-    Some(match value {
-        DataRef::Int(number) => format_number(*number as f64)?,
-        DataRef::Float(number) => format_number(*number)?,
+fn format_cell(value: &DataRef) -> String {
+    match value {
+        DataRef::Int(number) => format_number(*number as f64),
+        DataRef::Float(number) => format_number(*number),
         DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.clone(),
         DataRef::SharedString(text) => (*text).into(),
         DataRef::Bool(value) => value.to_string(),
@@ -85,7 +88,7 @@ fn format_cell(value: &DataRef) -> Option<String> {
         }
         DataRef::Error(error) => error.to_string(),
         DataRef::Empty => String::new(),
-    })
+    }
 }
 
 /// Returns the positions of the uncalculated formulas of the sheet `name`. A library that writes a workbook stores no
@@ -120,6 +123,8 @@ fn read_sheet(workbook: &mut Workbook, name: &str) -> Result<Vec<SheetRow>, Paym
     };
     let format_codes = cells.styles().iter().map(|style| style.number_format.as_ref().map_or("", |it| &it.format_code));
     let formats: Vec<_> = format_codes.map(NumberFormat::from_code).map(Rc::new).collect();
+    let is_struck =
+        Vec::from_iter(cells.styles().iter().map(|style| style.font.as_ref().is_some_and(|font| font.strikethrough)));
     while let Some((cell, style_index)) = cells.next_cell_with_style_id()? {
         let (position @ (index, column_index), mut value) = (cell.get_position(), cell.get_value());
         let cell_type = match value {
@@ -127,6 +132,10 @@ fn read_sheet(workbook: &mut Workbook, name: &str) -> Result<Vec<SheetRow>, Paym
                 value = &DataRef::Empty;
                 Some(CellType::Uncalculated)
             }
+            DataRef::Empty => None,
+            _ if is_struck.get(style_index) == Some(&true) => Some(CellType::Struck),
+            DataRef::Int(number) if (*number as f64).abs() >= MIN_ROUNDED_NUMBER => Some(CellType::Rounded),
+            DataRef::Float(number) if number.abs().round() >= MIN_ROUNDED_NUMBER => Some(CellType::Rounded),
             DataRef::Int(_) | DataRef::Float(_) => {
                 Some(CellType::Number(formats.get(style_index).cloned().unwrap_or_default()))
             }
@@ -143,7 +152,7 @@ fn read_sheet(workbook: &mut Workbook, name: &str) -> Result<Vec<SheetRow>, Paym
             }
             _ => None,
         };
-        let text = format_cell(value).ok_or(PaymentFileError::RoundedNumber(u64::from(index) + 1))?;
+        let text = format_cell(value);
         if text.trim().is_empty() && cell_type.is_none() {
             continue;
         }
@@ -163,21 +172,34 @@ fn read_sheet(workbook: &mut Workbook, name: &str) -> Result<Vec<SheetRow>, Paym
         let first_index = rows.partition_point(|row| row.index < range.start.0);
         for row in rows[first_index..].iter_mut().take_while(|row| row.index <= range.end.0) {
             count_cells(1, 0)?;
-            let first_column_index = range.start.1 as usize + usize::from(row.index == range.start.0);
-            row.merged_columns.push(first_column_index..=range.end.1 as usize);
+            let (first_column_index, cell_type) = match row.index == range.start.0 {
+                true => (range.start.1 + 1, CellType::MergedWithinRow),
+                false => (range.start.1, CellType::MergedWithRowAbove),
+            };
+            row.merged_columns.push((first_column_index as usize..=range.end.1 as usize, cell_type));
         }
     }
     Ok(rows)
 }
 
-/// Returns the name and the rows of the only sheet of the workbook `bytes` that has content.
-pub(super) fn read_workbook(bytes: &[u8]) -> Result<(String, Vec<SheetRow>), PaymentFileError> {
-    let archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(XlsxError::from)?;
+/// Returns the rows of the sheet `selected_name` of the workbook `bytes`, or else of its only sheet that has content.
+pub(super) fn read_workbook(bytes: &[u8], selected_name: Option<&str>) -> Result<Vec<SheetRow>, PaymentFileError> {
+    let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(XlsxError::from)?;
     if archive.decompressed_size().is_some_and(|size| size > MAX_UNPACKED_SIZE) {
         return Err(PaymentFileError::TooLarge);
     }
     let (mut workbook, mut filled_sheet) = (Xlsx::new(Cursor::new(bytes))?, None);
-    for name in workbook.sheet_names() {
+    let mut sheet_names = workbook.sheet_names();
+    if let Some(selected_name) = selected_name {
+        sheet_names.retain(|name| name.trim().to_lowercase() == selected_name.trim().to_lowercase());
+        if sheet_names.is_empty() {
+            return Err(PaymentFileError::MissingSheet {
+                name: selected_name.into(),
+                sheet_names: workbook.sheet_names(),
+            });
+        }
+    }
+    for name in sheet_names {
         let rows = read_sheet(&mut workbook, &name)?;
         if !rows.is_empty()
             && let Some((first_name, _)) = filled_sheet.replace((name.clone(), rows))
@@ -185,5 +207,8 @@ pub(super) fn read_workbook(bytes: &[u8]) -> Result<(String, Vec<SheetRow>), Pay
             return Err(PaymentFileError::SeveralSheets(first_name, name));
         }
     }
-    Ok(filled_sheet.unwrap_or_default())
+    let Some((name, mut rows)) = filled_sheet else { return Ok(Vec::new()) };
+    let hidden_line_numbers = list_hidden_rows(&mut archive, &name)?;
+    rows.iter_mut().for_each(|row| row.is_hidden = hidden_line_numbers.contains(&row.get_line_number()));
+    Ok(rows)
 }

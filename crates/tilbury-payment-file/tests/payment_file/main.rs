@@ -1,4 +1,5 @@
 //! Tests of payment files as spreadsheets save them.
 
+mod control_total;
 mod payment_file;
 mod workbook;

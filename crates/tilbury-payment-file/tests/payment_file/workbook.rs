@@ -1,16 +1,20 @@
 //! Payment files in the .xlsx format.
 
 use rust_xlsxwriter::{ExcelDateTime, Format, Formula, Workbook, Worksheet};
-use tilbury_payment_file::{PaymentRow, ReadOptions, read_payment_file};
+use tilbury_payment_file::{
+    Layout, PaymentFileError, PaymentRow, ReadOptions, UnconfirmedFile, Uninterpreted, read_payment_file,
+    read_unconfirmed_file,
+};
 use tilbury_types::{Amount, AssetId, AssetRecord, Reference, ShortBytes};
 
 use tilbury_test_support::mock_chain::get_address;
 
 /// Reads a workbook whose table has its header in row 3 from column B, and one recipient in row 5.
-fn read_workbook(
+fn read_sheet(
     decimals: u8,
+    sheet_name: Option<&str>,
     fill_sheets: impl FnOnce(&mut Worksheet, &mut Worksheet),
-) -> Result<Vec<PaymentRow>, String> {
+) -> Result<UnconfirmedFile, PaymentFileError> {
     let (mut workbook, mut sheet, mut other_sheet) = (Workbook::new(), Worksheet::new(), Worksheet::new());
     sheet.write(0, 0, "Payroll, \"January\"").unwrap().write_row(2, 1, ["Recipient", "Amount", "Reference"]).unwrap();
     sheet.write(4, 1, get_address(1).to_string()).unwrap();
@@ -20,8 +24,15 @@ fn read_workbook(
     let assets =
         [AssetRecord { code: "USD".into(), decimals, supply: Amount(0), fee: Amount(0), issuer: get_address(0) }];
     let options = ReadOptions { default_asset: Some(AssetId(0)), decimal_separator: None };
-    let result = read_payment_file(&workbook.save_to_buffer().unwrap()[..], &assets, options);
-    result.map(|file| file.rows).map_err(|error| error.to_string())
+    let layout = Layout { sheet_name: sheet_name.map(String::from), ..Layout::default() };
+    read_unconfirmed_file(&workbook.save_to_buffer().unwrap()[..], &assets, options, &layout)
+}
+
+fn read_workbook(
+    decimals: u8,
+    fill_sheets: impl FnOnce(&mut Worksheet, &mut Worksheet),
+) -> Result<Vec<PaymentRow>, String> {
+    Ok(read_sheet(decimals, None, fill_sheets).map_err(|error| error.to_string())?.skip_confirmation().rows)
 }
 
 #[test]
@@ -45,7 +56,7 @@ fn refuses_what_it_would_have_to_guess() {
         (|sheet, _| _ = sheet.write(4, 2, 1.125), "more than the 2 decimal places"),
         (
             |sheet, _| _ = sheet.write_row(4, 2, [1.0, 1234567890123456.0]),
-            "line 5 has a number with more than 15 digits",
+            "line 5: reference \"1234567890123460\" is a number with more than 15 digits",
         ),
         (|sheet, _| _ = sheet.write(4, 2, Formula::new("=1/0").set_result("#DIV/0!")), "#DIV/0!"),
         (|_, other| _ = other.write(0, 0, "February"), "both have content"),
@@ -119,7 +130,7 @@ fn number_format_must_not_change_the_meaning_of_a_cell() {
 #[test]
 fn refuses_cells_whose_value_is_not_stored_in_them() {
     type FillSheets = fn(&mut Worksheet, &mut Worksheet);
-    let cases: [(FillSheets, &str); 6] = [
+    let cases: [(FillSheets, &str); 5] = [
         (|sheet, _| _ = sheet.merge_range(4, 3, 5, 3, "INV-1", &Format::new()).unwrap(), "line 6: reference is merged"),
         (|sheet, _| _ = sheet.write(5, 3, Formula::new("=D5")).unwrap(), "line 6: reference is a formula that is not"),
         (|sheet, _| _ = sheet.write(6, 1, Formula::new("=B5")).unwrap(), "line 7: recipient is a formula that is not"),
@@ -128,7 +139,6 @@ fn refuses_cells_whose_value_is_not_stored_in_them() {
             "is the error of a formula",
         ),
         (|sheet, _| _ = sheet.write(2, 2, "Amount (€)").unwrap(), "the header shows the amount with \"€\""),
-        (|sheet, _| _ = sheet.write(0, 0, "Payroll in £").unwrap(), "the title names £"),
     ];
     for (fill_sheets, expected) in cases {
         let result = read_workbook(2, |sheet, other_sheet| {
@@ -178,11 +188,47 @@ fn date_or_text_is_a_reference_only_if_its_format_shows_all_of_it_and_no_more() 
 }
 
 #[test]
-fn name_of_the_sheet_is_a_title() {
-    for (name, is_accepted) in [("Payroll EUR", false), ("Payroll (2)", true), ("USD", true)] {
-        let result = read_workbook(2, |sheet, _| _ = sheet.set_name(name).unwrap().write(4, 2, 1).unwrap());
-        assert_eq!(result.is_ok(), is_accepted, "{name}: {result:?}");
+fn selected_sheet_is_read_and_needs_a_total() {
+    let fill_sheets = |sheet: &mut Worksheet, other_sheet: &mut Worksheet| {
+        sheet.set_name("R&D EUR").unwrap().clear_cell(0, 0).write(4, 2, 1).unwrap();
+        other_sheet.set_name("Notes").unwrap().write(4, 0, "Checked").unwrap().set_row_hidden(4).unwrap();
+    };
+    let file = read_sheet(2, Some("r&d eur"), fill_sheets).unwrap();
+    assert_eq!(file.get_uninterpreted(), [Uninterpreted::Workbook]);
+    assert_eq!(file.skip_confirmation().rows[0].transfer.amount, Amount(100));
+    let error = read_sheet(2, Some("May"), fill_sheets).unwrap_err().to_string();
+    assert_eq!(error, r#"the file has no sheet "May"; its sheets are ["Notes", "R&D EUR"]"#);
+}
+
+#[test]
+fn hidden_or_struck_payment_is_refused_by_its_line() {
+    type ExcludeRow = fn(&mut Worksheet);
+    let cases: [(ExcludeRow, &str); 3] = [
+        (|sheet| _ = sheet.set_row_hidden(5).unwrap(), "line 6: the row is hidden"),
+        (|sheet| _ = sheet.group_rows_collapsed(5, 6).unwrap(), "line 6: the row is hidden"),
+        (
+            |sheet| _ = sheet.set_cell_format(5, 2, &Format::new().set_font_strikethrough()).unwrap(),
+            "line 6: amount is struck out",
+        ),
+    ];
+    for (exclude_row, expected) in cases {
+        let result = read_workbook(2, |sheet, _| {
+            exclude_row(sheet.write(5, 1, get_address(2).to_string()).unwrap().write_column(4, 2, [1, 2]).unwrap());
+        });
+        assert!(
+            result.as_ref().is_err_and(|error| error.contains(expected) && !error.contains("line 5")),
+            "{result:?}"
+        );
     }
+}
+
+#[test]
+fn long_number_in_another_column_and_merged_footer_are_skipped() {
+    let rows = read_workbook(2, |sheet, _| {
+        sheet.write(2, 0, "Bank account").unwrap().write(4, 0, 1234567890123456.0).unwrap();
+        sheet.write_column(4, 2, [3, 3]).unwrap().merge_range(5, 0, 5, 1, "Summe", &Format::new()).unwrap();
+    });
+    assert_eq!(rows.map(|rows| rows.len()), Ok(1));
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! Arguments and error reporting that the commands of payers and verifiers share.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
@@ -10,7 +9,6 @@ use tilbury_client::{ClientError, GatewayPool, read_small_file};
 use tilbury_consumer::read_light_client;
 use tilbury_keys::resolve_secret_argument;
 use tilbury_light::VerifyError;
-use tilbury_payment_file::{PaymentRow, ReadOptions, read_payment_file_ignoring};
 use tilbury_types::{Address, Genesis, Lane, MAX_LANE_COUNT, is_small_order_key};
 
 use super::assets::AssetList;
@@ -101,26 +99,5 @@ pub(super) fn explain_error(error: ClientError, state_path: Option<&Path>) -> an
         _ => {
             anyhow!("{cause}. Run `tilbury light export-evidence --state {state} --output FILE`, then {import_command}")
         }
-    }
-}
-
-#[derive(clap::Args)]
-pub(super) struct ColumnArguments {
-    /// A column of the CSV file that does not change any payment. Repeat it for each. Descriptive columns, such as name
-    /// and note, do not need it.
-    #[arg(long = "ignore-column", value_name = "NAME")]
-    ignored_names: Vec<String>,
-}
-
-impl ColumnArguments {
-    /// Reads the payment file at `path`.
-    pub(super) fn read_payment_rows(
-        &self,
-        path: &Path,
-        assets: &AssetList,
-        options: ReadOptions,
-    ) -> anyhow::Result<Vec<PaymentRow>> {
-        let read_file = || read_payment_file_ignoring(File::open(path)?, &assets.records, options, &self.ignored_names);
-        Ok(read_file().with_context(|| path.display().to_string())?.rows)
     }
 }

@@ -17,6 +17,7 @@ mod consumer_assets;
 mod demo;
 #[cfg(feature = "test-tools")]
 mod devnet;
+mod file_arguments;
 mod genesis;
 mod governance;
 mod invoice;

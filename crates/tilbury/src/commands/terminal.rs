@@ -7,8 +7,8 @@ use tilbury_payment_file::ReadOptions;
 use tilbury_types::Reference;
 
 use super::assets::AssetList;
-use super::client_arguments::ColumnArguments;
 use super::consumer::ConsumerArguments;
+use super::file_arguments::FileArguments;
 use crate::output::Output;
 
 /// Run a merchant terminal, which releases goods exactly once for each final payment that matches an invoice.
@@ -20,23 +20,23 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     consumer: ConsumerArguments,
     /// A CSV file in the format of `transfer --file`. Each row for this address and lane is an invoice.
-    #[arg(long, value_name = "FILE")]
+    #[arg(id = "file", long = "invoices", value_name = "FILE")]
     invoices: Option<PathBuf>,
     #[command(flatten)]
-    columns: ColumnArguments,
+    layout: FileArguments,
     /// Release goods for a payment that names no stored invoice, too. This is for load tests.
     #[arg(long)]
     accept_any_invoice: bool,
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let Arguments { consumer, invoices, columns, accept_any_invoice } = arguments;
+    let Arguments { consumer, invoices, layout, accept_any_invoice } = arguments;
     let (genesis, mut assets) = consumer.genesis.read_chain()?;
     if invoices.is_some() {
-        // A title that names an unknown asset would leave the prices in the default one.
+        // A cell that names an unknown asset would leave the prices in the default one.
         consumer.refresh_assets(&genesis, &mut assets, output)?;
     }
-    let invoices = invoices.map(|path| read_invoices(&path, &assets, &consumer, &columns)).transpose()?;
+    let invoices = invoices.map(|path| read_invoices(&path, &assets, &consumer, &layout, output)).transpose()?;
     let database = consumer.open_database::<Terminal>(&genesis, output)?;
     if let Some(invoices) = invoices {
         Terminal::add_invoices(&consumer.state, &invoices)?;
@@ -48,10 +48,11 @@ fn read_invoices(
     path: &Path,
     assets: &AssetList,
     consumer: &ConsumerArguments,
-    columns: &ColumnArguments,
+    layout: &FileArguments,
+    output: Output,
 ) -> anyhow::Result<Vec<Invoice>> {
     let options = ReadOptions { default_asset: assets.select_asset(None)?, decimal_separator: None };
-    let rows = columns.read_payment_rows(path, assets, options)?.into_iter();
+    let rows = layout.read_payment_rows(path, (&assets.records, options), false, output)?.into_iter();
     let invoices: Vec<_> = rows
         .filter(|row| (row.transfer.recipient, row.transfer.lane) == (consumer.address, consumer.lane))
         .map(|row| match row.transfer.reference {

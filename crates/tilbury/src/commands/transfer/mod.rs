@@ -17,7 +17,8 @@ use tilbury_types::{Action, Address, Lane, Reference, ShortBytes, TransactionId,
 
 pub(super) use self::report::report_file;
 use super::assets::AssetList;
-use super::client_arguments::{ColumnArguments, create_finality_parser, create_lane_parser, create_runtime};
+use super::client_arguments::{create_finality_parser, create_lane_parser, create_runtime};
+use super::file_arguments::FileArguments;
 use super::payer_arguments::{Interruption, print_progress};
 use super::sender_arguments::{Sender, SenderArguments, mark_reported};
 use crate::output::Output;
@@ -91,7 +92,7 @@ pub(crate) struct Arguments {
     #[arg(long, conflicts_with_all = ["to", "request"], value_parser = create_separator_parser(), help_heading = "A file")]
     decimal_separator: Option<DecimalSeparator>,
     #[command(flatten, next_help_heading = "A file")]
-    columns: ColumnArguments,
+    layout: FileArguments,
 }
 
 fn create_separator_parser() -> impl TypedValueParser<Value = DecimalSeparator> {
@@ -120,11 +121,11 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         None if arguments.file.is_some() => {
             sender.refresh_assets();
             (config.requires_all_assets, config.is_payment_file) = (true, true);
-            let rows = arguments.read_rows(&sender.assets)?;
+            let rows = arguments.read_rows(&sender.assets, output)?;
             (arguments.get_batch_name()?, rows)
         }
         None => {
-            let rows = sender.parse_input(|_, assets| arguments.read_rows(assets))?;
+            let rows = sender.parse_input(|_, assets| arguments.read_rows(assets, output))?;
             (arguments.get_batch_name()?, rows)
         }
     };
@@ -179,11 +180,11 @@ fn check_rows(
 }
 
 impl Arguments {
-    fn read_rows(&self, assets: &AssetList) -> anyhow::Result<Vec<PaymentRow>> {
+    fn read_rows(&self, assets: &AssetList, output: Output) -> anyhow::Result<Vec<PaymentRow>> {
         if let Some(path) = &self.file {
             let default_asset = assets.select_asset(self.asset.as_deref())?;
             let options = ReadOptions { default_asset, decimal_separator: self.decimal_separator };
-            return self.columns.read_payment_rows(path, assets, options);
+            return self.layout.read_payment_rows(path, (&assets.records, options), self.dry_run, output);
         }
         let (recipient, amount) = self.to.zip(self.amount.as_deref()).context("--to and --amount are required")?;
         let (asset, amount) = assets.parse_price(self.asset.as_deref(), amount)?;

@@ -1,0 +1,214 @@
+//! Turns the rows of a table into payments, and collects the problems of all rows.
+
+use tilbury_client::find_asset;
+use tilbury_types::{Address, Amount, AssetId, AssetRecord, Lane, Transfer};
+
+use crate::cell::{
+    check_cell_type, check_encoding, get_format_labels, parse_cell, parse_lane, parse_recipient, parse_reference,
+};
+use crate::column::strip_column_name;
+use crate::currency::{check_markers, iterate_markers};
+use crate::error::quote_cell;
+use crate::table::{AmountSplit, Row, RowKind, Table, contains_address};
+use crate::totals::Totals;
+use crate::workbook::CellType;
+use crate::{
+    AmountCellError, Column, DecimalSeparator, MAX_ROW_COUNT, PaymentFileError, PaymentRow, ReadOptions, RowProblem,
+    RowProblems, SkipCause, Uninterpreted, amount,
+};
+
+/// Returns the payments of `table`, and the rows that were skipped.
+pub(super) fn parse_rows(
+    table: &Table,
+    assets: &[AssetRecord],
+    options: ReadOptions,
+) -> Result<(Vec<PaymentRow>, Vec<Uninterpreted>), PaymentFileError> {
+    let (mut parser, mut rows) = (RowParser::new(table, assets, options)?, Vec::new());
+    table.visit_rows(|kind, row| {
+        let line_number = row.line_number;
+        rows.extend(parser.parse_row(kind, row).map(|transfer| PaymentRow { line_number, transfer }));
+        Ok(())
+    })?;
+    let problems = if parser.problems.is_empty() { parser.totals.list_problems(assets) } else { parser.problems };
+    if problems.is_empty() {
+        Ok((rows, parser.skipped_rows))
+    } else {
+        Err(PaymentFileError::InvalidRows(RowProblems(problems)))
+    }
+}
+
+struct RowParser<'a> {
+    assets: &'a [AssetRecord],
+    options: ReadOptions,
+    /// The currency symbols in the header of the amounts.
+    header_labels: Vec<String>,
+    /// Whether the file shows that its author fills the column after the amount, and omits no cell. A split amount
+    /// then makes its row too long.
+    is_next_column_filled: bool,
+    totals: Totals,
+    problems: Vec<(u64, RowProblem)>,
+    skipped_rows: Vec<Uninterpreted>,
+}
+
+impl<'a> RowParser<'a> {
+    /// Creates a parser with the conventions that the rows of `table` have in common.
+    fn new(table: &Table, assets: &'a [AssetRecord], options: ReadOptions) -> Result<Self, PaymentFileError> {
+        let (totals, problems) = Default::default();
+        let header_labels =
+            Vec::from_iter(iterate_markers(table.get_amount_name(), assets).map(strip_column_name).map(String::from));
+        let header_asset = header_labels.iter().find_map(|label| find_asset(assets, label));
+        let options = ReadOptions { default_asset: options.default_asset.or(header_asset), ..options };
+        let mut parser = Self {
+            assets,
+            options,
+            header_labels,
+            skipped_rows: Vec::new(),
+            is_next_column_filled: false,
+            totals,
+            problems,
+        };
+        let (mut separator, mut is_consistent, mut has_all_cells, mut row_count) = (None, true, true, 0);
+        table.visit_rows(|kind, row| {
+            row_count += usize::from(matches!(kind, RowKind::Payment | RowKind::Total | RowKind::Text));
+            if kind == RowKind::Payment {
+                has_all_cells &= row.has_all_cells();
+                parser.is_next_column_filled |= row.detect_amount_split(assets) == Some(AmountSplit::Impossible);
+                if let (Ok(asset), Some(cell)) = (parser.parse_asset(row), row.get_cell(Column::Amount))
+                    && row.get_cell_type(Column::Amount).is_none()
+                    && let Some(detected) = amount::detect_separator(cell, &assets[usize::from(asset.0)])
+                {
+                    is_consistent &= *separator.get_or_insert(detected) == detected;
+                }
+            }
+            if row_count > MAX_ROW_COUNT { Err(PaymentFileError::TooLarge) } else { Ok(()) }
+        })?;
+        parser.is_next_column_filled &= has_all_cells;
+        parser.options.decimal_separator = options.decimal_separator.or(separator.filter(|_| is_consistent));
+        Ok(parser)
+    }
+
+    /// Returns the row's payment if it is one, and records all of its problems.
+    fn parse_row(&mut self, kind: RowKind, row: &Row) -> Option<Transfer> {
+        let result = match kind {
+            // Excel takes its delimiter from this line.
+            RowKind::Title if row.join_cells().strip_prefix("sep=").is_some_and(|delimiter| delimiter.len() <= 1) => {
+                Ok(())
+            }
+            RowKind::Title => self.check_title(row).map(|()| self.skip_row(row, SkipCause::Title)),
+            RowKind::Text => row.check_quotes().map(|()| self.skip_row(row, SkipCause::NoRecipient)),
+            RowKind::Header => {
+                row.check_quotes().and(check_encoding("the header", row.get_cell(Column::Amount).unwrap_or_default()))
+            }
+            RowKind::Total => row.check_quotes().and(row.check_cell_count()).and_then(|()| self.parse_total(row)),
+            RowKind::Payment if self.has_zero_amount(row) => {
+                row.check_quotes().and(row.check_cell_count()).map(|()| self.skip_row(row, SkipCause::ZeroAmount))
+            }
+            RowKind::Payment if row.is_hidden() => Err(RowProblem::HiddenRow),
+            RowKind::Payment => return self.parse_payment(row),
+        };
+        self.record_problem(row, result);
+        None
+    }
+
+    fn check_title(&self, row: &Row) -> Result<(), RowProblem> {
+        let is_amount = |cell: &str| {
+            let is_number =
+                |asset| !matches!(amount::parse_amount_cell(cell, asset, None), Err(AmountCellError::Malformed(_)));
+            self.assets.iter().any(is_number)
+        };
+        if row.iterate_cells().any(|cell| cell.contains('\n') && contains_address(cell))
+            || (row.iterate_cells().any(|cell| cell.parse::<Address>().is_ok()) && row.iterate_cells().any(is_amount))
+            || (row.get_cell(Column::Recipient).is_some_and(contains_address) && row.get_cell(Column::Amount).is_some())
+        {
+            return Err(RowProblem::PaymentAboveHeader);
+        }
+        Ok(())
+    }
+
+    fn skip_row(&mut self, row: &Row, cause: SkipCause) {
+        let (line_number, text) = (row.line_number, quote_cell(&row.join_cells()));
+        self.skipped_rows.push(Uninterpreted::Row { line_number, cause, text });
+    }
+
+    /// Returns whether the amount of `row` is zero, and is not the start of an amount such as an unquoted `0,50`.
+    fn has_zero_amount(&self, row: &Row) -> bool {
+        let (Ok(asset), Some(cell)) = (self.parse_asset(row), row.get_cell(Column::Amount)) else { return false };
+        amount::is_zero_amount(cell, &self.assets[usize::from(asset.0)]) && !self.is_amount_split(row)
+    }
+
+    fn is_amount_split(&self, row: &Row) -> bool {
+        match row.detect_amount_split(self.assets) {
+            Some(AmountSplit::Likely) => true,
+            Some(AmountSplit::Possible) => !self.is_next_column_filled,
+            Some(AmountSplit::Impossible) | None => false,
+        }
+    }
+
+    fn parse_total(&mut self, row: &Row) -> Result<(), RowProblem> {
+        let asset = row.get_cell(Column::Asset).and_then(|cell| find_asset(self.assets, cell));
+        let checked_cell_count = 1 + usize::from(row.get_cell(Column::Amount).is_some()) + usize::from(asset.is_some());
+        if row.iterate_cells().filter(|cell| !cell.is_empty()).count() > checked_cell_count {
+            self.skip_row(row, SkipCause::AnnotatedTotal);
+        }
+        match row.get_cell(Column::Amount) {
+            Some(cell) => {
+                let is_grand_total = row.iterate_cells().any(|cell| cell.to_lowercase().starts_with("grand total"));
+                self.totals.add_total(
+                    row.line_number,
+                    asset,
+                    (cell, get_format_labels(row)),
+                    self.get_separator(row),
+                    is_grand_total,
+                );
+            }
+            None if row.iterate_cells().any(|cell| cell.contains(char::is_numeric)) => {
+                return Err(RowProblem::MissingCell("the amount of the total"));
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn parse_payment(&mut self, row: &Row) -> Option<Transfer> {
+        self.record_problem(row, row.check_quotes().and(row.check_cell_count()))?;
+        let recipient = parse_cell(row, Column::Recipient, "recipient", parse_recipient);
+        let recipient = self.record_problem(row, recipient.unwrap_or(Err(RowProblem::MissingCell("recipient"))));
+        let asset = self.record_problem(row, self.parse_asset(row));
+        let amount = asset.and_then(|asset| self.record_problem(row, self.parse_amount(row, asset)));
+        let lane = self.record_problem(row, parse_cell(row, Column::Lane, "lane", parse_lane).unwrap_or(Ok(Lane(0))));
+        let reference = self.record_problem(row, parse_reference(row));
+        self.totals.add_payment(asset?, amount?);
+        Some(Transfer { recipient: recipient?, lane: lane?, asset: asset?, amount: amount?, reference: reference? })
+    }
+
+    fn record_problem<T>(&mut self, row: &Row, result: Result<T, RowProblem>) -> Option<T> {
+        result.map_err(|problem| self.problems.push((row.line_number, problem))).ok()
+    }
+
+    fn parse_asset(&self, row: &Row) -> Result<AssetId, RowProblem> {
+        let find_asset = |cell: &str| find_asset(self.assets, cell).ok_or("is not an asset of this chain");
+        parse_cell(row, Column::Asset, "asset", find_asset)
+            .unwrap_or(self.options.default_asset.ok_or(RowProblem::MissingCell("asset (or --asset)")))
+    }
+
+    fn parse_amount(&self, row: &Row, asset: AssetId) -> Result<Amount, RowProblem> {
+        check_cell_type(row, Column::Amount, "amount")?;
+        let cell = row.get_cell(Column::Amount).ok_or(RowProblem::MissingCell("amount"))?;
+        let record = &self.assets[usize::from(asset.0)];
+        check_markers("the header", &self.header_labels, record)?;
+        check_markers("the number format", get_format_labels(row), record)?;
+        if self.is_amount_split(row) {
+            return Err(RowProblem::SplitAmount(quote_cell(cell)));
+        }
+        amount::parse_amount_cell(cell, record, self.get_separator(row))
+            .map_err(|cause| RowProblem::from_invalid_cell("amount", cell, cause))
+    }
+
+    /// Returns the decimal separator of the amount of `row`, if it is known.
+    fn get_separator(&self, row: &Row) -> Option<DecimalSeparator> {
+        match row.get_cell_type(Column::Amount) {
+            Some(CellType::Number(_)) => Some(DecimalSeparator::Point),
+            _ => self.options.decimal_separator,
+        }
+    }
+}
