@@ -1,11 +1,15 @@
 //! Derives the fetches, executions and discards from the blocks that the other components name.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tilbury_types::{BlockId, Hash, NetworkKey};
 
-use super::tree::{BlockTree, Branch};
+use super::tree::{BlockTree, Branch, Entry};
+use super::validity::check_encoding;
 use crate::interface::Effect;
+
+/// Number of unrequested blocks that are buffered: the ancestors in two responses, and two more.
+const MAX_UNREQUESTED_BLOCK_COUNT: usize = 8;
 
 /// What a component requires of a block and its ancestors. Each variant includes the earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,12 +90,30 @@ pub(crate) struct Fetches {
     missing_blocks: BTreeSet<BlockId>,
     block_peers: BTreeMap<Hash, Vec<NetworkKey>>,
     batch_peers: BTreeMap<Hash, Vec<NetworkKey>>,
+    /// Unchecked blocks that arrived during a fetch, the latest last. An ancestor can overtake the requested block.
+    unrequested_blocks: VecDeque<Entry>,
 }
 
 impl Fetches {
     /// Returns whether a quorum or a held block names `id`, so that a response with it is accepted.
     pub(crate) fn is_missing(&self, id: BlockId) -> bool {
         self.missing_blocks.contains(&id)
+    }
+
+    /// Buffers `entry` until a block names it, or until the last block fetch has ended.
+    pub(crate) fn buffer_unrequested_block(&mut self, entry: Entry) {
+        if !self.block_peers.is_empty() {
+            self.unrequested_blocks.push_back(entry);
+            self.unrequested_blocks.drain(..self.unrequested_blocks.len().saturating_sub(MAX_UNREQUESTED_BLOCK_COUNT));
+        }
+    }
+
+    /// Takes a buffered block that `plan` lacks, and whose body matches its header.
+    pub(crate) fn take_buffered_block(&mut self, plan: &ImportPlan) -> Option<Entry> {
+        let is_missing = |entry: &Entry| plan.missing_blocks.contains_key(&entry.id);
+        let blocks = &mut self.unrequested_blocks;
+        std::iter::from_fn(|| blocks.remove(blocks.iter().position(is_missing)?))
+            .find(|entry| check_encoding(&entry.block).is_ok())
     }
 
     /// Forgets the batch fetches, which a sync has ended.
@@ -116,6 +138,9 @@ impl Fetches {
             effects.push(Effect::FetchBlock { hash, peers: peers.clone() });
         }
         self.block_peers = block_peers;
+        if self.block_peers.is_empty() {
+            self.unrequested_blocks.clear();
+        }
 
         let previous_batch_peers = std::mem::take(&mut self.batch_peers);
         for (&id, &holder) in &plan.missing_batches {

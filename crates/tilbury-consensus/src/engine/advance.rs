@@ -280,9 +280,13 @@ impl Consensus {
         needs
     }
 
-    /// Fetches, executes and discards blocks. Returns whether the check of a block has changed any other state.
+    /// Fetches, executes and discards blocks. Returns whether a new or checked block has changed any other state.
     fn import_blocks(&mut self) -> bool {
         let mut plan = ImportPlan::new(&self.tree, &self.list_needs());
+        if let Some(entry) = self.fetches.take_buffered_block(&plan) {
+            self.tree.insert(entry);
+            return true;
+        }
         if self.sync.is_replacing_fetches(&self.build_sync_view()) {
             plan.missing_blocks.clear();
             plan.missing_batches.clear();

@@ -218,6 +218,9 @@ impl Consensus {
     fn receive_block(&mut self, peer: NetworkKey, block: Arc<Block>) -> Outcome {
         let entry = Entry::from_peer(block, Some(peer));
         if !self.fetches.is_missing(entry.id) {
+            if self.tree.find_entry(entry.id).is_none() {
+                self.fetches.buffer_unrequested_block(entry);
+            }
             return Ok(false);
         }
         check_encoding(&entry.block)?;
@@ -225,8 +228,7 @@ impl Consensus {
         Ok(true)
     }
 
-    /// Sends the block's proposal, the block, and its ancestors that are not final for `peer`. The peer finds each
-    /// ancestor missing before the next message arrives.
+    /// Sends the block's proposal, the block, and its ancestors that are not final for `peer`.
     fn serve_block(&mut self, peer: NetworkKey, hash: &Hash) {
         let proposal = self.rounds.iterate_all_proposals().find(|proposal| proposal.content.block.hash == *hash);
         let proposal = proposal.map(|proposal| Message::Proposal(Box::new(Proposal::clone(proposal))));

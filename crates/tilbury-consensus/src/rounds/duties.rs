@@ -210,7 +210,12 @@ impl Planner<'_> {
 
     fn add_ranked_ack(&mut self, block: BlockId, rank: usize, earlier_count: u64) {
         let is_reversal = !self.rounds.is_fallback() && self.rounds.get_acks().iter().any(|ack| ack.rank > Some(rank));
-        let delay = earlier_count.min(MAX_ACK_DELAY).max(if is_reversal { REVERSAL_DELAY } else { 0 });
+        // A seat whose second ack has completed a certificate is one message delay ahead of the first seat. An ack of
+        // its own backup proposal would forbid its lock, so it waits to join the other seats.
+        let is_premature = earlier_count > 0
+            && self.rounds.has_acked_previous_rivals()
+            && Some(self.rounds.get_order()[rank]) == self.view.set.own_seat;
+        let delay = earlier_count.min(MAX_ACK_DELAY).max(if is_reversal || is_premature { REVERSAL_DELAY } else { 0 });
         let is_timely = self.view.time.monotonic_us < self.start_us + self.timeouts.rank_us;
         self.add_ack(delay, OwnAck { block, rank: Some(rank), is_timely });
     }

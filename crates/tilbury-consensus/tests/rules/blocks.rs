@@ -113,6 +113,51 @@ fn the_end_of_a_round_discards_its_other_proposals() {
 }
 
 #[test]
+fn an_acked_block_is_retained_for_one_round_after_another_block_has_ended_its_round() {
+    let (mut node, chain) = (TestNode::new(0), build_chain(2));
+    let backup_block = chain[0].build_child(4, &[]);
+    node.wait_until(SLOT_MS);
+    [&chain[1], &backup_block].into_iter().for_each(|block| node.send_proposal(block.to_proposal(1, None)));
+    node.send_quorum(backup_block.to_certificate(1));
+    node.wait_until(2 * SLOT_MS);
+    node.send_proposal(chain[2].to_proposal(2, Some(chain[1].to_certificate(1))));
+    assert_eq!(node.find_ack_time_ms(&chain[2], 2), Some(2 * SLOT_MS), "no peer serves the parent again");
+
+    let is_discarded = |node: &TestNode| {
+        node.has_effect(
+            |effect| matches!(effect, Effect::DiscardBlocks(hashes) if hashes.contains(&chain[1].get_id().hash)),
+        )
+    };
+    for (round, expected) in [(2, false), (3, true)] {
+        node.send_quorum(backup_block.to_certificate(round));
+        assert_eq!(is_discarded(&node), expected, "after round {round}");
+    }
+}
+
+#[test]
+fn ancestors_that_overtake_the_requested_block_need_no_second_request() {
+    let (mut node, chain) = (TestNode::new(0), build_chain(3));
+    node.send_quorum(chain[3].to_certificate(3));
+    let body = Body { batch_digests: vec![Hash::ZERO], ..Body::default() };
+    node.send_message(4, Message::Block(Block { body, ..Block::clone(&chain[1].0) }.into()));
+    chain[1..].iter().for_each(|block| node.send_message(5, Message::Block(block.0.clone())));
+    assert_eq!(node.get_status().head, chain[3].get_id());
+}
+
+#[test]
+fn at_most_eight_unrequested_blocks_are_buffered() {
+    for (rival_count, expected_height) in [(7, 2), (8, 0)] {
+        let (mut node, chain) = (TestNode::new(0), build_chain(2));
+        node.send_quorum(chain[2].to_certificate(2));
+        let rivals = (0..rival_count).map(|index| chain[1].edit_block(|block| block.header.slot = Slot(100 + index)));
+        for block in [chain[1].clone()].into_iter().chain(rivals).chain([chain[2].clone()]) {
+            node.send_message(5, Message::Block(block.0));
+        }
+        assert_eq!(node.get_status().head.height, Height(expected_height));
+    }
+}
+
+#[test]
 fn a_parent_that_conflicts_with_the_final_block_is_neither_extended_nor_acked() {
     let (mut node, chain) = (TestNode::new(0), build_chain(2));
     let rival = chain[1].build_rival();

@@ -39,6 +39,23 @@ fn each_earlier_seat_delays_an_ack_by_t_up_to_four() {
 }
 
 #[test]
+fn a_backup_that_acked_rivals_in_the_previous_round_acks_its_own_proposal_only_at_three_t() {
+    for (has_acked_rival, ack_delay) in [(false, 1), (true, 3)] {
+        // Seat 5 is the first backup of round 2.
+        let (mut node, [block, rival]) = (start_first_round(5), [1, 4].map(build_first_block));
+        [&block, &rival].into_iter().for_each(|block| node.send_proposal(block.to_proposal(1, None)));
+        if has_acked_rival {
+            node.send_signatures(&[2, 3, 4], Statement::RoundAck(rival.in_round(1)));
+        }
+        node.send_quorum(block.to_certificate(1));
+        node.wait_until(5 * SLOT_MS);
+        let (proposal_ms, proposal) = node.find_proposal(2).unwrap();
+        let ack_ms = node.find_signing_time_ms(Statement::RoundAck(proposal.content));
+        assert_eq!((proposal_ms, ack_ms), (2 * SLOT_MS + T_MS, Some(2 * SLOT_MS + ack_delay * T_MS)));
+    }
+}
+
+#[test]
 fn silent_and_yielding_seats_delay_nobody() {
     let mut node = TestNode::new(0);
     node.silent_seats.insert(1);

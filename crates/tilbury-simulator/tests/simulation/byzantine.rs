@@ -113,18 +113,3 @@ mod mutations {
         assert_detected(Mutation::LockAfterOtherAck, |it| matches!(it, Violation::ConflictingStatements { .. }));
     }
 }
-
-/// A late certificate reaches the next proposer after its backup has proposed, so an honest seat's round can fail too.
-#[test]
-#[should_panic(expected = "known issue: honest rounds stalled")]
-fn known_issue_late_votes_prolong_the_honest_rounds_of_a_small_set() {
-    let report = run_variants(14, |scenario| {
-        *scenario = Scenario { certificate_sample_interval: 32, ..Scenario::new(scenario.seed, 6) };
-        (scenario.timing.round_trips_ms, scenario.timing.jitter_ms) = (vec![vec![290]], 30);
-        scenario.timing.vote_delay_ms = 400;
-        (scenario.byzantine_validators, scenario.permanent_validators) = (vec![(0, Strategy::Prolong)], vec![0]);
-        scenario.parameters.epoch_length = 8 + scenario.seed % 7;
-    });
-    let stall_ms = report.max_honest_stall_ms;
-    assert!(stall_ms <= 3800, "known issue: honest rounds stalled for {stall_ms} ms");
-}

@@ -5,6 +5,7 @@ mod catch_up;
 mod data_path;
 mod failure_cases;
 mod false_sources;
+mod late_votes;
 mod lost_disks;
 mod named_scenarios;
 mod outages;
