@@ -35,15 +35,19 @@ def _find_demotable_owners(state: StakingState, seats_by_owner: dict[bytes, Seat
     }
 
 
+def list_contenders(state: StakingState) -> list[Candidate]:
+    return [
+        candidate
+        for candidate in state.candidates.values()
+        if candidate.vote_key
+        and not candidate.is_jailed
+        and candidate.stake >= state.parameters.minimum_stake
+    ]
+
+
 def _rank_contenders(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> list[Candidate]:
     ranking = sorted(
-        (
-            candidate
-            for candidate in state.candidates.values()
-            if candidate.vote_key
-            and not candidate.is_jailed
-            and candidate.stake >= state.parameters.minimum_stake
-        ),
+        list_contenders(state),
         key=lambda candidate: (-candidate.stake, candidate.owner),
     )
     removed = [c.owner for c in ranking if state.governance.get_controls(c.owner).is_removed]

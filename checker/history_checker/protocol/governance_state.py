@@ -96,13 +96,23 @@ class GovernanceState:
             return None
         return compute_hash(Domain.VERSION_SIGNAL, encode_u16(self.schedule[0]))
 
-    def end_term(self, term: int, ending_set: ValidatorSet, next_set: ValidatorSet) -> None:
+    def end_term(
+        self,
+        term: int,
+        ending_set: ValidatorSet,
+        next_set: ValidatorSet,
+        electable_keys: set[bytes],
+    ) -> None:
         if self.schedule is None:
             return
         version, first_term = self.schedule
-        if first_term <= term + 1 and ending_set.has_quorum(self.signalling_keys):
+        counted_sets, retained_keys = [ending_set], next_set.vote_keys
+        if self.protocol_version >= 4:
+            counted_sets, retained_keys = [ending_set, next_set], retained_keys | electable_keys
+        has_signals = all(counted.has_quorum(self.signalling_keys) for counted in counted_sets)
+        if first_term <= term + 1 and has_signals:
             self.protocol_version, self.schedule, self.signalling_keys = version, None, set()
-        self.signalling_keys &= next_set.vote_keys
+        self.signalling_keys &= retained_keys
 
     def encode_summary(self) -> bytes:
         """Return the fields of `Version2Summary` after `lag_state`, and any fee caps."""

@@ -2,7 +2,7 @@
 
 from .accounts import Accounts
 from .blocks import Attestation, Block, Header, SignedStatement
-from .election import run_election
+from .election import list_contenders, run_election
 from .encoding import ZERO, Domain, compute_hash, encode_list, encode_u64, require
 from .execution import TransactionExecutor
 from .genesis import Genesis, decode_allocations
@@ -178,8 +178,9 @@ class Ledger:
             self.sets.append(staking.elected_set)
         if header.height == parameters.get_last_height(staking.open_term.term):
             self._distribute_fees()
+            electable_keys = {candidate.vote_key for candidate in list_contenders(staking)}
             self.governance.end_term(
-                staking.open_term.term, staking.validator_set, staking.elected_set
+                staking.open_term.term, staking.validator_set, staking.elected_set, electable_keys
             )
             staking.previous_set, staking.validator_set = staking.validator_set, staking.elected_set
             staking.open_next_term(header)

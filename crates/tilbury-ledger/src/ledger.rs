@@ -1,14 +1,15 @@
 //! The ledger's interface: building, executing and finalizing blocks.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::Arc;
 
 use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::state::StatePath;
 use tilbury_types::{
-    AccountRecord, Address, Allocation, Batch, BatchEntry, Block, BlockTemplate, BlsSignature, Body, Genesis, Hash,
-    Header, LATEST_PROTOCOL_VERSION, LagState, MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_2, ValidatorSet,
-    compute_attestations_root,
+    AccountRecord, Address, Allocation, Batch, BatchEntry, Block, BlockTemplate, BlsPublicKey, BlsSignature, Body,
+    Genesis, Hash, Header, LATEST_PROTOCOL_VERSION, LagState, MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_2,
+    ValidatorSet, compute_attestations_root,
 };
 
 use crate::genesis::build_genesis_state;
@@ -132,6 +133,31 @@ impl Ledger {
         operations: Vec<Operation>,
         batches: &[Arc<Batch>],
     ) -> Result<(Block, Arc<ExecutedBlock>), LedgerError> {
+        self.build_proposal(template, operations, batches, true)
+    }
+
+    /// Returns the vote keys because of which a child of `parent_hash` must not signal the scheduled version: an election
+    /// could seat them, and leave that version no quorum. A key that `max_versions` lacks supports no version.
+    pub fn list_keys_blocking_signal(
+        &self,
+        parent_hash: &Hash,
+        max_versions: &BTreeMap<BlsPublicKey, u16>,
+    ) -> Vec<BlsPublicKey> {
+        let Some(parent) = self.branches.find_state(parent_hash) else { return Vec::new() };
+        parent.staking.list_keys_blocking_signal(&parent.governance, max_versions)
+    }
+
+    /// As [`Self::build_block`], but the block signals a scheduled version only if `may_signal`.
+    ///
+    /// # Errors
+    /// As [`Self::build_block`].
+    pub fn build_proposal(
+        &mut self,
+        template: BlockTemplate,
+        operations: Vec<Operation>,
+        batches: &[Arc<Batch>],
+        may_signal: bool,
+    ) -> Result<(Block, Arc<ExecutedBlock>), LedgerError> {
         let BlockTemplate { protocol_version, parent, slot, source, proposer, attestations } = template;
         let parent = self.branches.switch_branch(&parent.hash)?;
         let body = Body { batch_digests: batches.iter().map(|batch| batch.get_digest()).collect(), operations };
@@ -145,7 +171,11 @@ impl Ledger {
             source,
             proposer,
             body_root,
-            extension_hash: parent.governance.compute_signal(self.max_protocol_version),
+            extension_hash: if may_signal {
+                parent.governance.compute_signal(self.max_protocol_version)
+            } else {
+                Hash::ZERO
+            },
             attestations_root,
             ..parent.header.clone()
         };

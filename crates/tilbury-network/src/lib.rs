@@ -32,6 +32,7 @@ pub mod socket;
 mod tls;
 mod token_bucket;
 mod udp;
+mod version;
 
 pub use address::{PeerAddressError, parse_peer_address};
 pub use bytes::Bytes;

@@ -23,6 +23,7 @@ use crate::session::{PreparedMessage, Session};
 use crate::shared::Shared;
 use crate::tls::Tls;
 use crate::udp::{run_receiver, run_sender};
+use crate::version::format_own_version;
 use crate::{LinkConditions, NetworkMetrics, PeerState, Receivers, StartError, TrafficMetrics};
 
 /// The parameters of [`Network::start`].
@@ -97,7 +98,7 @@ impl Network {
             introduction: Introduction {
                 process_key,
                 advertised_address,
-                version: env!("CARGO_PKG_VERSION").into(),
+                version: format_own_version(),
                 hello: config.hello,
             },
             process_key: config.process_key,

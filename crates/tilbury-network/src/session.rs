@@ -26,6 +26,7 @@ use crate::ping::{IDLE_PING_INTERVAL, PingState};
 use crate::send_queue::{Schedule, SendQueue};
 use crate::shared_stream::MonitoredStream;
 use crate::token_bucket::TokenBucket;
+use crate::version::parse_release;
 use crate::{DatagramState, PeerState};
 
 /// Time without a confirmed datagram after which UDP counts as blocked. A silent peer's session ends earlier.
@@ -147,7 +148,11 @@ impl Session {
             path: Mutex::new(path),
             ping: Mutex::default(),
             closed,
-            version: introduction.version.chars().filter(char::is_ascii_graphic).take(MAX_VERSION_LENGTH).collect(),
+            version: parse_release(&introduction.version)
+                .chars()
+                .filter(char::is_ascii_graphic)
+                .take(MAX_VERSION_LENGTH)
+                .collect(),
             start_time,
             arrival_bound: Mutex::new(ArrivalBound::new(start_time)),
             is_replacement,

@@ -27,6 +27,7 @@ use crate::metrics::Counters;
 use crate::session::{Session, SessionParameters};
 use crate::tls::{Stream, Tls};
 use crate::token_bucket::TokenBucket;
+use crate::version::parse_protocol_version;
 use crate::{Event, Hello, Message, Permit};
 
 /// Interval at which a node sends the endpoints of its peers to all of them, in addition to each session's start.
@@ -163,6 +164,7 @@ impl Shared {
         }
         let budget = peers.get_or_create_budget(peer)?;
         let (payload, path_id) = (Bytes::from(parameters.introduction.hello.clone()), parameters.path.get_receive_id());
+        let max_protocol_version = parse_protocol_version(&parameters.introduction.version);
         let permit = budget.try_acquire_hello().ok_or(Refusal::AtCapacity)?;
         let closed = self.shutdown.child_token();
         let session = Arc::new(Session::new(parameters, budget, closed, self.faults.clone(), &self.counters));
@@ -170,7 +172,7 @@ impl Shared {
         self.remove_session(&mut peers, peer);
         peers.sessions.insert(peer, session.clone());
         peers.sessions_by_path_id.insert(path_id, session.clone());
-        let _ = self.events.send(Event::Connected(Hello { peer, process_key, payload, permit }));
+        let _ = self.events.send(Event::Connected(Hello { peer, process_key, max_protocol_version, payload, permit }));
         self.counters.sessions.add(1);
         tracing::debug!(%peer, ?role, "peer connected");
         Ok(session)

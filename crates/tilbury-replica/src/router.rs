@@ -8,7 +8,7 @@ use tilbury_mempool::{MempoolEffect, MempoolInput};
 use tilbury_sync::{Import, SyncEffect, SyncInput};
 use tilbury_types::{BlockTemplate, Height, NetworkKey, Outbound, Priority, Time, encode};
 
-use crate::{ChainUpdate, Job, LedgerJob, ReplicaEffect, StorageJob, Warning};
+use crate::{ChainUpdate, Job, LedgerJob, ReplicaEffect, ReportedVersions, StorageJob, Warning};
 
 /// Time after which a queued consensus message may be dropped. Statuses repeat whatever is still needed.
 const CONSENSUS_MESSAGE_LIFETIME_US: u64 = 3_000_000;
@@ -27,6 +27,8 @@ pub(crate) struct Router {
     effects: Vec<ReplicaEffect>,
     /// Whether the engine's latest request for a block forbids batches.
     is_proposal_empty: bool,
+    /// The validators' versions at the time of that request.
+    proposal_versions: ReportedVersions,
     /// The highest height that a ledger job executes or has executed.
     max_executed_height: Option<Height>,
 }
@@ -67,8 +69,8 @@ impl Router {
     }
 
     /// Asks the mempool for the content of a block, which the ledger then builds.
-    pub(crate) fn select_content(&mut self, template: BlockTemplate, is_empty: bool) {
-        self.is_proposal_empty = is_empty;
+    pub(crate) fn select_content(&mut self, template: BlockTemplate, is_empty: bool, versions: ReportedVersions) {
+        (self.is_proposal_empty, self.proposal_versions) = (is_empty, versions);
         self.push_step(Step::Mempool(MempoolInput::Select(template)));
     }
 
@@ -103,7 +105,7 @@ impl Router {
             }
             MempoolEffect::Selected(template, batches, operations) => {
                 let batches = if self.is_proposal_empty { Vec::new() } else { batches };
-                self.run_ledger_job(LedgerJob::Build(template, batches, operations));
+                self.run_ledger_job(LedgerJob::Build(template, batches, operations, self.proposal_versions.clone()));
             }
             MempoolEffect::PeerPenalized(peer) => {
                 self.effects.push(ReplicaEffect::Warn(Warning::InvalidSignature(peer)))

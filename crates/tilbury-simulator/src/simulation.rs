@@ -5,10 +5,12 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use tilbury_consensus::SigningStatus;
 use tilbury_consensus::Status;
-use tilbury_ledger::Ledger;
+use tilbury_ledger::{Ledger, LedgerError};
 use tilbury_mempool::Gossip;
 use tilbury_replica::ChainUpdate;
-use tilbury_types::{Genesis, PROTOCOL_VERSION_2, Slot, Statement, fixtures, to_version_2_allocations_hash};
+use tilbury_types::{
+    Genesis, MAX_FINALITY_LAG, PROTOCOL_VERSION_2, Slot, Statement, fixtures, to_version_2_allocations_hash,
+};
 
 use crate::adversary::{Adversary, Colluders, Stimulus};
 use crate::checks::{CheckResult, CheckpointCheck, Liveness, Safety, StatementNews};
@@ -25,6 +27,8 @@ use crate::{EventLog, GENESIS_TIME_MS, Random, Report, STARTUP_MS, Scenario, Tri
 
 /// Time between the periodic checks.
 const CHECK_INTERVAL_US: u64 = 25_000;
+/// The error with which an outdated node stops.
+const UNSUPPORTED_VERSION: LedgerError = LedgerError::UnsupportedVersion { version: 3, max_version: 2 };
 
 pub(crate) struct Simulation<'scenario, 'log> {
     scenario: &'scenario Scenario,
@@ -112,6 +116,8 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             let limit_us = check_us.min(slot_us).min(fault_us).min(self.workload.get_next_time_us());
             if self.cluster.handle_next_event(limit_us) {
                 self.cluster.take_observations(&mut observations);
+                // A failure can replace the process that the other observations refer to.
+                observations.sort_by_key(|(_, observation)| matches!(observation, Observation::Failed(_)));
                 observations.drain(..).try_for_each(|(node, observation)| self.route_observation(node, observation))?;
                 continue;
             }
@@ -185,12 +191,35 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             Observation::Replied(id, results) => self.workload.record_reply(id, &results),
             Observation::StatusChanged(previous) if is_honest => self.observe_status(node, &previous)?,
             Observation::Warned(warning) if is_honest => self.safety.check_warning(node, &warning)?,
+            Observation::Failed(reason) if reason.ends_with(&UNSUPPORTED_VERSION.to_string()) => {
+                self.upgrade_node(node, &reason)?
+            }
             Observation::Failed(reason) => return Err(Violation::NodeFailed { node, reason }),
             Observation::Published(..)
             | Observation::StatusChanged(_)
             | Observation::Warned(_)
             | Observation::Traced(_) => {}
         }
+        Ok(())
+    }
+
+    /// Upgrades a `node` that has stopped at the scheduled version. The chain must not depend on that.
+    fn upgrade_node(&mut self, node: usize, reason: &str) -> CheckResult {
+        let upgraded_validators =
+            (0..self.scenario.stakes.len()).filter(|index| !self.cluster.is_outdated(*index)).collect();
+        if !self
+            .safety
+            .chain
+            .list_nearby_sets(MAX_FINALITY_LAG + 1)
+            .iter()
+            .all(|set| set.is_quorum(upgraded_validators))
+        {
+            return Err(Violation::NodeFailed { node, reason: format!("{reason}; no quorum has that version") });
+        }
+        self.logger
+            .log_event(self.cluster.get_now_us(), format_args!("n{node} is upgraded after it stopped: {reason}"));
+        self.cluster.restart_process(node, None);
+        self.liveness.record_restart(self.cluster.get_now_ms(), &self.safety.chain);
         Ok(())
     }
 

@@ -175,7 +175,9 @@ impl<'a> Workload<'a> {
             entries.push(build_staking_entry(*newcomer, StakingAction::Bond));
             std::mem::swap(leaver, newcomer);
         }
-        if let Some(term) = self.scenario.version_3_term.filter(|_| next_term == Term(1)) {
+        // The governor replaces the authority's key, and cancels every schedule.
+        let may_schedule = next_term == Term(1) && !self.scenario.clients.has_governance;
+        if let Some(term) = self.scenario.version_3_term.filter(|_| may_schedule) {
             let action = GovernanceAction::ScheduleVersion(VersionSchedule { version: 3, term });
             let action = Action::Governance(Box::new(GovernanceRequest { fee_asset: STAKING_ASSET, action }));
             let authority = fixtures::derive_authority_key().get_address();

@@ -31,6 +31,8 @@ pub struct ProtocolRules {
     pub has_long_lived_salts: bool,
     /// A rise of a fee is charged only after the transactions that were signed before it have expired.
     pub delays_fee_rises: bool,
+    /// A scheduled version also needs the signals of a quorum of the set that must run it.
+    pub counts_next_set_signals: bool,
     /// Blocks can hold [`crate::Compound`] transactions, and the state has a table of idempotency keys.
     pub has_compound_transactions: bool,
 }
@@ -47,6 +49,7 @@ impl ProtocolRules {
             has_single_use_salts: version >= PROTOCOL_VERSION_2,
             has_long_lived_salts: version >= PROTOCOL_VERSION_3,
             delays_fee_rises: version >= PROTOCOL_VERSION_3,
+            counts_next_set_signals: version >= PROTOCOL_VERSION_4,
             has_compound_transactions: version >= PROTOCOL_VERSION_4,
         }
     }

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use tilbury_types::merkle::{MerkleFrontier, hash_history_leaf};
 use tilbury_types::{
-    Block, BlockId, ChainParameters, FinalizedTip, Hash, Header, Height, LagState, NetworkKey, PROTOCOL_VERSION_1,
-    Term, ValidatorSet,
+    Block, BlockId, ChainParameters, FinalizedTip, Hash, Header, Height, LagState, NetworkKey, Term, ValidatorSet,
 };
 
 /// Number of final blocks that stay available to peers. A peer that is further behind syncs.
@@ -129,7 +128,7 @@ impl BlockTree {
 
     /// Returns whether `root` opens a transition term. The genesis block of a new chain has version 1, but does not.
     pub(crate) fn is_transition_root(&self, root: &Header) -> bool {
-        root.protocol_version == PROTOCOL_VERSION_1 && !self.finalized_lag_state.is_lag_rule_active
+        !root.get_rules().has_rounds && !self.finalized_lag_state.is_lag_rule_active
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Entry> {
@@ -145,7 +144,7 @@ impl BlockTree {
     }
 
     pub(crate) fn is_version_1_block(&self, id: BlockId) -> bool {
-        self.find_header(id).is_some_and(|header| header.protocol_version == PROTOCOL_VERSION_1)
+        self.find_header(id).is_some_and(|header| !header.get_rules().has_rounds)
     }
 
     /// Returns the unfinalized or recently finalized block with `hash`.

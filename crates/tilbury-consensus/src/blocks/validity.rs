@@ -3,8 +3,7 @@
 //! A verdict depends only on the block and its ancestors.
 
 use tilbury_types::{
-    Attestation, Block, BlockId, BlockStructureError, BlsSignature, Header, LagRuleError, LagState, PROTOCOL_VERSION_1,
-    Term, ValidatorSet,
+    Attestation, Block, BlockId, BlockStructureError, BlsSignature, Header, LagRuleError, LagState, Term, ValidatorSet,
 };
 
 use super::tree::{BlockTree, Entry};
@@ -40,7 +39,7 @@ pub(crate) enum BlockError {
 
 /// Checks the parts of `block` that its hash does not cover directly.
 pub(crate) fn check_encoding(block: &Block) -> Result<(), EncodingError> {
-    if block.header.protocol_version != PROTOCOL_VERSION_1 && block.proposer_signature != BlsSignature::ZERO {
+    if block.header.get_rules().has_rounds && block.proposer_signature != BlsSignature::ZERO {
         return Err(EncodingError::ProposerSignature);
     }
     Ok(block.check_structure()?)
@@ -51,8 +50,7 @@ pub(crate) fn check_encoding(block: &Block) -> Result<(), EncodingError> {
 /// Version 1 can have finalized its root from a source that no later block extends. Nodes that have finalized that
 /// height could not tell, so the attestations of a version 1 root are never recorded.
 pub(crate) fn is_recordable_term(root: &Header, block_term: Term, attestation_term: Term) -> bool {
-    attestation_term == block_term
-        || (attestation_term.next() == block_term && root.protocol_version != PROTOCOL_VERSION_1)
+    attestation_term == block_term || (attestation_term.next() == block_term && root.get_rules().has_rounds)
 }
 
 /// Checks the attestations of `entry`, whose parent is executed. Returns them with the lag state after the block.
@@ -66,7 +64,7 @@ pub(crate) fn check_attestations(
 ) -> Result<(LagState, Vec<Verified<Quorum>>), BlockError> {
     let (Block { header, attestations, .. }, parent) = (&*entry.block, entry.get_parent());
     let parent_lag_state = tree.find_lag_state(parent).expect("the parent is executed");
-    if header.protocol_version == PROTOCOL_VERSION_1 {
+    if !header.get_rules().has_rounds {
         return Ok((parent_lag_state, Vec::new()));
     }
     let block_term = tree.parameters.get_term(header.height);

@@ -2,7 +2,7 @@
 
 use tilbury_types::{
     Attestation, BlockId, CommitVote, FinalityCertificate, FinalityProof, FinalizedTip, NetworkKey, Operation,
-    PROTOCOL_VERSION_1, SeatIndex, Statement, Term,
+    SeatIndex, Statement, Term,
 };
 
 use super::Consensus;
@@ -223,7 +223,7 @@ impl Consensus {
             self.observe_signers(&quorum);
             // The last version 1 votes can have this proof's target as their source, and no other record may be left.
             if let Claim::Attestation(vote) = quorum.claim
-                && tip.header.protocol_version == PROTOCOL_VERSION_1
+                && !tip.header.get_rules().has_rounds
             {
                 let justification = Quorum { claim: Claim::Justification(vote), signature: quorum.signature.clone() };
                 self.pending.insert(Verified::from_log(justification), None);

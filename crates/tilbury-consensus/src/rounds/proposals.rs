@@ -2,7 +2,7 @@
 //!
 //! Any peer can attach another block or certificate to a seat's signature, so a failure here removes no seat.
 
-use tilbury_types::{BlockId, Height, PROTOCOL_VERSION_2, Round};
+use tilbury_types::{BlockId, Height, Round};
 
 use crate::blocks::{BlockTree, EncodingError, check_encoding};
 use crate::message::Proposal;
@@ -53,7 +53,7 @@ pub(crate) fn check_proposal(tree: &BlockTree, proposal: &Proposal) -> Result<()
     let comparisons = [
         ("hash", header.compute_id() == proposal.content.block),
         ("height", header.height > base.height && tree.parameters.get_term(header.height) == round.term),
-        ("protocol_version", header.protocol_version >= PROTOCOL_VERSION_2),
+        ("protocol_version", header.get_rules().has_rounds),
         ("proposer", header.proposer == proposal.proposer),
     ];
     match comparisons.into_iter().find(|(_, is_equal)| !is_equal) {

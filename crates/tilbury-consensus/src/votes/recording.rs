@@ -1,6 +1,6 @@
 //! The attestations that a proposer records.
 
-use tilbury_types::{Attestation, BlockId, PROTOCOL_VERSION_1};
+use tilbury_types::{Attestation, BlockId};
 
 use super::state::Votes;
 use crate::blocks::{BlockTree, is_recordable_term};
@@ -14,7 +14,7 @@ pub(crate) fn select_attestations(votes: &Votes, tree: &BlockTree, parent: Block
     let (mut recorded_height, mut selected) = (lag_state.recorded_final_height, Vec::new());
     for (finalized_height, quorum) in votes.iterate_attestations() {
         let term = quorum.claim.get_term();
-        let is_root_due = root.protocol_version != PROTOCOL_VERSION_1 && recorded_height < root.height;
+        let is_root_due = root.get_rules().has_rounds && recorded_height < root.height;
         if finalized_height > recorded_height
             && is_recordable_term(root, block_term, term)
             && !(is_root_due && term == block_term)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tilbury_types::{BlockId, Height, MAX_BLOCK_ATTESTATION_COUNT, PROTOCOL_VERSION_1};
+use tilbury_types::{BlockId, Height, MAX_BLOCK_ATTESTATION_COUNT};
 
 use crate::blocks::{BlockTree, Demand, Need};
 use crate::quorum::Quorum;
@@ -57,7 +57,7 @@ impl Votes {
     /// Returns whether a proposer could have to record the root's attestation, which a sync has not supplied.
     pub(crate) fn needs_root_attestation(&self, tree: &BlockTree) -> bool {
         let root = tree.get_root();
-        root.protocol_version != PROTOCOL_VERSION_1
+        root.get_rules().has_rounds
             && tree.get_finalized_lag_state().recorded_final_height < root.height
             && !self.attestations.contains_key(&root.height)
     }

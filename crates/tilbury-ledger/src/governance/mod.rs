@@ -25,7 +25,7 @@ const DEFAULT_ACCOUNT_PRICE_FACTOR: u64 = 10;
 pub(crate) struct Governance {
     pub(crate) state: Arc<GovernanceState>,
     pub(crate) controls: Tree<Arc<AccountControls>>,
-    /// The seated keys whose latest block signalled the scheduled version, in ascending order.
+    /// The vote keys whose latest block signalled the scheduled version, in ascending order.
     pub(crate) signalling_keys: Vec<BlsPublicKey>,
     pub(crate) fee_caps: FeeCaps,
 }

@@ -1,8 +1,6 @@
 //! Scheduled protocol versions. A proposer signals its support in the `extension_hash` of its block.
 
-use tilbury_types::{
-    BlsPublicKey, Hash, ResultCode, Stake, Term, ValidatorSet, VersionSchedule, compute_version_signal, is_quorum,
-};
+use tilbury_types::{BlsPublicKey, Hash, ResultCode, Term, ValidatorSet, VersionSchedule, compute_version_signal};
 
 use super::Governance;
 use crate::error::check_condition;
@@ -34,17 +32,28 @@ impl Governance {
         }
     }
 
-    /// Ends the term of `ended_set`, which `next_term` of `next_set` follows.
-    pub(crate) fn finish_term(&mut self, ended_set: &ValidatorSet, next_term: Term, next_set: &ValidatorSet) {
+    /// Ends the term of `ended_set`, which `next_term` of `next_set` follows. `is_electable` tells whether a later
+    /// election can seat a vote key.
+    pub(crate) fn finish_term(
+        &mut self,
+        ended_set: &ValidatorSet,
+        next_term: Term,
+        next_set: &ValidatorSet,
+        is_electable: impl Fn(&BlsPublicKey) -> bool,
+    ) {
         let Some(schedule) = self.state.schedule else { return };
-        let signalling_seats =
-            ended_set.get_seats().iter().filter(|seat| self.signalling_keys.contains(&seat.vote_key));
-        let signalling_stake = Stake(signalling_seats.map(|seat| seat.stake.0).sum());
-        if schedule.term <= next_term && is_quorum(signalling_stake, ended_set.get_total_stake()) {
+        let counts_next_set = self.get_rules().counts_next_set_signals;
+        let has_signalled = |set: &ValidatorSet| {
+            set.is_quorum(set.sum_stake(self.signalling_keys.iter().filter_map(|vote_key| set.find_seat(vote_key))))
+        };
+        // The ended set runs the version too, because it votes for the next term's first block.
+        if schedule.term <= next_term && has_signalled(ended_set) && (!counts_next_set || has_signalled(next_set)) {
             let state = self.modify_state();
             (state.protocol_version, state.schedule) = (schedule.version, None);
             self.signalling_keys.clear();
         }
-        self.signalling_keys.retain(|vote_key| next_set.get_seats().iter().any(|seat| seat.vote_key == *vote_key));
+        // If every election swaps a third of the seats, a quorum of the next set needs the signals of former seats.
+        self.signalling_keys
+            .retain(|vote_key| next_set.find_seat(vote_key).is_some() || (counts_next_set && is_electable(vote_key)));
     }
 }

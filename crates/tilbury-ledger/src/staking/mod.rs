@@ -10,6 +10,7 @@ mod operations;
 mod records;
 mod summary;
 mod terms;
+mod version_support;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -52,7 +52,9 @@ impl Staking {
         }
         if header.height == parameters.get_last_height(self.open_term.term) {
             self.distribute_fees(fee_pools, accounts);
-            governance.finish_term(&self.validator_set, self.elected_term, &self.elected_set);
+            governance.finish_term(&self.validator_set, self.elected_term, &self.elected_set, |vote_key| {
+                self.is_key_electable(vote_key)
+            });
             self.previous_set = Some(std::mem::replace(&mut self.validator_set, Arc::clone(&self.elected_set)));
             self.open_term = OpenTerm::new(self.elected_term, header, &self.validator_set);
             self.record_open_term();

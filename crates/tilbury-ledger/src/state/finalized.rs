@@ -118,7 +118,7 @@ impl FinalizedState {
         self.state.governance.get_controls(address).cloned().unwrap_or_else(|| AccountControls::new(*address))
     }
 
-    /// Returns the keys of the open term's set whose latest block signalled the scheduled protocol version.
+    /// Returns the vote keys whose latest block signalled the scheduled protocol version.
     pub fn get_signalling_keys(&self) -> &[BlsPublicKey] {
         &self.state.governance.signalling_keys
     }

@@ -15,3 +15,4 @@ mod transfers;
 mod vectors;
 mod version_2;
 mod version_3;
+mod version_switch;

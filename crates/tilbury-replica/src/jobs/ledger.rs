@@ -1,13 +1,17 @@
 //! The jobs that use the ledger. They verify no signature: the mempool, the engine and sync do.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tilbury_ledger::{ExecutedBlock, FinalizedState, Ledger, LedgerError, Snapshot};
 use tilbury_storage::StoredBlock;
 use tilbury_sync::VerifiedSnapshot;
-use tilbury_types::{Batch, Block, BlockTemplate, FinalityProof, Hash, Height, Operation, Slot};
+use tilbury_types::{Batch, Block, BlockTemplate, BlsPublicKey, FinalityProof, Hash, Height, Operation, Slot};
 
 use crate::{FinalBlock, Finalization};
+
+/// The highest protocol version that each validator is known to execute.
+pub type ReportedVersions = BTreeMap<BlsPublicKey, u16>;
 
 /// Work for the thread that owns the [`Ledger`]. These jobs complete in order.
 #[derive(Debug)]
@@ -16,8 +20,9 @@ pub enum LedgerJob {
     Execute(Hash, Arc<Block>, Vec<Arc<Batch>>),
     /// Hashes the state after the block with this hash, so that its child does not wait for that.
     PrepareStateRoot(Hash),
-    /// Builds and executes a block from those of the candidates that have an effect on its branch.
-    Build(BlockTemplate, Vec<Arc<Batch>>, Vec<Operation>),
+    /// Builds and executes a block from those of the candidates that have an effect on its branch. It signals a
+    /// scheduled protocol version only if the reported versions allow that.
+    Build(BlockTemplate, Vec<Arc<Batch>>, Vec<Operation>, ReportedVersions),
     /// Drops the unfinalized blocks with these hashes, and their descendants.
     Discard(Vec<Hash>),
     /// Finalizes the executed block that this proof proves, unless an import has passed it.
@@ -114,7 +119,9 @@ pub fn run_ledger_job(ledger: &mut Ledger, job: LedgerJob) -> Result<LedgerResul
             ledger.prepare_state_root(&hash);
             LedgerResult::Completed
         }
-        LedgerJob::Build(template, batches, operations) => build_block(ledger, template, batches, operations),
+        LedgerJob::Build(template, batches, operations, versions) => {
+            build_block(ledger, template, batches, operations, &versions)
+        }
         LedgerJob::Discard(hashes) => {
             ledger.discard_blocks(&hashes);
             LedgerResult::Completed
@@ -144,11 +151,20 @@ fn build_block(
     template: BlockTemplate,
     batches: Vec<Arc<Batch>>,
     operations: Vec<Operation>,
+    versions: &ReportedVersions,
 ) -> LedgerResult {
     let (slot, parent_hash) = (template.slot, template.parent.hash);
     let batches = ledger.filter_batches(&parent_hash, batches);
     let operations = ledger.filter_operations(&parent_hash, operations);
-    match ledger.build_block(template, operations, &batches) {
+    let blocking_keys = ledger.list_keys_blocking_signal(&parent_hash, versions);
+    if !blocking_keys.is_empty() {
+        tracing::warn!(
+            vote_keys = ?blocking_keys,
+            "the scheduled protocol version waits: an election could seat validators that do not report it; \
+             upgrade and connect them, or remove their candidates"
+        );
+    }
+    match ledger.build_proposal(template, operations, &batches, blocking_keys.is_empty()) {
         Ok((block, executed)) => LedgerResult::Built(Arc::new(block), batches, executed),
         Err(error) => LedgerResult::BuildFailed(slot, error),
     }

@@ -299,6 +299,11 @@ impl<'a> Liveness<'a> {
         }
     }
 
+    /// Records a restart that is no scheduled fault.
+    pub(crate) fn record_restart(&mut self, now_ms: u64, chain: &FinalChain) {
+        self.last_fault = (now_ms, chain.get_tip().height);
+    }
+
     /// Returns the last time at which a fault was in progress.
     pub(crate) fn get_last_fault_ms(&self) -> u64 {
         self.last_fault.0

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tilbury_ledger::Ledger;
-use tilbury_types::{ChainId, Genesis};
+use tilbury_types::{ChainId, Genesis, PROTOCOL_VERSION_2};
 
 use super::cost::SubstituteVerifier;
 use super::event::{Observation, ProcessEvent, ProcessId};
@@ -30,6 +30,17 @@ pub(super) struct Environment<'a> {
 impl Environment<'_> {
     pub(super) fn schedule_event(&mut self, time_us: u64, id: ProcessId, event: ProcessEvent) {
         self.queue.schedule_event(time_us, (id, event));
+    }
+
+    /// Returns whether the process `id` lacks the scheduled protocol version. Every restart installs it.
+    pub(super) fn is_outdated(&self, id: ProcessId) -> bool {
+        self.scenario.version_3_term.is_some()
+            && id.start_count == 1
+            && !self.scenario.upgraded_nodes.contains(&id.node)
+    }
+
+    pub(super) fn get_max_protocol_version(&self, id: ProcessId) -> u16 {
+        if self.is_outdated(id) { PROTOCOL_VERSION_2 } else { self.genesis_ledger.get_max_protocol_version() }
     }
 
     /// Returns the time of one fsync on `node`.

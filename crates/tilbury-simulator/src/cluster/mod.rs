@@ -117,6 +117,11 @@ impl<'a> Cluster<'a> {
         self.machines[node].process.as_deref()
     }
 
+    /// Returns whether `node` runs a process that lacks the scheduled protocol version.
+    pub(crate) fn is_outdated(&self, node: usize) -> bool {
+        self.find_process(node).is_some_and(|process| self.environment.is_outdated(process.id))
+    }
+
     pub(crate) fn get_faults(&self) -> &ActiveFaults {
         &self.environment.faults
     }
@@ -156,7 +161,8 @@ impl<'a> Cluster<'a> {
                     submit_event(process, environment, NetworkEvent::Disconnected(key));
                 }
                 let vote_key = peer_validator.map(|validator| get_vote_key(validator).get_public_key());
-                submit_event(process, environment, NetworkEvent::Connected(key, vote_key));
+                let version = environment.get_max_protocol_version(peer);
+                submit_event(process, environment, NetworkEvent::Connected(key, vote_key, Some(version)));
                 let round_trip_us = 2 * environment.scenario.timing.get_link_delay_us(id.node, peer.node);
                 submit_event(process, environment, NetworkEvent::RoundTrips(vec![(key, round_trip_us)]));
             }

@@ -9,7 +9,7 @@ use rand::RngExt;
 use tilbury_consensus::{Config, Consensus, RecoveryRequest, RestoredState, SlotClock, Status};
 use tilbury_replica::{NetworkEvent, Replica, ReplicaConfig, ReplicaEffect, ReplicaInput, RestoredChain, Role};
 use tilbury_sync::{ChainSync, SyncConfig};
-use tilbury_types::{PROTOCOL_VERSION_2, Priority, Time};
+use tilbury_types::{Priority, Time};
 
 use super::cost::{INPUT_US, MeteredScheme};
 use super::disk::Disk;
@@ -80,9 +80,7 @@ impl Process {
         let clock_error_ms = hardware.clock_skew_ms + environment.faults.get_clock_offset_ms(id.node);
         let time = read_time(&mut clock, now_us, clock_error_ms);
         let mut restored = hardware.disk.restore_chain(&genesis, &environment.genesis_ledger);
-        if id.start_count == 1 {
-            restored.ledger.set_max_protocol_version(PROTOCOL_VERSION_2);
-        }
+        restored.ledger.set_max_protocol_version(environment.get_max_protocol_version(id));
         let state = restored.ledger.get_finalized_state();
         let signature_scheme = Arc::new(MeteredScheme::default());
         let engine_config = Config {

@@ -105,7 +105,7 @@ impl Workers {
             |batches| delay_us + environment.draw_execution_us() + transaction_us * count_transactions(batches);
         match job {
             LedgerJob::Execute(hash, ..) if self.ledger.get_executed_block(hash).is_some() => INPUT_US,
-            LedgerJob::Execute(_, _, batches) | LedgerJob::Build(_, batches, _) => draw_block_us(batches),
+            LedgerJob::Execute(_, _, batches) | LedgerJob::Build(_, batches, ..) => draw_block_us(batches),
             LedgerJob::Import(blocks, _) => blocks.iter().map(|stored| draw_block_us(&stored.batches)).sum(),
             LedgerJob::Replace { stored, .. } => draw_block_us(&stored.batches),
             _ => INPUT_US,

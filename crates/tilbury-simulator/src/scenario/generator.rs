@@ -75,6 +75,8 @@ impl Scenario {
         if random.random_ratio(1, 6) {
             scenario.version_1_slot_count = Some(random.random_range(0..2 * scenario.parameters.epoch_length));
             scenario.handoff_count += 2;
+        } else {
+            draw_mixed_versions(&mut scenario);
         }
         scenario
     }
@@ -86,6 +88,20 @@ fn draw_false_sources(scenario: &Scenario) -> Vec<(usize, FalseClaim)> {
     let source_count = if random.random() { scenario.byzantine_validators.len() } else { 0 };
     let validators = scenario.byzantine_validators.iter().take(source_count);
     validators.map(|(validator, _)| (*validator, draw_item(random, &FalseClaim::ALL))).collect()
+}
+
+/// Schedules a protocol version in one of 12 scenarios. Fewer than a third of the seats lack it, and any other nodes.
+fn draw_mixed_versions(scenario: &mut Scenario) {
+    // A separate stream leaves the seed's other choices unchanged.
+    let random = &mut Random::seed_from_u64(scenario.seed ^ u64::from_le_bytes(*b"versions"));
+    if random.random_ratio(1, 12) {
+        let mut seats = scenario.list_nodes();
+        let other_nodes = seats.split_off(scenario.parameters.seat_count.into());
+        seats.shuffle(random);
+        scenario.upgraded_nodes = seats.split_off(random.random_range(0..seats.len().div_ceil(3)));
+        scenario.upgraded_nodes.extend(other_nodes.into_iter().filter(|_| random.random_ratio(1, 3)));
+        scenario.version_3_term = Some(Term(random.random_range(1..=2)));
+    }
 }
 
 fn draw_item<T: Copy>(random: &mut Random, items: &[T]) -> T {

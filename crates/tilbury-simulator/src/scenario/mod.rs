@@ -61,6 +61,8 @@ pub struct Scenario {
     pub version_1_slot_count: Option<u64>,
     /// The term for which the authority schedules protocol version 3, which a node supports from its first restart.
     pub version_3_term: Option<Term>,
+    /// The nodes that support that version from their first start.
+    pub upgraded_nodes: Vec<usize>,
     /// The run lasts until at least this many handoffs are final.
     pub handoff_count: u64,
     /// Whether the time limits of P4 apply. If not, the run requires safety, the lag bound and that finality resumes.
@@ -135,6 +137,7 @@ impl Scenario {
             certificate_sample_interval: 1,
             version_1_slot_count: None,
             version_3_term: None,
+            upgraded_nodes: Vec::new(),
             handoff_count: 2,
             checks_liveness_bounds: true,
         }

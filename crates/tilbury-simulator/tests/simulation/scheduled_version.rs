@@ -1,9 +1,9 @@
 //! A protocol version that the authority schedules, and that operators install by a rolling restart under load.
 
-use tilbury_simulator::{DiskDamage, FaultKind, Scenario, Violation, run_scenario};
+use tilbury_simulator::{DiskDamage, FaultKind, Scenario};
 use tilbury_types::Term;
 
-use crate::{SEAT_COUNT, build_fault, build_height_trigger, run_variants};
+use crate::{SEAT_COUNT, build_fault, build_height_trigger, record_events, run_variants};
 
 /// Schedules version 3 for term 1, and restarts `nodes` one after the other from height 3 on, three blocks apart.
 fn restart_in_turn(scenario: &mut Scenario, nodes: impl IntoIterator<Item = usize>) {
@@ -45,9 +45,37 @@ fn node_without_the_version_stops_and_names_it() {
     let mut scenario = Scenario { swap_count: 0, ..Scenario::new(0, SEAT_COUNT) };
     let nodes = scenario.list_nodes();
     restart_in_turn(&mut scenario, nodes.into_iter().rev().filter(|node| *node != 2));
-    let violation = run_scenario(&scenario, None).unwrap_err().violation;
-    assert!(
-        matches!(&violation, Violation::NodeFailed { node: 2, reason } if reason.contains("version 3")),
-        "{violation}"
-    );
+    let events = record_events(&scenario);
+    let stops: Vec<_> = events.iter().map(|(_, text)| text).filter(|text| text.contains("after it stopped")).collect();
+    assert!(matches!(stops[..], [text] if text.starts_with("n2 ") && text.contains("version 3")), "{stops:?}");
+}
+
+/// The first election seats both standbys instead of upgraded seats. The first `outdated_count` of four validators lack
+/// the version: the standbys, and then two seats.
+fn mix_versions_at_an_election(scenario: &mut Scenario, outdated_count: usize) {
+    let outdated_nodes = &[SEAT_COUNT, SEAT_COUNT + 1, 0, 1][..outdated_count];
+    (scenario.version_3_term, scenario.permanent_validators) = (Some(Term(1)), vec![0, 1]);
+    scenario.upgraded_nodes = scenario.list_nodes().into_iter().filter(|node| !outdated_nodes.contains(node)).collect();
+}
+
+#[test]
+fn version_takes_effect_without_a_stall_while_an_election_seats_two_outdated_standbys() {
+    let report = run_variants(8, |scenario| mix_versions_at_an_election(scenario, 2));
+    // Term 0 has 15 blocks.
+    assert_eq!(report.block_count - report.version_3_block_count, 8 * 15, "{report}");
+    assert!(report.max_stall_ms <= 3000, "{report}");
+}
+
+#[test]
+fn version_waits_while_an_election_can_leave_it_without_a_quorum() {
+    let report = run_variants(8, |scenario| mix_versions_at_an_election(scenario, 3 + scenario.seed as usize % 2));
+    assert_eq!(report.version_3_block_count, 0, "{report}");
+}
+
+#[test]
+fn random_scenarios_with_mixed_versions_keep_every_promise() {
+    let scenarios = (0..).map(Scenario::generate).filter(|scenario| scenario.version_3_term.is_some());
+    let scenarios: Vec<_> = scenarios.take(24).collect();
+    let report = run_variants(scenarios.len() as u64, |scenario| *scenario = scenarios[scenario.seed as usize].clone());
+    assert!(report.version_3_block_count > 0, "{report}");
 }

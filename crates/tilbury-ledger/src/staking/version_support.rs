@@ -1,0 +1,111 @@
+//! Whether every set that an election can produce has a quorum for a scheduled protocol version.
+//!
+//! Up to version 3, the signals of the ending set alone switch the version, and they outlast an election. So a proposer
+//! must not signal while any later set could be unable to finalize. This is no rule of block validity.
+
+use std::collections::BTreeMap;
+
+use tilbury_types::{BlsPublicKey, Stake, compute_weight_cap, is_quorum};
+
+use super::records::Candidate;
+use super::{Staking, is_electable};
+use crate::governance::Governance;
+
+impl Staking {
+    /// Returns whether the registered `vote_key` is the latest key of an electable candidate.
+    pub(super) fn is_key_electable(&self, vote_key: &BlsPublicKey) -> bool {
+        let candidate = self.get_candidate(&self.get_key_record(vote_key).owner);
+        is_electable(&self.chain, candidate) && candidate.get_vote_key() == Some(*vote_key)
+    }
+
+    /// Returns whether a bond would suffice to elect `candidate`, because its key has signed a recent checkpoint.
+    fn is_recently_ready(&self, candidate: &Candidate) -> bool {
+        let last_ready_term = candidate.get_vote_key().and_then(|key| self.get_key_record(&key).last_ready_term);
+        !candidate.is_jailed && last_ready_term.is_some_and(|term| term.next() >= self.open_term.term)
+    }
+
+    /// See [`crate::Ledger::list_keys_blocking_signal`].
+    pub(crate) fn list_keys_blocking_signal(
+        &self,
+        governance: &Governance,
+        max_versions: &BTreeMap<BlsPublicKey, u16>,
+    ) -> Vec<BlsPublicKey> {
+        let schedule = governance.state.schedule.filter(|_| !governance.get_rules().counts_next_set_signals);
+        let Some(schedule) = schedule else { return Vec::new() };
+        let is_outdated = |key: &BlsPublicKey| max_versions.get(key).is_none_or(|version| *version < schedule.version);
+        let seats = self.elected_set.get_seats();
+        let seated_keys: BTreeMap<_, _> =
+            self.get_owners(&self.elected_set).into_iter().zip(seats.iter().map(|seat| seat.vote_key)).collect();
+        let lowest_seat_stake = seats.iter().map(|seat| seat.stake).min().unwrap_or_default();
+
+        let mut outdated_keys: Vec<_> = seated_keys.values().copied().filter(is_outdated).collect();
+        let (mut outdated_stakes, mut upgraded_stakes) = (Vec::new(), Vec::new());
+        for candidate in self.candidates.iter() {
+            let seated_key = seated_keys.get(&candidate.owner).copied();
+            let unseated_key = candidate.get_vote_key().filter(|key| Some(*key) != seated_key);
+            let (is_contender, is_removed) =
+                (is_electable(&self.chain, candidate), governance.is_removed(&candidate.owner));
+            if !seated_key.iter().chain(&unseated_key).any(is_outdated) {
+                upgraded_stakes.extend((is_contender && !is_removed).then_some(candidate.stake));
+            } else if (is_contender || self.is_recently_ready(candidate)) && (seated_key.is_some() || !is_removed) {
+                // A standby can bond enough for a seat in the last block before the election.
+                outdated_stakes.push(candidate.stake.max(lowest_seat_stake));
+                outdated_keys.extend(unseated_key.filter(is_outdated));
+            }
+        }
+
+        let upgraded_seats = seats.iter().filter(|seat| !is_outdated(&seat.vote_key));
+        let is_safe = self.elected_set.is_quorum(Stake(upgraded_seats.map(|seat| seat.stake.0).sum()))
+            && has_quorum_in_every_set(self.chain.parameters.seat_count.into(), &outdated_stakes, upgraded_stakes);
+        if is_safe { Vec::new() } else { outdated_keys }
+    }
+}
+
+/// Returns whether the candidates with `upgraded_stakes` hold a quorum of every set of `seat_count` candidates, or of all
+/// if they are fewer. The worst set has all outdated candidates, and the smallest upgraded stakes in its other seats.
+fn has_quorum_in_every_set(seat_count: usize, outdated_stakes: &[Stake], mut upgraded_stakes: Vec<Stake>) -> bool {
+    upgraded_stakes.sort_unstable();
+    upgraded_stakes.truncate(seat_count.saturating_sub(outdated_stakes.len()));
+    is_quorum_without(&[outdated_stakes, &upgraded_stakes].concat(), outdated_stakes.len())
+}
+
+/// Returns whether a set that is elected with `stakes` has a quorum without its first `absent_count` seats.
+fn is_quorum_without(stakes: &[Stake], absent_count: usize) -> bool {
+    let weight_cap = compute_weight_cap(stakes);
+    let sum_weights =
+        |stakes: &[Stake]| stakes.iter().try_fold(Stake(0), |sum, stake| sum.checked_add(weight_cap.min(*stake)));
+    let weights = sum_weights(&stakes[absent_count..]).zip(sum_weights(stakes));
+    weights.is_some_and(|(present_weight, total_weight)| is_quorum(present_weight, total_weight))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CANDIDATE_COUNT: usize = 7;
+    const STAKES: [u64; 3] = [1000, 1700, 9000];
+
+    #[test]
+    fn worst_set_decides_like_an_enumeration_of_all_sets() {
+        let mut result_counts = [0; 2];
+        for combination in 0..STAKES.len().pow(CANDIDATE_COUNT as u32) {
+            let stakes: [Stake; CANDIDATE_COUNT] =
+                std::array::from_fn(|index| Stake(STAKES[combination / STAKES.len().pow(index as u32) % STAKES.len()]));
+            for (seat_count, outdated_count) in
+                (3..=7).flat_map(|seat_count| (0..=3).map(move |count| (seat_count, count)))
+            {
+                let mut masks = (0..1_u32 << CANDIDATE_COUNT).filter(|mask| mask.count_ones() as usize == seat_count);
+                let expected = masks.all(|mask| {
+                    let members = (0..CANDIDATE_COUNT).filter(|index| mask >> index & 1 == 1);
+                    let absent_count = members.clone().filter(|index| *index < outdated_count).count();
+                    is_quorum_without(&Vec::from_iter(members.map(|index| stakes[index])), absent_count)
+                });
+                let (outdated, upgraded) = stakes.split_at(outdated_count);
+                let actual = has_quorum_in_every_set(seat_count, outdated, upgraded.into());
+                assert_eq!(actual, expected, "{seat_count} seats, {outdated:?}, {upgraded:?}");
+                result_counts[usize::from(expected)] += 1;
+            }
+        }
+        assert!(result_counts.iter().all(|count| *count > 1000), "{result_counts:?}");
+    }
+}

@@ -1,0 +1,84 @@
+//! The switch to a scheduled protocol version while elections change the set.
+
+use std::ops::Range;
+
+use tilbury_types::GovernanceAction::{RemoveCandidate, ScheduleVersion};
+use tilbury_types::StakingAction::{Bond, Unbond};
+use tilbury_types::{GovernanceAction, ResultCode, Stake, Term, VersionSchedule};
+
+use crate::test_chain::{TestChain, describe_network, get_owner, get_vote_key};
+
+fn execute_as_authority(chain: &mut TestChain, action: GovernanceAction) {
+    let transaction = chain.sign_as_authority(action);
+    assert_eq!(chain.execute_transactions(&[transaction]), [ResultCode::SUCCESS]);
+}
+
+/// Returns a chain of version 2 on which `version` is scheduled for term 1.
+fn create_chain(seat_count: u16, standby_count: usize, version: u16) -> TestChain {
+    let mut chain = TestChain::from_version_2_builder(&describe_network(seat_count, standby_count));
+    chain.ledger.set_max_protocol_version(u16::MAX);
+    execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version, term: Term(1) }));
+    chain
+}
+
+/// Returns the indices of the blocking keys, if only `upgraded_keys` report a version.
+fn list_blocking_keys(chain: &TestChain, upgraded_keys: Range<usize>, version: u16) -> Vec<usize> {
+    let versions = upgraded_keys.map(|index| (get_vote_key(index), version)).collect();
+    let keys = chain.ledger.list_keys_blocking_signal(&chain.get_id(chain.get_height()).hash, &versions);
+    (0..60).filter(|index| keys.contains(&get_vote_key(*index))).collect()
+}
+
+#[test]
+fn outdated_standbys_for_a_third_of_the_seats_block_the_signal() {
+    let chain = create_chain(45, 15, 3);
+    assert_eq!(list_blocking_keys(&chain, 0..46, 3), [0; 0]);
+    assert_eq!(list_blocking_keys(&chain, 0..45, 3), Vec::from_iter(45..60));
+    assert_eq!(list_blocking_keys(&chain, 1..46, 3).len(), 15, "an outdated seat counts like a standby");
+    assert_eq!(list_blocking_keys(&chain, 0..60, 2).len(), 60);
+}
+
+#[test]
+fn removed_standby_blocks_no_signal() {
+    let mut chain = create_chain(6, 2, 3);
+    assert_eq!(list_blocking_keys(&chain, 0..6, 3), [6, 7]);
+    execute_as_authority(&mut chain, RemoveCandidate(get_owner(7)));
+    assert_eq!(list_blocking_keys(&chain, 0..6, 3), [0; 0]);
+}
+
+#[test]
+fn standby_without_stake_blocks_the_signal_only_while_it_signs_checkpoints() {
+    let mut chain = create_chain(6, 2, 3);
+    assert_eq!(chain.execute_action(7, Unbond(chain.get_candidate(7).stake)), ResultCode::SUCCESS);
+    assert_eq!(list_blocking_keys(&chain, 0..6, 3), [0; 0]);
+    chain.advance_to(11);
+    assert_eq!(list_blocking_keys(&chain, 0..6, 3), [6, 7]);
+}
+
+#[test]
+fn rotated_key_of_an_upgraded_seat_must_report_the_version_too() {
+    let mut chain = create_chain(6, 1, 3);
+    assert_eq!(chain.execute_action(0, chain.build_rotation(0, 20)), ResultCode::SUCCESS);
+    assert_eq!(list_blocking_keys(&chain, 0..6, 3), [6, 20]);
+}
+
+/// Each election swaps two of six seats with the two standbys, so the remaining seats are no quorum.
+#[test]
+fn from_version_4_the_switch_waits_for_the_signals_of_the_next_set() {
+    for (version, expected_height) in [(3, 27), (4, 39)] {
+        let mut chain = create_chain(6, 2, version);
+        chain.advance_to(15);
+        assert_eq!(chain.get_header(15).protocol_version, version);
+        execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: 5, term: Term(2) }));
+        assert_eq!(list_blocking_keys(&chain, 0..0, 5).is_empty(), version == 4);
+        for (leavers, newcomers, root_height) in [([0, 1], [6, 7], 26), ([2, 3], [0, 1], 38)] {
+            for (leaver, newcomer) in leavers.into_iter().zip(newcomers) {
+                assert_eq!(chain.execute_action(leaver, Unbond(Stake(10))), ResultCode::SUCCESS);
+                assert_eq!(chain.execute_action(newcomer, Bond(Stake(20))), ResultCode::SUCCESS);
+            }
+            chain.advance_to(root_height + 1);
+            assert!(!chain.get_elected_keys().iter().any(|index| leavers.contains(index)));
+        }
+        let first_height = (1..=39).find(|height| chain.get_header(*height).protocol_version == 5);
+        assert_eq!(first_height, Some(expected_height), "from version {version}");
+    }
+}

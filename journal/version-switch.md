@@ -1,0 +1,45 @@
+# A protocol version needs the set that must run it
+
+## Problem
+
+In e9de842, a scheduled version takes effect on the signals of the *ending* set. If that term's election seats standbys with an old
+binary, they stop at their first block. The chain halts once they hold a third of the stake, although every former seat has upgraded.
+A cluster with four seats, of which one was old, and one old standby showed it. The simulator had not, because its only test with old
+nodes swapped no seats.
+
+The switch to version 4 runs under version 3's rule, which is signed history and cannot change.
+
+## Options for the switch to version 4
+
+| option | result |
+|---|---|
+| Signal only after the election, when the next set is known | At most `switch_delay` seats propose in that window: 22 of 45, never a quorum. |
+| Signal at once, and withdraw after a bad election | It needs a third of the seats to propose before the switch. That holds for 22 of 45, but not for every genesis, or if seats miss their turns. |
+| Consider only the sets within one election's swap limit | Signals outlast an election, so they must also be right for later sets. |
+| **Signal only while every electable set has an upgraded quorum** | chosen |
+
+A proposer learns versions from handshakes. e9de842 decodes the introduction and the hello strictly, so a new field would have cut it off.
+The version is therefore build metadata of the release string, which it only displays. Anything unknown counts as old.
+
+The worst set has every outdated candidate, and the smallest upgraded stakes. A test compares that with an enumeration of all sets, with the
+weight cap, for 43,740 inputs.
+
+**Wrong first version.** It used each standby's own stake. Fifteen standbys with 999 each against thirty seats with 1,000 then looked like
+less than a third, although each bonds one more unit to be elected. An outdated candidate now counts with at least the lowest seat's stake. Counting
+it with the highest would make three small standbys block a chain with one large seat. Counting its owner's balance would block every test network.
+
+**What remains.** Stakes can change after a seat has signalled. If outdated candidates bond far more, or upgraded ones leave, and too few seats
+propose again before the switch, the chain still halts until those nodes are upgraded. With the reference parameters, 22 seats propose after the election, and
+15 withdrawals suffice. An offline candidate delays the switch like an old one, so each proposer logs the blocking keys.
+
+## From version 4
+
+The ledger counts the signals in the next set too. The ending set still counts, because it votes for the next term's first block.
+A newcomer has proposed nothing, so with a full third swapped at every election, the next set would never have a quorum. Version 4 therefore keeps the signal of a
+former seat while it stays electable. A signal in the checkpoint signature would also cover a standby that never had a seat, but changes a statement that
+released clients verify.
+
+## Checks
+
+The simulator schedules a version in a twelfth of the seeds that start on a new chain, from a random stream of its own. Without the proposer's rule, seeds 47 and 99
+switch to a version without a quorum. With it, none of 400 such seeds did, and none of 400 that have 7 to 11 unequal stakes.
