@@ -25,6 +25,7 @@ use crate::receipts::disk_budget::measure_log_budget;
 use crate::receipts::fork_check::ForkCheck;
 use crate::receipts::imported_stores::ImportedStores;
 use crate::receipts::importer::ReceiptImporter;
+use crate::receipts::migrations::migrate_receipts;
 use crate::receipts::store::ReceiptStore;
 use crate::receipts::store_identity::{check_chain, record_chain};
 use crate::receipts::writer::{WRITER_QUEUE_CAPACITY, run_writer};
@@ -67,6 +68,8 @@ pub struct Gateway {
     subscribers: Arc<SubscriberRegistry>,
     receipts: Arc<ReceiptArchive>,
     receipt_directory: PathBuf,
+    /// See [`GatewayRole::next_receipt_height`].
+    next_receipt_height: Option<Height>,
     fork_check: Arc<ForkCheck>,
     checkpoints: Arc<CheckpointStore>,
     /// The importer takes them when serving starts.
@@ -111,8 +114,11 @@ impl Gateway {
             config.max_receipt_bytes = Some(max_receipt_bytes);
         }
         let retention = config.get_retention(&genesis.parameters);
+        migrate_receipts(&receipt_directory, &genesis, retention)?;
         let store = ReceiptStore::open(&receipt_directory, retention)?;
-        check_chain(&store, &receipt_directory, &genesis)?;
+        let is_used = check_chain(&receipt_directory, &genesis)?;
+        let next_receipt_height =
+            store.get_last_block().map(|(height, _)| height.next()).or(is_used.then_some(Height(1)));
         let receipts = Arc::new(ReceiptArchive {
             recent: Default::default(),
             executed: store.get_source().clone(),
@@ -153,6 +159,7 @@ impl Gateway {
             subscribers,
             receipts,
             receipt_directory,
+            next_receipt_height,
             fork_check,
             checkpoints,
             imported_stores,
@@ -177,6 +184,7 @@ impl Gateway {
         GatewayRole {
             events: self.get_event_sender(),
             receipt_retention_ms: self.config.get_retention(&self.genesis.parameters).max_age_ms.unwrap_or(u64::MAX),
+            next_receipt_height: self.next_receipt_height,
             is_serving: Arc::new(move |node_height| {
                 is_listening.load(Ordering::Relaxed) && check_heights(&tips, &fork_check, node_height).is_ok()
             }),

@@ -18,8 +18,9 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRBLK", version: 1 };
 const FILE_NAME: &str = "block-hashes";
 /// Number of blocks after which the writer records another ID.
 const RECORD_INTERVAL: u64 = 64;
-/// Number of blocks that are compared in a store of an earlier release, which has recorded no ID.
-const MAX_ROOT_COUNT: u64 = 4096;
+/// Number of blocks above the recorded ID that are compared. Empty blocks have the same root on every fork, so as many
+/// blocks with receipts are compared too.
+const MAX_ROOT_COUNT: usize = 4096;
 
 /// A value that the node's header must have.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -56,9 +57,7 @@ impl ForkCheck {
         let recorded_height = unconfirmed.iter().map(|(height, _)| *height).max().unwrap_or_default();
         // A `receipts_root` covers no earlier block, so each store needs its own.
         for source in [store.get_source()].into_iter().chain(imports) {
-            let Some(last_height) = source.list_ranges().last().map(|range| range.last_height) else { continue };
-            let start_height = recorded_height.max(Height(last_height.0.saturating_sub(MAX_ROOT_COUNT))).next();
-            let roots = source.list_receipt_roots(start_height)?;
+            let roots = source.list_receipt_roots(recorded_height.next(), MAX_ROOT_COUNT)?;
             unconfirmed.extend(roots.into_iter().map(|(height, root)| (height, ExpectedHash::ReceiptsRoot(root))));
         }
         unconfirmed.sort_by_key(|(height, _)| *height);

@@ -32,6 +32,12 @@ pub(crate) struct ImportedStores {
     archive: Arc<ReceiptArchive>,
 }
 
+/// Returns the directories of the imported stores in `directory`.
+pub(super) fn list_store_paths(directory: &Path) -> Result<Vec<PathBuf>> {
+    let numbers = list_file_numbers(directory, EXTENSION)?;
+    Ok(numbers.into_iter().map(|number| get_numbered_path(directory, number, EXTENSION)).collect())
+}
+
 impl ImportedStores {
     /// Opens the stores in `directory`, and adds them to `archive`.
     pub(crate) fn open(directory: &Path, retention: ReceiptRetention, archive: Arc<ReceiptArchive>) -> Result<Self> {

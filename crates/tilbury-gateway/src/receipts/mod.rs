@@ -5,6 +5,7 @@ pub(crate) mod disk_budget;
 pub(crate) mod fork_check;
 pub(crate) mod imported_stores;
 pub(crate) mod importer;
+pub(crate) mod migrations;
 pub mod store;
 pub(crate) mod store_identity;
 pub(crate) mod stream_search;

@@ -1,6 +1,7 @@
 //! Rebuilds the ledger from the newest usable snapshot, or from genesis, and the block log.
 
 use std::fs::File;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -28,11 +29,16 @@ pub(crate) struct RestoredLedger {
     pub(crate) snapshot_height: Height,
 }
 
+/// Returns the number of blocks from the newest snapshot below the replay window to the tip, at most.
+pub(crate) fn count_replayable_blocks(config: &SyncConfig, snapshot_interval_blocks: u64) -> u64 {
+    let replay_block_count = config.replay_window_ms / config.parameters.slot_duration_ms;
+    replay_block_count.saturating_add(snapshot_interval_blocks.saturating_mul(2))
+}
+
 /// Returns `false` if the trusted block shows that peers have a snapshot below every block that the node must execute.
 /// Loading the genesis state, which that snapshot would replace, takes as long as the download.
 pub(crate) fn may_replay_from_genesis(config: &SyncConfig, snapshot_interval_blocks: u64) -> bool {
-    let replay_block_count = config.replay_window_ms / config.parameters.slot_duration_ms;
-    let max_height = replay_block_count.saturating_add(snapshot_interval_blocks.saturating_mul(2));
+    let max_height = count_replayable_blocks(config, snapshot_interval_blocks);
     config.is_archive || config.trusted_block.is_none_or(|block| block.height.0 <= max_height)
 }
 
@@ -54,29 +60,32 @@ impl Restorer<'_> {
         block_on(supervisor.stop_token.run_until_cancelled(receiver)).and_then(Result::ok).ok_or(NodeError::Stopped)
     }
 
+    /// Loads the newest state in `preferred_heights`, or else the newest. A snapshot that this node has written follows
+    /// a flush of the receipts, but one from a backup or a peer can be above their end.
+    ///
     /// Returns `None` if the node has neither a usable snapshot nor `allocations_file` with all blocks.
-    pub(crate) fn load_base_state(&self, allocations_file: Option<&Path>) -> Result<Option<RestoredLedger>, NodeError> {
+    pub(crate) fn load_base_state(
+        &self,
+        allocations_file: Option<&Path>,
+        preferred_heights: &RangeInclusive<Height>,
+    ) -> Result<Option<RestoredLedger>, NodeError> {
         let (stores, genesis) = (&self.writer.stores, self.node.get_genesis());
-        let mut snapshots = stores.snapshots.list_heights()?.into_iter().rev();
-        let has_all_blocks = stores.blocks.get_retained_range().is_none_or(|range| *range.start() == Height(1));
-        let base = match (snapshots.find_map(|height| self.load_snapshot(height).transpose()), allocations_file) {
-            (Some(result), _) => result?,
-            (None, Some(path)) if has_all_blocks => {
-                let path = path.to_owned();
-                let ledger = self.load_until_stopped(move |genesis| {
-                    let file = File::open(&path).map_err(|error| NodeError::from_file(&path, error))?;
-                    Ledger::from_genesis_file(genesis, file).map_err(|error| NodeError::from_file(&path, error))
-                })??;
-                RestoredLedger { ledger, snapshot_height: Height(0) }
+        let first_height = stores.blocks.get_retained_range().map(|range| *range.start());
+        let allocations_file = allocations_file.filter(|_| first_height.is_none_or(|height| height == Height(1)));
+        let mut heights = Vec::from_iter(stores.snapshots.list_heights()?.into_iter().rev().chain([Height(0)]));
+        // A node that has a snapshot does not need `allocations_file` to exist.
+        let is_available = |height: &Height| *height > Height(0) || allocations_file.is_some_and(Path::exists);
+        heights.sort_by_key(|height| !(preferred_heights.contains(height) && is_available(height)));
+        let load_state = |height| match height {
+            Height(0) => allocations_file.map(|path| self.load_genesis(path)),
+            _ => self.load_snapshot(height).transpose(),
+        };
+        let Some(base) = heights.into_iter().find_map(load_state).transpose()? else {
+            // A peer's snapshot would replace the intact blocks that the lost file separates from the node's own.
+            if stores.snapshots.list_heights()?.last() < first_height.as_ref() {
+                self.writer.log.check_complete()?;
             }
-            (None, _) => {
-                // A peer's snapshot would replace the intact blocks that the lost file separates from the node's own.
-                let first_height = stores.blocks.get_retained_range().map(|range| *range.start());
-                if stores.snapshots.list_heights()?.last() < first_height.as_ref() {
-                    self.writer.log.check_complete()?;
-                }
-                return Ok(None);
-            }
+            return Ok(None);
         };
         let state = base.ledger.get_finalized_state();
         match restore_logged_headers(stores, genesis, state.get_header().height, &self.node.supervisor.stop_token) {
@@ -88,6 +97,15 @@ impl Restorer<'_> {
         }
         restore_archive_base(stores, &state)?;
         Ok(Some(base))
+    }
+
+    fn load_genesis(&self, allocations_file: &Path) -> Result<RestoredLedger, NodeError> {
+        let path = allocations_file.to_owned();
+        let ledger = self.load_until_stopped(move |genesis| {
+            let file = File::open(&path).map_err(|error| NodeError::from_file(&path, error))?;
+            Ledger::from_genesis_file(genesis, file).map_err(|error| NodeError::from_file(&path, error))
+        })??;
+        Ok(RestoredLedger { ledger, snapshot_height: Height(0) })
     }
 
     /// Returns `None` if the log lacks the block of the snapshot at `height`, or if that snapshot is proven corrupt.

@@ -15,7 +15,7 @@ use crate::faults::InjectedFaults;
 use crate::signer::copies::SignerCopies;
 use crate::signer::key_check;
 use crate::startup::loading_server::{LoadingServer, announce_decisions};
-use crate::startup::restore::{RestoredLedger, Restorer, may_replay_from_genesis};
+use crate::startup::restore::{RestoredLedger, Restorer, count_replayable_blocks, may_replay_from_genesis};
 use crate::state_record::UnfinalizedChain;
 use crate::submission::{ClientRequest, Submitter};
 use crate::supervisor::Supervisor;
@@ -35,6 +35,8 @@ pub struct GatewayRole {
     pub events: mpsc::Sender<ChainEvent>,
     /// Age up to which it retains receipts. The node prefers blocks to a snapshot within that age.
     pub receipt_retention_ms: u64,
+    /// The first height after its stored receipts, unless its store is new. The node repeats the blocks from there.
+    pub next_receipt_height: Option<Height>,
     /// A condition of the admin API's `/ready`.
     pub is_serving: GatewayCheck,
 }
@@ -83,9 +85,13 @@ pub(crate) async fn start_with_recovery(
     let (mut writer, recovered) = ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
     if config.storage.archive {
         writer.log.mark_as_archive()?;
-    } else if let Err(error) = writer.log.check_complete() {
-        tracing::warn!(%error, "the block log starts after a lost file");
+    } else {
+        writer.log.unmark_as_archive()?;
+        if let Err(error) = writer.log.check_complete() {
+            tracing::warn!(%error, "the block log starts after a lost file");
+        }
     }
+    let next_receipt_height = gateway.as_ref().and_then(|role| role.next_receipt_height);
     let gateway_check = gateway.as_ref().map(|role| role.is_serving.clone());
     let (events, replay_window_ms) = gateway.map(|role| (role.events, role.receipt_retention_ms)).unzip();
     let sync_config = build_sync_config(&config, &genesis, &writer.stores, replay_window_ms.unwrap_or(0))?;
@@ -120,6 +126,7 @@ pub(crate) async fn start_with_recovery(
         signer_file,
         recovery,
         sync_config,
+        next_receipt_height,
         inbound,
         client_requests,
         events,
@@ -145,6 +152,7 @@ struct Launcher {
     signer_file: Option<SignerFile>,
     recovery: Option<RecoveryRequest>,
     sync_config: SyncConfig,
+    next_receipt_height: Option<Height>,
     inbound: LoadingInbound,
     client_requests: mpsc::Receiver<ClientRequest>,
     events: EventSender,
@@ -175,9 +183,14 @@ impl Launcher {
         let mut restorer = Restorer { node: &node, writer: &mut self.writer, events: &self.events };
         let needs_genesis = may_replay_from_genesis(&self.sync_config, self.config.storage.snapshot_interval_blocks);
         let allocations_file = self.config.allocations_file.as_deref().filter(|_| needs_genesis);
+        let replay_limit = count_replayable_blocks(&self.sync_config, self.config.storage.snapshot_interval_blocks);
+        let min_height = Height(self.finalized.height.0.saturating_sub(replay_limit));
+        let preferred_heights = min_height..=self.next_receipt_height.unwrap_or(Height(u64::MAX));
         let server =
             LoadingServer { node: &node, config: self.sync_config, runner: &sync_runner, finalized: &self.finalized };
-        let base = match server.serve_during(&mut self.inbound.sync, || restorer.load_base_state(allocations_file))? {
+        let base = match server
+            .serve_during(&mut self.inbound.sync, || restorer.load_base_state(allocations_file, &preferred_heights))?
+        {
             Some(base) => base,
             None => {
                 *node.view.recovery_outcome.lock() = self.recovery.map(|_| Err(RecoveryObstacle::MissingSnapshot));

@@ -34,11 +34,13 @@ impl SnapshotWorker {
         crate::lower_thread_priority();
         for snapshot in jobs {
             let height = snapshot.get_header().height;
-            if !self.stores.snapshots.list_heights()?.contains(&height) {
+            if self.stores.snapshots.list_heights()?.contains(&height) {
+                self.flush_derived_data()?;
+            } else {
                 self.write_snapshot(snapshot)?;
             }
             let size = self.stores.snapshots.open_reader(height)?.map_or(0, |reader| reader.get_size());
-            let oldest_height = self.prune_snapshots()?;
+            let oldest_height = self.prune_snapshots(height)?;
             self.stores.prune_archives(self.retention, oldest_height)?;
             results.send_result(JobResult::Snapshot { oldest_height, size });
         }
@@ -52,23 +54,28 @@ impl SnapshotWorker {
             |cause| StorageError::Io { operation: "write a snapshot in", path: self.data_directory.clone(), cause };
         snapshot.write_to(&mut writer).map_err(|error| error.downcast().unwrap_or_else(wrap_cause))?;
         drop(snapshot);
-        // A restart repeats only the blocks from the newest snapshot on, so what earlier blocks produced must be durable.
-        self.stores.sync_archives()?;
-        block_on(self.events.flush_gateway())?;
+        self.flush_derived_data()?;
         writer.publish()?;
         tracing::info!(%height, "wrote a snapshot");
         Ok(())
     }
 
-    /// Removes old snapshots, and returns the height of the oldest that remains. An archive keeps a few of every age,
+    /// A restart repeats only the blocks from a snapshot on, so what earlier blocks produced must be durable.
+    fn flush_derived_data(&self) -> Result<(), NodeError> {
+        self.stores.sync_archives()?;
+        block_on(self.events.flush_gateway())
+    }
+
+    /// Removes snapshots below `flushed_height`, and returns the height of the oldest that remains. An archive keeps a few of every age,
     /// from which a new gateway can replay just the blocks whose receipts it retains.
-    fn prune_snapshots(&self) -> Result<Height, StorageError> {
+    fn prune_snapshots(&self, flushed_height: Height) -> Result<Height, StorageError> {
         let store = &self.stores.snapshots;
         let finalized_height = self.stores.blocks.get_retained_range().map_or(Height(0), |range| *range.end());
+        let max_height = finalized_height.min(flushed_height);
         if self.retention == HistoryRetention::All {
-            store.thin(RETAINED_SNAPSHOT_COUNT, finalized_height)
+            store.thin(RETAINED_SNAPSHOT_COUNT, max_height)
         } else {
-            store.prune(RETAINED_SNAPSHOT_COUNT, finalized_height)
+            store.prune(RETAINED_SNAPSHOT_COUNT, max_height)
         }?;
         Ok(store.list_heights()?.first().copied().unwrap_or_default())
     }

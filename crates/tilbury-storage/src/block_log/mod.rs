@@ -3,6 +3,8 @@
 //! The log is a sequence of segments. Each starts with a summary of its predecessors, so recovery replays only the
 //! newest. A sealed segment has an index file with one row per height that was finalized while it was active.
 
+mod archive;
+mod earlier;
 mod reader;
 mod segment;
 
@@ -15,6 +17,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use tilbury_types::{Batch, Block, BlockId, ChainId, FinalityProof, Height};
 
+pub use self::earlier::EarlierBlockWriter;
+use self::earlier::EarlierSpans;
 pub use self::reader::BlockLogReader;
 use self::reader::{Catalog, SegmentSummary};
 use self::segment::{
@@ -22,7 +26,7 @@ use self::segment::{
     get_segment_path,
 };
 use crate::directory::{get_numbered_path, list_file_numbers, lock_directory, remove_file};
-use crate::error::{FailureLatch, IoContext, Result};
+use crate::error::{FailureLatch, IoContext, Result, ignore_not_found};
 use crate::row_file::append_rows;
 use crate::{FIRST_RECORD_OFFSET, FileLock, RecordFile, RecordReader, StorageError};
 
@@ -72,7 +76,6 @@ pub struct BlockLog {
     active: ActiveSegment,
     reader: BlockLogReader,
     segment_size: u64,
-    is_archive: bool,
     lost_path: Option<PathBuf>,
     failure: FailureLatch,
     _lock: FileLock,
@@ -152,6 +155,8 @@ impl BlockLog {
         }
         let detached_paths = list_segment_paths(directory, sealed_segments[0].number)?;
         let catalog = Catalog {
+            archive_start_height: None,
+            earlier: EarlierSpans::open(directory, sealed_segments[0].first_stored_height)?,
             detached_size: detached_paths.iter().map(|path| Ok(read_metadata(path)?.len())).sum::<Result<_>>()?,
             active_segment: sealed_segments.pop_back().expect("the summaries include the active segment"),
             sealed_segments,
@@ -159,15 +164,7 @@ impl BlockLog {
             active_rows: std::mem::take(&mut active.new_rows),
         };
         let reader = BlockLogReader { directory: directory.into(), chain_id, catalog: Arc::new(RwLock::new(catalog)) };
-        let log = Self {
-            active,
-            reader,
-            segment_size,
-            is_archive: false,
-            lost_path,
-            failure: FailureLatch::default(),
-            _lock: lock,
-        };
+        let log = Self { active, reader, segment_size, lost_path, failure: FailureLatch::default(), _lock: lock };
         if log.reader.get_retained_range().is_none() {
             log.check_complete()?;
         }
@@ -195,17 +192,6 @@ impl BlockLog {
     /// Returns [`StorageError::Io`] with that file.
     pub fn check_complete(&self) -> Result<()> {
         check_not_lost(self.lost_path.as_deref())
-    }
-
-    /// Makes [`Self::reset`] refuse to delete a final block.
-    ///
-    /// # Errors
-    /// As [`Self::check_complete`]. An archive prunes nothing, so an index before the retained range shows a lost file too.
-    pub fn mark_as_archive(&mut self) -> Result<()> {
-        self.is_archive = true;
-        self.check_complete()?;
-        let paths = list_segment_paths(&self.reader.directory, self.reader.catalog.read().get_first_segment().number)?;
-        check_not_lost(paths.last().map(|index_path| index_path.with_extension(SEGMENT_EXTENSION)).as_deref())
     }
 
     /// Returns a reader, which can be cloned.
@@ -309,14 +295,15 @@ impl BlockLog {
         if id.height.next() < self.active.next_header.next_height {
             return Err(StorageError::InvalidAppend(format!("reset to height {} lowers finality", id.height)));
         }
-        if let Some(retained_range) = self.reader.get_retained_range().filter(|_| self.is_archive) {
+        let is_archive = self.reader.catalog.read().archive_start_height.is_some();
+        if let Some(retained_range) = self.reader.get_retained_range().filter(|_| is_archive) {
             return Err(StorageError::ArchiveReset { snapshot_height: id.height, retained_range });
         }
         let (mut segment, summary) = self.create_next_segment(SegmentHeader::new_first(id.height))?;
         segment.append_block(block, batches)?;
         segment.append_finalized(&[id], proof)?;
         self.failure.record_result(segment.file.publish())?;
-        self.activate_segment(segment, summary, |catalog| catalog.sealed_segments.clear());
+        self.activate_segment(segment, summary, |catalog| catalog.drop_segments(usize::MAX));
         let result = self.remove_detached_files();
         self.failure.record_result(result)
     }
@@ -324,6 +311,10 @@ impl BlockLog {
     /// Removes the files before the first segment of the catalog.
     fn remove_detached_files(&self) -> Result<()> {
         let first_number = self.reader.catalog.read().get_first_segment().number;
+        let unused_directory = self.reader.catalog.read().earlier.get_unused_directory();
+        if let Some(directory) = unused_directory {
+            ignore_not_found(fs::remove_dir_all(&directory).add_context("remove", &directory))?;
+        }
         remove_segments(&self.reader.directory, first_number)?;
         self.reader.catalog.write().detached_size = 0;
         Ok(())
@@ -352,7 +343,7 @@ impl BlockLog {
             if successor.first_stored_height > first_required_height || !self.is_expired(&successor, policy) {
                 return Ok(());
             }
-            self.reader.catalog.write().sealed_segments.pop_front();
+            self.reader.catalog.write().drop_segments(1);
             self.remove_detached_files()?;
         }
     }

@@ -18,10 +18,10 @@ pub(super) const SEGMENT_EXTENSION: &str = "log";
 pub(super) const INDEX_EXTENSION: &str = "index";
 
 const HEADER_KIND: u8 = 0;
-const BATCH_KIND: u8 = 1;
-const BLOCK_KIND: u8 = 2;
+pub(super) const BATCH_KIND: u8 = 1;
+pub(super) const BLOCK_KIND: u8 = 2;
 const STATE_KIND: u8 = 3;
-const FINALIZED_KIND: u8 = 4;
+pub(super) const FINALIZED_KIND: u8 = 4;
 
 pub(super) fn get_segment_path(directory: &Path, number: u64) -> PathBuf {
     get_numbered_path(directory, number, SEGMENT_EXTENSION)

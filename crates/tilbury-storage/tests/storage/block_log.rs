@@ -281,16 +281,67 @@ fn pruned_log_can_become_an_archive() {
     open_log(directory.path(), 1).0.mark_as_archive().unwrap();
 }
 
-/// The directory equals that of `pruned_log_can_become_an_archive`.
 #[test]
-#[should_panic(expected = "known issue: the archive opens")]
-fn known_issue_archive_opens_without_both_files_of_its_oldest_segment() {
+fn archive_refuses_the_loss_of_both_files_of_its_oldest_segment() {
     let directory = tempdir().unwrap();
-    write_chain(&mut open_log(directory.path(), 1).0, &build_chain(6));
+    let (mut log, _) = open_log(directory.path(), 1);
+    log.mark_as_archive().unwrap();
+    write_chain(&mut log, &build_chain(6));
+    drop(log);
     for name in ["000000000000.log", "000000000000.index"] {
         fs::remove_file(directory.path().join(name)).unwrap();
     }
-    assert!(open_log(directory.path(), 1).0.mark_as_archive().is_err(), "known issue: the archive opens");
+    let message = open_log(directory.path(), 1).0.mark_as_archive().unwrap_err().to_string();
+    assert!(message.contains("000000000000.log"), "{message}");
+    // A node that was no archive meanwhile may have pruned them.
+    open_log(directory.path(), 1).0.unmark_as_archive().unwrap();
+    let (mut log, _) = open_log(directory.path(), 1);
+    log.mark_as_archive().unwrap();
+    assert_eq!(log.get_reader().get_missing_range(), None);
+}
+
+#[test]
+fn archive_that_starts_at_a_snapshot_grows_downwards_across_restarts() {
+    for segment_size in [1, UNLIMITED_SIZE] {
+        let (directory, chain) = (tempdir().unwrap(), build_chain(12));
+        let open_archive = || {
+            let (mut log, _) = open_log(directory.path(), segment_size);
+            log.mark_as_archive().map(|()| log)
+        };
+        open_archive().unwrap().reset(&chain[8].block, &chain[8].batches, &build_tip(&chain[8]).proof).unwrap();
+        for end_indexes in [[8, 6], [4, 2]] {
+            let log = open_archive().unwrap();
+            let mut writer = log.create_earlier_writer();
+            for end_index in end_indexes {
+                assert_eq!(log.get_reader().get_missing_range(), Some(Height(1)..=Height(end_index as u64)));
+                let proof = build_tip(&chain[end_index - 1]).proof;
+                let result = writer.prepend_blocks(&chain[..end_index - 1], &proof);
+                assert!(matches!(result, Err(StorageError::InvalidAppend(_))));
+                writer.prepend_blocks(&chain[end_index - 2..end_index], &proof).unwrap();
+                assert_eq!(log.get_reader().read_proof(Height(end_index as u64 - 1)).unwrap(), Some(proof));
+                for stored in &chain[end_index - 2..9] {
+                    assert_eq!(
+                        log.get_reader().read_stored_block(stored.block.header.height).unwrap().as_ref(),
+                        Some(stored)
+                    );
+                }
+            }
+        }
+        assert_eq!(open_archive().unwrap().get_reader().get_missing_range(), None);
+
+        let (path, moved_path) = (directory.path().join("earlier/000000000008.index"), directory.path().join("moved"));
+        fs::rename(&path, &moved_path).unwrap();
+        assert!(open_archive().unwrap_err().to_string().contains("earlier/000000000008.index"));
+        fs::rename(&moved_path, &path).unwrap();
+
+        let (mut log, _) = open_log(directory.path(), 1);
+        write_chain(&mut log, &chain[9..]);
+        log.prune(RetentionPolicy { max_age_slots: None, max_total_size: Some(0) }, Height(3)).unwrap();
+        assert_eq!(log.get_reader().read_stored_block(Height(1)).unwrap().as_ref(), Some(&chain[0]));
+        log.reset(&chain[11].block, &chain[11].batches, &build_tip(&chain[11]).proof).unwrap();
+        assert_retained(log.get_reader(), &chain[11..]);
+        assert!(!directory.path().join("earlier").exists());
+    }
 }
 
 #[test]

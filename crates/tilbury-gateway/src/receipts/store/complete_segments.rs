@@ -4,7 +4,7 @@
 //! complete ones are stored.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use tilbury_storage::{FileFormat, read_atomic_file, write_atomic_file};
@@ -21,22 +21,20 @@ pub(super) struct CompleteSegments {
 }
 
 /// Converts damage to `None`.
-fn ignore_damage<T>(result: Result<Option<T>>) -> Result<Option<T>> {
+pub(super) fn ignore_damage<T>(result: Result<Option<T>>) -> Result<Option<T>> {
     result.or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
 }
 
 impl CompleteSegments {
-    /// Checks the sealed segments of `log`, and also returns the first height after each loss. Without stored lengths,
-    /// as in a log of an earlier release, a segment of `segment_size` bytes counts as complete.
-    pub(super) fn open(log: &LogView, segment_size: u64) -> Result<(Self, Vec<Height>)> {
-        let path = log.directory.join("segment-lengths");
+    /// Checks the sealed segments of `log`, and also returns the first height after each loss.
+    pub(super) fn open(log: &LogView) -> Result<(Self, Vec<Height>)> {
+        let path = get_lengths_path(&log.directory);
         let stored: Option<BTreeMap<u64, u64>> =
             ignore_damage(read_atomic_file(&path, FORMAT))?.and_then(|bytes| decode(&bytes).ok());
         let (mut segments, mut resumed_heights) = (Self { path, lengths: BTreeMap::new() }, Vec::new());
         for (&number, &next_number) in log.numbers.iter().tuple_windows() {
             let file = ignore_damage(log.open_segment(number))?.filter(|_| number + 1 == next_number);
-            let is_known =
-                |length| stored.as_ref().map_or(length >= segment_size, |it| it.get(&number) == Some(&length));
+            let is_known = |length| stored.as_ref().is_some_and(|it| it.get(&number) == Some(&length));
             let length = file.map(|file| file.get_length());
             let resumed_height = if length.is_some_and(is_known) { None } else { find_loss(log, next_number)? };
             match resumed_height {
@@ -45,7 +43,7 @@ impl CompleteSegments {
             }
         }
         if stored.as_ref() != Some(&segments.lengths) {
-            segments.write_lengths()?;
+            write_lengths(&segments.path, &segments.lengths)?;
         }
         Ok((segments, resumed_heights))
     }
@@ -54,12 +52,16 @@ impl CompleteSegments {
     pub(super) fn add_segment(&mut self, number: u64, length: u64, first_number: u64) -> Result<()> {
         self.lengths = self.lengths.split_off(&first_number);
         self.lengths.insert(number, length);
-        self.write_lengths()
+        write_lengths(&self.path, &self.lengths)
     }
+}
 
-    fn write_lengths(&self) -> Result<()> {
-        write_atomic_file(&self.path, FORMAT, &encode(&self.lengths))
-    }
+pub(super) fn get_lengths_path(directory: &Path) -> PathBuf {
+    directory.join("segment-lengths")
+}
+
+pub(super) fn write_lengths(path: &Path, lengths: &BTreeMap<u64, u64>) -> Result<()> {
+    write_atomic_file(path, FORMAT, &encode(lengths))
 }
 
 /// Returns the first height of segment `number` if `log` has lost the block that was written before it.

@@ -11,6 +11,7 @@ mod index;
 mod key;
 mod log;
 mod memory_run;
+mod migrations;
 mod reader;
 mod run;
 mod run_builder;
@@ -21,5 +22,6 @@ mod writer;
 
 pub(crate) use self::key::{BUCKET_SIZE, MIN_WINDOW_SEQUENCE};
 pub use self::log::ReceiptRetention;
+pub(crate) use self::migrations::add_segment_lengths;
 pub use self::reader::{BlockReceiptProofs, ReceiptReader};
 pub use self::writer::{BlockReceipts, ReceiptSource, ReceiptStore};

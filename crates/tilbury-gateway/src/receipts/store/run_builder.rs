@@ -17,7 +17,9 @@ use tilbury_types::Receipt;
 use super::key::{Entry, KeyHasher};
 use super::memory_run::{MemoryRun, count_entries, is_memory_full};
 use super::run::{ENTRY_SIZE, Run, RunSummary};
-use super::segment::{ChunkHeader, Position, RecoveredBlock, Result, is_damage, open_synced_segment, read_block};
+use super::segment::{
+    BLOCK_KIND, CHUNK_KIND, ChunkHeader, Position, RecoveredBlock, Result, is_damage, open_synced_segment, read_block,
+};
 
 const SECRET_FORMAT: FileFormat = FileFormat { magic: *b"TLBYRKEY", version: 1 };
 const RUN_EXTENSION: &str = "run";
@@ -69,17 +71,43 @@ impl RunBuilder {
         Ok((builder, runs))
     }
 
-    /// Returns whether `run` was written with another secret, as a run from a backup can be. Its
-    /// file does not identify the secret, so this compares one entry from `first_position` on with its receipt.
+    /// Returns whether `run` was written with another secret or for another log, as a run from a backup can be. Its file
+    /// identifies neither, so this compares one entry from `first_position` on with its receipt. If none is readable,
+    /// either the log is damaged, or the run's positions lie inside its records.
     pub(super) fn is_foreign_run(&self, run: &Run, first_position: Position) -> bool {
         let entries = run.iterate_entries().map_while(|entry| entry.ok());
-        let mut samples = entries.filter(|entry| entry.get_chunk_position() >= first_position).take(MAX_SAMPLE_COUNT);
-        let is_foreign = run.summary.end_position > first_position
-            && samples.find_map(|entry| self.is_entry_valid(entry)) == Some(false);
+        let samples = entries.filter(|entry| entry.get_chunk_position() >= first_position).take(MAX_SAMPLE_COUNT);
+        let is_foreign = run.summary.end_position > first_position && {
+            let mut samples = samples.peekable();
+            let sample_position = samples.peek().map(|entry| entry.get_chunk_position());
+            match samples.find_map(|entry| self.is_entry_valid(entry)) {
+                Some(is_valid) => !is_valid,
+                None => {
+                    self.is_misplaced(run.summary.end_position, BLOCK_KIND)
+                        || sample_position.is_some_and(|position| self.is_misplaced(position, CHUNK_KIND))
+                }
+            }
+        };
         if is_foreign {
-            tracing::warn!(path = %run.get_path().display(), "rebuilding a part of the receipt index that has another secret");
+            tracing::warn!(path = %run.get_path().display(), "rebuilding a part of the receipt index that has another secret or log");
         }
         is_foreign
+    }
+
+    /// Returns whether the intact records of the log show that no record of `kind` starts at `position`.
+    fn is_misplaced(&self, position: Position, kind: u8) -> bool {
+        let Ok(Some(file)) = open_synced_segment(&self.log_directory, position.get_segment_number()) else {
+            return false;
+        };
+        let offset = position.get_offset();
+        match file.read(offset) {
+            Ok(record) => record.kind != kind,
+            Err(_) if offset >= file.get_length() => false,
+            Err(_) => {
+                let mut records = file.iterate_records(FIRST_RECORD_OFFSET).map_while(Result::ok);
+                records.any(|record| record.get_end_offset() > offset)
+            }
+        }
     }
 
     /// Returns whether `entry` has one of the keys of its receipt, or `None` if that is unreadable.

@@ -165,22 +165,32 @@ impl LogView {
         Ok(previous_block)
     }
 
-    /// Returns the `receipts_root` of each block from `first_height` on. It omits the rest of a segment after a corrupt
-    /// record, which must fail only the reads of that record.
-    pub(super) fn list_receipt_roots(&self, first_height: Height) -> Result<Vec<(Height, Hash)>> {
-        let (first_number, mut roots) = (self.find_segment(first_height)?.map_or(0, |(number, _)| number), Vec::new());
-        for number in self.numbers.iter().skip_while(|number| **number < first_number) {
+    /// Returns the `receipts_root` of the last `block_count` blocks from `first_height` on, and of the last
+    /// `block_count` that have receipts. It omits the rest of a segment after a corrupt record, which must fail only
+    /// the reads of that record.
+    pub(super) fn list_receipt_roots(&self, first_height: Height, block_count: usize) -> Result<Vec<(Height, Hash)>> {
+        let first_number = self.find_segment(first_height)?.map_or(0, |(number, _)| number);
+        let (mut roots, mut nonempty_count) = (Vec::new(), 0);
+        for number in self.numbers.iter().rev().take_while(|number| **number >= first_number) {
             let Some(file) = self.open_segment(*number)? else { continue };
-            for record in iterate_block_records(&file).take_while(|it| !matches!(it, Err(StorageError::Corrupt { .. })))
+            let records =
+                iterate_block_records(&file).take_while(|it| !matches!(it, Err(StorageError::Corrupt { .. })));
+            for BlockRecord { summary, receipt_count, group_nodes } in
+                records.collect::<Result<Vec<_>>>()?.into_iter().rev()
             {
-                let BlockRecord { summary, receipt_count, group_nodes } = record?;
-                if summary.height >= first_height {
+                let listed_count = if receipt_count == 0 { roots.len() } else { nonempty_count };
+                if summary.height >= first_height && listed_count < block_count {
                     let tree = MerkleTree::new(group_nodes);
                     let top_node = tree.get_levels().last().and_then(|level| level.first());
                     roots.push((summary.height, hash_root(receipt_count.into(), top_node.unwrap_or(&Hash::ZERO))));
+                    nonempty_count += usize::from(receipt_count > 0);
                 }
             }
+            if nonempty_count == block_count {
+                break;
+            }
         }
+        roots.reverse();
         Ok(roots)
     }
 }

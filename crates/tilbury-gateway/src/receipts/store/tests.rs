@@ -240,17 +240,21 @@ fn rebuilds_only_the_runs_of_another_secret() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a run of another log makes an intact log corrupt")]
-fn known_issue_run_of_another_log_makes_an_intact_log_corrupt() {
-    let [old_directory, directory] = [0, 3].map(|receipt_count| {
-        let (directory, mut store, mut history) = create_store(ARCHIVE);
-        history.append_blocks(&mut store, [receipt_count; MAX_MEMORY_BLOCK_COUNT]);
-        directory
-    });
-    let [old_path, path] = [&old_directory, &directory].map(|it| list_files(&it.path().join("index"), "run").remove(0));
-    std::fs::copy(old_path, path).unwrap();
-    let is_corrupt = matches!(ReceiptStore::open(directory.path(), ARCHIVE), Err(StorageError::Corrupt { .. }));
-    assert!(!is_corrupt, "known issue: a run of another log makes an intact log corrupt");
+fn run_of_another_log_is_rebuilt() {
+    for old_receipt_count in [0, 1] {
+        let [(old_directory, _), (directory, history)] = [old_receipt_count, 3].map(|receipt_count| {
+            let (directory, mut store, mut history) = create_store(ARCHIVE);
+            // This block keeps the first chunks of the two logs from having the same position.
+            history.append_blocks(&mut store, (receipt_count == 3).then_some(0));
+            history.append_blocks(&mut store, [receipt_count; 2 * MAX_MEMORY_BLOCK_COUNT]);
+            (directory, history)
+        });
+        let [old_paths, paths] = [&old_directory, &directory].map(|it| list_files(&it.path().join("index"), "run"));
+        for (old_path, path) in old_paths.iter().zip(paths) {
+            std::fs::copy(old_path, path).unwrap();
+        }
+        history.assert_stored(&ReceiptStore::open(directory.path(), ARCHIVE).unwrap());
+    }
 }
 
 #[test]
@@ -407,6 +411,7 @@ fn older_copy_of_a_segment_leaves_a_gap() {
         std::fs::write(path, copy).unwrap();
         if !has_lengths {
             std::fs::remove_file(directory.path().join("segment-lengths")).unwrap();
+            add_segment_lengths(directory.path(), segment_size).unwrap();
         }
         for _ in 0..2 {
             let store = ReceiptStore::open(directory.path(), ReceiptRetention { segment_size, ..ARCHIVE }).unwrap();
@@ -511,8 +516,7 @@ fn run_of_format_1_serves_look_ups_and_is_rebuilt_for_a_search_by_window() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the fork check omits receipts before many empty blocks")]
-fn known_issue_quiet_fork_escapes_the_fork_check() {
+fn fork_check_compares_the_receipts_before_many_empty_blocks() {
     let [is_recent_root_compared, is_old_root_compared] = [200, 4096].map(|empty_block_count| {
         let (directory, mut store, mut history) = create_store(ARCHIVE);
         history.append_blocks(&mut store, [1].into_iter().chain(std::iter::repeat_n(0, empty_block_count)));
@@ -526,7 +530,7 @@ fn known_issue_quiet_fork_escapes_the_fork_check() {
         bytes.windows(root.0.len()).any(|window| window == root.0)
     });
     assert!(is_recent_root_compared);
-    assert!(is_old_root_compared, "known issue: the fork check omits receipts before many empty blocks");
+    assert!(is_old_root_compared);
 }
 
 #[test]
@@ -534,7 +538,10 @@ fn lists_the_receipt_roots_across_segments() {
     let (_directory, mut store, mut history) = create_store(ARCHIVE);
     history.append_blocks(&mut store, [5, 0, 1, 17, 1024, 1025, 3073, 0]);
     let expected = (2..=8).map(Height).map(|height| (height, history.get_block(height).tree.compute_root()));
-    assert_eq!(store.get_source().list_receipt_roots(Height(2)).unwrap(), Vec::from_iter(expected));
+    assert_eq!(store.get_source().list_receipt_roots(Height(2), 8).unwrap(), Vec::from_iter(expected));
+    history.append_blocks(&mut store, [0, 0]);
+    let roots = store.get_source().list_receipt_roots(Height(2), 2).unwrap();
+    assert_eq!(Vec::from_iter(roots.iter().map(|(height, _)| height.0)), [6, 7, 9, 10]);
 }
 
 #[test]

@@ -69,11 +69,12 @@ impl ReceiptSource {
         self.log.read().ranges.to_vec()
     }
 
-    /// Returns the `receipts_root` of each readable block from `first_height` on, in ascending order.
-    pub(crate) fn list_receipt_roots(&self, first_height: Height) -> Result<Vec<(Height, Hash)>> {
+    /// Returns the `receipts_root` of the last `block_count` readable blocks from `first_height` on, and of as many
+    /// that have receipts, in ascending order.
+    pub(crate) fn list_receipt_roots(&self, first_height: Height, block_count: usize) -> Result<Vec<(Height, Hash)>> {
         let log = self.log.read();
         let has_blocks = log.ranges.last().is_some_and(|range| range.last_height >= first_height);
-        if has_blocks { log.view.list_receipt_roots(first_height) } else { Ok(Vec::new()) }
+        if has_blocks { log.view.list_receipt_roots(first_height, block_count) } else { Ok(Vec::new()) }
     }
 
     pub(crate) fn has_sealed_segment(&self) -> bool {
@@ -115,7 +116,7 @@ impl ReceiptStore {
             if index.is_memory_full() { index.write_run() } else { Ok(()) }
         })?;
         let view = log.get_view();
-        let (complete_segments, resumed_heights) = CompleteSegments::open(&view, retention.segment_size)?;
+        let (complete_segments, resumed_heights) = CompleteSegments::open(&view)?;
         let range_ends = view.list_range_ends(last_block, &resumed_heights)?;
         let source = ReceiptSource {
             log: Arc::new(RwLock::new(PublishedLog { view, ranges: Arc::default(), total_size: 0 })),

@@ -20,7 +20,12 @@ fn run_without_flush(network: &Network, height: u64) {
     config.network.listen_address.set_port(peer_port);
     config.admin.listen_address.set_port(admin_port);
     let (events, receiver) = tokio::sync::mpsc::channel(1 << 20);
-    let role = GatewayRole { events, receipt_retention_ms: 86_400_000, is_serving: Arc::new(|_| false) };
+    let role = GatewayRole {
+        events,
+        receipt_retention_ms: 86_400_000,
+        next_receipt_height: None,
+        is_serving: Arc::new(|_| false),
+    };
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let node = runtime.block_on(tilbury_node::start_node(config, Some(role))).unwrap();
     wait_until(&format!("the block log reaches height {height}"), || {
@@ -35,8 +40,7 @@ fn run_without_flush(network: &Network, height: u64) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the restart skipped blocks whose receipts were never flushed")]
-fn known_issue_restored_snapshot_skips_unflushed_receipts() {
+fn restored_snapshot_skips_no_unflushed_receipts() {
     let workspace = Workspace::create();
     let mut network = Network::start_traced(&workspace, "", "storage.snapshot_interval_blocks = 8");
     let (data_directory, backup_directory) = (network.gateway.get_path("data"), workspace.get_path("backup"));
@@ -65,9 +69,5 @@ fn known_issue_restored_snapshot_skips_unflushed_receipts() {
     network.pay_merchant("2");
     let (_, body) = send_request(&format!("{}/v1/status", network.gateway.get_gateway_url()), None).unwrap();
     let status: Value = serde_json::from_slice(&body).unwrap();
-    assert_eq!(
-        status.get("missing_receipt_ranges").unwrap(),
-        &json!([]),
-        "known issue: the restart skipped blocks whose receipts were never flushed"
-    );
+    assert_eq!(status.get("missing_receipt_ranges").unwrap(), &json!([]),);
 }
