@@ -23,6 +23,7 @@ still be mined. At `--timeout-s` it reports an unknown outcome, and `--resume HA
 | option | why it lost |
 |---|---|
 | Send behind the pending transaction, with the next nonce | `trust` would undo a pending freeze in the same block, and a rerun of `deploy` would deploy twice. |
+| Refuse while another transaction is pending | Built first. The operator has to run the command again, so only `deploy` refuses. A call is simulated, waits, and is simulated again. |
 | Store sent transactions in a file | The node has them, and a file needs its own rules for restores and second machines. |
 | Never replace an unknown transaction in `run` either | A restarted relayer could not replace its predecessor's stuck one. So only an account with a role in the contract counts as shared. |
 | Read the predecessor's fees with `txpool_contentFrom` | It is not a standard method. The relayer raises its offer within one attempt until the node accepts it, and remembers no refusal. |

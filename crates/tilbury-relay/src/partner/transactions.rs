@@ -41,7 +41,7 @@ impl Partner {
 
     /// Simulates `request`, sends it, and replaces it with higher fees until it is mined.
     ///
-    /// The account can be shared with a wallet: no other transaction is replaced.
+    /// The account can be shared with a wallet: no other transaction is replaced, and a call waits for pending ones.
     ///
     /// # Errors
     /// Returns [`RelayError::UnknownOutcome`] if the transaction can still be mined. After any other error, it has had
@@ -50,11 +50,7 @@ impl Partner {
         let (request, mut submissions) = match self.resumed_hash.take() {
             Some(hash) => self.adopt_transaction(request, hash).await?,
             None => {
-                let nonce = self.fetch_nonce(EvmBlockId::latest()).await?;
-                // A call behind a pending one could undo it, as `trustHeader` undoes `freezeClient`.
-                if self.is_nonce_used(nonce).await? {
-                    return Err(RelayError::ForeignTransaction { nonce });
-                }
+                let nonce = self.wait_for_free_nonce(&request).await?;
                 let (request, mut submissions) =
                     (self.prepare_request(request).await?, Submissions { nonce, hashes: Vec::new() });
                 self.submit_request(&request, &mut submissions, false).await?;
@@ -115,6 +111,27 @@ impl Partner {
 
     async fn is_nonce_used(&self, nonce: u64) -> Result<bool, RelayError> {
         Ok(self.fetch_nonce(EvmBlockId::pending()).await? > nonce)
+    }
+
+    /// Waits until the account has no pending transaction, and returns its next nonce.
+    async fn wait_for_free_nonce(&self, request: &TransactionRequest) -> Result<u64, RelayError> {
+        let (start_time, mut reported_nonce) = (Instant::now(), None);
+        loop {
+            let nonce = self.fetch_nonce(EvmBlockId::latest()).await?;
+            if !self.is_nonce_used(nonce).await? {
+                return Ok(nonce);
+            }
+            // The pending transaction can be an earlier run's, and only a deployment has an effect when it is repeated.
+            if request.to.unwrap_or_default().is_create() || start_time.elapsed() >= self.config.confirmation_timeout {
+                return Err(RelayError::ForeignTransaction { nonce });
+            }
+            if reported_nonce.replace(nonce) != Some(nonce) {
+                // A call that is valid only afterwards would undo that transaction, as `trustHeader` undoes `freezeClient`.
+                self.prepare_request(request.clone()).await?;
+                tracing::warn!(nonce, "waiting for another pending transaction of the account");
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Simulates `request`, and sets its sender, gas limit and chain ID.

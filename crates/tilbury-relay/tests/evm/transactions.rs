@@ -68,9 +68,14 @@ async fn evm_neither_a_command_nor_a_relayer_replaces_the_pending_freeze_of_a_wa
     send_freeze(&fixture, GWEI, 0).await;
     let result = connect_with_short_timeouts(&fixture, 0, Duration::ZERO).send_transaction(build_transfer()).await;
     assert!(matches!(result, Err(RelayError::ForeignTransaction { nonce: 2 })), "{result:?}");
+    let mut partner = connect_partner(&fixture.node, 0);
+    let result =
+        tilbury_relay::trust_header(&mut partner, *fixture.bridge.address(), &fixture.chain.create_client()).await;
+    assert_eq!(get_error_name(result), "ClientUsable");
     let result = create_busy_relayer(&fixture, 0).await.run_step().await;
     assert!(matches!(result, Err(RelayError::ForeignTransaction { nonce: 2 })), "{result:?}");
-    fixture.call_node("evm_mine", json!([])).await;
+    fixture.call_node("evm_setIntervalMining", json!([1])).await;
+    partner.send_transaction(build_transfer()).await.unwrap();
     assert!(fixture.fetch_state().await.is_frozen);
 }
 

@@ -1,16 +1,15 @@
 //! `tilbury relay`: deploys, administers and serves the bridge contract on an EVM chain.
 
 use std::fmt::Write;
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use alloy::primitives::{Address as EvmAddress, TxHash};
-use alloy::transports::http::reqwest::{Client, ClientBuilder};
 use anyhow::{Context, anyhow, ensure};
 use serde_json::{Value, json};
-use tilbury_client::{GatewayPool, read_small_file};
+use tilbury_client::{GatewayPool, create_http_client_builder};
 use tilbury_consumer::read_light_client;
+use tilbury_keys::{read_secret_file, resolve_secret_argument};
 use tilbury_relay::{
     BridgeConfig, BridgeState, ParkedPayment, Partner, PartnerConfig, RelayError, Relayer, check_first_sequence,
     deploy_bridge, fetch_first_sequence, set_asset, trust_header,
@@ -22,8 +21,6 @@ use crate::output::Output;
 
 const WEI_PER_GWEI: u128 = 1_000_000_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// It is divided among the addresses of a host name, so that a dead one leaves time for the next.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const SAME_COMMAND: &str = "this command again";
 
 /// Deploy and serve the contract that pays out a lane's final payments on an EVM chain.
@@ -70,7 +67,7 @@ enum Command {
         #[command(flatten)]
         start: StartArguments,
         /// A gateway that proves the payments before a --first-sequence above 1. Repeat it for failover.
-        #[arg(long = "gateway", value_name = "URL", value_delimiter = ',')]
+        #[arg(long = "gateway", value_name = "URL", value_delimiter = ',', value_parser = resolve_secret_argument)]
         gateway_urls: Vec<String>,
         /// The length of a period of the rate limit.
         #[arg(long, default_value_t = 86_400, value_parser = clap::value_parser!(u64).range(1..))]
@@ -122,8 +119,8 @@ enum Command {
 
 #[derive(clap::Args)]
 struct PartnerArguments {
-    /// The JSON-RPC URL of a node of the EVM chain.
-    #[arg(long, value_name = "URL")]
+    /// The JSON-RPC URL of a node of the EVM chain, or @FILE to read a URL with an access key from a file.
+    #[arg(long, value_name = "URL", value_parser = resolve_secret_argument)]
     rpc_url: String,
     /// A file with the hexadecimal private key of the account that pays for gas. Each process needs its own account.
     #[arg(long, value_name = "FILE")]
@@ -170,23 +167,17 @@ fn parse_evm_address(text: &str) -> anyhow::Result<EvmAddress> {
     Ok(if text == text.to_lowercase() { text.parse()? } else { EvmAddress::parse_checksummed(text, None)? })
 }
 
-fn create_client_builder() -> ClientBuilder {
-    Client::builder().timeout(REQUEST_TIMEOUT).connect_timeout(CONNECT_TIMEOUT)
-}
-
 impl PartnerArguments {
     fn create_partner(&self) -> anyhow::Result<Partner> {
         self.create_config().map(Partner::new)
     }
 
     fn create_config(&self) -> anyhow::Result<PartnerConfig> {
-        let (path, content) = (self.key.display(), read_small_file(&self.key)?);
-        let mode = std::fs::metadata(&self.key)?.permissions().mode();
-        ensure!(mode & 0o077 == 0, "{path} is accessible to other users; set its mode with chmod 600");
-        let signer = String::from_utf8_lossy(&content).trim().parse();
+        let (path, signer) = (self.key.display(), read_secret_file(&self.key)?.trim().parse());
+        let url = self.rpc_url.parse().context("--rpc-url is not a URL")?;
         Ok(PartnerConfig {
-            url: self.rpc_url.parse().context("--rpc-url is not a URL")?,
-            client: create_client_builder().build()?,
+            client: create_http_client_builder(&url).timeout(REQUEST_TIMEOUT).build()?,
+            url,
             signer: signer.map_err(|_| anyhow!("{path} does not hold a private key of 64 hexadecimal digits"))?,
             max_fee_per_gas: u128::from(self.max_fee_gwei) * WEI_PER_GWEI,
             replacement_timeout: Duration::from_millis(self.replacement_timeout_ms),
@@ -331,27 +322,5 @@ async fn run_relayer(mut relayer: Relayer, poll_interval: Duration, output: Outp
             Err(cause) => tracing::warn!(%cause, "relay step failed"),
         }
         tokio::time::sleep(poll_interval).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::net::{TcpListener, TcpSocket, TcpStream};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn rpc_client_passes_an_address_that_drops_packets() {
-        // A listener whose queue is full drops each SYN.
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        let listeners = [socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
-        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
-        let _queued_connection = TcpStream::connect(addresses[0]).await.unwrap();
-        let client = create_client_builder().no_proxy().resolve_to_addrs("node.test", &addresses).build().unwrap();
-        tokio::select! {
-            result = client.get("http://node.test").send() => panic!("the second address was not tried: {result:?}"),
-            connection = listeners[1].accept() => drop(connection.unwrap()),
-        }
     }
 }

@@ -1,7 +1,8 @@
 //! Relayers and the bridge contract, against a cluster and a local EVM node.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
@@ -152,10 +153,34 @@ fn error_does_not_show_the_access_key_of_the_rpc_url() {
     let arguments =
         format!("relay status --rpc-url http://127.0.0.1:0/v2/secret --key evm.key --contract {}", Address::ZERO);
     std::fs::set_permissions(workspace.get_path("evm.key"), PermissionsExt::from_mode(0o644)).unwrap();
-    assert!(workspace.run_failing_command(&arguments).ends_with("chmod 600"));
+    assert!(workspace.run_failing_command(&arguments).contains("chmod 600"));
     std::fs::set_permissions(workspace.get_path("evm.key"), PermissionsExt::from_mode(0o600)).unwrap();
     let error = workspace.run_failing_command(&arguments);
     assert!(error.starts_with("partner node: ") && !error.contains("secret"), "{error}");
+}
+
+#[test]
+fn rpc_url_from_a_file_is_requested_and_its_redirect_is_not_followed() {
+    let workspace = crate::workspace::Workspace::create();
+    let [node, other_origin] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [node_address, other_address] = [&node, &other_origin].map(|listener| listener.local_addr().unwrap());
+    for (name, content) in [("evm.key", "11".repeat(32)), ("rpc.url", format!("http://{node_address}/v2/secret\n"))] {
+        workspace.write_file(name, content);
+        std::fs::set_permissions(workspace.get_path(name), PermissionsExt::from_mode(0o600)).unwrap();
+    }
+    let server = std::thread::spawn(move || {
+        let (mut connection, mut request_line) = (BufReader::new(node.accept().unwrap().0), String::new());
+        connection.read_line(&mut request_line).unwrap();
+        let response = format!("HTTP/1.1 307 \r\nlocation: http://{other_address}\r\ncontent-length: 0\r\n\r\n");
+        connection.get_mut().write_all(response.as_bytes()).unwrap();
+        (request_line, connection)
+    });
+    let error = workspace
+        .run_failing_command(&format!("relay status --rpc-url @rpc.url --key evm.key --contract {}", Address::ZERO));
+    assert!(error.contains("HTTP error 307"), "{error}");
+    assert!(server.join().unwrap().0.starts_with("POST /v2/secret "));
+    other_origin.set_nonblocking(true).unwrap();
+    assert!(other_origin.accept().is_err());
 }
 
 /// A FIFO as `--key` blocks the started command, without a timeout, until the payment is final.
