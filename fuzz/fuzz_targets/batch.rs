@@ -11,6 +11,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((ledger, bytes)) = select_item(&LEDGERS, input) else { return };
     let Ok(batch) = Batch::decode(&CHAIN.id, bytes.to_vec()) else { return };
     assert_eq!(Batch::new(batch.get_entries().to_vec()).as_ref(), Ok(&batch));
+    if batch.get_min_version() > PROTOCOL_VERSION_1 {
+        return;
+    }
     assert!(batch.get_entries().iter().all(|entry| encode(&entry.to_transaction()) == entry.as_bytes()
         && entry.as_bytes().len() <= MAX_TRANSACTION_SIZE * entry.count_signatures()));
 

@@ -38,7 +38,7 @@ struct ProofCase {
     is_valid: bool,
 }
 
-/// The content of `chain.json`.
+/// The content of a chain's vector file.
 pub struct Chain {
     pub genesis: Genesis,
     pub id: ChainId,
@@ -49,29 +49,34 @@ pub struct Chain {
     allocations_file: Vec<u8>,
 }
 
-pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
-    let file: ChainFile = serde_json::from_str(include_str!("../../test-vectors/chain.json")).unwrap();
-    let (genesis, id) = (file.genesis.clone(), file.genesis.compute_chain_id());
-    let decode_block = |encoded: EncodedBlock| {
-        let batches = encoded.batches.into_iter().map(|bytes| Arc::new(Batch::decode(&id, bytes.0).unwrap()));
-        (decode::<Block>(&encoded.block.0).unwrap(), batches.collect())
-    };
-    let blocks: Vec<_> = file.blocks.into_iter().map(decode_block).collect();
-    let headers = [genesis.build_header()].into_iter().chain(blocks.iter().map(|(block, _)| block.header.clone()));
-    Chain { headers: headers.collect(), genesis, id, blocks, allocations_file: file.allocations_file.0 }
-});
-
-/// The finalized ledger at each height.
-pub static LEDGERS: LazyLock<Vec<Ledger>> = LazyLock::new(|| {
-    let mut ledger = Ledger::from_genesis_file(&CHAIN.genesis, &CHAIN.allocations_file[..]).unwrap();
-    let mut ledgers = vec![ledger.clone()];
-    for (block, batches) in &CHAIN.blocks {
-        let executed = ledger.execute_block(block, batches).unwrap();
-        ledger.finalize(&executed.id.hash).unwrap();
-        ledgers.push(ledger.clone());
+impl Chain {
+    pub fn parse_file(json_text: &str) -> Self {
+        let file: ChainFile = serde_json::from_str(json_text).unwrap();
+        let (genesis, id) = (file.genesis.clone(), file.genesis.compute_chain_id());
+        let decode_block = |encoded: EncodedBlock| {
+            let batches = encoded.batches.into_iter().map(|bytes| Arc::new(Batch::decode(&id, bytes.0).unwrap()));
+            (decode::<Block>(&encoded.block.0).unwrap(), batches.collect())
+        };
+        let blocks: Vec<_> = file.blocks.into_iter().map(decode_block).collect();
+        let headers = [genesis.build_header()].into_iter().chain(blocks.iter().map(|(block, _)| block.header.clone()));
+        Self { headers: headers.collect(), genesis, id, blocks, allocations_file: file.allocations_file.0 }
     }
-    ledgers
-});
+
+    /// Returns the finalized ledger at each height.
+    pub fn build_ledgers(&self) -> Vec<Ledger> {
+        let mut ledger = Ledger::from_genesis_file(&self.genesis, &self.allocations_file[..]).unwrap();
+        let mut ledgers = vec![ledger.clone()];
+        for (block, batches) in &self.blocks {
+            let executed = ledger.execute_block(block, batches).unwrap();
+            ledger.finalize(&executed.id.hash).unwrap();
+            ledgers.push(ledger.clone());
+        }
+        ledgers
+    }
+}
+
+pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::parse_file(include_str!("../../test-vectors/chain.json")));
+pub static LEDGERS: LazyLock<Vec<Ledger>> = LazyLock::new(|| CHAIN.build_ledgers());
 
 /// For each case of `proofs.json`, the light client after its `setup`, and its `now_ms`.
 pub static CLIENTS: LazyLock<Vec<(LightClient, u64)>> = LazyLock::new(|| {

@@ -18,6 +18,6 @@ delay.
 **Test:** `fee_rise_is_charged_600_seconds_after_the_latest_change_and_a_cut_at_once`, `chain-version-3.json` in the history
 checker, and `chain_of_version_2_switches_to_version_3_under_load`.
 
-**What remains:** Version 2 (`known_issue_version_2_charges_a_fee_rise_at_once`). Its stored blocks must replay, so the charge cannot
+**What remains:** Version 2, whose charges the first test pins too. The promises therefore assume a later version. Its stored blocks must replay, so the charge cannot
 change. Honest proposers could withhold transfers after a rise, but a signed transfer does not show when it was signed, and one proposer
 that colludes with the issuer, or runs 0.2.0, would include it anyway. Once all nodes are upgraded, the switch takes one command.

@@ -2,17 +2,21 @@
 
 use std::path::Path;
 
-use tilbury_ledger::ExportedState;
+use tilbury_ledger::{CarriedState, ExportedState};
 use tilbury_types::{AssetRecord, Domain, decode, encode_into, hash_bytes};
 
 const MAGIC: &[u8] = b"TLBYEXPT\x02\x00";
+/// Format 3 is for a state with keys, which follow its encoding.
+const KEYED_MAGIC: &[u8] = b"TLBYEXPT\x03\x00";
 /// Format 1 has no hash.
 const FORMAT_1_MAGIC: &[u8] = b"TLBYEXPT\x01\x00";
 
 /// Returns the content of the file that a ceremony's `exported_state_file` names.
 pub fn encode_exported_state(state: &ExportedState) -> Vec<u8> {
-    let mut bytes = MAGIC.to_vec();
+    let key_state = state.initial_state.carried.as_ref().and_then(CarriedState::get_key_state);
+    let mut bytes = if key_state.is_some() { KEYED_MAGIC } else { MAGIC }.to_vec();
     encode_into(state, &mut bytes);
+    key_state.inspect(|key_state| encode_into(key_state, &mut bytes));
     bytes.extend(hash_bytes(Domain::Ceremony, &[&bytes]).0);
     bytes
 }
@@ -25,9 +29,15 @@ pub(crate) fn read_exported_state(path: &Path) -> Result<ExportedState, String> 
 
 fn decode_exported_state(bytes: &[u8]) -> Result<ExportedState, Box<dyn std::error::Error>> {
     let has_valid_hash = |(hashed, hash): &(&[u8], &[u8; 32])| hash_bytes(Domain::Ceremony, &[hashed]).0 == **hash;
-    let verify_content = || bytes.split_last_chunk().filter(has_valid_hash)?.0.strip_prefix(MAGIC);
-    let content = bytes.strip_prefix(FORMAT_1_MAGIC).or_else(verify_content);
-    let state: ExportedState = decode(content.ok_or("the file is damaged, or is not a result of `genesis export`")?)?;
+    let verified_bytes = bytes.split_last_chunk().filter(has_valid_hash).map_or(&[][..], |(hashed, _)| hashed);
+    let state: ExportedState = if let Some(content) = verified_bytes.strip_prefix(KEYED_MAGIC) {
+        let (mut state, key_state): (ExportedState, _) = decode(content)?;
+        state.initial_state.carried.as_mut().ok_or("the file has keys, but no carried state")?.key_state = key_state;
+        state
+    } else {
+        let content = bytes.strip_prefix(FORMAT_1_MAGIC).or(verified_bytes.strip_prefix(MAGIC));
+        decode(content.ok_or("the file is damaged, or is not a result of `genesis export`")?)?
+    };
     for (index, AssetRecord { code, supply, .. }) in state.assets.iter().enumerate() {
         let allocations = state.initial_state.allocations.iter().filter(|it| usize::from(it.asset.0) == index);
         let total: u128 = allocations.map(|it| u128::from(it.amount.0)).sum();

@@ -19,11 +19,12 @@ use cpu_time::ProcessTime;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_keyless_address};
-use tilbury_ledger::{Ledger, write_allocations};
+use tilbury_ledger::{InitialState, Ledger};
 use tilbury_types::{
-    Action, Amount, Authorization, Batch, BatchEntry, BlockTemplate, ChainId, Ed25519Signature, Genesis, Lane,
-    PROTOCOL_VERSION_1, Reference, SeatIndex, ShortBytes, Slot, Transaction, TransactionBody, Transfer,
-    allow_vector_hashing,
+    Action, Amount, Attestation, Authorization, Batch, BatchEntry, BlockId, BlockTemplate, BlsSignature, ChainId,
+    Compound, Ed25519Signature, Genesis, IdempotencyKey, KeyId, LATEST_PROTOCOL_VERSION, Lane, Leg, MAX_LEG_COUNT,
+    QuorumSignature, Reference, SeatIndex, ShortBytes, SignerBitmap, Slot, Transaction, TransactionBody, Transfer,
+    Vote, allow_vector_hashing,
 };
 
 #[global_allocator]
@@ -46,6 +47,12 @@ struct Arguments {
     /// Distance from a block's timestamp to the expiry of its transfers.
     #[arg(long, default_value_t = 60_000)]
     validity_ms: u64,
+    /// Signs compound transactions, each with an idempotency key and this many of the transfers.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=MAX_LEG_COUNT as i64))]
+    keyed_legs: Option<u16>,
+    /// Distance from a block's timestamp to the deadline of its keys.
+    #[arg(long, default_value_t = 60)]
+    key_lifetime_s: u32,
     /// Draws senders and recipients uniformly, which changes the most accounts.
     #[arg(long)]
     uniform: bool,
@@ -96,36 +103,48 @@ fn generate_batches(
     time_ms: u64,
     random_source: &mut StdRng,
 ) -> Result<Vec<Arc<Batch>>> {
-    let mut generate_entry = || {
-        let [sender_rank, recipient_rank] = [(); 2].map(|()| match arguments.uniform {
-            true => random_source.random_range(1..arguments.accounts),
-            false => (arguments.accounts as f64).powf(random_source.random()) as usize,
-        });
-        let transfer = Transfer {
-            recipient: derive_keyless_address(arguments.accounts - recipient_rank),
+    let draw_rank = |random_source: &mut StdRng| match arguments.uniform {
+        true => random_source.random_range(1..arguments.accounts),
+        false => (arguments.accounts as f64).powf(random_source.random()) as usize,
+    };
+    let generate_transfer = |random_source: &mut StdRng| {
+        anyhow::Ok(Transfer {
+            recipient: derive_keyless_address(arguments.accounts - draw_rank(random_source)),
             lane: Lane(0),
             asset: PAYMENT_ASSET,
             amount: Amount(random_source.random_range(1..10_000)),
             reference: Reference::Invoice(ShortBytes::new(&random_source.random::<[u8; 16]>())?),
+        })
+    };
+    let leg_count = arguments.keyed_legs.map_or(1, usize::from);
+    let generate_entry = |first_index: usize| {
+        let action = if arguments.keyed_legs.is_some() {
+            let deadline_s = (time_ms / 1000) as u32 + arguments.key_lifetime_s;
+            let key = IdempotencyKey { id: KeyId(random_source.random()), deadline_s };
+            let legs = (first_index..arguments.transfers)
+                .take(leg_count)
+                .map(|_| generate_transfer(random_source).map(Leg::Transfer));
+            Compound::new(Some(key), legs.collect::<Result<_>>()?).into()
+        } else {
+            Action::Transfer(generate_transfer(random_source)?)
         };
-        let body = TransactionBody {
-            chain_prefix: chain_id.get_prefix(),
-            sender: derive_keyless_address(sender_rank - 1),
-            salt: random_source.random(),
-            valid_until_ms: time_ms + arguments.validity_ms - random_source.random_range(0..750),
-            offline_max_fee: None,
-            action: Action::Transfer(transfer),
-        };
+        let sender = derive_keyless_address(draw_rank(random_source) - 1);
+        let valid_until_ms = time_ms + arguments.validity_ms - random_source.random_range(0..750);
+        let body = TransactionBody::new(chain_id, sender, random_source.random(), valid_until_ms, action);
         Ok(BatchEntry::new(
             chain_id,
             Transaction { body, authorization: Authorization::Ed25519(Ed25519Signature::ZERO) },
         )?)
     };
-    let build_batch = |first_index: usize| {
-        let entries = (first_index..arguments.transfers).take(BATCH_LENGTH).map(|_| generate_entry());
-        Ok(Arc::new(Batch::new(entries.collect::<Result<_>>()?)?))
-    };
-    (0..arguments.transfers).step_by(BATCH_LENGTH).map(build_batch).collect()
+    let entries: Vec<_> = (0..arguments.transfers).step_by(leg_count).map(generate_entry).collect::<Result<_>>()?;
+    entries.chunks(BATCH_LENGTH.div_ceil(leg_count)).map(|chunk| Ok(Arc::new(Batch::new(chunk.to_vec())?))).collect()
+}
+
+/// Returns the attestation of the last of `ids`, as the lag rule requires. It has no signers, so no reward is paid.
+fn build_attestation(genesis: &Genesis, ids: &[BlockId]) -> Attestation {
+    let (source, target) = (ids[ids.len() - 2], ids[ids.len() - 1]);
+    let signature = QuorumSignature { signers: SignerBitmap::from_signers(0, []), aggregate: BlsSignature::ZERO };
+    Attestation { vote: Vote { term: genesis.parameters.get_term(source.height), source, target }, signature }
 }
 
 fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, timings: &mut Timings) -> Result<()> {
@@ -140,12 +159,12 @@ fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, tim
         let batches: Result<Vec<_>, _> = timings.measure_stage("parse batches", parse_batches)?;
         let (batches, parent) = (batches?, ids[ids.len() - 1]);
         let template = BlockTemplate {
-            protocol_version: PROTOCOL_VERSION_1,
+            protocol_version: LATEST_PROTOCOL_VERSION,
             parent,
             slot,
             source: parent,
             proposer: SeatIndex(0),
-            attestations: Vec::new(),
+            attestations: vec![build_attestation(genesis, &ids)],
         };
         let (_, executed) =
             timings.measure_stage("execute", || ledger.build_block(template.clone(), Vec::new(), &batches))??;
@@ -172,10 +191,12 @@ fn main() -> Result<()> {
     builder.parameters.max_block_transaction_count = 1 << 20;
     allow_vector_hashing(!arguments.scalar);
     builder.keyless_account_count = arguments.accounts;
-    let (genesis, allocations) = builder.build();
+    let (mut genesis, allocations) = builder.build();
     let mut file = tempfile::tempfile()?;
-    write_allocations(&allocations, &file)?;
-    drop(allocations);
+    let initial_state = InitialState { allocations, carried: None };
+    genesis.allocations_hash = initial_state.compute_hash();
+    initial_state.write_to(&file)?;
+    drop(initial_state);
     file.rewind()?;
     print_peak_memory("generating genesis")?;
 

@@ -1,29 +1,30 @@
 //! The allocations file: the initial balances that the genesis document's `allocations_hash` covers.
 //!
 //! The file is a `u16` format version followed by the encoding of a `Vec<Allocation>`. Format 2 has a
-//! [`CarriedState`] between the two.
+//! [`CarriedState`] between the two, and format 3 also its [`CarriedKeyState`].
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{
-    Allocation, Amount, Domain, Hash, compute_allocations_hash, hash_value, to_version_2_allocations_hash,
-    to_version_3_allocations_hash,
+    Allocation, Amount, Domain, Genesis, Hash, PROTOCOL_VERSION_1, compute_allocations_hash, hash_value,
+    to_version_2_allocations_hash, to_version_3_allocations_hash, to_version_4_allocations_hash,
 };
 
 use crate::AccountControls;
+use crate::governance::KeyQuotas;
+use crate::state::key_table::CarriedKeys;
 
 const ALLOCATIONS_FORMAT_VERSION: u16 = 1;
 const CARRIED_FORMAT_VERSION: u16 = 2;
+const KEYED_FORMAT_VERSION: u16 = 3;
 const BUFFER_SIZE: usize = 1 << 16;
 
 /// An allocations file cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AllocationsError {
     /// The file has another format version.
-    #[error(
-        "allocations file has format version {0}, expected {ALLOCATIONS_FORMAT_VERSION} or {CARRIED_FORMAT_VERSION}"
-    )]
+    #[error("allocations file has format version {0}, expected {ALLOCATIONS_FORMAT_VERSION} to {KEYED_FORMAT_VERSION}")]
     FormatVersion(u16),
     /// Reading failed, or the file is truncated.
     #[error("allocations file is truncated or unreadable: {0}")]
@@ -46,14 +47,47 @@ pub struct CarriedState {
     pub account_prices: Vec<Amount>,
     /// The signer sets and the freezes.
     pub controls: Vec<AccountControls>,
+    /// What protocol version 4 adds. Hashes and files of earlier versions lack it, so it is encoded separately.
+    #[borsh(skip)]
+    pub key_state: CarriedKeyState,
 }
 
-/// Returns the `allocations_hash` of a version 2 chain from that of its allocations alone.
-pub(crate) fn compute_version_2_hash(allocations_hash: &Hash, carried: Option<&CarriedState>) -> Hash {
-    match carried {
+/// The key table and its quotas. They keep a payment from executing on both chains.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CarriedKeyState {
+    pub(crate) quotas: KeyQuotas,
+    pub(crate) keys: CarriedKeys,
+}
+
+impl CarriedState {
+    /// Returns `key_state`, unless it has no key and no assigned quota.
+    pub fn get_key_state(&self) -> Option<&CarriedKeyState> {
+        Some(&self.key_state).filter(|state| **state != CarriedKeyState::default())
+    }
+}
+
+/// Returns the `allocations_hash` for each protocol version, from 1, with which a chain can start.
+///
+/// `allocations_hash` is that of the allocations alone.
+fn compute_version_hashes(allocations_hash: &Hash, carried: Option<&CarriedState>) -> [Option<Hash>; 4] {
+    let version_2_hash = match carried {
         Some(carried) => hash_value(Domain::Version2Allocations, &(allocations_hash, carried)),
         None => to_version_2_allocations_hash(allocations_hash),
+    };
+    let version_3_hash = to_version_3_allocations_hash(&version_2_hash);
+    if let Some(key_state) = carried.and_then(CarriedState::get_key_state) {
+        return [None, None, None, Some(hash_value(Domain::Version4Allocations, &(version_3_hash, key_state)))];
     }
+    let (version_1_hash, version_4_hash) =
+        (carried.is_none().then_some(*allocations_hash), to_version_4_allocations_hash(&version_3_hash));
+    [version_1_hash, Some(version_2_hash), Some(version_3_hash), Some(version_4_hash)]
+}
+
+/// Returns the protocol version with which the chain of `genesis` starts, or `None` if that document commits to
+/// another state. `allocations_hash` is a result of [`compute_allocations_hash`].
+pub fn find_first_version(genesis: &Genesis, allocations_hash: &Hash, carried: Option<&CarriedState>) -> Option<u16> {
+    let mut hashes = (PROTOCOL_VERSION_1..).zip(compute_version_hashes(allocations_hash, carried));
+    hashes.find(|(_, hash)| *hash == Some(genesis.allocations_hash)).map(|(version, _)| version)
 }
 
 /// The content of an allocations file.
@@ -66,10 +100,10 @@ pub struct InitialState {
 }
 
 impl InitialState {
-    /// Returns the `allocations_hash` of a chain that starts with this state and with protocol version 3.
+    /// Returns the `allocations_hash` of a chain that starts with this state and with the latest protocol version.
     pub fn compute_hash(&self) -> Hash {
-        let allocations_hash = compute_allocations_hash(&self.allocations);
-        to_version_3_allocations_hash(&compute_version_2_hash(&allocations_hash, self.carried.as_ref()))
+        let [.., hash] = compute_version_hashes(&compute_allocations_hash(&self.allocations), self.carried.as_ref());
+        hash.expect("the latest version holds every state")
     }
 
     /// Reads a whole allocations file from `reader`, which need not be buffered.
@@ -87,6 +121,9 @@ impl InitialState {
     /// Returns the first error of `writer`.
     pub fn write_to(&self, writer: impl Write) -> io::Result<()> {
         match &self.carried {
+            Some(carried) if carried.get_key_state().is_some() => {
+                write_value(&(KEYED_FORMAT_VERSION, carried, &carried.key_state, &self.allocations), writer)
+            }
             Some(carried) => write_value(&(CARRIED_FORMAT_VERSION, carried, &self.allocations), writer),
             None => write_allocations(&self.allocations, writer),
         }
@@ -127,6 +164,10 @@ impl<R: Read> AllocationReader<R> {
         let carried = match u16::deserialize_reader(&mut reader)? {
             ALLOCATIONS_FORMAT_VERSION => None,
             CARRIED_FORMAT_VERSION => Some(CarriedState::deserialize_reader(&mut reader)?),
+            KEYED_FORMAT_VERSION => {
+                let (carried, key_state) = BorshDeserialize::deserialize_reader(&mut reader)?;
+                Some(CarriedState { key_state, ..carried })
+            }
             version => return Err(AllocationsError::FormatVersion(version)),
         };
         let allocation_count = u32::deserialize_reader(&mut reader)?;

@@ -47,6 +47,9 @@ pub enum LedgerError {
     /// The carried state of the allocations file does not fit the genesis document.
     #[error("allocations file has {0} account prices, which is not one per asset")]
     AccountPriceCount(usize),
+    /// The carried key table is inconsistent.
+    #[error("the key table of the allocations file has too many buckets, or buckets that differ from their digests")]
+    MalformedKeyTable,
     /// The allocations and stakes do not sum to an asset's supply.
     #[error("supply of asset {asset} is {supply}, but its allocations and stakes sum to {total}")]
     SupplyMismatch {

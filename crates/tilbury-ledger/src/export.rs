@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{Address, Allocation, Amount, AssetId, AssetRecord, BlockId, ChainId, STAKING_ASSET};
 
 use crate::state::State;
-use crate::{AccountControls, CarriedState, InitialState};
+use crate::{AccountControls, CarriedKeyState, CarriedState, InitialState};
 
 /// What a new chain keeps of the state after a final block. Every node exports the same value for one block.
 ///
@@ -20,7 +20,7 @@ pub struct ExportedState {
     pub authority: Address,
     /// The assets. Each supply is the sum of its allocations.
     pub assets: Vec<AssetRecord>,
-    /// The balances in ascending order of address and asset, the account prices, the signer sets and the freezes.
+    /// The balances in ascending order of address and asset, and the [`CarriedState`].
     pub initial_state: InitialState,
 }
 
@@ -54,7 +54,8 @@ impl ExportedState {
             .iter()
             .map(|it| AccountControls { is_removed: false, ..AccountControls::clone(it) });
         let controls = controls.filter(|controls| *controls != AccountControls::new(controls.address)).collect();
-        let carried = Some(CarriedState { account_prices: governance.account_prices.clone(), controls });
+        let key_state = CarriedKeyState { quotas: state.governance.key_quotas.clone(), keys: state.keys.export_keys() };
+        let carried = Some(CarriedState { account_prices: governance.account_prices.clone(), controls, key_state });
         Self {
             chain_id: state.chain.id,
             block: state.id,

@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{
-    Allocation, Amount, AssetId, Domain, Genesis, GenesisError, Hasher, LagState, PROTOCOL_VERSION_1,
-    PROTOCOL_VERSION_2, PROTOCOL_VERSION_3, ProtocolRules, STAKING_ASSET, to_version_3_allocations_hash,
+    Allocation, Amount, AssetId, Domain, Genesis, GenesisError, Hasher, LagState, ProtocolRules, STAKING_ASSET,
 };
 
-use crate::allocations::compute_version_2_hash;
+use crate::allocations::find_first_version;
 use crate::chain::Chain;
 use crate::governance::Governance;
 use crate::staking::Staking;
@@ -42,6 +41,7 @@ pub(crate) fn build_genesis_state(
     staking.rules = rules;
     let mut governance = Governance::from_genesis(genesis, version);
     carried.map_or(Ok(()), |carried| governance.load_carried_state(carried))?;
+    let keys = carried.map_or(Some(KeyTable::default()), |carried| KeyTable::from_carried(&carried.key_state.keys));
     let state = State {
         id: header.compute_id(),
         history: MerkleFrontier::default(),
@@ -50,7 +50,7 @@ pub(crate) fn build_genesis_state(
         staking,
         governance,
         replay: ReplayWindow::default(),
-        keys: KeyTable::default(),
+        keys: keys.ok_or(LedgerError::MalformedKeyTable)?,
         lag_state,
         cache: StateCache::default(),
         chain,
@@ -85,13 +85,8 @@ fn load_allocations(
         credit_result = credit_result.and_then(|()| credit_allocations(&mut store, &chunk));
     }
     let (expected, actual) = (genesis.allocations_hash, hasher.finalize());
-    let version_2_hash = compute_version_2_hash(&actual, carried);
-    let version = match expected {
-        _ if expected == actual && carried.is_none() => PROTOCOL_VERSION_1,
-        _ if expected == version_2_hash => PROTOCOL_VERSION_2,
-        _ if expected == to_version_3_allocations_hash(&version_2_hash) => PROTOCOL_VERSION_3,
-        _ => return Err(LedgerError::AllocationsHashMismatch { expected, actual }),
-    };
+    let version = find_first_version(genesis, &actual, carried)
+        .ok_or(LedgerError::AllocationsHashMismatch { expected, actual })?;
     for ((asset, record), total) in (0..=u16::MAX).map(AssetId).zip(&genesis.assets).zip(totals) {
         if total != record.supply.0.into() {
             return Err(LedgerError::SupplyMismatch { asset, supply: record.supply, total });

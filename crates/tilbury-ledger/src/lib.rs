@@ -19,6 +19,7 @@ mod export;
 pub mod fixture;
 mod genesis;
 mod governance;
+mod key_rules;
 mod ledger;
 mod parallel;
 mod receipts;
@@ -29,7 +30,10 @@ mod validation;
 mod view;
 
 pub use account_controls::AccountControls;
-pub use allocations::{AllocationReader, AllocationsError, CarriedState, InitialState, write_allocations};
+pub use allocations::{
+    AllocationReader, AllocationsError, CarriedKeyState, CarriedState, InitialState, find_first_version,
+    write_allocations,
+};
 pub use error::{LedgerError, MAX_OPERATION_KEY_COUNT, MAX_UNFINALIZED_BLOCK_COUNT};
 pub use execution::ExecutedBlock;
 pub use export::ExportedState;

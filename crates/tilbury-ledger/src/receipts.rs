@@ -1,13 +1,13 @@
 //! The receipts of a block, kept as the differences from its batches.
 
 use std::fmt;
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::{Arc, OnceLock};
 
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{
-    Action, Amount, Batch, BatchEntry, Domain, Hash, MessageList, Receipt, ReceiptDetail, ResultCode, TransactionId,
-    hash_fixed_messages,
+    Amount, Batch, BatchEntry, Domain, Hash, KeyedReceiptId, MessageList, Receipt, ReceiptPrefix, ResultCode,
+    TransactionId, decode, encode_into, hash_fixed_messages,
 };
 
 use crate::parallel::map_tasks;
@@ -27,6 +27,29 @@ pub(crate) struct Outcome {
     pub(crate) incoming_sequence: u64,
     pub(crate) fee: Amount,
     pub(crate) code: ResultCode,
+    /// The prefix of the receipt's ID, if the transaction is a plain transfer that has used its key.
+    pub(crate) key_prefix: Option<ReceiptPrefix>,
+}
+
+impl Outcome {
+    /// Returns the ID of the receipt of `entry`.
+    #[inline]
+    fn compute_id(&self, entry: &BatchEntry) -> TransactionId {
+        match self.key_prefix.zip(entry.get_plain_key()) {
+            Some((prefix, key)) => {
+                KeyedReceiptId { prefix, deadline_s: key.deadline_s, leg_count: 1, leg_index: 0 }.to_id()
+            }
+            None => *entry.get_id(),
+        }
+    }
+}
+
+#[derive(Clone)]
+enum StoredReceipt {
+    /// The only receipt of a plain transfer, or of a transaction that is not a compound one.
+    Derived(Outcome),
+    /// A range of [`Receipts::encodings`]. A transaction's first receipt also has its position.
+    Encoded(Range<usize>, Option<EntryPosition>),
 }
 
 #[inline]
@@ -34,64 +57,90 @@ pub(crate) fn get_entry(batches: &[Arc<Batch>], [batch_index, entry_index]: Entr
     &batches[usize::from(batch_index)].get_entries()[usize::from(entry_index)]
 }
 
-/// One receipt per executed transaction, in execution order.
+/// The receipts of a block, in execution order.
 ///
 /// Dereferencing decodes all of them once, and keeps about 220 bytes for each. The methods of this type do not, so a
 /// validator never pays for that.
 #[derive(Clone)]
 pub struct Receipts {
     pub(crate) batches: Vec<Arc<Batch>>,
-    outcomes: Vec<Outcome>,
+    items: Vec<StoredReceipt>,
+    encodings: Vec<u8>,
     decoded: OnceLock<Vec<Receipt>>,
 }
 
 impl Receipts {
-    pub(crate) fn new(batches: &[Arc<Batch>], outcomes: Vec<Outcome>) -> Self {
-        Self { batches: batches.to_vec(), outcomes, decoded: OnceLock::new() }
+    /// Returns an empty list for the block of `batches`.
+    pub(crate) fn new(batches: &[Arc<Batch>]) -> Self {
+        let items = Vec::with_capacity(batches.iter().map(|batch| batch.get_weight()).sum());
+        Self { batches: batches.to_vec(), items, encodings: Vec::new(), decoded: OnceLock::new() }
+    }
+
+    #[inline]
+    pub(crate) fn push_outcome(&mut self, outcome: Outcome) {
+        self.items.push(StoredReceipt::Derived(outcome));
+    }
+
+    /// Appends `receipt`. If it is the first of a transaction, `position` is that of the transaction.
+    pub(crate) fn push_receipt(&mut self, receipt: &Receipt, position: Option<EntryPosition>) {
+        let start = self.encodings.len();
+        encode_into(receipt, &mut self.encodings);
+        self.items.push(StoredReceipt::Encoded(start..self.encodings.len(), position));
     }
 
     /// Returns the number of receipts.
     pub fn len(&self) -> usize {
-        self.outcomes.len()
+        self.items.len()
     }
 
     /// Returns whether there are no receipts.
     pub fn is_empty(&self) -> bool {
-        self.outcomes.is_empty()
+        self.items.is_empty()
     }
 
-    /// Iterates over the IDs of the executed transactions.
-    pub fn iterate_ids(&self) -> impl ExactSizeIterator<Item = &TransactionId> {
-        self.outcomes.iter().map(|outcome| get_entry(&self.batches, outcome.position).get_id())
+    /// Iterates over the IDs of the receipts.
+    pub fn iterate_ids(&self) -> impl ExactSizeIterator<Item = TransactionId> {
+        self.items.iter().map(|item| match item {
+            StoredReceipt::Derived(outcome) => outcome.compute_id(get_entry(&self.batches, outcome.position)),
+            StoredReceipt::Encoded(range, _) => {
+                TransactionId(*self.encodings[range.start..].first_chunk().expect("a receipt starts with its ID"))
+            }
+        })
+    }
+
+    /// Iterates over the IDs of the executed transactions. No receipt has the ID of one whose first instruction used its key.
+    pub fn iterate_transaction_ids(&self) -> impl Iterator<Item = &TransactionId> {
+        let positions = self.items.iter().filter_map(|item| match item {
+            StoredReceipt::Derived(outcome) => Some(outcome.position),
+            StoredReceipt::Encoded(_, position) => *position,
+        });
+        positions.map(|position| get_entry(&self.batches, position).get_id())
     }
 
     /// Decodes receipt `index`, which must be below [`Self::len`].
     pub fn decode_receipt(&self, index: usize) -> Receipt {
-        let Outcome { position, outgoing_sequence, incoming_sequence, fee, code } = self.outcomes[index];
-        let entry = get_entry(&self.batches, position);
-        let detail = match entry.to_transaction().body.action {
-            Action::Transfer(transfer) => ReceiptDetail::Transfer { transfer, incoming_sequence },
-            Action::Compound(_) => unreachable!("no block up to LATEST_PROTOCOL_VERSION has a compound transaction"),
-            Action::Staking(_) => ReceiptDetail::Staking,
-            Action::Governance(request) => ReceiptDetail::Governance(request),
-        };
-        Receipt { id: *entry.get_id(), sender: entry.get_sender(), outgoing_sequence, fee, code, detail }
+        let mut bytes = Vec::with_capacity(256);
+        self.encode_receipt(index, &mut bytes);
+        decode(&bytes).expect("encode_receipt writes a receipt")
     }
 
     /// Appends the encoding of receipt `index` to `bytes`, without decoding it.
     #[inline]
     pub fn encode_receipt(&self, index: usize, bytes: &mut Vec<u8>) {
-        /// The tags of [`Action`] and of [`ReceiptDetail`], which are the same.
+        /// The tags of `Action` and of `ReceiptDetail`, which are the same.
         const TRANSFER_TAG: u8 = 0;
         const STAKING_TAG: u8 = 1;
-        let outcome = &self.outcomes[index];
+        let outcome = match &self.items[index] {
+            StoredReceipt::Derived(outcome) => outcome,
+            StoredReceipt::Encoded(range, _) => return bytes.extend_from_slice(&self.encodings[range.clone()]),
+        };
         let entry = get_entry(&self.batches, outcome.position);
-        bytes.extend_from_slice(&entry.get_id().0);
+        bytes.extend_from_slice(&outcome.compute_id(entry).0);
         bytes.extend_from_slice(&entry.get_sender().0);
         bytes.extend_from_slice(&outcome.outgoing_sequence.to_le_bytes());
         bytes.extend_from_slice(&outcome.fee.0.to_le_bytes());
         bytes.extend_from_slice(&outcome.code.0.to_le_bytes());
-        let action = entry.get_action_bytes();
+        let action = entry.get_plain_transfer_bytes().unwrap_or_else(|| entry.get_action_bytes());
         bytes.extend_from_slice(if action[0] == STAKING_TAG { &[STAKING_TAG] } else { action });
         if action[0] == TRANSFER_TAG {
             bytes.extend_from_slice(&outcome.incoming_sequence.to_le_bytes());

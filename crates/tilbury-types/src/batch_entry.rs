@@ -14,7 +14,7 @@ use crate::transaction::{OFFLINE_TAG, check_validity_window};
 use crate::{
     Action, Address, Amount, AssetId, BatchError, ChainId, DecodeError, Domain, Ed25519Signature, IdempotencyKey,
     KeyId, Lane, MAX_LANE_COUNT, PROTOCOL_VERSION_1, PROTOCOL_VERSION_4, Transaction, TransactionError, TransactionId,
-    decode, encode, hash_bytes, is_small_order_key,
+    Transfer, decode, encode, hash_bytes, is_small_order_key,
 };
 
 const SENDER_OFFSET: usize = 4;
@@ -50,6 +50,12 @@ pub struct PlainTransfer {
     pub asset: AssetId,
     /// See [`crate::Transfer::amount`].
     pub amount: Amount,
+}
+
+impl From<&Transfer> for PlainTransfer {
+    fn from(&Transfer { lane, asset, amount, .. }: &Transfer) -> Self {
+        Self { lane, asset, amount }
+    }
 }
 
 /// What parsing has found out about a well-formed transaction.

@@ -47,6 +47,11 @@ pub fn to_version_3_allocations_hash(version_2_hash: &Hash) -> Hash {
     hash_value(Domain::Version3Allocations, version_2_hash)
 }
 
+/// Converts the `allocations_hash` of a chain that starts with protocol version 3 to that for version 4.
+pub fn to_version_4_allocations_hash(version_3_hash: &Hash) -> Hash {
+    hash_value(Domain::Version4Allocations, version_3_hash)
+}
+
 /// A candidate that is registered and bonded at genesis.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -115,6 +115,8 @@ pub enum Domain {
     Version4Allocations = 40,
     /// The ID from which those of a term's reward receipts are derived.
     RewardId = 41,
+    /// The ID of an offline compound transaction that has run without a refusal.
+    Completion = 42,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

@@ -6,6 +6,8 @@ use crate::{Address, ChainId, Domain, Hash, TransactionId, hash_bytes};
 
 /// Maximum distance from a block's timestamp to the deadline of a key, or the expiry of an invoice, that it accepts.
 pub const MAX_KEY_LIFETIME_S: u32 = 15 * 24 * 60 * 60;
+/// The sum of the quotas of all assets, in entries of the key table.
+pub const TOTAL_KEY_QUOTA: u32 = 300_000_000;
 
 define_bytes! {
     /// Identifies an instruction among those of its owner.
@@ -33,7 +35,16 @@ impl KeyId {
 
     /// Returns the hash from which the key's table entry and its receipt prefix are derived.
     pub fn compute_digest(&self, owner: &Address) -> Hash {
-        hash_bytes(Domain::KeyEntry, &[&owner.0, &self.0])
+        hash_bytes(Domain::KeyEntry, &[&self.to_message(owner)])
+    }
+
+    /// Returns the input of [`Self::compute_digest`], for callers that hash many keys at once.
+    #[inline]
+    pub fn to_message(&self, owner: &Address) -> [u8; 48] {
+        let mut message = [0; 48];
+        message[..32].copy_from_slice(&owner.0);
+        message[32..].copy_from_slice(&self.0);
+        message
     }
 
     /// Returns the prefix of the IDs of the receipts that this key of `owner` yields on the chain `chain_id`.

@@ -9,7 +9,7 @@ pub const PROTOCOL_VERSION_3: u16 = 3;
 /// The `protocol_version` that adds compound transactions and idempotency keys.
 pub const PROTOCOL_VERSION_4: u16 = 4;
 /// The highest version that this code executes. New chains start with it.
-pub const LATEST_PROTOCOL_VERSION: u16 = PROTOCOL_VERSION_3;
+pub const LATEST_PROTOCOL_VERSION: u16 = PROTOCOL_VERSION_4;
 
 /// The capabilities of one protocol version. Code tests these fields, and compares no version numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +35,8 @@ pub struct ProtocolRules {
     pub counts_next_set_signals: bool,
     /// Blocks can hold [`crate::Compound`] transactions, and the state has a table of idempotency keys.
     pub has_compound_transactions: bool,
+    /// Each reward has a receipt, as a payment from [`crate::REWARD_ADDRESS`].
+    pub has_reward_receipts: bool,
 }
 
 impl ProtocolRules {
@@ -51,6 +53,7 @@ impl ProtocolRules {
             delays_fee_rises: version >= PROTOCOL_VERSION_3,
             counts_next_set_signals: version >= PROTOCOL_VERSION_4,
             has_compound_transactions: version >= PROTOCOL_VERSION_4,
+            has_reward_receipts: version >= PROTOCOL_VERSION_4,
         }
     }
 }

@@ -6,7 +6,20 @@ use core::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::hash::Hash;
-use crate::{Address, Amount, AssetId, Domain, GovernanceRequest, STAKING_ASSET, TransactionId, Transfer, hash_value};
+use crate::{
+    Address, Amount, AssetId, ChainId, Domain, GovernanceRequest, Lane, MAX_LANE_COUNT, STAKING_ASSET, Term,
+    TransactionId, Transfer, hash_value,
+};
+
+/// The sender in the receipt of a reward. It is a small-order key, so no transaction of version 2 or later names it.
+pub const REWARD_ADDRESS: Address = Address([0; 32]);
+/// The lane of a validator's owner that receives its rewards.
+pub const REWARD_LANE: Lane = Lane(MAX_LANE_COUNT - 1);
+
+/// Returns the receipt ID of reward `index` of `term`.
+pub fn compute_reward_id(chain_id: &ChainId, term: Term, index: usize) -> TransactionId {
+    TransactionId(hash_value(Domain::RewardId, &(chain_id, term)).0).to_receipt_id(index)
+}
 
 /// The outcome of an executed transaction. Every value except `SUCCESS`, known or not, means "not paid".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -6,7 +6,7 @@ use tilbury_history::{Churn, HistoryOptions};
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, SEATED_STAKE, derive_network_key};
 use tilbury_types::{
     Allocation, Amount, BlsPublicKey, ChainParameters, Endpoint, Genesis, NetworkKey, Stake, compute_allocations_hash,
-    to_version_2_allocations_hash, to_version_3_allocations_hash,
+    to_version_2_allocations_hash, to_version_3_allocations_hash, to_version_4_allocations_hash,
 };
 
 use super::{ClusterOptions, ProcessName, Regions, StakeDistribution};
@@ -180,8 +180,8 @@ impl ClusterPlan {
         let (mut genesis, allocations) = options.build_genesis(&nodes)?;
         genesis.parameters.genesis_time_ms =
             get_time_ms().saturating_sub(options.get_past_duration_ms(&genesis.parameters));
-        genesis.allocations_hash =
-            to_version_3_allocations_hash(&to_version_2_allocations_hash(&genesis.allocations_hash));
+        let version_3_hash = to_version_3_allocations_hash(&to_version_2_allocations_hash(&genesis.allocations_hash));
+        genesis.allocations_hash = to_version_4_allocations_hash(&version_3_hash);
         let block_transfer_count = u64::from(expected_rate) * options.slot_ms / 1000;
         let block_bytes = block_transfer_count * TRANSACTION_SIZE;
         let prefault_bytes = options.prefault_mib.unwrap_or(0) << 20;
@@ -196,10 +196,9 @@ impl ClusterPlan {
     /// Derives the allocations again. It costs a scalar multiplication for each of the first million accounts.
     pub(crate) fn derive_allocations(&self) -> Result<Vec<Allocation>> {
         let (genesis, allocations) = self.options.build_genesis(&self.nodes)?;
-        // The plan of an earlier release has a chain that started with protocol version 1 or 2.
-        let version_2_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
-        let hashes = [genesis.allocations_hash, version_2_hash, to_version_3_allocations_hash(&version_2_hash)];
-        ensure!(hashes.contains(&self.genesis.allocations_hash), "the plan's options do not match its genesis");
+        // The plan of an earlier release has a chain that started with an earlier protocol version.
+        let version = tilbury_ledger::find_first_version(&self.genesis, &genesis.allocations_hash, None);
+        ensure!(version.is_some(), "the plan's options do not match its genesis");
         Ok(allocations)
     }
 

@@ -1,6 +1,8 @@
 //! Execution of one block: operations, then transactions, then the staking steps that end a block.
 
+mod compound;
 mod preparation;
+mod rewards;
 mod transactions;
 
 use std::collections::BTreeMap;
@@ -22,7 +24,7 @@ pub struct ExecutedBlock {
     pub id: BlockId,
     /// Its header.
     pub header: Header,
-    /// One receipt per executed transaction, in execution order. Skipped transactions have none.
+    /// The receipts of the executed transactions in execution order, and then those of rewards. Skipped transactions have none.
     pub receipts: Receipts,
     /// The tree of `receipts`, whose root is the header's `receipts_root`.
     pub receipt_tree: MerkleTree,
@@ -62,10 +64,12 @@ pub(crate) fn execute_block(
     let CheckedBlock { block: Block { header, attestations, body, .. }, batches, .. } = checked;
     let (time_ms, rules) = (parent.chain.parameters.get_slot_start_ms(header.slot), header.get_rules());
     let runs = prepare_runs(batches, time_ms, rules);
-    let groups: Vec<_> = runs.iter().map(|run| &run.parties).collect();
+    let groups: Vec<_> =
+        runs.iter().flat_map(|run| std::iter::once(&run.parties).chain(&run.compound_parties)).collect();
     accounts.load_groups(&groups, |address, prefix| parent.governance.has_controls(address, prefix));
     let mut executor = Executor {
         batches,
+        chain_id: parent.chain.id,
         time_ms,
         accounts,
         replay: parent.replay.start_block(count_replay_keys(&runs)),
@@ -74,6 +78,7 @@ pub(crate) fn execute_block(
         staking: parent.staking.clone(),
         governance: parent.governance.clone(),
         action_counts: BTreeMap::new(),
+        receipts: Receipts::new(batches),
     };
     executor.staking.rules = rules;
     executor.governance.advance_caps(parent.get_time_ms(), time_ms);
@@ -81,13 +86,15 @@ pub(crate) fn execute_block(
     executor.governance.record_signal(proposer_key, header.extension_hash != Hash::ZERO);
     let applied_operations = body.operations.iter().filter(|operation| executor.apply_operation(operation));
     let applied_operations = applied_operations.cloned().collect();
-    let receipts = Receipts::new(batches, executor.execute_runs(&runs));
+    executor.execute_runs(&runs);
     drop(runs);
+    let rewards = executor.staking.settle_block(header, attestations, &mut executor.fee_pools, &executor.governance);
+    executor.pay_rewards(parent.staking.get_open_term(), rewards, rules.has_reward_receipts);
+
+    let Executor { accounts, replay, keys, fee_pools, mut staking, mut governance, receipts, .. } = executor;
     let receipt_tree = receipts.build_tree();
     let header = Header { receipts_root: receipt_tree.compute_root(), ..header.clone() };
-
-    let Executor { mut accounts, replay, keys, mut fee_pools, mut staking, mut governance, .. } = executor;
-    staking.finish_block(&header, attestations, &mut fee_pools, &mut accounts, &mut governance);
+    staking.advance_term(&header, &mut governance);
     let executed = ExecutedBlock {
         id: header.compute_id(),
         header: header.clone(),

@@ -1,10 +1,15 @@
 //! The part of executing a transaction that depends on no other one. It runs in parallel.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use tilbury_types::{Batch, PlainTransfer, ProtocolRules, is_single_use_salt};
+use tilbury_types::{
+    Action, Address, AssetId, Batch, Compound, Domain, IdempotencyKey, PlainTransfer, ProtocolRules, Transaction,
+    hash_fixed_messages, is_single_use_salt,
+};
 
+use crate::key_rules::EntryRequest;
 use crate::parallel::map_tasks;
 use crate::receipts::EntryPosition;
 use crate::state::accounts::AddressGroup;
@@ -13,12 +18,56 @@ use crate::state::replay::ReplayKey;
 /// Number of transactions from which consecutive batches form one task.
 const MIN_TASK_LENGTH: usize = 4096;
 
+/// The execution path of a transaction. A [`PlainTransfer`] is a copy, so that the sequential part of execution does not
+/// wait for the batches' memory.
+#[derive(Clone, Copy)]
+pub(super) enum PreparedAction {
+    PlainTransfer(PlainTransfer),
+    /// A plain transfer, with the index of its key in [`PreparedRun::key_requests`].
+    KeyedTransfer(u32, PlainTransfer),
+    /// An index in [`PreparedRun::compounds`].
+    Compound(u32),
+    /// Execution decodes the transaction.
+    Other,
+}
+
+/// A decoded compound transaction that is not a plain transfer.
+pub(super) struct PreparedCompound {
+    pub(super) transaction: Transaction,
+    /// The result of [`Compound::list_parties`].
+    pub(super) parties: Vec<Address>,
+    /// The key of each instruction.
+    pub(super) key_requests: Vec<Option<EntryRequest>>,
+    /// Its part of [`PreparedRun::compound_parties`]: `parties`, and then each leg's recipient or else the sender.
+    pub(super) address_range: Range<usize>,
+}
+
+impl PreparedCompound {
+    /// Appends the accounts that `transaction` changes to `addresses`.
+    fn new(transaction: Transaction, addresses: &mut Vec<Address>) -> Self {
+        let (compound, sender, start) = (get_compound(&transaction), transaction.body.sender, addresses.len());
+        let parties = compound.list_parties(&sender);
+        addresses.extend(&parties);
+        addresses.extend(compound.iterate_legs().map(|(_, leg)| leg.get_transfer().map_or(sender, |it| it.recipient)));
+        let key_requests = compound.instructions.iter().map(|it| EntryRequest::from_instruction(it, &sender)).collect();
+        Self { transaction, parties, key_requests, address_range: start..addresses.len() }
+    }
+
+    pub(super) fn get_compound(&self) -> &Compound {
+        get_compound(&self.transaction)
+    }
+}
+
+fn get_compound(transaction: &Transaction) -> &Compound {
+    let Action::Compound(compound) = &transaction.body.action else { unreachable!("the entry is a compound one") };
+    compound
+}
+
 /// A transaction within its validity window that names no small-order key.
 pub(super) struct PreparedEntry {
     pub(super) position: EntryPosition,
     pub(super) replay_key: ReplayKey,
-    /// A copy, so that the sequential part of execution does not wait for the batches' memory.
-    pub(super) plain_transfer: Option<PlainTransfer>,
+    pub(super) action: PreparedAction,
     /// The replay bucket of its salt, if that is single-use, for a sender without a signer set.
     pub(super) salt_second: Option<u64>,
 }
@@ -28,13 +77,17 @@ pub(super) struct PreparedRun {
     pub(super) entries: Vec<PreparedEntry>,
     /// The sender and the recipient of each entry. The recipient of any other action than a transfer is its sender.
     pub(super) parties: AddressGroup,
+    pub(super) key_requests: Vec<EntryRequest>,
+    pub(super) compounds: Vec<PreparedCompound>,
+    /// The accounts of `compounds`, if there are any.
+    pub(super) compound_parties: Option<AddressGroup>,
     /// The number of keys that the entries can add to each replay bucket.
     key_counts: BTreeMap<u64, usize>,
 }
 
 /// Prepares the transactions of a block with `rules` and the timestamp `time_ms`.
 pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, rules: ProtocolRules) -> Vec<PreparedRun> {
-    let (mut ranges, mut total_count) = (Vec::<(std::ops::Range<usize>, usize)>::new(), 0);
+    let (mut ranges, mut total_count) = (Vec::<(Range<usize>, usize)>::new(), 0);
     for (index, batch) in batches.iter().enumerate() {
         let count = batch.get_entries().len();
         match ranges.last_mut().filter(|(_, range_count)| *range_count < MIN_TASK_LENGTH) {
@@ -45,7 +98,8 @@ pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, rules: Protocol
     }
     map_tasks(ranges, total_count, |(range, count)| {
         let (mut entries, mut addresses) = (Vec::with_capacity(count), Vec::with_capacity(2 * count));
-        let mut key_counts = BTreeMap::new();
+        let (mut key_counts, mut keys) = (BTreeMap::new(), Vec::new());
+        let (mut compounds, mut compound_addresses) = (Vec::new(), Vec::new());
         for batch_index in range {
             for (entry_index, entry) in (0..).zip(batches[batch_index].get_entries()) {
                 if entry.check_window(time_ms).is_err() || (rules.skips_small_order_keys && entry.check_keys().is_err())
@@ -53,7 +107,8 @@ pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, rules: Protocol
                     continue;
                 }
                 let (sender, replay_key) = (entry.get_sender(), ReplayKey::from_entry(entry));
-                let has_single_use_salt = rules.has_single_use_salts && is_single_use_salt(entry.get_salt());
+                let has_single_use_salt =
+                    rules.has_single_use_salts && is_single_use_salt(entry.get_salt()) && !entry.is_compound();
                 let is_long_lived = rules.has_long_lived_salts && entry.is_offline();
                 let salt_second = has_single_use_salt.then(|| ReplayKey::get_salt_second(time_ms, is_long_lived));
                 *key_counts.entry(replay_key.expiry_second).or_default() += 1;
@@ -65,12 +120,37 @@ pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, rules: Protocol
                     }
                 }
                 addresses.extend([sender, entry.get_recipient().unwrap_or(sender)]);
-                let (position, plain_transfer) = ([batch_index as u16, entry_index], entry.get_plain_transfer());
-                entries.push(PreparedEntry { position, replay_key, plain_transfer, salt_second });
+                let action = match (entry.get_plain_transfer(), entry.get_plain_key()) {
+                    (Some(transfer), None) => PreparedAction::PlainTransfer(transfer),
+                    (Some(transfer), Some(key)) => {
+                        keys.push((sender, key, transfer.asset));
+                        PreparedAction::KeyedTransfer(keys.len() as u32 - 1, transfer)
+                    }
+                    (None, _) if entry.is_compound() => {
+                        compounds.push(PreparedCompound::new(entry.to_transaction(), &mut compound_addresses));
+                        PreparedAction::Compound(compounds.len() as u32 - 1)
+                    }
+                    (None, _) => PreparedAction::Other,
+                };
+                entries.push(PreparedEntry {
+                    position: [batch_index as u16, entry_index],
+                    replay_key,
+                    action,
+                    salt_second,
+                });
             }
         }
-        PreparedRun { entries, parties: AddressGroup::new(&addresses), key_counts }
+        let compound_parties = (!compounds.is_empty()).then(|| AddressGroup::new(&compound_addresses));
+        let (parties, key_requests) = (AddressGroup::new(&addresses), build_key_requests(&keys));
+        PreparedRun { entries, parties, key_requests, compounds, compound_parties, key_counts }
     })
+}
+
+/// Hashes the keys of plain transfers together. Each of `keys` has its owner and its asset.
+fn build_key_requests(keys: &[(Address, IdempotencyKey, AssetId)]) -> Vec<EntryRequest> {
+    let messages = keys.iter().map(|(owner, key, _)| key.id.to_message(owner));
+    let items = keys.iter().zip(hash_fixed_messages::<49>(Domain::KeyEntry, messages));
+    items.map(|(&(_, key, asset), digest)| EntryRequest { digest, asset, deadline_s: key.deadline_s }).collect()
 }
 
 /// Returns the number of keys that `runs` can add to each replay bucket.

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tilbury_types::{
-    Action, Address, Amount, Batch, PlainTransfer, ResultCode, Transaction, TransactionBody, Transfer,
+    Action, Address, Amount, Batch, ChainId, GovernanceRequest, PlainTransfer, ReceiptPrefix, ResultCode,
+    StakingAction, Transaction, TransactionBody,
 };
 
-use super::preparation::{PreparedEntry, PreparedRun};
+use super::preparation::{PreparedAction, PreparedEntry, PreparedRun};
+use crate::Receipts;
 use crate::error::check_condition;
 use crate::governance::{FeeTerms, Governance};
+use crate::key_rules::{EntryRequest, KEY_CODES, KeyChecker, to_upgrade_entry};
 use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
 use crate::receipts::{Outcome, get_entry};
 use crate::staking::{ActionContext, Staking};
@@ -20,6 +23,7 @@ use crate::state::replay::{ReplayKey, ReplayWriter};
 /// The state during the execution of a block.
 pub(super) struct Executor<'a> {
     pub(super) batches: &'a [Arc<Batch>],
+    pub(super) chain_id: ChainId,
     pub(super) time_ms: u64,
     pub(super) accounts: WorkingSet,
     pub(super) replay: ReplayWriter<'a>,
@@ -28,39 +32,104 @@ pub(super) struct Executor<'a> {
     pub(super) staking: Staking,
     pub(super) governance: Governance,
     pub(super) action_counts: BTreeMap<Address, usize>,
+    pub(super) receipts: Receipts,
 }
 
 impl Executor<'_> {
     /// Executes `runs`, whose parties are loaded.
-    pub(super) fn execute_runs(&mut self, runs: &[PreparedRun]) -> Vec<Outcome> {
-        let mut outcomes = Vec::with_capacity(runs.iter().map(|run| run.entries.len()).sum());
+    pub(super) fn execute_runs(&mut self, runs: &[PreparedRun]) {
         for run in runs {
             let indices = run.parties.list_indices();
+            let compound_indices = run.compound_parties.as_ref().map(|group| group.list_indices()).unwrap_or_default();
             for (entries, indices) in run.entries.chunks(WARM_GROUP_LENGTH).zip(indices.chunks(2 * WARM_GROUP_LENGTH)) {
                 warm_cache(indices.iter().map(|index| self.accounts[*index].is_controlled.into()));
                 warm_cache(entries.iter().map(|entry| self.replay.load_slot(&entry.replay_key)));
                 let items = entries.iter().zip(indices.as_chunks().0);
-                outcomes.extend(items.filter_map(|(entry, parties)| self.execute_transaction(entry, *parties)));
+                if !run.key_requests.is_empty() {
+                    warm_cache(items.clone().map(|(entry, [sender, _])| self.load_key_slots(run, entry, *sender)));
+                }
+                items.for_each(|(entry, parties)| self.execute_transaction(run, entry, *parties, &compound_indices));
             }
         }
-        outcomes
     }
 
-    /// Returns the outcome of `entry`, or `None` if it is skipped.
+    /// Reads the first memory that the key table needs for `entry`, if that is a keyed transfer.
     #[inline]
-    fn execute_transaction(&mut self, entry: &PreparedEntry, parties: [AccountIndex; 2]) -> Option<Outcome> {
+    fn load_key_slots(&self, run: &PreparedRun, entry: &PreparedEntry, sender: AccountIndex) -> u64 {
+        let PreparedAction::KeyedTransfer(index, _) = entry.action else { return 0 };
+        self.keys.load_slot(&run.key_requests[index as usize].get_entry())
+            ^ self.keys.load_slot(&to_upgrade_entry(&self.accounts[sender].get_account().address))
+    }
+
+    /// Executes `entry` and adds its receipts, unless it is skipped.
+    #[inline]
+    fn execute_transaction(
+        &mut self,
+        run: &PreparedRun,
+        entry: &PreparedEntry,
+        parties: [AccountIndex; 2],
+        compound_indices: &[AccountIndex],
+    ) {
         if self.replay.contains(&entry.replay_key) {
-            return None;
+            return;
         }
-        match entry.plain_transfer.filter(|_| !self.accounts[parties[0]].is_controlled) {
+        let outcome = match entry.action {
             // No decoded field is needed: the sender's own key has signed, and it has no signer set and no freeze.
-            Some(transfer) => {
+            PreparedAction::PlainTransfer(transfer) if !self.accounts[parties[0]].is_controlled => {
                 let terms = FeeTerms::for_transfer(transfer.asset);
                 self.charge_and_run(entry, parties[0], terms, |it, fee| {
-                    it.execute_transfer(transfer, parties, fee, terms)
+                    it.execute_transfer(transfer, parties, parties[0], fee, terms)
                 })
             }
-            None => self.execute_decoded(entry, parties),
+            PreparedAction::PlainTransfer(_) | PreparedAction::Other => self.execute_decoded(entry, parties),
+            PreparedAction::KeyedTransfer(index, transfer) => {
+                self.execute_keyed_transfer(entry, parties, transfer, &run.key_requests[index as usize])
+            }
+            PreparedAction::Compound(index) => {
+                let compound = &run.compounds[index as usize];
+                return self.execute_compound(entry, compound, &compound_indices[compound.address_range.clone()]);
+            }
+        };
+        if let Some(outcome) = outcome {
+            self.receipts.push_outcome(outcome);
+        }
+    }
+
+    /// Has the effect of [`Self::execute_compound`] for a plain transfer, without decoding or allocating.
+    #[inline]
+    fn execute_keyed_transfer(
+        &mut self,
+        entry: &PreparedEntry,
+        parties @ [sender, _]: [AccountIndex; 2],
+        transfer: PlainTransfer,
+        request: &EntryRequest,
+    ) -> Option<Outcome> {
+        if self.accounts[sender].is_controlled {
+            self.governance.check_controls(&get_entry(self.batches, entry.position).to_transaction()).ok()?;
+        }
+        let (terms, owner) = (FeeTerms::for_transfer(transfer.asset), self.accounts[sender].get_account().address);
+        let outcome = self.charge_and_run(entry, sender, terms, |it, fee| {
+            it.get_key_checker().check_request(request, None, &KEY_CODES)?;
+            it.use_key(request, &owner);
+            it.execute_transfer(transfer, parties, sender, fee, terms)
+        })?;
+        let key_prefix =
+            (!outcome.code.is_refusal()).then(|| ReceiptPrefix::from_digest(&self.chain_id, &request.digest));
+        Some(Outcome { key_prefix, ..outcome })
+    }
+
+    #[inline]
+    pub(super) fn get_key_checker(&self) -> KeyChecker<'_, KeyWriter> {
+        KeyChecker { keys: &self.keys, governance: &self.governance, time_ms: self.time_ms }
+    }
+
+    /// Records the accepted key `request` of `owner`.
+    #[inline]
+    pub(super) fn use_key(&mut self, request: &EntryRequest, owner: &Address) {
+        request.insert_entry(&mut self.keys);
+        let upgrade_entry = to_upgrade_entry(owner);
+        if !self.keys.contains(&upgrade_entry) {
+            self.keys.insert_permanent(&upgrade_entry);
         }
     }
 
@@ -107,23 +176,26 @@ impl Executor<'_> {
         self.replay.insert(&entry.replay_key);
         self.fee_pools[usize::from(terms.asset.0)].0 += fee.0;
         let (incoming_sequence, code) = (result.unwrap_or(0), result.err().unwrap_or(ResultCode::SUCCESS));
-        Some(Outcome { position: entry.position, outgoing_sequence, incoming_sequence, fee, code })
+        Some(Outcome { position: entry.position, outgoing_sequence, incoming_sequence, fee, code, key_prefix: None })
     }
 
     /// Returns the key that marks the single-use salt of `entry` as used, unless it is used already.
     fn check_salt(&self, entry: &PreparedEntry, expiry_second: u64) -> Result<ReplayKey, ResultCode> {
         let entry = get_entry(self.batches, entry.position);
+        // A payer that relies on salts cannot recognize the receipts of keys, and would pay their rows again.
+        check_condition(!self.keys.contains(&to_upgrade_entry(&entry.get_sender())), ResultCode::UPGRADE_REQUIRED)?;
         let new_key = ReplayKey::from_salt(&entry.get_sender(), entry.get_salt(), expiry_second);
         let is_used = new_key.iterate_salt_buckets(self.time_ms).any(|key| self.replay.contains(&key));
         check_condition(!is_used, ResultCode::SALT_USED).map(|()| new_key)
     }
 
-    /// Returns the incoming sequence number. A transfer that creates an account adds its price to `fee`.
+    /// Returns the incoming sequence number. If the transfer creates an account, `fee_payer` pays its price, which `fee` gains.
     #[inline]
-    fn execute_transfer(
+    pub(super) fn execute_transfer(
         &mut self,
         PlainTransfer { lane, asset, amount }: PlainTransfer,
         [sender, recipient]: [AccountIndex; 2],
+        fee_payer: AccountIndex,
         fee: &mut Amount,
         terms: FeeTerms,
     ) -> Result<u64, ResultCode> {
@@ -133,8 +205,11 @@ impl Executor<'_> {
         check_condition(!is_frozen, ResultCode::RECIPIENT_FROZEN)?;
         let price = if working.is_new() { self.governance.get_account_price(asset) } else { Amount(0) };
         check_condition(fee.0.saturating_add(price.0) <= terms.max_fee.0, ResultCode::FEE_ABOVE_MAXIMUM)?;
-        let total = amount.checked_add(price).ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
-        self.accounts[sender].modify_account().debit(asset, total).ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
+        self.accounts[sender].modify_account().debit(asset, amount).ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
+        if price.0 > 0 && self.accounts[fee_payer].modify_account().debit(asset, price).is_none() {
+            self.accounts[sender].modify_account().credit(asset, amount);
+            return Err(ResultCode::INSUFFICIENT_FUNDS);
+        }
         fee.0 += price.0;
         let recipient = self.accounts[recipient].modify_account();
         recipient.credit(asset, amount);
@@ -148,26 +223,32 @@ impl Executor<'_> {
         fee: &mut Amount,
         terms: FeeTerms,
     ) -> Result<u64, ResultCode> {
-        let (sender, governance) = (self.accounts[parties[0]].modify_account(), &mut self.governance);
-        match *action {
-            Action::Transfer(Transfer { lane, asset, amount, .. }) => {
-                self.execute_transfer(PlainTransfer { lane, asset, amount }, parties, fee, terms)
-            }
-            Action::Compound(_) => unreachable!("no block up to LATEST_PROTOCOL_VERSION has a compound transaction"),
-            Action::Staking(ref action) => {
-                let context =
-                    ActionContext { sender, governance, time_ms: self.time_ms, action_counts: &mut self.action_counts };
-                self.staking.execute_action(action, context).map(|()| 0)
-            }
-            Action::Governance(ref request) => {
-                let (open_term, has_candidate) =
-                    (self.staking.get_open_term(), |owner: &_| self.staking.has_candidate(owner));
-                let restricted_address =
-                    governance.execute_action(&request.action, sender, open_term, self.time_ms, has_candidate)?;
-                self.fee_pools.resize(governance.state.assets.len(), Amount(0));
-                restricted_address.inspect(|address| self.accounts.load_account(address).is_controlled = true);
-                Ok(0)
-            }
+        match action {
+            Action::Transfer(transfer) => self.execute_transfer(transfer.into(), parties, parties[0], fee, terms),
+            Action::Staking(action) => self.execute_staking(parties[0], action).map(|()| 0),
+            Action::Governance(request) => self.execute_governance(parties[0], request).map(|()| 0),
+            Action::Compound(_) => unreachable!("preparation gives a compound transaction another path"),
         }
+    }
+
+    pub(super) fn execute_staking(&mut self, owner: AccountIndex, action: &StakingAction) -> Result<(), ResultCode> {
+        let (sender, governance) = (self.accounts[owner].modify_account(), &mut self.governance);
+        let context =
+            ActionContext { sender, governance, time_ms: self.time_ms, action_counts: &mut self.action_counts };
+        self.staking.execute_action(action, context)
+    }
+
+    pub(super) fn execute_governance(
+        &mut self,
+        owner: AccountIndex,
+        request: &GovernanceRequest,
+    ) -> Result<(), ResultCode> {
+        let (sender, open_term) = (self.accounts[owner].modify_account(), self.staking.get_open_term());
+        let has_candidate = |owner: &_| self.staking.has_candidate(owner);
+        let restricted_address =
+            self.governance.execute_action(&request.action, sender, open_term, self.time_ms, has_candidate)?;
+        self.fee_pools.resize(self.governance.state.assets.len(), Amount(0));
+        restricted_address.inspect(|address| self.accounts.load_account(address).is_controlled = true);
+        Ok(())
     }
 }

@@ -1,6 +1,9 @@
 //! Whether a state lets a transaction execute, and at which fee. Execution and admission share these rules.
 
-use tilbury_types::{Action, Address, Amount, AssetId, GovernanceAction, SkipReason, Transaction, TransactionBody};
+use tilbury_types::{
+    Action, Address, Amount, AssetId, Compound, GovernanceAction, GovernanceRequest, Leg, SkipReason, Transaction,
+    TransactionBody,
+};
 
 use super::Governance;
 use crate::account::Account;
@@ -11,7 +14,8 @@ pub(crate) struct FeeTerms {
     pub(crate) asset: AssetId,
     pub(crate) max_fee: Amount,
     /// Whether the transaction occupies memory for long, whichever accounts exist.
-    has_surcharge: bool,
+    pub(super) has_surcharge: bool,
+    /// Whether the issuer of `asset` pays nothing.
     is_governance: bool,
 }
 
@@ -21,45 +25,85 @@ impl FeeTerms {
         Self { asset, max_fee: Amount(u64::MAX), has_surcharge: false, is_governance: false }
     }
 
-    pub(crate) fn from_body(body: &TransactionBody) -> Self {
-        let mut terms = Self::for_transfer(body.action.get_fee_asset());
-        if let Action::Governance(request) = &body.action {
-            terms.is_governance = true;
-            terms.has_surcharge = matches!(request.action, GovernanceAction::SetSigners(_));
+    fn for_governance(request: &GovernanceRequest) -> Self {
+        let has_surcharge = matches!(request.action, GovernanceAction::SetSigners(_));
+        Self { has_surcharge, is_governance: true, ..Self::for_transfer(request.fee_asset) }
+    }
+
+    /// Returns the terms of the sum of the fees of `compound` in `asset`.
+    pub(crate) fn for_compound(compound: &Compound, asset: AssetId) -> Self {
+        let terms = Self::for_transfer(asset);
+        Self { max_fee: compound.get_max_fee(asset).unwrap_or(terms.max_fee), ..terms }
+    }
+
+    pub(crate) fn from_leg(leg: &Leg) -> Self {
+        let terms = Self::for_transfer(leg.get_fee_asset());
+        match leg {
+            Leg::Transfer(_) | Leg::PayInvoice { .. } | Leg::Staking(_) => terms,
+            Leg::Governance(request) => Self::for_governance(request),
+            Leg::Cancel { .. } | Leg::SetKeyQuota { .. } => Self { is_governance: true, ..terms },
         }
+    }
+
+    /// Returns the terms of a transaction that is not a compound one.
+    pub(crate) fn from_body(body: &TransactionBody) -> Self {
+        let mut terms = match &body.action {
+            Action::Governance(request) => Self::for_governance(request),
+            action => Self::for_transfer(action.get_fee_asset()),
+        };
         if let Some(max_fee) = body.offline_max_fee {
             (terms.max_fee, terms.has_surcharge) = (max_fee, true);
         }
         terms
     }
+
+    /// Returns `fee` if it is within the maximum and the balance of `sender`.
+    #[inline]
+    pub(super) fn check_fee(self, fee: Amount, sender: &Account) -> Result<Amount, SkipReason> {
+        if fee > self.max_fee {
+            return Err(SkipReason::FeeAboveMaximum { fee, max_fee: self.max_fee });
+        }
+        let balance = sender.get_balance(self.asset);
+        if balance < fee { Err(SkipReason::BalanceBelowFee { balance, fee }) } else { Ok(fee) }
+    }
 }
 
 impl Governance {
-    /// Checks that the keys of `transaction` authorize its sender's account, and that no freeze stops it.
+    /// Checks that the keys of `transaction`, which has one action, authorize its sender's account, and that no freeze stops it.
     pub(crate) fn check_controls(&self, transaction: &Transaction) -> Result<(), SkipReason> {
         let (sender, terms) = (&transaction.body.sender, FeeTerms::from_body(&transaction.body));
-        let controls = self.get_controls(sender);
-        let (threshold, signer_keys) = match controls.and_then(|controls| controls.signers.as_ref()) {
-            Some(signers) => (signers.threshold, &signers.keys[..]),
-            None => (1, std::slice::from_ref(sender)),
-        };
-        if let Some((key, _)) = transaction.iterate_signatures().find(|(key, _)| !signer_keys.contains(key)) {
+        self.check_signers(transaction, std::slice::from_ref(sender))?;
+        if self.is_stopped_by_freeze(terms, sender) { Err(SkipReason::SenderFrozen(terms.asset)) } else { Ok(()) }
+    }
+
+    /// Checks that each key of `transaction` is a signer of one of `parties`, and that each party has its threshold.
+    pub(super) fn check_signers(&self, transaction: &Transaction, parties: &[Address]) -> Result<(), SkipReason> {
+        let signer_sets = Vec::from_iter(parties.iter().map(|party| {
+            match self.get_controls(party).and_then(|controls| controls.signers.as_ref()) {
+                Some(signers) => (signers.threshold, &signers.keys[..]),
+                None => (1, std::slice::from_ref(party)),
+            }
+        }));
+        let iterate_keys = || transaction.iterate_signatures().map(|(key, _)| key);
+        if let Some(key) = iterate_keys().find(|key| !signer_sets.iter().any(|(_, signers)| signers.contains(key))) {
             return Err(SkipReason::UnknownSigner(*key));
         }
-        let signature_count = transaction.iterate_signatures().count();
-        if signature_count < threshold.into() {
-            return Err(SkipReason::TooFewSignatures { signature_count, threshold });
-        }
-        if controls.is_some_and(|controls| controls.frozen_assets.contains(&terms.asset))
-            && !self.is_free(terms, sender)
-        {
-            return Err(SkipReason::SenderFrozen(terms.asset));
-        }
-        Ok(())
+        parties.iter().zip(signer_sets).try_for_each(|(party, (threshold, signers))| {
+            match iterate_keys().filter(|key| signers.contains(key)).count() {
+                count if count >= threshold.into() => Ok(()),
+                _ if *party != transaction.body.sender => Err(SkipReason::OwnerNotAuthorized(*party)),
+                signature_count => Err(SkipReason::TooFewSignatures { signature_count, threshold }),
+            }
+        })
+    }
+
+    /// Returns whether a freeze of `address` stops its action with `terms`.
+    pub(crate) fn is_stopped_by_freeze(&self, terms: FeeTerms, address: &Address) -> bool {
+        self.is_frozen(address, terms.asset) && !self.is_free(terms, address)
     }
 
     /// An issuer governs without a balance, so that it can mint the first units, and no fee or freeze locks it out.
-    fn is_free(&self, terms: FeeTerms, sender: &Address) -> bool {
+    pub(super) fn is_free(&self, terms: FeeTerms, sender: &Address) -> bool {
         terms.is_governance && self.is_issuer(terms.asset, sender)
     }
 
@@ -76,11 +120,7 @@ impl Governance {
             return Ok(Amount(0));
         }
         let surcharge = if terms.has_surcharge || is_new_account { fees.account_price.0 } else { 0 };
-        let (fee, balance) = (Amount(fees.fee.0.saturating_add(surcharge)), sender.get_balance(terms.asset));
-        if fee > terms.max_fee {
-            return Err(SkipReason::FeeAboveMaximum { fee, max_fee: terms.max_fee });
-        }
-        if balance < fee { Err(SkipReason::BalanceBelowFee { balance, fee }) } else { Ok(fee) }
+        terms.check_fee(Amount(fees.fee.0.saturating_add(surcharge)), sender)
     }
 
     /// Returns the account price of `asset`, which exists.
@@ -89,6 +129,10 @@ impl Governance {
     }
 
     pub(crate) fn is_frozen(&self, address: &Address, asset: AssetId) -> bool {
-        self.get_controls(address).is_some_and(|controls| controls.frozen_assets.contains(&asset))
+        self.list_frozen_assets(address).contains(&asset)
+    }
+
+    pub(super) fn list_frozen_assets(&self, address: &Address) -> &[AssetId] {
+        self.get_controls(address).map_or(&[], |controls| &controls.frozen_assets)
     }
 }

@@ -4,7 +4,9 @@
 
 mod actions;
 mod charges;
+mod compound_charges;
 mod fee_caps;
+mod key_quotas;
 mod versions;
 
 use std::sync::Arc;
@@ -12,7 +14,9 @@ use std::sync::Arc;
 use tilbury_types::{Address, Amount, BlsPublicKey, Genesis, GovernanceState, PROTOCOL_VERSION_2, ProtocolRules};
 
 pub(crate) use self::charges::FeeTerms;
+pub(crate) use self::compound_charges::CompoundFees;
 pub(crate) use self::fee_caps::FeeCaps;
+pub(crate) use self::key_quotas::KeyQuotas;
 use crate::state::accounts::PathPrefix;
 use crate::state::tree::Tree;
 use crate::{AccountControls, CarriedState, LedgerError};
@@ -28,6 +32,7 @@ pub(crate) struct Governance {
     /// The vote keys whose latest block signalled the scheduled version, in ascending order.
     pub(crate) signalling_keys: Vec<BlsPublicKey>,
     pub(crate) fee_caps: FeeCaps,
+    pub(crate) key_quotas: KeyQuotas,
 }
 
 impl Governance {
@@ -52,6 +57,7 @@ impl Governance {
             controls: Tree::default(),
             signalling_keys: Vec::new(),
             fee_caps: FeeCaps::new(),
+            key_quotas: KeyQuotas::default(),
         }
     }
 
@@ -60,6 +66,7 @@ impl Governance {
             return Err(LedgerError::AccountPriceCount(carried.account_prices.len()));
         }
         self.modify_state().account_prices.clone_from(&carried.account_prices);
+        self.key_quotas.clone_from(&carried.key_state.quotas);
         carried.controls.iter().for_each(|controls| self.controls.insert(Arc::new(controls.clone())));
         Ok(())
     }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::{Amount, AssetId, Attestation, Checkpoint, Header, Height, SeatIndex, Term, ValidatorSet};
+use tilbury_types::{
+    Allocation, Amount, AssetId, Attestation, Checkpoint, Header, Height, SeatIndex, Term, ValidatorSet,
+};
 
 use super::Staking;
 use super::election::{Contender, Election, Incumbent};
 use super::records::TermRecord;
 use crate::governance::Governance;
-use crate::state::accounts::WorkingSet;
 
 /// What the chain has recorded about the open term.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,15 +34,14 @@ impl OpenTerm {
 }
 
 impl Staking {
-    /// Ends the block of `header`, whose proposer is a seat of the open term.
-    pub(crate) fn finish_block(
+    /// Ends the block of `header`, whose proposer is a seat of the open term, and returns the rewards that are due.
+    pub(crate) fn settle_block(
         &mut self,
         header: &Header,
         attestations: &[Attestation],
         fee_pools: &mut [Amount],
-        accounts: &mut WorkingSet,
-        governance: &mut Governance,
-    ) {
+        governance: &Governance,
+    ) -> Vec<Allocation> {
         let parameters = self.chain.parameters;
         self.open_term.has_proposed[usize::from(header.proposer.0)] = true;
         for attestation in attestations {
@@ -50,8 +50,16 @@ impl Staking {
         if parameters.get_elected_term(header.height.next()) > self.elected_term {
             self.run_election(governance, parameters.get_slot_start_ms(header.slot));
         }
-        if header.height == parameters.get_last_height(self.open_term.term) {
-            self.distribute_fees(fee_pools, accounts);
+        if self.is_last_block(header) { self.distribute_fees(fee_pools) } else { Vec::new() }
+    }
+
+    fn is_last_block(&self, header: &Header) -> bool {
+        header.height == self.chain.parameters.get_last_height(self.open_term.term)
+    }
+
+    /// Opens the next term if `header`, which has its receipts root, is the last of the open one.
+    pub(crate) fn advance_term(&mut self, header: &Header, governance: &mut Governance) {
+        if self.is_last_block(header) {
             governance.finish_term(&self.validator_set, self.elected_term, &self.elected_set, |vote_key| {
                 self.is_key_electable(vote_key)
             });
@@ -83,22 +91,23 @@ impl Staking {
         }
     }
 
-    /// Pays each pool to the seats' owners in proportion to their attestation counts. Remainders stay in the pool.
-    fn distribute_fees(&self, fee_pools: &mut [Amount], accounts: &mut WorkingSet) {
+    /// Divides each pool among the seats' owners in proportion to their attestation counts. Remainders stay in the pool.
+    fn distribute_fees(&self, fee_pools: &mut [Amount]) -> Vec<Allocation> {
         let counts = &self.open_term.attestation_counts;
         let total_count: u128 = counts.iter().copied().map(u128::from).sum();
         if total_count == 0 {
-            return;
+            return Vec::new();
         }
-        let owners = self.get_owners(&self.validator_set);
+        let (owners, mut rewards) = (self.get_owners(&self.validator_set), Vec::new());
         for (asset, pool) in (0..=u16::MAX).map(AssetId).zip(fee_pools) {
             let distributable = u128::from(pool.0);
             for (owner, count) in owners.iter().zip(counts) {
                 let share = (distributable * u128::from(*count) / total_count) as u64;
                 pool.0 -= share;
-                accounts.credit(*owner, asset, Amount(share));
+                rewards.extend((share > 0).then_some(Allocation { address: *owner, asset, amount: Amount(share) }));
             }
         }
+        rewards
     }
 
     fn run_election(&mut self, governance: &Governance, time_ms: u64) {

@@ -6,11 +6,10 @@ use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::StatePath;
 use tilbury_types::{
     AccountRecord, Address, Amount, BatchEntry, BlsPublicKey, Endpoint, FinalityProof, FinalizedTip, GovernancePath,
-    GovernanceState, Header, LagState, Operation, STAKING_ASSET, SkipReason, ValidatorSet,
+    GovernanceState, Header, LagState, Operation, STAKING_ASSET, ValidatorSet,
 };
 
 use crate::account::Account;
-use crate::governance::FeeTerms;
 use crate::state::State;
 use crate::state::accounts::PathPrefix;
 use crate::state::replay::ReplayKey;
@@ -133,31 +132,6 @@ impl FinalizedState {
             governance: GovernanceState::clone(&extension.governance),
         };
         Some((header.clone(), path))
-    }
-
-    /// Returns the fee that a child of the finalized block would charge for `entry`, without the price of a recipient's
-    /// new account, and the sender's balance in the fee asset. It checks no signature, expiry or earlier execution.
-    ///
-    /// # Errors
-    /// Returns the reason why that block would skip the transaction.
-    pub fn quote_fee(&self, entry: &BatchEntry) -> Result<(Amount, Amount), SkipReason> {
-        let (required, current) = (entry.get_min_version(), self.state.get_child_version());
-        if required > current {
-            return Err(SkipReason::NeedsVersion { required, current });
-        }
-        let (address, governance) = (entry.get_sender(), &self.state.governance);
-        let prefix = PathPrefix::from_address(&address);
-        let terms = match entry.get_plain_transfer().filter(|_| !governance.has_controls(&address, prefix)) {
-            Some(transfer) => FeeTerms::for_transfer(transfer.asset),
-            None => {
-                let transaction = entry.to_transaction();
-                governance.check_controls(&transaction)?;
-                FeeTerms::from_body(&transaction.body)
-            }
-        };
-        let (account, empty_account) = (self.state.accounts.find_account(&address, prefix), Account::new(address));
-        let sender = account.as_ref().unwrap_or(&empty_account);
-        Ok((governance.compute_fee(terms, sender, account.is_none())?, sender.get_balance(terms.asset)))
     }
 
     /// Returns the staking state after the finalized block.

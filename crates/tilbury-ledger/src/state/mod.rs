@@ -1,11 +1,11 @@
 //! The state after a block, and its commitment.
 
 pub(crate) mod accounts;
+mod admission;
 pub(crate) mod branches;
 mod entry_set;
 pub(crate) mod finalized;
 pub(crate) mod index_table;
-#[allow(dead_code, reason = "only protocol version 4 adds keys")]
 pub(crate) mod key_table;
 pub(crate) mod replay;
 pub(crate) mod snapshot;
@@ -24,7 +24,7 @@ use tilbury_types::{
 
 use crate::StakingView;
 use crate::chain::Chain;
-use crate::governance::{FeeCaps, Governance};
+use crate::governance::{FeeCaps, Governance, KeyQuotas};
 use crate::staking::{Staking, StakingSummary};
 use crate::state::accounts::AccountsVersion;
 use crate::state::key_table::KeyTable;
@@ -48,18 +48,28 @@ pub(crate) struct Version2Summary {
     pub(crate) controls: TreeDigest,
     pub(crate) signalling_keys: Vec<BlsPublicKey>,
     pub(crate) governance: Arc<GovernanceState>,
-    /// Only a version 3 state can have any. The hash and the snapshot omit an empty list.
+    /// A version 2 state has none. Before version 4, the hash and the snapshot omit an empty list.
     #[borsh(skip)]
     pub(crate) fee_caps: FeeCaps,
+    #[borsh(skip)]
+    pub(crate) keys: Option<KeySummary>,
+}
+
+/// What protocol version 4 adds.
+#[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct KeySummary {
+    pub(crate) quotas: KeyQuotas,
+    pub(crate) table_hash: Hash,
 }
 
 impl SystemSummary {
     /// Returns the hash of both summaries without the governance state.
     pub(crate) fn compute_summary_hash(&self, extension: &Version2Summary) -> Hash {
         let summaries = (self, extension.lag_state, extension.controls, &extension.signalling_keys);
-        match extension.fee_caps.is_empty() {
-            true => hash_value(Domain::SystemState, &summaries),
-            false => hash_value(Domain::SystemState, &(summaries, &extension.fee_caps)),
+        match &extension.keys {
+            None if extension.fee_caps.is_empty() => hash_value(Domain::SystemState, &summaries),
+            None => hash_value(Domain::SystemState, &(summaries, &extension.fee_caps)),
+            Some(keys) => hash_value(Domain::SystemState, &(summaries, &extension.fee_caps, keys)),
         }
     }
 
@@ -127,6 +137,10 @@ impl State {
             signalling_keys: self.governance.signalling_keys.clone(),
             governance: Arc::clone(&self.governance.state),
             fee_caps: self.governance.fee_caps.clone(),
+            keys: self.governance.get_rules().has_compound_transactions.then(|| KeySummary {
+                quotas: self.governance.key_quotas.clone(),
+                table_hash: self.keys.compute_hash(),
+            }),
         })
     }
 

@@ -68,12 +68,16 @@ impl Snapshot {
     pub fn write_to(&self, writer: impl Write) -> io::Result<()> {
         let ProvableState { header, state } = &*self.provable;
         let writer = &mut BufWriter::with_capacity(BUFFER_SIZE, writer);
-        let fee_caps = Some(&state.governance.fee_caps).filter(|caps| !caps.is_empty());
-        let format_version = 1 + u16::from(state.lag_state.is_some()) + u16::from(fee_caps.is_some());
+        let extension = state.build_version_2_summary();
+        let keys = extension.as_ref().and_then(|extension| extension.keys.as_ref());
+        let fee_caps = Some(&state.governance.fee_caps).filter(|caps| !caps.is_empty() || keys.is_some());
+        let format_version =
+            1 + u16::from(extension.is_some()) + u16::from(fee_caps.is_some()) + u16::from(keys.is_some());
         (format_version, header, &state.header, &state.history).serialize(writer)?;
         (state.accounts.get_digest().root, state.build_summary()).serialize(writer)?;
-        state.build_version_2_summary().map_or(Ok(()), |summary| summary.serialize(writer))?;
+        extension.as_ref().map_or(Ok(()), |summary| summary.serialize(writer))?;
         fee_caps.map_or(Ok(()), |caps| caps.serialize(writer))?;
+        keys.map_or(Ok(()), |keys| keys.serialize(writer))?;
         state.staking.write_snapshot(writer)?;
         write_tree(&state.governance.controls, writer)?;
         let (accounts, account_count) = (state.accounts.iterate_accounts(), state.accounts.get_digest().leaf_count);
@@ -84,6 +88,7 @@ impl Snapshot {
             writer,
         )?;
         state.replay.write_snapshot(writer)?;
+        keys.map_or(Ok(()), |_| state.keys.write_snapshot(writer))?;
         writer.flush()
     }
 }
@@ -120,8 +125,10 @@ pub(crate) fn read_snapshot(
     let mut extension: Option<Version2Summary> = (format_version >= 2).then(|| read_value(reader)).transpose()?;
     if let Some(extension) = extension.as_mut().filter(|_| format_version >= 3) {
         extension.fee_caps = read_value(reader)?;
-        check_section("summary", !extension.fee_caps.is_empty())?;
+        extension.keys = (format_version >= 4).then(|| read_value(reader)).transpose()?;
+        check_section("summary", !extension.fee_caps.is_empty() || extension.keys.is_some())?;
     }
+    let key_table_hash = extension.as_ref().and_then(|extension| extension.keys.as_ref()).map(|keys| keys.table_hash);
     let system_hash = summary.compute_system_hash(extension.as_ref());
     let lag_state = extension.as_ref().map(|extension| extension.lag_state);
     check_section("summary", hash_state_root(&accounts_root, &system_hash) == trusted.state_root)?;
@@ -130,11 +137,12 @@ pub(crate) fn read_snapshot(
     let staking =
         Staking::read_snapshot(Arc::clone(&chain), summary.staking, ProtocolRules::for_version(version), reader)?;
     let governance = match extension {
-        Some(Version2Summary { controls, signalling_keys, governance, fee_caps, .. }) => Governance {
+        Some(Version2Summary { controls, signalling_keys, governance, fee_caps, keys, .. }) => Governance {
             state: governance,
             controls: read_tree("account controls", controls, reader)?,
             signalling_keys,
             fee_caps,
+            key_quotas: keys.map(|keys| keys.quotas).unwrap_or_default(),
         },
         None => Governance::from_genesis(genesis, PROTOCOL_VERSION_1),
     };
@@ -144,7 +152,10 @@ pub(crate) fn read_snapshot(
     let store = sink.store;
 
     let replay = ReplayWindow::read_snapshot(&summary.replay_buckets, keeps_accounts, reader)?;
-    let keys = KeyTable::default();
+    let keys = key_table_hash
+        .map(|hash| KeyTable::read_snapshot(&hash, keeps_accounts, reader))
+        .transpose()?
+        .unwrap_or_default();
     if reader.read(&mut [0])? != 0 {
         return Err(SnapshotError::TrailingBytes);
     }

@@ -11,9 +11,9 @@ use crate::account::Account;
 use crate::state::accounts::{AccountStore, PathPrefix};
 use crate::state::tree::{Leaf, Located, Tree, TreeDigest};
 
-/// Format 2 adds a second summary and the account controls, and format 3 the fee caps. A state is written in the lowest
-/// format that holds it.
-pub(crate) const MAX_SNAPSHOT_FORMAT_VERSION: u16 = 3;
+/// Format 2 adds a second summary and the account controls, format 3 the fee caps, and format 4 the key table. A state
+/// is written in the lowest format that holds it.
+pub(crate) const MAX_SNAPSHOT_FORMAT_VERSION: u16 = 4;
 /// Maximum encoded size of a summary, a validator set or a proof.
 const MAX_VALUE_SIZE: u64 = 1 << 17;
 /// Maximum encoded size of a leaf. An account with 256 assets and 256 lanes has 5,169 bytes.

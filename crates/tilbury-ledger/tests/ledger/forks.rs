@@ -14,6 +14,7 @@ use tilbury_types::{
 };
 
 use crate::test_chain::{StoredBlock, TestChain, build_transfer, describe_network, get_owner};
+use crate::version_4::generator::Generator;
 
 const ACCOUNT_COUNT: usize = 8;
 
@@ -48,6 +49,10 @@ impl Workload {
             let expiry_ms = chain.get_next_time_ms() + random.random_range(0..8000);
             let body = TransactionBody::new(&chain.chain_id, sender, salt, expiry_ms, action);
             transactions.push(Transaction { body, authorization: Authorization::Ed25519(Ed25519Signature::ZERO) });
+        }
+        for _ in 0..if chain.get_governance().protocol_version == 4 { length } else { 0 } {
+            let mut generator = Generator { random, chain, addresses: &self.addresses };
+            transactions.push(generator.generate_transaction(&self.sent));
         }
         let mut operations = chain.sign_due_checkpoints();
         operations.extend(random.random_ratio(1, 15).then(|| chain.sign_double_proposal(random.random_range(0..3))));
@@ -95,13 +100,13 @@ fn execute_tip(ledger: &mut Ledger, chain: &TestChain, random: &mut StdRng) {
     }
 }
 
-fn check_forks(seed: u64, keyless_account_count: usize, max_block_length: usize, step_count: usize) {
+fn check_forks(version: u16, seed: u64, keyless_account_count: usize, max_block_length: usize, step_count: usize) {
     let mut builder = describe_network(6, 3);
     (builder.account_count, builder.keyless_account_count) = (ACCOUNT_COUNT, keyless_account_count);
-    let base = if seed.is_multiple_of(2) {
-        TestChain::from_version_2_builder(&builder)
-    } else {
-        TestChain::from_builder(&builder)
+    let base = match version {
+        1 => TestChain::from_builder(&builder),
+        2 => TestChain::from_version_2_builder(&builder),
+        _ => TestChain::from_version_4_builder(&builder),
     };
     let keyed = (0..ACCOUNT_COUNT).map(|index| derive_account_key(index).get_address());
     let addresses: Vec<_> =
@@ -161,11 +166,18 @@ fn check_forks(seed: u64, keyless_account_count: usize, max_block_length: usize,
 #[test]
 fn small_forks_give_the_results_of_single_branches() {
     for seed in 0..6 {
-        check_forks(seed, [0, 30, 1500][seed as usize % 3], 40, 90);
+        check_forks(2 - seed as u16 % 2, seed, [0, 30, 1500][seed as usize % 3], 40, 90);
     }
 }
 
 #[test]
 fn forks_of_blocks_that_execute_in_parallel_give_the_results_of_single_branches() {
-    check_forks(8, 17_000, 14_000, 14);
+    check_forks(2, 8, 17_000, 14_000, 14);
+}
+
+#[test]
+fn forks_with_keys_and_invoices_give_the_results_of_single_branches() {
+    for seed in 0..4 {
+        check_forks(4, seed, [0, 30][seed as usize % 2], 40, 60);
+    }
 }

@@ -26,8 +26,8 @@ fn allocations_file_round_trips_and_rejects_damage() {
     }
     bytes.push(0);
     assert_eq!(InitialState::read_from(&bytes[..]), Err(AllocationsError::TrailingBytes));
-    bytes[0] = 3;
-    assert_eq!(InitialState::read_from(&bytes[..]), Err(AllocationsError::FormatVersion(3)));
+    bytes[0] = 4;
+    assert_eq!(InitialState::read_from(&bytes[..]), Err(AllocationsError::FormatVersion(4)));
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn execute_as_authority(chain: &mut TestChain, actions: impl IntoIterator<Item =
 }
 
 /// Asserts that the final state names `reason` for `transaction`, and that a block skips it.
-fn assert_skipped(chain: &mut TestChain, transaction: Transaction, reason: SkipReason) {
+pub(crate) fn assert_skipped(chain: &mut TestChain, transaction: Transaction, reason: SkipReason) {
     let entry = BatchEntry::new(&chain.chain_id, transaction.clone()).unwrap();
     assert_eq!(chain.ledger.get_finalized_state().quote_fee(&entry), Err(reason));
     assert_eq!(chain.execute_transactions(&[transaction]), []);

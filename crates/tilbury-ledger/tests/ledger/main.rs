@@ -15,4 +15,5 @@ mod transfers;
 mod vectors;
 mod version_2;
 mod version_3;
+mod version_4;
 mod version_switch;

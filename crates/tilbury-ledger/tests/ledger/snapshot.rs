@@ -1,9 +1,10 @@
 //! Snapshots.
 
 use tilbury_ledger::{Ledger, Snapshot, SnapshotError};
-use tilbury_types::{Amount, Height, MAX_LANE_COUNT, Stake, StakingAction};
+use tilbury_types::{Amount, AssetId, Height, MAX_LANE_COUNT, Stake, StakingAction};
 
 use crate::test_chain::{ACCOUNT_BALANCE, TestChain, build_transfer, describe_network, get_address};
+use crate::version_4::{DAY_S, build_invoice, build_key};
 
 /// Returns a small chain in which every section of a snapshot has content.
 fn build_chain() -> TestChain {
@@ -60,7 +61,20 @@ fn later_blocks_do_not_change_a_snapshot() {
 
 #[test]
 fn rejects_every_changed_byte_and_truncation() {
-    let chain = build_chain();
+    assert_rejects_damage(build_chain());
+}
+
+#[test]
+fn rejects_every_changed_byte_and_truncation_with_a_key_table() {
+    let mut chain = TestChain::from_version_4_builder(&describe_network(2, 0));
+    chain.set_key_quota(AssetId(0), Some(7));
+    chain.execute_legs(0, build_key(1, DAY_S), &[build_invoice(1, 5, 100)]);
+    chain.advance_to(16);
+    assert!(load_snapshot(&chain, &chain.write_snapshot()).is_ok());
+    assert_rejects_damage(chain);
+}
+
+fn assert_rejects_damage(chain: TestChain) {
     let bytes = chain.write_snapshot();
     for index in 0..bytes.len() {
         for mask in [0x01, 0x80] {
@@ -81,7 +95,7 @@ fn names_the_reason_for_a_rejection() {
         edit(&mut edited_bytes);
         load_snapshot(&chain, &edited_bytes).unwrap_err()
     };
-    assert_eq!(load_edited(|bytes| bytes[0] = 4), SnapshotError::FormatVersion(4));
+    assert_eq!(load_edited(|bytes| bytes[0] = 5), SnapshotError::FormatVersion(5));
     assert_eq!(load_edited(|bytes| bytes.push(0)), SnapshotError::TrailingBytes);
     assert_eq!(load_edited(|bytes| *bytes.last_mut().unwrap() ^= 1), SnapshotError::Mismatch("replay window"));
     let other_genesis = describe_network(3, 0).build().0;

@@ -17,7 +17,7 @@ use tilbury_types::{
     Evidence, Genesis, GovernanceAction, GovernanceRequest, GovernanceState, Hash, Header, Height, Lane, Operation,
     PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature, Receipt, Reference, Registration, ResultCode, SeatIndex,
     SignedStatement, SignerBitmap, Slot, StakingAction, Statement, Term, Transaction, TransactionBody, Transfer,
-    ValidatorSet, Vote, to_version_2_allocations_hash, to_version_3_allocations_hash,
+    ValidatorSet, Vote, to_version_2_allocations_hash, to_version_3_allocations_hash, to_version_4_allocations_hash,
 };
 
 pub(crate) const FEE: u64 = 10;
@@ -113,6 +113,17 @@ impl TestChain {
     pub(crate) fn with_version_3_genesis() -> Self {
         let Self { mut genesis, allocations, .. } = Self::with_version_2_genesis();
         genesis.allocations_hash = to_version_3_allocations_hash(&genesis.allocations_hash);
+        Self { protocol_version: PROTOCOL_VERSION_2, ..Self::from_genesis((genesis, allocations)) }
+    }
+
+    pub(crate) fn with_version_4_genesis() -> Self {
+        Self::from_version_4_builder(&describe_network(6, 3))
+    }
+
+    pub(crate) fn from_version_4_builder(builder: &GenesisBuilder) -> Self {
+        let (mut genesis, allocations) = builder.build();
+        let version_3_hash = to_version_3_allocations_hash(&to_version_2_allocations_hash(&genesis.allocations_hash));
+        genesis.allocations_hash = to_version_4_allocations_hash(&version_3_hash);
         Self { protocol_version: PROTOCOL_VERSION_2, ..Self::from_genesis((genesis, allocations)) }
     }
 

@@ -147,11 +147,3 @@ fn known_issue_offline_transaction_cannot_repeat_an_ordinary_one() {
     let code = repeat_ordinary_transfer(&mut TestChain::with_version_3_genesis());
     assert_eq!(code, SALT_USED, "known issue: the salt of a plain account's ordinary transaction lasts 15 minutes");
 }
-
-/// The rules of version 2 cannot change, so a chain needs the switch.
-#[test]
-#[should_panic(expected = "known issue: the fee rose after the signature")]
-fn known_issue_version_2_charges_a_fee_rise_at_once() {
-    let fees = change_fees(&mut TestChain::with_version_2_genesis(), 0);
-    assert_eq!(fees[0], 110, "known issue: the fee rose after the signature");
-}

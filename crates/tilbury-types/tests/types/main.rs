@@ -1,6 +1,7 @@
 //! Unit and property tests of the protocol types.
 
 mod batch_bytes;
+mod compound;
 mod encoding;
 mod genesis;
 mod merkle;

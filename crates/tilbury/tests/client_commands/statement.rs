@@ -172,8 +172,7 @@ fn balance_that_a_reward_can_have_changed_is_unknown_unless_it_is_proven() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a reward has no entry")]
-fn known_issue_statement_has_no_entry_for_a_reward() {
+fn statement_with_a_reward_reconciles() {
     let [_, second, _] = fetch_owner_statements();
-    assert_eq!(second["status"], "reconciled", "known issue: a reward has no entry");
+    assert_eq!(second["status"], "reconciled");
 }

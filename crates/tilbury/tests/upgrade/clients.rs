@@ -21,7 +21,7 @@ pub(crate) enum Consumer {
 }
 
 impl Consumer {
-    fn build_command(self, devnet: &Devnet, address: &str, gateway_urls: &[&str]) -> Command {
+    pub(crate) fn build_command(self, devnet: &Devnet, address: &str, gateway_urls: &[&str]) -> Command {
         let build_released_command = |version, subcommand| {
             let options = format!("--state {self:?}.db --address {address} {}", format_chain_options(gateway_urls));
             devnet.build_command(version, &format!("{subcommand} {options}"))
@@ -42,7 +42,7 @@ impl Consumer {
     }
 
     /// Returns the sequence number of the payment that the output `line` reports.
-    fn parse_sequence(self, line: &str) -> Option<u64> {
+    pub(crate) fn parse_sequence(self, line: &str) -> Option<u64> {
         let expected_event = match self {
             Self::Terminal | Self::FirstTerminal => "released",
             Self::Bridge => "paid",

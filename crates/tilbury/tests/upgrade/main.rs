@@ -7,6 +7,7 @@ mod administration;
 mod checks;
 mod clients;
 mod cluster;
+mod compound_receipts;
 mod consumers;
 mod rolling;
 #[path = "../client_commands/webhook_receiver.rs"]

@@ -23,7 +23,7 @@ pub(super) const NEW_ROW: u32 = u32::MAX;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct AccountIndex(u32);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 #[repr(align(64))]
 pub(crate) struct WorkingAccount {
     pub(super) account: Account,

@@ -145,8 +145,11 @@ pub(super) fn build_vectors(chain: &TestChain) -> Value {
         } else {
             let (extension, governance) = <(Version2Summary, GovernanceState)>::deserialize(reader).unwrap();
             summary_bytes.extend(encode(&extension));
-            if format_version == 3 {
+            if format_version >= 3 {
                 summary_bytes.extend(encode(&Vec::<(u16, [u64; 3])>::deserialize(reader).unwrap()));
+            }
+            if format_version == 4 {
+                summary_bytes.extend(encode(&<(Vec<(u16, u32)>, u32, Hash)>::deserialize(reader).unwrap()));
             }
             let summary_hash = hash_bytes(Domain::SystemState, &[&summary_bytes]);
             summary_bytes.extend(encode(&governance));

@@ -12,13 +12,13 @@ use tilbury_types::{
 use super::encode_hex;
 use crate::test_chain::{build_transfer, get_address};
 
-const CHAIN_ID: ChainId = ChainId([0xc1; 32]);
+pub(super) const CHAIN_ID: ChainId = ChainId([0xc1; 32]);
 
 fn build_id(height: u8) -> BlockId {
     BlockId { height: Height(height.into()), hash: Hash([height; 32]) }
 }
 
-fn build_transaction_vector((name, action): (&str, Action)) -> Value {
+pub(super) fn build_transaction_vector((name, action): (&str, Action)) -> Value {
     let transaction = Transaction::sign(&CHAIN_ID, &derive_account_key(0), 7, 1_800_000_060_000, action);
     let id = transaction.body.compute_id(&CHAIN_ID);
     json!({ "name": name, "encoding": encode_hex(&transaction), "id": id, "message": hex::encode(id.to_message()) })

@@ -3,6 +3,7 @@
 //! After a deliberate protocol change, run the tests with `UPDATE_TEST_VECTORS=1`.
 
 mod chain;
+mod compound_chain;
 mod encodings;
 mod governed_chain;
 mod proofs;
@@ -21,7 +22,8 @@ fn encode_hex<T: BorshSerialize + ?Sized>(value: &T) -> String {
 }
 
 /// The files that releases wrote. No later code may replace them.
-const RELEASED_FILE_NAMES: [&str; 3] = ["chain.json", "chain-version-2.json", "seeded-chains.json"];
+const RELEASED_FILE_NAMES: [&str; 4] =
+    ["chain.json", "chain-version-2.json", "chain-version-3.json", "seeded-chains.json"];
 
 fn assert_matches_file(file_name: &str, vectors: &Value) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../test-vectors").join(file_name);
@@ -59,6 +61,12 @@ fn version_3_chain_vectors_are_unchanged() {
     version_3::repeat_ordinary_transfer(&mut scenario);
     version_3::change_fees(&mut scenario, 3600);
     assert_matches_file("chain-version-3.json", &chain::build_vectors(&scenario));
+}
+
+#[test]
+fn version_4_vectors_are_unchanged() {
+    assert_matches_file("chain-version-4.json", &chain::build_vectors(&compound_chain::run_scenario()));
+    assert_matches_file("compound-transactions.json", &compound_chain::build_encoding_vectors());
 }
 
 #[test]

@@ -1,0 +1,217 @@
+//! Execution of a compound transaction: its fees, then its keys and legs, then its receipts.
+//!
+//! A *group* is the unit that is refused as a whole: one instruction, or all those of an atomic transaction.
+
+use tilbury_types::{
+    Address, Amount, Compound, Instruction, KeyedReceiptId, Leg, Receipt, ReceiptPrefix, ResultCode, Transfer,
+};
+
+use super::preparation::{PreparedCompound, PreparedEntry};
+use super::transactions::Executor;
+use crate::error::check_condition;
+use crate::governance::{CompoundFees, FeeTerms};
+use crate::key_rules::{EntryRequest, INVOICE_CODES, StagedEntries, to_completion_key};
+use crate::receipts::get_entry;
+use crate::state::accounts::AccountIndex;
+
+/// A compound transaction whose sender has paid the fees.
+struct Execution<'a> {
+    compound: &'a Compound,
+    /// The sender, and then the other owners.
+    parties: &'a [Address],
+    party_indices: &'a [AccountIndex],
+    /// For each leg, its recipient, or the sender if it has none.
+    recipient_indices: &'a [AccountIndex],
+    fees: CompoundFees,
+    /// The result code and the incoming sequence number of each leg so far.
+    results: Vec<(ResultCode, u64)>,
+}
+
+impl Execution<'_> {
+    fn get_owner_index(&self, instruction: &Instruction) -> AccountIndex {
+        let position = instruction.owner.and_then(|owner| self.parties.iter().position(|party| *party == owner));
+        self.party_indices[position.unwrap_or(0)]
+    }
+}
+
+impl Executor<'_> {
+    /// Executes `prepared`, unless it is skipped. `indices` are those of [`PreparedCompound::address_range`].
+    #[inline(never)]
+    pub(super) fn execute_compound(
+        &mut self,
+        entry: &PreparedEntry,
+        prepared: &PreparedCompound,
+        indices: &[AccountIndex],
+    ) {
+        let Some(mut execution) = self.charge_fees(entry, prepared, indices) else { return };
+        let Compound { instructions, is_atomic, is_offline, .. } = execution.compound;
+        let (group_length, mut has_refusal) = (if *is_atomic { instructions.len() } else { 1 }, false);
+        for (group, requests) in instructions.chunks(group_length).zip(prepared.key_requests.chunks(group_length)) {
+            if let Err(codes) = self.get_key_checker().check_instructions(requests) {
+                let results = group.iter().zip(codes).flat_map(|(it, code)| it.legs.iter().map(move |_| (code, 0)));
+                execution.results.extend(results);
+                has_refusal = true;
+                continue;
+            }
+            for (instruction, request) in group.iter().zip(requests) {
+                request.inspect(|request| self.use_key(request, &instruction.get_owner(&prepared.parties[0])));
+            }
+            match is_atomic {
+                true => self.execute_atomically(&mut execution),
+                false => self.execute_separately(&mut execution, &group[0]),
+            }
+        }
+        self.replay.insert(&entry.replay_key);
+        if *is_offline && !has_refusal {
+            self.replay.insert(&to_completion_key(&entry.replay_key, get_entry(self.batches, entry.position).get_id()));
+        }
+        execution.fees.totals.iter().for_each(|(asset, total)| self.fee_pools[usize::from(asset.0)].0 += total.0);
+        self.add_receipts(entry, &execution, &prepared.key_requests);
+    }
+
+    /// Debits the fees and creates the accounts of the parties, or returns `None` if the transaction is skipped.
+    fn charge_fees<'a>(
+        &mut self,
+        entry: &PreparedEntry,
+        prepared: &'a PreparedCompound,
+        indices: &'a [AccountIndex],
+    ) -> Option<Execution<'a>> {
+        let (compound, parties) = (prepared.get_compound(), &prepared.parties[..]);
+        if compound.previous.is_some_and(|id| !self.replay.contains(&to_completion_key(&entry.replay_key, &id))) {
+            return None;
+        }
+        let (party_indices, recipient_indices) = indices.split_at(parties.len());
+        let new_parties = parties.iter().zip(party_indices).filter(|(_, index)| self.accounts[**index].is_new());
+        let (sender, new_parties) =
+            (self.accounts[party_indices[0]].get_account(), new_parties.map(|it| *it.0).collect());
+        let fees = self
+            .governance
+            .compute_compound_fees((&prepared.transaction, compound), sender, parties, new_parties)
+            .ok()?;
+        party_indices.iter().for_each(|index| _ = self.accounts[*index].modify_account());
+        for (asset, total) in &fees.totals {
+            let sender = self.accounts[party_indices[0]].modify_account();
+            sender.debit(*asset, *total).expect("compute_compound_fees has checked the balance");
+        }
+        let results = Vec::with_capacity(recipient_indices.len());
+        Some(Execution { compound, parties, party_indices, recipient_indices, fees, results })
+    }
+
+    /// Executes the legs of `instruction`, each of which succeeds or fails alone.
+    fn execute_separately(&mut self, execution: &mut Execution, instruction: &Instruction) {
+        let owner = execution.get_owner_index(instruction);
+        for leg in &instruction.legs {
+            let mut invoices = StagedEntries::default();
+            match self.execute_next_leg(execution, owner, leg, &mut invoices) {
+                Ok(()) => invoices.commit_entries(&mut self.keys),
+                Err(code) => execution.results.push((code, 0)),
+            }
+        }
+    }
+
+    /// Executes all legs of the transaction, or reverts them at the first failure.
+    ///
+    /// A leg that can have others beside it changes only accounts, supplies and invoices.
+    fn execute_atomically(&mut self, execution: &mut Execution) {
+        let indices = execution.party_indices.iter().chain(execution.recipient_indices);
+        let saved_accounts = Vec::from_iter(indices.map(|index| (*index, self.accounts[*index].clone())));
+        let (saved_state, saved_fees) = (self.governance.state.clone(), execution.fees.clone());
+        let (compound, mut invoices) = (execution.compound, StagedEntries::default());
+        let result = compound.iterate_legs().try_for_each(|(instruction, leg)| {
+            self.execute_next_leg(execution, execution.get_owner_index(instruction), leg, &mut invoices)
+        });
+        let Err(code) = result else { return invoices.commit_entries(&mut self.keys) };
+        saved_accounts.into_iter().for_each(|(index, account)| self.accounts[index] = account);
+        (self.governance.state, execution.fees) = (saved_state, saved_fees);
+        let failed_position = execution.results.len();
+        execution.results = vec![(ResultCode::ABORTED, 0); execution.recipient_indices.len()];
+        execution.results[failed_position].0 = code;
+    }
+
+    /// Executes `leg` and records its result. A failed leg changes nothing but `invoices`, which the caller then drops.
+    fn execute_next_leg(
+        &mut self,
+        execution: &mut Execution,
+        owner: AccountIndex,
+        leg: &Leg,
+        invoices: &mut StagedEntries,
+    ) -> Result<(), ResultCode> {
+        let working = &self.accounts[owner];
+        let address = &working.get_account().address;
+        let is_frozen = working.is_controlled && self.governance.is_stopped_by_freeze(FeeTerms::from_leg(leg), address);
+        // A freeze does not stop a cancellation, which has already used its key.
+        check_condition(!is_frozen || matches!(leg, Leg::Cancel { .. }), ResultCode::OWNER_FROZEN)?;
+        let result = match leg {
+            Leg::Transfer(transfer) => (ResultCode::SUCCESS, self.execute_payment(execution, owner, transfer)?),
+            Leg::PayInvoice { transfer, expiry_s } => {
+                let request = EntryRequest::from_invoice(transfer, *expiry_s);
+                self.get_key_checker().stage_request(&request, invoices, &INVOICE_CODES)?;
+                (ResultCode::SUCCESS, self.execute_payment(execution, owner, transfer)?)
+            }
+            Leg::Staking(action) => self.execute_staking(owner, action).map(|()| (ResultCode::SUCCESS, 0))?,
+            Leg::Governance(request) => self.execute_governance(owner, request).map(|()| (ResultCode::SUCCESS, 0))?,
+            Leg::Cancel { .. } => (ResultCode::CANCELLED, 0),
+            Leg::SetKeyQuota { asset, quota, .. } => {
+                self.governance.set_key_quota(address, *asset, *quota).map(|()| (ResultCode::QUOTA_SET, 0))?
+            }
+        };
+        execution.results.push(result);
+        Ok(())
+    }
+
+    /// Executes `transfer` as the next leg, and adds the price of a new recipient to the fees.
+    fn execute_payment(
+        &mut self,
+        execution: &mut Execution,
+        owner: AccountIndex,
+        transfer: &Transfer,
+    ) -> Result<u64, ResultCode> {
+        let (position, CompoundFees { leg_fees, totals }) = (execution.results.len(), &mut execution.fees);
+        let total = totals.get_mut(&transfer.asset).expect("the asset of each leg has a total");
+        let (old_total, terms) = (*total, FeeTerms::for_compound(execution.compound, transfer.asset));
+        let parties = [owner, execution.recipient_indices[position]];
+        let sequence = self.execute_transfer(transfer.into(), parties, execution.party_indices[0], total, terms)?;
+        leg_fees[position].0 += total.0 - old_total.0;
+        Ok(sequence)
+    }
+
+    /// Adds the receipt of each leg, and then the sender's receipt for each leg of another owner.
+    fn add_receipts(&mut self, entry: &PreparedEntry, execution: &Execution, key_requests: &[Option<EntryRequest>]) {
+        let (id, sender) = (get_entry(self.batches, entry.position).get_id(), execution.parties[0]);
+        let (mut position, mut sponsored_legs) = (0, Vec::new());
+        for (instruction, request) in execution.compound.instructions.iter().zip(key_requests) {
+            let (owner, leg_count) = (instruction.get_owner(&sender), instruction.legs.len() as u16);
+            let account = self.accounts[execution.get_owner_index(instruction)].modify_account();
+            let used_key = request.filter(|_| !execution.results[position].0.is_refusal());
+            let used_key = used_key.map(|it| (ReceiptPrefix::from_digest(&self.chain_id, &it.digest), it.deadline_s));
+            for (leg_index, leg) in (0..).zip(&instruction.legs) {
+                let (code, incoming_sequence) = execution.results[position];
+                let to_keyed_id =
+                    |(prefix, deadline_s)| KeyedReceiptId { prefix, deadline_s, leg_count, leg_index }.to_id();
+                let receipt = Receipt {
+                    id: used_key.map_or_else(|| id.to_receipt_id(position), to_keyed_id),
+                    sender: owner,
+                    outgoing_sequence: account.increment_outgoing_sequence(),
+                    fee: if owner == sender { execution.fees.leg_fees[position] } else { Amount(0) },
+                    code,
+                    detail: leg.to_receipt_detail(&owner, incoming_sequence),
+                };
+                self.receipts.push_receipt(&receipt, (position == 0).then_some(entry.position));
+                sponsored_legs.extend((owner != sender).then_some((position, owner, leg)));
+                position += 1;
+            }
+        }
+        let account = self.accounts[execution.party_indices[0]].modify_account();
+        for (position, owner, leg) in sponsored_legs {
+            let receipt = Receipt {
+                id: id.to_receipt_id(execution.results.len() + position),
+                sender,
+                outgoing_sequence: account.increment_outgoing_sequence(),
+                fee: execution.fees.leg_fees[position],
+                code: ResultCode::SPONSORED,
+                detail: leg.to_fee_detail(&owner),
+            };
+            self.receipts.push_receipt(&receipt, None);
+        }
+    }
+}

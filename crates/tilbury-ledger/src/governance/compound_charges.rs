@@ -1,0 +1,58 @@
+//! Whether a state lets a compound transaction execute, and at which fees. Execution and admission share these rules.
+
+use std::collections::BTreeMap;
+
+use tilbury_types::{Address, Amount, AssetId, Compound, SkipReason, Transaction};
+
+use super::{FeeTerms, Governance};
+use crate::account::Account;
+
+/// What the sender of a compound transaction pays.
+#[derive(Clone, Debug)]
+pub(crate) struct CompoundFees {
+    /// The fee of each leg, in execution order.
+    pub(crate) leg_fees: Vec<Amount>,
+    /// Their sum in each asset.
+    pub(crate) totals: BTreeMap<AssetId, Amount>,
+}
+
+impl Governance {
+    /// Returns the fees that `sender` pays before the legs of `compound`, the action of `transaction`, run.
+    ///
+    /// `parties` is the result of [`Compound::list_parties`], and `new_parties` are those without an account.
+    pub(crate) fn compute_compound_fees(
+        &self,
+        (transaction, compound): (&Transaction, &Compound),
+        sender: &Account,
+        parties: &[Address],
+        mut new_parties: Vec<Address>,
+    ) -> Result<CompoundFees, SkipReason> {
+        self.check_signers(transaction, parties)?;
+        let frozen_assets = self.list_frozen_assets(&sender.address);
+        let mut take_new_party = |address: &Address| new_parties.extract_if(.., |party| party == address).count() > 0;
+        let mut has_first_surcharge = take_new_party(&sender.address) || compound.is_offline;
+        let mut fees = CompoundFees { leg_fees: Vec::with_capacity(compound.count_legs()), totals: BTreeMap::new() };
+        for (instruction, leg) in compound.iterate_legs() {
+            let terms = FeeTerms::from_leg(leg);
+            let charged = self.get_charged_fees(terms.asset).ok_or(SkipReason::UnknownAsset(terms.asset))?;
+            let price_count = u64::from(std::mem::take(&mut has_first_surcharge) || terms.has_surcharge)
+                + u64::from(instruction.owner.as_ref().is_some_and(&mut take_new_party));
+            let fee = if self.is_free(terms, &sender.address) {
+                0
+            } else if frozen_assets.contains(&terms.asset) {
+                return Err(SkipReason::SenderFrozen(terms.asset));
+            } else {
+                charged.fee.0.saturating_add(charged.account_price.0.saturating_mul(price_count))
+            };
+            let total = fees.totals.entry(terms.asset).or_default();
+            let build_error =
+                || SkipReason::BalanceBelowFee { balance: sender.get_balance(terms.asset), fee: Amount(u64::MAX) };
+            *total = total.checked_add(Amount(fee)).ok_or_else(build_error)?;
+            fees.leg_fees.push(Amount(fee));
+        }
+        for (&asset, &fee) in &fees.totals {
+            FeeTerms::for_compound(compound, asset).check_fee(fee, sender)?;
+        }
+        Ok(fees)
+    }
+}

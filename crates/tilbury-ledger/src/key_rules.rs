@@ -1,0 +1,188 @@
+//! The entries of the key table, and when it accepts one. Execution and admission share these rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tilbury_types::{
+    Address, AssetId, Domain, Hash, Instruction, MAX_KEY_LIFETIME_S, ResultCode, TransactionId, Transfer, hash_value,
+};
+
+use crate::error::check_condition;
+use crate::governance::Governance;
+use crate::state::key_table::{KeyEntry, KeyTable, KeyWriter};
+use crate::state::replay::ReplayKey;
+
+/// Returns the permanent entry which records that `owner` has used an idempotency key.
+///
+/// It needs no hash: an address is a public key, whose first 16 bytes no other signer can match.
+#[inline]
+pub(crate) fn to_upgrade_entry(owner: &Address) -> KeyEntry {
+    KeyEntry::from_hash(&Hash(owner.0))
+}
+
+/// Returns the replay key which records that the offline transaction `id` has run without a refusal.
+///
+/// It is in the bucket of `sibling`, the key of a transaction with the same `valid_until_ms`.
+pub(crate) fn to_completion_key(sibling: &ReplayKey, id: &TransactionId) -> ReplayKey {
+    ReplayKey::from_hash(&hash_value(Domain::Completion, id), sibling.expiry_second)
+}
+
+/// An entry that an instruction or an invoice would add.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct EntryRequest {
+    pub(crate) digest: Hash,
+    /// The asset whose quota it counts against.
+    pub(crate) asset: AssetId,
+    pub(crate) deadline_s: u32,
+}
+
+impl EntryRequest {
+    /// Returns the request for the key of `instruction`, in a transaction of `sender`.
+    pub(crate) fn from_instruction(instruction: &Instruction, sender: &Address) -> Option<Self> {
+        instruction.key.map(|key| Self {
+            digest: key.id.compute_digest(&instruction.get_owner(sender)),
+            asset: instruction.legs[0].get_fee_asset(),
+            deadline_s: key.deadline_s,
+        })
+    }
+
+    pub(crate) fn from_invoice(transfer: &Transfer, expiry_s: u32) -> Self {
+        let digest = hash_value(Domain::InvoiceEntry, &(transfer, expiry_s));
+        Self { digest, asset: transfer.asset, deadline_s: expiry_s }
+    }
+
+    #[inline]
+    pub(crate) fn get_entry(&self) -> KeyEntry {
+        KeyEntry::from_hash(&self.digest)
+    }
+
+    #[inline]
+    fn get_deadline_ms(&self) -> u64 {
+        u64::from(self.deadline_s) * 1000
+    }
+
+    /// Adds the entry, which [`KeyChecker`] has accepted, to `keys`.
+    #[inline]
+    pub(crate) fn insert_entry(&self, keys: &mut KeyWriter) {
+        keys.insert(&self.get_entry(), self.asset, self.get_deadline_ms());
+    }
+}
+
+/// The result codes of an [`EntryRequest`] that the table does not accept.
+pub(crate) struct RejectionCodes {
+    invalid_deadline: ResultCode,
+    duplicate: ResultCode,
+    quota_exceeded: ResultCode,
+}
+
+pub(crate) const KEY_CODES: RejectionCodes = RejectionCodes {
+    invalid_deadline: ResultCode::INVALID_DEADLINE,
+    duplicate: ResultCode::KEY_USED,
+    quota_exceeded: ResultCode::QUOTA_EXCEEDED,
+};
+pub(crate) const INVOICE_CODES: RejectionCodes = RejectionCodes {
+    invalid_deadline: ResultCode::INVALID_EXPIRY,
+    duplicate: ResultCode::INVOICE_PAID,
+    quota_exceeded: ResultCode::INVOICE_QUOTA_EXCEEDED,
+};
+
+/// The key table of a state, or that of a block during its execution.
+pub(crate) trait KeyLookup {
+    fn contains_entry(&self, entry: &KeyEntry, time_ms: u64) -> bool;
+
+    /// Returns whether `entry_count` more entries like that of `request` fit in `quota`.
+    fn can_hold(&self, request: &EntryRequest, time_ms: u64, quota: u64, entry_count: u64) -> bool;
+}
+
+impl KeyLookup for KeyTable {
+    fn contains_entry(&self, entry: &KeyEntry, time_ms: u64) -> bool {
+        self.contains(entry, time_ms)
+    }
+
+    fn can_hold(&self, request: &EntryRequest, time_ms: u64, quota: u64, entry_count: u64) -> bool {
+        self.has_capacity(request.asset, request.get_deadline_ms(), time_ms, quota, entry_count)
+    }
+}
+
+impl KeyLookup for KeyWriter {
+    #[inline]
+    fn contains_entry(&self, entry: &KeyEntry, _: u64) -> bool {
+        self.contains(entry)
+    }
+
+    #[inline]
+    fn can_hold(&self, request: &EntryRequest, _: u64, quota: u64, entry_count: u64) -> bool {
+        self.has_capacity(request.asset, request.get_deadline_ms(), quota, entry_count)
+    }
+}
+
+/// Accepted entries that are not in the table yet, because an atomic transaction adds all of them or none.
+#[derive(Default)]
+pub(crate) struct StagedEntries {
+    requests: Vec<EntryRequest>,
+    entries: BTreeSet<KeyEntry>,
+    asset_counts: BTreeMap<AssetId, u64>,
+}
+
+impl StagedEntries {
+    /// Moves the entries to `keys`.
+    pub(crate) fn commit_entries(&mut self, keys: &mut KeyWriter) {
+        if !self.requests.is_empty() {
+            std::mem::take(self).requests.iter().for_each(|request| request.insert_entry(keys));
+        }
+    }
+}
+
+/// Decides requests for a block with the timestamp `time_ms`.
+pub(crate) struct KeyChecker<'a, T> {
+    pub(crate) keys: &'a T,
+    pub(crate) governance: &'a Governance,
+    pub(crate) time_ms: u64,
+}
+
+impl<T: KeyLookup> KeyChecker<'_, T> {
+    /// Checks that the table accepts `request` after the entries of `staged`.
+    #[inline]
+    pub(crate) fn check_request(
+        &self,
+        request: &EntryRequest,
+        staged: Option<&StagedEntries>,
+        codes: &RejectionCodes,
+    ) -> Result<(), ResultCode> {
+        let lifetime_s = u64::from(request.deadline_s).checked_sub(self.time_ms / 1000);
+        check_condition(lifetime_s.is_some_and(|it| it <= MAX_KEY_LIFETIME_S.into()), codes.invalid_deadline)?;
+        let entry = request.get_entry();
+        let is_staged = staged.is_some_and(|staged| staged.entries.contains(&entry));
+        check_condition(!is_staged && !self.keys.contains_entry(&entry, self.time_ms), codes.duplicate)?;
+        let staged_count = staged.and_then(|staged| staged.asset_counts.get(&request.asset)).unwrap_or(&0);
+        let quota = self.governance.get_key_quota(request.asset).into();
+        check_condition(self.keys.can_hold(request, self.time_ms, quota, staged_count + 1), codes.quota_exceeded)
+    }
+
+    /// Adds `request` to `staged` if [`Self::check_request`] accepts it.
+    pub(crate) fn stage_request(
+        &self,
+        request: &EntryRequest,
+        staged: &mut StagedEntries,
+        codes: &RejectionCodes,
+    ) -> Result<(), ResultCode> {
+        self.check_request(request, Some(staged), codes)?;
+        staged.requests.push(*request);
+        staged.entries.insert(request.get_entry());
+        *staged.asset_counts.entry(request.asset).or_default() += 1;
+        Ok(())
+    }
+
+    /// Checks the keys of instructions that execute together, of which `requests` has one item each.
+    ///
+    /// If any is refused, it returns the result code of each instruction.
+    pub(crate) fn check_instructions(&self, requests: &[Option<EntryRequest>]) -> Result<(), Vec<ResultCode>> {
+        let (mut staged, mut codes) = (StagedEntries::default(), Vec::new());
+        for (index, request) in requests.iter().enumerate() {
+            if let Some(Err(code)) = request.map(|request| self.stage_request(&request, &mut staged, &KEY_CODES)) {
+                codes.resize(requests.len(), ResultCode::OTHER_INSTRUCTION_REFUSED);
+                codes[index] = code;
+            }
+        }
+        if codes.is_empty() { Ok(()) } else { Err(codes) }
+    }
+}
