@@ -4,7 +4,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tilbury_types::TransactionError;
+use tilbury_types::{SkipReason, TransactionError};
 use utoipa::ToSchema;
 
 /// The stable reason of a refusal. JSON carries the name in snake case, and Borsh the index: append new codes only.
@@ -19,7 +19,7 @@ pub enum ErrorCode {
     RequestTooLarge,
     /// No such path or item exists.
     NotFound,
-    /// The requested height or term is not final on this gateway yet.
+    /// The requested height or term, or a transaction's `previous` or its sender's account, is not final on this gateway yet.
     NotFinal,
     /// The item is older than the history that this gateway retains.
     Pruned,
@@ -43,6 +43,12 @@ pub enum ErrorCode {
     ValidityTooLong,
     /// The evidence does not slash any validator.
     InvalidEvidence,
+    /// Another transaction has used the idempotency key.
+    KeyUsed,
+    /// The deadline of the idempotency key has passed, or is too far ahead.
+    InvalidDeadline,
+    /// The asset's quota of idempotency keys is used up.
+    QuotaExceeded,
 }
 
 impl ErrorCode {
@@ -58,7 +64,10 @@ impl ErrorCode {
             | Self::InvalidSignature
             | Self::Expired
             | Self::ValidityTooLong
-            | Self::InvalidEvidence => 422,
+            | Self::InvalidEvidence
+            | Self::KeyUsed
+            | Self::InvalidDeadline
+            | Self::QuotaExceeded => 422,
             Self::RateLimited => 429,
             Self::Internal => 500,
             Self::NotCaughtUp | Self::Overloaded => 503,
@@ -100,6 +109,7 @@ impl From<TransactionError> for ApiError {
     fn from(error: TransactionError) -> Self {
         let code = match error {
             TransactionError::ForeignChain(_) => ErrorCode::ForeignChain,
+            TransactionError::Skipped(SkipReason::PreviousNotExecuted(_)) => ErrorCode::NotFinal,
             TransactionError::InvalidLane(_)
             | TransactionError::AddressTooLong(_)
             | TransactionError::InvalidKeyList(_)
@@ -132,7 +142,8 @@ mod tests {
         assert_eq!(
             names.join(" "),
             "malformed_request request_too_large not_found not_final pruned not_caught_up overloaded rate_limited \
-             internal foreign_chain invalid_transaction invalid_signature expired validity_too_long invalid_evidence"
+             internal foreign_chain invalid_transaction invalid_signature expired validity_too_long invalid_evidence \
+             key_used invalid_deadline quota_exceeded"
         );
         let json = serde_json::to_string(&ApiError::new(ErrorCode::NotCaughtUp, "syncing")).unwrap();
         assert_eq!(json, r#"{"code":"not_caught_up","message":"syncing"}"#);

@@ -10,7 +10,7 @@ use tilbury_api::{ApiError, ErrorCode};
 use tilbury_light::PlanError;
 use tilbury_node::SubmitError;
 use tilbury_storage::StorageError;
-use tilbury_types::DecodeError;
+use tilbury_types::{DecodeError, ResultCode};
 
 /// An [`ApiError`] that can be an HTTP response.
 #[derive(Debug)]
@@ -65,6 +65,11 @@ impl From<SubmitError> for Failure {
     fn from(error: SubmitError) -> Self {
         match error {
             SubmitError::Invalid(cause) => Self(cause.into()),
+            SubmitError::Refused(ResultCode::KEY_USED) => Self::new(ErrorCode::KeyUsed, error),
+            SubmitError::Refused(ResultCode::QUOTA_EXCEEDED) => Self::new(ErrorCode::QuotaExceeded, error),
+            SubmitError::Refused(ResultCode::INVALID_DEADLINE) => Self::new(ErrorCode::InvalidDeadline, error),
+            SubmitError::Refused(_) => Self::new(ErrorCode::InvalidTransaction, error),
+            SubmitError::UnknownSender => Self::new(ErrorCode::NotFinal, error),
             SubmitError::InvalidEvidence(_) => Self::new(ErrorCode::InvalidEvidence, error),
             SubmitError::Overloaded => Self::new(ErrorCode::Overloaded, error),
             SubmitError::NotCaughtUp => Self::new(ErrorCode::NotCaughtUp, error),

@@ -166,7 +166,7 @@ impl Environment {
 
     /// Sends `batch` to all peers. A loss costs a voter a nearby fetch, but a proposer's loss costs the batch a slot.
     pub(crate) fn broadcast_batch(&mut self, batch: &Arc<Batch>) {
-        let protected_count = if batch.count_signatures() < MIN_RELAYED_COUNT { PROTECTED_PROPOSER_COUNT } else { 0 };
+        let protected_count = if batch.get_weight() < MIN_RELAYED_COUNT { PROTECTED_PROPOSER_COUNT } else { 0 };
         let is_protected = |key: &NetworkKey| self.next_proposers.iter().take(protected_count).any(|(_, it)| it == key);
         let (proposers, others): (Vec<_>, Vec<_>) = self.peers.iter().map(|peer| peer.key).partition(is_protected);
         let (expiry_us, payload) = (self.time.monotonic_us + BATCH_LIFETIME_US, Gossip::Batch(batch.clone()).encode());

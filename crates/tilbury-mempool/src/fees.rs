@@ -5,9 +5,12 @@ use std::sync::Arc;
 use hashbrown::{HashMap, HashSet};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use smallvec::{SmallVec, smallvec};
 use tilbury_ledger::FinalizedState;
 use tilbury_types::mutation::{self, Mutation};
-use tilbury_types::{Address, AssetId, Batch, BatchEntry, Genesis, SkipReason, TransactionError};
+use tilbury_types::{Address, Amount, AssetId, Batch, BatchEntry, Genesis, SkipReason};
+
+use crate::interface::SubmitError;
 
 /// Number of transactions of a large batch whose accounts are read first. Each costs a cache miss.
 const SAMPLE_SIZE: usize = 16;
@@ -16,17 +19,22 @@ const MAX_SAMPLE_FAILURE_COUNT: usize = 2;
 /// An account's holding of one asset.
 pub(crate) type Holding = (Address, AssetId);
 
-/// Returns the holding from which `entry` pays its fee.
+/// Returns the holding from which `entry` pays its first fee. The limits of one sender apply to it.
 pub(crate) fn get_fee_holding(entry: &BatchEntry) -> Holding {
     (entry.get_sender(), entry.get_fee_asset())
 }
 
-/// A transaction's fee, and the balance from which it is paid. The balance covers the fee.
+/// A transaction's fee in one asset, and the sender's balance in that asset. The balance covers the fee.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Quote {
+pub(crate) struct AssetQuote {
+    pub(crate) asset: AssetId,
     pub(crate) fee: u64,
     pub(crate) balance: u64,
 }
+
+/// A list with one item for each fee asset of a transaction, which usually has one.
+pub(crate) type AssetList<T> = SmallVec<[T; 1]>;
+pub(crate) type Quote = AssetList<AssetQuote>;
 
 /// A final state with the parameters that are needed to read it.
 #[derive(Clone, Debug)]
@@ -49,12 +57,32 @@ impl FinalView {
     /// Returns the terms of `entry`, or `None` if it only lacks funds and can wait for them.
     ///
     /// # Errors
-    /// Returns the reason to refuse it. An offline transaction does not wait, because it could do so for days.
-    pub(crate) fn check_entry(&self, entry: &BatchEntry) -> Result<Option<Quote>, TransactionError> {
-        match self.state.quote_fee(entry) {
-            Ok((fee, balance)) => Ok(Some(Quote { fee: fee.0, balance: balance.0 })),
-            Err(SkipReason::BalanceBelowFee { .. } | SkipReason::UnknownAsset(_)) if !entry.is_offline() => Ok(None),
-            Err(reason) => Err(reason.into()),
+    /// Returns the reason to refuse it. An offline transaction does not wait, because it could do so for days. Neither does
+    /// a sender without an account, because any number of those cost nothing.
+    pub(crate) fn check_entry(&self, entry: &BatchEntry) -> Result<Option<Quote>, SubmitError> {
+        let to_quote = |(asset, Amount(fee), Amount(balance))| AssetQuote { asset, fee, balance };
+        let result = match entry.get_weight() {
+            1 => self
+                .state
+                .quote_fee(entry)
+                .map(|(fee, balance)| smallvec![to_quote((entry.get_fee_asset(), fee, balance))]),
+            _ => self.state.quote_fees(entry).map(|quotes| quotes.into_iter().map(to_quote).collect()),
+        };
+        match result {
+            Ok(quote) => Ok(Some(quote)),
+            Err(SkipReason::BalanceBelowFee { .. } | SkipReason::UnknownAsset(_)) if !entry.is_offline() => {
+                self.state.get_account(&entry.get_sender()).map(|_| None).ok_or(SubmitError::UnknownSender)
+            }
+            Err(reason) => Err(SubmitError::Invalid(reason.into())),
+        }
+    }
+
+    /// As [`Self::check_entry`], for a transaction that is not accepted yet. One that the ledger would refuse is an error
+    /// too. After its acceptance it is kept, because its sender waits for a receipt.
+    pub(crate) fn check_submission(&self, entry: &BatchEntry) -> Result<Option<Quote>, SubmitError> {
+        match self.state.find_refusal(entry) {
+            Some(code) => Err(SubmitError::Refused(code)),
+            None => self.check_entry(entry),
         }
     }
 
@@ -82,24 +110,24 @@ pub(crate) struct FeeCheck {
 }
 
 impl FeeCheck {
-    /// Returns whether at least half of the transactions of `batch` can pay a fee, and none names a small-order key.
+    /// Returns whether transactions with at least half of the weight of `batch` can pay, and none names a small-order key.
     ///
     /// A sample decides the usual case. It accepts one in 500 batches of which exactly half pay, and one in 3 million of
     /// which a quarter does.
     pub(crate) fn accepts_batch(&self, batch: &Batch) -> bool {
         let entries = batch.get_entries();
         entries.iter().all(|entry| entry.check_keys().is_ok())
-            && (self.passes_sample(batch) || self.is_half_paying(entries))
+            && (self.passes_sample(batch) || self.is_half_paying(batch))
     }
 
-    /// Returns the fee of `entry` if a block can execute it, and its sender can pay that beyond `compute_prior_fees`.
-    fn find_payable_fee(&self, entry: &BatchEntry, compute_prior_fees: impl Fn(u64) -> u64) -> Option<u64> {
+    /// Returns the fees of `entry` if a block can execute it, and its sender can pay each beyond `compute_prior_fees`.
+    fn find_payable_fees(&self, entry: &BatchEntry, compute_prior_fees: impl Fn(&AssetQuote) -> u64) -> Option<Quote> {
         let next_block_ms = self.now_ms + self.latest.genesis.parameters.slot_duration_ms;
         let is_new = entry.get_valid_until_ms() >= self.earlier.get_time_ms()
             && entry.check_window(next_block_ms.min(entry.get_valid_until_ms())).is_ok()
             && (mutation::is_enabled(Mutation::SettleByDigestOnly) || !self.latest.state.is_executed(entry));
         let mut quotes = [&self.latest, &self.earlier].into_iter().filter_map(|view| view.quote_fee(entry));
-        quotes.find(|quote| is_new && quote.balance - quote.fee >= compute_prior_fees(quote.fee)).map(|quote| quote.fee)
+        quotes.find(|quote| is_new && quote.iter().all(|it| it.balance - it.fee >= compute_prior_fees(it)))
     }
 
     fn passes_sample(&self, batch: &Batch) -> bool {
@@ -114,18 +142,24 @@ impl FeeCheck {
                 sibling_count += 1;
                 other.get_id() == entry.get_id()
             });
-            is_copy || self.find_payable_fee(entry, |fee| fee.saturating_mul(sibling_count)).is_none()
+            is_copy || self.find_payable_fees(entry, |quote| quote.fee.saturating_mul(sibling_count)).is_none()
         };
-        entries.len() >= 4 * SAMPLE_SIZE && (0..SAMPLE_SIZE).filter(fails).nth(MAX_SAMPLE_FAILURE_COUNT).is_none()
+        // A sample can miss the one transaction that has most of the weight.
+        batch.get_weight() == entries.len()
+            && entries.len() >= 4 * SAMPLE_SIZE
+            && (0..SAMPLE_SIZE).filter(fails).nth(MAX_SAMPLE_FAILURE_COUNT).is_none()
     }
 
-    fn is_half_paying(&self, entries: &[BatchEntry]) -> bool {
-        let (mut paying_ids, mut fee_totals) = (HashSet::new(), HashMap::<Holding, u64>::new());
-        let can_pay = |entry: &&BatchEntry| {
-            let fee_total = fee_totals.entry(get_fee_holding(entry)).or_default();
-            let fee = self.find_payable_fee(entry, |_| *fee_total).filter(|_| paying_ids.insert(*entry.get_id()));
-            fee.inspect(|fee| *fee_total += fee).is_some()
-        };
-        entries.iter().filter(can_pay).nth(entries.len().div_ceil(2) - 1).is_some()
+    fn is_half_paying(&self, batch: &Batch) -> bool {
+        let (mut paying_ids, mut fee_totals, mut paying_weight) = (HashSet::new(), HashMap::<Holding, u64>::new(), 0);
+        batch.get_entries().iter().any(|entry| {
+            let sender = entry.get_sender();
+            let quote = self.find_payable_fees(entry, |it| fee_totals.get(&(sender, it.asset)).copied().unwrap_or(0));
+            if let Some(quote) = quote.filter(|_| paying_ids.insert(*entry.get_id())) {
+                quote.iter().for_each(|it| *fee_totals.entry((sender, it.asset)).or_default() += it.fee);
+                paying_weight += entry.get_weight();
+            }
+            2 * paying_weight >= batch.get_weight()
+        })
     }
 }

@@ -6,7 +6,7 @@ use tilbury_fetch::{FetchInput, PeerInfo};
 use tilbury_ledger::{ExecutedBlock, FinalizedState};
 use tilbury_types::{
     Batch, BatchEntry, Block, BlockTemplate, Evidence, Genesis, Hash, NetworkKey, Operation, OperationError, Outbound,
-    Slot, TransactionError, TransactionId,
+    ResultCode, Slot, TransactionError, TransactionId,
 };
 
 use crate::gossip::Gossip;
@@ -145,6 +145,12 @@ pub enum SubmitError {
     /// The transaction is invalid.
     #[error(transparent)]
     Invalid(#[from] TransactionError),
+    /// The final state refuses every instruction of the transaction with this code, so it would only pay its fees.
+    #[error("the ledger would refuse the transaction with the result {0}")]
+    Refused(ResultCode),
+    /// The sender has no account in the final state, and so cannot pay a fee.
+    #[error("the sender has no account in the finalized state; retry once a payment to it is final")]
+    UnknownSender,
     /// The evidence does not slash anybody.
     #[error("evidence is rejected: {0}")]
     InvalidEvidence(String),

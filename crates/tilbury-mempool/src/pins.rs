@@ -67,7 +67,7 @@ impl PinnedBlock {
     fn pin_batch(&mut self, environment: &Environment, pool: &mut BatchPool, batch: &Arc<Batch>) -> bool {
         let digest = batch.get_digest();
         let Some(repetition_count) = self.missing.remove(&digest) else { return false };
-        self.transaction_count += repetition_count * batch.count_signatures();
+        self.transaction_count += repetition_count * batch.get_weight();
         self.held.push(digest);
         self.arrival_range_us.end = environment.time.monotonic_us;
         self.unverified.extend(environment.config.is_validator.then_some(digest));

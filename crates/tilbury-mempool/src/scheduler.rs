@@ -119,7 +119,7 @@ impl Scheduler {
         {
             pool.update_batch(&digest, |pooled| {
                 pooled.is_verifying = true;
-                transaction_count += pooled.count_signatures();
+                transaction_count += pooled.get_weight();
                 tasks.push(BatchTask {
                     batch: pooled.batch.clone(),
                     needs_fee_check: pooled.has_fee_status(FeeStatus::Unchecked),

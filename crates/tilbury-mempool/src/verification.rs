@@ -7,6 +7,7 @@ use tilbury_types::{
 };
 
 use crate::fees::{FeeCheck, FinalView, Quote};
+use crate::interface::SubmitError;
 use crate::signatures::are_signatures_valid;
 
 /// Checks signatures. The simulator replaces it, to charge its cost in virtual time.
@@ -65,8 +66,8 @@ pub(crate) struct BatchVerdict {
     pub(crate) has_valid_signatures: Option<bool>,
 }
 
-/// A submitted transaction, with the result of [`FinalView::check_entry`] or the fault of its signature.
-pub(crate) type CheckedEntry = (BatchEntry, Result<Option<Quote>, TransactionError>);
+/// A submitted transaction, with the result of [`FinalView::check_submission`] or the fault of its signature.
+pub(crate) type CheckedEntry = (BatchEntry, Result<Option<Quote>, SubmitError>);
 
 #[derive(Debug)]
 pub(crate) enum Task {
@@ -147,7 +148,7 @@ fn check_submissions(
     submissions: Vec<(SubmissionId, Vec<BatchEntry>)>,
 ) -> Vec<(SubmissionId, Vec<CheckedEntry>)> {
     let check_entry = |entry: BatchEntry| {
-        let result = view.check_entry(&entry);
+        let result = view.check_submission(&entry);
         (entry, result)
     };
     let check_submission = |(id, entries): (_, Vec<_>)| (id, Vec::from_iter(entries.into_iter().map(check_entry)));
@@ -164,7 +165,7 @@ fn check_submissions(
     for submission in checked.chunks_mut(1).filter(|submission| is_alone || !are_valid(submission)) {
         for (entry, result) in &mut submission[0].1 {
             if result.is_ok() && !verifier.are_signatures_valid(&[entry]) {
-                *result = Err(TransactionError::InvalidSignature);
+                *result = Err(TransactionError::InvalidSignature.into());
             }
         }
     }

@@ -10,21 +10,27 @@ use std::hash::{DefaultHasher, Hasher};
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
-use tilbury_types::{Action, BatchEntry, SkipReason, StakingAction, TransactionError, TransactionId};
+use tilbury_types::{
+    AssetId, BatchEntry, Leg, STAKING_ASSET, SkipReason, StakingAction, TransactionError, TransactionId,
+};
 
 use super::waiting::{WaitingEntry, WaitingTransactions};
-use crate::fees::{FinalView, Holding, Quote, get_fee_holding};
+use crate::fees::{AssetList, AssetQuote, FinalView, Holding, Quote, get_fee_holding};
+use crate::interface::SubmitError;
 
 /// The funded transactions that pay from one holding.
 #[derive(Clone, Copy, Debug, Default)]
 struct Commitment {
     reserved_total: u64,
-    signature_count: usize,
+    weight: usize,
 }
 
-#[derive(Clone, Copy, Debug)]
+/// The amount that a transaction spends of each of its sender's assets.
+type Costs = AssetList<(AssetId, u64)>;
+
+#[derive(Debug)]
 struct Reservation {
-    cost: u64,
+    costs: Costs,
     /// Identifies the copy that holds the reservation.
     signers_hash: u64,
 }
@@ -42,18 +48,23 @@ pub(super) fn hash_signers(entry: &BatchEntry) -> u64 {
     hasher.finish()
 }
 
-/// Returns the amount that `entry` would spend, or `None` if the balance beyond `reserved_total` does not cover its fee.
-fn compute_cost(entry: &BatchEntry, Quote { fee, balance }: Quote, reserved_total: u64) -> Option<u64> {
-    let remaining_balance = balance.saturating_sub(reserved_total).checked_sub(fee)?;
-    let decode_amount = || match entry.to_transaction().body.action {
-        Action::Compound(_) => 0,
-        Action::Transfer(transfer) => transfer.amount.0,
-        Action::Staking(StakingAction::Bond(stake)) => stake.0,
-        Action::Staking(_) | Action::Governance(_) => 0,
+/// Returns the asset and the amount of each payment by the sender of `entry`, in execution order.
+fn list_payments(entry: &BatchEntry) -> Costs {
+    if let Some(transfer) = entry.get_plain_transfer() {
+        return [(transfer.asset, transfer.amount.0)].into();
+    }
+    let to_payment = |leg: &Leg| match leg {
+        Leg::Staking(StakingAction::Bond(stake)) => Some((STAKING_ASSET, stake.0)),
+        _ => leg.get_transfer().map(|transfer| (transfer.asset, transfer.amount.0)),
     };
-    let amount = entry.get_plain_transfer().map_or_else(decode_amount, |transfer| transfer.amount.0);
-    // An overdraft pays only its fee.
-    Some(fee + if amount <= remaining_balance { amount } else { 0 })
+    let sender = entry.get_sender();
+    match Leg::try_from(entry.to_transaction().body.action) {
+        Ok(leg) => to_payment(&leg).into_iter().collect(),
+        Err(compound) => {
+            let own_legs = compound.iterate_legs().filter(|(instruction, _)| instruction.get_owner(&sender) == sender);
+            own_legs.filter_map(|(_, leg)| to_payment(leg)).collect()
+        }
+    }
 }
 
 impl AcceptedTransactions {
@@ -63,27 +74,34 @@ impl AcceptedTransactions {
             || self.waiting.contains(entry)
     }
 
-    fn get_commitment(&self, entry: &BatchEntry) -> Commitment {
-        self.commitments.get(&get_fee_holding(entry)).copied().unwrap_or_default()
+    fn get_commitment(&self, holding: &Holding) -> Commitment {
+        self.commitments.get(holding).copied().unwrap_or_default()
     }
 
-    /// Returns the number of signatures of the funded transactions that pay from the same holding as `entry`.
+    /// Returns the weight of the funded transactions that pay from the same holding as `entry`.
     pub(super) fn count_siblings(&self, entry: &BatchEntry) -> usize {
-        self.get_commitment(entry).signature_count
+        self.get_commitment(&get_fee_holding(entry)).weight
     }
 
-    /// Returns the amount that `entry` would reserve, or `None` if it must wait.
-    fn find_cost(&self, entry: &BatchEntry, quote: Option<Quote>) -> Option<u64> {
+    /// Returns the amounts that `entry` would reserve, or `None` if it must wait.
+    fn find_costs(&self, entry: &BatchEntry, quote: Option<Quote>) -> Option<Costs> {
         let quote = quote.filter(|_| !self.reservations.contains_key(entry.get_id()))?;
-        compute_cost(entry, quote, self.get_commitment(entry).reserved_total)
+        let payments = list_payments(entry);
+        let compute_cost = |AssetQuote { asset, fee, balance }| {
+            let free_balance = balance.saturating_sub(self.get_commitment(&(entry.get_sender(), asset)).reserved_total);
+            // An overdraft pays only its fee.
+            let add_amount = |cost, &(_, amount): &_| if amount <= free_balance - cost { cost + amount } else { cost };
+            (fee <= free_balance).then(|| (asset, payments.iter().filter(|it| it.0 == asset).fold(fee, add_amount)))
+        };
+        quote.into_iter().map(compute_cost).collect()
     }
 
     /// Returns whether `entry` is funded or may wait. An offline transaction could wait for funds for days.
     pub(super) fn has_capacity(&self, view: &FinalView, entry: &BatchEntry) -> bool {
         let may_wait = !entry.is_offline() || self.reservations.contains_key(entry.get_id());
         // The verification job reports why the state refuses a transaction.
-        (may_wait && self.waiting.has_capacity(view, entry))
-            || view.check_entry(entry).map_or(true, |quote| self.find_cost(entry, quote).is_some())
+        (may_wait && self.waiting.has_capacity(entry))
+            || view.check_entry(entry).map_or(true, |quote| self.find_costs(entry, quote).is_some())
     }
 
     /// Adds `entry`, which is not accepted yet. Returns it if it is funded, and otherwise keeps it waiting.
@@ -92,26 +110,27 @@ impl AcceptedTransactions {
     }
 
     fn reserve_or_wait(&mut self, waiting: WaitingEntry, quote: Option<Quote>) -> Option<BatchEntry> {
-        let Some(cost) = self.find_cost(&waiting.entry, quote) else {
+        let Some(costs) = self.find_costs(&waiting.entry, quote) else {
             self.waiting.push_entry(waiting);
             return None;
         };
         let entry = waiting.entry;
-        let commitment = self.commitments.entry(get_fee_holding(&entry)).or_default();
-        commitment.reserved_total += cost;
-        commitment.signature_count += entry.count_signatures();
-        self.reservations.insert(*entry.get_id(), Reservation { cost, signers_hash: hash_signers(&entry) });
+        for (asset, cost) in &costs {
+            let commitment = self.commitments.entry((entry.get_sender(), *asset)).or_default();
+            commitment.reserved_total += cost;
+            commitment.weight += entry.get_weight();
+        }
+        self.reservations.insert(*entry.get_id(), Reservation { costs, signers_hash: hash_signers(&entry) });
         Some(entry)
     }
 
     /// Forgets the funded `entry` and its reservation.
     pub(super) fn remove_entry(&mut self, entry: &BatchEntry) {
-        if let Some(Reservation { cost, .. }) = self.reservations.remove(entry.get_id())
-            && let Entry::Occupied(mut commitment) = self.commitments.entry(get_fee_holding(entry))
-        {
+        for (asset, cost) in self.reservations.remove(entry.get_id()).into_iter().flat_map(|it| it.costs) {
+            let Entry::Occupied(mut commitment) = self.commitments.entry((entry.get_sender(), asset)) else { continue };
             commitment.get_mut().reserved_total -= cost;
-            commitment.get_mut().signature_count -= entry.count_signatures();
-            if commitment.get().signature_count == 0 {
+            commitment.get_mut().weight -= entry.get_weight();
+            if commitment.get().weight == 0 {
                 commitment.remove();
             }
         }
@@ -134,7 +153,9 @@ impl AcceptedTransactions {
     fn readmit_entry(&mut self, view: &FinalView, waiting: WaitingEntry) -> Option<BatchEntry> {
         match view.check_entry(&waiting.entry) {
             _ if view.is_settled(&waiting.entry) => None,
-            Err(TransactionError::Skipped(SkipReason::UnknownSigner(_) | SkipReason::TooFewSignatures { .. })) => None,
+            Err(SubmitError::Invalid(TransactionError::Skipped(
+                SkipReason::UnknownSigner(_) | SkipReason::TooFewSignatures { .. },
+            ))) => None,
             result => self.reserve_or_wait(waiting, result.ok().flatten()),
         }
     }

@@ -1,7 +1,7 @@
 //! The part of the mempool that only a gateway uses: it admits clients' transactions, and is the origin of their batches.
 //!
 //! Every check that needs no signature comes first, so a refused or known transaction costs a few look-ups.
-//! Limits and rates count a transaction once per signature, as a block does.
+//! Limits and rates count a transaction's weight, as a block does: its legs or its signatures, whichever are more.
 //! Accounts are read in the verification job, because a cache miss would delay consensus.
 
 mod accepted;
@@ -53,8 +53,8 @@ pub(crate) struct Origin {
     batched_backlog_count: Option<usize>,
 }
 
-fn count_signatures(entries: &[BatchEntry]) -> usize {
-    entries.iter().map(BatchEntry::count_signatures).sum()
+fn sum_weights(entries: &[BatchEntry]) -> usize {
+    entries.iter().map(BatchEntry::get_weight).sum()
 }
 
 /// Returns the rate at which transactions enter batches: one block per slot.
@@ -155,7 +155,7 @@ impl Origin {
                 Ok(()) => Some(Err(SubmitError::Overloaded)),
             };
             if result.is_none() {
-                free_count = free_count.saturating_sub(entry.count_signatures());
+                free_count = free_count.saturating_sub(entry.get_weight());
                 self.submissions.add_sibling(&entry);
                 unverified.push(entry);
             }
@@ -183,12 +183,17 @@ impl Origin {
             checked.iter().for_each(|(entry, _)| self.submissions.remove_sibling(entry));
             let is_current = view.state.get_header().height == checked_height;
             let accept_entry = |(entry, result): CheckedEntry| {
-                let (id, checked_quote) = (*entry.get_id(), result?);
+                let id = *entry.get_id();
+                // A finalization has released the reservations of what the older balance had not yet paid.
+                let quote =
+                    match result.and_then(|quote| if is_current { Ok(quote) } else { view.check_submission(&entry) }) {
+                        // Another gateway's copy has used the key since this one was submitted.
+                        Err(SubmitError::Refused(_)) if view.state.is_executed(&entry) => return Ok(id),
+                        result => result?,
+                    };
                 if self.accepted.contains(&entry) {
                     return Ok(id);
                 }
-                // A finalization has released the reservations of what the older balance had not yet paid.
-                let quote = if is_current { checked_quote } else { view.check_entry(&entry)? };
                 if !self.has_capacity(view, &entry) {
                     return Err(SubmitError::Overloaded);
                 }

@@ -87,9 +87,7 @@ impl Relays {
     pub(super) fn is_congested(&self, now_us: u64) -> bool {
         let slow_echoes = self.awaited.iter().filter(|echo| echo.earliest_us + CONGESTED_DELAY_US <= now_us);
         match self.is_upload_full(now_us) {
-            true => {
-                slow_echoes.map(|echo| echo.batch.count_signatures()).sum::<usize>() >= MIN_CONGESTED_SIGNATURE_COUNT
-            }
+            true => slow_echoes.map(|echo| echo.batch.get_weight()).sum::<usize>() >= MIN_CONGESTED_SIGNATURE_COUNT,
             false => slow_echoes.filter(|echo| !echo.is_overdue).count() >= MIN_CONGESTED_ECHO_COUNT,
         }
     }

@@ -29,26 +29,26 @@ fn compute_sender_limit(total_limit: RateLimit) -> RateLimit {
 #[derive(Debug, Default)]
 struct EntryQueue {
     entries: VecDeque<BatchEntry>,
-    signature_count: usize,
+    weight: usize,
 }
 
 impl EntryQueue {
     fn push_entry(&mut self, entry: BatchEntry) {
-        self.signature_count += entry.count_signatures();
+        self.weight += entry.get_weight();
         self.entries.push_back(entry);
     }
 
-    /// Removes the oldest transactions while `bucket` has a token, and takes one token per signature.
+    /// Removes the oldest transactions while `bucket` has a token, and takes their weight in tokens.
     fn take_entries(&mut self, bucket: &mut TokenBucket, limit: RateLimit, now_us: u64) -> Vec<BatchEntry> {
         let (available_count, mut taken_count) = (bucket.count_available(limit, now_us), 0);
         let take_entry = || {
             let entry = self.entries.pop_front_if(|_| taken_count < available_count)?;
-            taken_count += entry.count_signatures();
+            taken_count += entry.get_weight();
             Some(entry)
         };
         let entries = std::iter::from_fn(take_entry).collect();
         bucket.take_tokens(limit, now_us, taken_count);
-        self.signature_count -= taken_count;
+        self.weight -= taken_count;
         entries
     }
 }
@@ -70,7 +70,7 @@ impl SendQueue {
     }
 
     pub(super) fn count_ready(&self) -> usize {
-        self.ready.signature_count
+        self.ready.weight
     }
 
     pub(super) fn is_delayed(&self, sender: &Address) -> bool {
@@ -79,9 +79,8 @@ impl SendQueue {
 
     /// Returns whether there is room for another transaction of `sender`. There always is unless that sender is delayed.
     pub(super) fn has_capacity(&self, sender: &Address) -> bool {
-        let is_below_limits = |queue: &EntryQueue| {
-            queue.signature_count < MAX_SENDER_DELAYED_COUNT && self.delayed_count < MAX_DELAYED_COUNT
-        };
+        let is_below_limits =
+            |queue: &EntryQueue| queue.weight < MAX_SENDER_DELAYED_COUNT && self.delayed_count < MAX_DELAYED_COUNT;
         self.delayed.get(sender).is_none_or(is_below_limits)
     }
 
@@ -89,10 +88,10 @@ impl SendQueue {
         let (sender, limit) = (entry.get_sender(), compute_sender_limit(total_limit));
         let bucket = self.sender_buckets.entry(sender).or_default();
         if bucket.count_available(limit, now_us) > 0 && !self.delayed.contains_key(&sender) {
-            bucket.take_tokens(limit, now_us, entry.count_signatures());
+            bucket.take_tokens(limit, now_us, entry.get_weight());
             self.ready.push_entry(entry);
         } else {
-            self.delayed_count += entry.count_signatures();
+            self.delayed_count += entry.get_weight();
             self.delayed.entry(sender).or_default().push_entry(entry);
         }
     }
@@ -102,7 +101,7 @@ impl SendQueue {
         let limit = compute_sender_limit(total_limit);
         self.delayed.retain(|sender, queue| {
             for entry in queue.take_entries(self.sender_buckets.entry(*sender).or_default(), limit, now_us) {
-                self.delayed_count -= entry.count_signatures();
+                self.delayed_count -= entry.get_weight();
                 self.ready.push_entry(entry);
             }
             !queue.entries.is_empty()

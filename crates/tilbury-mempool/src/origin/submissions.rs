@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::HashMap;
 use tilbury_types::BatchEntry;
 
-use super::count_signatures;
+use super::sum_weights;
 use crate::environment::Environment;
 use crate::fees::{Holding, get_fee_holding};
 use crate::interface::SubmitResult;
@@ -25,14 +25,14 @@ const MAX_JOBS_PER_VERIFIER: usize = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Submissions {
-    /// The signature count and the results of each submission. A transaction that needs verification has `None`.
+    /// The weight and the results of each submission. A transaction that needs verification has `None`.
     results: BTreeMap<SubmissionId, (usize, Vec<Option<SubmitResult>>)>,
     /// IDs ascend with the time of arrival.
     waiting: BTreeMap<SubmissionId, Vec<BatchEntry>>,
-    /// The signature count of each waiting submission.
+    /// The weight of each waiting submission.
     waiting_sizes: BTreeSet<(usize, SubmissionId)>,
     waiting_count: usize,
-    /// Number of signatures that wait or are in a job.
+    /// The weight of the transactions that wait or are in a job.
     pub(super) unverified_count: usize,
     /// The same by the holding that pays their fees.
     sibling_counts: HashMap<Holding, usize>,
@@ -46,17 +46,17 @@ impl Submissions {
             .then_some(self.next_job_us)
     }
 
-    /// Returns the number of unverified signatures of the transactions that pay from the same holding as `entry`.
+    /// Returns the weight of the unverified transactions that pay from the same holding as `entry`.
     pub(super) fn count_siblings(&self, entry: &BatchEntry) -> usize {
         self.sibling_counts.get(&get_fee_holding(entry)).copied().unwrap_or(0)
     }
 
     pub(super) fn add_sibling(&mut self, entry: &BatchEntry) {
-        *self.sibling_counts.entry(get_fee_holding(entry)).or_default() += entry.count_signatures();
+        *self.sibling_counts.entry(get_fee_holding(entry)).or_default() += entry.get_weight();
     }
 
     pub(super) fn remove_sibling(&mut self, entry: &BatchEntry) {
-        let subtract = |_: &_, count| Some(count - entry.count_signatures()).filter(|count| *count > 0);
+        let subtract = |_: &_, count| Some(count - entry.get_weight()).filter(|count| *count > 0);
         self.sibling_counts.entry(get_fee_holding(entry)).and_replace_entry_with(subtract);
     }
 
@@ -66,12 +66,12 @@ impl Submissions {
         results: Vec<Option<SubmitResult>>,
         entries: Vec<BatchEntry>,
     ) {
-        let signature_count = count_signatures(&entries);
-        self.waiting_count += signature_count;
-        self.unverified_count += signature_count;
-        self.results.insert(id, (signature_count, results));
+        let weight = sum_weights(&entries);
+        self.waiting_count += weight;
+        self.unverified_count += weight;
+        self.results.insert(id, (weight, results));
         self.waiting.insert(id, entries);
-        self.waiting_sizes.insert((signature_count, id));
+        self.waiting_sizes.insert((weight, id));
     }
 
     pub(super) fn start_due_jobs(&mut self, environment: &mut Environment) {
@@ -110,8 +110,8 @@ impl Submissions {
 
     /// Removes the submission `id`, whose job has ended, and returns its results.
     pub(super) fn take_results(&mut self, id: SubmissionId) -> Vec<Option<SubmitResult>> {
-        let (signature_count, results) = self.results.remove(&id).expect("submission IDs are unique");
-        self.unverified_count -= signature_count;
+        let (weight, results) = self.results.remove(&id).expect("submission IDs are unique");
+        self.unverified_count -= weight;
         results
     }
 }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use tilbury_types::{Batch, BatchEntry, MAX_BATCH_TRANSACTION_COUNT};
 
 use super::accepted::AcceptedTransactions;
-use super::count_signatures;
 use super::relays::Relays;
+use super::sum_weights;
 use crate::environment::{Environment, MIN_RELAYED_COUNT};
 use crate::pool::{BatchPool, FeeStatus};
 use crate::rate_limit::{RateLimit, TokenBucket};
@@ -40,8 +40,8 @@ struct UnsettledBatch {
 }
 
 impl UnsettledBatch {
-    fn count_signatures(&self) -> usize {
-        self.batch.count_signatures() - count_signatures(&self.batch.get_entries()[..self.settled_count])
+    fn get_weight(&self) -> usize {
+        self.batch.get_weight() - sum_weights(&self.batch.get_entries()[..self.settled_count])
     }
 }
 
@@ -73,13 +73,14 @@ impl UnsettledBatches {
     ) {
         let (copies, originals): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|entry| pool.contains_transaction(entry.get_id()));
-        let part_length = originals.len().div_ceil(count_signatures(&originals).div_ceil(MAX_NEW_BATCH_LENGTH).max(1));
+        let signature_count: usize = originals.iter().map(BatchEntry::count_signatures).sum();
+        let part_length = originals.len().div_ceil(signature_count.div_ceil(MAX_NEW_BATCH_LENGTH).max(1));
         for chunk in originals.chunks(part_length.max(1)).flat_map(Batch::split_entries) {
             let now_us = environment.time.monotonic_us;
             let available_count = self.broadcast_bucket.count_available(BROADCAST_LIMIT, now_us);
-            let signature_count = count_signatures(chunk);
-            let uses_relay = signature_count >= MIN_RELAYED_COUNT || signature_count > available_count;
-            self.broadcast_bucket.take_tokens(BROADCAST_LIMIT, now_us, signature_count);
+            let weight = sum_weights(chunk);
+            let uses_relay = weight >= MIN_RELAYED_COUNT || weight > available_count;
+            self.broadcast_bucket.take_tokens(BROADCAST_LIMIT, now_us, weight);
             self.send_batch(environment, pool, build_batch(chunk.to_vec()), uses_relay);
         }
         for chunk in Batch::split_entries(&copies) {
@@ -105,7 +106,7 @@ impl UnsettledBatches {
     /// Returns the number of sent transactions that no block names.
     pub(super) fn count_backlog(&self, pool: &BatchPool) -> usize {
         let waiting = self.batches.iter().filter(|it| !it.is_reserve && !pool.is_named(&it.batch.get_digest()));
-        waiting.map(UnsettledBatch::count_signatures).sum()
+        waiting.map(UnsettledBatch::get_weight).sum()
     }
 
     /// Starts a pass of [`Self::settle_batches`] over all batches, for a new final state.
@@ -158,7 +159,7 @@ impl UnsettledBatches {
             let may_broadcast = self.repeat_bucket.count_available(REPEAT_LIMIT, now_us) > 0;
             let is_due = unsettled.sent_us + repeat_delay_us < environment.final_arrival_us
                 && !pool.is_pinned(&unsettled.batch.get_digest())
-                && (may_broadcast || unsettled.count_signatures() >= MIN_RELAYED_COUNT);
+                && (may_broadcast || unsettled.get_weight() >= MIN_RELAYED_COUNT);
             if is_due {
                 let funded = accepted.renew_reservations(view, entries);
                 if funded.len() < unsettled.batch.get_entries().len() {
@@ -168,7 +169,7 @@ impl UnsettledBatches {
                 self.repeat_bucket.take_tokens(
                     REPEAT_LIMIT,
                     now_us,
-                    if may_broadcast { count_signatures(&funded) } else { 0 },
+                    if may_broadcast { sum_weights(&funded) } else { 0 },
                 );
                 repetitions.extend((!funded.is_empty()).then(|| (build_batch(funded), !may_broadcast)));
             }

@@ -58,8 +58,8 @@ impl PooledBatch {
         Self { batch, has_valid_signatures, is_verifying, pin_count, final_count, pending, is_lost }
     }
 
-    pub(crate) fn count_signatures(&self) -> usize {
-        self.batch.count_signatures()
+    pub(crate) fn get_weight(&self) -> usize {
+        self.batch.get_weight()
     }
 
     pub(super) fn is_referenced(&self) -> bool {

@@ -148,7 +148,7 @@ impl BatchPool {
         while let Some(digest) = (self.queues.find_excess(|queue| queue.backlog_count, self.max_backlog_count))
             .or_else(|| self.queues.find_excess(|queue| queue.pending.len(), MAX_PENDING_BATCH_COUNT))
         {
-            self.evicted_count += self.batches[&digest].count_signatures() as u64;
+            self.evicted_count += self.batches[&digest].get_weight() as u64;
             self.update_batch(&digest, |pooled| pooled.pending = None);
         }
     }
@@ -159,7 +159,7 @@ impl BatchPool {
         for digest in &digests {
             self.update_batch(digest, |pooled| {
                 (pooled.pending, pooled.final_count) = (None, pooled.final_count + 1);
-                transaction_count += pooled.count_signatures();
+                transaction_count += pooled.get_weight();
             });
         }
         self.recent_blocks.push_back((transaction_count, digests));

@@ -30,7 +30,7 @@ fn get_unchecked_key(pooled: &PooledBatch, pending: &Pending) -> Option<(bool, u
 }
 
 fn get_backlog_count(pooled: &PooledBatch) -> usize {
-    if pooled.pin_count == 0 { pooled.count_signatures() } else { 0 }
+    if pooled.pin_count == 0 { pooled.get_weight() } else { 0 }
 }
 
 impl OriginQueues {
@@ -41,7 +41,7 @@ impl OriginQueues {
         queue.backlog_count += get_backlog_count(pooled);
         if let Some(key) = get_unchecked_key(pooled, pending) {
             queue.unchecked.insert(key, digest);
-            queue.unchecked_count += pooled.count_signatures();
+            queue.unchecked_count += pooled.get_weight();
         }
     }
 
@@ -53,7 +53,7 @@ impl OriginQueues {
         queue.backlog_count -= get_backlog_count(pooled);
         if let Some(key) = get_unchecked_key(pooled, pending) {
             queue.unchecked.remove(&key);
-            queue.unchecked_count -= pooled.count_signatures();
+            queue.unchecked_count -= pooled.get_weight();
         }
         if queue.pending.is_empty() {
             self.0.remove(&pending.origin);

@@ -2,10 +2,12 @@
 //!
 //! Turns alone would starve a batch that is larger than its origin's share, or whose relay has a long queue, for as long
 //! as blocks are full. Age alone would let one peer's flood delay everyone.
+//!
+//! One transaction can weigh more than a whole proposal. Its batch is chosen once it is the oldest, and counts as that half.
 
 use std::sync::Arc;
 
-use tilbury_types::{Batch, MAX_BLOCK_BATCH_COUNT};
+use tilbury_types::{Batch, MAX_BATCH_TRANSACTION_COUNT, MAX_BLOCK_BATCH_COUNT};
 
 use super::entry::PooledBatch;
 
@@ -18,7 +20,7 @@ pub(super) fn select_batches<'a>(
     for queue in queues {
         // A batch's turn is the number of transactions that its origin has up to and including it.
         candidates.extend(queue.scan(0, |turn, pooled| {
-            *turn += pooled.count_signatures();
+            *turn += pooled.get_weight();
             Some((*turn, pooled))
         }));
     }
@@ -26,15 +28,22 @@ pub(super) fn select_batches<'a>(
     let mut preceding_count = 0;
     let is_among_oldest = |(_, pooled): &&(usize, &PooledBatch)| {
         let is_first = preceding_count == 0;
-        preceding_count += pooled.count_signatures();
+        preceding_count += pooled.get_weight();
         is_first || preceding_count <= max_transaction_count / 2
     };
     let oldest_count = candidates.iter().take(MAX_BLOCK_BATCH_COUNT / 2).take_while(is_among_oldest).count();
     candidates[oldest_count..].sort_by_key(|(turn, _)| *turn);
     let mut remaining_count = max_transaction_count;
-    let selected = candidates.into_iter().take(MAX_BLOCK_BATCH_COUNT).map_while(|(_, pooled)| {
-        remaining_count = remaining_count.checked_sub(pooled.count_signatures())?;
-        Some(pooled.batch.clone())
-    });
-    selected.collect()
+    let mut selected = Vec::new();
+    for (_, pooled) in candidates.into_iter().take(MAX_BLOCK_BATCH_COUNT) {
+        let is_oversized = pooled.get_weight() > MAX_BATCH_TRANSACTION_COUNT.max(max_transaction_count / 2);
+        let weight = if is_oversized && selected.is_empty() { max_transaction_count / 2 } else { pooled.get_weight() };
+        match remaining_count.checked_sub(weight) {
+            Some(count) => remaining_count = count,
+            None if is_oversized => continue,
+            None => break,
+        }
+        selected.push(pooled.batch.clone());
+    }
+    selected
 }

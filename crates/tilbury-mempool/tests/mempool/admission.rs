@@ -49,9 +49,10 @@ fn known_transaction_costs_no_verification_and_none_of_its_senders_quota() {
 }
 
 #[test]
-fn transaction_of_a_missing_account_enters_a_batch_only_once_its_funding_is_final() {
-    let (mut node, entries) = (Node::start_gateway(), build_entries(FUNDED_COUNT, 0..1));
-    node.extend_head(&[to_batch(&[sign_transfer(1, 0, get_address(FUNDED_COUNT), 100)])]);
+fn transaction_of_an_empty_account_enters_a_batch_only_once_its_funding_is_final() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(2, 0..1));
+    node.spend_balances(&[2]);
+    node.extend_head(&[to_batch(&[sign_transfer(1, 0, get_address(2), 100)])]);
     assert_eq!(node.submit_entries(&entries), [Ok(*entries[0].get_id())]);
     node.advance_time(SLOT_MS);
     assert_eq!(node.take_sent_entries(), []);
@@ -60,10 +61,11 @@ fn transaction_of_a_missing_account_enters_a_batch_only_once_its_funding_is_fina
 }
 
 #[test]
-fn flood_from_missing_accounts_is_refused_before_verification_and_delays_no_funded_sender() {
-    let (mut node, unfunded) = (Node::start_gateway(), build_entries(FUNDED_COUNT, 0..1537));
-    unfunded[..1536].chunks(512).for_each(|chunk| assert!(node.submit_entries(chunk).iter().all(Result::is_ok)));
-    assert_eq!((node.submit_entries(&unfunded[1536..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 3));
+fn flood_from_an_empty_account_is_refused_before_verification_and_delays_no_funded_sender() {
+    let (mut node, unfunded) = (Node::start_gateway(), build_entries(2, 0..1665));
+    node.spend_balances(&[2]);
+    unfunded[..1664].chunks(512).for_each(|chunk| assert!(node.submit_entries(chunk).iter().all(Result::is_ok)));
+    assert_eq!((node.submit_entries(&unfunded[1664..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 4));
     let funded = build_entries(1, 0..1);
     node.submit_entries(&funded);
     node.import_block(&[]);

@@ -2,6 +2,7 @@
 
 mod admission;
 mod blocks;
+mod compound;
 mod dissemination;
 mod node;
 mod operations;

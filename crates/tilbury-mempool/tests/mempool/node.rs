@@ -13,7 +13,8 @@ use tilbury_mempool::{
 };
 use tilbury_types::{
     Action, Address, Allocation, Amount, Batch, BatchEntry, Block, BlockId, BlockTemplate, ChainId, Genesis, Hash,
-    Lane, NetworkKey, Operation, PROTOCOL_VERSION_1, Reference, SeatIndex, Stake, Time, Transaction, Transfer,
+    Lane, NetworkKey, Operation, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, Reference, SeatIndex, Stake, Time,
+    Transaction, Transfer,
 };
 
 pub(crate) const SLOT_MS: u64 = 750;
@@ -72,6 +73,7 @@ pub(crate) fn build_batch(salts: Range<u64>) -> Arc<Batch> {
 pub(crate) struct Node {
     pub(crate) mempool: Mempool,
     pub(crate) ledger: Ledger,
+    chain_id: ChainId,
     pub(crate) now_ms: u64,
     /// Time by which the slot clock is ahead of `now_ms`.
     pub(crate) clock_offset_ms: u64,
@@ -93,27 +95,31 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn start_validator() -> Self {
-        Self::start_with_role(true)
+        Self::start_with_genesis(&GENESIS, true)
     }
 
     pub(crate) fn start_gateway() -> Self {
-        Self::start_with_role(false)
+        Self::start_with_genesis(&GENESIS, false)
     }
 
-    fn start_with_role(is_validator: bool) -> Self {
-        let ledger = Ledger::from_genesis(&GENESIS.0, &GENESIS.1).unwrap();
-        let (genesis, is_gateway) = (Arc::new(GENESIS.0.clone()), !is_validator);
+    pub(crate) fn start_with_genesis((genesis, allocations): &(Genesis, Vec<Allocation>), is_validator: bool) -> Self {
+        let ledger = Ledger::from_genesis(genesis, allocations).unwrap();
+        let (chain_id, genesis, is_gateway) = (genesis.compute_chain_id(), Arc::new(genesis.clone()), !is_validator);
         let config =
             MempoolConfig { genesis, own_key: OWN_KEY, is_validator, is_gateway, verifier_count: 2, random_seed: 1 };
         let (mempool, head) =
             (Mempool::new(config, ledger.get_finalized_state()), ledger.get_finalized_header().compute_id());
         let (held_jobs, job_count, sent, periodic_messages, fetch_inputs, effects) = Default::default();
+        let is_new_chain = ledger.get_finalized_state().get_lag_state().is_lag_rule_active;
+        // A template of version 2 yields a block of the chain's version.
+        let protocol_version = if is_new_chain { PROTOCOL_VERSION_2 } else { PROTOCOL_VERSION_1 };
         let mut node = Self {
             mempool,
             ledger,
+            chain_id,
             now_ms: 0,
             clock_offset_ms: 0,
-            protocol_version: PROTOCOL_VERSION_1,
+            protocol_version,
             head,
             held_jobs,
             job_count,
@@ -138,10 +144,12 @@ impl Node {
             match (effect, &mut self.held_jobs) {
                 (MempoolEffect::Verify(job), Some(held_jobs)) => held_jobs.push(job),
                 (MempoolEffect::Verify(job), None) => self.run_job(job),
-                (MempoolEffect::Send(outbound), _) => match Gossip::decode(&CHAIN_ID, &outbound.payload).unwrap() {
-                    message @ (Gossip::Probe(_) | Gossip::Capacity(_)) => self.periodic_messages.push(message),
-                    message => self.sent.push((outbound.to, message)),
-                },
+                (MempoolEffect::Send(outbound), _) => {
+                    match Gossip::decode(&self.chain_id, &outbound.payload).unwrap() {
+                        message @ (Gossip::Probe(_) | Gossip::Capacity(_)) => self.periodic_messages.push(message),
+                        message => self.sent.push((outbound.to, message)),
+                    }
+                }
                 (MempoolEffect::Fetch(input), _) => self.fetch_inputs.push(input),
                 (other, _) => self.effects.push(other),
             }
@@ -150,7 +158,7 @@ impl Node {
 
     pub(crate) fn run_job(&mut self, job: VerificationJob) {
         self.job_count += 1;
-        self.submit_input(MempoolInput::Verified { result: job.run(&CryptoVerifier(*CHAIN_ID)), duration_us: 0 });
+        self.submit_input(MempoolInput::Verified { result: job.run(&CryptoVerifier(self.chain_id)), duration_us: 0 });
     }
 
     pub(crate) fn release_jobs(&mut self) {
@@ -255,6 +263,12 @@ impl Node {
     pub(crate) fn finalize_head(&mut self) {
         self.ledger.finalize(&self.head.hash).unwrap();
         self.submit_input(MempoolInput::Finalized(self.ledger.get_finalized_state()));
+    }
+
+    /// Imports a block in which each of the accounts `sender_indices` spends its whole balance.
+    pub(crate) fn spend_balances(&mut self, sender_indices: &[usize]) {
+        let entries = sender_indices.iter().map(|index| sign_transfer(*index, 0, get_address(7), BALANCE - 1));
+        self.import_block(&[to_batch(&Vec::from_iter(entries))]);
     }
 
     /// Finalizes a block of `batches` that the mempool has not seen, as a sync does.

@@ -48,12 +48,13 @@ fn transactions_that_lose_their_funds_count_against_the_waiting_limit() {
 
 #[test]
 fn keys_without_accounts_neither_exclude_nor_displace_a_waiting_sender() {
-    let (mut node, entries) = (Node::start_gateway(), build_entries(FUNDED_COUNT + 1, 0..50));
+    let (mut node, entries) = (Node::start_gateway(), build_entries(2, 0..50));
+    node.spend_balances(&[2]);
     build_entries(FUNDED_COUNT, 0..4096).chunks(512).for_each(|chunk| _ = node.submit_entries(chunk));
     assert!(node.submit_entries(&entries).iter().all(Result::is_ok));
     let flood = Vec::from_iter((100..4196).flat_map(|sender_index| build_entries(sender_index, 0..1)));
     flood.chunks(512).for_each(|chunk| _ = node.submit_entries(chunk));
-    node.import_block(&[to_batch(&[sign_transfer(1, 0, get_address(FUNDED_COUNT + 1), 100)])]);
+    node.import_block(&[to_batch(&[sign_transfer(1, 0, get_address(2), 100)])]);
     assert_eq!(node.take_sent_entries(), entries);
 }
 
@@ -149,7 +150,7 @@ fn backlog_of_a_funded_sender_outlasts_the_load_of_a_snapshot() {
     assert_eq!(sent_ids.len(), 7000);
 }
 
-/// Submits as many transfers as the gateway accepts from 14 keys without accounts.
+/// Submits transfers from 14 keys without accounts, each with half of the room that the earlier ones would leave.
 fn submit_accountless_flood(node: &mut Node) {
     for index in 0..14 {
         let entries = build_entries(100 + index, 0..(1536 >> index) + 1);
@@ -157,16 +158,10 @@ fn submit_accountless_flood(node: &mut Node) {
     }
 }
 
-/// Imports a block in which each of the accounts `sender_indices` spends its whole balance.
-fn spend_balances(node: &mut Node, sender_indices: &[usize]) {
-    let entries = sender_indices.iter().map(|index| sign_transfer(*index, 0, get_address(7), BALANCE - 1));
-    node.import_block(&[to_batch(&Vec::from_iter(entries))]);
-}
-
 #[test]
 fn keys_without_accounts_leave_room_for_an_account_that_waits_for_funds() {
     let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..50));
-    spend_balances(&mut node, &[1]);
+    node.spend_balances(&[1]);
     submit_accountless_flood(&mut node);
     assert!(node.submit_entries(&entries).iter().all(Result::is_ok));
     node.import_block(&[to_batch(&[sign_transfer(2, 0, get_address(1), 100)])]);
@@ -175,17 +170,18 @@ fn keys_without_accounts_leave_room_for_an_account_that_waits_for_funds() {
 
 #[test]
 fn excess_of_a_sender_that_loses_its_funds_drops_no_other_transaction() {
-    let (mut node, waiting, later) = (Node::start_gateway(), build_entries(100, 0..900), build_entries(2, 0..50));
+    let (mut node, waiting, later) = (Node::start_gateway(), build_entries(4, 0..900), build_entries(2, 0..50));
+    node.spend_balances(&[4]);
     node.advance_time(2 * SLOT_MS);
     for entries in [&waiting, &build_entries(1, 0..4500)] {
         assert!(node.submit_entries(entries).iter().all(Result::is_ok));
     }
-    spend_balances(&mut node, &[1]);
+    node.spend_balances(&[1]);
     import_empty_blocks(&mut node, 12);
     assert!(node.submit_entries(&later).iter().all(Result::is_ok));
-    spend_balances(&mut node, &[2]);
+    node.spend_balances(&[2]);
     import_empty_blocks(&mut node, 12);
-    for (recipient_index, expected_count) in [(2, later.len()), (100, waiting.len())] {
+    for (recipient_index, expected_count) in [(2, later.len()), (4, waiting.len())] {
         node.sent.clear();
         node.import_block(&[to_batch(&[sign_transfer(3, 0, get_address(recipient_index), 2000)])]);
         node.advance_time(SLOT_MS);
@@ -198,9 +194,9 @@ fn sender_that_loses_its_funds_takes_no_room_from_new_submissions() {
     let mut node = Node::start_gateway();
     node.advance_time(2 * SLOT_MS);
     assert!(node.submit_entries(&build_entries(1, 0..4096)).iter().all(Result::is_ok));
-    spend_balances(&mut node, &[1, 2]);
+    node.spend_balances(&[1, 2, 3]);
     import_empty_blocks(&mut node, 12);
-    for sender_index in [2, FUNDED_COUNT] {
+    for sender_index in [2, 3] {
         assert!(node.submit_entries(&build_entries(sender_index, 0..1000)).iter().all(Result::is_ok));
     }
     assert_eq!(node.submit_entries(&build_entries(1, 5000..5001)), [Err(SubmitError::Overloaded)]);
@@ -210,12 +206,17 @@ fn sender_that_loses_its_funds_takes_no_room_from_new_submissions() {
     assert_eq!(node.count_sent_transactions(), 4096);
 }
 
-/// Nothing distinguishes the last sender from the others before its funding is final.
 #[test]
-#[should_panic(expected = "known issue: keys without accounts fill the waiting list")]
-fn known_issue_keys_without_accounts_fill_the_waiting_list() {
-    let mut node = Node::start_gateway();
-    submit_accountless_flood(&mut node);
-    let results = node.submit_entries(&build_entries(FUNDED_COUNT, 0..1));
-    assert_ne!(results, [Err(SubmitError::Overloaded)], "known issue: keys without accounts fill the waiting list");
+fn sender_without_an_account_is_refused_until_its_funding_is_final_whatever_other_keys_submit() {
+    for is_flooded in [false, true] {
+        let (mut node, entries) = (Node::start_gateway(), build_entries(FUNDED_COUNT, 0..1));
+        if is_flooded {
+            submit_accountless_flood(&mut node);
+        }
+        node.extend_head(&[to_batch(&[sign_transfer(1, 0, get_address(FUNDED_COUNT), 100)])]);
+        assert_eq!(node.submit_entries(&entries), [Err(SubmitError::UnknownSender)]);
+        node.finalize_head();
+        assert_eq!(node.submit_entries(&entries), [Ok(*entries[0].get_id())]);
+        assert_eq!(node.take_sent_entries(), entries);
+    }
 }

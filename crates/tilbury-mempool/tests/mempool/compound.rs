@@ -1,0 +1,161 @@
+//! Compound transactions: their weight, their fees in several assets, their idempotency keys and their order.
+
+use std::sync::LazyLock;
+
+use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key};
+use tilbury_mempool::{MempoolEffect, MempoolInput, SubmissionId, SubmitError};
+use tilbury_types::*;
+
+use crate::node::{BALANCE, FUNDED_COUNT, Node, SLOT_MS, get_address, to_batch};
+
+/// The balance of account 1 in the staking asset. The fee is 1 in both assets.
+const STAKING_BALANCE: u64 = 100;
+const DEADLINE_S: u32 = 600;
+
+static GENESIS: LazyLock<(Genesis, Vec<Allocation>)> = LazyLock::new(|| {
+    let mut builder = GenesisBuilder::new(4, 0, FUNDED_COUNT);
+    (builder.parameters.max_block_transaction_count, builder.account_balance) = (20_000, Amount(BALANCE));
+    let (mut genesis, mut allocations) = builder.build();
+    allocations.push(Allocation { address: get_address(1), asset: STAKING_ASSET, amount: Amount(STAKING_BALANCE) });
+    genesis.assets[usize::from(STAKING_ASSET.0)].supply.0 += STAKING_BALANCE;
+    let version_2_hash = to_version_2_allocations_hash(&compute_allocations_hash(&allocations));
+    genesis.allocations_hash = to_version_4_allocations_hash(&to_version_3_allocations_hash(&version_2_hash));
+    (genesis, allocations)
+});
+
+fn build_leg(asset: AssetId, amount: u64) -> Leg {
+    let (recipient, reference) = (get_address(0), Reference::None);
+    Leg::Transfer(Transfer { recipient, lane: Lane(0), asset, amount: Amount(amount), reference })
+}
+
+fn sign_compound(sender_index: usize, salt: u64, compound: Compound) -> BatchEntry {
+    let (chain_id, key) = (GENESIS.0.compute_chain_id(), derive_account_key(sender_index));
+    BatchEntry::new(&chain_id, Transaction::sign(&chain_id, &key, salt, 200_000, compound.into())).unwrap()
+}
+
+fn sign_legs(sender_index: usize, leg_count: usize) -> BatchEntry {
+    sign_compound(sender_index, 0, Compound::new(None, vec![build_leg(PAYMENT_ASSET, 1); leg_count]))
+}
+
+/// Returns one instruction with one leg for each of the keys `part_indices`.
+fn build_keyed(part_indices: &[u32], deadline_s: u32) -> Compound {
+    let build_instruction = |part_index: &u32| {
+        let key = Some(IdempotencyKey { id: KeyId::derive(b"batch", *part_index), deadline_s });
+        Instruction { owner: None, key, legs: vec![build_leg(PAYMENT_ASSET, 1)] }
+    };
+    Compound { instructions: part_indices.iter().map(build_instruction).collect(), ..Compound::default() }
+}
+
+fn submit_entry(node: &mut Node, entry: &BatchEntry) -> Result<(), SubmitError> {
+    node.submit_entries(std::slice::from_ref(entry)).remove(0).map(drop)
+}
+
+fn import_entry(node: &mut Node, entry: &BatchEntry) {
+    node.import_block(&[to_batch(std::slice::from_ref(entry))]);
+}
+
+#[test]
+fn transaction_is_rejected_once_a_final_block_has_used_all_its_keys() {
+    let mut node = Node::start_with_genesis(&GENESIS, false);
+    let [first, early_retry, late_retry] = [0, 1, 2].map(|salt| sign_compound(1, salt, build_keyed(&[0], DEADLINE_S)));
+    node.extend_head(&[to_batch(std::slice::from_ref(&first))]);
+    assert_eq!(submit_entry(&mut node, &early_retry), Ok(()));
+    node.finalize_head();
+    assert_eq!(submit_entry(&mut node, &late_retry), Err(SubmitError::Refused(ResultCode::KEY_USED)));
+    assert_eq!(submit_entry(&mut node, &first), Ok(()));
+    let partly_used = sign_compound(1, 3, build_keyed(&[0, 1], DEADLINE_S));
+    assert_eq!(submit_entry(&mut node, &partly_used), Ok(()));
+    let distant = sign_compound(1, 4, build_keyed(&[2], 2 * MAX_KEY_LIFETIME_S));
+    assert_eq!(submit_entry(&mut node, &distant), Err(SubmitError::Refused(ResultCode::INVALID_DEADLINE)));
+    node.advance_time(SLOT_MS);
+    assert_eq!(node.take_sent_entries(), [early_retry, partly_used]);
+}
+
+#[test]
+fn transaction_that_uses_its_key_during_its_verification_is_accepted() {
+    let (mut node, entry) =
+        (Node::start_with_genesis(&GENESIS, false), sign_compound(1, 0, build_keyed(&[0], DEADLINE_S)));
+    node.held_jobs = Some(Vec::new());
+    node.submit_input(MempoolInput::Submit(SubmissionId(0), vec![entry.clone()]));
+    import_entry(&mut node, &entry);
+    node.release_jobs();
+    let Some(MempoolEffect::Reply(_, results)) = node.effects.pop() else { panic!("expected a reply") };
+    assert_eq!(results, [Ok(*entry.get_id())]);
+}
+
+#[test]
+fn transaction_is_refused_until_its_previous_is_final() {
+    let mut node = Node::start_with_genesis(&GENESIS, false);
+    let sign_part = |part_index, previous| {
+        let max_fees = vec![(PAYMENT_ASSET, Amount(100))];
+        sign_compound(1, 0, Compound { is_offline: true, previous, max_fees, ..build_keyed(&[part_index], DEADLINE_S) })
+    };
+    let first = sign_part(0, None);
+    let (second, reason) = (sign_part(1, Some(*first.get_id())), SkipReason::PreviousNotExecuted(*first.get_id()));
+    assert_eq!(submit_entry(&mut node, &second), Err(SubmitError::Invalid(reason.into())));
+    import_entry(&mut node, &first);
+    assert_eq!(submit_entry(&mut node, &second), Ok(()));
+}
+
+#[test]
+fn transaction_waits_if_earlier_legs_spend_its_second_fee_asset() {
+    let mut node = Node::start_with_genesis(&GENESIS, false);
+    let sign_amounts = |amounts: &[u64]| {
+        let staking_legs = amounts.iter().map(|amount| build_leg(STAKING_ASSET, *amount));
+        sign_compound(
+            1,
+            0,
+            Compound::new(None, [build_leg(PAYMENT_ASSET, 1)].into_iter().chain(staking_legs).collect()),
+        )
+    };
+    let entries = [sign_amounts(&[STAKING_BALANCE / 2 - 1; 2]), sign_amounts(&[1]), sign_amounts(&[])];
+    assert!(node.submit_entries(&entries).iter().all(Result::is_ok));
+    assert_eq!(node.take_sent_entries(), [entries[0].clone(), entries[2].clone()]);
+}
+
+#[test]
+fn backlog_counts_legs() {
+    let mut node = Node::start_with_genesis(&GENESIS, false);
+    let entries = [1, 2, 3].map(|sender_index| sign_legs(sender_index, MAX_LEG_COUNT));
+    assert_eq!(
+        entries.each_ref().map(|it| submit_entry(&mut node, it)),
+        [Ok(()), Ok(()), Err(SubmitError::Overloaded)]
+    );
+    node.advance_time(SLOT_MS);
+    assert_eq!(node.count_sent_transactions(), 2);
+}
+
+#[test]
+fn waiting_list_counts_the_size_of_a_transaction() {
+    let mut node = Node::start_with_genesis(&GENESIS, false);
+    let submit_unfunded = |salt| {
+        submit_entry(
+            &mut node,
+            &sign_compound(2, salt, Compound::new(None, vec![build_leg(STAKING_ASSET, 1); MAX_LEG_COUNT])),
+        )
+    };
+    assert_eq!([0, 1].map(submit_unfunded), [Ok(()), Err(SubmitError::Overloaded)]);
+}
+
+#[test]
+fn batch_is_not_proposed_if_most_of_its_legs_cannot_pay() {
+    let mut node = Node::start_with_genesis(&GENESIS, true);
+    let paying = (0..100).map(|salt| sign_compound(1, salt, Compound::new(None, vec![build_leg(PAYMENT_ASSET, 1)])));
+    let batches = [101, 100]
+        .map(|leg_count| to_batch(&Vec::from_iter(paying.clone().chain([sign_legs(FUNDED_COUNT, leg_count)]))));
+    batches.iter().for_each(|batch| node.receive_batch(4, batch));
+    assert_eq!(node.select_batches(), batches[1..]);
+}
+
+#[test]
+fn transaction_above_the_proposal_limit_is_proposed_once_it_is_the_oldest_and_excludes_no_other() {
+    let mut node = Node::start_with_genesis(&GENESIS, true);
+    (0..3).for_each(|peer_index| node.receive_message(peer_index, tilbury_mempool::Gossip::Capacity(4096)));
+    let [first, large, last] =
+        [(1, 1), (2, MAX_LEG_COUNT), (3, 1)].map(|(index, count)| to_batch(&[sign_legs(index, count)]));
+    [&first, &large, &last].into_iter().for_each(|batch| node.receive_batch(4, batch));
+    let list_weights = |node: &mut Node| Vec::from_iter(node.select_batches().iter().map(|batch| batch.get_weight()));
+    assert_eq!(list_weights(&mut node), [1, 1]);
+    node.import_block(&[first]);
+    assert_eq!(list_weights(&mut node), [MAX_LEG_COUNT, 1]);
+}
