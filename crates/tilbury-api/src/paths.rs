@@ -47,8 +47,11 @@ pub const HANDOFF_PROOF: &str = "/v1/proofs/handoff/{term}";
 pub const ANCESTRY_PROOF: &str = "/v1/proofs/ancestry/{height}";
 /// `GET` with a [`crate::CatchUpQuery`]: binary `tilbury_light::CatchUpPage`.
 pub const CATCH_UP: &str = "/v1/proofs/catch-up";
-/// `GET` with an [`crate::AnchorQuery`]: binary `Proof::Payment` for the receipt of transaction `id`.
+/// `GET` with an [`crate::AnchorQuery`]: binary `Proof::Payment` for the receipt `id`.
 pub const PAYMENT_PROOF: &str = "/v1/proofs/payment/{id}";
+/// `GET` with an [`crate::AnchorQuery`]: binary `Proof::Payment` for the first receipt of the latest execution of the
+/// idempotency key whose [`tilbury_types::ReceiptPrefix`] is `prefix`.
+pub const KEY_PROOF: &str = "/v1/proofs/key/{prefix}";
 /// `GET` with a [`crate::ReceiptsQuery`]: binary [`crate::ReceiptPage`].
 pub const RECEIPT_PROOFS: &str = "/v1/proofs/receipts";
 /// `GET`: binary `Proof::Account` at the latest finalized header.

@@ -72,6 +72,11 @@ pub struct SubmitResult {
     /// The transaction's ID, unless it cannot be decoded.
     #[schema(value_type = Option<String>)]
     pub id: Option<TransactionId>,
+    /// The ID of the first receipt, if the first instruction has an idempotency key. If a block refuses that key, the
+    /// receipt has `id` instead.
+    #[schema(value_type = Option<String>)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt_id: Option<TransactionId>,
     /// Whether the gateway passed the transaction to its peers.
     pub is_accepted: bool,
     /// The reason, if it is not accepted.
@@ -84,7 +89,7 @@ pub struct LookupRequest {
     /// The gateway may skip blocks below this height. A finalized height from before the first submission makes the
     /// look-up faster.
     pub from_height: Height,
-    /// At most [`crate::MAX_LOOKUP_ID_COUNT`] IDs.
+    /// At most [`crate::MAX_LOOKUP_ID_COUNT`] receipt IDs. See [`SubmitResult::receipt_id`].
     pub ids: Vec<TransactionId>,
 }
 

@@ -34,7 +34,7 @@ pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, St
 pub use gateway::{Gateway, GatewayPool, ProbingResolver, create_http_client_builder, limit_response_time};
 pub use invoice_error::InvoiceError;
 pub use payment_request::{PaymentRequest, PaymentRequestError};
-pub use query::{CatchUpStatistics, QueryClient, QueryConfig, ReceiptsResult, fetch_claim};
+pub use query::{CatchUpStatistics, KeyReceipts, QueryClient, QueryConfig, ReceiptsResult, fetch_claim};
 pub use reference::{ReferenceTextError, parse_reference_text};
 pub use storage::{StateFile, StateStore, read_small_file, write_file_atomically};
 pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};

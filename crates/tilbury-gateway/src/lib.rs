@@ -34,4 +34,5 @@ mod websocket;
 pub use chain_node::{ChainNode, NodeProgress};
 pub use config::GatewayConfig;
 pub use gateway::{Gateway, GatewayError};
+pub use receipts::selector::ReceiptSelector;
 pub use receipts::store as receipt_store;

@@ -10,8 +10,9 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::Mutex;
 use tilbury_api::ReceiptStream;
 use tilbury_ledger::ExecutedBlock;
-use tilbury_types::{Height, Receipt, ReceiptProof, TransactionId};
+use tilbury_types::{Height, Receipt, ReceiptProof};
 
+use crate::receipts::selector::ReceiptSelector;
 use crate::receipts::store::BlockReceiptProofs;
 
 /// Number of final blocks that stay in memory although they are stored. Payers look up their transfers within them.
@@ -21,8 +22,8 @@ const CACHED_BLOCK_COUNT: usize = 8;
 pub(crate) struct IndexedBlock {
     pub(crate) executed: Arc<ExecutedBlock>,
     hasher: DefaultHashBuilder,
-    /// The index of each receipt, by the hash of its ID.
-    ids: OnceLock<HashTable<u32>>,
+    /// The index of each receipt, by the hash of each of its selectors.
+    selectors: OnceLock<HashTable<u32>>,
     /// The hash of each stream with the index of each of its receipts, in ascending order.
     streams: OnceLock<Vec<(u64, u32)>>,
     is_stored: AtomicBool,
@@ -30,8 +31,8 @@ pub(crate) struct IndexedBlock {
 
 impl IndexedBlock {
     pub(crate) fn new(executed: Arc<ExecutedBlock>) -> Arc<Self> {
-        let (hasher, ids, streams, is_stored) = Default::default();
-        Arc::new(Self { executed, hasher, ids, streams, is_stored })
+        let (hasher, selectors, streams, is_stored) = Default::default();
+        Arc::new(Self { executed, hasher, selectors, streams, is_stored })
     }
 
     pub(crate) fn get_height(&self) -> Height {
@@ -51,18 +52,20 @@ impl IndexedBlock {
         &self.executed.receipts[index as usize]
     }
 
-    /// Returns the index of the receipt of transaction `id`.
-    pub(crate) fn find_id(&self, id: &TransactionId) -> Option<u32> {
-        let compute_hash = |index: &u32| self.hasher.hash_one(self.get_receipt(*index).id);
-        let build_table = || {
-            let mut table = HashTable::with_capacity(self.executed.receipts.len());
+    /// Returns the index of the receipt of `selector`.
+    pub(crate) fn find_receipt(&self, selector: ReceiptSelector) -> Option<u32> {
+        let table = self.selectors.get_or_init(|| {
+            let mut entries = Vec::with_capacity(self.executed.receipts.len());
             for (index, id) in (0..).zip(self.executed.receipts.iterate_ids()) {
-                table.insert_unique(self.hasher.hash_one(id), index, compute_hash);
+                entries.extend(ReceiptSelector::iterate_matching(&id).map(|it| (self.hasher.hash_one(it), index)));
+            }
+            let mut table = HashTable::with_capacity(entries.len());
+            for (hash, index) in entries {
+                table.insert_unique(hash, index, |_| unreachable!("the table has capacity for all entries"));
             }
             table
-        };
-        let table = self.ids.get_or_init(build_table);
-        table.find(self.hasher.hash_one(id), |index| self.get_receipt(*index).id == *id).copied()
+        });
+        table.find(self.hasher.hash_one(selector), |index| selector.matches_id(&self.get_receipt(*index).id)).copied()
     }
 
     /// Returns the indices of the receipts of `stream` in `sequences`, or none if the block lacks the first.

@@ -4,6 +4,7 @@ mod checkpoint;
 mod claim;
 mod cross_check;
 mod evidence;
+mod keys;
 mod later_account;
 mod receipts;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 pub(crate) use checkpoint::can_start_from_checkpoint;
 pub use claim::fetch_claim;
 pub use cross_check::MAX_CROSS_CHECK_COUNT;
+pub use keys::KeyReceipts;
 pub use receipts::{ReceiptsResult, format_receipts_path};
 pub(crate) use receipts::{check_sequences, format_stream};
 use serde::de::DeserializeOwned;

@@ -148,7 +148,7 @@ impl QueryClient {
         }
     }
 
-    async fn fetch_page(
+    pub(super) async fn fetch_page(
         &mut self,
         gateway: &Gateway,
         stream: ReceiptStream,

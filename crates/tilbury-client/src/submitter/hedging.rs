@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tilbury_api::Refusal;
 use tokio::time::timeout;
 
-use super::{Shared, Submission};
+use super::{Shared, Submission, sum_window_sizes};
 use crate::clock::get_monotonic_time_ms;
 use crate::{Gateway, GatewayError, get_unix_time_ms};
 
@@ -141,7 +141,7 @@ impl Shared {
     ) -> Result<Vec<Refusal>, GatewayError> {
         let route = &self.routes[index];
         let request = route.gateway.post_submission(body);
-        if submissions.len() > MAX_HEDGED_REQUEST_SIZE {
+        if sum_window_sizes(submissions) > MAX_HEDGED_REQUEST_SIZE {
             return request.await;
         }
         let handle_delay = |is_slow| match is_slow {

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tilbury_api::{ApiError, ErrorCode};
-use tilbury_types::{ChainParameters, Transaction, encode};
+use tilbury_types::{ChainParameters, MAX_TRANSACTION_SIZE, Transaction, encode};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -96,6 +96,17 @@ struct Submission {
     overload_count: u32,
     refusal_count: usize,
     role: Role,
+}
+
+impl Submission {
+    /// Returns the number of transactions as which it counts in a [`SendWindow`]. One with many legs counts by its size.
+    fn compute_window_size(&self) -> usize {
+        self.bytes.len().div_ceil(MAX_TRANSACTION_SIZE)
+    }
+}
+
+fn sum_window_sizes(submissions: &[Submission]) -> usize {
+    submissions.iter().map(Submission::compute_window_size).sum()
 }
 
 /// The submitter's state for one gateway. `Shared::pending_count` bounds both queues.
@@ -267,18 +278,23 @@ impl Shared {
         let window = &self.routes[index].window;
         loop {
             let (capacity, mut submissions) = (window.wait_for_capacity().await, Vec::new());
-            receiver.recv_many(&mut submissions, capacity).await;
+            let (mut next, mut request_size) = (receiver.recv().await, 0);
+            while let Some(submission) = next {
+                request_size += submission.compute_window_size();
+                submissions.push(submission);
+                next = if request_size < capacity { receiver.try_recv().ok() } else { None };
+            }
             if self.pool.find_available_index(index).is_some_and(|available_index| available_index != index) {
                 self.resubmit_transactions(index, submissions, Duration::ZERO);
                 continue;
             }
-            let (is_full, next_request_time) = (submissions.len() == capacity, Instant::now() + MIN_REQUEST_INTERVAL);
+            let (is_full, next_request_time) = (request_size >= capacity, Instant::now() + MIN_REQUEST_INTERVAL);
             // On a slow link, a transaction can expire in the queue.
             let submissions = self.refuse_expired_submissions(submissions);
             if submissions.is_empty() {
                 continue;
             }
-            window.reserve_capacity(submissions.len());
+            window.reserve_capacity(sum_window_sizes(&submissions));
             let shared = self.clone();
             self.spawn_task(async move { shared.send_request(index, submissions).await });
             if !is_full {
@@ -290,7 +306,8 @@ impl Shared {
     async fn send_request(self: &Arc<Self>, index: usize, mut submissions: Vec<Submission>) {
         let route = &self.routes[index];
         let body = encode_submission(submissions.iter().map(|submission| submission.bytes.as_slice()));
-        let (transaction_count, request) = (submissions.len(), self.post_with_hedge(index, body, &mut submissions));
+        let (transaction_count, request) =
+            (sum_window_sizes(&submissions), self.post_with_hedge(index, body, &mut submissions));
         let mut refusals: HashMap<_, _> = match route.window.await_response(transaction_count, request).await {
             Ok(refusals) => refusals.into_iter().map(|refusal| (refusal.index as usize, refusal.error)).collect(),
             Err(GatewayError::Refused(error)) if is_overload(&error) => {

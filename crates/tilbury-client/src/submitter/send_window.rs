@@ -75,10 +75,12 @@ impl SendWindow {
         state.request_count += 1;
     }
 
-    fn get_timeout(&self) -> Duration {
+    /// Returns the timeout of a request with `transaction_count` transactions. One large transaction can exceed the window.
+    fn get_timeout(&self, transaction_count: usize) -> Duration {
         let state = self.state.lock();
         let round_trip_timeout = 2 * state.min_response_time.unwrap_or_default();
-        (self.response_timeout * state.timeout_factor).max(round_trip_timeout)
+        let window_count = transaction_count.div_ceil(state.size.max(INITIAL_WINDOW_SIZE)).max(1) as u32;
+        (self.response_timeout * state.timeout_factor * window_count).max(round_trip_timeout)
     }
 
     /// Awaits `request`, which has `transaction_count` transactions, until the gateway has been silent for the timeout.
@@ -87,7 +89,7 @@ impl SendWindow {
         transaction_count: usize,
         request: impl Future<Output = Result<T, GatewayError>>,
     ) -> Result<T, GatewayError> {
-        let (start_time, timeout) = (Instant::now(), self.get_timeout());
+        let (start_time, timeout) = (Instant::now(), self.get_timeout(transaction_count));
         let get_deadline = || start_time.max(self.state.lock().progress_time) + timeout;
         let mut request = std::pin::pin!(request);
         let result = loop {

@@ -41,6 +41,7 @@ use super::{chain, governance, proofs, retention, submission, subscription, tran
         proofs::get_handoff_proof,
         proofs::get_catch_up_page,
         proofs::get_payment_proof,
+        proofs::get_key_proof,
         proofs::get_receipt_proofs,
         proofs::get_account_proof,
         retention::get_stream_range,

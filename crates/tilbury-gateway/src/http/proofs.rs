@@ -5,13 +5,14 @@ use axum::response::IntoResponse;
 use tilbury_api::{
     AnchorQuery, CatchUpQuery, ErrorCode, FinalityQuery, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
 };
-use tilbury_types::{AccountProof, Address, HeaderProof, Height, Proof, Term, TransactionId};
+use tilbury_types::{AccountProof, Address, HeaderProof, Height, Proof, ReceiptPrefix, Term, TransactionId};
 
 use super::request::{Path, Query};
 use super::response::{Binary, BinaryBody, CACHEABLE};
-use super::state::SharedState;
+use super::state::{GatewayState, SharedState};
 use crate::failure::{Failure, Result};
 use crate::prover::{StreamPage, build_finality_proof, build_payment_proof, check_stream_position};
+use crate::receipts::selector::ReceiptSelector;
 
 /// Proves that a block is final.
 #[utoipa::path(get, path = paths::FINALITY_PROOF, tag = "proofs", params(FinalityQuery),
@@ -91,16 +92,36 @@ pub(super) async fn get_payment_proof(
     Path(id): Path<TransactionId>,
     Query(AnchorQuery { anchor_height }): Query<AnchorQuery>,
 ) -> Result<Binary> {
+    prove_receipt(&state, ReceiptSelector::Id(id), anchor_height).await
+}
+
+/// Proves the first receipt of the latest execution of an idempotency key. The others follow it in its sender's stream.
+#[utoipa::path(get, path = paths::KEY_PROOF, tag = "proofs", params(("prefix" = String, Path), AnchorQuery),
+    responses((status = 200, description = "Borsh `Proof::Payment`", body = BinaryBody, content_type = "application/octet-stream")))]
+pub(super) async fn get_key_proof(
+    State(state): SharedState,
+    Path(prefix): Path<ReceiptPrefix>,
+    Query(AnchorQuery { anchor_height }): Query<AnchorQuery>,
+) -> Result<Binary> {
+    prove_receipt(&state, ReceiptSelector::Key(prefix), anchor_height).await
+}
+
+async fn prove_receipt(
+    state: &GatewayState,
+    selector: ReceiptSelector,
+    anchor_height: Option<Height>,
+) -> Result<Binary> {
     state.prover.wait_for_anchor(anchor_height.unwrap_or_default()).await?;
     let (history, first_height) = (state.prover.get_history(), state.prover.get_first_receipt_height());
-    let proof =
-        state.prover.read_receipts(&state.limits.bulk_reads, move |reader, tip| match reader.prove_receipt(&id)? {
+    let proof = state.prover.read_receipts(&state.limits.bulk_reads, move |reader, tip| {
+        match reader.prove_receipt(selector)? {
             Some(block) => build_payment_proof(&history, &tip, anchor_height, block),
             None => {
-                let message = format!("heights {first_height} to {} have no receipt for {id}", tip.header.height);
+                let message = format!("heights {first_height} to {} have no receipt for {selector}", tip.header.height);
                 Err(Failure::new(ErrorCode::NotFound, message))
             }
-        });
+        }
+    });
     Ok(Binary::encode(&Proof::Payment(proof.await?)))
 }
 

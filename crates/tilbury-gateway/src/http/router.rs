@@ -20,10 +20,11 @@ use super::{chain, governance, openapi, proofs, retention, status_page, submissi
 use crate::failure::{Failure, Result};
 
 /// The routes whose handler parses the query, and refuses unknown parameters itself.
-const QUERY_PATHS: [&str; 8] = [
+const QUERY_PATHS: [&str; 9] = [
     paths::ANCESTRY_PROOF,
     paths::CATCH_UP,
     paths::FINALITY_PROOF,
+    paths::KEY_PROOF,
     paths::PAYMENT_PROOF,
     paths::RECEIPT_EXPORT,
     paths::RECEIPT_PROOFS,
@@ -50,6 +51,7 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::FINALITY_PROOF, get(proofs::get_finality_proof))
         .route(paths::ANCESTRY_PROOF, get(proofs::get_ancestry_proof))
         .route(paths::PAYMENT_PROOF, get(proofs::get_payment_proof))
+        .route(paths::KEY_PROOF, get(proofs::get_key_proof))
         .route(paths::RECEIPT_PROOFS, get(proofs::get_receipt_proofs))
         .route(paths::ACCOUNT_PROOF, get(proofs::get_account_proof))
         .route(paths::STREAM_RANGE, get(retention::get_stream_range))

@@ -14,7 +14,10 @@ use tilbury_api::{
     ApiError, BINARY_MEDIA_TYPE, DELIVERY_DELAY_HEADER, ErrorCode, MAX_SUBMIT_MESSAGE_SIZE, MAX_SUBMIT_PIPELINE_DEPTH,
     MAX_SUBMIT_TRANSACTION_COUNT, Refusal, SubmitReply, SubmitRequest, SubmitResponse, SubmitResult, paths,
 };
-use tilbury_types::{Evidence, MAX_SEAT_COUNT, Transaction, decode, encode};
+use tilbury_types::{
+    Action, ChainId, Evidence, KeyedReceiptId, MAX_SEAT_COUNT, Transaction, TransactionBody, TransactionId, decode,
+    encode,
+};
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
 use super::connection::Connection;
@@ -58,11 +61,12 @@ async fn submit_json(state: &GatewayState, bytes: &[u8]) -> Result<SubmitRespons
         results.push(match decode_hex_transaction(text) {
             Ok(transaction) => {
                 let id = transaction.body.compute_id(&state.chain_id);
+                let receipt_id = compute_keyed_receipt_id(&state.chain_id, &transaction.body);
                 transactions.push(transaction);
                 result_indices.push(results.len());
-                SubmitResult { id: Some(id), is_accepted: true, error: None }
+                SubmitResult { id: Some(id), receipt_id, is_accepted: true, error: None }
             }
-            Err(error) => SubmitResult { id: None, is_accepted: false, error: Some(error) },
+            Err(error) => SubmitResult { id: None, receipt_id: None, is_accepted: false, error: Some(error) },
         });
     }
     for Refusal { index, error } in submit_to_node(state, transactions).await {
@@ -70,6 +74,15 @@ async fn submit_json(state: &GatewayState, bytes: &[u8]) -> Result<SubmitRespons
         (result.is_accepted, result.error) = (false, Some(error));
     }
     Ok(SubmitResponse { results })
+}
+
+/// See [`SubmitResult::receipt_id`].
+fn compute_keyed_receipt_id(chain_id: &ChainId, body: &TransactionBody) -> Option<TransactionId> {
+    let Action::Compound(compound) = &body.action else { return None };
+    let instruction = compound.instructions.first()?;
+    let (key, leg_count) = (instruction.key?, instruction.legs.len() as u16);
+    let prefix = key.id.compute_receipt_prefix(chain_id, &instruction.get_owner(&body.sender));
+    Some(KeyedReceiptId { prefix, deadline_s: key.deadline_s, leg_count, leg_index: 0 }.to_id())
 }
 
 fn decode_hex_transaction(text: &str) -> std::result::Result<Transaction, ApiError> {

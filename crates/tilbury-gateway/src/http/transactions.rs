@@ -12,6 +12,7 @@ use super::response::{Binary, BinaryBody};
 use super::state::{GatewayState, SharedState};
 use crate::failure::{Failure, Result};
 use crate::prover::read_header;
+use crate::receipts::selector::ReceiptSelector;
 
 /// Number of IDs per turn on a reader thread, so that a large look-up delays other requests only briefly.
 const LOOKUP_CHUNK_SIZE: usize = 512;
@@ -35,7 +36,9 @@ async fn find_transactions(state: &GatewayState, ids: Vec<TransactionId>, from_h
                     return Err(Failure::new(ErrorCode::Pruned, message));
                 }
                 Some((height, receipt)) => Outcome::Final(height, Box::new(receipt)),
-                None if pending_blocks.iter().any(|block| block.find_id(id).is_some()) => Outcome::Pending,
+                None if pending_blocks.iter().any(|block| block.find_receipt(ReceiptSelector::from(id)).is_some()) => {
+                    Outcome::Pending
+                }
                 None => Outcome::Unknown,
             })
         };
@@ -44,7 +47,8 @@ async fn find_transactions(state: &GatewayState, ids: Vec<TransactionId>, from_h
     outcomes.await
 }
 
-/// Returns what the gateway knows about a transaction. Only its payment proof is verifiable.
+/// Returns what the gateway knows about a transaction. Only its payment proof is verifiable. A transaction that has used an
+/// idempotency key is found by its `receipt_id`.
 #[utoipa::path(get, path = paths::TRANSACTION, tag = "transactions", params(("id" = String, Path)),
     responses((status = 200, description = "The transaction's state", body = TransactionStatus)))]
 pub(super) async fn get_transaction(

@@ -8,6 +8,7 @@ use tilbury_api::{ExportQuery, ExportedBlock, HeightRange, ReceiptStream};
 use tilbury_storage::StorageError;
 use tilbury_types::{Height, Receipt, TransactionId};
 
+use crate::receipts::selector::ReceiptSelector;
 use crate::receipts::store::{BlockReceiptProofs, ReceiptReader, ReceiptSource};
 use crate::recent_blocks::{IndexedBlock, RecentBlocks};
 
@@ -113,8 +114,8 @@ impl ArchiveReader {
         self.stores.iter_mut().find_map(|reader| read(reader).transpose()).transpose()
     }
 
-    fn find_recent(&self, id: &TransactionId) -> Option<(&IndexedBlock, u32)> {
-        self.recent.iter().rev().find_map(|block| Some((&**block, block.find_id(id)?)))
+    fn find_recent(&self, selector: ReceiptSelector) -> Option<(&IndexedBlock, u32)> {
+        self.recent.iter().rev().find_map(|block| Some((&**block, block.find_receipt(selector)?)))
     }
 
     pub(crate) fn find_receipt(
@@ -122,7 +123,7 @@ impl ArchiveReader {
         id: &TransactionId,
         from_height: Height,
     ) -> Result<Option<(Height, Receipt)>> {
-        match self.find_recent(id) {
+        match self.find_recent(id.into()) {
             Some((block, index)) => Ok(Some((block.get_height(), block.get_receipt(index).clone()))),
             // An absent ID would cost a search of every index run from `from_height` on.
             None if from_height >= self.first_recent_height => Ok(None),
@@ -130,10 +131,15 @@ impl ArchiveReader {
         }
     }
 
-    pub(crate) fn prove_receipt(&mut self, id: &TransactionId) -> Result<Option<BlockReceiptProofs>> {
-        match self.find_recent(id) {
-            Some((block, index)) => Ok(Some(block.prove_receipts(&[index]))),
-            None => self.find_first(|reader| reader.prove_receipt(id)),
+    pub(crate) fn prove_receipt(&mut self, selector: ReceiptSelector) -> Result<Option<BlockReceiptProofs>> {
+        match (self.find_recent(selector), selector) {
+            (Some((block, index)), _) => Ok(Some(block.prove_receipts(&[index]))),
+            (None, ReceiptSelector::Id(_)) => self.find_first(|reader| reader.prove_receipt(selector)),
+            // A key can execute again after its deadline, and the stores are in no order of height.
+            (None, ReceiptSelector::Key(_)) => {
+                let proofs = self.stores.iter_mut().map(|reader| reader.prove_receipt(selector));
+                Ok(proofs.collect::<Result<Vec<_>>>()?.into_iter().flatten().max_by_key(|block| block.height))
+            }
         }
     }
 
@@ -222,7 +228,9 @@ mod tests {
         let stream = ReceiptStream::Incoming { address: derive_account_key(1).get_address(), lane: Lane(0) };
         let read_answers = || {
             let mut reader = archive.create_reader(Height(5));
-            let proofs = Vec::from_iter(blocks.iter().map(|it| reader.prove_receipt(&it.get_receipt(1).id).unwrap()));
+            let proofs = Vec::from_iter(
+                blocks.iter().map(|it| reader.prove_receipt(ReceiptSelector::Id(it.get_receipt(1).id)).unwrap()),
+            );
             (proofs, [2..=7, 4..=99].map(|sequences| reader.prove_stream(&stream, sequences, Height(0)).unwrap()))
         };
         let expected = read_answers();

@@ -6,6 +6,7 @@ pub(crate) mod fork_check;
 pub(crate) mod imported_stores;
 pub(crate) mod importer;
 pub(crate) mod migrations;
+pub(crate) mod selector;
 pub mod store;
 pub(crate) mod store_identity;
 pub(crate) mod stream_search;

@@ -4,6 +4,7 @@
 mod bad_input;
 mod checkpoints;
 mod forks;
+mod keys;
 mod load_balancers;
 mod proofs;
 mod retention;

@@ -143,10 +143,15 @@ impl ScriptedChain {
 
     /// Starts a chain whose two standby candidates replace a validator at each of the first two elections.
     pub(crate) fn start_with(config: GatewayConfig) -> Self {
+        Self::start_with_genesis(config, |_| {})
+    }
+
+    pub(crate) fn start_with_genesis(config: GatewayConfig, change_genesis: impl FnOnce(&mut Genesis)) -> Self {
         let mut builder = GenesisBuilder::new(SEAT_COUNT, CANDIDATE_COUNT - usize::from(SEAT_COUNT), 4);
         (builder.parameters.epoch_length, builder.parameters.switch_delay) = (EPOCH_LENGTH, 2);
         builder.stakes[SEAT_COUNT.into()..].fill(Stake(1_000_001));
-        let (genesis, allocations) = builder.build();
+        let (mut genesis, allocations) = builder.build();
+        change_genesis(&mut genesis);
         let ledger = Ledger::from_genesis(&genesis, &allocations).unwrap();
         let directory = TempDir::new().unwrap();
         let (writer, _) = ChainWriter::open(directory.path(), &genesis, 1 << 30).unwrap();
@@ -261,6 +266,16 @@ impl ScriptedChain {
         (0..CANDIDATE_COUNT).map(derive_vote_key).map(sign_checkpoint).collect()
     }
 
+    /// Returns the attestation of the latest finalization, if the lag rule is active.
+    fn list_attestations(&self) -> Vec<Attestation> {
+        let (state, proof) = self.node.state.lock().clone();
+        let Some(proof) = proof.filter(|_| state.get_lag_state().is_lag_rule_active) else { return Vec::new() };
+        match proof.certificate.to_statement(&self.genesis.parameters, proof.header.compute_id()) {
+            (_, Statement::Vote(vote), signature) => vec![Attestation { vote, signature: signature.clone() }],
+            _ => Vec::new(),
+        }
+    }
+
     /// Executes a block with `transactions` on top of the head.
     pub(crate) async fn execute_block(&mut self, transactions: &[Transaction]) {
         let build_batch = |chunk: &[Transaction]| {
@@ -276,7 +291,7 @@ impl ScriptedChain {
             slot,
             source: parent,
             proposer: SeatIndex(0),
-            attestations: Vec::new(),
+            attestations: self.list_attestations(),
         };
         let (block, executed) = self.ledger.build_block(template, self.sign_checkpoints(), &batches).unwrap();
         self.writer.log.append_block(&block, &batches).unwrap();

@@ -5,9 +5,10 @@
 
 use siphasher::sip::SipHasher13;
 use tilbury_api::ReceiptStream;
-use tilbury_types::{Height, TransactionId};
+use tilbury_types::Height;
 
 use super::segment::{CHUNK_RECEIPT_COUNT, Position};
+use crate::receipts::selector::ReceiptSelector;
 
 /// Number of consecutive sequence numbers of a stream whose keys are adjacent, so that one search finds them all.
 pub(crate) const BUCKET_SIZE: u64 = 64;
@@ -26,8 +27,8 @@ impl KeyHasher {
         Self(SipHasher13::new_with_key(secret))
     }
 
-    pub(super) fn compute_id_key(&self, id: &TransactionId) -> u64 {
-        self.0.hash(&id.0)
+    pub(super) fn compute_selector_key(&self, selector: ReceiptSelector) -> u64 {
+        self.0.hash(selector.as_bytes())
     }
 
     pub(super) fn compute_stream_key(&self, stream: &ReceiptStream, sequence: u64) -> u64 {

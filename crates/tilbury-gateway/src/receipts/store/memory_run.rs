@@ -10,6 +10,7 @@ use tilbury_types::Receipt;
 use super::key::{Entry, KeyHasher, MIN_WINDOW_SEQUENCE};
 use super::run::select_entries;
 use super::segment::{BlockSummary, CHUNK_RECEIPT_COUNT, Placement, Position};
+use crate::receipts::selector::ReceiptSelector;
 
 /// Number of blocks from which the entries in memory become a run. A restart reads at most this many blocks.
 pub(super) const MAX_MEMORY_BLOCK_COUNT: usize = 64;
@@ -31,7 +32,9 @@ impl MemoryRun {
         let (mut entries, mut window_keys) = (Vec::with_capacity(3 * receipts.len()), HashSet::new());
         for (chunk, position) in receipts.chunks(CHUNK_RECEIPT_COUNT).zip(&placement.chunk_positions) {
             for (index, receipt) in chunk.iter().enumerate() {
-                entries.push(Entry::new(hasher.compute_id_key(&receipt.id), *position, index));
+                ReceiptSelector::iterate_matching(&receipt.id).for_each(|selector| {
+                    entries.push(Entry::new(hasher.compute_selector_key(selector), *position, index));
+                });
                 ReceiptStream::list_positions(receipt).for_each(|(stream, sequence)| {
                     entries.push(Entry::new(hasher.compute_stream_key(&stream, sequence), *position, index));
                     let key =

@@ -12,6 +12,7 @@ use super::index::IndexView;
 use super::key::{BUCKET_SIZE, Entry, WINDOW_SIZE};
 use super::run::select_entries;
 use super::segment::{BlockRecord, CHUNK_RECEIPT_COUNT, ChunkHeader, GROUP_CHUNK_COUNT, LogView, Position, Result};
+use crate::receipts::selector::ReceiptSelector;
 
 /// Receipts of one block with their paths, in ascending order of index.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,14 +77,17 @@ impl ReceiptReader {
 
     /// Returns the receipt of transaction `id` and its block's height. Blocks below `from_height` may be skipped.
     pub fn find_receipt(&mut self, id: &TransactionId, from_height: Height) -> Result<Option<(Height, Receipt)>> {
-        let located =
-            if from_height == Height(0) { self.locate_id(id)? } else { self.locate_id_from(id, from_height)? };
+        let located = if from_height == Height(0) {
+            self.locate_latest(id.into())?
+        } else {
+            self.locate_id_from(id, from_height)?
+        };
         Ok(located.map(|located| (located.chunk_header.height, located.receipt)))
     }
 
-    /// Returns the receipt of transaction `id` with its path.
-    pub fn prove_receipt(&mut self, id: &TransactionId) -> Result<Option<BlockReceiptProofs>> {
-        self.locate_id(id)?.map(|located| self.build_proof(located)).transpose()
+    /// Returns the receipt of `selector` with its path.
+    pub fn prove_receipt(&mut self, selector: impl Into<ReceiptSelector>) -> Result<Option<BlockReceiptProofs>> {
+        self.locate_latest(selector.into())?.map(|located| self.build_proof(located)).transpose()
     }
 
     /// Returns the receipts of `stream` with the numbers `sequences`, up to the first one that is not stored.
@@ -181,16 +185,16 @@ impl ReceiptReader {
         Ok(None)
     }
 
-    fn locate_id(&mut self, id: &TransactionId) -> Result<Option<LocatedReceipt>> {
-        let key = self.index.hasher.compute_id_key(id);
-        self.search_index(key..=key, Height(0), |receipt| receipt.id == *id, &mut Vec::new())
+    fn locate_latest(&mut self, selector: ReceiptSelector) -> Result<Option<LocatedReceipt>> {
+        let key = self.index.hasher.compute_selector_key(selector);
+        self.search_index(key..=key, Height(0), |receipt| selector.matches_id(&receipt.id), &mut Vec::new())
     }
 
     /// Searches from `from_height` upwards. A payer passes the height at its submission, so the cost of finding its
     /// receipt does not grow with the delay of the look-up, and a payer that has fallen behind can catch up.
     fn locate_id_from(&mut self, id: &TransactionId, from_height: Height) -> Result<Option<LocatedReceipt>> {
         let index = self.index.clone();
-        let (key, is_match) = (index.hasher.compute_id_key(id), |receipt: &Receipt| receipt.id == *id);
+        let (key, is_match) = (index.hasher.compute_selector_key(id.into()), |receipt: &Receipt| receipt.id == *id);
         for run in index.runs.iter().skip_while(|run| run.summary.last_block.height < from_height) {
             let mut entries = Vec::new();
             run.find_entries(&(key..=key), &mut entries)?;
@@ -236,13 +240,13 @@ impl ReceiptReader {
         }
     }
 
-    /// Returns the first retained receipt among `candidates` that satisfies `is_match`.
+    /// Returns the last retained receipt among `candidates` that satisfies `is_match`.
     fn locate_match(
         &mut self,
         candidates: &[Entry],
         is_match: impl Fn(&Receipt) -> bool,
     ) -> Result<Option<LocatedReceipt>> {
-        for &entry in candidates {
+        for &entry in candidates.iter().rev() {
             let position = entry.get_chunk_position();
             let number = position.get_segment_number();
             let Some(file) = self.segment.get_or_load(number, || self.log.open_segment(number))? else { continue };

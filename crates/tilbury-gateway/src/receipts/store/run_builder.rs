@@ -20,6 +20,7 @@ use super::run::{ENTRY_SIZE, Run, RunSummary};
 use super::segment::{
     BLOCK_KIND, CHUNK_KIND, ChunkHeader, Position, RecoveredBlock, Result, is_damage, open_synced_segment, read_block,
 };
+use crate::receipts::selector::ReceiptSelector;
 
 const SECRET_FORMAT: FileFormat = FileFormat { magic: *b"TLBYRKEY", version: 1 };
 const RUN_EXTENSION: &str = "run";
@@ -116,7 +117,8 @@ impl RunBuilder {
         let file = open_synced_segment(&self.log_directory, position.get_segment_number()).ok()??;
         let (header, receipts) = file.read_value::<(ChunkHeader, Vec<Receipt>)>(position.get_offset()).ok()?;
         let receipt = receipts.get(entry.get_index_in_chunk())?;
-        let mut is_valid = self.hasher.compute_id_key(&receipt.id) == key;
+        let mut is_valid =
+            ReceiptSelector::iterate_matching(&receipt.id).any(|it| self.hasher.compute_selector_key(it) == key);
         ReceiptStream::list_positions(receipt).for_each(|(stream, sequence)| {
             is_valid |= self.hasher.compute_stream_key(&stream, sequence) == key
                 || self.hasher.compute_window_key(&stream, header.height) == key;

@@ -1,0 +1,132 @@
+//! The receipts of an idempotency key.
+
+use tilbury_api::{ApiError, ErrorCode, ReceiptStream, paths};
+use tilbury_light::{Verified, VerifiedHeader, VerifiedReceipts};
+use tilbury_types::{Address, KeyId, KeyedReceiptId, Receipt, ReceiptPrefix};
+
+use super::QueryClient;
+use crate::error::Failure;
+use crate::gateway::Retained;
+use crate::{ClientError, GatewayError};
+
+/// The receipts of all legs of one execution of an idempotency key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyReceipts {
+    /// At least one. All are of the same block.
+    pages: Vec<VerifiedReceipts>,
+}
+
+impl KeyReceipts {
+    /// Returns the deadline with which the key executed, in Unix seconds.
+    pub fn get_deadline_s(&self) -> u32 {
+        KeyedReceiptId::from_id(&self.pages[0].get_receipts()[0].id).deadline_s
+    }
+
+    /// Returns the block that executed the key.
+    pub fn get_block(&self) -> &VerifiedHeader {
+        self.pages[0].get_block()
+    }
+
+    /// Returns the receipts in the order of their legs, grouped by proof.
+    pub fn get_pages(&self) -> &[VerifiedReceipts] {
+        &self.pages
+    }
+
+    /// Iterates over the receipts in the order of their legs.
+    pub fn iterate_receipts(&self) -> impl Iterator<Item = &Receipt> {
+        self.pages.iter().flat_map(VerifiedReceipts::get_receipts)
+    }
+}
+
+/// Checks that `verified` is exactly the first receipt of an execution of the key with `prefix`.
+fn select_first_leg(verified: Verified, prefix: ReceiptPrefix) -> Result<VerifiedReceipts, GatewayError> {
+    let Verified::Receipts(receipts) = verified else {
+        return Err(GatewayError::Malformed("the proof is not a payment proof".into()));
+    };
+    let mut ids = receipts.get_receipts().iter().map(|receipt| KeyedReceiptId::from_id(&receipt.id));
+    match ids.find(|id| id.prefix != prefix || id.leg_index != 0) {
+        Some(id) => Err(GatewayError::ForeignReceipt(id.to_id())),
+        None => Ok(receipts),
+    }
+}
+
+impl QueryClient {
+    /// Returns the receipts of an execution of `key_id` by `owner`, or `None` if no reachable gateway serves one.
+    ///
+    /// `None` does not prove that the key is unused. If the key has executed again after its deadline, an honest gateway
+    /// serves the latest execution.
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`]. That includes a first receipt whose successors no gateway serves.
+    pub async fn fetch_key_receipts(
+        &mut self,
+        owner: &Address,
+        key_id: &KeyId,
+    ) -> Result<Option<KeyReceipts>, ClientError> {
+        let prefix = key_id.compute_receipt_prefix(self.light_client.get_chain_id(), owner);
+        let Some(first_page) = self.fetch_first_leg(prefix).await? else { return Ok(None) };
+        let Receipt { id, outgoing_sequence, .. } = first_page.get_receipts()[0];
+        // The legs of an instruction have consecutive outgoing sequence numbers.
+        let end_sequence = outgoing_sequence + u64::from(KeyedReceiptId::from_id(&id).leg_count);
+        let (mut pages, mut next_sequence) = (vec![first_page], outgoing_sequence + 1);
+        while next_sequence < end_sequence {
+            for page in self.fetch_legs(owner, next_sequence, end_sequence - 1).await? {
+                next_sequence += page.get_receipts().len() as u64;
+                pages.push(page);
+            }
+        }
+        Ok(Some(KeyReceipts { pages }))
+    }
+
+    /// Asks each gateway in turn until one proves the receipt, or all were asked and one has denied it.
+    async fn fetch_first_leg(&mut self, prefix: ReceiptPrefix) -> Result<Option<VerifiedReceipts>, ClientError> {
+        let (path, mut attempts) = (paths::fill_path(paths::KEY_PROOF, prefix), self.start_attempts().await?);
+        let (first_index, gateway_count) = (self.get_gateway_index(), self.get_pool().get_gateways().len());
+        loop {
+            let mut denying_index = None;
+            for index in (0..gateway_count).map(|offset| (first_index + offset) % gateway_count) {
+                self.select_gateway(index);
+                let gateway = self.selector.start_attempt().await;
+                let result = match self.verify_response(&gateway, &path).await {
+                    Err(Failure::Gateway(GatewayError::Refused(ApiError { code: ErrorCode::NotFound, .. }))) => {
+                        Ok(None)
+                    }
+                    result => result.and_then(|(verified, _)| Ok(Some(select_first_leg(verified, prefix)?))),
+                };
+                match self.finish_attempt(&mut attempts, &gateway, result).await? {
+                    Some(Some(receipts)) => return Ok(Some(receipts)),
+                    Some(None) => denying_index = denying_index.or(Some(index)),
+                    None => {}
+                }
+            }
+            if let Some(index) = denying_index {
+                self.select_gateway(index);
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Returns a page of outgoing receipts that are known to exist, so a gateway without the first has failed.
+    async fn fetch_legs(
+        &mut self,
+        owner: &Address,
+        from_sequence: u64,
+        to_sequence: u64,
+    ) -> Result<Vec<VerifiedReceipts>, ClientError> {
+        let (stream, mut attempts) = (ReceiptStream::Outgoing { address: *owner }, self.start_attempts().await?);
+        loop {
+            let gateway = self.selector.start_attempt().await;
+            let result = self.fetch_page(&gateway, stream, from_sequence, Some(to_sequence)).await;
+            let result = result.and_then(|answer| match answer {
+                Retained::Page(page) if !page.is_empty() => Ok(page),
+                _ => {
+                    let message = format!("outgoing receipt {from_sequence} of {owner} is final, but is not served");
+                    Err(GatewayError::Refused(ApiError::new(ErrorCode::NotFound, message)).into())
+                }
+            });
+            if let Some(page) = self.finish_attempt(&mut attempts, &gateway, result).await? {
+                return Ok(page);
+            }
+        }
+    }
+}
