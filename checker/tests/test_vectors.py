@@ -19,9 +19,9 @@ from history_checker.protocol.statements import read_statement
 from history_checker.protocol.transactions import read_transaction, verify_authorization
 
 VECTOR_DIRECTORY = Path(__file__).parents[2] / "test-vectors"
-ENCODINGS, CHAIN, CHAIN_2, CHAIN_3, PROOFS = (
+ENCODINGS, PROOFS, CHAIN, CHAIN_2, CHAIN_3, CHAIN_4 = (
     json.loads((VECTOR_DIRECTORY / f"{name}.json").read_text())
-    for name in ("encodings", "chain", "chain-version-2", "chain-version-3", "proofs")
+    for name in ("encodings", "proofs", "chain", *(f"chain-version-{n}" for n in (2, 3, 4)))
 )
 CHAIN_ID = bytes.fromhex(ENCODINGS["chain_id"])
 VOTE_KEY = bytes.fromhex(ENCODINGS["vote_key"]["public_key"])
@@ -60,7 +60,7 @@ def test_merkle_tree_has_expected_root(case: dict[str, Any]) -> None:
         assert root.hex() == case["root"]
 
 
-@pytest.mark.parametrize("chain", [CHAIN, CHAIN_2, CHAIN_3], ids=["1", "2", "3"])
+@pytest.mark.parametrize("chain", [CHAIN, CHAIN_2, CHAIN_3, CHAIN_4], ids=["1", "2", "3", "4"])
 def test_chain_replays_to_expected_receipts_and_state(chain: dict[str, Any]) -> None:
     genesis = decode_genesis(bytes.fromhex(chain["genesis_encoding"]))
     assert genesis.chain_id.hex() == chain["chain_id"]

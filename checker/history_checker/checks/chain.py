@@ -9,7 +9,7 @@ from pathlib import Path
 from ..history import History, RecordKind, decode_block_contents
 from ..protocol.blocks import decode_transactions
 from ..protocol.encoding import InvalidDataError, decode
-from ..protocol.ledger import Ledger
+from ..protocol.ledger import REWARD_ADDRESS, Ledger
 from ..protocol.light_client import LightClient
 from ..protocol.proofs import HandoffProof, read_proof
 from ..protocol.statements import BlockId
@@ -38,6 +38,8 @@ class Outcomes:
         if receipt.id in self.heights_and_codes:
             report.add_violation(Rule.DOUBLE_EXECUTION, f"{receipt.id.hex()} recurs in {block}")
         self.heights_and_codes[receipt.id] = (block.height, receipt.code)
+        if receipt.code == ResultCode.KEY_USED:
+            report.counts["key_used_count"] += 1
         if receipt.code == ResultCode.SUCCESS:
             lane = (receipt.transfer.recipient, receipt.transfer.lane)
             self.payment_counts[lane] += 1
@@ -69,7 +71,7 @@ def replay_chain(
             return None
         block_id = block.header.id
         for receipt in receipts:
-            if receipt.transfer is not None:
+            if receipt.transfer is not None and receipt.sender != REWARD_ADDRESS:
                 outcomes.add_transfer(block_id, receipt, report)
         for operation in block.operations:
             if operation.is_evidence:

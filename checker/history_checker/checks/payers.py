@@ -15,11 +15,13 @@ _REPORTED_FINAL_LAYOUT = struct.Struct("<Q32sQH")
 
 def check_payers(history: History, outcomes: Outcomes, report: Report) -> None:
     read_submission = partial(read_transaction, chain_id=history.genesis.chain_id)
-    submitted_ids = set()
+    # By transaction ID, the IDs that its receipts can have.
+    submitted: dict[bytes, list[bytes]] = {}
     for path in history.load_paths:
         for kind, fields in read_records(path):
             if kind == RecordKind.SUBMITTED:
-                submitted_ids.add(decode(fields[_SUBMITTED_PREFIX_LENGTH:], read_submission).id)
+                item = decode(fields[_SUBMITTED_PREFIX_LENGTH:], read_submission)
+                submitted[item.id] = item.list_receipt_ids(history.genesis.chain_id)
             elif kind == RecordKind.REPORTED_FINAL:
                 time_us, transaction_id, height, code = _REPORTED_FINAL_LAYOUT.unpack(fields)
                 report.counts["reported_final_count"] += 1
@@ -30,7 +32,8 @@ def check_payers(history: History, outcomes: Outcomes, report: Report) -> None:
                         f"{transaction_id.hex()} was reported at {history.format_time(time_us)} "
                         f"with height and code {height, code}, but the chain has {outcome}",
                     )
-    report.counts["submitted_count"] = len(submitted_ids)
-    report.counts["unexecuted_count"] = len(submitted_ids - outcomes.heights_and_codes.keys())
-    for transaction_id in outcomes.heights_and_codes.keys() - submitted_ids:
+    executed_ids = outcomes.heights_and_codes.keys()
+    report.counts["submitted_count"] = len(submitted)
+    report.counts["unexecuted_count"] = sum(map(executed_ids.isdisjoint, submitted.values()))
+    for transaction_id in executed_ids - {i for ids in submitted.values() for i in ids}:
         report.add_violation(Rule.UNSUBMITTED_TRANSFER, f"no payer sent {transaction_id.hex()}")

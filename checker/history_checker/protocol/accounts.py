@@ -1,6 +1,7 @@
 """Balances, sequence numbers and the account tree."""
 
 import struct
+from copy import deepcopy
 
 from .encoding import Domain, compute_hash, encode_list, encode_u64
 from .merkle import SparseTree
@@ -60,6 +61,31 @@ class Accounts:
         if amount:
             balances = self.open_account(address).balances
             balances[asset] = balances.get(asset, 0) + amount
+
+    def take_sequence(self, address: bytes) -> int:
+        """Return the next outgoing sequence number of `address`."""
+        account = self.open_account(address)
+        account.outgoing_sequence += 1
+        return account.outgoing_sequence
+
+    def receive_payment(self, recipient: bytes, lane: int, asset: int, amount: int) -> int:
+        """Credit `amount`, and return its incoming sequence number."""
+        self.add_balance(recipient, asset, amount)
+        sequences = self.open_account(recipient).incoming_sequences
+        sequences[lane] = sequences.get(lane, 0) + 1
+        return sequences[lane]
+
+    def copy_accounts(self, addresses: list[bytes]) -> dict[bytes, Account | None]:
+        return {address: deepcopy(self._accounts.get(address)) for address in addresses}
+
+    def restore_accounts(self, copies: dict[bytes, Account | None]) -> None:
+        """Revert to the result of `copy_accounts`, which must be of the same block."""
+        for address, account in copies.items():
+            if account is None:
+                self._accounts.pop(address, None)
+                self._changed_addresses.discard(address)
+            else:
+                self._accounts[address] = account
 
     def compute_root(self) -> bytes:
         leaves = {

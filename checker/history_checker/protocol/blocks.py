@@ -21,7 +21,8 @@ from .transactions import Transaction, read_transaction
 from .validator_set import MAX_SEAT_COUNT, QuorumSignature, read_quorum_signature
 
 MAX_BATCH_COUNT = 2048
-MAX_BATCH_SIGNATURE_COUNT = 2048
+MAX_BATCH_SIZE = 1_310_724
+MAX_BATCH_WEIGHT = 2048
 MAX_OPERATION_COUNT = 128
 MAX_ATTESTATION_COUNT = 16
 MAX_CACHED_HEADER_COUNT = 4096
@@ -151,7 +152,8 @@ def decode_transactions(chain_id: bytes, block: Block, batches: list[bytes]) -> 
     transactions = []
     for batch in batches:
         items = decode(batch, lambda r: r.read_list(lambda r: read_transaction(r, chain_id)))
-        count = sum(len(item.signatures) for item in items)
-        require(1 <= count <= MAX_BATCH_SIGNATURE_COUNT, f"a batch has {count} signatures")
+        weight = sum(item.get_weight() for item in items)
+        require(len(items) == 1 or 1 <= weight <= MAX_BATCH_WEIGHT, f"a batch weighs {weight}")
+        require(len(batch) <= MAX_BATCH_SIZE, f"a batch has {len(batch)} bytes")
         transactions += items
     return transactions

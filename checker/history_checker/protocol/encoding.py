@@ -52,6 +52,11 @@ class Domain(IntEnum):
     GOVERNED_SYSTEM_STATE = 32
     VERSION_SIGNAL = 33
     VERSION_3_ALLOCATIONS = 34
+    KEY_ENTRY = 38
+    INVOICE_ENTRY = 39
+    VERSION_4_ALLOCATIONS = 40
+    REWARD_ID = 41
+    COMPLETION = 42
 
 
 def compute_hash(domain: Domain, message: bytes) -> bytes:

@@ -1,14 +1,17 @@
-"""The execution of transactions: fees, the replay window and transfers."""
+"""The execution of transactions: authorization, the replay window and single actions."""
 
 from .accounts import Accounts
+from .actions import Action, StakingAction, Transfer
+from .compound import Compound, get_fee_asset
+from .compound_execution import BlockContext, CompoundExecution
 from .encoding import Domain, compute_hash, encode_list, encode_u64
 from .governance import execute_request
 from .governance_actions import GovernanceKind, GovernanceRequest
 from .governance_state import MAX_AMOUNT
 from .signatures import has_small_order
-from .staking import StakingExecutor
-from .staking_state import STAKING_ASSET, StakingState
-from .transactions import Receipt, ResultCode, StakingAction, Transaction, Transfer
+from .staking_state import StakingState
+from .transactions import Receipt, ResultCode, Transaction
+from .transfers import charge_fee, execute_transfer
 
 MAX_VALIDITY_MS = 300_000
 MAX_OFFLINE_VALIDITY_MS = 604_800_000
@@ -25,10 +28,8 @@ def _round_up(value: int, multiple: int) -> int:
     return value + -value % multiple
 
 
-def _get_fee_asset(item: Transaction) -> int:
-    if isinstance(item.action, StakingAction):
-        return STAKING_ASSET
-    return item.action.asset if isinstance(item.action, Transfer) else item.action.fee_asset
+def _compute_completion_entry(transaction_id: bytes) -> bytes:
+    return compute_hash(Domain.COMPLETION, transaction_id)[:REPLAY_PREFIX_LENGTH]
 
 
 class TransactionExecutor:
@@ -50,19 +51,23 @@ class TransactionExecutor:
             del self._replay_buckets[second]
 
     def _is_authorized(self, item: Transaction) -> bool:
-        controls = self._governance.get_controls(item.sender)
-        keys = controls.signer_keys or (item.sender,)
         if self._governance.protocol_version >= 2 and any(
             map(has_small_order, item.list_ed25519_keys())
         ):
             return False
-        return len(item.signatures) >= controls.threshold and all(
-            k in keys for k, _ in item.signatures
-        )
+        keys = {key for key, _ in item.signatures}
+        unused_keys = set(keys)
+        for party in item.collect_parties():
+            controls = self._governance.get_controls(party)
+            party_keys = keys.intersection(controls.signer_keys or (party,))
+            if len(party_keys) < controls.threshold:
+                return False
+            unused_keys -= party_keys
+        return not unused_keys
 
-    def _compute_fee(self, item: Transaction, asset: int) -> int | None:
+    def _compute_fee(self, item: Transaction, action: Action) -> int | None:
         """Return `None` if the sender cannot or may not pay it."""
-        state, action = self._governance, item.action
+        state, asset = self._governance, get_fee_asset(action)
         if asset >= len(state.assets):
             return None
         if isinstance(action, GovernanceRequest) and state.assets[asset].issuer == item.sender:
@@ -78,60 +83,65 @@ class TransactionExecutor:
         is_funded = fee <= self._accounts.get_balance(item.sender, asset)
         return fee if is_funded and not (is_frozen or is_above_maximum) else None
 
-    def _charge_fee(self, sender: bytes, asset: int, fee: int) -> None:
-        self._accounts.add_balance(sender, asset, -fee)
-        self._governance.fee_pools[asset] += fee
-
-    def execute_transaction(self, item: Transaction, staking: StakingExecutor) -> Receipt | None:
-        """Return `None` if the transaction is skipped."""
-        prefix, expiry_s = item.id[:REPLAY_PREFIX_LENGTH], item.valid_until_ms // 1000
-        max_validity_ms, asset = MAX_VALIDITY_MS, _get_fee_asset(item)
-        if item.max_fee is not None:
-            max_validity_ms, expiry_s = (
-                MAX_OFFLINE_VALIDITY_MS,
-                _round_up(expiry_s, OFFLINE_BUCKET_S),
-            )
+    def execute_transaction(self, item: Transaction, context: BlockContext) -> list[Receipt]:
+        """Return no receipt if the transaction is skipped."""
+        entries, expiry_s = [item.id[:REPLAY_PREFIX_LENGTH]], item.valid_until_ms // 1000
+        max_validity_ms, action = MAX_VALIDITY_MS, item.action
+        if item.is_offline():
+            max_validity_ms = MAX_OFFLINE_VALIDITY_MS
+            expiry_s = _round_up(expiry_s, OFFLINE_BUCKET_S)
+        bucket = self._replay_buckets.get(expiry_s, {})
         if (
             not 0 <= item.valid_until_ms - self._staking.timestamp_ms <= max_validity_ms
-            or prefix in self._replay_buckets.get(expiry_s, ())
+            or entries[0] in bucket
             or not self._is_authorized(item)
-            or (fee := self._compute_fee(item, asset)) is None
         ):
-            return None
-        self._charge_fee(item.sender, asset, fee)
-        account = self._accounts.open_account(item.sender)
-        account.outgoing_sequence += 1
-        receipt = Receipt(item.id, item.sender, account.outgoing_sequence, fee, 0, None, 0)
-        receipt = self._execute_once(item, staking, receipt)
-        self._replay_buckets.setdefault(expiry_s, {})[prefix] = None
-        return receipt
+            return []
+        if isinstance(action, Compound):
+            is_due = action.previous is None or _compute_completion_entry(action.previous) in bucket
+            execution = CompoundExecution(context, item, action)
+            if not (is_due and execution.charge_fees()):
+                return []
+            receipts = execution.run_instructions()
+            if action.is_offline and not execution.has_refusal:
+                entries.append(_compute_completion_entry(item.id))
+        else:
+            if (fee := self._compute_fee(item, action)) is None:
+                return []
+            charge_fee(self._accounts, self._governance, item.sender, get_fee_asset(action), fee)
+            sequence = self._accounts.take_sequence(item.sender)
+            receipt = Receipt(item.id, item.sender, sequence, fee, 0, None, 0)
+            receipts = [self._execute_once(item, action, context, receipt.with_detail(action))]
+        self._replay_buckets.setdefault(expiry_s, {}).update(dict.fromkeys(entries))
+        return receipts
 
     def _execute_once(
-        self, item: Transaction, staking: StakingExecutor, receipt: Receipt
+        self, item: Transaction, action: Action, context: BlockContext, receipt: Receipt
     ) -> Receipt:
-        """Run the action unless the transaction has a single-use salt that is used."""
+        """Run `action` unless the transaction has a single-use salt that is used or forbidden."""
         now_s, salt_prefix = self._staking.timestamp_ms // 1000, None
-        action, version = item.action, self._governance.protocol_version
-        if isinstance(action, Transfer):
-            receipt = receipt._replace(transfer=action)
-        elif isinstance(action, GovernanceRequest):
-            receipt = receipt._replace(governance_encoding=action.encoding)
+        version = self._governance.protocol_version
         first_version = 3 if isinstance(action, StakingAction) else 2
         if version >= first_version and item.salt >> 48 == SINGLE_USE_SALT_MARKER:
+            if context.keys.is_upgraded(item.sender):
+                return receipt._replace(code=ResultCode.UPGRADE_REQUIRED)
             salt_hash = compute_hash(Domain.SINGLE_USE_SALT, item.sender + encode_u64(item.salt))
             salt_prefix = salt_hash[:REPLAY_PREFIX_LENGTH]
             if any(s >= now_s and salt_prefix in b for s, b in self._replay_buckets.items()):
                 return receipt._replace(code=ResultCode.SALT_USED)
         if isinstance(action, Transfer):
-            receipt = self._execute_transfer(action, item.max_fee, receipt)
+            max_price = MAX_AMOUNT if item.max_fee is None else item.max_fee - receipt.fee
+            code, price, sequence = execute_transfer(
+                self._accounts, self._governance, action, (item.sender, item.sender), max_price
+            )
+            receipt = receipt._replace(fee=receipt.fee + price, incoming_sequence=sequence)
         elif isinstance(action, StakingAction):
-            receipt = receipt._replace(code=staking.execute_action(item.sender, action))
+            code = context.staking_executor.execute_action(item.sender, action)
         else:
             code = execute_request(self._staking, self._accounts, item.sender, action)
-            receipt = receipt._replace(code=code)
-        if salt_prefix and receipt.code == ResultCode.SUCCESS:
+        if salt_prefix and code == ResultCode.SUCCESS:
             self._replay_buckets.setdefault(self._choose_salt_expiry(item), {})[salt_prefix] = None
-        return receipt
+        return receipt._replace(code=code)
 
     def _choose_salt_expiry(self, item: Transaction) -> int:
         """Return the bucket of the single-use salt of a successful transaction."""
@@ -143,24 +153,3 @@ class TransactionExecutor:
         if self._governance.protocol_version >= 3 and is_long_lived:
             return long_expiry_s
         return _round_up(end_s, SINGLE_USE_BUCKET_S)
-
-    def _execute_transfer(
-        self, transfer: Transfer, max_fee: int | None, receipt: Receipt
-    ) -> Receipt:
-        recipient, lane, asset, amount = transfer[:4]
-        accounts, sender = self._accounts, receipt.sender
-        price = 0 if recipient in accounts else self._governance.get_charged_fees(asset)[1]
-        if not amount:
-            return receipt._replace(code=ResultCode.ZERO_AMOUNT)
-        if asset in self._governance.get_controls(recipient).frozen_assets:
-            return receipt._replace(code=ResultCode.RECIPIENT_FROZEN)
-        if max_fee is not None and receipt.fee + price > max_fee:
-            return receipt._replace(code=ResultCode.FEE_ABOVE_MAXIMUM)
-        if amount + price > accounts.get_balance(sender, asset):
-            return receipt._replace(code=ResultCode.INSUFFICIENT_FUNDS)
-        self._charge_fee(sender, asset, price)
-        accounts.add_balance(sender, asset, -amount)
-        accounts.add_balance(recipient, asset, amount)
-        sequences = accounts.open_account(recipient).incoming_sequences
-        sequences[lane] = sequences.get(lane, 0) + 1
-        return receipt._replace(fee=receipt.fee + price, incoming_sequence=sequences[lane])

@@ -3,11 +3,11 @@
 import struct
 from typing import NamedTuple
 
+from .actions import Endpoint, read_endpoint, read_proven_vote_key
 from .blocks import HEADER_LAYOUT, Header, decode_header
 from .encoding import ZERO, Domain, Reader, compute_hash, decode, encode_list, encode_u16, require
 from .merkle import AppendOnlyTree
 from .signatures import verify_ed25519, verify_possession
-from .transactions import Endpoint, read_endpoint, read_proven_vote_key
 from .validator_set import Seat, ValidatorSet
 
 FORMAT_VERSION = 1
@@ -122,7 +122,9 @@ def decode_allocations(
     """Return the first protocol version, and each allocation's address, asset and amount."""
     digest = compute_hash(Domain.ALLOCATIONS, file_content[2:])
     digest_2 = compute_hash(Domain.VERSION_2_ALLOCATIONS, digest)
-    versions = {digest: 1, digest_2: 2, compute_hash(Domain.VERSION_3_ALLOCATIONS, digest_2): 3}
+    digest_3 = compute_hash(Domain.VERSION_3_ALLOCATIONS, digest_2)
+    digest_4 = compute_hash(Domain.VERSION_4_ALLOCATIONS, digest_3)
+    versions = {digest: 1, digest_2: 2, digest_3: 3, digest_4: 4}
     version = versions.get(genesis.allocations_hash, 0)
     require(
         version > 0 and file_content[:2] in (encode_u16(FORMAT_VERSION), encode_u16(version)),

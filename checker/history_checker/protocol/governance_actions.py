@@ -41,8 +41,8 @@ class GovernanceRequest(NamedTuple):
     encoding: bytes = b""
 
 
-def require_signer_list(keys: list[bytes]) -> None:
-    is_valid = 1 <= len(keys) <= MAX_SIGNER_COUNT and keys == sorted(set(keys))
+def require_signer_list(keys: list[bytes], max_count: int = MAX_SIGNER_COUNT) -> None:
+    is_valid = 1 <= len(keys) <= max_count and keys == sorted(set(keys))
     require(is_valid, f"the {len(keys)} signers are too few, too many or not ascending")
 
 

@@ -128,7 +128,7 @@ class GovernanceState:
             for asset, cap in sorted(self._fee_caps.items())
         ]
         summary = digest + encode_list(sorted(self.signalling_keys))
-        return summary + encode_list(caps) if caps else summary
+        return summary + encode_list(caps) if caps or self.protocol_version >= 4 else summary
 
     def encode(self) -> bytes:
         schedule = self.schedule

@@ -1,22 +1,28 @@
 """Validation and execution of a chain of blocks."""
 
 from .accounts import Accounts
+from .actions import STAKING_ASSET, build_transfer
 from .blocks import Attestation, Block, Header, SignedStatement
+from .compound import compute_receipt_id
+from .compound_execution import BlockContext
 from .election import list_contenders, run_election
 from .encoding import ZERO, Domain, compute_hash, encode_list, encode_u64, require
 from .execution import TransactionExecutor
 from .genesis import Genesis, decode_allocations
 from .governance_state import GovernanceState
+from .key_table import KeyTable
 from .lag_rule import LagState
 from .merkle import AppendOnlyTree
 from .signatures import verify_statement
 from .staking import StakingExecutor
-from .staking_state import STAKING_ASSET, StakingState
+from .staking_state import StakingState
 from .statements import Proposal
 from .transactions import Receipt, Transaction
 from .validator_set import verify_quorum
 
 MAX_NAMED_KEY_COUNT = 2176
+REWARD_ADDRESS = ZERO
+REWARD_LANE = 255
 
 
 def _require_field(name: str, actual: bytes, expected: bytes) -> None:
@@ -36,6 +42,7 @@ class Ledger:
         self.staking = StakingState(genesis, self.governance)
         self.applied_operation_count = 0
         self._fee_pools = self.governance.fee_pools
+        self._keys = KeyTable(self.governance)
         self._executor = TransactionExecutor(self.staking, self.accounts)
         self._history = AppendOnlyTree([compute_hash(Domain.HISTORY_LEAF, genesis.header.hash)])
         self._lag = LagState(0, is_active=version >= 2)
@@ -61,10 +68,10 @@ class Ledger:
         )
         if self.governance.protocol_version == 1:
             return summary, b""
-        return (
-            summary + self._lag.encode() + self.governance.encode_summary(),
-            self.governance.encode(),
-        )
+        summary += self._lag.encode() + self.governance.encode_summary()
+        if self.governance.protocol_version >= 4:
+            summary += self._keys.encode_summary()
+        return summary, self.governance.encode()
 
     def verify_state_root(self, child: Header) -> None:
         """Compare the current state with the `state_root` of the next header, `child`."""
@@ -152,23 +159,22 @@ class Ledger:
         if header.protocol_version >= 2:
             self._verify_version_2_rules(block)
             self._record_signal(header)
-        else:
-            is_new = any(item.needs_version_2 for item in transactions)
-            require(not is_new, "a transaction needs protocol version 2")
-        count, limit = (
-            sum(len(item.signatures) for item in transactions),
-            self.governance.block_limit,
+        min_version = max((item.min_version for item in transactions), default=1)
+        require(
+            min_version <= header.protocol_version, f"a transaction needs version {min_version}"
         )
-        require(count <= limit, f"{count} signatures exceed the block limit of {limit}")
+        weight, limit = sum(map(Transaction.get_weight, transactions)), self.governance.block_limit
+        require(weight <= limit, f"the weight {weight} exceeds the block limit of {limit}")
         timestamp_ms = parameters.get_timestamp_ms(header)
         self.governance.advance_caps(staking.timestamp_ms, timestamp_ms)
         staking.timestamp_ms = timestamp_ms
         executor = StakingExecutor(self.genesis, staking, self.accounts)
         self.applied_operation_count += sum(map(executor.apply_operation, block.operations))
-        results = (self._executor.execute_transaction(item, executor) for item in transactions)
-        receipts = [receipt for receipt in results if receipt is not None]
-        receipts_root = AppendOnlyTree(map(Receipt.compute_leaf, receipts)).compute_root()
-        _require_field("receipts_root", header.receipts_root, receipts_root)
+        self._keys.start_block(timestamp_ms)
+        context = BlockContext(self.genesis.chain_id, self.accounts, staking, executor, self._keys)
+        receipts = []
+        for item in transactions:
+            receipts += self._executor.execute_transaction(item, context)
 
         staking.open_term.has_proposed[header.proposer] = True
         for attestation in block.attestations:
@@ -177,13 +183,15 @@ class Ledger:
             run_election(staking)
             self.sets.append(staking.elected_set)
         if header.height == parameters.get_last_height(staking.open_term.term):
-            self._distribute_fees()
             electable_keys = {candidate.vote_key for candidate in list_contenders(staking)}
+            receipts += self._distribute_fees()
             self.governance.end_term(
                 staking.open_term.term, staking.validator_set, staking.elected_set, electable_keys
             )
             staking.previous_set, staking.validator_set = staking.validator_set, staking.elected_set
             staking.open_next_term(header)
+        receipts_root = AppendOnlyTree(map(Receipt.compute_leaf, receipts)).compute_root()
+        _require_field("receipts_root", header.receipts_root, receipts_root)
         self._executor.remove_expired_buckets()
         self.headers.append(header)
         self._history.append_leaf(compute_hash(Domain.HISTORY_LEAF, header.hash))
@@ -200,12 +208,27 @@ class Ledger:
             for index, seat in enumerate(staking.validator_set.seats):
                 open_term.attestation_counts[index] += seat.vote_key in signers
 
-    def _distribute_fees(self) -> None:
-        counts = self.staking.open_term.attestation_counts
+    def _distribute_fees(self) -> list[Receipt]:
+        """Return the receipts of the rewards, which exist from protocol version 4."""
+        counts, term = self.staking.open_term.attestation_counts, self.staking.open_term.term
         if not any(counts):
-            return
+            return []
+        base_id = compute_hash(Domain.REWARD_ID, self.genesis.chain_id + encode_u64(term))
+        receipts: list[Receipt] = []
         for asset, pool in enumerate(list(self._fee_pools)):
             for seat, count in zip(self.staking.validator_set.seats, counts, strict=True):
                 share = pool * count // sum(counts)
-                self.accounts.add_balance(self.staking.vote_keys[seat.vote_key].owner, asset, share)
+                owner = self.staking.vote_keys[seat.vote_key].owner
                 self._fee_pools[asset] -= share
+                if share and self.governance.protocol_version >= 4:
+                    receipt_id = compute_receipt_id(base_id, len(receipts))
+                    receipts.append(self._pay_reward(receipt_id, owner, asset, share))
+                else:
+                    self.accounts.add_balance(owner, asset, share)
+        return receipts
+
+    def _pay_reward(self, receipt_id: bytes, owner: bytes, asset: int, amount: int) -> Receipt:
+        transfer = build_transfer(owner, REWARD_LANE, asset, amount)
+        incoming = self.accounts.receive_payment(owner, REWARD_LANE, asset, amount)
+        outgoing = self.accounts.take_sequence(REWARD_ADDRESS)
+        return Receipt(receipt_id, REWARD_ADDRESS, outgoing, 0, 0, transfer, incoming)

@@ -3,12 +3,13 @@
 from collections import Counter
 
 from .accounts import Accounts
+from .actions import STAKING_ASSET, StakingAction, StakingKind
 from .blocks import Operation
 from .genesis import Genesis
 from .signatures import verify_possession
-from .staking_state import STAKING_ASSET, Candidate, StakingState, Unbonding, VoteKeyRecord
+from .staking_state import Candidate, StakingState, Unbonding, VoteKeyRecord
 from .statements import FENCE_NONCE_TAG, Checkpoint, Statement
-from .transactions import ResultCode, StakingAction, StakingKind
+from .transactions import ResultCode
 
 MAX_ACTION_COUNT_PER_BLOCK = 4
 MAX_FENCE_COUNT_PER_TERM = 4

@@ -18,7 +18,6 @@ from .merkle import SparseTree
 from .statements import Checkpoint
 from .validator_set import ValidatorSet
 
-STAKING_ASSET = 0
 TABLE_COUNT = 5
 
 

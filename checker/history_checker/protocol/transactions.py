@@ -4,8 +4,11 @@ import struct
 from enum import IntEnum
 from typing import NamedTuple
 
+from .actions import Action, StakingAction, Transfer, read_action, read_transfer
+from .compound import MAX_PARTY_COUNT, Compound, Leg, PayInvoice, compute_receipt_id, read_compound
 from .encoding import Domain, Reader, compute_hash, require
 from .governance_actions import (
+    MAX_SIGNER_COUNT,
     GovernanceKind,
     GovernanceRequest,
     read_governance_request,
@@ -13,13 +16,10 @@ from .governance_actions import (
 )
 from .signatures import verify_ed25519
 
-LANE_COUNT = 256
+COMPOUND_TAG = 3
 OFFLINE_TAG = 255
-MAX_REFERENCE_LENGTH = 64
-MAX_ENDPOINT_ADDRESS_LENGTH = 255
 
 _BODY_PREFIX = struct.Struct("<4s32sQQ")
-_TRANSFER_PREFIX = struct.Struct("<32sHHQ")
 _RECEIPT_PREFIX = struct.Struct("<32s32sQQH")
 
 
@@ -48,54 +48,31 @@ class ResultCode(IntEnum):
     ASSET_CODE_USED = 21
     TOO_MANY_ASSETS = 22
     INVALID_SCHEDULE = 23
+    KEY_USED = 24
+    INVALID_DEADLINE = 25
+    QUOTA_EXCEEDED = 26
+    OTHER_INSTRUCTION_REFUSED = 27
+    ABORTED = 28
+    CANCELLED = 29
+    SPONSORED = 30
+    INVOICE_PAID = 31
+    INVALID_EXPIRY = 32
+    INVOICE_QUOTA_EXCEEDED = 33
+    OWNER_FROZEN = 34
+    QUOTA_SET = 35
+    INVALID_QUOTA = 36
+    UPGRADE_REQUIRED = 37
 
 
-class ReferenceKind(IntEnum):
-    NONE = 0
-    INVOICE = 1
-    PARTNER_ADDRESS = 2
-    REFUND = 3
-
-
-class StakingKind(IntEnum):
-    ADMIT = 0
-    REGISTER = 1
-    BOND = 2
-    UNBOND = 3
-    WITHDRAW = 4
-    UNJAIL = 5
-    ROTATE_VOTE_KEY = 6
-    SET_ENDPOINT = 7
-
-
-class Transfer(NamedTuple):
-    recipient: bytes
-    lane: int
-    asset: int
-    amount: int
-    reference_kind: int
-    reference: bytes
-    encoding: bytes
-
-
-class Endpoint(NamedTuple):
-    network_key: bytes
-    encoding: bytes
-
-
-class ProvenVoteKey(NamedTuple):
-    vote_key: bytes
-    possession_proof: bytes
-
-
-class StakingAction(NamedTuple):
-    """Only the fields of the variant `kind` are set."""
-
-    kind: StakingKind
-    owner: bytes = b""
-    amount: int = 0
-    key: ProvenVoteKey | None = None
-    endpoint: Endpoint | None = None
+def _list_named_keys(leg: Leg) -> list[bytes]:
+    if isinstance(leg, Transfer | PayInvoice):
+        return [leg.recipient if isinstance(leg, Transfer) else leg.transfer.recipient]
+    if isinstance(leg, GovernanceRequest):
+        roles = (GovernanceKind.SET_AUTHORITY, GovernanceKind.ADD_ASSET, GovernanceKind.SET_ISSUER)
+        return [leg.address] if leg.kind in roles else list(leg.keys)
+    if isinstance(leg, StakingAction) and (leg.endpoint or leg.owner):
+        return [leg.endpoint.network_key if leg.endpoint else leg.owner]
+    return []
 
 
 class Transaction(NamedTuple):
@@ -103,27 +80,40 @@ class Transaction(NamedTuple):
     sender: bytes
     salt: int
     valid_until_ms: int
-    # Only an offline transaction has one.
+    # Only an offline transaction with a single action has one.
     max_fee: int | None
-    action: Transfer | StakingAction | GovernanceRequest
+    action: Action | Compound
     # Each key with its signature.
     signatures: list[tuple[bytes, bytes]]
-    needs_version_2: bool
+    min_version: int
+
+    def is_offline(self) -> bool:
+        action = self.action
+        return action.is_offline if isinstance(action, Compound) else self.max_fee is not None
+
+    def list_legs(self) -> list[Leg]:
+        return self.action.list_legs() if isinstance(self.action, Compound) else [self.action]
+
+    def get_weight(self) -> int:
+        return max(len(self.signatures), len(self.list_legs()))
+
+    def collect_parties(self) -> set[bytes]:
+        owners = self.action.collect_owners() if isinstance(self.action, Compound) else set()
+        return owners | {self.sender}
 
     def list_ed25519_keys(self) -> list[bytes]:
-        """Return the keys that must not be of small order."""
-        action = self.action
-        if isinstance(action, Transfer):
-            return [self.sender, action.recipient]
-        if isinstance(action, GovernanceRequest):
-            roles = (
-                GovernanceKind.SET_AUTHORITY,
-                GovernanceKind.ADD_ASSET,
-                GovernanceKind.SET_ISSUER,
-            )
-            return [self.sender, *([action.address] if action.kind in roles else action.keys)]
-        named_key = action.endpoint.network_key if action.endpoint else action.owner
-        return [self.sender, named_key] if named_key else [self.sender]
+        """Return the parties and the keys that the legs name. None may be of small order."""
+        named_keys = [key for leg in self.list_legs() for key in _list_named_keys(leg)]
+        return [*self.collect_parties(), *named_keys]
+
+    def list_receipt_ids(self, chain_id: bytes) -> list[bytes]:
+        """Return every ID that a receipt of this transaction can have."""
+        if not isinstance(self.action, Compound):
+            return [self.id]
+        ids = [compute_receipt_id(self.id, index) for index in range(2 * len(self.list_legs()))]
+        return ids + [
+            i for it in self.action.instructions for i in it.list_keyed_receipt_ids(chain_id)
+        ]
 
 
 class Receipt(NamedTuple):
@@ -137,6 +127,12 @@ class Receipt(NamedTuple):
     transfer: Transfer | None
     incoming_sequence: int
     governance_encoding: bytes = b""
+
+    def with_detail(self, action: Action) -> "Receipt":
+        return self._replace(
+            transfer=action if isinstance(action, Transfer) else None,
+            governance_encoding=action.encoding if isinstance(action, GovernanceRequest) else b"",
+        )
 
     def encode(self) -> bytes:
         prefix = _RECEIPT_PREFIX.pack(*self[:5])
@@ -159,58 +155,6 @@ def verify_authorization(item: Transaction) -> bool:
     )
 
 
-def read_transfer(reader: Reader) -> Transfer:
-    start = reader.offset
-    recipient, lane, asset, amount = _TRANSFER_PREFIX.unpack(
-        reader.read_fixed(_TRANSFER_PREFIX.size)
-    )
-    kind = reader.read_tag(ReferenceKind.REFUND + 1)
-    if kind == ReferenceKind.NONE:
-        reference = b""
-    elif kind == ReferenceKind.REFUND:
-        reference = reader.read_hash()
-    else:
-        reference = reader.read_fixed(reader.read_u8())
-        require(len(reference) <= MAX_REFERENCE_LENGTH, "the reference exceeds 64 bytes")
-    return Transfer(recipient, lane, asset, amount, kind, reference, reader.get_bytes_since(start))
-
-
-def read_endpoint(reader: Reader) -> Endpoint:
-    start = reader.offset
-    network_key = reader.read_hash()
-    length = len(reader.read_bytes())
-    require(length <= MAX_ENDPOINT_ADDRESS_LENGTH, f"the endpoint's address has {length} bytes")
-    return Endpoint(network_key, reader.get_bytes_since(start))
-
-
-def read_proven_vote_key(reader: Reader) -> ProvenVoteKey:
-    return ProvenVoteKey(reader.read_fixed(48), reader.read_fixed(96))
-
-
-def _read_staking_action(reader: Reader) -> StakingAction:
-    match kind := StakingKind(reader.read_tag(len(StakingKind))):
-        case StakingKind.ADMIT:
-            return StakingAction(kind, owner=reader.read_hash())
-        case StakingKind.REGISTER:
-            key = read_proven_vote_key(reader)
-            return StakingAction(kind, key=key, endpoint=read_endpoint(reader))
-        case StakingKind.BOND | StakingKind.UNBOND:
-            return StakingAction(kind, amount=reader.read_u64())
-        case StakingKind.ROTATE_VOTE_KEY:
-            return StakingAction(kind, key=read_proven_vote_key(reader))
-        case StakingKind.SET_ENDPOINT:
-            return StakingAction(kind, endpoint=read_endpoint(reader))
-    return StakingAction(kind)
-
-
-def _read_action(reader: Reader) -> Transfer | StakingAction | GovernanceRequest:
-    if tag := reader.read_tag(3):
-        return _read_staking_action(reader) if tag == 1 else read_governance_request(reader)
-    transfer = read_transfer(reader)
-    require(transfer.lane < LANE_COUNT, "the transfer's lane is not below 256")
-    return transfer
-
-
 def read_transaction(reader: Reader, chain_id: bytes) -> Transaction:
     """Read a transaction, which must be well-formed for `chain_id`."""
     start = reader.offset
@@ -221,16 +165,20 @@ def read_transaction(reader: Reader, chain_id: bytes) -> Transaction:
     if reader.data[reader.offset : reader.offset + 1] == OFFLINE_TAG.to_bytes():
         reader.read_u8()
         max_fee = reader.read_u64()
-    action = _read_action(reader)
+    is_compound = (tag := reader.read_tag(COMPOUND_TAG + 1)) == COMPOUND_TAG
+    require(not is_compound or max_fee is None, "a compound transaction has max_fee")
+    action = read_compound(reader, sender) if is_compound else read_action(reader, tag)
     transaction_id = compute_hash(Domain.TRANSACTION_ID, chain_id + reader.get_bytes_since(start))
     if is_multisignature := reader.read_tag(2) == 1:
         signatures = reader.read_list(lambda r: (r.read_hash(), r.read_fixed(64)))
-        require_signer_list([key for key, _ in signatures])
+        max_count = MAX_SIGNER_COUNT * (MAX_PARTY_COUNT if is_compound else 1)
+        require_signer_list([key for key, _ in signatures], max_count)
     else:
         signatures = [(sender, reader.read_fixed(64))]
     is_new = is_multisignature or max_fee is not None or isinstance(action, GovernanceRequest)
+    min_version = 4 if is_compound else 2 if is_new else 1
     return Transaction(
-        transaction_id, sender, salt, valid_until_ms, max_fee, action, signatures, is_new
+        transaction_id, sender, salt, valid_until_ms, max_fee, action, signatures, min_version
     )
 
 

@@ -1,0 +1,222 @@
+"""The execution of one authorized compound transaction: fees, keys, legs and receipts."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+from .accounts import Accounts
+from .actions import StakingAction, Transfer, build_transfer
+from .compound import (
+    Cancel,
+    Compound,
+    Instruction,
+    Leg,
+    PayInvoice,
+    SetKeyQuota,
+    compute_receipt_id,
+    get_fee_asset,
+)
+from .encoding import Domain, compute_hash, encode_u32
+from .governance import execute_request
+from .governance_actions import GovernanceKind, GovernanceRequest
+from .governance_state import MAX_AMOUNT
+from .key_table import INVOICE_CODES, KEY_CODES, EntryRequest, KeyTable
+from .staking import StakingExecutor
+from .staking_state import StakingState
+from .transactions import Receipt, ResultCode, Transaction
+from .transfers import LegResult, charge_fee, execute_transfer
+
+COMPLETED_CODES = (ResultCode.SUCCESS, ResultCode.CANCELLED, ResultCode.QUOTA_SET)
+
+
+@dataclass
+class BlockContext:
+    chain_id: bytes
+    accounts: Accounts
+    staking: StakingState
+    staking_executor: StakingExecutor
+    keys: KeyTable
+
+
+@dataclass
+class _LegRecord:
+    owner: bytes
+    leg: Leg
+    receipt_id: bytes
+    result: LegResult
+    fee: int = 0
+
+
+class CompoundExecution:
+    def __init__(self, context: BlockContext, item: Transaction, compound: Compound) -> None:
+        self._context, self._item, self._compound = context, item, compound
+        self._accounts, self._governance = context.accounts, context.staking.governance
+        self._records: list[_LegRecord] = []
+        self._instructions: list[tuple[Instruction, list[_LegRecord]]] = []
+        for instruction in compound.instructions:
+            aborted = LegResult(ResultCode.ABORTED)
+            records = [
+                _LegRecord(instruction.owner, leg, compute_receipt_id(item.id, position), aborted)
+                for position, leg in enumerate(instruction.legs, len(self._records))
+            ]
+            self._records += records
+            self._instructions.append((instruction, records))
+        self._fee_totals: Counter[int] = Counter()
+        self.has_refusal = False
+
+    def _is_free(self, leg: Leg, payer: bytes) -> bool:
+        is_issuer = self._governance.assets[get_fee_asset(leg)].issuer == payer
+        return is_issuer and isinstance(leg, GovernanceRequest | Cancel | SetKeyQuota)
+
+    def _is_frozen(self, leg: Leg, address: bytes) -> bool:
+        frozen_assets = self._governance.get_controls(address).frozen_assets
+        return get_fee_asset(leg) in frozen_assets and not self._is_free(leg, address)
+
+    def charge_fees(self) -> bool:
+        """Return false, with no effect, if the transaction is skipped."""
+        sender, first_leg = self._item.sender, self._records[0].leg
+        sets_signers = (
+            isinstance(first_leg, GovernanceRequest)
+            and first_leg.kind == GovernanceKind.SET_SIGNERS
+        )
+        has_price = self._compound.is_offline or sets_signers or sender not in self._accounts
+        parties = {sender}
+        for index, record in enumerate(self._records):
+            asset = get_fee_asset(record.leg)
+            if asset >= len(self._governance.assets) or self._is_frozen(record.leg, sender):
+                return False
+            is_new_owner = record.owner not in parties and record.owner not in self._accounts
+            parties.add(record.owner)
+            fee, price = self._governance.get_charged_fees(asset)
+            if not self._is_free(record.leg, sender):
+                record.fee = fee + price * ((has_price and index == 0) + is_new_owner)
+            self._fee_totals[asset] += record.fee
+        for asset, total in self._fee_totals.items():
+            if total > self._accounts.get_balance(sender, asset) or self._get_allowance(asset) < 0:
+                return False
+        for asset, total in self._fee_totals.items():
+            charge_fee(self._accounts, self._governance, sender, asset, total)
+        for party in parties:
+            self._accounts.open_account(party)
+        return True
+
+    def _get_allowance(self, asset: int) -> int:
+        return self._compound.max_fees.get(asset, MAX_AMOUNT) - self._fee_totals[asset]
+
+    def run_instructions(self) -> list[Receipt]:
+        if self._compound.is_atomic:
+            if self._use_keys(self._instructions):
+                self._run_atomically()
+        else:
+            for instruction, records in self._instructions:
+                if self._use_keys([(instruction, records)]):
+                    for record in records:
+                        self._run_legs([record])
+        return self._build_receipts()
+
+    def _use_keys(self, group: list[tuple[Instruction, list[_LegRecord]]]) -> bool:
+        """Return false if `group` is refused."""
+        keys, codes, owners = self._context.keys, [], []
+        accepted: dict[bytes, EntryRequest] = {}
+        for (owner, key, legs), _ in group:
+            code = ResultCode.SUCCESS
+            if key is not None:
+                request = EntryRequest(key.digest, get_fee_asset(legs[0]), key.deadline_s)
+                if not (code := keys.check_request(request, accepted, KEY_CODES)):
+                    accepted[key.digest] = request
+                    owners.append(owner)
+            codes.append(code)
+        if any(codes):
+            self.has_refusal = True
+            for code, (_, records) in zip(codes, group, strict=True):
+                for record in records:
+                    record.result = LegResult(code or ResultCode.OTHER_INSTRUCTION_REFUSED)
+            return False
+        for request, owner in zip(accepted.values(), owners, strict=True):
+            keys.add_entry(request)
+            keys.mark_upgraded(owner)
+        for instruction, records in group:
+            receipt_ids = instruction.list_keyed_receipt_ids(self._context.chain_id)
+            for record, receipt_id in zip(records, receipt_ids, strict=False):
+                record.receipt_id = receipt_id
+        return True
+
+    def _run_atomically(self) -> None:
+        governance = self._governance
+        saved_accounts = self._accounts.copy_accounts(self._item.list_ed25519_keys())
+        saved_pools, saved_assets = list(governance.fee_pools), list(governance.assets)
+        if not self._run_legs(self._records):
+            self._accounts.restore_accounts(saved_accounts)
+            governance.fee_pools[:], governance.assets[:] = saved_pools, saved_assets
+            for record in self._records:
+                if record.result.code in COMPLETED_CODES:
+                    record.result = LegResult(ResultCode.ABORTED)
+
+    def _run_legs(self, records: list[_LegRecord]) -> bool:
+        """Return false at the first failure. Otherwise, add the paid invoices to the table."""
+        invoices: dict[bytes, EntryRequest] = {}
+        for record in records:
+            record.result = self._run_leg(record.owner, record.leg, invoices)
+            if record.result.code not in COMPLETED_CODES:
+                return False
+        for request in invoices.values():
+            self._context.keys.add_entry(request)
+        return True
+
+    def _run_leg(self, owner: bytes, leg: Leg, invoices: dict[bytes, EntryRequest]) -> LegResult:
+        context = self._context
+        if isinstance(leg, Cancel):
+            return LegResult(ResultCode.CANCELLED)
+        if self._is_frozen(leg, owner):
+            return LegResult(ResultCode.OWNER_FROZEN)
+        if isinstance(leg, Transfer):
+            return self._run_transfer(owner, leg)
+        if isinstance(leg, PayInvoice):
+            return self._pay_invoice(owner, leg, invoices)
+        if isinstance(leg, StakingAction):
+            code = context.staking_executor.execute_action(owner, leg)
+        elif isinstance(leg, GovernanceRequest):
+            code = execute_request(context.staking, self._accounts, owner, leg)
+        else:
+            code = context.keys.set_quota(owner, leg.asset, leg.quota)
+        return LegResult(code)
+
+    def _pay_invoice(
+        self, owner: bytes, leg: PayInvoice, invoices: dict[bytes, EntryRequest]
+    ) -> LegResult:
+        transfer, expiry_s = leg
+        digest = compute_hash(Domain.INVOICE_ENTRY, transfer.encoding + encode_u32(expiry_s))
+        request = EntryRequest(digest, transfer.asset, expiry_s)
+        if code := self._context.keys.check_request(request, invoices, INVOICE_CODES):
+            return LegResult(code)
+        result = self._run_transfer(owner, transfer)
+        if result.code == ResultCode.SUCCESS:
+            invoices[digest] = request
+        return result
+
+    def _run_transfer(self, owner: bytes, transfer: Transfer) -> LegResult:
+        payers, allowance = (owner, self._item.sender), self._get_allowance(transfer.asset)
+        result = execute_transfer(self._accounts, self._governance, transfer, payers, allowance)
+        self._fee_totals[transfer.asset] += result.price
+        return result
+
+    def _build_receipts(self) -> list[Receipt]:
+        sender, receipts, sponsored = self._item.sender, [], []
+        for position, record in enumerate(self._records, len(self._records)):
+            leg, (code, price, sequence) = record.leg, record.result
+            detail = build_transfer(record.owner, 0, get_fee_asset(leg), 0)
+            receipt = Receipt(
+                record.receipt_id, record.owner, 0, record.fee + price, code, detail, 0
+            )
+            if record.owner != sender:
+                receipt_id = compute_receipt_id(self._item.id, position)
+                sponsored.append(
+                    receipt._replace(id=receipt_id, sender=sender, code=ResultCode.SPONSORED)
+                )
+                receipt = receipt._replace(fee=0)
+            if not isinstance(leg, Cancel | SetKeyQuota):
+                receipt = receipt.with_detail(leg.transfer if isinstance(leg, PayInvoice) else leg)
+            receipts.append(receipt._replace(incoming_sequence=sequence))
+        return [
+            receipt._replace(outgoing_sequence=self._accounts.take_sequence(receipt.sender))
+            for receipt in receipts + sponsored
+        ]
