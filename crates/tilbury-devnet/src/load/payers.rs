@@ -70,16 +70,18 @@ impl Payers {
         let offset = attempt_index.checked_sub(1).map_or(0, |index| 1 + index % (self.gateway_count - 1).max(1));
         let gateway_index =
             (self.nearest_gateways[account % self.nearest_gateways.len()] + offset) % self.gateway_count;
+        let retry_transaction = transfer.retry_transaction.as_deref().filter(|_| attempt_index > 0);
+        let transaction = retry_transaction.unwrap_or(&transfer.transaction);
         if self.history.is_enabled() {
             self.history.append_record(&HistoryRecord::Submitted {
                 time_us: get_time_us(),
                 intended_time_us: self.start_us + transfer.planned.label.at_us,
                 gateway_index: gateway_index as u32,
-                transaction: &encode(&transfer.transaction),
+                transaction: &encode(transaction),
             });
         }
         let submitter = &self.submitters[account % self.submitters.len()];
-        if submitter.submit_transaction(&transfer.transaction, gateway_index, transfer.tag).is_err() {
+        if submitter.submit_transaction(transaction, gateway_index, transfer.tag).is_err() {
             self.tracker.record_refusal(transfer.tag, false, "payer_queue_full".into());
         }
     }

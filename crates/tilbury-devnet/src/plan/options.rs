@@ -113,6 +113,10 @@ pub struct WorkloadOptions {
     /// Replay the rows at_ms,from,to,amount,memo instead of generating transfers.
     #[arg(long, value_name = "FILE.csv")]
     pub transfers: Option<PathBuf>,
+    /// Percentage of the transfers that have an idempotency key, which lasts a day. Their retries are signed again.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(0..=100))]
+    #[serde(default)]
+    pub keyed_percent: u64,
     /// The proofs of finality that terminals and the bridge accept.
     #[arg(long, value_name = "direct-child|commit", default_value_t)]
     pub finality: FinalityMode,
