@@ -18,6 +18,7 @@ mod event_log;
 mod fault_schedule;
 mod format;
 mod governor;
+mod keyed_payers;
 mod keys;
 mod latency;
 mod message;

@@ -110,6 +110,20 @@ define_report! {
     transfer_count,
     /// Transactions of the authority that became final.
     governance_count,
+    /// Idempotency keys that executed.
+    used_key_count,
+    /// Legs with the result `key_used`.
+    repeated_key_count,
+    /// Legs with the result `invoice_paid`.
+    repeated_invoice_count,
+    /// Legs with the result `aborted`.
+    aborted_count,
+    /// Legs with the result `quota_exceeded`.
+    quota_refusal_count,
+    /// Transactions with the result `upgrade_required`.
+    upgrade_refusal_count,
+    /// Transactions that executed after their `previous`.
+    linked_count,
     /// Transfers that a gateway refused as overload, and that their payers gave up.
     refused_count,
     /// Transactions in final blocks that got no receipt, mostly because they were copies.

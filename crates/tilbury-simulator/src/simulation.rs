@@ -9,7 +9,8 @@ use tilbury_ledger::{Ledger, LedgerError};
 use tilbury_mempool::Gossip;
 use tilbury_replica::ChainUpdate;
 use tilbury_types::{
-    Genesis, MAX_FINALITY_LAG, PROTOCOL_VERSION_2, Slot, Statement, fixtures, to_version_2_allocations_hash,
+    Genesis, MAX_FINALITY_LAG, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, Slot, Statement, fixtures,
+    to_version_2_allocations_hash, to_version_3_allocations_hash, to_version_4_allocations_hash,
 };
 
 use crate::adversary::{Adversary, Colluders, Stimulus};
@@ -58,8 +59,14 @@ fn build_genesis(scenario: &Scenario) -> (Genesis, Ledger) {
     if scenario.version_1_slot_count.is_none() {
         genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
     }
+    let mut max_version = PROTOCOL_VERSION_2 + u16::from(scenario.version_3_term.is_some());
+    if scenario.clients.has_compound_transactions {
+        genesis.allocations_hash =
+            to_version_4_allocations_hash(&to_version_3_allocations_hash(&genesis.allocations_hash));
+        max_version = PROTOCOL_VERSION_4;
+    }
     let mut ledger = Ledger::from_genesis(&genesis, &allocations).expect("the scenario has a valid genesis");
-    ledger.set_max_protocol_version(PROTOCOL_VERSION_2 + u16::from(scenario.version_3_term.is_some()));
+    ledger.set_max_protocol_version(max_version);
     (genesis, ledger)
 }
 
@@ -149,6 +156,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
         self.notify_colluders(Stimulus::SlotStart)?;
         self.workload.retry_submissions(&mut self.cluster);
         self.workload.submit_governance_action(&mut self.cluster);
+        self.workload.submit_compound_transactions(&mut self.cluster);
         self.workload.submit_staking_transactions(&mut self.cluster, tip.height);
         self.operator.finish_attempts(&mut self.cluster)?;
         let is_settled = self.faults.get_next_time_us().is_none();

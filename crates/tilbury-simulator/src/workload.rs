@@ -7,19 +7,21 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use rand::RngExt;
 use rand::seq::SliceRandom;
-use tilbury_mempool::{SubmissionId, SubmitError, SubmitResult};
-use tilbury_replica::ReplicaInput;
+use rand::{RngExt, SeedableRng};
+use tilbury_mempool::{Gossip, SubmissionId, SubmitError, SubmitResult};
+use tilbury_replica::{NetworkEvent, ReplicaInput};
 use tilbury_types::{
     Action, Address, Amount, Batch, BatchEntry, BlockId, ChainId, Genesis, GovernanceAction, GovernanceRequest, Height,
-    Lane, MAX_VALIDITY_MS, Receipt, Reference, STAKING_ASSET, Stake, StakingAction, Term, Transaction, TransactionBody,
+    Lane, MAX_VALIDITY_MS, Reference, STAKING_ASSET, Stake, StakingAction, Term, Transaction, TransactionBody,
     TransactionId, Transfer, VersionSchedule, fixtures,
 };
 
-use crate::checks::{CheckResult, FinalChain, Violation};
+use crate::checks::{CheckResult, FinalChain, StoredBlock, Violation};
 use crate::cluster::{Cluster, ProcessId, VALID_AUTHORIZATION};
 use crate::governor::Governor;
+use crate::keyed_payers::{KeyedPayers, Route};
+use crate::keys::to_network_key;
 use crate::{BASE_STAKE, Random, Scenario};
 
 /// Number of user accounts.
@@ -28,7 +30,7 @@ pub(crate) const ACCOUNT_COUNT: usize = 4;
 pub(crate) const STANDBY_STAKE: Stake = Stake(BASE_STAKE.0 - 1);
 /// One in this many submissions goes to two gateways, or twice to one, and one in this many transfers is an overdraft.
 const IRREGULARITY_INTERVAL: u32 = 16;
-const VALIDITY_MS: u64 = MAX_VALIDITY_MS * 9 / 10;
+pub(crate) const VALIDITY_MS: u64 = MAX_VALIDITY_MS * 9 / 10;
 /// Time from the last fault and from a submission within which the submission must be final.
 const SETTLEMENT_TIMEOUT_MS: u64 = 30_000;
 /// The delivery delay of its gateway from which a payer also uses another one.
@@ -39,19 +41,28 @@ const HEDGE_ID_FLAG: u64 = 1 << 62;
 static ACCOUNTS: LazyLock<[Address; ACCOUNT_COUNT]> =
     LazyLock::new(|| std::array::from_fn(|index| fixtures::derive_account_key(index).get_address()));
 
-/// Returns a valid transaction from `sender` that is signed at `now_ms`. `salt` must be below 2^48.
+/// Returns a valid transaction from `sender` that is signed at `now_ms`.
 pub(crate) fn build_entry(chain_id: &ChainId, now_ms: u64, salt: u64, sender: Address, action: Action) -> BatchEntry {
     let (chain_prefix, valid_until_ms) = (chain_id.get_prefix(), now_ms + VALIDITY_MS);
     let body = TransactionBody { chain_prefix, sender, salt, valid_until_ms, offline_max_fee: None, action };
     BatchEntry::new(chain_id, Transaction { body, authorization: VALID_AUTHORIZATION }).expect("it is well-formed")
 }
 
-/// Returns a transfer between two user accounts, which may exceed the sender's balance.
-pub(crate) fn draw_transfer(chain_id: &ChainId, now_ms: u64, random: &mut Random) -> BatchEntry {
-    let [sender, recipient] = [(); 2].map(|()| ACCOUNTS[random.random_range(0..ACCOUNT_COUNT)]);
+pub(crate) fn draw_account(random: &mut Random) -> Address {
+    ACCOUNTS[random.random_range(0..ACCOUNT_COUNT)]
+}
+
+/// Returns a payment to a user account, which may exceed any balance.
+pub(crate) fn draw_payment(random: &mut Random) -> Transfer {
+    let recipient = draw_account(random);
     let is_overdraft = random.random_ratio(1, IRREGULARITY_INTERVAL);
     let amount = Amount(random.random_range(1..1000) + if is_overdraft { 2 * fixtures::INITIAL_BALANCE.0 } else { 0 });
-    let transfer = Transfer { recipient, lane: Lane(0), asset: STAKING_ASSET, amount, reference: Reference::None };
+    Transfer { recipient, lane: Lane(0), asset: STAKING_ASSET, amount, reference: Reference::None }
+}
+
+/// Returns a transfer between two user accounts.
+pub(crate) fn draw_transfer(chain_id: &ChainId, now_ms: u64, random: &mut Random) -> BatchEntry {
+    let (sender, transfer) = (draw_account(random), draw_payment(random));
     build_entry(chain_id, now_ms, random.random_range(0..1 << 48), sender, Action::Transfer(transfer))
 }
 
@@ -69,6 +80,7 @@ pub(crate) struct Workload<'a> {
     chain_id: ChainId,
     owners: Vec<Address>,
     pub(crate) governor: Governor,
+    keyed_payers: KeyedPayers,
     random: Random,
     next_submission_us: u64,
     submission_count: u64,
@@ -77,6 +89,8 @@ pub(crate) struct Workload<'a> {
     transactions: HashMap<TransactionId, (SubmissionId, Option<u64>)>,
     /// The highest height whose receipts were removed from `pending_submissions`.
     settled_height: Height,
+    /// The transactions that executed up to that height without a current submission.
+    unsubmitted_ids: HashSet<TransactionId>,
     pub(crate) final_transfer_count: u64,
     /// The transfers that their payers gave up. A repetition may still execute one, but its latency does not count.
     pub(crate) refused_ids: HashSet<TransactionId>,
@@ -96,12 +110,14 @@ impl<'a> Workload<'a> {
             chain_id: genesis.compute_chain_id(),
             owners: genesis.validators.iter().map(|validator| validator.owner).collect(),
             governor: Governor::new(genesis),
+            keyed_payers: KeyedPayers::new(genesis.compute_chain_id(), Random::from_rng(&mut random.clone())),
             random,
             next_submission_us: 1000 * (scenario.get_first_slot_ms() + scenario.parameters.slot_duration_ms),
             submission_count: 0,
             pending_submissions: BTreeMap::new(),
             transactions: HashMap::new(),
             settled_height: Height(0),
+            unsubmitted_ids: HashSet::new(),
             final_transfer_count: 0,
             refused_ids: HashSet::new(),
             skipped_count: 0,
@@ -156,6 +172,33 @@ impl<'a> Workload<'a> {
         }
     }
 
+    pub(crate) fn submit_compound_transactions(&mut self, cluster: &mut Cluster<'_>) {
+        if !self.scenario.clients.has_compound_transactions {
+            return;
+        }
+        for (route, entry) in self.keyed_payers.start_slot(cluster.get_now_ms()) {
+            if route == Route::Gossip {
+                self.gossip_entry(cluster, entry);
+            } else if !self.transactions.contains_key(entry.get_id()) && !self.unsubmitted_ids.contains(entry.get_id())
+            {
+                self.submit_entries(cluster, vec![entry], None);
+            }
+        }
+    }
+
+    /// Gives every validator a batch with `entry` and as many transfers as make it pass the fee check.
+    fn gossip_entry(&mut self, cluster: &mut Cluster<'_>, entry: BatchEntry) {
+        let transfers =
+            (0..entry.get_weight()).map(|_| draw_transfer(&self.chain_id, cluster.get_now_ms(), &mut self.random));
+        let batch =
+            Arc::new(Batch::new(transfers.chain([entry]).collect()).expect("the entry weighs under half a batch"));
+        let validator_count = self.scenario.stakes.len();
+        for node in 0..validator_count {
+            let event = NetworkEvent::Gossip(to_network_key(validator_count), Gossip::Batch(batch.clone()));
+            cluster.submit_input(node, ReplicaInput::Network(event));
+        }
+    }
+
     /// Once an election is final, submits the transactions that swap seats in the next one.
     pub(crate) fn submit_staking_transactions(&mut self, cluster: &mut Cluster<'_>, final_height: Height) {
         let next_term = self.scenario.parameters.get_elected_term(final_height).next();
@@ -197,6 +240,11 @@ impl<'a> Workload<'a> {
             if submission.entries.is_empty() {
                 self.pending_submissions.remove(&id);
             }
+        } else if submission.entries[0].is_compound()
+            && matches!(results, [Err(SubmitError::Refused(_) | SubmitError::Invalid(_))])
+        {
+            self.transactions.remove(submission.entries[0].get_id());
+            self.pending_submissions.remove(&id);
         } else if results.iter().any(Result::is_err) {
             submission.gateway = None;
         }
@@ -241,20 +289,23 @@ impl<'a> Workload<'a> {
         while self.settled_height < tip.height {
             self.settled_height = self.settled_height.next();
             let block = chain.store.find_ancestor(&tip.hash, self.settled_height).expect("the store has every block");
-            self.record_receipts(&block.batches, &block.receipts)?;
+            self.record_block(block)?;
         }
         Ok(())
     }
 
-    fn record_receipts(&mut self, batches: &[Arc<Batch>], receipts: &[Receipt]) -> CheckResult {
-        let entry_count: usize = batches.iter().map(|batch| batch.get_entries().len()).sum();
-        self.skipped_count += (entry_count - receipts.len()) as u64;
-        for receipt in receipts {
-            self.governor.check_receipt(receipt)?;
-            let Some((id, time_us)) = self.transactions.get(&receipt.id) else { continue };
+    fn record_block(&mut self, block: &StoredBlock) -> CheckResult {
+        let entry_count: usize = block.batches.iter().map(|batch| batch.get_entries().len()).sum();
+        self.skipped_count += (entry_count - block.transaction_ids.len()) as u64;
+        block.receipts.iter().try_for_each(|receipt| self.governor.check_receipt(receipt))?;
+        for transaction_id in &block.transaction_ids {
+            let Some((id, time_us)) = self.transactions.get(transaction_id) else {
+                self.unsubmitted_ids.insert(*transaction_id);
+                continue;
+            };
             self.final_transfer_count += u64::from(time_us.is_some());
             let Some(Submission { entries, .. }) = self.pending_submissions.get_mut(id) else { continue };
-            entries.retain(|entry| *entry.get_id() != receipt.id);
+            entries.retain(|entry| entry.get_id() != transaction_id);
             if entries.is_empty() {
                 self.pending_submissions.remove(id);
             }

@@ -8,7 +8,7 @@ use tilbury_ledger::ExecutedBlock;
 use tilbury_types::merkle::{MerkleTree, hash_history_leaf};
 use tilbury_types::{
     AncestryProof, Batch, Block, BlockId, BlsSignature, Body, ChainParameters, Genesis, Hash, Header, Height, Receipt,
-    Statement, Term, ValidatorSet,
+    Statement, Term, TransactionId, ValidatorSet,
 };
 
 use crate::keys::IndexedSet;
@@ -18,6 +18,8 @@ pub(crate) struct StoredBlock {
     pub(crate) block: Block,
     pub(crate) batches: Vec<Arc<Batch>>,
     pub(crate) receipts: Vec<Receipt>,
+    /// The transactions that it executed, in order.
+    pub(crate) transaction_ids: Vec<TransactionId>,
     /// The set that a child's `validator_set_hash` names.
     pub(crate) child_set: Rc<IndexedSet>,
     /// The set that a child's `elected_set_hash` names.
@@ -44,6 +46,7 @@ impl BlockStore {
             block,
             batches: Vec::new(),
             receipts: Vec::new(),
+            transaction_ids: Vec::new(),
             child_set: set.clone(),
             child_elected_set: set,
         };
@@ -57,7 +60,15 @@ impl BlockStore {
         let (id, block, batches) = (executed.id, block.clone(), batches.to_vec());
         self.blocks.insert(
             id.hash,
-            StoredBlock { id, block, batches, receipts: executed.receipts.to_vec(), child_set, child_elected_set },
+            StoredBlock {
+                id,
+                block,
+                batches,
+                receipts: executed.receipts.to_vec(),
+                transaction_ids: executed.receipts.iterate_transaction_ids().copied().collect(),
+                child_set,
+                child_elected_set,
+            },
         );
     }
 

@@ -9,7 +9,9 @@ use tilbury_types::{
     PROTOCOL_VERSION_1, Statement, Term,
 };
 
+use super::balances::check_balances;
 use super::block_store::BlockStore;
+use super::compound_rules::CompoundRules;
 use super::violation::{CheckResult, Violation};
 use crate::Report;
 use crate::keys::{IndexedSet, get_vote_key, sign_statement};
@@ -21,6 +23,7 @@ pub(crate) struct FinalChain {
     /// The final block of each height.
     blocks: Vec<BlockId>,
     ledger: Ledger,
+    compound_rules: CompoundRules,
     /// Whether the chain started with protocol version 1.
     pub(super) is_upgraded: bool,
 }
@@ -34,6 +37,7 @@ impl FinalChain {
             blocks: vec![genesis.build_header().compute_id()],
             is_upgraded: !ledger.get_finalized_state().get_lag_state().is_lag_rule_active,
             ledger,
+            compound_rules: CompoundRules::default(),
         }
     }
 
@@ -103,12 +107,17 @@ impl FinalChain {
             if let Some(rival) = self.blocks.get(id.height.0 as usize) {
                 return Err(Violation::ConflictingFinality(*rival, id));
             }
-            let stored = self.store.get_block(&id.hash);
+            let (stored, parent_state) = (self.store.get_block(&id.hash), self.ledger.get_finalized_state());
             self.ledger.execute_block(&stored.block, &stored.batches).expect("another ledger has executed the block");
             self.ledger.finalize(&id.hash).expect("the block is executed");
             let state = self.ledger.get_finalized_state();
             if !state.get_governance().assets.iter().map(|asset| asset.supply).eq(state.compute_supplies()) {
                 return Err(Violation::SupplyChanged(id.height));
+            }
+            if stored.block.header.get_rules().has_compound_transactions {
+                let time_s = self.store.parameters.get_slot_start_ms(stored.block.header.slot) / 1000;
+                self.compound_rules.check_block(stored, time_s)?;
+                check_balances([&parent_state, &state], &stored.receipts)?;
             }
             self.blocks.push(id);
         }
@@ -151,6 +160,7 @@ impl FinalChain {
     }
 
     pub(super) fn add_figures(&self, report: &mut Report) {
+        self.compound_rules.add_figures(report);
         let tip = self.get_tip();
         let count_swaps = |term| {
             let [old, new] = [term - 1, term].map(|term| &self.get_set(Term(term)).validators);

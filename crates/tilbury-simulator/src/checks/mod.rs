@@ -1,8 +1,10 @@
 //! The promises that every run must keep.
 
+mod balances;
 mod block_store;
 mod bounds;
 mod checkpoints;
+mod compound_rules;
 mod durability;
 mod final_chain;
 mod honest_clock;
@@ -20,6 +22,7 @@ use tilbury_ledger::{ExecutedBlock, Ledger};
 use tilbury_replica::{ChainUpdate, Warning};
 use tilbury_types::{Address, Batch, Block, BlockId, Genesis, Height, Statement, Vote};
 
+pub(crate) use self::block_store::StoredBlock;
 pub(crate) use self::checkpoints::CheckpointCheck;
 pub(crate) use self::final_chain::FinalChain;
 use self::light_clients::LightClients;

@@ -19,7 +19,10 @@ pub(super) struct ProposalRecord {
 
 impl ProposalRecord {
     pub(super) fn record_receipts(&mut self, executed: &ExecutedBlock) {
-        executed.receipts.iter().for_each(|it| self.executions.entry(it.id).or_default().push(executed.id));
+        executed
+            .receipts
+            .iterate_transaction_ids()
+            .for_each(|id| self.executions.entry(*id).or_default().push(executed.id));
     }
 
     /// Checks the block that the honest `node` has built from `batches`.

@@ -1,6 +1,6 @@
 //! The ways in which a run can fail.
 
-use tilbury_types::{BlockId, Height, Statement};
+use tilbury_types::{Address, BlockId, Height, Statement, TransactionId};
 
 use crate::format::{format_block, format_statement};
 
@@ -62,6 +62,30 @@ pub enum Violation {
     /// The balances and stakes after a final block do not sum to the supply.
     #[error("the supply changed at height {0}")]
     SupplyChanged(Height),
+    /// The receipts of a final block do not explain the change of an account's balance.
+    #[error("the receipts of height {1} do not explain the balance of {0}")]
+    UnexplainedBalance(Address, Height),
+    /// An idempotency key executed before the deadline of its earlier execution, or after its own.
+    #[error("transaction {0} executed a key that is used or past its deadline")]
+    KeyExecutedAgain(TransactionId),
+    /// An asset has more live keys than its quota allows.
+    #[error("transaction {0} executed a key above the quota")]
+    KeyQuotaExceeded(TransactionId),
+    /// An invoice was paid twice, or after its expiry.
+    #[error("transaction {0} paid an invoice that is paid or expired")]
+    InvoicePaidAgain(TransactionId),
+    /// Only some legs of an atomic transaction succeeded, or only some were refused.
+    #[error("the atomic transaction {0} executed in part")]
+    PartlyAtomic(TransactionId),
+    /// A transaction executed although its `previous` had not, or was refused.
+    #[error("transaction {0} executed without its previous one")]
+    ExecutedOutOfOrder(TransactionId),
+    /// A transaction executed without the signature of an owner.
+    #[error("transaction {0} executed without an owner's signature")]
+    UnsignedInstruction(TransactionId),
+    /// A single-use salt ran after its account's first key, or got `upgrade_required` before it.
+    #[error("transaction {0} must have the result upgrade_required exactly if its salt is single-use after a key")]
+    WrongUpgradeResult(TransactionId),
     /// The chain jailed an honest validator.
     #[error("honest validator {0} is jailed")]
     HonestValidatorJailed(usize),

@@ -30,7 +30,7 @@ pub(super) struct Workers {
 }
 
 fn count_transactions(batches: &[Arc<Batch>]) -> u64 {
-    batches.iter().map(|batch| batch.get_entries().len() as u64).sum()
+    batches.iter().map(|batch| batch.get_weight() as u64).sum()
 }
 
 impl Workers {

@@ -11,6 +11,8 @@ pub struct Clients {
     pub drops_refusals: bool,
     /// Whether the authority sends every kind of governance action.
     pub has_governance: bool,
+    /// See [`super::Scenario::enable_compound_transactions`].
+    pub has_compound_transactions: bool,
     /// Longest time from a submission to its repetition, which one submission in 16 has.
     pub max_repetition_delay_ms: u64,
     /// The link between a client and its gateway.

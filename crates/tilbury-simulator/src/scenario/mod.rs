@@ -157,6 +157,11 @@ impl Scenario {
         self.submission_interval_us = 1_000_000 * submission_size / transfers_per_second;
     }
 
+    /// Starts the chain with protocol version 4, without an upgrade, and adds payers of compound transactions.
+    pub fn enable_compound_transactions(&mut self) {
+        (self.version_1_slot_count, self.version_3_term, self.clients.has_compound_transactions) = (None, None, true);
+    }
+
     /// Returns the indices of all validators and gateways.
     pub fn list_nodes(&self) -> Vec<usize> {
         (0..self.stakes.len() + self.gateway_count).collect()

@@ -2,6 +2,7 @@
 
 mod byzantine;
 mod catch_up;
+mod compound_transactions;
 mod data_path;
 mod failure_cases;
 mod false_sources;

@@ -26,6 +26,9 @@ pub(crate) struct Arguments {
     /// Replace the scenario's load with this many transfers per second.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
     rate: Option<u64>,
+    /// Start the chain with protocol version 4, and add transactions that compete for idempotency keys and invoices.
+    #[arg(long)]
+    compound_transactions: bool,
     /// Report the longest stall instead of failing if it exceeds the time limits of P4.
     #[arg(long)]
     measure_only: bool,
@@ -70,6 +73,9 @@ impl Arguments {
     fn build_scenario(&self, seed: u64) -> Scenario {
         let mut scenario = self.scenario.map_or_else(|| Scenario::generate(seed), |named| named.build(seed));
         self.rate.into_iter().for_each(|rate| scenario.set_rate(rate));
+        if self.compound_transactions {
+            scenario.enable_compound_transactions();
+        }
         scenario.checks_liveness_bounds &= !self.measure_only;
         scenario
     }

@@ -1,0 +1,169 @@
+//! Payers whose compound transactions compete for the same idempotency keys and invoices, through different gateways.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use tilbury_types::{
+    Action, Address, Amount, Authorization, BatchEntry, ChainId, Compound, Ed25519Signature, IdempotencyKey,
+    Instruction, KeyId, Leg, MAX_BATCH_TRANSACTION_COUNT, STAKING_ASSET, Transaction, TransactionBody, fixtures,
+    to_single_use_salt,
+};
+
+use crate::Random;
+use crate::workload::{VALIDITY_MS, build_entry, draw_account, draw_payment};
+
+/// Longest delay of a competing transaction, in slots. A later one usually finds its key used at the gateway.
+const MAX_DELAY_SLOTS: u64 = 5;
+/// Times from the creation of a key or an invoice to its deadline. The first passes while transactions are in flight.
+const LIFETIMES_S: [u32; 4] = [2, 600, 86_400, 7 * 86_400];
+
+/// How a transaction reaches the validators.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Route {
+    Gateway,
+    /// In a peer's batch, so that no gateway can refuse it.
+    Gossip,
+}
+
+pub(crate) struct KeyedPayers {
+    chain_id: ChainId,
+    random: Random,
+    now_ms: u64,
+    slot_count: u64,
+    /// By the `slot_count` at which they are due.
+    scheduled_entries: BTreeMap<u64, Vec<(Route, BatchEntry)>>,
+}
+
+impl KeyedPayers {
+    pub(crate) fn new(chain_id: ChainId, random: Random) -> Self {
+        Self { chain_id, random, now_ms: 0, slot_count: 0, scheduled_entries: BTreeMap::new() }
+    }
+
+    /// Schedules one more group of related transactions, and returns the transactions that are due in this slot.
+    pub(crate) fn start_slot(&mut self, now_ms: u64) -> Vec<(Route, BatchEntry)> {
+        (self.now_ms, self.slot_count) = (now_ms, self.slot_count + 1);
+        match self.random.random_range(0..16) {
+            0..4 => self.schedule_retries(),
+            4..8 => self.schedule_exchanges(),
+            8..11 => self.schedule_invoice_payments(),
+            11..14 => self.schedule_offline_parts(),
+            14 => self.schedule_salted_transfer(),
+            _ => self.schedule_quota_change(),
+        }
+        self.scheduled_entries.remove(&self.slot_count).unwrap_or_default()
+    }
+
+    fn schedule_entry(&mut self, delay_slots: u64, route: Route, entry: BatchEntry) {
+        self.scheduled_entries.entry(self.slot_count + delay_slots).or_default().push((route, entry));
+    }
+
+    /// Schedules `compound`, signed by all its parties, with a random delay and route.
+    fn schedule_compound(&mut self, sender: Address, compound: Compound) {
+        let entry = self.sign_compound(&compound.list_parties(&sender), compound);
+        let is_gossiped = entry.get_weight() < MAX_BATCH_TRANSACTION_COUNT / 2 && self.random.random_ratio(1, 4);
+        let delay_slots = self.random.random_range(0..=MAX_DELAY_SLOTS);
+        self.schedule_entry(delay_slots, if is_gossiped { Route::Gossip } else { Route::Gateway }, entry);
+    }
+
+    /// The first of `signers` is the sender.
+    fn sign_compound(&mut self, signers: &[Address], compound: Compound) -> BatchEntry {
+        let (salt, valid_until_ms) = (self.random.random(), self.now_ms + VALIDITY_MS);
+        let body = TransactionBody::new(&self.chain_id, signers[0], salt, valid_until_ms, compound.into());
+        let authorization = match signers {
+            [_] => Authorization::Ed25519(Ed25519Signature::ZERO),
+            _ => Authorization::combine_signatures(signers.iter().map(|key| (*key, Ed25519Signature::ZERO)).collect()),
+        };
+        BatchEntry::new(&self.chain_id, Transaction { body, authorization }).expect("it is well-formed")
+    }
+
+    fn draw_key(&mut self) -> IdempotencyKey {
+        let lifetime_s = LIFETIMES_S[self.random.random_range(0..LIFETIMES_S.len())];
+        IdempotencyKey { id: KeyId(self.random.random()), deadline_s: (self.now_ms / 1000) as u32 + lifetime_s }
+    }
+
+    /// Returns transfers of which some are overdrafts. Rarely they exceed an ordinary batch.
+    fn draw_legs(&mut self) -> Vec<Leg> {
+        let leg_count = match self.random.random_range(0..200) {
+            0 => MAX_BATCH_TRANSACTION_COUNT + 1,
+            1..100 => 1,
+            _ => 3,
+        };
+        (0..leg_count).map(|_| Leg::Transfer(draw_payment(&mut self.random))).collect()
+    }
+
+    /// Three versions of one payment with one key. A version can be a cancellation, or have another deadline.
+    fn schedule_retries(&mut self) {
+        let (sender, key) = (draw_account(&mut self.random), self.draw_key());
+        for _ in 0..3 {
+            let (key, legs) = match self.random.random_range(0..5) {
+                0 => (key, vec![Leg::Cancel { fee_asset: STAKING_ASSET }]),
+                1 => (IdempotencyKey { id: key.id, ..self.draw_key() }, self.draw_legs()),
+                _ => (key, self.draw_legs()),
+            };
+            self.schedule_compound(sender, Compound::new(Some(key), legs));
+        }
+    }
+
+    /// Two dealers each sponsor an instruction with the same key of a customer. A third lacks the customer's signature.
+    fn schedule_exchanges(&mut self) {
+        let (owner, key) = (Some(draw_account(&mut self.random)), Some(self.draw_key()));
+        for is_signed_by_owner in [true, true, false] {
+            let (dealer, is_atomic) = (draw_account(&mut self.random), self.random.random_ratio(3, 4));
+            let mut compound = Compound { is_atomic, ..Compound::new(Some(self.draw_key()), self.draw_legs()) };
+            compound.instructions.push(Instruction { owner, key, legs: self.draw_legs() });
+            if is_signed_by_owner {
+                self.schedule_compound(dealer, compound);
+            } else {
+                compound.instructions.iter_mut().for_each(|instruction| instruction.legs.truncate(1));
+                let entry = self.sign_compound(&[dealer], compound);
+                self.schedule_entry(0, Route::Gossip, entry);
+            }
+        }
+    }
+
+    /// Three customers pay one invoice. A payment can be atomic with legs that fail.
+    fn schedule_invoice_payments(&mut self) {
+        let leg = Leg::PayInvoice { transfer: draw_payment(&mut self.random), expiry_s: self.draw_key().deadline_s };
+        for _ in 0..3 {
+            let (sender, is_atomic) = (draw_account(&mut self.random), self.random.random());
+            let legs = [vec![leg.clone()], self.draw_legs()].concat();
+            self.schedule_compound(sender, Compound { is_atomic, ..Compound::new(None, legs) });
+        }
+    }
+
+    /// Three linked parts, each also sent too early. Another transaction can use a part's key.
+    fn schedule_offline_parts(&mut self) {
+        let (sender, mut previous) = (draw_account(&mut self.random), None);
+        for part_index in 0..3 {
+            let part = Compound::new(Some(self.draw_key()), vec![Leg::Transfer(draw_payment(&mut self.random))]);
+            if self.random.random_ratio(1, 3) {
+                self.schedule_compound(sender, part.clone());
+            }
+            let max_fees = vec![(STAKING_ASSET, Amount(1000))];
+            let entry = self.sign_compound(&[sender], Compound { is_offline: true, previous, max_fees, ..part });
+            if previous.replace(*entry.get_id()).is_some() {
+                self.schedule_entry(0, Route::Gossip, entry.clone());
+            }
+            for attempt_index in 0..=2 * part_index {
+                self.schedule_entry(1 + 3 * attempt_index, Route::Gateway, entry.clone());
+            }
+        }
+    }
+
+    /// A payer that predates idempotency keys.
+    fn schedule_salted_transfer(&mut self) {
+        let (sender, action) = (draw_account(&mut self.random), Action::Transfer(draw_payment(&mut self.random)));
+        let entry = build_entry(&self.chain_id, self.now_ms, to_single_use_salt(self.random.random()), sender, action);
+        self.schedule_entry(0, Route::Gateway, entry);
+    }
+
+    /// The authority sets a quota that is about full, and then clears it.
+    fn schedule_quota_change(&mut self) {
+        for (delay_slots, quota) in [(0, Some(self.random.random_range(0..10))), (3, None)] {
+            let leg = Leg::SetKeyQuota { fee_asset: STAKING_ASSET, asset: STAKING_ASSET, quota };
+            let entry =
+                self.sign_compound(&[fixtures::derive_authority_key().get_address()], Compound::new(None, vec![leg]));
+            self.schedule_entry(delay_slots, Route::Gossip, entry);
+        }
+    }
+}
