@@ -105,9 +105,11 @@ impl Request {
             Self::Range { .. } => 3 * FRAGMENT_SIZE,
             Self::Chunk { .. } => tilbury_storage::SNAPSHOT_CHUNK_SIZE,
             Self::Batches { .. } | Self::Headers { .. } => 4 << 20,
-            Self::Handoffs { .. } | Self::Terms { .. } => 9 << 20,
+            // A survey asks every peer for handoffs at once.
+            Self::Handoffs { first_term, last_term } => (last_term.0 - first_term.0).max(1) as usize * (36 << 10),
+            Self::Terms { .. } => 9 << 20,
         };
-        (max_size / FRAGMENT_SIZE) as u16
+        max_size.div_ceil(FRAGMENT_SIZE) as u16
     }
 }
 

@@ -4,7 +4,7 @@ use tilbury_sync::{ChainSync, Inventory, Request, SyncConfig, SyncInput, SyncSto
 use tilbury_types::{Height, Term, encode};
 
 use crate::chain::{Chain, EPOCH_LENGTH, SLOT_MS};
-use crate::cluster::{Cluster, UNLIMITED_RATE, build_config};
+use crate::cluster::{Cluster, UNLIMITED_RATE, build_config, get_key};
 
 /// Returns a new node, and its chain with a snapshot at each of `snapshot_heights`.
 pub(crate) fn build_chains(snapshot_heights: &[u64]) -> (Chain, Chain) {
@@ -212,6 +212,22 @@ fn gateway_continues_with_the_only_holder_after_its_timeout() {
     assert_eq!(cluster.snapshot_heights, [0; 0]);
     cluster.peers[1].tamper = Box::new(|_, _| true);
     assert_eq!((cluster.run_sync(), cluster.imported_block_count), (vec![], 60));
+}
+
+#[test]
+fn gateway_keeps_a_briefly_paused_holder_although_a_new_peer_refuses_its_blocks() {
+    let (node, chain) = build_chains(&[60]);
+    let pruned = chain.prune_blocks(60);
+    let mut cluster = build_cluster(&node, &[&pruned, &chain, &pruned], 100, false);
+    cluster.push_input(SyncInput::PeerDisconnected(get_key(2)));
+    cluster.push_input(SyncInput::Start { peers: vec![get_key(0)], target_height: Height(60) });
+    cluster.run_until(|cluster| cluster.imported_block_count > 0);
+    cluster.peers[1].bytes_per_second = 0;
+    cluster.push_input(SyncInput::PeerConnected(get_key(2)));
+    cluster.run_for(5000);
+    cluster.peers[1].bytes_per_second = UNLIMITED_RATE;
+    cluster.wait_for_end();
+    assert_eq!(cluster.snapshot_heights, [0; 0]);
 }
 
 /// A paused holder and a lost one are both silent, and a gateway that waited for a lost one would serve nothing.

@@ -120,9 +120,9 @@ fn only_holder_is_kept_only_while_its_blocks_gain_on_the_chain() {
         catch_up_with(&mut cluster, &chain);
         (cluster.snapshot_heights.len(), cluster.get_elapsed_ms())
     };
-    // A block and its header have about 1 kB.
+    // At the lower rate, a block takes 0.37 s longer than allowed, so the deficit reaches 40 s after about 100 s.
     let results = [run_catch_up(1000), run_catch_up(4000)];
-    assert!(matches!(results, [(1, ..=90_000), (0, 60_000..)]), "{results:?}");
+    assert!(matches!(results, [(1, ..=120_000), (0, 60_000..)]), "{results:?}");
 }
 
 #[test]
@@ -168,19 +168,21 @@ fn majority_of_high_heights_after_a_halt_does_not_make_a_gateway_skip_blocks() {
 fn checkpoint_signatures_that_two_peers_omit_come_from_a_third() {
     type TermPage = (Vec<Seat>, Vec<HandoffProof>, Vec<Vec<(BlsPublicKey, BlsSignature)>>);
     let (node, chain) = build_chains(&[30]);
-    let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(30); 3]);
-    for peer in &mut cluster.peers[..2] {
-        peer.tamper = Box::new(|request, response| {
-            if let (Request::Terms { .. }, Some(bytes)) = (request, response) {
-                let mut page: TermPage = decode(bytes).unwrap();
-                page.2.iter_mut().for_each(Vec::clear);
-                *bytes = encode(&page);
-            }
-            true
-        });
+    for omitting_indexes in [[0, 1], [0, 2], [1, 2]] {
+        let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(30); 3]);
+        for index in omitting_indexes {
+            cluster.peers[index].tamper = Box::new(|request, response| {
+                if let (Request::Terms { .. }, Some(bytes)) = (request, response) {
+                    let mut page: TermPage = decode(bytes).unwrap();
+                    page.2.iter_mut().for_each(Vec::clear);
+                    *bytes = encode(&page);
+                }
+                true
+            });
+        }
+        cluster.run_sync();
+        cluster.assert_equals_chain(&chain);
+        let count_signatures = |term| cluster.node.store.read_term(Term(term)).unwrap().unwrap().signatures.len();
+        assert_eq!([1, 2].map(count_signatures), [1, 1], "{omitting_indexes:?}");
     }
-    cluster.run_sync();
-    cluster.assert_equals_chain(&chain);
-    let count_signatures = |term| cluster.node.store.read_term(Term(term)).unwrap().unwrap().signatures.len();
-    assert_eq!([1, 2].map(count_signatures), [1, 1]);
 }
