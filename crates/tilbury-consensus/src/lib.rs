@@ -9,11 +9,11 @@
 //! |---|---|
 //! | `rounds` | the current round, its proposals and this node's acks |
 //! | `votes` | the decided and committed blocks, attestations and the checkpoint |
-//! | `migration` | the base of an upgrade from protocol version 1 |
+//! | `migrations` | the base of an upgrade from protocol version 1, and the readers of its files |
 //! | `quorums` | single signatures, and the quorums that wait for their blocks |
 //! | `blocks` | the block tree, and the fetches that complete it |
 //! | `peers` | statuses, being caught up, and retransmissions |
-//! | `signer` | the watermarks, the fence, and the other seats' latest statements |
+//! | `signer` | the watermarks, the fence, the leases, and the other seats' latest statements |
 //! | `writer` | the signatures that wait for the disk |
 
 #![forbid(unsafe_code)]
@@ -23,7 +23,7 @@ mod clock;
 mod engine;
 mod interface;
 mod message;
-mod migration;
+mod migrations;
 mod peers;
 mod quorum;
 mod quorums;
@@ -43,6 +43,7 @@ pub use clock::SlotClock;
 pub use engine::Consensus;
 pub use interface::*;
 pub use message::*;
+pub use migrations::{UpgradeError, Version1SignerState};
 pub use quorum::*;
 pub use record::StateRecord;
 pub use recovery::*;

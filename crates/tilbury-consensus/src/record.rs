@@ -1,8 +1,8 @@
 //! The state record: the quorums from which the rounds and the votes continue after a restart. Every node stores it.
 
-use borsh::BorshDeserialize;
-use tilbury_types::{Ack, Attestation, BlockId, DecodeError, QuorumSignature, decode, encode};
+use tilbury_types::{BlockId, DecodeError, decode, encode};
 
+use crate::migrations::decode_version_1_record;
 use crate::quorum::{Claim, Quorum};
 
 /// The first field of a version 2 record. A version 1 record starts with a list length of at most 128.
@@ -14,12 +14,6 @@ pub struct StateRecord {
     /// The certificate that opened the round; the highest decision, commit certificate and attestation; the attestation
     /// of the root; the decision of each root that is not final; and, during an upgrade, the base's attestation.
     pub quorums: Vec<Quorum>,
-}
-
-#[derive(BorshDeserialize)]
-struct Version1Record {
-    attestations: Vec<Attestation>,
-    _certificate: Option<(Ack, QuorumSignature)>,
 }
 
 impl StateRecord {
@@ -52,13 +46,9 @@ impl StateRecord {
     /// # Errors
     /// Returns [`DecodeError`] if `bytes` is neither.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if let Some(content) = bytes.strip_prefix(&VERSION_2_TAG.to_le_bytes()) {
-            return Ok(Self { quorums: decode(content)? });
+        match bytes.strip_prefix(&VERSION_2_TAG.to_le_bytes()) {
+            Some(content) => Ok(Self { quorums: decode(content)? }),
+            None => decode_version_1_record(bytes),
         }
-        let to_quorums = |Attestation { vote, signature }| {
-            [Claim::Attestation(vote), Claim::Justification(vote)]
-                .map(|claim| Quorum { claim, signature: QuorumSignature::clone(&signature) })
-        };
-        Ok(Self { quorums: decode::<Version1Record>(bytes)?.attestations.into_iter().flat_map(to_quorums).collect() })
     }
 }

@@ -12,7 +12,7 @@ use tilbury_types::{BlockId, BlsPublicKey, ChainId, FinalizedTip, NetworkKey, Se
 use self::recovery::RunningRecovery;
 use crate::blocks::{BlockTree, Entry, ExecutionTimer, Fetches};
 use crate::interface::{Config, Effect, Input, PersistId, RestoredState};
-use crate::migration::BaseRound;
+use crate::migrations::BaseRound;
 use crate::peers::{Peers, Retransmitter, StatusSchedule, SyncTracker};
 use crate::quorum::Progress;
 use crate::quorums::{PendingQuorums, SignaturePool};

@@ -9,7 +9,7 @@ use super::Consensus;
 use crate::blocks::{Branch, Entry, build_finality_proof};
 use crate::interface::Effect;
 use crate::message::Message;
-use crate::migration::BaseRound;
+use crate::migrations::BaseRound;
 use crate::quorum::{Claim, Quorum, RoundId};
 use crate::quorums::Readiness;
 use crate::rounds::Rounds;

@@ -6,25 +6,19 @@
 //! - [`Witness`] holds the other seats' latest statements, which answer their waits and yield evidence.
 
 mod component;
-mod grants;
+mod evidence;
 mod interface;
+mod lease;
 mod processes;
-mod rule;
+mod protection;
 mod startup;
-mod state;
 #[cfg(test)]
 mod tests;
 mod timeouts;
-mod version_1;
-mod watermark;
-mod witness;
 
 pub use component::Signer;
-pub use grants::{Grant, GrantMessage, GrantRequest};
+pub use evidence::{WITNESSED_KIND_COUNT, Witness};
 pub use interface::*;
+pub use lease::*;
 pub(crate) use processes::is_wait_request;
-pub use rule::{SignerError, SignerRule};
-pub use state::*;
-pub use version_1::*;
-pub use watermark::*;
-pub use witness::{WITNESSED_KIND_COUNT, Witness};
+pub use protection::*;

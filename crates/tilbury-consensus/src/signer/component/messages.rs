@@ -4,9 +4,9 @@ use tilbury_types::{BlsPublicKey, Hash, NetworkKey, Time};
 
 use super::Signer;
 use crate::StatementSignature;
-use crate::signer::grants::Arrival;
+use crate::signer::evidence::verify_signature;
+use crate::signer::lease::grants::Arrival;
 use crate::signer::processes::{Answer, ProcessId, is_wait_request};
-use crate::signer::witness::verify_signature;
 use crate::signer::{GrantMessage, SignerEffect, SignerMessage, WITNESSED_KIND_COUNT, Witness};
 use crate::terms::Terms;
 

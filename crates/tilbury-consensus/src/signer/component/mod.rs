@@ -10,14 +10,12 @@ use tilbury_types::{
     Vote, hash_value,
 };
 
-use super::grants::{Grantor, Relay, Requester};
 use super::interface::{ChainView, SignerConfig, SignerEffect, SigningStatus};
+use super::lease::grants::{Grantor, Relay, Requester};
 use super::processes::{Answer, ProcessId, Processes};
-use super::rule::{SignerError, SignerRule, get_statement_term};
+use super::protection::{Fence, Recovery, RoundWatermark, SignerError, SignerRule, SignerState, get_statement_term};
 use super::startup::StartupWait;
-use super::state::{Fence, Recovery, SignerState};
 use super::timeouts::{SESSION_TIMEOUT_US, SignerTimeouts};
-use super::watermark::RoundWatermark;
 
 /// A fence nonce that no final block holds yet.
 #[derive(Clone, Copy, Debug)]

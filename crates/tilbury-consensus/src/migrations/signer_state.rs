@@ -4,8 +4,7 @@ use borsh::BorshDeserialize;
 use serde::Deserialize;
 use tilbury_types::{ChainParameters, Hash, Height, Slot, Term};
 
-use super::state::{Fence, SignerState};
-use super::watermark::Version1Watermark;
+use crate::signer::{Fence, SignerState, Version1Watermark};
 
 /// A vote needs a source above the version 1 target and a decided child, and the window ends with the next term.
 const TARGET_MARGIN: u64 = 3;

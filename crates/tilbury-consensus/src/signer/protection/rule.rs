@@ -74,7 +74,7 @@ pub struct SignerRule {
 }
 
 /// Returns the term of a statement that a watermark protects.
-pub(super) fn get_statement_term(statement: &Statement) -> Option<Term> {
+pub(crate) fn get_statement_term(statement: &Statement) -> Option<Term> {
     match statement {
         Statement::Vote(vote) => Some(vote.term),
         Statement::Commit(commit) => Some(commit.term),
@@ -93,16 +93,16 @@ impl SignerRule {
         &self.state
     }
 
-    pub(super) fn set_fence(&mut self, fence: Fence) {
+    pub(crate) fn set_fence(&mut self, fence: Fence) {
         self.state.fence = Some(fence);
     }
 
-    pub(super) fn set_open_grants(&mut self, has_open_grants: bool) {
+    pub(crate) fn set_open_grants(&mut self, has_open_grants: bool) {
         self.state.has_open_grants = has_open_grants;
     }
 
     /// Raises the watermarks to a `statement` that another process has signed.
-    pub(super) fn raise_to(&mut self, statement: &Statement) {
+    pub(crate) fn raise_to(&mut self, statement: &Statement) {
         self.state.raise_to(statement);
         self.round_history = None;
     }
@@ -146,7 +146,7 @@ impl SignerRule {
     }
 
     /// Checks that neither the fence nor the version 1 watermark forbids all statements of `term`.
-    pub(super) fn check_term(&self, term: Term) -> Result<(), SignerError> {
+    pub(crate) fn check_term(&self, term: Term) -> Result<(), SignerError> {
         match (self.state.fence, self.state.version_1_watermark) {
             (Some(fence), _) if fence.forbids(term) && !mutation::is_enabled(Mutation::SignWhileFenced) => {
                 Err(SignerError::Fenced(fence))

@@ -120,7 +120,7 @@ impl SignerState {
     }
 
     /// Returns the highest term that the watermarks show to have opened. A term's rounds start before it opens.
-    pub(super) fn find_open_term(&self) -> Option<Term> {
+    pub(crate) fn find_open_term(&self) -> Option<Term> {
         let round_term = self.round_watermark.and_then(|watermark| watermark.term.previous());
         round_term.max(self.vote_watermark.map(|watermark| watermark.term))
     }

@@ -29,7 +29,7 @@ fn get_position(statement: &Statement) -> Option<((Term, u64), usize)> {
 }
 
 /// Returns whether `signed` has a valid signature of `vote_key`.
-pub(super) fn verify_signature(
+pub(crate) fn verify_signature(
     scheme: &dyn SignatureScheme,
     chain_id: &ChainId,
     vote_key: &BlsPublicKey,
@@ -38,7 +38,7 @@ pub(super) fn verify_signature(
     verify_message(scheme, vote_key, &signed.statement.to_message(chain_id), &signed.signature)
 }
 
-pub(super) fn verify_message(
+pub(crate) fn verify_message(
     scheme: &dyn SignatureScheme,
     vote_key: &BlsPublicKey,
     message: &[u8],
@@ -129,7 +129,7 @@ impl Witness {
         let own_position = if is_vote { self.vote_position } else { self.round_position };
         self.records.entry(vote_key).or_default().insert(signed, own_position);
         let statements = [conflict?, self.verify_or_drop(vote_key, signed)?];
-        Some(self.convict_key(vote_key, statements))
+        Some(self.build_evidence(vote_key, statements))
     }
 
     /// Returns evidence against the signers of a verified quorum of `set` that have sent a conflicting statement.
@@ -149,7 +149,7 @@ impl Witness {
         let find_evidence = |vote_key: &BlsPublicKey| {
             let conflict = self.records.get(vote_key)?.find_conflict(statement)?;
             let statements = [self.verify_or_drop(*vote_key, &conflict)?, quorum.clone()];
-            Some(self.convict_key(*vote_key, statements))
+            Some(self.build_evidence(*vote_key, statements))
         };
         quorum.signers.iter().filter_map(find_evidence).collect()
     }
@@ -180,7 +180,7 @@ impl Witness {
         None
     }
 
-    fn convict_key(&mut self, vote_key: BlsPublicKey, statements: [SignedStatement; 2]) -> Operation {
+    fn build_evidence(&mut self, vote_key: BlsPublicKey, statements: [SignedStatement; 2]) -> Operation {
         let [first, second] = statements.each_ref().map(|signed| signed.statement);
         tracing::warn!(%vote_key, ?first, ?second, "validator signed conflicting statements");
         self.records.entry(vote_key).or_default().is_convicted = true;

@@ -12,13 +12,13 @@ use std::collections::BTreeMap;
 
 use tilbury_types::{BlsPublicKey, BlsSignature, NetworkKey, Time};
 
-pub(super) use self::grantor::Grantor;
+pub(crate) use self::grantor::Grantor;
 pub use self::message::{Grant, GrantMessage, GrantRequest};
-pub(super) use self::relay::Relay;
-pub(super) use self::requester::Requester;
-use super::interface::SignerConfig;
-use super::processes::Processes;
-use super::witness::verify_message;
+pub(crate) use self::relay::Relay;
+pub(crate) use self::requester::Requester;
+use crate::signer::SignerConfig;
+use crate::signer::evidence::verify_message;
+use crate::signer::processes::Processes;
 use crate::terms::Terms;
 
 /// Time for which a path that has delivered an invalid signature is ignored.
@@ -27,13 +27,13 @@ const PATH_EXCLUSION_US: u64 = 15_000_000;
 /// The arrival of a [`GrantMessage`].
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival<'a> {
-    pub(super) peer: NetworkKey,
+    pub(crate) peer: NetworkKey,
     /// The vote key of `peer`, if that has a seat in a known set.
-    pub(super) seated_key: Option<BlsPublicKey>,
-    pub(super) time: Time,
-    pub(super) config: &'a SignerConfig,
-    pub(super) processes: &'a Processes,
-    pub(super) terms: &'a Terms,
+    pub(crate) seated_key: Option<BlsPublicKey>,
+    pub(crate) time: Time,
+    pub(crate) config: &'a SignerConfig,
+    pub(crate) processes: &'a Processes,
+    pub(crate) terms: &'a Terms,
 }
 
 impl Arrival<'_> {
