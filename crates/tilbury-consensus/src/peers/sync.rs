@@ -96,7 +96,7 @@ pub(crate) struct SyncTracker {
     /// Whether the sync before it had started at that height too, and so has failed.
     is_repeated: bool,
     pub(crate) evidence: SyncEvidence,
-    /// The time until which an unverified claim delays the node. Only verified progress extends it.
+    /// The time until which an unverified claim delays this start or catch-up. Only verified progress extends it.
     claim_deadline_us: Option<u64>,
     last_update_us: Option<u64>,
     /// Until this time, the peers' latest statuses can be those that were queued during a pause of the process.
@@ -192,6 +192,9 @@ impl SyncTracker {
             && !self.evidence.is_untrusted
             && !view.is_proof_far_ahead(self.evidence.proven_height)
             && view.now_us >= self.stale_claims_end_us;
+        if is_caught_up && !is_starting {
+            self.claim_deadline_us = None;
+        }
         if is_caught_up != std::mem::replace(&mut self.is_caught_up, is_caught_up) {
             tracing::info!(is_caught_up, finalized_height = %view.finalized_height, "sync state changed");
         }

@@ -51,6 +51,19 @@ fn one_higher_claim_delays_a_starting_validator_while_its_sync_makes_progress() 
 }
 
 #[test]
+fn one_higher_claim_delays_each_catch_up_of_a_running_node() {
+    let mut node = load_node(None);
+    node.edit_status = Box::new(|seat, status| status.progress.finalized_height.0 += if seat == 0 { 90 } else { 0 });
+    for catch_up_index in 0..3 {
+        node.wait_until(node.get_now_ms() + 2500);
+        assert!(!node.get_status().is_caught_up, "catch-up {catch_up_index}");
+        node.wait_until(node.get_now_ms() + 1000);
+        assert!(node.get_status().is_caught_up, "catch-up {catch_up_index}");
+        node.pause_process(60_000);
+    }
+}
+
+#[test]
 fn lying_seats_and_reconnecting_peers_delay_a_start_by_one_timeout_in_total() {
     let mut node = load_node(Some(0));
     node.edit_status = Box::new(|seat, status| status.progress.finalized_height.0 += if seat >= 5 { 90 } else { 0 });
