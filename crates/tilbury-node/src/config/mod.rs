@@ -1,5 +1,7 @@
 //! The node's TOML configuration. `docs/operations.md` documents every key.
 
+mod migrations;
+
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -56,8 +58,6 @@ pub struct NetworkSection {
     pub advertised_address: Option<String>,
     /// Peers to dial in addition to the candidates that genesis and the chain record.
     pub seeds: Vec<Endpoint>,
-    /// Has no effect. It is accepted so that the configurations of earlier releases stay valid.
-    pub duplicate_consensus_messages: bool,
 }
 
 /// The `[admin]` section.
@@ -108,12 +108,7 @@ pub struct TestingSection {
 
 impl Default for NetworkSection {
     fn default() -> Self {
-        Self {
-            listen_address: (Ipv4Addr::LOCALHOST, 7400).into(),
-            advertised_address: None,
-            seeds: Vec::new(),
-            duplicate_consensus_messages: false,
-        }
+        Self { listen_address: (Ipv4Addr::LOCALHOST, 7400).into(), advertised_address: None, seeds: Vec::new() }
     }
 }
 
@@ -142,13 +137,18 @@ impl NodeConfig {
     /// Returns [`NodeError::InvalidFile`] if the file is unreadable, or has an unknown key or an invalid value.
     pub fn read_file(path: &Path) -> Result<Self, NodeError> {
         let text = std::fs::read_to_string(path).map_err(|error| NodeError::from_file(path, error))?;
-        let mut config: Self = toml::from_str(&text).map_err(|mut error| {
-            // The default message quotes the line, which holds the secret if `path` is a key file.
-            error.set_input(None);
-            let offset = error.span().map_or(0, |span| span.start);
-            let line_number = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
-            NodeError::from_file(path, format!("line {line_number}: {}", error.to_string().trim().replace('\n', " ")))
-        })?;
+        let document = toml::de::DeTable::parse(&text).map(migrations::remove_obsolete_keys);
+        let mut config =
+            document.and_then(|table| Self::deserialize(toml::Deserializer::from(table))).map_err(|mut error| {
+                // The default message quotes the line, which holds the secret if `path` is a key file.
+                error.set_input(None);
+                let offset = error.span().map_or(0, |span| span.start);
+                let line_number = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+                NodeError::from_file(
+                    path,
+                    format!("line {line_number}: {}", error.to_string().trim().replace('\n', " ")),
+                )
+            })?;
         if config.storage.snapshot_interval_blocks == 0 || config.storage.segment_bytes == 0 {
             return Err(NodeError::from_file(path, "snapshot_interval_blocks and segment_bytes must be positive"));
         }

@@ -2,21 +2,22 @@
 
 pub(crate) mod copies;
 pub(crate) mod key_check;
+mod migrations;
 pub(crate) mod recovery;
 
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tilbury_consensus::{Fence, SignerState, Version1SignerState};
+use tilbury_consensus::{Fence, SignerState};
 use tilbury_storage::{BlockLog, SignerContent, SignerFile, SignerIdentity, StorageError};
-use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, Height, decode, encode};
+use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode, encode};
 
+use self::migrations::{migrate_state, upgrade_state};
 use crate::clock::get_max_height;
 use crate::state_record::UnfinalizedChain;
-use crate::sync::read_trusted_height;
 use crate::{NodeConfig, NodeError, read_genesis_file};
 
-/// An export of format 1 holds a [`Version1SignerState`]. Formats 1 and 2 have no `state_record`.
+/// An export of format 1 holds a [`tilbury_consensus::Version1SignerState`]. Formats 1 and 2 have no `state_record`.
 const EXPORT_FORMAT_VERSION: u16 = 3;
 
 /// The JSON document in which watermarks move between machines.
@@ -155,24 +156,6 @@ pub(crate) fn read_retired_vote_keys(config: &NodeConfig) -> Result<Vec<BlsSecre
 fn read_identity(config: &NodeConfig) -> Result<SignerIdentity, NodeError> {
     let chain_id = read_genesis_file(&config.genesis_file)?.compute_chain_id();
     Ok(SignerIdentity { chain_id, vote_key: read_vote_key(config)?.get_public_key() })
-}
-
-fn upgrade_state(config: &NodeConfig, state: Version1SignerState) -> Result<SignerState, Box<dyn std::error::Error>> {
-    let genesis = read_genesis_file(&config.genesis_file)?;
-    Ok(state.upgrade_at_height(&genesis.parameters, read_trusted_height(config, &genesis)?)?)
-}
-
-/// Upgrades the state of a version 1 file, which names no chain. No height of this chain exceeds `max_height`.
-fn migrate_state(config: &NodeConfig, bytes: &[u8], max_height: Height) -> Result<Vec<u8>, String> {
-    let old_state = decode(bytes).map_err(|error| error.to_string())?;
-    let state = upgrade_state(config, old_state).map_err(|error| error.to_string())?;
-    match state.version_1_watermark.map(|watermark| watermark.target_height) {
-        Some(height) if height > max_height => Err(format!(
-            "this chain cannot have reached its target_height {height}, so the file belongs to another chain or the \
-             clock is wrong"
-        )),
-        _ => Ok(encode(&state)),
-    }
 }
 
 pub(crate) fn lock_signer(config: &NodeConfig) -> Result<SignerFile, NodeError> {
