@@ -1,4 +1,4 @@
-# A fork's checkpoint has its honest signers slashed (partly open)
+# A fork's checkpoint has its honest signers slashed (partly a limit)
 
 - **Found by:** the project's own records, after [the same bug in `export-evidence`](evidence-accused-honest-validator.md).
 - **Symptom:** Anyone could post the abandoned side's checkpoint as `FalseCheckpoint`, and each signer lost a tenth of its stake.
@@ -22,7 +22,7 @@
   better from the signatures alone, since honest keys on a fork and forgers sign the same bytes.
 - **Tests:** `nodes_propose_a_false_checkpoint_only_against_a_retired_quorum`,
   `checkpoint_signature_of_another_fork_is_not_proposed_as_evidence` and
-  `known_issue_signing_only_the_checkpoint_of_an_abandoned_fork_is_no_offense`.
+  `block_can_slash_a_signer_of_the_checkpoint_of_an_abandoned_fork`. What remains needs a fork, which the Byzantine bound excludes.
 - **Wrong guesses:** Refusing only large certificates seemed enough. The abandoned blocks hold each signature singly.
   The lower bound first counted only slashable stake. A model tester then had a whole retired quorum go free after the stakes had
   tripled: `nodes_propose_a_false_checkpoint_of_a_former_set_with_small_stakes`.

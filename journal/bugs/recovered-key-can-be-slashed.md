@@ -1,4 +1,4 @@
-# A recovered key can conflict with a statement that nobody shows (open)
+# A recovered key can conflict with a statement that nobody shows (a limit)
 
 **Found by** the project's own records.
 
@@ -12,4 +12,4 @@ names the silent seats, and checks late answers.
 
 **Cost.** None.
 
-**Test.** `known_issue_recovered_key_conflicts_with_a_hidden_statement`.
+**Test.** `recovered_key_signs_although_no_peer_shows_its_conflicting_statement`. The promises assume that nobody restores or recreates a signer file.

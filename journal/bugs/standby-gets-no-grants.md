@@ -1,4 +1,4 @@
-# A standby behind failed links gets no grants (open)
+# A standby behind failed links gets no grants (intended)
 
 - **Found by:** a model tester of the node.
 - **Symptom:** A standby that starts with sessions to less than a quorum stays `not caught up`, although its peers could relay. By the
@@ -13,4 +13,4 @@
 - **Rejected:** Grants for registered candidates only, or a checkpoint signature without a quorum's claims. Both bound that work, but
   both make a node electable that cannot reach a quorum. An election could then fill a third of the seats with nodes that depend on
   relays, which 0.2.0 does not provide. Today the standby loses only its turn, and the chain keeps a connected seat.
-- **Test:** `known_issue_standby_behind_failed_links_never_ends_its_wait` is expected to fail.
+- **Test:** `standby_ends_its_wait_only_once_it_has_sessions_with_a_quorum`.

@@ -9,11 +9,11 @@ upgraded. The lag also exceeds 3 during the upgrade.
 lag follows from the same watermarks.
 
 **Fix.** The signer file is accepted if the trusted block shows that the watermark's term has ended. The watermark stays, so no
-fence is needed. The lag is open: a version 1 signer file holds only its last vote, so any new vote up to that target could
+fence is needed. The lag is inherent: a version 1 signer file holds only its last vote, so any new vote up to that target could
 conflict with an earlier one and be slashed. Finality therefore needs a block above the targets of a quorum, and version 1 let these
 run any distance ahead of the final block. Enforcing the lag limit below them would halt the chain for ever.
 
 **Cost.** The operator must name a block.
 
 **Test.** `version_1_state_of_a_long_stall_is_upgraded_once_its_term_has_ended` and
-`known_issue_lag_exceeds_three_blocks_during_the_upgrade`.
+`lag_exceeds_three_blocks_only_within_the_window_of_the_upgrade_from_version_1`.

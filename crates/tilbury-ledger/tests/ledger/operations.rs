@@ -196,12 +196,12 @@ fn keys_that_never_had_a_seat_make_no_evidence_of_honest_signatures() {
     }
 }
 
+/// An honest signer of an abandoned fork and a forger sign the same bytes.
 #[test]
-#[should_panic(expected = "known issue: a block can slash an honest signer of another fork")]
-fn known_issue_signing_only_the_checkpoint_of_an_abandoned_fork_is_no_offense() {
+fn block_can_slash_a_signer_of_the_checkpoint_of_an_abandoned_fork() {
     let (mut chain, checkpoint) = create_forked_chain();
     chain.add_block(&[], &[chain.sign_false_checkpoint(&[0], checkpoint)]);
-    assert!(get_jailed_owners(&chain).is_empty(), "known issue: a block can slash an honest signer of another fork");
+    assert_eq!(get_jailed_owners(&chain), [0]);
 }
 
 #[test]

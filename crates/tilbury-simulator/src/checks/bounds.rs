@@ -24,7 +24,7 @@ pub(super) fn compute_startup_bound_ms(execution_ms: u64) -> u64 {
 
 /// Returns the stall limit of any set, without the rounds whose first audible seat is Byzantine or impaired.
 ///
-/// Runs with late votes exceed it, which is a known issue: they have only the limit of [`compute_stall_bound_ms`].
+/// Late votes can exceed it by their delays alone, so such runs have only the limit of [`compute_stall_bound_ms`].
 pub(super) fn find_honest_stall_limit_ms(scenario: &Scenario) -> Option<u64> {
     (scenario.timing.vote_delay_ms == 0).then(|| compute_stall_limit_us(&scenario.parameters, 0) / 1000)
 }

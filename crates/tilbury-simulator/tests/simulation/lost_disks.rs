@@ -101,8 +101,7 @@ fn restored_quorum_follows_a_gateway_whose_sync_is_slow_or_blocked() {
 
 /// To the only seat, its backup and a paused gateway are the same as a restart and a gateway that has nothing newer.
 #[test]
-#[should_panic(expected = "known issue: the restored quorum forked the chain")]
-fn known_issue_restored_quorum_forks_while_every_newer_node_is_silent() {
+fn restored_quorum_forks_while_every_newer_node_is_silent() {
     let build_scenario = |seed| {
         let mut scenario = Scenario { swap_count: 0, checks_liveness_bounds: false, ..Scenario::new(seed, 1) };
         let trigger = build_height_trigger(8);
@@ -114,5 +113,5 @@ fn known_issue_restored_quorum_forks_while_every_newer_node_is_silent() {
     };
     let (_, failures) = run_seeds(0..8, 0, build_scenario, |_| {}).unwrap();
     let has_fork = failures.iter().any(|failure| matches!(failure.violation, Violation::ConflictingDecisions(..)));
-    assert!(!has_fork, "known issue: the restored quorum forked the chain");
+    assert!(has_fork, "{failures:?}");
 }

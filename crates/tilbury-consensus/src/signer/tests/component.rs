@@ -3,9 +3,9 @@ use tilbury_types::Statement::{Lock, RoundAck, RoundProposal};
 
 use super::network::{Network, to_peer};
 use super::*;
-use crate::BlsScheme;
 use crate::signer::SigningStatus::{Active, DuplicateKey, Fenced, Starting};
 use crate::signer::*;
+use crate::{BlsScheme, Version1SignerState};
 
 /// The process that is a duplicate of process 0.
 const DUPLICATE: usize = 4;

@@ -206,14 +206,17 @@ fn unseated_node_between_two_halves_ends_no_suspension() {
     network.assert_during(8000, |network| network.signers[..4].iter().all(Signer::is_suspended));
 }
 
+/// Such a standby must not be elected.
 #[test]
-#[should_panic(expected = "known issue: a standby without sessions to a quorum gets no grants")]
-fn known_issue_standby_behind_failed_links_never_ends_its_wait() {
+fn standby_ends_its_wait_only_once_it_has_sessions_with_a_quorum() {
     let mut network = Network::start_seats(4, Arc::default());
     let standby = network.add_process(4);
     network.set_links(standby, 0..2, true);
     network.run_for(10_000);
-    assert!(network.can_sign(standby), "known issue: a standby without sessions to a quorum gets no grants");
+    assert_eq!(network.signers[standby].get_status(), SigningStatus::Starting);
+    network.set_links(standby, [2], true);
+    network.run_for(500);
+    assert!(network.can_sign(standby));
 }
 
 #[test]

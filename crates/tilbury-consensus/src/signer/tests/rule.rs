@@ -3,6 +3,7 @@ use tilbury_types::{ChainParameters, Hash, Height, Slot, Statement, Term, Vote, 
 
 use super::*;
 use crate::signer::*;
+use crate::{UpgradeError, Version1SignerState};
 
 fn build_rule(statements: &[Statement]) -> SignerRule {
     let mut rule = SignerRule::new(SignerState::default());
