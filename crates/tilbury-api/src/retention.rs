@@ -46,7 +46,6 @@ pub struct StreamRange {
     /// The stream's counter in the state that the finalized header commits to.
     pub last_sequence: u64,
     /// The receipts below `first_sequence` that the gateway has too, in ascending order.
-    #[serde(default)]
     pub earlier_ranges: Vec<SequenceRange>,
 }
 

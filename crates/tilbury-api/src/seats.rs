@@ -16,7 +16,7 @@ pub enum SeatProblem {
     Silent,
     /// A quorum finds it late, so it leaves its turns to other seats.
     Yielding,
-    /// This node found it late within the last 10 s, and no quorum does now.
+    /// This node found it late within the last 10 s.
     Late,
     /// Final blocks have not recorded its vote for more than 8 blocks.
     MissingVotes,

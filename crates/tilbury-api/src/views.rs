@@ -20,7 +20,6 @@ pub struct Status {
     /// Whether the gateway holds the latest finality proof that its peers could show. If not, it serves no chain data.
     pub is_caught_up: bool,
     /// Whether the gateway is caught up and hears a seated validator. If not, it refuses submissions.
-    #[serde(default)]
     pub is_ready: bool,
     /// The highest executed block.
     #[schema(value_type = u64)]
@@ -47,10 +46,8 @@ pub struct Status {
     #[schema(value_type = u64)]
     pub first_receipt_height: Height,
     /// The final blocks whose receipts the gateway has pruned or never had, in ascending order.
-    #[serde(default)]
     pub missing_receipt_ranges: Vec<HeightRange>,
     /// Time that the gateway's batches currently take to reach a third of the seats, once it has measured that.
-    #[serde(default)]
     pub delivery_delay_ms: Option<u32>,
     /// Number of open subscriptions.
     pub subscriber_count: usize,

@@ -1,11 +1,9 @@
 //! The resources that clients share, each with a bound.
 
 use std::net::IpAddr;
-use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::time::Duration;
 
-use governor::{DefaultDirectRateLimiter, DefaultKeyedRateLimiter, Quota};
+use governor::{DefaultKeyedRateLimiter, Quota};
 use tilbury_api::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -19,12 +17,6 @@ const RESERVED_FILE_COUNT: usize = 1024;
 /// Subscriptions leave one connection in this many to other requests.
 const REQUEST_CONNECTION_DIVISOR: usize = 32;
 const MAX_SUBMISSION_STREAM_COUNT: usize = 1024;
-/// The answers that send a subscriber to another gateway at once (`journal/reconnection-storm.md`). In a stall, each
-/// causes another connection, so the sustained rate is far below the burst.
-const FAILOVER_QUOTA: Quota =
-    Quota::per_second(NonZeroU32::new(10).unwrap()).allow_burst(NonZeroU32::new(200).unwrap());
-/// Time for which any further such answer waits for the gateway to become current. Released terminals wait for 5 s.
-const FAILOVER_DELAY: Duration = Duration::from_millis(4000);
 
 /// A counted resource whose exhaustion is a refusal.
 pub(crate) struct Capacity {
@@ -73,7 +65,6 @@ pub(crate) struct Limits {
     pub(crate) header_reads: ReadQueue,
     /// Exports of receipts and writes of checkpoints, on one low-priority thread.
     pub(crate) background_jobs: ReadQueue,
-    failover_rate: DefaultDirectRateLimiter,
     request_rates: DefaultKeyedRateLimiter<IpAddr>,
     max_requests_per_second: u32,
 }
@@ -97,7 +88,6 @@ impl Limits {
             lookup_reads: ReadQueue::start("gateway-lookup", thread_count, tilbury_node::lower_thread_priority)?,
             header_reads: ReadQueue::start("gateway-header", 1, || {})?,
             background_jobs: ReadQueue::start("gateway-export", 1, tilbury_node::lower_thread_priority)?,
-            failover_rate: DefaultDirectRateLimiter::direct(FAILOVER_QUOTA),
             request_rates: DefaultKeyedRateLimiter::keyed(Quota::per_second(config.max_requests_per_second)),
             max_requests_per_second: config.max_requests_per_second.get(),
         })
@@ -111,37 +101,8 @@ impl Limits {
         })
     }
 
-    /// Returns how long to defer an answer which shows that this gateway is stale or syncing.
-    ///
-    /// When the whole chain stalls, every gateway gives such answers, and each makes a released terminal reconnect.
-    pub(crate) fn get_failover_delay(&self) -> Duration {
-        if self.failover_rate.check().is_ok() {
-            return Duration::ZERO;
-        }
-        metrics::counter!("tilbury_gateway_deferred_answers_total").increment(1);
-        FAILOVER_DELAY
-    }
-
     /// Forgets the clients that are below their rate, which bounds the table by the clients of about one second.
     pub(crate) fn prune_request_rates(&self) {
         self.request_rates.retain_recent();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Instant;
-
-    use super::*;
-
-    #[test]
-    fn lasting_stall_causes_few_immediate_failovers() {
-        let (start_time, limits) = (Instant::now(), Limits::new(&GatewayConfig::default()).unwrap());
-        let count_immediate = || (0..).take_while(|_| limits.get_failover_delay().is_zero()).count();
-        let burst_count = count_immediate();
-        std::thread::sleep(Duration::from_millis(200));
-        let total_count = burst_count + count_immediate();
-        let max_count = 201 + start_time.elapsed().as_millis() as usize / 100;
-        assert!((200..=max_count).contains(&total_count), "{total_count} answers, expected 200 to {max_count}");
     }
 }

@@ -25,9 +25,6 @@ use crate::receipts::stream_search::StreamSearch;
 
 /// Number of blocks by which the gateway may trail its node's finalized height and still answer as current.
 const MAX_EVENT_LAG: u64 = 8;
-/// Released terminals drop a gateway whose finalized block is 4 slots and 5 s old. The margin covers their clocks.
-const STALL_SLOT_COUNT: u64 = 4;
-const STALL_EXTRA_MS: u64 = 4000;
 const MAX_CACHED_ANCESTRY_PROOF_COUNT: usize = 8192;
 const MAX_CACHED_HANDOFF_COUNT: usize = 16;
 const MAX_CACHED_PAGE_COUNT: usize = 256;
@@ -207,13 +204,6 @@ impl Prover {
             return Err(report_syncing(self.tips.get_finalized_height()));
         }
         check_heights(&self.tips, &self.fork_check, progress.finalized_height)
-    }
-
-    /// Returns whether the finalized block is so old that clients count this gateway as stale.
-    pub(crate) fn is_stalled(&self) -> bool {
-        let timestamp_ms = self.parameters.get_slot_start_ms(self.tips.get_finalized_tip().header.slot);
-        tilbury_node::get_time_ms()
-            > timestamp_ms + STALL_SLOT_COUNT * self.parameters.slot_duration_ms + STALL_EXTRA_MS
     }
 
     pub(crate) fn list_missing_ranges(&self) -> Vec<HeightRange> {

@@ -23,7 +23,6 @@ pub(crate) fn describe_metrics() {
         ("refused_transactions_total", "Submitted transactions that were refused."),
         ("pushed_bytes_total", "Bytes sent to subscribers."),
         ("slow_subscriber_replays_total", "Overflows of a subscriber's queue."),
-        ("deferred_answers_total", "Audits and handshakes that waited for a stalled gateway to become current."),
         ("imported_blocks_total", "Blocks whose receipts were imported from another gateway."),
     ] {
         describe_counter!(format!("tilbury_gateway_{name}"), help);

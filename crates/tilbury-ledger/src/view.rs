@@ -34,7 +34,6 @@ pub struct CandidateView {
     /// Whether the candidate was slashed and has not sent `Unjail` since.
     pub is_jailed: bool,
     /// Whether the authority has removed the candidate and has not admitted it since.
-    #[serde(default)]
     pub is_removed: bool,
     /// Whether the checkpoint signature of `vote_key` for [`StakingView::term`] is on chain.
     pub is_ready: bool,

@@ -55,13 +55,12 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::RECEIPT_PROOFS, get(proofs::get_receipt_proofs))
         .route(paths::ACCOUNT_PROOF, get(proofs::get_account_proof))
         .route(paths::STREAM_RANGE, get(retention::get_stream_range))
+        .route(paths::SUBSCRIPTION, get(subscription::open_subscription))
         .route_layer(middleware::from_fn_with_state(state.clone(), require_caught_up));
-    let subscription_guard = middleware::from_fn_with_state(state.clone(), subscription::wait_until_caught_up);
     let readiness_route = (get(chain::check_readiness).options(chain::check_readiness).fallback(refuse_method))
         .layer(SetResponseHeaderLayer::overriding(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*")));
     Router::new()
         .route(paths::STATUS, get(chain::get_status))
-        .route(paths::SUBSCRIPTION, get(subscription::open_subscription).route_layer(subscription_guard))
         .route(paths::SEATS, get(chain::get_seats))
         .route(paths::GENESIS, get(chain::get_genesis))
         .route(paths::OPENAPI, get(openapi::get_document))

@@ -4,13 +4,11 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
 use tilbury_api::{
     CHAIN_ID_HEADER, DEFAULT_HEARTBEAT_MS, ErrorCode, MAX_HEARTBEAT_MS, MIN_HEARTBEAT_MS, SubscriptionQuery, paths,
 };
-use tokio::time::{Instant, sleep};
 
 use super::connection::Connection;
 use super::request::Query;
@@ -23,20 +21,6 @@ use crate::websocket::ReadLimits;
 
 /// Size of a subscriber's read buffer and largest message. It fits a WebSocket control frame.
 const MAX_CLIENT_MESSAGE_SIZE: usize = 128;
-/// Time between two checks of a waiting handshake. It also spreads the handshakes when the gateway has caught up.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-
-/// Refuses a subscription while the gateway is syncing, after the delay that the rate of such refusals calls for.
-pub(super) async fn wait_until_caught_up(State(state): SharedState, request: Request, next: Next) -> Result<Response> {
-    let mut deadline = None;
-    while let Err(failure) = state.prover.check_caught_up() {
-        if *deadline.get_or_insert_with(|| Instant::now() + state.limits.get_failover_delay()) <= Instant::now() {
-            return Err(failure);
-        }
-        sleep(POLL_INTERVAL).await;
-    }
-    Ok(next.run(request).await)
-}
 
 /// Opens a WebSocket that carries the proofs of a lane's payments, or of a sender's receipts, as binary `ServerMessage`s.
 #[utoipa::path(get, path = paths::SUBSCRIPTION, tag = "proofs", params(SubscriptionQuery),

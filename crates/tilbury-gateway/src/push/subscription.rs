@@ -67,8 +67,6 @@ struct Subscription {
     last_send_time: Instant,
     /// The earliest time of the next audit's answer.
     next_audit_time: Instant,
-    /// The latest time of the answer that waits for the end of a stall.
-    audit_deadline: Option<Instant>,
 }
 
 /// Returns the number of blocks from an election to its handoff message. The random part spreads the clients' pairings.
@@ -101,7 +99,6 @@ pub(crate) fn run_subscription(
         heartbeat_interval,
         last_send_time: Instant::now(),
         next_audit_time: Instant::now(),
-        audit_deadline: None,
     };
     async move {
         let Err(ending) = subscription.serve_client().await;
@@ -124,21 +121,16 @@ impl Subscription {
                 }
                 () = &mut timer => {
                     self.send_due_sets().await?;
-                    if self.audit_deadline.take_if(|it| *it <= Instant::now() || !self.prover.is_stalled()).is_some() {
-                        Box::pin(self.send_account_proof()).await?;
-                    }
                     if self.has_skipped_blocks() {
                         Box::pin(self.replay_backlog()).await?;
                     }
                     if self.last_send_time.elapsed() >= self.heartbeat_interval {
                         self.send_heartbeat().await?;
                     }
-                    timer.as_mut().reset(self.get_wake_time());
+                    timer.as_mut().reset(self.last_send_time + self.heartbeat_interval);
                 }
                 message = self.socket.receive_message() => {
                     Box::pin(self.handle_message(message.map_err(Ending::Closed)?)).await?;
-                    let wake_time = timer.deadline().min(self.get_wake_time());
-                    timer.as_mut().reset(wake_time);
                 }
             }
             let dropped_height = self.registration.get_dropped_height();
@@ -154,11 +146,6 @@ impl Subscription {
         let skipped_height = Height(self.prover.tips.skipped_height.load(Ordering::Relaxed));
         skipped_height > self.replayed_height
             && self.prover.node.get_proven_state().is_some_and(|(state, _)| state.get_header().height > skipped_height)
-    }
-
-    fn get_wake_time(&self) -> Instant {
-        let heartbeat_time = self.last_send_time + self.heartbeat_interval;
-        self.audit_deadline.map_or(heartbeat_time, |deadline| deadline.min(heartbeat_time))
     }
 
     async fn end_subscription(&mut self, ending: Ending) {
@@ -358,22 +345,11 @@ impl Subscription {
         self.prover.limits.check_request_rate(self.client_address)?;
         match message {
             Some(Message::Binary(bytes)) => match decode(&bytes)? {
-                ClientMessage::Audit => self.start_audit().await,
+                ClientMessage::Audit => self.send_account_proof().await,
             },
             Some(_) => Err(Failure::new(ErrorCode::MalformedRequest, "messages must be binary").into()),
             None => Ok(()),
         }
-    }
-
-    /// Answers an audit, unless the answer must wait for the end of a stall. Payments and heartbeats flow meanwhile.
-    async fn start_audit(&mut self) -> Result<()> {
-        // Every audit gets its own answer.
-        if self.audit_deadline.take().is_some() {
-            self.send_account_proof().await?;
-        }
-        let delay = if self.prover.is_stalled() { self.prover.limits.get_failover_delay() } else { Duration::ZERO };
-        self.audit_deadline = (!delay.is_zero()).then(|| Instant::now() + delay);
-        if delay.is_zero() { self.send_account_proof().await } else { Ok(()) }
     }
 
     async fn send_account_proof(&mut self) -> Result<()> {

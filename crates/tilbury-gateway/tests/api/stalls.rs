@@ -1,73 +1,15 @@
 //! A gateway whose disk, node or chain is behind its clients.
 
-use std::sync::atomic::Ordering;
-
-use futures_util::future::join_all;
-use tilbury_api::{ErrorCode, FinalityMode, IDLE_HEARTBEAT_MS, SubscriptionQuery};
+use tilbury_api::{FinalityMode, IDLE_HEARTBEAT_MS, SubscriptionQuery};
 use tilbury_types::{Height, Lane, Term};
 
 use crate::scripted_chain::{EPOCH_LENGTH, NOW_MS, ScriptedChain, get_address, get_lane_stream};
 use crate::subscriber::{Subscriber, open_socket};
 
-/// More than the burst of answers that are not deferred.
-const STORM_SIZE: usize = 400;
-
 fn build_query(heartbeat_ms: u64) -> SubscriptionQuery {
     let (address, lane, finality, heartbeat_ms) =
         (get_address(1), Some(Lane(0)), FinalityMode::DirectChild, Some(heartbeat_ms));
     SubscriptionQuery { address, lane, from_sequence: 1, term: Term(0), height: Height(0), finality, heartbeat_ms }
-}
-
-/// The scripted blocks are decades old, so the gateway always counts as stalled.
-#[tokio::test]
-async fn storm_of_stale_audits_is_deferred_while_payments_flow() {
-    let mut chain = ScriptedChain::start();
-    chain.produce_blocks(2, 0).await;
-    let mut subscribers = join_all((0..STORM_SIZE).map(|_| Subscriber::connect(&chain, get_lane_stream(1), 1))).await;
-    join_all(subscribers.iter_mut().map(Subscriber::request_audit)).await;
-    chain.produce_blocks(1, 1).await;
-    let count_heartbeats = async |subscriber: &mut Subscriber| {
-        let mut heartbeat_count = 0;
-        loop {
-            match subscriber.verify_message().await {
-                description if description.starts_with("counter") => return (description, heartbeat_count),
-                description if description == "heartbeat" => heartbeat_count += 1,
-                description => assert!(!description.starts_with("error"), "{description}"),
-            }
-        }
-    };
-    let answers = join_all(subscribers.iter_mut().map(count_heartbeats)).await;
-    let is_deferred = |index: &usize| answers[*index].0 == "counter 0 at 3" && answers[*index].1 > 10;
-    let deferred_indices = Vec::from_iter((0..STORM_SIZE).filter(is_deferred));
-    assert!((1..=STORM_SIZE - 200).contains(&deferred_indices.len()), "{answers:?}");
-    assert!(deferred_indices.iter().all(|index| subscribers[*index].next_sequence == 2));
-}
-
-#[tokio::test]
-async fn storm_of_handshakes_waits_for_a_syncing_gateway() {
-    let chain = ScriptedChain::start();
-    chain.node.is_caught_up.store(false, Ordering::Relaxed);
-    let (path, refusal_count) = (build_query(1000).to_path_and_query(), std::cell::Cell::new(0));
-    // Every client retries at once, so only a deferred answer stops it.
-    let connect = async |_| {
-        while let Err(error) = open_socket(&chain, &path).await {
-            assert_eq!(error.code, ErrorCode::NotCaughtUp);
-            refusal_count.set(refusal_count.get() + 1);
-        }
-    };
-    let catch_up = async {
-        let mut previous_count = usize::MAX;
-        while std::mem::replace(&mut previous_count, refusal_count.get()) != refusal_count.get() || previous_count == 0
-        {
-            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-        }
-        chain.node.is_caught_up.store(true, Ordering::Relaxed);
-    };
-    let clients = tokio::time::timeout(crate::scripted_chain::TIMEOUT, join_all((0..50).map(connect)));
-    tokio::select! {
-        result = clients => assert!(result.is_ok(), "the refusals never paused"),
-        () = async { catch_up.await; std::future::pending().await } => {}
-    }
 }
 
 #[tokio::test]

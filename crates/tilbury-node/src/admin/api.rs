@@ -46,13 +46,10 @@ pub struct NodeStatus {
     /// Whether validators that hold a quorum were heard from recently.
     pub is_quorum_reachable: bool,
     /// Whether any seated validator, which may be this node, was heard from recently.
-    #[serde(default)]
     pub is_seat_reachable: bool,
     /// Whether its state has expired, so that it cannot catch up until its operator names a recent final block.
-    #[serde(default)]
     pub needs_trusted_block: bool,
     /// Time in which a gateway's batches reach a third of the stake. A validator has none.
-    #[serde(default)]
     pub delivery_delay_ms: Option<u32>,
     /// Number of connected peers.
     pub peer_count: usize,

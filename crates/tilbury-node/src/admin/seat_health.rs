@@ -61,9 +61,7 @@ pub(crate) fn list_seat_health(node: &NodeHandle) -> Vec<SeatHealth> {
             SeatProblem::Disconnected => !is_connected,
             SeatProblem::Silent => is_connected && seat.is_silent,
             SeatProblem::Yielding => seat.is_yielding,
-            SeatProblem::Late => {
-                !seat.is_yielding && is_connected && node.view.lateness.lock().0.contains_key(&seat.vote_key)
-            }
+            SeatProblem::Late => is_connected && node.view.lateness.lock().0.contains_key(&seat.vote_key),
             SeatProblem::MissingVotes => vote_age > MAX_VOTE_AGE,
             SeatProblem::WrongClock => {
                 clock_offset_ms.unwrap_or(0).unsigned_abs() > MAX_CLOCK_OFFSET_MS + round_trip_ms.unwrap_or(0) / 2
