@@ -199,3 +199,19 @@ pub fn check_field<T: PartialEq + Display>(name: &'static str, stored: T, expect
     }
     Err(StorageError::Mismatch { name, stored: stored.to_string(), expected: expected.to_string() })
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_temporary_table_needs_no_temporary_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = Database::connect(&directory.path().join("test.db"), OpenFlags::SQLITE_OPEN_CREATE).unwrap();
+        database.execute_batch("CREATE TEMP TABLE large AS SELECT randomblob(16000000)").unwrap();
+        let descriptors = std::fs::read_dir("/proc/self/fd").unwrap();
+        let mut open_paths = descriptors.filter_map(|entry| entry.ok()?.path().read_link().ok());
+        // SQLite's temporary files have this prefix.
+        assert_eq!(open_paths.find(|path| path.to_string_lossy().contains("etilqs_")), None);
+    }
+}

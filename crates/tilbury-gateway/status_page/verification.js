@@ -44,7 +44,7 @@ function createClient(options, invalidInputMessage) {
   const create = () =>
     LightClient.create(options).catch((error) => {
       // Only a refusal of the input has no recovery. Any other error is from loading the verifier.
-      throw error.recovery === null ? error : new RequestError(null);
+      throw error.recovery === null ? error : new RequestError(error.code ?? null);
     });
   return explainFailure(create, () => invalidInputMessage);
 }

@@ -3,6 +3,7 @@
 mod acting_once;
 mod checkout;
 mod cluster;
+mod containers;
 mod control_total;
 mod crashes;
 #[path = "../../../tilbury-relay/tests/evm/node.rs"]
