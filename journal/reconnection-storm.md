@@ -29,3 +29,19 @@ shared machine.
 
 The terminals' process was short of CPU for its pairings in all three runs. That lowers the first and the last rate, and these runs do not show how
 soon all payments are verified after the stall.
+
+## Removal
+
+Terminals since 0.2.0 keep their connection in a stall, so the deferral served only those of 0.1.0. It is removed; e9de842 has the code.
+`bench` with four validators, two gateways, 2,000 current terminals and 40 transfers/s, in three alternating runs of dev builds on three cores
+of a busy machine:
+
+| fault | deferral | disconnections | gateway's cores | p99, s |
+|---|---|--:|--:|--:|
+| a stall of 30 s | with | 0, 0, 0 | 0.065, 0.079, 0.073 | 31.2, 31.2, 30.8 |
+| | without | 0, 0, 0 | 0.081, 0.079, 0.079 | 30.9, 31.0, 30.9 |
+| a restart of all nodes | with | 13,424, 4,601, 3,777 | 0.084, 0.083, 0.089 | 6.0, 4.4, 4.5 |
+| | without | 5,501, 4,957, 4,613 | 0.087, 0.078, 0.086 | 5.0, 4.9, 4.8 |
+
+Terminals of all three releases verified a payment after a stall of 20 s without it. That of 0.1.0 had reconnected 24 times, and the others
+never. So a large fleet of 0.1.0 must be upgraded before its gateways.

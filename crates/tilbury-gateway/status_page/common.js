@@ -2,7 +2,7 @@
 
 const REQUEST_TIMEOUT_MS = 5000;
 
-/** A request failed. `code` is the gateway's error code, `offline` without a network, or `null` if no gateway answered. */
+/** A request failed. `code` is the gateway's error code, `offline` without a network, or else `null` if nothing answered. */
 export class RequestError extends Error {
   constructor(code) {
     super(code ?? "unavailable");
@@ -34,7 +34,7 @@ export async function fetchResponse(path, readBody) {
   try {
     const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (response.ok) return { body: await readBody(response), headers: response.headers };
-    if (response.status === 429) code = "rate_limited";
+    code = response.status === 429 ? "rate_limited" : "unavailable";
     code = (await response.json()).code ?? code;
   } catch {
     // The network failed, or a proxy answered with a page of its own.

@@ -82,6 +82,7 @@ await runWithPage(async (page) => {
   await page.route("**/v1/status", (route) => route.fulfill({ status: 429, body: "<html>Too Many Requests</html>" }));
   await waitForHealth("Busy");
   await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.evaluate(() => delete navigator.onLine);
   await page.context().setOffline(true);
   await waitForHealth("Offline");
   assert.match(await page.innerText("#notice"), /^This device is offline/);

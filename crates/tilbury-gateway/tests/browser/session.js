@@ -19,6 +19,8 @@ export async function runWithPage(test) {
     const page = await browser.newPage({ viewport: { width: scenario.width, height: scenario.width < 400 ? 568 : 900 } });
     const scriptErrors = [];
     page.on("pageerror", (error) => scriptErrors.push(error));
+    // On a machine with only a loopback interface, the browser reports that it is offline.
+    await page.addInitScript(() => Object.defineProperty(navigator, "onLine", { value: true, configurable: true }));
     await page.clock.setFixedTime(scenario.now_ms);
     await test(page);
     assert.deepEqual(scriptErrors, []);
