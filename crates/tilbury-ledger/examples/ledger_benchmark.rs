@@ -53,6 +53,9 @@ struct Arguments {
     /// Distance from a block's timestamp to the deadline of its keys.
     #[arg(long, default_value_t = 60)]
     key_lifetime_s: u32,
+    /// The genesis time. Keys that last over 15 minutes expire together at each multiple of 3,600.
+    #[arg(long, default_value_t = 0)]
+    start_time_s: u64,
     /// Draws senders and recipients uniformly, which changes the most accounts.
     #[arg(long)]
     uniform: bool,
@@ -77,12 +80,21 @@ impl Timings {
         Ok(output)
     }
 
+    /// Records the sum of the latest runs of `part_names` as a run of `stage_name`.
+    fn sum_stages(&mut self, stage_name: &'static str, part_names: &[&str]) {
+        let parts = part_names.iter().filter_map(|name| self.0.get(name)?.last());
+        let totals = [0, 1].map(|index| parts.clone().map(|run| run[index]).sum());
+        self.0.entry(stage_name).or_default().push(totals);
+    }
+
     fn print(self) {
         for (stage_name, runs) in self.0 {
             let [wall_text, cpu_text] = [0, 1].map(|index| {
                 let mut times_ms: Vec<_> = runs.iter().map(|run| run[index]).collect();
                 times_ms.sort_by(f64::total_cmp);
-                format!("median {:9.2} ms, max {:9.2} ms", times_ms[times_ms.len() / 2], times_ms[times_ms.len() - 1])
+                let [median, p99, max] =
+                    [50, 99, 100].map(|percent| times_ms[(times_ms.len() * percent / 100).min(times_ms.len() - 1)]);
+                format!("median {median:8.2} ms, p99 {p99:8.2} ms, max {max:8.2} ms")
             });
             println!("{stage_name:<15} wall: {wall_text}; CPU: {cpu_text}");
         }
@@ -171,6 +183,7 @@ fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, tim
         ensure!(executed.receipts.len() == arguments.transfers);
         timings.measure_stage("state root", || ledger.prepare_state_root(&executed.id.hash))?;
         timings.measure_stage("finalize", || ledger.finalize(&ids[ids.len() - FINALITY_LAG].hash))??;
+        timings.sum_stages("whole block", &["execute", "state root", "finalize"]);
         ids.push(executed.id);
         if slot.0 == arguments.blocks {
             ensure!(executed.receipts.iter().all(|receipt| receipt.get_payment().is_some()));
@@ -189,6 +202,7 @@ fn main() -> Result<()> {
     let (arguments, mut timings) = (Arguments::parse(), Timings::default());
     let mut builder = GenesisBuilder::new(45, 15, 0);
     builder.parameters.max_block_transaction_count = 1 << 20;
+    builder.parameters.genesis_time_ms = 1000 * arguments.start_time_s;
     allow_vector_hashing(!arguments.scalar);
     builder.keyless_account_count = arguments.accounts;
     let (mut genesis, allocations) = builder.build();
