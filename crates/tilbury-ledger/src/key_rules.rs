@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{
     Address, AssetId, Domain, Hash, Instruction, MAX_KEY_LIFETIME_S, ResultCode, TransactionId, Transfer, hash_value,
 };
@@ -126,7 +127,7 @@ pub(crate) struct StagedEntries {
 impl StagedEntries {
     /// Moves the entries to `keys`.
     pub(crate) fn commit_entries(&mut self, keys: &mut KeyWriter) {
-        if !self.requests.is_empty() {
+        if !self.requests.is_empty() && !mutation::is_enabled(Mutation::SkipInvoiceEntry) {
             std::mem::take(self).requests.iter().for_each(|request| request.insert_entry(keys));
         }
     }
@@ -155,7 +156,8 @@ impl<T: KeyLookup> KeyChecker<'_, T> {
         check_condition(!is_staged && !self.keys.contains_entry(&entry, self.time_ms), codes.duplicate)?;
         let staged_count = staged.and_then(|staged| staged.asset_counts.get(&request.asset)).unwrap_or(&0);
         let quota = self.governance.get_key_quota(request.asset).into();
-        check_condition(self.keys.can_hold(request, self.time_ms, quota, staged_count + 1), codes.quota_exceeded)
+        let has_capacity = self.keys.can_hold(request, self.time_ms, quota, staged_count + 1);
+        check_condition(has_capacity || mutation::is_enabled(Mutation::SkipKeyQuota), codes.quota_exceeded)
     }
 
     /// Adds `request` to `staged` if [`Self::check_request`] accepts it.
@@ -183,6 +185,6 @@ impl<T: KeyLookup> KeyChecker<'_, T> {
                 codes[index] = code;
             }
         }
-        if codes.is_empty() { Ok(()) } else { Err(codes) }
+        if codes.is_empty() || mutation::is_enabled(Mutation::SkipKeyCheck) { Ok(()) } else { Err(codes) }
     }
 }

@@ -47,6 +47,22 @@ pub enum Mutation {
     SkipLaterCheckpoints,
     /// The finality proof of a term's root is not on disk before that term's votes leave.
     SkipRootProofPersistence,
+    /// A transaction with several legs or instructions executes whatever the key table has.
+    SkipKeyCheck,
+    /// The key table ignores the quotas.
+    SkipKeyQuota,
+    /// A paid invoice gets no entry in the key table.
+    SkipInvoiceEntry,
+    /// The legs of an atomic transaction succeed or fail separately.
+    IgnoreAtomicFlag,
+    /// An aborted transaction keeps the changes that its earlier legs made to accounts.
+    KeepAbortedPayments,
+    /// A transaction executes without its `previous`.
+    IgnorePrevious,
+    /// The sender's signature alone authorizes the instructions of other owners.
+    IgnoreOwnerSignatures,
+    /// A single-use salt executes after its account's first idempotency key.
+    AllowSaltAfterKey,
 }
 
 /// Returns whether `mutation` is enabled on the current thread.

@@ -2,6 +2,7 @@
 //!
 //! A *group* is the unit that is refused as a whole: one instruction, or all those of an atomic transaction.
 
+use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{
     Address, Amount, Compound, Instruction, KeyedReceiptId, Leg, Receipt, ReceiptPrefix, ResultCode, Transfer,
 };
@@ -45,7 +46,8 @@ impl Executor<'_> {
     ) {
         let Some(mut execution) = self.charge_fees(entry, prepared, indices) else { return };
         let Compound { instructions, is_atomic, is_offline, .. } = execution.compound;
-        let (group_length, mut has_refusal) = (if *is_atomic { instructions.len() } else { 1 }, false);
+        let is_atomic = *is_atomic && !mutation::is_enabled(Mutation::IgnoreAtomicFlag);
+        let (group_length, mut has_refusal) = (if is_atomic { instructions.len() } else { 1 }, false);
         for (group, requests) in instructions.chunks(group_length).zip(prepared.key_requests.chunks(group_length)) {
             if let Err(codes) = self.get_key_checker().check_instructions(requests) {
                 let results = group.iter().zip(codes).flat_map(|(it, code)| it.legs.iter().map(move |_| (code, 0)));
@@ -77,7 +79,8 @@ impl Executor<'_> {
         indices: &'a [AccountIndex],
     ) -> Option<Execution<'a>> {
         let (compound, parties) = (prepared.get_compound(), &prepared.parties[..]);
-        if compound.previous.is_some_and(|id| !self.replay.contains(&to_completion_key(&entry.replay_key, &id))) {
+        let previous = compound.previous.filter(|_| !mutation::is_enabled(Mutation::IgnorePrevious));
+        if previous.is_some_and(|id| !self.replay.contains(&to_completion_key(&entry.replay_key, &id))) {
             return None;
         }
         let (party_indices, recipient_indices) = indices.split_at(parties.len());
@@ -121,7 +124,9 @@ impl Executor<'_> {
             self.execute_next_leg(execution, execution.get_owner_index(instruction), leg, &mut invoices)
         });
         let Err(code) = result else { return invoices.commit_entries(&mut self.keys) };
-        saved_accounts.into_iter().for_each(|(index, account)| self.accounts[index] = account);
+        if !mutation::is_enabled(Mutation::KeepAbortedPayments) {
+            saved_accounts.into_iter().for_each(|(index, account)| self.accounts[index] = account);
+        }
         (self.governance.state, execution.fees) = (saved_state, saved_fees);
         let failed_position = execution.results.len();
         execution.results = vec![(ResultCode::ABORTED, 0); execution.recipient_indices.len()];

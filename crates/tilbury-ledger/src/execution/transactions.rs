@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{
     Action, Address, Amount, Batch, ChainId, GovernanceRequest, PlainTransfer, ReceiptPrefix, ResultCode,
     StakingAction, Transaction, TransactionBody,
@@ -183,7 +184,11 @@ impl Executor<'_> {
     fn check_salt(&self, entry: &PreparedEntry, expiry_second: u64) -> Result<ReplayKey, ResultCode> {
         let entry = get_entry(self.batches, entry.position);
         // A payer that relies on salts cannot recognize the receipts of keys, and would pay their rows again.
-        check_condition(!self.keys.contains(&to_upgrade_entry(&entry.get_sender())), ResultCode::UPGRADE_REQUIRED)?;
+        let is_upgraded = self.keys.contains(&to_upgrade_entry(&entry.get_sender()));
+        check_condition(
+            !is_upgraded || mutation::is_enabled(Mutation::AllowSaltAfterKey),
+            ResultCode::UPGRADE_REQUIRED,
+        )?;
         let new_key = ReplayKey::from_salt(&entry.get_sender(), entry.get_salt(), expiry_second);
         let is_used = new_key.iterate_salt_buckets(self.time_ms).any(|key| self.replay.contains(&key));
         check_condition(!is_used, ResultCode::SALT_USED).map(|()| new_key)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{Address, Amount, AssetId, Compound, SkipReason, Transaction};
 
 use super::{FeeTerms, Governance};
@@ -27,7 +28,10 @@ impl Governance {
         parties: &[Address],
         mut new_parties: Vec<Address>,
     ) -> Result<CompoundFees, SkipReason> {
-        self.check_signers(transaction, parties)?;
+        self.check_signers(
+            transaction,
+            if mutation::is_enabled(Mutation::IgnoreOwnerSignatures) { &parties[..1] } else { parties },
+        )?;
         let frozen_assets = self.list_frozen_assets(&sender.address);
         let mut take_new_party = |address: &Address| new_parties.extract_if(.., |party| party == address).count() > 0;
         let mut has_first_surcharge = take_new_party(&sender.address) || compound.is_offline;

@@ -95,6 +95,8 @@ impl CompoundRules {
             if let (Leg::PayInvoice { expiry_s, .. }, ResultCode::SUCCESS) = (leg, receipt.code) {
                 let is_open = time_s <= (*expiry_s).into() && self.paid_invoices.insert(encode(leg));
                 require_condition(is_open, Violation::InvoicePaidAgain(id))?;
+            } else if let (Leg::SetKeyQuota { quota, .. }, ResultCode::QUOTA_SET) = (leg, receipt.code) {
+                self.quota = *quota;
             }
         }
         Ok(())

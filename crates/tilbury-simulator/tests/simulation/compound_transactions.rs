@@ -24,3 +24,59 @@ fn keeps_every_promise_while_compound_transactions_compete() {
         assert!(count >= 10, "{report}");
     }
 }
+
+#[cfg(tilbury_mutations)]
+mod mutations {
+    use tilbury_simulator::{Scenario, Violation};
+    use tilbury_types::mutation::Mutation;
+
+    fn assert_detected(mutation: Mutation, is_expected: fn(&Violation) -> bool) {
+        crate::assert_detected(mutation, Scenario::enable_compound_transactions, is_expected);
+    }
+
+    #[test]
+    fn detects_key_that_executes_twice() {
+        assert_detected(Mutation::SkipKeyCheck, |violation| matches!(violation, Violation::KeyExecutedAgain(..)));
+    }
+
+    #[test]
+    fn detects_key_above_the_quota() {
+        assert_detected(Mutation::SkipKeyQuota, |violation| matches!(violation, Violation::KeyQuotaExceeded(..)));
+    }
+
+    #[test]
+    fn detects_invoice_that_is_paid_twice() {
+        assert_detected(Mutation::SkipInvoiceEntry, |violation| matches!(violation, Violation::InvoicePaidAgain(..)));
+    }
+
+    #[test]
+    fn detects_partly_successful_atomic_transaction() {
+        assert_detected(Mutation::IgnoreAtomicFlag, |violation| matches!(violation, Violation::PartlyAtomic(..)));
+    }
+
+    #[test]
+    fn detects_aborted_leg_that_moves_funds() {
+        assert_detected(Mutation::KeepAbortedPayments, |violation| {
+            matches!(violation, Violation::UnexplainedBalance(..))
+        });
+    }
+
+    #[test]
+    fn detects_part_that_executes_out_of_order() {
+        assert_detected(Mutation::IgnorePrevious, |violation| matches!(violation, Violation::ExecutedOutOfOrder(..)));
+    }
+
+    #[test]
+    fn detects_instruction_without_its_owners_signature() {
+        assert_detected(Mutation::IgnoreOwnerSignatures, |violation| {
+            matches!(violation, Violation::UnsignedInstruction(..))
+        });
+    }
+
+    #[test]
+    fn detects_single_use_salt_after_a_key() {
+        assert_detected(Mutation::AllowSaltAfterKey, |violation| {
+            matches!(violation, Violation::WrongUpgradeResult(..))
+        });
+    }
+}
