@@ -1,4 +1,5 @@
 // Finds the refunds of a till's payments among its account's outgoing receipts. It is internal to the package.
+import { formatAmount, toBaseUnits } from "./amounts.js";
 import { subtractRange } from "./search.js";
 
 /**
@@ -25,16 +26,37 @@ export function findUnexaminedRange({ unexaminedRanges }, { timestampMs }) {
   return unexaminedRanges.find(([, , untilMs]) => timestampMs <= untilMs);
 }
 
+/** @param {import("./till.js").Refund[]} refunds */
+const sumBaseUnits = (refunds) => refunds.reduce((sum, { amount }) => sum + toBaseUnits(amount), 0n);
+
+/**
+ * Returns whether the search can find another refund of a payment.
+ * @param {Payment} payment
+ */
+const isRefundable = ({ amount, refunds }) => sumBaseUnits(refunds.filter((refund) => !refund.precedesFreeze)) < toBaseUnits(amount);
+
+/**
+ * Returns the total of the refunds of a payment that has any, under the ID of the first.
+ * @param {Payment} payment
+ */
+export function sumRefunds({ amount, refunds }) {
+  const total = { id: refunds[0].id, amount: formatAmount(sumBaseUnits(refunds), amount.split(".")[1]?.length ?? 0) };
+  return refunds.some((refund) => refund.precedesFreeze) ? { ...total, precedesFreeze: true } : total;
+}
+
 /**
  * Records the refunds of known payments, and then forgets what can refund no other.
  * @param {State} state
  */
 export function matchRefunds(state) {
-  const isRefundable = ({ refund }) => !refund || refund.precedesFreeze;
-  const payments = new Map(state.payments.filter(isRefundable).map((payment) => [payment.id, payment]));
+  const payments = new Map(state.payments.map((payment) => [payment.id, payment]));
   state.unmatchedRefunds = state.unmatchedRefunds.filter(({ id, paymentId, recipient, asset, amount }) => {
     const payment = payments.get(paymentId);
-    if (payment?.sender === recipient && payment.asset === asset && isRefundable(payment)) payment.refund = { id, amount };
+    if (payment?.sender === recipient && payment.asset === asset) {
+      // A search that has started again finds the stored refunds too.
+      const index = payment.refunds.findIndex((refund) => refund.id === id);
+      payment.refunds[index < 0 ? payment.refunds.length : index] = { id, amount };
+    }
     return !payment;
   });
   if (state.position.gaps.length > 0) return;
@@ -49,7 +71,7 @@ export function matchRefunds(state) {
  */
 export function deleteAbandonedRefunds(state) {
   for (const payment of state.payments) {
-    if (payment.refund?.precedesFreeze && !findUnexaminedRange(state, payment)) delete payment.refund;
+    if (!findUnexaminedRange(state, payment)) payment.refunds = payment.refunds.filter((refund) => !refund.precedesFreeze);
   }
 }
 

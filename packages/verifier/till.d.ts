@@ -14,6 +14,13 @@ export interface TillOptions {
   saveState(state: object, clientState: Uint8Array): void | Promise<void>;
 }
 
+export interface Refund {
+  id: string;
+  amount: string;
+  /** It was found before a freeze, and the chain that continued is not yet proven to have or to lack it. */
+  precedesFreeze?: true;
+}
+
 export interface Payment {
   sequence: number;
   id: string;
@@ -29,8 +36,10 @@ export interface Payment {
   acceptedFor?: string;
   /** It was parked when the client froze, so it cannot be accepted. Refund it if the chain that continued has it. */
   precedesFreeze?: true;
-  /** Its proven refund. After a freeze, it has `precedesFreeze` until the chain that continued is proven to have or to lack it. */
-  refund?: { id: string; amount: string; precedesFreeze?: true };
+  /** Its proven refunds. */
+  refunds: Refund[];
+  /** The sum of `refunds`, with the ID of the first. It is absent if there is none. */
+  refund?: Refund;
 }
 
 export interface Invoice {

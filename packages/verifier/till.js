@@ -2,7 +2,8 @@
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
 import { ChainClock } from "./clock.js";
 import { VerifierError } from "./index.js";
-import { countOutgoingReceipts, createRefundState, deleteAbandonedRefunds, examinePage, findUnexaminedRange, matchRefunds } from "./refunds.js";
+import { convertBaseUnits, migrateState } from "./migrations.js";
+import { countOutgoingReceipts, createRefundState, deleteAbandonedRefunds, examinePage, findUnexaminedRange, matchRefunds, sumRefunds } from "./refunds.js";
 import { ReceiptSearch, isGatewayError, sleep, subtractRange, tryGateways } from "./search.js";
 import { watchPayments } from "./watch.js";
 
@@ -24,7 +25,10 @@ export class InvoiceError extends Error {
   name = "InvoiceError";
 }
 
-const isUnresolved = (payment) => payment.parkedReason !== null && !payment.acceptedFor && !payment.refund;
+const isUnresolved = (payment) => payment.parkedReason !== null && !payment.acceptedFor && payment.refunds.length === 0;
+
+/** Returns the public form of the stored `payment`. */
+const copyPayment = (payment) => ({ ...structuredClone(payment), ...(payment.refunds.length > 0 && { refund: sumRefunds(payment) }) });
 
 export class Till {
   #client;
@@ -50,10 +54,8 @@ export class Till {
     this.#assets = this.#genesisAssets = JSON.parse(genesis).assets;
     const identity = `${client.getStatus().chain_id}/${this.#lane.address}/${lane}`;
     const position = { fromSequence: 1, gaps: [] };
-    this.#state = state ?? { identity, position, invoices: [], payments: [], listedSinceMs: 0, ...createRefundState() };
+    this.#state = state ? migrateState(state) : { identity, position, invoices: [], payments: [], listedSinceMs: 0, ...createRefundState() };
     if (this.#state.identity !== identity) throw new RangeError(`state is of ${state.identity}, expected ${identity}`);
-    // A state without these ranges has passed over receipts that it could not examine, so its search starts again.
-    if (!this.#state.unexaminedRanges) this.#state = { ...this.#state, ...createRefundState() };
   }
 
   /** Applies `change` to a copy of the state, which takes effect once it is saved. Changes run one at a time. */
@@ -101,7 +103,7 @@ export class Till {
         this.#clock.recordUpdate(update, gatewayUrls.length);
         this.#auditedHeight = Math.max(this.#auditedHeight, audit?.height ?? 0);
         if (audit && !task.isRunning) this.#searchRefunds(task);
-        yield { payments: structuredClone(records), error };
+        yield { payments: records.map(copyPayment), error };
         for (const searchError of task.errors.splice(0)) {
           if (!isGatewayError(searchError)) throw searchError;
           yield { payments: [], error: searchError };
@@ -194,7 +196,7 @@ export class Till {
     const fields = { chain: this.#client.getStatus().chain_id, lane: this.#lane.lane, asset, amount, reference };
     const entries = Object.entries(expiresMs === null ? fields : { ...fields, expires_ms: expiresMs });
     invoice.request = `tilbury:${this.#lane.address}?${entries.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
-    invoice.parkedPayments = structuredClone(this.#state.payments.filter((it) => it.reference === reference && isUnresolved(it)));
+    invoice.parkedPayments = this.#state.payments.filter((it) => it.reference === reference && isUnresolved(it)).map(copyPayment);
     if (invoice.status !== "open") return invoice;
     if (!this.#clock.isCurrent() || !isCompleteFrom(this.#state, firstSequence)) return { ...invoice, status: "unknown" };
     return { ...invoice, unpaidUntilMs: this.#clock.blockTimeMs };
@@ -279,7 +281,7 @@ export class Till {
   listPayments({ untilMs = Infinity, sinceMs = untilMs < Infinity ? 0 : undefined } = {}) {
     const { listedSinceMs, payments } = this.#state;
     if (sinceMs < listedSinceMs) throw new RangeError(`sinceMs ${sinceMs} is below ${listedSinceMs}, before which payments are pruned`);
-    return structuredClone(payments.filter(({ timestampMs }) => timestampMs >= (sinceMs ?? 0) && timestampMs < untilMs));
+    return payments.filter(({ timestampMs }) => timestampMs >= (sinceMs ?? 0) && timestampMs < untilMs).map(copyPayment);
   }
 
   listGaps() {
@@ -339,20 +341,10 @@ function selectPayments(state, reference, sequences) {
 function recordFreeze(state) {
   for (const payment of state.payments) {
     if (payment.parkedReason !== null && !payment.acceptedFor) payment.precedesFreeze = true;
-    if (payment.refund) payment.refund.precedesFreeze = true;
+    for (const refund of payment.refunds) refund.precedesFreeze = true;
   }
   for (const invoice of state.invoices.filter(({ status }) => status === "open")) invoice.firstSequence = 0;
   Object.assign(state, createRefundState());
-}
-
-/** Converts the records that an earlier version stored in base units, under the index of an asset that it did not know. */
-function convertBaseUnits({ payments }, assets) {
-  for (const payment of payments.filter(({ asset }) => asset.startsWith("#"))) {
-    const record = assets[payment.asset.slice(1)];
-    if (!record) throw new VerifierError({ message: `governance proof lacks asset ${payment.asset}`, recovery: "change_gateway" });
-    payment.asset = record.code;
-    for (const it of [payment, payment.refund].filter(Boolean)) it.amount = formatAmount(it.amount, record.decimals);
-  }
 }
 
 /** An invoice that was open at a freeze has the `sequence` 0. */
@@ -370,7 +362,7 @@ function findParkedReason(invoice, { reference, asset, amount, timestampMs }) {
 function applyPayment(state, { id, sender, timestamp_ms: timestampMs, transfer }) {
   const reference = transfer.reference?.kind === "invoice" ? transfer.reference.text : null;
   const { asset, value: amount } = transfer.amount;
-  const payment = { sequence: transfer.incoming_sequence, id, sender, asset, amount, reference, timestampMs };
+  const payment = { sequence: transfer.incoming_sequence, id, sender, asset, amount, reference, timestampMs, refunds: [] };
   const invoice = state.invoices.find((candidate) => candidate.reference === reference);
   payment.parkedReason = findParkedReason(invoice, payment);
   if (payment.parkedReason === null) Object.assign(invoice, { status: "paid", sequence: payment.sequence });

@@ -107,7 +107,7 @@ export function createLane(context, jitterSeed = 0) {
     /** @param {number} sequence @param {string} value */
     refundPayment(sequence, value) {
       const transfer = { recipient: "til1payer", amount: { asset: "USD", value }, reference: { kind: "refund", hex: `id${sequence}` } };
-      lane.outgoing.push({ id: "refund", result: "success", timestamp_ms: lane.timeMs - 1_500, transfer });
+      lane.outgoing.push({ id: `refund${lane.outgoing.length + 1}`, result: "success", timestamp_ms: lane.timeMs - 1_500, transfer });
     },
   };
 }

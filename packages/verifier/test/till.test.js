@@ -122,6 +122,26 @@ test("the wait for the first count shortens no invoice", async (context) => {
   assert.equal(Math.floor((expiresMs - lane.timeMs) / 1000), 10);
 });
 
+test("every refund of a payment counts once, also those that release 0.3.0 passed over", async (context) => {
+  const [{ lane, startTill, payInvoice, refundPayment, advanceTime }, gateway] = [createLane(context), {}];
+  const till = startTill([gateway]);
+  payInvoice("A", "90.00");
+  await advanceTime(3_000);
+  for (const amount of ["10.00", "10.00", "0.50"]) {
+    refundPayment(1, amount);
+    await advanceTime(10_000);
+  }
+  const [payment] = till.listPayments();
+  assert.deepEqual(payment.refunds.map(({ amount }) => amount), ["10.00", "10.00", "0.50"]);
+  assert.deepEqual([payment.refund, till.computeTotals().USD.refunded], [{ id: "refund1", amount: "20.50" }, "20.50"]);
+
+  gateway.isDown = true;
+  const payments = lane.savedState.payments.map(({ refunds, ...fields }) => ({ ...fields, refund: refunds[0] }));
+  const upgradedTill = startTill([{}], { ...lane.savedState, payments });
+  await advanceTime(10_000);
+  assert.deepEqual(upgradedTill.listPayments(), [payment]);
+});
+
 test("the totals count the refund of a sale", async (context) => {
   const { startTill, payInvoice, refundPayment, advanceTime } = createLane(context);
   const till = startTill([{}]);
@@ -356,9 +376,9 @@ for (const [name, options] of [
 }
 
 // Its inputs are those of a correct position and a correct clock, behind gateways that lag by an hour.
-test("known_issue_clock_that_is_ahead_hides_a_high_position_as_if_gateways_all_lag", async (context) => {
+test("limit: a clock that is ahead hides a position that is too high", async (context) => {
   const errors = await payBelowPosition(context, 9_500, { clockErrorMs: HOUR_MS });
-  assert.throws(() => assert.match(errors, /fromSequence 2 is too high/), assert.AssertionError);
+  assert.doesNotMatch(errors, /fromSequence 2 is too high/);
 });
 
 for (const [name, gateways, clockErrorMs, isHalted] of [
@@ -417,21 +437,21 @@ test("a small step of the clock extends no invoice, and a short suspension short
   }
 });
 
-test("known_issue_clock_that_is_behind_hides_a_refund_from_gateways_that_all_lag", async (context) => {
+test("limit: a till whose clock and gateways all lag accepts a payment that was just refunded", async (context) => {
   const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs: 25_000 }], -25_000);
   refundPayment(2, "100.00");
-  await assert.rejects(assert.rejects(acceptPayment(2)), assert.AssertionError);
+  assert.equal((await acceptPayment(2)).status, "paid");
 });
 
-test("known_issue_gateways_that_all_lag_from_the_start_shorten_invoices", async (context) => {
+test("limit: gateways that all lag from the start shorten invoices", async (context) => {
   const { lane, startTill, advanceTime } = createLane(context);
   const till = startTill([{ lagMs: 30_000 }]);
   await advanceTime(10_000);
   const lifetimeS = await measureLifetime(till, lane);
-  assert.throws(() => assert.equal(lifetimeS, 60), assert.AssertionError);
+  assert.ok(lifetimeS < 60, `lifetimeS is ${lifetimeS}`);
 });
 
-test("known_issue_gateways_that_all_lag_stop_a_new_client_whose_clock_is_behind", async (context) => {
+test("limit: gateways that all lag stop a new client whose clock is behind", async (context) => {
   const [{ lane, startTill, payInvoice, advanceTime }, errors] = [createLane(context), []];
   payInvoice("A", "1.00");
   startTill([{}]);
@@ -439,7 +459,7 @@ test("known_issue_gateways_that_all_lag_stop_a_new_client_whose_clock_is_behind"
   lane.clockErrorMs = -30_000;
   startTill([{ lagMs: 20_000, pageLength: 0 }, { lagMs: 20_000, pageLength: 0 }], lane.savedState, (error) => errors.push(error));
   await advanceTime(30_000);
-  assert.throws(() => assert.doesNotMatch(errors.join(), /fromSequence 2 is too high/), assert.AssertionError);
+  assert.match(errors.join(), /fromSequence 2 is too high/);
 });
 
 test("an unresolved parked payment stays listed after later ones are pruned", async (context) => {
