@@ -64,13 +64,27 @@ impl Database {
         format: &DatabaseFormat,
         initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
+        self.migrate_file_with(
+            path,
+            format,
+            |database, version| if version == 0 { initialize(database) } else { Ok(()) },
+        )
+    }
+
+    /// As [`Self::migrate_file`], and passes the previous format version to `finish`, in the transaction of the migrations.
+    pub fn migrate_file_with(
+        &self,
+        path: &Path,
+        format: &DatabaseFormat,
+        finish: impl FnOnce(&Connection, usize) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
         read_format_version(self, format)?;
         // Leaving write-ahead mode writes every page of the log to the database file, and syncs that file.
         let mode: String = self.pragma_update_and_check(None, "journal_mode", "delete", |row| row.get(0))?;
         check_field("journal_mode", mode.as_str(), "delete")?;
         // The removal of the last commit's journal may not be durable yet.
         tilbury_files::sync_parent(path).map_err(StorageError::from_io(path))?;
-        self.commit_migrations(format, initialize)
+        self.commit_migrations(format, finish)
     }
 
     /// Opens the existing database at `path` in any known version of `format`, and does not migrate it.
@@ -84,14 +98,14 @@ impl Database {
 
     /// Creates a database in the latest version of `format` that is lost when it is dropped.
     pub fn open_in_memory(format: &DatabaseFormat) -> Result<Self, StorageError> {
-        Self(Connection::open_in_memory()?).apply_migrations(format, |_| Ok(()))
+        Self(Connection::open_in_memory()?).apply_migrations(format)
     }
 
     /// Returns a copy in memory in the latest version of `format`. The original stays in its own version.
     pub fn migrate_in_memory(&self, format: &DatabaseFormat) -> Result<Self, StorageError> {
         let mut copy = Connection::open_in_memory()?;
         rusqlite::backup::Backup::new(self, &mut copy)?.run_to_completion(i32::MAX, Duration::from_millis(10), None)?;
-        Self(copy).apply_migrations(format, |_| Ok(()))
+        Self(copy).apply_migrations(format)
     }
 
     /// Checks the structure of every page and the constraints of every row. It reads the whole file.
@@ -114,7 +128,10 @@ impl Database {
 
     fn connect(path: &Path, flags: OpenFlags) -> Result<Self, StorageError> {
         let mut connection = Connection::open_with_flags(path, flags | OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-        connection.busy_handler(Some(wait_for_database_lock))?;
+        let file = tilbury_files::LockedFile(path.into());
+        connection.busy_handler(Some(move |attempt_index: i32| {
+            WAITS_FOR_LOCKS.get() && tilbury_files::wait_for_lock_retry(&file, attempt_index.unsigned_abs())
+        }))?;
         // A container with a read-only root has no directory for temporary files.
         connection.pragma_update(None, "temp_store", "memory")?;
         // EXTRA also syncs the directory after the journal is removed, which is the moment of the commit.
@@ -126,18 +143,14 @@ impl Database {
         }
     }
 
-    fn apply_migrations(
-        self,
-        format: &DatabaseFormat,
-        initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
-    ) -> Result<Self, StorageError> {
-        self.commit_migrations(format, initialize).map(|()| self)
+    fn apply_migrations(self, format: &DatabaseFormat) -> Result<Self, StorageError> {
+        self.commit_migrations(format, |_, _| Ok(())).map(|()| self)
     }
 
     fn commit_migrations(
         &self,
         format: &DatabaseFormat,
-        initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
+        finish: impl FnOnce(&Connection, usize) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         let transaction = begin_write(self)?;
         let version = read_format_version(&transaction, format)?;
@@ -147,14 +160,10 @@ impl Database {
         }
         if version == 0 {
             transaction.pragma_update(None, "application_id", format.application_id)?;
-            initialize(&transaction)?;
         }
+        finish(&transaction, version)?;
         Ok(transaction.commit()?)
     }
-}
-
-fn wait_for_database_lock(attempt_index: i32) -> bool {
-    WAITS_FOR_LOCKS.get() && tilbury_files::wait_for_lock_retry("the database", attempt_index.unsigned_abs())
 }
 
 /// Returns the format version of `database`, which must be empty or of the kind that `format` describes.

@@ -1,4 +1,4 @@
-//! The simulated bridge. It credits each payment to the account on a partner ledger that the payment's reference names.
+//! The bridge. It credits each payment to the account on a partner ledger that the payment's reference names.
 
 use std::path::Path;
 
@@ -42,6 +42,13 @@ impl Bridge {
     }
 }
 
+/// Returns the partner address that `payment` names, or the reason to park it.
+pub(crate) fn parse_partner_address(payment: &Payment) -> Result<&str, &'static str> {
+    let Reference::PartnerAddress(address) = &payment.transfer.reference else { return Err("no_partner_address") };
+    let is_valid = |address: &&str| !address.is_empty() && address.bytes().all(|byte| matches!(byte, b' '..=b'~'));
+    str::from_utf8(address.as_slice()).ok().filter(is_valid).ok_or("invalid_partner_address")
+}
+
 impl PaymentHandler for Bridge {
     const ROLE: &str = "bridge";
     const SCHEMA: &str = "
@@ -50,12 +57,10 @@ impl PaymentHandler for Bridge {
         ) STRICT, WITHOUT ROWID;";
 
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
-        let Transfer { asset, amount, reference: Reference::PartnerAddress(address), .. } = &payment.transfer else {
-            return Ok(Outcome::Parked("no_partner_address".into()));
-        };
-        let is_valid = |address: &&str| !address.is_empty() && address.bytes().all(|byte| matches!(byte, b' '..=b'~'));
-        let Some(address) = str::from_utf8(address.as_slice()).ok().filter(is_valid) else {
-            return Ok(Outcome::Parked("invalid_partner_address".into()));
+        let Transfer { asset, amount, .. } = &payment.transfer;
+        let address = match parse_partner_address(payment) {
+            Ok(address) => address,
+            Err(reason) => return Ok(Outcome::Parked(reason.into())),
         };
         let balance = (database
             .prepare_cached("SELECT amount FROM partner_balances WHERE address = ? AND asset = ?")?)

@@ -3,6 +3,7 @@
 //! | job | type |
 //! |---|---|
 //! | act on each payment of a lane | [`Consumer`], with a [`PaymentHandler`] such as [`Terminal`] or [`Bridge`] |
+//! | act on each payment in another system, from any number of processes | [`SinkConsumer`], with a [`PaymentSink`] |
 //! | open, cancel and await the invoices of a terminal | [`Checkout`] |
 //! | deliver the stored payments over HTTP | [`Webhook`] |
 //!
@@ -13,6 +14,8 @@
 mod bridge;
 mod consumer;
 mod guard;
+mod migrations;
+mod sink;
 mod state_path;
 mod terminal;
 mod webhook;
@@ -24,6 +27,9 @@ pub use consumer::{
     read_consumer_role, read_gaps, read_payment_records, read_pruned_ranges, read_skipped_ranges,
 };
 pub use rusqlite;
+#[cfg(feature = "postgres")]
+pub use sink::PostgresLedger;
+pub use sink::{LaneId, PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup};
 pub use state_path::{open_state_store, read_light_client};
 pub use terminal::{Checkout, Invoice, InvoiceState, InvoiceStatus, Terminal, generate_reference};
 pub use webhook::{Webhook, WebhookError};

@@ -6,12 +6,14 @@
 
 mod directory;
 mod lock;
+mod lock_holders;
 mod lock_wait;
 mod rewrite;
 mod write;
 
 pub use directory::{create_directory, sync_parent};
 pub use lock::{FileLock, get_lock_path};
+pub use lock_holders::LockedFile;
 pub use lock_wait::{set_lock_timeout, wait_for_lock_retry};
 pub use rewrite::{rewrite_file, rewrite_range};
 pub use write::{DEFAULT_MODE, PRIVATE_MODE, TEMPORARY_EXTENSION, create_file, replace_file, replace_file_with};

@@ -31,7 +31,7 @@ impl FileLock {
         for attempt_index in 0.. {
             match Self::try_acquire(lock_path)? {
                 Some(lock) => return Ok(lock),
-                None if crate::wait_for_lock_retry(lock_path.display(), attempt_index) => {}
+                None if crate::wait_for_lock_retry(crate::LockedFile(lock_path.into()), attempt_index) => {}
                 None => break,
             }
         }

@@ -31,7 +31,8 @@ pub fn wait_for_lock_retry(resource: impl Display, attempt_index: u32) -> bool {
         return false;
     }
     if elapsed >= REPORT_DELAY && !was_reported {
-        tracing::warn!("waiting up to {timeout:?} for another process, which may be suspended, to unlock {resource}");
+        let limit = if timeout.as_millis() < u64::MAX.into() { format!(" up to {timeout:?}") } else { String::new() };
+        tracing::warn!("waiting{limit} for another process, which may be suspended, to unlock {resource}");
     }
     std::thread::sleep(Duration::from_millis(attempt_index.clamp(1, MAX_RETRY_DELAY_MS).into()));
     true

@@ -20,6 +20,8 @@ use crate::{ClientError, Gateway, GatewayError, GatewayPool, get_unix_time_ms, l
 pub const MAX_CROSS_CHECK_COUNT: usize = 32;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// Time between two warnings that too few gateways have proven one block.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Why a gateway has not confirmed a block.
 enum ComparisonError {
@@ -53,15 +55,17 @@ impl QueryClient {
         claim: &VerifiedClaim,
         is_selected: impl Fn(usize) -> bool,
     ) -> Result<Vec<(String, GatewayError)>, ClientError> {
-        self.run_comparisons(claim, is_selected, false).await
+        let failures = self.run_comparisons(claim, is_selected, false).await?.into_iter();
+        Ok(failures.map(|(index, error)| (self.get_pool().get_gateway(index).to_string(), error)).collect())
     }
 
+    /// Returns the index and the error of each selected gateway that has not proven the block of `claim`.
     async fn run_comparisons(
         &mut self,
         claim: &VerifiedClaim,
         is_selected: impl Fn(usize) -> bool,
         is_confirmation: bool,
-    ) -> Result<Vec<(String, GatewayError)>, ClientError> {
+    ) -> Result<Vec<(usize, GatewayError)>, ClientError> {
         let (client, mut failures) = (&self.create_comparison(), Vec::new());
         let compare_gateway = |index| async move {
             let gateway = client.pool.get_gateway(index);
@@ -83,13 +87,35 @@ impl QueryClient {
             }
         }
         failures.sort_by_key(|(index, _)| *index);
-        Ok(failures.into_iter().map(|(index, error)| (client.pool.get_gateway(index).to_string(), error)).collect())
+        Ok(failures)
     }
 
     /// Compares `claim` with every gateway except `source_index`, which has proven it, before the caller acts on
-    /// it. Returns the state, which a conflict has frozen. See [`Comparison::confirm_at_gateway`] for its duration.
-    pub async fn confirm_claim(mut self, claim: VerifiedClaim, source_index: Option<usize>) -> LightClient {
-        let _ = self.run_comparisons(&claim, |index| Some(index) != source_index, true).await;
+    /// it. Returns the state, which a conflict has frozen. After one [`Comparison::confirm_at_gateway`] at each, it waits
+    /// without a timeout until `min_gateway_count` gateways have proven the block, the source included.
+    #[doc(hidden)]
+    pub async fn confirm_claim(
+        mut self,
+        claim: VerifiedClaim,
+        source_index: Option<usize>,
+        min_gateway_count: usize,
+    ) -> LightClient {
+        let (pool, mut delays) = (self.get_pool().clone(), create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
+        let mut result = self.run_comparisons(&claim, |index| Some(index) != source_index, true).await;
+        let mut next_warning_time = Instant::now() + MAX_RETRY_DELAY;
+        while let Ok(failures) = result
+            && let Some((index, error)) = failures.first()
+            && pool.get_gateways().len() - failures.len() < min_gateway_count
+        {
+            if Instant::now() >= next_warning_time {
+                let (gateway, height) = (pool.get_gateway(*index), claim.get_header().height);
+                tracing::warn!(%gateway, %error, %height, "waiting until {min_gateway_count} gateways prove this block");
+                next_warning_time = Instant::now() + WARNING_INTERVAL;
+            }
+            sleep(delays.next().unwrap_or_default()).await;
+            let has_failed = |index| failures.iter().any(|(failed_index, _)| *failed_index == index);
+            result = self.run_comparisons(&claim, has_failed, false).await;
+        }
         self.light_client
     }
 
@@ -155,10 +181,12 @@ impl Comparison {
                 }
             };
             let result = timeout(limit, fetch_claim).await;
-            let (lower_claim, Some(_)) = result.map_err(|_| GatewayError::Timeout(limit))?? else { return Ok(()) };
+            let (lower_claim, Some(refusal)) = result.map_err(|_| GatewayError::Timeout(limit))?? else {
+                return Ok(());
+            };
             has_lower_claim = true;
             if timeout(limit, self.compare_lower_claim(gateway, claim, &lower_claim)).await.unwrap_or(Ok(false))? {
-                return Ok(());
+                return Err(refusal.into());
             }
             let (height, lower_height) = (claim.get_header().height, lower_claim.get_header().height);
             tracing::warn!(%gateway, %height, %lower_height, "waiting: no gateway proves that this one's lower block is an ancestor");

@@ -57,7 +57,7 @@ impl QueryClient {
         let Ok(result) = timeout(block_timeout, select_ok(requests)).await else { return Ok(None) };
         let (index, light_client, account) = result?.0;
         let claim = light_client.create_claim(account.get_block());
-        let confirmation = self.clone_without_store().confirm_claim(claim, Some(index));
+        let confirmation = self.clone_without_store().confirm_claim(claim, Some(index), 1);
         let Ok(copy) = timeout(block_timeout + response_timeout, confirmation).await else { return Ok(None) };
         self.adopt_light_client(&copy)?;
         self.adopt_light_client(&light_client)?;

@@ -20,6 +20,12 @@ pub enum EntryKind {
     Staking,
     /// Any other governance action.
     Governance,
+    /// The fee that the account paid for a leg of another account.
+    Sponsored,
+    /// The cancellation of an idempotency key, which pays nobody.
+    Cancelled,
+    /// A leg that the ledger refused without using its key, such as the repeat of a payment. Only its fee was paid.
+    Refused,
 }
 
 /// A final receipt that concerns the account.
@@ -53,6 +59,14 @@ impl<'a> StatementEntry<'a> {
                 GovernanceAction::Burn(asset, amount) => (EntryKind::Burn, asset, Some(amount)),
                 _ => (EntryKind::Governance, request.fee_asset, Some(Amount(0))),
             },
+        };
+        // A leg that pays nobody has the receipt of a failed transfer, which earlier clients can decode.
+        let kind = match receipt.code {
+            ResultCode::SPONSORED => EntryKind::Sponsored,
+            ResultCode::CANCELLED => EntryKind::Cancelled,
+            ResultCode::QUOTA_SET | ResultCode::INVALID_QUOTA => EntryKind::Governance,
+            code if code.is_refusal() => EntryKind::Refused,
+            _ => kind,
         };
         let sign = if matches!(kind, EntryKind::Outgoing | EntryKind::Burn) { -1 } else { 1 };
         let amount =

@@ -37,6 +37,9 @@ pub struct SubscriptionConfig {
     /// the state first. A gateway that proves no block delays them by at most twice `response_timeout`. One that
     /// proves a lower block delays them until another proves that block to be an ancestor.
     pub is_cross_checked: bool,
+    /// With `is_cross_checked`, the number of gateways that must prove a block before its receipts are yielded, however long
+    /// that takes. `None` is a majority of the pool, so that two clients of one pool never act on different forks.
+    pub min_gateway_count: Option<usize>,
     /// Whether the stream continues after receipts that no reachable gateway retains, with an [`crate::EventKind::Gap`].
     /// Set it if you record that event, as `Consumer` does. Otherwise the stream waits for such a gateway.
     pub skips_gaps: bool,
@@ -57,6 +60,7 @@ impl Default for SubscriptionConfig {
             max_staleness: DEFAULT_MAX_STALENESS,
             audit_interval: Some(Duration::from_secs(10)),
             is_cross_checked: false,
+            min_gateway_count: None,
             skips_gaps: false,
             has_standing_connection: false,
         }

@@ -33,9 +33,15 @@ pub(super) struct ConfirmationQueue {
     unconfirmed_blocks: Vec<BlockId>,
     /// The block of the latest comparison. One certificate proves a whole backlog.
     latest_block: Option<BlockId>,
+    /// See [`crate::SubscriptionConfig::min_gateway_count`].
+    pub(super) min_gateway_count: usize,
 }
 
 impl ConfirmationQueue {
+    pub(super) fn new(min_gateway_count: usize) -> Self {
+        Self { min_gateway_count, ..Self::default() }
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.events.len() >= MAX_EVENT_COUNT || self.comparisons.len() >= MAX_CROSS_CHECK_COUNT
     }
@@ -54,8 +60,8 @@ impl ConfirmationQueue {
             && !self.unconfirmed_blocks.contains(&block)
         {
             self.unconfirmed_blocks.push(block);
-            self.comparisons
-                .push(client.confirm_claim(claim, Some(event.gateway_index)).map(move |it| (block, it)).boxed());
+            let comparison = client.confirm_claim(claim, Some(event.gateway_index), self.min_gateway_count);
+            self.comparisons.push(comparison.map(move |copy| (block, copy)).boxed());
         }
         self.events.push_back(QueuedEvent { event, next_sequence, block });
     }

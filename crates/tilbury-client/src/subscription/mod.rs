@@ -77,7 +77,9 @@ impl Subscription {
             config.has_standing_connection.then(|| Source::new(pool.clone(), &cursor, standing_config).into());
         let gateway_index = config.gateway_index % pool.get_gateways().len();
         let confirmed_client = Box::new(cursor.light_client.clone());
-        let confirmations = (config.is_cross_checked && pool.get_gateways().len() > 1).then(Default::default);
+        let min_gateway_count = config.min_gateway_count.unwrap_or(pool.get_gateways().len() / 2 + 1);
+        let confirmations = (config.is_cross_checked && pool.get_gateways().len() > 1)
+            .then(|| ConfirmationQueue::new(min_gateway_count));
         let mut subscription = Self {
             cursor,
             pool,
@@ -113,9 +115,9 @@ impl Subscription {
         *self.confirmed_client = light_client;
     }
 
-    /// Returns whether receipts wait for a comparison with the other gateways.
-    pub fn is_cross_checked(&self) -> bool {
-        self.confirmations.is_some()
+    /// Returns the number of gateways that must prove a block, if receipts wait for a comparison with the other gateways.
+    pub fn get_min_gateway_count(&self) -> Option<usize> {
+        self.confirmations.as_ref().map(|queue| queue.min_gateway_count)
     }
 
     /// States whether someone waits for a receipt, as while an invoice is open. Receipts arrive in either case. Without

@@ -1,4 +1,4 @@
-//! The locked database of a consumer, and the checks that decide at which payment it continues.
+//! The locked database of a consumer, and the start of a process on it.
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -10,20 +10,20 @@ use tilbury_types::{Address, Lane};
 
 use super::audit_record::AuditRecord;
 use super::effects::{check_checksum, record_unknown_acceptances};
-use super::identity::record_identity;
-use super::marker::{Markers, NewerMarker, Progress};
 use super::payment::PaymentHandler;
+use super::position::decision::{StartAction, StartDecision, StartRequest};
+use super::position::identity::{record_identity, record_successors};
+use super::position::marker::MarkerFiles;
+use super::position::{Progress, StoredPosition};
 use super::ranges::{self, MISSING, Range, SKIPPED};
 use super::refunds;
-use super::schema::{
-    FORMAT, check_role, complete_version_3, has_invoices, read_lane_id, read_light_client, write_light_client,
-};
-use crate::Terminal;
+use super::schema::{check_role, has_invoices, read_lane_id, read_light_client, write_light_client};
 use crate::guard::Guard;
-use crate::webhook::WebhookPosition;
+use crate::migrations::{FORMAT, upgrade_database};
+use crate::{LaneId, Terminal};
 use tilbury_client::database::{Database, begin_write, check_field};
 use tilbury_client::internal::try_lock_file;
-use tilbury_client::{PositionError, StateStore, StorageError};
+use tilbury_client::{StateStore, StorageError};
 
 /// The initial state of a consumer.
 #[derive(Clone, Debug)]
@@ -35,7 +35,7 @@ pub struct ConsumerSetup {
     /// The recipient's lane, which must have no other consumer.
     pub lane: Lane,
     /// The operator's statement that other consumers have processed exactly the payments below this number. Without it,
-    /// a database that is new or a copy stops at a payment that is older than itself, with [`PositionError::Unconfirmed`].
+    /// a database that is new or a copy stops at a payment that is older than itself, with [`tilbury_client::PositionError::Unconfirmed`].
     /// The first number of a copy's first gap states that the copy is complete, and keeps its gaps open.
     pub first_sequence: Option<u64>,
 }
@@ -58,7 +58,7 @@ pub struct ConsumerDatabase {
     pub(super) lane: Lane,
     /// The payments below [`ConsumerSetup::first_sequence`]. They are stored as skipped once a proof shows that they exist.
     pub(super) pending_skip: Option<Range>,
-    pub(super) markers: Markers,
+    pub(super) markers: MarkerFiles,
     _lock: FileLock,
 }
 
@@ -84,10 +84,14 @@ impl ConsumerDatabase {
         marker_directory: Option<&Path>,
     ) -> Result<Self, StorageError> {
         let lock = try_lock_file(path)?;
+        match Database::open_existing(path, &FORMAT) {
+            // The file is missing, or has no tables.
+            Err(StorageError::Io { .. } | StorageError::Corrupt(_)) => {}
+            result => upgrade_database(&result?, path)?,
+        }
         let mut is_new = false;
         let connection = Database::open_or_create(path, &FORMAT, |database| {
             is_new = true;
-            WebhookPosition::reset_unbound_position(path)?;
             database.execute_batch(H::SCHEMA)?;
             let ConsumerSetup { light_client, address, lane, .. } = setup;
             let insert = "INSERT INTO consumer (role, address, lane, next_sequence, light_client, is_confirmed) \
@@ -95,7 +99,8 @@ impl ConsumerDatabase {
             Ok(database.execute(insert, params![H::ROLE, address.0, lane.0, light_client.to_bytes()]).map(drop)?)
         })?;
         connection.check_pages()?;
-        let ((_, address, lane), markers) = (read_lane_id(&connection)?, Markers::locate(&connection, path)?);
+        let (LaneId { address, lane, .. }, markers) =
+            (read_lane_id(&connection)?, MarkerFiles::locate_files(&connection, path)?);
         let mut database = Self { connection, address, lane, pending_skip: None, markers, _lock: lock };
         check_role::<H>(&database.connection)?;
         let stored_client = database.load_light_client()?;
@@ -112,7 +117,6 @@ impl ConsumerDatabase {
             (_, None) => {}
         }
         let transaction = begin_write(&database.connection)?;
-        complete_version_3(&transaction)?;
         if Guard::Coverage.is_enabled() {
             ranges::check_coverage(&transaction)?;
         }
@@ -120,25 +124,25 @@ impl ConsumerDatabase {
         // This commit also syncs a file that was copied or restored.
         let is_copy = record_identity(&transaction, path)? && !is_new;
         // The previous process can have had another `marker_directory`.
-        let previous_marker = database.markers.find_newer_marker(&transaction)?;
+        let previous_markers = database.markers.read_own_markers()?;
         let directory = marker_directory.map(std::path::absolute).transpose().map_err(StorageError::from_io(path))?;
         let directory_bytes = directory.as_ref().map(|directory| directory.as_os_str().as_bytes());
         transaction.execute("UPDATE consumer SET marker_directory = ?", [directory_bytes])?;
-        database.markers = Markers::locate(&transaction, path)?;
-        // Only a database without a history may list old payments again, if its operator asks for that.
+        database.markers = MarkerFiles::locate_files(&transaction, path)?;
         let has_history = is_copy
             || ranges::read_next_sequence(&transaction)? > 1
             || AuditRecord::read(&transaction)?.block_time_ms > 0;
-        let is_confirmed = database.read_origin()? == Origin::Confirmed;
-        let has_own_marker = previous_marker.is_some() || database.markers.find_newer_marker(&transaction)?.is_some();
-        if setup.first_sequence.map_or((has_history || is_confirmed) && !has_own_marker, |_| has_history) {
-            database.markers.check_other_databases(&transaction, setup.first_sequence.unwrap_or(0), false)?;
-        }
-        database.markers.compare_other_databases(&transaction)?;
-        let newer_markers = previous_marker.into_iter().chain(database.markers.find_newer_marker(&transaction)?);
-        let newer_marker = newer_markers.max_by(|first, second| first.progress.cmp(&second.progress));
+        let mut evidence = database.markers.collect_evidence(&transaction)?;
+        evidence.own_markers.extend(previous_markers);
+        let skipped_ranges = ranges::read_ranges(&transaction, SKIPPED)?;
+        let decision = evidence.decide_start(&StartRequest {
+            first_sequence: setup.first_sequence,
+            has_history,
+            skipped_ranges,
+        })?;
+        record_successors(&transaction, &evidence)?;
         let previous_start = ranges::read_first_unprocessed_sequence(&transaction)?;
-        database.pending_skip = database.confirm_position::<H>(newer_marker, setup.first_sequence)?;
+        database.pending_skip = database.apply_decision::<H>(decision)?;
         if setup.first_sequence.is_some() {
             database.clear_undated_start()?;
         }
@@ -152,7 +156,6 @@ impl ConsumerDatabase {
         transaction.commit()?;
         // `write_progress` reports a directory that is not writable.
         let _ = directory.as_deref().map(tilbury_files::create_directory);
-        database.markers.write_start_sequence(&database.connection)?;
         // The previous process can have stopped between its last commit and the markers.
         database.markers.write_progress(&database.connection)?;
         Ok(database)
@@ -161,7 +164,7 @@ impl ConsumerDatabase {
     /// Gives up the gap that starts at `first_sequence`, whose payments the operator settles by other means.
     ///
     /// # Errors
-    /// Returns [`PositionError::UnknownGap`] if no such gap is recorded.
+    /// Returns [`tilbury_client::PositionError::UnknownGap`] if no such gap is recorded.
     pub fn skip_gap(&self, first_sequence: u64) -> Result<(), StorageError> {
         ranges::skip_missing(&self.connection, first_sequence)?;
         self.markers.write_progress(&self.connection)
@@ -178,46 +181,24 @@ impl ConsumerDatabase {
         Ok(transaction.commit()?)
     }
 
-    /// Decides whether this file can continue at its `next_sequence`, and returns the payments to skip first.
-    fn confirm_position<H: PaymentHandler>(
-        &self,
-        newer_marker: Option<NewerMarker>,
-        first_sequence: Option<u64>,
-    ) -> Result<Option<Range>, StorageError> {
-        if let Some(marker) = newer_marker {
-            let next_sequence = marker.processed_next_sequence;
-            let Some(first) = first_sequence.filter(|first| *first >= next_sequence) else {
-                return Err(marker.into_error());
-            };
-            self.adopt_progress::<H>(marker.progress)?;
-            let update = "UPDATE consumer SET is_confirmed = ?, creation_time_ms = NULL";
-            self.connection.execute(update, [first == next_sequence])?;
-            return Ok((first > next_sequence).then(|| next_sequence..=first - 1));
-        }
-        let next_sequence = ranges::read_next_sequence(&self.connection)?;
-        let is_unconfirmed = self.read_origin()? != Origin::Confirmed;
-        let first_gap_sequence = ranges::read_ranges(&self.connection, MISSING)?.first().map(|gap| *gap.start());
-        let (first_unprocessed, mut pending_skip) = (first_gap_sequence.unwrap_or(next_sequence), None);
-        match first_sequence {
-            Some(first) if first > next_sequence && is_unconfirmed => pending_skip = Some(next_sequence..=first - 1),
-            Some(first) if first == first_unprocessed => self.mark_confirmed()?,
-            Some(first) if first == next_sequence && is_unconfirmed => self.skip_to(&(first..=first - 1))?,
-            Some(first) if first == next_sequence => {}
-            Some(first) if !self.is_earlier_start(first)? => {
-                return Err(PositionError::FirstSequenceConflict { first_sequence: first, next_sequence }.into());
+    /// Stores `decision`, and returns the payments to skip once a proof has shown them.
+    fn apply_decision<H: PaymentHandler>(&self, decision: StartDecision) -> Result<Option<Range>, StorageError> {
+        decision.adopted_progress.map_or(Ok(()), |progress| self.adopt_progress::<H>(progress))?;
+        match decision.action {
+            StartAction::Continue => {}
+            StartAction::Confirm => self.mark_confirmed()?,
+            StartAction::SkipGaps => {
+                ranges::skip_missing_except(&self.connection, &[]).and_then(|()| self.mark_confirmed())?
             }
-            // The original can have filled the gaps of a copy.
-            _ if is_unconfirmed && first_gap_sequence.is_some() && Guard::CopiedGap.is_enabled() => {
-                return Err(PositionError::Unconfirmed { next_sequence: first_unprocessed }.into());
-            }
-            _ => {}
+            StartAction::SkipAfterProof(range) => return Ok(Some(range)),
         }
-        Ok(pending_skip)
+        Ok(None)
     }
 
     /// Skips the payments that the lost database with the progress `marked` has processed, and takes over its gaps.
     fn adopt_progress<H: PaymentHandler>(&self, marked: Progress) -> Result<(), StorageError> {
-        let (database, stored) = (&self.connection, Progress::read(&self.connection)?);
+        let (database, stored) = (&self.connection, StoredPosition::read_tables(&self.connection)?);
+        database.execute("UPDATE consumer SET is_confirmed = FALSE, creation_time_ms = NULL", [])?;
         if marked.next_sequence > stored.next_sequence {
             let lost_range = stored.next_sequence..=marked.next_sequence - 1;
             ranges::advance_past(database, &lost_range)?;
@@ -231,15 +212,6 @@ impl ConsumerDatabase {
             H::handle_start(database, 0)?;
         }
         Ok(())
-    }
-
-    /// Returns whether an earlier run started at `sequence`, so that a restart with the same arguments is consistent.
-    fn is_earlier_start(&self, sequence: u64) -> rusqlite::Result<bool> {
-        let skipped = ranges::read_ranges(&self.connection, SKIPPED)?;
-        Ok(match sequence {
-            1 => skipped.first().is_none_or(|range| *range.start() > 1),
-            _ => skipped.iter().any(|range| range.end() + 1 == sequence),
-        })
     }
 
     /// Stores that another consumer has processed `range`, which starts at `next_sequence`, and every gap.

@@ -47,7 +47,7 @@ pub(crate) fn raise_revision(database: &Connection) -> rusqlite::Result<()> {
 /// Stores that another database may have accepted any payment that this one has parked, and returns the number of new ones.
 pub(super) fn record_unknown_acceptances(database: &Connection) -> rusqlite::Result<usize> {
     let insert = "INSERT OR IGNORE INTO unknown_acceptances SELECT sequence FROM payments \
-                  WHERE parked_reason IS NOT NULL AND refund_id IS NULL AND accepted_reference IS NULL";
+                  WHERE parked_reason IS NOT NULL AND NOT is_fully_refunded AND accepted_reference IS NULL";
     database.execute(insert, [])
 }
 

@@ -4,12 +4,11 @@ mod audit_record;
 mod chain_clock;
 mod database;
 mod effects;
-mod identity;
-mod marker;
 #[cfg(test)]
 mod model;
 mod operator_keys;
 mod payment;
+mod position;
 mod ranges;
 mod recorder;
 mod records;
@@ -29,15 +28,26 @@ pub use effects::add_to_checksum;
 pub(crate) use effects::{is_acceptance_unknown, raise_revision};
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt};
+pub(crate) use payment::list_payments;
 pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund, RepeatRule};
+pub(crate) use position::Progress;
+pub(crate) use position::identity::{bind_to_file, read_creation_time};
+pub(crate) use position::marker::{MarkerRecord, read_marker_directory};
 use ranges::Range;
-pub(crate) use ranges::{read_first_complete_sequence, read_first_unprocessed_sequence, read_last_skipped_sequence};
+pub(crate) use ranges::{
+    MISSING, SKIPPED, insert_range, read_first_complete_sequence, read_first_unprocessed_sequence,
+    read_last_skipped_sequence, read_ranges,
+};
 use recorder::Recorder;
-pub(crate) use records::read_unrefunded_payments;
 pub use records::{AssetTotals, PaymentFilter, Total, prune_payment_records, read_payment_records};
-pub(crate) use refunds::{create_query_client, is_refund_of, read_next_outgoing_sequence, read_refund_gaps};
+pub(crate) use records::{read_record_page, read_refundable_payments, read_unrefunded_payments};
+pub(crate) use refunds::{
+    create_query_client, is_refund_of, read_next_outgoing_sequence, read_refund_gaps, restart_refund_search,
+    update_refunded_flag,
+};
 pub(crate) use schema::{
-    open_any_database, open_shared_database, read_lane_id, read_light_client, read_stored_client, read_version,
+    check_role, has_invoices, open_any_database, open_shared_database, read_lane_id, read_light_client,
+    read_stored_client,
 };
 use schema::{read_confirmed_client, write_confirmed_client};
 pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges};
@@ -55,7 +65,7 @@ use tilbury_client::{
 };
 
 /// Maximum number of events in one commit. An event has at most 64 payments.
-const MAX_GROUP_EVENT_COUNT: usize = 64;
+pub(crate) const MAX_GROUP_EVENT_COUNT: usize = 64;
 /// Time after which a consumer notices an invoice that another process has opened.
 const DEMAND_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -458,7 +468,7 @@ impl<H: PaymentHandler> Consumer<H> {
         stream: ReceiptStream,
         ranges: Vec<Range>,
     ) -> Option<BoxFuture<'static, Finding>> {
-        let is_cross_checked = self.subscription.is_cross_checked();
-        (!ranges.is_empty()).then(|| search_receipts(client, stream, ranges, is_cross_checked).boxed())
+        let min_gateway_count = self.subscription.get_min_gateway_count();
+        (!ranges.is_empty()).then(|| search_receipts(client, stream, ranges, min_gateway_count).boxed())
     }
 }

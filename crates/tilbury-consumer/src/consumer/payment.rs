@@ -1,6 +1,7 @@
 //! Payments, their outcomes, and the application that handles them.
 
 use rusqlite::Connection;
+use tilbury_light::VerifiedReceipts;
 use tilbury_types::{Address, Amount, BlockId, Receipt, ShortBytes, TransactionId, Transfer};
 
 /// A final, successful transfer to the consumer's lane.
@@ -8,7 +9,7 @@ use tilbury_types::{Address, Amount, BlockId, Receipt, ShortBytes, TransactionId
 pub struct Payment {
     /// The lane's incoming sequence number.
     pub sequence: u64,
-    /// The transaction's ID.
+    /// The receipt's ID, which is unique across lanes and chains.
     pub id: TransactionId,
     /// The payer.
     pub sender: Address,
@@ -25,6 +26,14 @@ impl Payment {
         let (transfer, sequence) = receipt.get_payment()?;
         Some(Self { sequence, id: receipt.id, sender: receipt.sender, transfer: transfer.clone(), block, timestamp_ms })
     }
+}
+
+/// Returns the payments in `verified`, which is from an incoming stream.
+pub(crate) fn list_payments(verified: &VerifiedReceipts) -> impl Iterator<Item = Payment> {
+    let (block, timestamp_ms) = (verified.get_block().get_id(), Some(verified.get_block().get_timestamp_ms()));
+    verified.get_receipts().iter().map(move |receipt| {
+        Payment::from_receipt(receipt, block, timestamp_ms).expect("an incoming stream yields only payments")
+    })
 }
 
 /// What a consumer did with a payment.
@@ -45,17 +54,40 @@ pub struct PaymentRecord {
     pub outcome: Outcome,
     /// The invoice for which the merchant has accepted this parked payment.
     pub accepted_reference: Option<ShortBytes>,
-    /// The proven refund of this parked payment.
-    pub refund: Option<Refund>,
+    /// The proven refunds of this parked payment, oldest first.
+    pub refunds: Vec<Refund>,
+}
+
+impl PaymentRecord {
+    pub(crate) fn new(payment: Payment, outcome: Outcome) -> Self {
+        Self { payment, outcome, accepted_reference: None, refunds: Vec::new() }
+    }
+
+    /// Returns the sum of the refunds that are proven on the chain that the consumer follows.
+    pub fn sum_refunds(&self) -> Amount {
+        sum_confirmed_refunds(&self.refunds)
+    }
+}
+
+pub(super) fn sum_confirmed_refunds(refunds: &[Refund]) -> Amount {
+    Amount(
+        refunds
+            .iter()
+            .filter(|refund| !refund.precedes_freeze)
+            .map(|refund| refund.amount.0)
+            .fold(0, u64::saturating_add),
+    )
 }
 
 /// A final transfer from the consumer's account to the sender of a payment, which names that payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Refund {
-    /// The transaction's ID.
+    /// The receipt's ID, which is unique across lanes and chains.
     pub id: TransactionId,
     /// The amount, in the payment's asset.
     pub amount: Amount,
+    /// Whether it was found before a freeze, and the continuing chain is not yet proven to have or to lack it.
+    pub precedes_freeze: bool,
 }
 
 /// A proof that the consumer has processed every payment from `first_sequence` on whose block precedes `until_ms`.
@@ -84,6 +116,8 @@ pub struct RepeatRule {
     pub first_sequence: u64,
     /// The reason with which the consumer parks such a repeat.
     pub parked_reason: &'static str,
+    /// The reason if no gateway serves some of those payments, or if those with the same reference and asset cover the amount.
+    pub uncertain_reason: &'static str,
 }
 
 /// The effect of a payment on an application's own tables.

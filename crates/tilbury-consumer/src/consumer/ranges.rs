@@ -12,8 +12,8 @@ use tilbury_client::{PositionError, StorageError};
 
 pub(super) type Range = RangeInclusive<u64>;
 
-pub(super) const MISSING: &str = "missing";
-pub(super) const SKIPPED: &str = "skipped";
+pub(crate) const MISSING: &str = "missing";
+pub(crate) const SKIPPED: &str = "skipped";
 pub(super) const PRUNED: &str = "pruned";
 
 pub(super) fn read_next_sequence(database: &Connection) -> rusqlite::Result<u64> {
@@ -39,7 +39,7 @@ pub(super) fn intersect_ranges(first: &Range, second: &Range) -> Range {
 }
 
 /// Returns the ranges with `status`, in ascending order.
-pub(super) fn read_ranges(database: &Connection, status: &str) -> rusqlite::Result<Vec<Range>> {
+pub(crate) fn read_ranges(database: &Connection, status: &str) -> rusqlite::Result<Vec<Range>> {
     let query = "SELECT first_sequence, last_sequence FROM gaps WHERE status = ? ORDER BY 1";
     database.prepare_cached(query)?.query_map([status], |row| Ok(row.get(0)?..=row.get(1)?))?.collect()
 }
@@ -75,7 +75,7 @@ pub(super) fn advance_past(database: &Connection, range: &Range) -> Result<(), S
 }
 
 /// Stores `range` with `status`, unless it is empty.
-pub(super) fn insert_range(database: &Connection, range: &Range, status: &str) -> rusqlite::Result<()> {
+pub(crate) fn insert_range(database: &Connection, range: &Range, status: &str) -> rusqlite::Result<()> {
     if !range.is_empty() {
         database.execute("INSERT INTO gaps VALUES (?, ?, ?)", params![range.start(), range.end(), status])?;
     }

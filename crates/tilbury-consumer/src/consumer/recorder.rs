@@ -11,8 +11,8 @@ use tilbury_types::{Height, Receipt, encode};
 use super::audit_record::AuditRecord;
 use super::chain_clock::{ChainClock, MIN_CLOCK_OFFSET_MS};
 use super::database::{ConsumerDatabase, Origin};
-use super::identity::mark_as_copy;
-use super::payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord};
+use super::payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, list_payments};
+use super::position::identity::mark_as_copy;
 use super::ranges::{self, MISSING, Range, SKIPPED, intersect_ranges};
 use super::refunds;
 use super::schema::check_role;
@@ -380,8 +380,9 @@ impl<H: PaymentHandler> Recorder<H> {
     fn apply_payments(&self, verified: &VerifiedReceipts, range: &Range) -> Result<Vec<PaymentRecord>, StorageError> {
         let (database, block) = (&self.database.connection, verified.get_block().get_id());
         let timestamp_ms = verified.get_block().get_timestamp_ms();
+        let skipped_ranges = ranges::read_ranges(database, SKIPPED)?;
         let apply_receipt = |(payment, receipt): (Payment, &Receipt)| {
-            let outcome = match self.find_repeat_reason(&payment)? {
+            let outcome = match self.find_repeat_reason(&payment, &skipped_ranges)? {
                 Some(reason) => Outcome::Parked(reason.into()),
                 None => self.handler.handle_payment(database, &payment)?,
             };
@@ -391,33 +392,26 @@ impl<H: PaymentHandler> Recorder<H> {
             };
             let values =
                 params![payment.sequence, block.height.0, block.hash.0, encode(receipt), parked_reason, timestamp_ms];
-            database
-                .prepare_cached("INSERT INTO payments VALUES (?, ?, ?, ?, ?, ?, NULL, NULL, NULL)")?
-                .execute(values)?;
-            Ok(PaymentRecord { payment, outcome, accepted_reference: None, refund: None })
+            database.prepare_cached("INSERT INTO payments VALUES (?, ?, ?, ?, ?, ?, NULL, FALSE)")?.execute(values)?;
+            Ok(PaymentRecord::new(payment, outcome))
         };
         add_to_checksum(database, range.end() + 1 - range.start())?;
         let receipts = list_payments(verified).zip(verified.get_receipts());
         receipts.filter(|(payment, _)| range.contains(&payment.sequence)).map(apply_receipt).collect()
     }
 
-    /// Returns the reason to park `payment`, if it repeats one of [`Self::skipped_payments`].
-    fn find_repeat_reason(&self, payment: &Payment) -> rusqlite::Result<Option<&'static str>> {
-        if !self.skipped_payments.contains_transfer(&payment.transfer) {
+    /// Returns the reason to park `payment`, if it repeats a skipped payment, or may do so.
+    fn find_repeat_reason(
+        &self,
+        payment: &Payment,
+        skipped_ranges: &[Range],
+    ) -> rusqlite::Result<Option<&'static str>> {
+        if skipped_ranges.is_empty() {
             return Ok(None);
         }
-        let database = &self.database.connection;
-        let last_skipped_sequence = ranges::read_last_skipped_sequence(database)?;
-        let rule = self.handler.find_repeat_rule(database, payment)?;
-        Ok(rule.filter(|rule| rule.first_sequence <= last_skipped_sequence).map(|rule| rule.parked_reason))
+        let rule = self.handler.find_repeat_rule(&self.database.connection, payment)?;
+        Ok(rule.and_then(|rule| self.skipped_payments.find_parked_reason(&payment.transfer, rule, skipped_ranges)))
     }
-}
-
-fn list_payments(verified: &VerifiedReceipts) -> impl Iterator<Item = Payment> {
-    let (block, timestamp_ms) = (verified.get_block().get_id(), Some(verified.get_block().get_timestamp_ms()));
-    verified.get_receipts().iter().map(move |receipt| {
-        Payment::from_receipt(receipt, block, timestamp_ms).expect("an incoming stream yields only payments")
-    })
 }
 
 /// Returns the sequence numbers of the consecutive payments in `verified`.

@@ -6,18 +6,18 @@ use std::path::Path;
 use std::time::Duration;
 
 use rusqlite::{Connection, Params, Row, params};
-use tilbury_types::{Amount, AssetId, BlockId, Hash, Height, ShortBytes, TransactionId, decode};
+use tilbury_types::{Amount, AssetId, BlockId, Hash, Height, Receipt, ShortBytes, decode};
 
-use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
+use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund, sum_confirmed_refunds};
 use super::ranges;
-use super::refunds::{RefundReceipts, fetch_refunds, is_refund_of};
-use super::schema::{open_shared_database, read_lane_id, read_listed_since_ms, read_version};
+use super::refunds::{RefundReceipts, fetch_refunds, is_refund_of, read_refunds};
+use super::schema::{open_shared_database, read_lane_id};
 use super::{add_to_checksum, commit_shared_write};
 use crate::consumer::create_query_client;
 use crate::guard::Guard;
-use crate::webhook::WebhookPosition;
+use crate::migrations::DatabaseReader;
+use crate::webhook::read_webhook_position;
 use tilbury_client::StorageError;
-use tilbury_client::database::read_amount;
 use tilbury_client::internal::try_lock_file;
 
 /// Number of records that one statement reads or deletes, so that it holds the database's lock briefly.
@@ -53,17 +53,14 @@ pub struct AssetTotals {
     pub refunded: Total,
 }
 
-fn read_record(row: &Row) -> Result<PaymentRecord, StorageError> {
+fn read_record(database: &Connection, row: &Row) -> Result<PaymentRecord, StorageError> {
     let block = BlockId { height: Height(row.get(0)?), hash: Hash(row.get(1)?) };
     let payment = Payment::from_receipt(&decode(&row.get::<_, Vec<u8>>(2)?)?, block, row.get(4)?);
     let accepted_reference = row.get::<_, Option<Vec<u8>>>(5)?.and_then(|bytes| ShortBytes::new(&bytes).ok());
-    let read_refund = |id| Ok::<_, StorageError>(Refund { id: TransactionId(id), amount: read_amount(row, 7)? });
-    Ok(PaymentRecord {
-        payment: payment.ok_or(StorageError::Corrupt("a receipt is not a payment"))?,
-        outcome: row.get::<_, Option<String>>(3)?.map_or(Outcome::Fulfilled, Outcome::Parked),
-        accepted_reference,
-        refund: row.get::<_, Option<[u8; 32]>>(6)?.map(read_refund).transpose()?,
-    })
+    let payment = payment.ok_or(StorageError::Corrupt("a receipt is not a payment"))?;
+    let outcome = row.get::<_, Option<String>>(3)?.map_or(Outcome::Fulfilled, Outcome::Parked);
+    let refunds = if outcome == Outcome::Fulfilled { Vec::new() } else { read_refunds(database, payment.sequence)? };
+    Ok(PaymentRecord { payment, outcome, accepted_reference, refunds })
 }
 
 fn query_records(
@@ -71,24 +68,31 @@ fn query_records(
     clauses: &str,
     values: impl Params,
 ) -> Result<Vec<PaymentRecord>, StorageError> {
-    let new_columns = if read_version(database)? > 1 {
-        "timestamp_ms, accepted_reference, refund_id, refund_amount"
-    } else {
-        "NULL, NULL, NULL, NULL"
-    };
-    let query = format!("SELECT height, block_hash, receipt, parked_reason, {new_columns} FROM payments {clauses}");
-    database.prepare_cached(&query)?.query_and_then(values, read_record)?.collect()
+    let query = format!(
+        "SELECT height, block_hash, receipt, parked_reason, timestamp_ms, accepted_reference FROM payments {clauses}"
+    );
+    database.prepare_cached(&query)?.query_and_then(values, |row| read_record(database, row))?.collect()
+}
+
+/// Returns the payments that were parked and are not fully refunded, in sequence order.
+pub(crate) fn read_refundable_payments(database: &Connection) -> Result<Vec<PaymentRecord>, StorageError> {
+    let clauses = "INDEXED BY refundable_payments WHERE parked_reason IS NOT NULL AND NOT is_fully_refunded";
+    let mut records = query_records(database, clauses, [])?;
+    records.sort_by_key(|record| record.payment.sequence);
+    Ok(records)
 }
 
 /// Returns the payments that were parked and have no known refund, in sequence order.
 pub(crate) fn read_unrefunded_payments(database: &Connection) -> Result<Vec<PaymentRecord>, StorageError> {
-    let clauses = match read_version(database)? {
-        1 => "WHERE parked_reason IS NOT NULL",
-        _ => "INDEXED BY unrefunded_payments WHERE parked_reason IS NOT NULL AND refund_id IS NULL",
-    };
-    let mut records = query_records(database, clauses, [])?;
-    records.sort_by_key(|record| record.payment.sequence);
-    Ok(records)
+    Ok(read_refundable_payments(database)?.into_iter().filter(|record| record.refunds.is_empty()).collect())
+}
+
+pub(crate) fn read_record_page(
+    database: &Connection,
+    first_sequence: u64,
+    max_count: u32,
+) -> Result<Vec<PaymentRecord>, StorageError> {
+    query_records(database, "WHERE sequence >= ? ORDER BY sequence LIMIT ?", params![first_sequence, max_count])
 }
 
 /// Returns at most `max_count` durable records of the application `H` at `path`, from the sequence number
@@ -101,8 +105,8 @@ pub fn read_payment_records<H: PaymentHandler>(
     first_sequence: u64,
     max_count: u32,
 ) -> Result<Vec<PaymentRecord>, StorageError> {
-    let clauses = "WHERE sequence >= ? ORDER BY sequence LIMIT ?";
-    query_records(&*open_shared_database::<H>(path)?, clauses, params![first_sequence, max_count])
+    DatabaseReader::new(open_shared_database::<H>(path)?)
+        .read_snapshot(|database| read_record_page(database, first_sequence, max_count))
 }
 
 /// Selects stored payments.
@@ -125,8 +129,10 @@ impl PaymentFilter {
         path: &Path,
         mut visit_record: impl FnMut(PaymentRecord) -> Result<(), E>,
     ) -> Result<(), E> {
+        let reader = DatabaseReader::new(open_shared_database::<H>(path)?);
         if let Some(period_ms) = &self.period_ms {
-            let listed_since_ms = read_listed_since_ms(&*open_shared_database::<H>(path)?)?;
+            let query = "SELECT listed_since_ms FROM consumer";
+            let listed_since_ms = reader.read_snapshot(|database| database.query_row(query, [], |row| row.get(0)))?;
             if period_ms.start < listed_since_ms {
                 return Err(StorageError::UnlistedPeriod { listed_since_ms }.into());
             }
@@ -138,7 +144,7 @@ impl PaymentFilter {
         };
         let mut next_sequence = self.first_sequence;
         loop {
-            let records = read_payment_records::<H>(path, next_sequence, PAGE_LENGTH)?;
+            let records = reader.read_snapshot(|database| read_record_page(database, next_sequence, PAGE_LENGTH))?;
             let Some(last_record) = records.last() else { return Ok(()) };
             next_sequence = last_record.payment.sequence + 1;
             records.into_iter().filter(is_selected).try_for_each(&mut visit_record)?;
@@ -157,12 +163,12 @@ impl PaymentFilter {
         let (mut min_height, mut refunds) = (None, RefundReceipts::new());
         let stored_totals = self.sum_records::<H>(path, |payment| {
             min_height.get_or_insert(payment.block.height);
-            None
+            Vec::new()
         })?;
         let Some(min_height) = min_height else { return Ok((stored_totals, None)) };
-        let (client, (_, address, _)) = {
-            let database = open_shared_database::<H>(path)?;
-            (create_query_client(&database)?, read_lane_id(&database)?)
+        let (client, address) = {
+            let reader = DatabaseReader::new(open_shared_database::<H>(path)?);
+            (reader.read_snapshot(create_query_client)?, reader.read_snapshot(read_lane_id)?.address)
         };
         let Some(mut client) = client else {
             return Ok((stored_totals, Some(format!("the database names no gateway until the {} starts", H::ROLE))));
@@ -172,11 +178,15 @@ impl PaymentFilter {
             Ok(false) => Some("the gateways prove no new block, or lack outgoing receipts of the account".into()),
             Err(error) => Some(error.to_string()),
         };
-        let find_refund = |payment: &Payment| {
-            let receipts = refunds.get(&payment.id)?.iter().filter(|receipt| is_refund_of(receipt, payment));
-            Some(receipts.min_by_key(|receipt| receipt.outgoing_sequence)?.get_payment()?.0.amount)
+        let find_refunds = |payment: &Payment| {
+            let receipts =
+                refunds.get(&payment.id).into_iter().flatten().filter(|receipt| is_refund_of(receipt, payment));
+            let to_refund = |receipt: &Receipt| {
+                Some(Refund { id: receipt.id, amount: receipt.get_payment()?.0.amount, precedes_freeze: false })
+            };
+            receipts.filter_map(to_refund).collect()
         };
-        Ok((self.sum_records::<H>(path, find_refund)?, failure_cause))
+        Ok((self.sum_records::<H>(path, find_refunds)?, failure_cause))
     }
 
     /// As [`Self::fetch_totals`] without a request, so it counts only the stored refunds, which are of parked payments.
@@ -187,25 +197,29 @@ impl PaymentFilter {
         &self,
         path: &Path,
     ) -> Result<BTreeMap<AssetId, AssetTotals>, StorageError> {
-        self.sum_records::<H>(path, |_| None)
+        self.sum_records::<H>(path, |_| Vec::new())
     }
 
-    /// `find_refund` returns the refunded amount of a payment that has no stored refund.
+    /// `find_refunds` returns the refunds of a payment that gateways have proven, which can include stored ones.
     fn sum_records<H: PaymentHandler>(
         &self,
         path: &Path,
-        mut find_refund: impl FnMut(&Payment) -> Option<Amount>,
+        mut find_refunds: impl FnMut(&Payment) -> Vec<Refund>,
     ) -> Result<BTreeMap<AssetId, AssetTotals>, StorageError> {
         let mut all_totals = BTreeMap::<_, AssetTotals>::new();
         self.visit_records::<H, StorageError>(
             path,
-            |PaymentRecord { payment, outcome, accepted_reference, refund }| {
+            |PaymentRecord { payment, outcome, accepted_reference, mut refunds }| {
                 let totals = all_totals.entry(payment.transfer.asset).or_default();
                 let is_fulfilled = outcome == Outcome::Fulfilled || accepted_reference.is_some();
                 (if is_fulfilled { &mut totals.fulfilled } else { &mut totals.parked })
                     .add_amount(payment.transfer.amount)?;
-                let refunded_amount = refund.map(|refund| refund.amount).or_else(|| find_refund(&payment));
-                refunded_amount.map_or(Ok(()), |amount| totals.refunded.add_amount(amount))
+                let fetched_refunds = find_refunds(&payment);
+                refunds.retain(|stored| fetched_refunds.iter().all(|fetched| fetched.id != stored.id));
+                match sum_confirmed_refunds(&[refunds, fetched_refunds].concat()) {
+                    Amount(0) => Ok(()),
+                    amount => totals.refunded.add_amount(amount),
+                }
             },
         )?;
         Ok(all_totals)
@@ -224,9 +238,8 @@ pub fn prune_payment_records<H: PaymentHandler>(path: &Path, before_ms: u64) -> 
     while let Some(first_sequence) = next_sequence {
         let end_sequence = first_sequence + u64::from(PAGE_LENGTH);
         let row_count = commit_shared_write(&database, path, None, |transaction| {
-            let undelivered_sequence = WebhookPosition::locate(transaction, path)?
-                .read_sequence(transaction)?
-                .filter(|_| Guard::UndeliveredRecord.is_enabled());
+            let undelivered_sequence =
+                read_webhook_position(transaction)?.filter(|_| Guard::UndeliveredRecord.is_enabled());
             prune_page(
                 transaction,
                 first_sequence..end_sequence.min(undelivered_sequence.unwrap_or(u64::MAX)),
@@ -253,14 +266,19 @@ pub fn prune_payment_records<H: PaymentHandler>(path: &Path, before_ms: u64) -> 
 fn prune_page(database: &Connection, sequences: Range<u64>, before_ms: u64) -> Result<usize, StorageError> {
     // A record without a time precedes `listed_since_ms`.
     let delete = "DELETE FROM payments WHERE coalesce(timestamp_ms, (SELECT listed_since_ms - 1 FROM consumer)) < ? \
-                  AND (parked_reason IS NULL OR refund_id IS NOT NULL OR accepted_reference IS NOT NULL) \
+                  AND (parked_reason IS NULL OR accepted_reference IS NOT NULL \
+                      OR EXISTS (SELECT 1 FROM refunds WHERE payment_sequence = sequence AND NOT precedes_freeze)) \
                   AND sequence >= ? AND sequence < ? RETURNING sequence, timestamp_ms, accepted_reference IS NOT NULL";
     let mut statement = database.prepare(delete)?;
     let rows = statement.query_map([before_ms, sequences.start, sequences.end], |row| row.try_into())?;
     let mut rows: Vec<(u64, Option<u64>, bool)> = rows.collect::<Result<_, _>>()?;
     rows.sort_unstable();
     for run in rows.chunk_by(|earlier, later| earlier.0 + 1 == later.0) {
-        ranges::insert_pruned(database, &(run[0].0..=run[run.len() - 1].0))?;
+        let (first, last) = (run[0].0, run[run.len() - 1].0);
+        ranges::insert_pruned(database, &(first..=last))?;
+        database
+            .prepare_cached("DELETE FROM refunds WHERE payment_sequence BETWEEN ? AND ?")?
+            .execute([first, last])?;
     }
     add_to_checksum(database, rows.iter().map(|row| 1 + u64::from(row.2)).sum::<u64>().wrapping_neg())?;
     let listed_since_ms = rows.iter().filter_map(|row| row.1).max().map_or(0, |time_ms| time_ms + 1);

@@ -4,6 +4,9 @@
 //! `last_height`. A receipt leaves its gap only when it is verified, when the operator skips it, or when it cannot refund
 //! anything. A payment in a gap of the lane can turn out to be parked, so meanwhile all unmatched refunds are kept.
 //!
+//! A payment can have several refunds, so the search ends only when they add up to its amount. After a freeze, each stored
+//! refund has `precedes_freeze` until the search has found it again, or has examined every receipt that can be it.
+//!
 //! The consumer downloads nothing for a payment that it has fulfilled. [`fetch_refunds`] finds those refunds on demand.
 
 use std::collections::HashMap;
@@ -14,11 +17,13 @@ use tilbury_api::ReceiptStream;
 use tilbury_light::{VerifiedAccount, VerifiedReceipts};
 use tilbury_types::{Address, Height, Receipt, Reference, TransactionId, decode, encode};
 
+use super::payment::{Refund, sum_confirmed_refunds};
 use super::ranges::{self, MISSING, Range};
-use super::records::read_unrefunded_payments;
-use super::schema::{read_light_client, read_version};
+use super::records::read_refundable_payments;
+use super::schema::read_light_client;
 use crate::Payment;
 use crate::guard::Guard;
+use tilbury_client::database::read_amount;
 use tilbury_client::{ClientError, GatewayPool, QueryClient, ReceiptsResult, StorageError, SubscriptionConfig};
 
 /// Number of outgoing receipts by which [`fetch_refunds`] steps back.
@@ -58,13 +63,30 @@ pub(super) fn record_outgoing_counter(database: &Connection, account: &VerifiedA
         insert_refund_gap(database, &(next_sequence..=last_sequence), last_height)?;
         database.execute("UPDATE consumer SET next_outgoing_sequence = ?", [last_sequence + 1])?;
     }
+    delete_abandoned_refunds(database)?;
     if ranges::read_ranges(database, MISSING)?.is_empty() || !Guard::RefundBesideGap.is_enabled() {
-        let delete = "DELETE FROM refund_gaps WHERE NOT EXISTS (SELECT 1 FROM payments INDEXED BY unrefunded_payments \
-                      WHERE parked_reason IS NOT NULL AND refund_id IS NULL AND height <= last_height)";
+        let delete = "DELETE FROM refund_gaps WHERE NOT EXISTS (SELECT 1 FROM payments INDEXED BY refundable_payments \
+                      WHERE parked_reason IS NOT NULL AND NOT is_fully_refunded AND height <= last_height)";
         database.prepare_cached(delete)?.execute([])?;
         database.prepare_cached("DELETE FROM unmatched_refunds WHERE TRUE")?.execute([])?;
     }
     Ok(())
+}
+
+/// Deletes the refunds from before a freeze that no unexamined receipt can be. An audit must have followed that freeze.
+fn delete_abandoned_refunds(database: &Connection) -> rusqlite::Result<()> {
+    let delete = "DELETE FROM refunds WHERE precedes_freeze AND NOT EXISTS \
+                  (SELECT 1 FROM payments, refund_gaps WHERE sequence = payment_sequence AND height <= last_height)";
+    database.prepare_cached(delete)?.execute([]).map(drop)
+}
+
+/// Makes the next audit count every outgoing receipt as unexamined.
+pub(crate) fn restart_refund_search(database: &Connection) -> rusqlite::Result<()> {
+    database.execute_batch(
+        "UPDATE consumer SET next_outgoing_sequence = 1, audit_block_time_ms = 0, audit_local_time_ms = 0;
+        DELETE FROM refund_gaps;
+        DELETE FROM unmatched_refunds;",
+    )
 }
 
 /// Removes `range` from the refund gaps.
@@ -92,7 +114,8 @@ pub(super) fn record_outgoing_page(database: &Connection, page: &[VerifiedReceip
             database.prepare_cached(insert)?.execute(params![receipt.outgoing_sequence, encode(receipt)])?;
         }
     }
-    match_refunds(database)
+    match_refunds(database)?;
+    Ok(delete_abandoned_refunds(database)?)
 }
 
 pub(crate) fn is_refund_of(receipt: &Receipt, payment: &Payment) -> bool {
@@ -107,20 +130,37 @@ pub(crate) fn read_next_outgoing_sequence(database: &Connection) -> rusqlite::Re
     database.prepare_cached("SELECT next_outgoing_sequence FROM consumer")?.query_row([], |row| row.get(0))
 }
 
+/// Returns the stored refunds of the payment `sequence`, oldest first.
+pub(super) fn read_refunds(database: &Connection, sequence: u64) -> rusqlite::Result<Vec<Refund>> {
+    let query = "SELECT id, amount, precedes_freeze FROM refunds WHERE payment_sequence = ? ORDER BY outgoing_sequence";
+    let read_refund = |row: &rusqlite::Row| {
+        Ok(Refund { id: TransactionId(row.get(0)?), amount: read_amount(row, 1)?, precedes_freeze: row.get(2)? })
+    };
+    database.prepare_cached(query)?.query_map([sequence], read_refund)?.collect()
+}
+
+/// Stores and returns whether the refunds of `payment` add up to its amount.
+pub(crate) fn update_refunded_flag(database: &Connection, payment: &Payment) -> rusqlite::Result<bool> {
+    let is_fully_refunded =
+        sum_confirmed_refunds(&read_refunds(database, payment.sequence)?) >= payment.transfer.amount;
+    let update = "UPDATE payments SET is_fully_refunded = ? WHERE sequence = ?";
+    database.execute(update, params![is_fully_refunded, payment.sequence]).map(|_| is_fully_refunded)
+}
+
 /// Moves each unmatched refund of a parked payment to that payment's record.
 pub(super) fn match_refunds(database: &Connection) -> Result<(), StorageError> {
-    let records = read_unrefunded_payments(database)?.into_iter();
-    let mut parked_payments: HashMap<_, _> = records.map(|record| (record.payment.id, record.payment)).collect();
+    let records = read_refundable_payments(database)?.into_iter();
+    let parked_payments: HashMap<_, _> = records.map(|record| (record.payment.id, record.payment)).collect();
     let mut statement = database.prepare_cached("SELECT receipt FROM unmatched_refunds ORDER BY outgoing_sequence")?;
     for bytes in statement.query_map([], |row| row.get(0))?.collect::<Result<Vec<Vec<u8>>, _>>()? {
         let receipt: Receipt = decode(&bytes)?;
         if let Some((refund, _)) = receipt.get_payment()
             && let Reference::Refund(id) = refund.reference
-            && parked_payments.get(&id).is_some_and(|payment| is_refund_of(&receipt, payment))
-            && let Some(payment) = parked_payments.remove(&id)
+            && let Some(payment) = parked_payments.get(&id).filter(|payment| is_refund_of(&receipt, payment))
         {
-            let update = "UPDATE payments SET refund_id = ?, refund_amount = ? WHERE sequence = ?";
-            database.execute(update, params![receipt.id.0, refund.amount.to_string(), payment.sequence])?;
+            let values = params![payment.sequence, receipt.id.0, receipt.outgoing_sequence, refund.amount.to_string()];
+            database.execute("INSERT OR REPLACE INTO refunds VALUES (?, ?, ?, ?, FALSE)", values)?;
+            update_refunded_flag(database, payment)?;
             database
                 .execute("DELETE FROM unmatched_refunds WHERE outgoing_sequence = ?", [receipt.outgoing_sequence])?;
         }
@@ -128,18 +168,15 @@ pub(super) fn match_refunds(database: &Connection) -> Result<(), StorageError> {
     Ok(())
 }
 
-/// Returns whether a payment of a block after `since_ms` is parked, and neither accepted nor refunded.
+/// Returns whether a payment of a block after `since_ms` is parked, and neither accepted nor fully refunded.
 pub(super) fn has_recent_parked_payment(database: &Connection, since_ms: u64) -> rusqlite::Result<bool> {
-    let query = "SELECT 1 FROM payments WHERE parked_reason IS NOT NULL AND refund_id IS NULL AND timestamp_ms > ? \
+    let query = "SELECT 1 FROM payments WHERE parked_reason IS NOT NULL AND NOT is_fully_refunded AND timestamp_ms > ? \
                  AND accepted_reference IS NULL";
     database.prepare_cached(query)?.exists([since_ms])
 }
 
 /// Returns a client with the trusted state and the latest gateways of a consumer's `database`, if that names any.
 pub(crate) fn create_query_client(database: &Connection) -> Result<Option<QueryClient>, StorageError> {
-    if read_version(database)? < 3 {
-        return Ok(None);
-    }
     let urls: String = database.query_row("SELECT gateway_urls FROM consumer", [], |row| row.get(0))?;
     let Ok(pool) = GatewayPool::new(urls.lines()) else { return Ok(None) };
     // The local clock can be wrong, so the caller decides what is stale.

@@ -26,13 +26,13 @@ pub(super) struct Finding {
     pub(super) page: Result<Vec<VerifiedReceipts>, ClientError>,
 }
 
-/// Finds the first page of `stream` within `ranges` that any gateway has, or an empty one. If it `is_cross_checked`, a
-/// gateway that contradicts one of its blocks freezes the client.
+/// Finds the first page of `stream` within `ranges` that any gateway has, or an empty one. With a `min_gateway_count`,
+/// that many gateways must prove each of its blocks, and one that contradicts a block freezes the client.
 pub(super) async fn search_receipts(
     mut client: QueryClient,
     stream: ReceiptStream,
     ranges: Vec<Range>,
-    is_cross_checked: bool,
+    min_gateway_count: Option<usize>,
 ) -> Finding {
     let (last_sequence, mut page) = (ranges.last().map_or(0, |range| *range.end()), Ok(Vec::new()));
     'ranges: for range in ranges {
@@ -53,16 +53,23 @@ pub(super) async fn search_receipts(
             break 'ranges;
         }
     }
-    if is_cross_checked && let Ok(blocks) = &page {
-        page = cross_check_page(&mut client, blocks).await.and(page);
+    if let Some(min_gateway_count) = min_gateway_count
+        && let Ok(blocks) = &page
+    {
+        page = cross_check_page(&mut client, blocks, min_gateway_count).await.and(page);
     }
     Finding { client, stream, last_sequence, page }
 }
 
-async fn cross_check_page(client: &mut QueryClient, page: &[VerifiedReceipts]) -> Result<(), ClientError> {
+async fn cross_check_page(
+    client: &mut QueryClient,
+    page: &[VerifiedReceipts],
+    min_gateway_count: usize,
+) -> Result<(), ClientError> {
     for blocks in page.chunks(MAX_CROSS_CHECK_COUNT) {
         let claims = blocks.iter().map(|verified| client.get_light_client().create_claim(verified.get_block()));
-        let comparisons: Vec<_> = claims.map(|claim| client.clone_without_store().confirm_claim(claim, None)).collect();
+        let comparisons: Vec<_> =
+            claims.map(|claim| client.clone_without_store().confirm_claim(claim, None, min_gateway_count)).collect();
         join_all(comparisons).await.iter().try_for_each(|copy| client.adopt_light_client(copy))?;
     }
     Ok(())

@@ -7,11 +7,12 @@ use rusqlite::Connection;
 use tilbury_files::FileLock;
 use tilbury_light::LightClient;
 
-use super::identity::{is_copy, record_identity};
-use super::marker::Markers;
 use super::operator_keys::{find_replaced_key, record_replaced_key};
+use super::position::identity::{record_identity, record_successors};
+use super::position::marker::MarkerFiles;
 use super::recovery::record_recovery;
-use super::schema::{FORMAT, complete_version_3, read_light_client, read_version, write_light_client};
+use super::schema::{read_light_client, write_light_client};
+use crate::migrations::{FORMAT, has_old_format, is_unbound_copy, upgrade_database};
 use tilbury_client::database::{Database, begin_write};
 use tilbury_client::internal::try_lock_file;
 use tilbury_client::{StateStore, StorageError};
@@ -43,20 +44,21 @@ fn commit_write<T>(
     checks_other_databases: bool,
     write: impl FnOnce(&Connection) -> Result<T, StorageError>,
 ) -> Result<T, StorageError> {
-    if read_version(database)? < FORMAT.migrations.len() {
+    if has_old_format(database)? {
         let _lock = try_lock_file(path)?;
-        database.migrate_file(path, &FORMAT, |_| Ok(()))?;
+        upgrade_database(database, path)?;
     }
     let transaction = begin_write(database)?;
     let update = "UPDATE consumer SET marker_directory = ? WHERE marker_directory IS NULL";
     transaction.execute(update, [default_marker_directory.map(|directory| directory.as_os_str().as_bytes())])?;
-    let markers = Markers::locate(&transaction, path)?;
-    markers.check_database(&transaction)?;
+    let markers = MarkerFiles::locate_files(&transaction, path)?;
+    let evidence = markers.collect_evidence(&transaction)?;
+    evidence.check_own_markers()?;
     if checks_other_databases {
         let first_sequence =
             transaction.query_row("SELECT pending_first_sequence FROM consumer", [], |row| row.get(0))?;
-        markers.check_other_databases(&transaction, first_sequence, true)?;
-        markers.compare_other_databases(&transaction)?;
+        evidence.check_other_paths(first_sequence, evidence.stored.revision)?;
+        record_successors(&transaction, &evidence)?;
     }
     record_identity(&transaction, path)?;
     let result = write(&transaction)?;
@@ -89,14 +91,13 @@ impl StateStore for ConsumerState {
         let stored_client = self.load_light_client()?;
         let is_recovered = light_client.get_conflict().is_none() && stored_client.get_conflict().is_some();
         let replaced_key = find_replaced_key(&stored_client, light_client);
-        // With a newer header, a copy in format 1 would look like its original.
-        if is_recovered || replaced_key.is_some() || is_copy(&self.database, &self.path)? {
-            self.database.migrate_file(&self.path, &FORMAT, |_| Ok(()))?;
+        // With a newer header, a copy without a file identity would look like its original.
+        if is_recovered || replaced_key.is_some() || is_unbound_copy(&self.database, &self.path)? {
+            upgrade_database(&self.database, &self.path)?;
             let transaction = begin_write(&self.database)?;
-            complete_version_3(&transaction)?;
             record_identity(&transaction, &self.path)?;
             if is_recovered {
-                record_recovery(&transaction, light_client)?;
+                record_recovery(&transaction)?;
             }
             replaced_key.map_or(Ok(()), |key| record_replaced_key(&transaction, key))?;
             transaction.commit()?;

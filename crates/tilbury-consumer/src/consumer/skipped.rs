@@ -1,11 +1,12 @@
 //! The payments that another database has processed. Their effects are lost, so their receipts show which later payments
 //! would repeat one.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use tilbury_api::ReceiptStream;
-use tilbury_types::{Transfer, encode};
+use tilbury_types::{Amount, Transfer, encode};
 
+use super::payment::RepeatRule;
 use super::ranges::Range;
 use tilbury_client::{ClientError, QueryClient, ReceiptsResult};
 
@@ -14,7 +15,14 @@ use tilbury_client::{ClientError, QueryClient, ReceiptsResult};
 pub(super) struct SkippedPayments {
     /// For each requested range, the parts that were not served, and that a gateway which failed may retain.
     unexamined_parts: HashMap<Range, Vec<Range>>,
-    encoded_transfers: HashSet<Vec<u8>>,
+    /// The amounts of the fetched payments, by [`encode_terms`].
+    amounts: HashMap<Vec<u8>, Vec<Amount>>,
+    /// The first and last number of each fetched page.
+    fetched_ranges: BTreeSet<(u64, u64)>,
+}
+
+fn encode_terms(transfer: &Transfer) -> Vec<u8> {
+    encode(&(transfer.asset, &transfer.reference))
 }
 
 impl SkippedPayments {
@@ -22,8 +30,26 @@ impl SkippedPayments {
         self.unexamined_parts.get(range).is_some_and(Vec::is_empty)
     }
 
-    pub(super) fn contains_transfer(&self, transfer: &Transfer) -> bool {
-        !self.encoded_transfers.is_empty() && self.encoded_transfers.contains(&encode(transfer))
+    /// Applies `rule` to `transfer`, which follows the payments in `skipped_ranges`.
+    pub(super) fn find_parked_reason(
+        &self,
+        transfer: &Transfer,
+        rule: RepeatRule,
+        skipped_ranges: &[Range],
+    ) -> Option<&'static str> {
+        let mut ranges = skipped_ranges.iter().filter(|range| *range.end() >= rule.first_sequence).peekable();
+        ranges.peek()?;
+        let amounts = self.amounts.get(&encode_terms(transfer)).map_or(&[][..], Vec::as_slice);
+        if amounts.contains(&transfer.amount) {
+            return Some(rule.parked_reason);
+        }
+        let is_covered = amounts.iter().map(|amount| amount.0).fold(0, u64::saturating_add) >= transfer.amount.0;
+        (is_covered || !ranges.all(|range| self.is_fetched(range))).then_some(rule.uncertain_reason)
+    }
+
+    fn is_fetched(&self, range: &Range) -> bool {
+        let pass_page = |next: u64, (first, last): &(u64, u64)| if *first <= next { next.max(last + 1) } else { next };
+        self.fetched_ranges.iter().fold(*range.start(), pass_page) > *range.end()
     }
 
     /// Adds the unexamined payments of `stream` in `range` that any gateway serves.
@@ -46,11 +72,13 @@ impl SkippedPayments {
                         next_sequence = first_retained_sequence;
                     }
                     Ok(ReceiptsResult::Page(page)) if !page.is_empty() => {
+                        let first_sequence = next_sequence;
                         let receipts = page.iter().flat_map(|block| block.get_receipts());
                         for (transfer, sequence) in receipts.filter_map(|receipt| receipt.get_payment()) {
-                            self.encoded_transfers.insert(encode(transfer));
+                            self.amounts.entry(encode_terms(transfer)).or_default().push(transfer.amount);
                             next_sequence = sequence + 1;
                         }
+                        self.fetched_ranges.insert((first_sequence, next_sequence - 1));
                     }
                     Ok(ReceiptsResult::Page(_)) | Err(ClientError::Unavailable(_)) => {
                         unexamined_parts.push(next_sequence..=last_sequence);

@@ -4,8 +4,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rusqlite::Connection;
+use rusqlite::types::Type;
 use tilbury_api::ReceiptStream;
-use tilbury_types::{Address, Height, Reference};
+use tilbury_types::{Address, Height, Receipt, Reference, decode};
 
 use super::invoices::Invoice;
 use crate::Payment;
@@ -48,6 +49,23 @@ pub(super) fn select_payments(
     Ok(payments)
 }
 
+/// Returns whether parked payments that name `invoice` cover its price, and another database may have accepted them.
+pub(super) fn is_possibly_settled(database: &Connection, invoice: &Invoice) -> rusqlite::Result<bool> {
+    let query =
+        "SELECT receipt FROM unknown_acceptances JOIN payments USING (sequence) WHERE accepted_reference IS NULL";
+    let (mut statement, mut parked_amount) = (database.prepare_cached(query)?, 0_u64);
+    for bytes in statement.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
+        let receipt: Receipt =
+            decode(&bytes?).map_err(|error| rusqlite::Error::FromSqlConversionFailure(0, Type::Blob, error.into()))?;
+        if let Some((transfer, _)) = receipt.get_payment()
+            && (transfer.asset, &transfer.reference) == (invoice.asset, &Reference::Invoice(invoice.reference.clone()))
+        {
+            parked_amount = parked_amount.saturating_add(transfer.amount.0);
+        }
+    }
+    Ok(parked_amount >= invoice.amount.0)
+}
+
 /// Checks that the terminal knows every refund of `payment` up to [`MAX_AUDIT_AGE_MS`] ago.
 pub(super) fn check_unrefunded(database: &Connection, payment: &Payment) -> Result<(), StorageError> {
     let (sequence, gaps) = (payment.sequence, read_refund_gaps(database, payment.block.height)?);
@@ -80,7 +98,7 @@ impl RefundSearch {
         let Some(client) = create_query_client(database)? else { return Ok(None) };
         Ok(Some(Self {
             client,
-            address: read_lane_id(database)?.1,
+            address: read_lane_id(database)?.address,
             gaps: read_refund_gaps(database, height)?,
             next_sequence: read_next_outgoing_sequence(database)?,
         }))

@@ -10,15 +10,13 @@ use tokio::time::Instant;
 
 use super::Terminal;
 use super::acceptance::{MAX_AUDIT_AGE_MS, RefundSearch, check_unrefunded, select_payments};
-use super::invoices::{
-    Invoice, Phase, StoredInvoice, describe_reference, insert_invoice, read_invoice, read_unmigrated_invoice, set_phase,
-};
+use super::invoices::{Invoice, Phase, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
 use crate::consumer::{
     AuditRecord, ConsumerState, add_to_checksum, commit_shared_write, open_shared_database, raise_revision,
     read_first_complete_sequence, read_first_unprocessed_sequence, read_light_client, read_unrefunded_payments,
 };
+use crate::migrations::DatabaseReader;
 use crate::{Payment, PaymentRecord};
-use tilbury_client::database::Database;
 use tilbury_client::internal::try_lock_file;
 use tilbury_client::{InvoiceError, PaymentRequest, StateStore, StorageError, get_unix_time_ms};
 
@@ -86,7 +84,7 @@ pub fn generate_reference() -> ShortBytes {
 
 /// Opens, follows and ends the invoices of a [`Terminal`], which can be running in this process or in another.
 pub struct Checkout {
-    database: Database,
+    reader: DatabaseReader,
     path: PathBuf,
     marker_directory: Option<PathBuf>,
 }
@@ -98,7 +96,7 @@ impl Checkout {
     /// Returns [`StorageError`] if `path` is not a writable database of a terminal.
     pub fn open(path: &Path) -> Result<Self, StorageError> {
         let path = path.canonicalize().map_err(StorageError::from_io(path))?;
-        Ok(Self { database: open_shared_database::<Terminal>(&path)?, path, marker_directory: None })
+        Ok(Self { reader: DatabaseReader::new(open_shared_database::<Terminal>(&path)?), path, marker_directory: None })
     }
 
     /// Sets the absolute directory of [`crate::ConsumerDatabase::open_with_marker_directory`], for a database that does not
@@ -109,7 +107,7 @@ impl Checkout {
     }
 
     fn commit_write<T>(&self, write: impl FnOnce(&Connection) -> Result<T, StorageError>) -> Result<T, StorageError> {
-        commit_shared_write(&self.database, &self.path, self.marker_directory.as_deref(), write)
+        commit_shared_write(&self.reader.stored, &self.path, self.marker_directory.as_deref(), write)
     }
 
     /// Opens `invoice` for a new sale, and returns the request that pays it. With a `validity`, it expires that long
@@ -139,7 +137,7 @@ impl Checkout {
     /// # Errors
     /// Returns [`StorageError`] if it does not exist.
     pub fn read_invoice(&self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
-        read_state(&*self.database.unchecked_transaction()?, reference)
+        self.reader.read_snapshot(|database| read_state(database, reference))
     }
 
     /// As [`Self::read_invoice`], but gives a terminal that was idle the time to audit an invoice that has just been opened.
@@ -147,7 +145,7 @@ impl Checkout {
     /// # Errors
     /// As [`Self::read_invoice`].
     pub async fn wait_for_first_audit(&mut self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
-        let opening_time_ms = find_invoice(&self.database, reference)?.opening_time_ms;
+        let opening_time_ms = self.reader.read_snapshot(|database| find_invoice(database, reference))?.opening_time_ms;
         let is_overdue = || get_unix_time_ms().abs_diff(opening_time_ms) > FIRST_AUDIT_TIMEOUT_MS;
         self.wait_until(reference, |state| state.status != InvoiceStatus::Unknown || is_overdue()).await
     }
@@ -168,7 +166,7 @@ impl Checkout {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
             // A terminal that hangs within a commit keeps the database locked.
-            match self.database.run_without_waiting(|| self.read_invoice(reference)) {
+            match self.reader.stored.run_without_waiting(|| self.read_invoice(reference)) {
                 Err(StorageError::Busy) if state.status.is_outcome() => {}
                 Err(StorageError::Busy) if read_time.elapsed() <= Duration::from_millis(MAX_AUDIT_AGE_MS) => {}
                 Err(StorageError::Busy) => state.status = InvoiceStatus::Unknown,
@@ -248,11 +246,12 @@ impl Checkout {
             Ok((payments, AuditRecord::request_later_audit(transaction)?))
         })?;
         let sequences: Vec<_> = payments.iter().map(|payment| payment.sequence).collect();
-        let slot_duration = Duration::from_millis(read_light_client(&self.database)?.get_parameters().slot_duration_ms);
+        let slot_duration =
+            Duration::from_millis(read_light_client(&self.reader.stored)?.get_parameters().slot_duration_ms);
         let (timeout, is_stopped) = (REFUND_AUDIT_TIMEOUT + 4 * slot_duration, try_lock_file(&self.path).is_ok());
         let mut search = None;
         if is_stopped || is_blocking {
-            search = RefundSearch::create(&*self.database.unchecked_transaction()?, payments[0].block.height)?;
+            search = RefundSearch::create(&*self.reader.stored.unchecked_transaction()?, payments[0].block.height)?;
         }
         if let Some(mut search) = search {
             let result = search.check_unrefunded(&payments, chain_time_ms, timeout).await;
@@ -264,7 +263,7 @@ impl Checkout {
         }
         let (deadline, mut error) = (Instant::now() + timeout, InvoiceError::NoCurrentAudit(sequences[0]));
         while !is_stopped && Instant::now() < deadline {
-            if AuditRecord::read(&self.database)?.block_time_ms >= chain_time_ms {
+            if AuditRecord::read(&self.reader.stored)?.block_time_ms >= chain_time_ms {
                 match self.commit_acceptance(reference, &sequences, check_unrefunded) {
                     Err(StorageError::Invoice(gap_error @ InvoiceError::RefundGap { .. })) => error = gap_error,
                     result => return result,
@@ -283,7 +282,7 @@ impl Checkout {
         match ConsumerState::open(&self.path) {
             Err(StorageError::Locked(_)) => {}
             result => {
-                let (store, mut stored_client) = (result?, read_light_client(&self.database)?);
+                let (store, mut stored_client) = (result?, read_light_client(&self.reader.stored)?);
                 if stored_client.cross_check(copy).is_err() {
                     store.save_light_client(&stored_client)?;
                 }
@@ -324,8 +323,7 @@ fn find_payable_invoice(database: &Connection, reference: &ShortBytes) -> Result
 }
 
 fn find_invoice(database: &Connection, reference: &ShortBytes) -> Result<StoredInvoice, StorageError> {
-    Ok(read_unmigrated_invoice(database, reference)?
-        .ok_or_else(|| InvoiceError::NotFound(describe_reference(reference)))?)
+    Ok(read_invoice(database, reference)?.ok_or_else(|| InvoiceError::NotFound(describe_reference(reference)))?)
 }
 
 fn check_open(stored: &StoredInvoice) -> Result<(), InvoiceError> {

@@ -3,7 +3,7 @@
 use rusqlite::{Connection, OptionalExtension, params};
 use tilbury_types::{Amount, AssetId, ShortBytes};
 
-use crate::consumer::{add_to_checksum, read_version};
+use crate::consumer::add_to_checksum;
 use tilbury_client::database::read_amount;
 use tilbury_client::{StorageError, get_unix_time_ms};
 
@@ -63,27 +63,6 @@ pub(super) fn describe_reference(reference: &ShortBytes) -> String {
 pub(super) fn read_invoice(database: &Connection, reference: &ShortBytes) -> rusqlite::Result<Option<StoredInvoice>> {
     let query = "SELECT asset, amount, paid_by_sequence, status, expiry_ms, first_sequence, opening_time_ms \
                  FROM invoices WHERE reference = ?";
-    query_invoice(database, query, reference)
-}
-
-/// As [`read_invoice`], in a database of any format.
-pub(super) fn read_unmigrated_invoice(
-    database: &Connection,
-    reference: &ShortBytes,
-) -> rusqlite::Result<Option<StoredInvoice>> {
-    let query = "SELECT asset, amount, paid_by_sequence, 'open', NULL, 0, 0 FROM invoices WHERE reference = ?";
-    if read_version(database)? == 1 {
-        query_invoice(database, query, reference)
-    } else {
-        read_invoice(database, reference)
-    }
-}
-
-fn query_invoice(
-    database: &Connection,
-    query: &str,
-    reference: &ShortBytes,
-) -> rusqlite::Result<Option<StoredInvoice>> {
     let invoice = database.prepare_cached(query)?.query_row([reference.as_slice()], |row| {
         let invoice =
             Invoice { reference: reference.clone(), asset: AssetId(row.get(0)?), amount: read_amount(row, 1)? };
@@ -105,17 +84,17 @@ fn query_invoice(
 }
 
 /// Stores `invoice`, unless its reference is stored with the same price. Its status is unknown while a payment from
-/// `first_sequence` on is missing or skipped.
+/// `first_sequence` on is missing or skipped. Returns whether it is new.
 pub(super) fn insert_invoice(
     database: &Connection,
     invoice: &Invoice,
     expiry_ms: Option<u64>,
     first_sequence: u64,
-) -> Result<(), StorageError> {
+) -> Result<bool, StorageError> {
     let Invoice { reference, asset, amount } = invoice;
     match read_invoice(database, reference)? {
-        Some(stored) if stored.invoice == *invoice => {}
-        Some(_) => return Err(StorageError::InvoiceConflict(describe_reference(reference))),
+        Some(stored) if stored.invoice == *invoice => Ok(false),
+        Some(_) => Err(StorageError::InvoiceConflict(describe_reference(reference))),
         None => {
             let insert = "INSERT INTO invoices VALUES (?, ?, ?, NULL, 'open', ?, ?, ?)";
             let values = params![
@@ -127,9 +106,9 @@ pub(super) fn insert_invoice(
                 get_unix_time_ms()
             ];
             database.prepare_cached(insert)?.execute(values)?;
+            Ok(true)
         }
     }
-    Ok(())
 }
 
 /// Ends the open invoice `reference`.

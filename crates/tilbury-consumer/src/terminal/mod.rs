@@ -23,6 +23,7 @@ use crate::guard::Guard;
 use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, RepeatRule};
 use tilbury_client::StorageError;
 
+const POSSIBLY_PAID_REASON: &str = "invoice_possibly_paid";
 const ALREADY_PAID_REASON: &str = "invoice_already_paid";
 
 /// The [`PaymentHandler`] of a merchant terminal. A release is the payment's record with [`Outcome::Fulfilled`].
@@ -41,15 +42,38 @@ impl Terminal {
     /// # Errors
     /// Returns [`StorageError`], and stores nothing, if a reference is already stored with another price.
     pub fn add_invoices(path: &Path, invoices: &[Invoice]) -> Result<(), StorageError> {
+        Self::import_list(path, invoices, false)
+    }
+
+    /// As [`Self::add_invoices`], with the caller's statement that no skipped payment has settled any of `invoices`.
+    ///
+    /// # Errors
+    /// As [`Self::add_invoices`].
+    pub fn add_unpaid_invoices(path: &Path, invoices: &[Invoice]) -> Result<(), StorageError> {
+        Self::import_list(path, invoices, true)
+    }
+
+    fn import_list(path: &Path, invoices: &[Invoice], is_unpaid: bool) -> Result<(), StorageError> {
         commit_repeatable_write(&open_shared_database::<Self>(path)?, path, |transaction| {
             let skipped_sequence = read_last_skipped_sequence(transaction)?;
-            let mut query =
-                transaction.prepare("SELECT 1 FROM invoices WHERE first_sequence = ? AND expiry_ms IS NULL")?;
-            let previous_sequence = match skipped_sequence > 0 && !query.exists([skipped_sequence])? {
-                true => skipped_sequence,
-                false => read_first_unprocessed_sequence(transaction)?.saturating_sub(1).max(1),
-            };
-            invoices.iter().try_for_each(|invoice| insert_invoice(transaction, invoice, None, previous_sequence))
+            let query = "SELECT listed_skip_sequence != ? FROM consumer";
+            let is_first_list = transaction.query_row(query, [skipped_sequence], |row| row.get(0))?;
+            let previous_sequence = read_first_unprocessed_sequence(transaction)? - 1;
+            let first_sequence = if is_first_list { skipped_sequence } else { previous_sequence }.max(1);
+            let update = "UPDATE invoices SET first_sequence = max(first_sequence, ? + 1) WHERE reference = ? AND first_sequence > 0";
+            let mut has_new_invoice = false;
+            for invoice in invoices {
+                has_new_invoice |= insert_invoice(transaction, invoice, None, first_sequence)?;
+                if is_unpaid {
+                    transaction
+                        .prepare_cached(update)?
+                        .execute(params![skipped_sequence, invoice.reference.as_slice()])?;
+                }
+            }
+            if has_new_invoice {
+                transaction.execute("UPDATE consumer SET listed_skip_sequence = ?", [skipped_sequence])?;
+            }
+            Ok(())
         })
     }
 
@@ -82,6 +106,9 @@ impl PaymentHandler for Terminal {
             _ if is_late && Guard::LatePayment.is_enabled() => park_payment("invoice_expired"),
             _ if stored.invoice.asset != payment.transfer.asset => park_payment("wrong_asset"),
             _ if stored.invoice.amount != payment.transfer.amount => park_payment("wrong_amount"),
+            _ if stored.first_sequence == 0 && acceptance::is_possibly_settled(database, &stored.invoice)? => {
+                park_payment(POSSIBLY_PAID_REASON)
+            }
             _ => invoices::set_phase(database, reference, Phase::Paid(payment.sequence)).map(|()| Outcome::Fulfilled),
         }
     }
@@ -92,7 +119,11 @@ impl PaymentHandler for Terminal {
         };
         Ok(read_invoice(database, reference)?
             .filter(|it| it.phase == Phase::Open && (it.invoice.asset, it.invoice.amount) == (*asset, *amount))
-            .map(|stored| RepeatRule { first_sequence: stored.first_sequence, parked_reason: ALREADY_PAID_REASON }))
+            .map(|stored| RepeatRule {
+                first_sequence: stored.first_sequence,
+                parked_reason: ALREADY_PAID_REASON,
+                uncertain_reason: POSSIBLY_PAID_REASON,
+            }))
     }
 
     fn handle_audit(&self, database: &Connection, completeness: Completeness) -> rusqlite::Result<()> {

@@ -1,24 +1,27 @@
 //! Delivers a consumer's durable records to an HTTP endpoint: in order, at least once, and signed as in Standard Webhooks.
 //!
-//! The database is the queue. A file beside it holds the next sequence number, and is written after the deliveries. So a
-//! crash or the loss of that file repeats deliveries, which the receiver recognizes by their IDs.
+//! The database is the queue. Its table `webhook` has the next sequence number, which is written after the deliveries. So a
+//! crash or a restore repeats deliveries, which the receiver recognizes by their IDs.
+//!
+//! An ID is that of the payment's receipt. All its 32 bytes are needed: an idempotency key can be used again after its deadline,
+//! and only the deadline then differs. The payments below `numeric_id_end_sequence` keep the IDs of an earlier release.
 
-mod id_offset;
-mod position;
-
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use backon::{BackoffBuilder, ExponentialBuilder};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
-pub(crate) use position::WebhookPosition;
 use reqwest::{Client, Url, header};
-use sha2::{Digest, Sha256};
+use rusqlite::Connection;
+use sha2::Sha256;
+use tilbury_client::database::Database;
+use tilbury_client::internal::try_lock_file;
 
-use crate::consumer::open_any_database;
-use crate::{PaymentHandler, PaymentRecord, read_gaps, read_payment_records};
+use crate::consumer::{MISSING, check_role, open_any_database, read_ranges, read_record_page};
+use crate::migrations::{has_old_format, upgrade_database};
+use crate::{Payment, PaymentHandler, PaymentRecord};
 use tilbury_client::{StorageError, create_http_client_builder, get_unix_time_ms};
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -38,10 +41,7 @@ pub enum WebhookError {
     /// The secret is invalid.
     #[error("the webhook's secret must be at least {MIN_SECRET_SIZE} bytes in Base64, optionally after whsec_")]
     Secret,
-    /// The file of the position is unreadable or malformed.
-    #[error("cannot read a sequence number from {}; without that file, every payment is delivered again", .0.display())]
-    Position(PathBuf),
-    /// The database or the position failed.
+    /// The database failed.
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
@@ -51,77 +51,105 @@ pub struct Webhook {
     client: Client,
     url: Url,
     signer: Hmac<Sha256>,
-    database_path: PathBuf,
-    position: WebhookPosition,
+    database: Database,
     next_sequence: u64,
-    id_offset: u64,
+    /// The value of `next_sequence` in `database`.
+    stored_sequence: Option<u64>,
+    numeric_id_end_sequence: u64,
+    numeric_id_offset: u64,
+}
+
+/// Returns the first payment of `database` that may not have been delivered, or `None` if it has no webhook.
+pub(crate) fn read_webhook_position(database: &Connection) -> rusqlite::Result<Option<u64>> {
+    database.query_row("SELECT next_sequence FROM webhook", [], |row| row.get(0))
+}
+
+/// Stores the position, so that an orderly stop repeats at most the request that was in flight.
+impl Drop for Webhook {
+    fn drop(&mut self) {
+        if let Err(error) = self.store_position() {
+            tracing::warn!(%error, "the webhook's latest deliveries will be repeated");
+        }
+    }
 }
 
 impl Webhook {
     /// Creates the webhook of the consumer whose existing database is `database_path`.
     ///
     /// # Errors
-    /// Returns [`WebhookError`] if `url`, `secret` or the stored position is invalid.
+    /// Returns [`WebhookError`] if `url` or `secret` is invalid, or the database is not writable.
     pub fn open(database_path: &Path, url: &str, secret: &str) -> Result<Self, WebhookError> {
         let url =
             Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or(WebhookError::Url)?;
         let key = BASE64_STANDARD.decode(secret.trim().trim_start_matches("whsec_")).ok();
         let key = key.filter(|key| key.len() >= MIN_SECRET_SIZE).ok_or(WebhookError::Secret)?;
         let database = open_any_database(database_path)?;
-        let position = WebhookPosition::locate(&database, database_path)?;
-        let next_sequence = match position.read_sequence(&database) {
-            Err(StorageError::Io { .. }) => return Err(WebhookError::Position(position.path)),
-            result => result?.unwrap_or(1),
-        };
+        if has_old_format(&database).map_err(StorageError::from)? {
+            let _lock = try_lock_file(database_path)?;
+            upgrade_database(&database, database_path)?;
+        }
+        let query = "SELECT next_sequence, numeric_id_end_sequence, numeric_id_offset FROM webhook";
+        let (stored_sequence, numeric_id_end_sequence, numeric_id_offset): (Option<u64>, _, _) =
+            database.query_row(query, [], |row| row.try_into()).map_err(StorageError::from)?;
         let signer = Hmac::<Sha256>::new_from_slice(&key).expect("HMAC takes a key of any size");
-        // The hash of a long key is equivalent to that key in HMAC, so the secret's digest is a tag.
-        let digests = [Sha256::digest(url.as_str()), signer.clone().finalize().into_bytes()].map(hex::encode);
-        let id_offset = id_offset::assign_id_offset(&database, database_path, digests.into())?;
-        // From now on, pruning waits for the deliveries.
-        position.write_sequence(next_sequence)?;
         // A redirect would turn the request into a GET, whose success says nothing about the payment.
         let builder = create_http_client_builder(&url);
-        Ok(Self {
+        let mut webhook = Self {
             client: builder.timeout(RESPONSE_TIMEOUT).build().expect("a preconfigured backend loads no resources"),
             url,
             signer,
-            database_path: database_path.into(),
-            position,
-            next_sequence,
-            id_offset,
-        })
+            database,
+            next_sequence: stored_sequence.unwrap_or(1),
+            stored_sequence,
+            numeric_id_end_sequence,
+            numeric_id_offset,
+        };
+        // From now on, pruning waits for the deliveries.
+        webhook.store_position()?;
+        Ok(webhook)
     }
 
-    /// Records that the consumer whose database is `database_path` starts without a webhook. A later one then knows that
-    /// its payments have no IDs yet, and avoids those of another chain.
+    /// Deletes the position in the database `database_path`, whose consumer must be stopped. Pruning then waits for no
+    /// delivery, and the next webhook starts with the oldest stored payment.
     ///
     /// # Errors
-    /// Returns [`StorageError`] if the database or a record of IDs is inaccessible.
-    pub fn record_disabled_start(database_path: &Path) -> Result<(), StorageError> {
-        id_offset::assign_id_offset(&*open_any_database(database_path)?, database_path, [].into()).map(drop)
+    /// Returns [`StorageError`] if the database is in use or not writable.
+    pub fn reset_position(database_path: &Path) -> Result<(), StorageError> {
+        let (database, _lock) = (open_any_database(database_path)?, try_lock_file(database_path)?);
+        upgrade_database(&database, database_path)?;
+        Ok(database.execute_batch("UPDATE webhook SET next_sequence = NULL")?)
+    }
+
+    fn store_position(&mut self) -> Result<(), StorageError> {
+        if self.stored_sequence != Some(self.next_sequence) {
+            self.database.execute("UPDATE webhook SET next_sequence = ?", [self.next_sequence])?;
+            self.stored_sequence = Some(self.next_sequence);
+        }
+        Ok(())
     }
 
     /// Returns the next records with consecutive sequence numbers. Records after an open gap wait for it.
     fn read_page<H: PaymentHandler>(&self) -> Result<Vec<PaymentRecord>, StorageError> {
-        let read_records = |max_count| read_payment_records::<H>(&self.database_path, self.next_sequence, max_count);
-        let Some(first) = read_records(1)?.pop() else { return Ok(Vec::new()) };
-        if read_gaps(&self.database_path)?.iter().any(|gap| *gap.start() < first.payment.sequence) {
-            return Ok(Vec::new());
-        }
-        // A gap that has closed since the first read has added lower records.
-        let records = read_records(PAGE_LENGTH)?;
-        let sequences = records.first().map_or(0, |record| record.payment.sequence)..;
-        Ok(records
-            .into_iter()
-            .zip(sequences)
-            .map_while(|(it, sequence)| (it.payment.sequence == sequence).then_some(it))
-            // A payment is delivered with its first outcome, however late or often.
-            .map(|record| PaymentRecord { accepted_reference: None, refund: None, ..record })
-            .collect())
+        let transaction = self.database.unchecked_transaction()?;
+        check_role::<H>(&transaction)?;
+        let records = read_record_page(&transaction, self.next_sequence, PAGE_LENGTH)?;
+        let gap_sequence = read_ranges(&transaction, MISSING)?.first().map_or(u64::MAX, |gap| *gap.start());
+        let sequences = records.first().map_or(0, |record| record.payment.sequence)..gap_sequence;
+        let records =
+            records.into_iter().zip(sequences).take_while(|(record, sequence)| record.payment.sequence == *sequence);
+        // A payment is delivered with its first outcome, however late or often.
+        Ok(records.map(|(record, _)| PaymentRecord::new(record.payment, record.outcome)).collect())
     }
 
-    async fn send_body(&self, sequence: u64, body: &str) -> Result<(), String> {
-        let (id, timestamp_s) = (self.id_offset + sequence, get_unix_time_ms() / 1000);
+    fn format_id(&self, payment: &Payment) -> String {
+        match payment.sequence < self.numeric_id_end_sequence {
+            true => (self.numeric_id_offset + payment.sequence).to_string(),
+            false => payment.id.to_string(),
+        }
+    }
+
+    async fn send_body(&mut self, id: &str, body: &str) -> Result<(), String> {
+        let timestamp_s = get_unix_time_ms() / 1000;
         let tag = self.signer.clone().chain_update(format!("{id}.{timestamp_s}.{body}")).finalize().into_bytes();
         let request = (self.client.post(self.url.clone()).header(header::CONTENT_TYPE, "application/json"))
             .header("webhook-id", id)
@@ -136,7 +164,7 @@ impl Webhook {
     /// each until the endpoint answers with a 2xx status, and passes each failure to `report_warning`.
     ///
     /// # Errors
-    /// Returns [`WebhookError::Storage`] if the database is unreadable or the position is not writable.
+    /// Returns [`WebhookError::Storage`] if the database fails.
     pub async fn deliver_records<H: PaymentHandler>(
         &mut self,
         format_body: impl Fn(&PaymentRecord) -> String,
@@ -164,13 +192,15 @@ impl Webhook {
                 ));
             }
             for record in records {
-                let (sequence, body) = (record.payment.sequence, prepare_body(record).await);
+                let (sequence, id, body) =
+                    (record.payment.sequence, self.format_id(&record.payment), prepare_body(record).await);
                 let mut delays = ExponentialBuilder::new()
                     .with_min_delay(MIN_RETRY_DELAY)
                     .with_max_delay(MAX_RETRY_DELAY)
                     .without_max_times()
                     .build();
-                while let Err(cause) = self.send_body(sequence, &body).await {
+                while let Err(cause) = self.send_body(&id, &body).await {
+                    self.store_position()?;
                     report_warning(format!(
                         "the webhook has not accepted payment #{sequence}, which is sent again: {cause}"
                     ));
@@ -178,7 +208,7 @@ impl Webhook {
                 }
                 self.next_sequence = sequence + 1;
             }
-            self.position.write_sequence(self.next_sequence)?;
+            self.store_position()?;
         }
     }
 }

@@ -1,8 +1,10 @@
 mod acceptance;
 mod forks;
 mod links;
+mod migrations;
 mod recovery;
 mod restores;
+mod sinks;
 mod skipped_payments;
 mod webhook;
 
@@ -39,6 +41,7 @@ pub(crate) fn open_consumer<H: PaymentHandler>(
     let database = ConsumerDatabase::open_or_create::<H>(path, &build_setup(chain)).unwrap();
     let config = SubscriptionConfig {
         is_cross_checked: true,
+        min_gateway_count: Some(1),
         max_staleness: tilbury_test_support::TEST_TIMEOUT,
         ..Default::default()
     };
@@ -218,7 +221,7 @@ fn database_belongs_to_one_process_role_account_and_lane() {
     Connection::open(&path).unwrap().pragma_update(None, "user_version", 99).unwrap();
     assert_eq!(
         get_message(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup)),
-        "stored format version is 99, expected 1 to 3"
+        "stored format version is 99, expected 1 to 4"
     );
 }
 

@@ -1,17 +1,17 @@
-//! The arguments, the main loop and the output that `terminal` and `bridge` share.
+//! The arguments and the main loop that `terminal` and `bridge` share.
 
+use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use serde_json::json;
 use tilbury_api::FinalityMode;
-use tilbury_client::{EventKind, QueryClient, QueryConfig, SubscriptionConfig};
+use tilbury_client::{EventKind, GatewayPool, QueryClient, QueryConfig, SubscriptionConfig};
 use tilbury_consumer::{
-    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, PaymentHandler, open_state_store, read_light_client,
+    Consumer, ConsumerDatabase, ConsumerSetup, PaymentHandler, open_state_store, read_light_client,
 };
-use tilbury_light::{LightClient, Settings, VerifiedAccount};
+use tilbury_light::{LightClient, Settings};
 use tilbury_types::{Address, AssetId, Genesis, Lane};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -22,24 +22,28 @@ use super::client_arguments::{
     parse_operator,
 };
 use super::consumer_assets::ConsumerAssets;
+use super::consumer_events::EventPrinter;
 use super::record_view::print_gap;
 use super::trust_arguments::find_state_directory;
 use super::webhook::{WebhookArguments, deliver_records};
 use crate::output::Output;
+
+/// Time for which a process that has received a stop signal still waits for the lock of its database.
+const EXIT_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(super) struct ConsumerArguments {
     #[command(flatten)]
     pub(super) genesis: GenesisArguments,
     #[command(flatten)]
-    gateways: GatewayArguments,
+    pub(super) gateways: GatewayArguments,
     /// The SQLite database with the trusted state, the lane's counter and every outcome. The first run creates it.
     #[arg(long, value_name = "FILE")]
     pub(super) state: PathBuf,
     /// The account that receives the payments.
     #[arg(long)]
     pub(super) address: Address,
-    /// The account's lane. Each lane must have one consumer.
+    /// The account's lane. Each lane must have one consumer, or one sink.
     #[arg(long, default_value = "0", value_parser = create_lane_parser())]
     pub(super) lane: Lane,
     /// The certificates that count as proof of finality.
@@ -49,32 +53,35 @@ pub(super) struct ConsumerArguments {
     /// answer delays each payment by up to 10 s.
     #[arg(long)]
     cross_check: bool,
+    /// Cross-check, and act on a block only once N gateways have proven it. The default of a cross-check is a majority.
+    #[arg(long, value_name = "N")]
+    min_gateways: Option<NonZeroUsize>,
     /// The address of the key whose checkpoint files start the state on an old chain, and recover it. The first run pins
     /// it, and a later run replaces it for good. The default is the genesis document's authority.
     #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
-    operator: Option<Address>,
+    pub(super) operator: Option<Address>,
     /// States that exactly the payments below N have been processed. A database that is new, or a copy, needs it if the
     /// lane has older payments. Pass it once, and keep it out of restart scripts.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 62))]
-    first_sequence: Option<u64>,
+    pub(super) first_sequence: Option<u64>,
     /// Give up the gap that starts at payment N, after you have settled its payments by other means.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 62))]
-    skip_gap: Vec<u64>,
+    pub(super) skip_gap: Vec<u64>,
     /// State that the account's outgoing transactions up to number N, which no gateway retains, refund no parked payment.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 62))]
     skip_refund_gaps: Option<u64>,
     /// Process no payment after this sequence number, and exit once all up to it are processed.
     #[arg(long, value_name = "N")]
-    until_sequence: Option<u64>,
+    pub(super) until_sequence: Option<u64>,
     /// Exit once the lane's counter in a current final block proves that no payment is missing. Fail if a gap remains.
     #[arg(long)]
-    until_current: bool,
+    pub(super) until_current: bool,
     #[command(flatten)]
     webhook: WebhookArguments,
 }
 
 impl ConsumerArguments {
-    fn create_initial_client(&self, genesis: &Genesis) -> anyhow::Result<LightClient> {
+    pub(super) fn create_initial_client(&self, genesis: &Genesis) -> anyhow::Result<LightClient> {
         let pinned_key = read_light_client(&self.state).ok().and_then(|client| client.get_settings().operator_key);
         let operator_key = pinned_key.or(self.operator).or(Some(genesis.authority));
         Ok(LightClient::from_genesis(genesis)?.with_settings(Settings { operator_key, ..Settings::default() }))
@@ -125,39 +132,65 @@ impl ConsumerArguments {
         Ok(database)
     }
 
+    /// Returns the settings of the subscription, which compares several gateways without a flag if it `compares_by_default`.
+    pub(super) fn build_config(&self, compares_by_default: bool) -> anyhow::Result<SubscriptionConfig> {
+        let (gateway_count, min_gateway_count) =
+            (self.gateways.create_pool()?.get_gateways().len(), self.min_gateways.map(usize::from));
+        ensure!(!self.cross_check || gateway_count > 1, "--cross-check needs a second --gateway");
+        ensure!(
+            min_gateway_count <= Some(gateway_count),
+            "--min-gateways exceeds the number of gateways, {gateway_count}"
+        );
+        let is_cross_checked = compares_by_default || self.cross_check || min_gateway_count.is_some();
+        Ok(SubscriptionConfig {
+            is_cross_checked,
+            min_gateway_count,
+            ..SubscriptionConfig::for_consumer(self.finality)
+        })
+    }
+
     /// Processes payments, and prints each outcome after it is durable.
     pub(super) fn run_consumer<H: PaymentHandler>(
         &self,
         genesis: &Genesis,
         database: ConsumerDatabase,
         handler: H,
+        config: SubscriptionConfig,
         output: Output,
     ) -> anyhow::Result<()> {
         let pool = self.gateways.create_pool()?;
-        ensure!(!self.cross_check || pool.get_gateways().len() > 1, "--cross-check needs a second --gateway");
-        let config = SubscriptionConfig {
-            is_cross_checked: self.cross_check,
-            ..SubscriptionConfig::for_consumer(self.finality)
-        };
-        let mut webhook = self.webhook.open_webhook(&self.state)?;
+        let mut consumer = Consumer::new(database, handler, pool.clone(), config)?;
+        self.until_sequence.map_or(Ok(()), |last_sequence| consumer.set_last_sequence(last_sequence))?;
+        consumer.set_always_expecting(self.until_current || self.until_sequence.is_some());
+        self.run_event_loop::<H>(genesis, &pool, output, async move |printer| {
+            self.process_events(consumer, printer, output).await
+        })
+    }
+
+    /// Runs `process_events` beside the webhook, until it ends or a signal arrives. It must own the lock of `--state`.
+    pub(super) fn run_event_loop<H: PaymentHandler>(
+        &self,
+        genesis: &Genesis,
+        pool: &GatewayPool,
+        output: Output,
+        process_events: impl AsyncFnOnce(EventPrinter<'_>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        // A restart would not end the wait for a suspended process that locks the database.
+        tilbury_files::set_lock_timeout(Duration::MAX);
         let result = crate::output::run_with_warning_queue(|| {
+            let mut webhook = self.webhook.open_webhook(&self.state)?;
             let assets = ConsumerAssets {
                 list: AssetList::load(genesis, self.genesis.assets.as_deref())?.into(),
                 genesis,
-                pool: &pool,
+                pool,
                 database_path: &self.state,
                 output,
                 request_lock: Default::default(),
             };
-            let mut consumer = Consumer::new(database, handler, pool.clone(), config)?;
-            self.until_sequence.map_or(Ok(()), |last_sequence| consumer.set_last_sequence(last_sequence))?;
-            consumer.set_always_expecting(self.until_current || self.until_sequence.is_some());
-            // A commit does not yield, so a signal ends the process between two commits, and after their output.
+            let signal_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_io().build()?;
+            let stop_signal = watch_signals(&signal_runtime)?;
+            // A commit of SQLite does not yield, so a signal ends the process between two commits, and after their output.
             create_runtime()?.block_on(async {
-                let signals = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
-                // The handler of SIGHUP ignores it, as that of a node does.
-                let [mut interrupt, mut terminate, _hangup] =
-                    signals.map(|signal| signal.expect("the signal can be caught"));
                 let (change_sender, mut changes) = watch::channel(AssetId(0));
                 let fetch_assets = assets.fetch_needed_assets(changes.clone());
                 // A change that the consumer announces before it ends is still received.
@@ -169,16 +202,14 @@ impl ConsumerArguments {
                         }
                     }
                 };
-                let run_events = self.process_events(consumer, &assets, change_sender, output);
+                let run_events = process_events(EventPrinter::new(H::ROLE, self.lane, &assets, change_sender));
                 let run_assets = async {
                     fetch_assets.await;
                     Ok(())
                 };
-                let run_all = async { tokio::try_join!(run_events, run_webhook, run_assets) };
                 tokio::select! {
-                    result = run_all => return result.map(drop),
-                    _ = interrupt.recv() => {}
-                    _ = terminate.recv() => {}
+                    result = async { tokio::try_join!(run_events, run_webhook, run_assets) } => return result.map(drop),
+                    _ = stop_signal => {}
                 }
                 ensure!(!self.until_current && self.until_sequence.is_none(), "stopped by a signal");
                 Ok(())
@@ -200,63 +231,21 @@ impl ConsumerArguments {
         Ok(create_runtime()?.block_on(client.collect_evidence())?)
     }
 
-    /// Announces through `change_sender` that the database may have changed, and the highest asset of its payments so far.
     async fn process_events<H: PaymentHandler>(
         &self,
         mut consumer: Consumer<H>,
-        assets: &ConsumerAssets<'_>,
-        change_sender: watch::Sender<AssetId>,
+        mut printer: EventPrinter<'_>,
         output: Output,
     ) -> anyhow::Result<()> {
-        let (mut is_current, mut is_stalled, mut reported_lanes) = (false, false, Vec::new());
         consumer.read_gaps()?.iter().try_for_each(|gap| print_gap(gap, output))?;
         while !self.has_reached_sequence(&consumer)? {
             let (event, records) =
                 consumer.process_event().await.map_err(|error| explain_error(error, Some(&self.state)))?;
-            // No outcome waits for the list of assets, so the first payment in an unknown asset is printed in base units.
-            for record in &records {
-                let view = assets.create_view(H::ROLE, record);
-                output.print_result(&view, &view)?;
+            printer.print_event(&event, &records, consumer.get_subscription().get_next_sequence())?;
+            if let EventKind::Incomplete(gaps) = &event.kind {
+                self.check_exit_is_possible(gaps)?;
             }
-            change_sender.send_modify(|asset| {
-                *asset = records.iter().map(|it| it.payment.transfer.asset).fold(*asset, Ord::max)
-            });
-            if let Some(account) = event.kind.get_audit().filter(|_| H::ROLE == Bridge::ROLE) {
-                self.report_other_lanes(account, &mut reported_lanes, output)?;
-            }
-            let gateway = assets.pool.get_gateway(event.gateway_index).to_string();
-            let next_sequence = consumer.get_subscription().get_next_sequence();
-            match event.kind {
-                EventKind::Subscribed => output.print_result(
-                    &json!({ "event": "subscribed", "gateway": gateway, "next_sequence": next_sequence }),
-                    format_args!("subscribed at {gateway}; the next payment is #{next_sequence}"),
-                )?,
-                EventKind::Disconnected(error) => {
-                    (is_current, is_stalled) = (false, false);
-                    let line = json!({ "event": "disconnected", "gateway": gateway, "reason": error.to_string() });
-                    output.print_result(&line, format_args!("disconnected from {gateway}: {error}"))?;
-                }
-                EventKind::Stalled(error, _) if !is_stalled => {
-                    (is_current, is_stalled) = (false, true);
-                    let line = json!({ "event": "stalled", "gateway": gateway, "reason": error.to_string() });
-                    output.print_result(&line, format_args!("stalled at {gateway}: {error}"))?;
-                }
-                EventKind::Gap(gap) => {
-                    is_current = false;
-                    print_gap(&gap, output)?;
-                }
-                EventKind::Incomplete(gaps) => self.check_exit_is_possible(&gaps)?,
-                EventKind::Audited(account) if !is_current => {
-                    (is_current, is_stalled) = (true, false);
-                    let (height, lane) = (account.get_block().get_height(), self.lane);
-                    output.print_result(
-                        &json!({ "event": "current", "height": height, "next_sequence": next_sequence }),
-                        format_args!("current: no payment to lane {lane} before height {height} is missing"),
-                    )?;
-                }
-                _ => {}
-            }
-            if self.until_current && is_current && !consumer.is_searching() {
+            if self.until_current && printer.is_current() && !consumer.is_searching() {
                 break;
             }
         }
@@ -280,23 +269,19 @@ impl ConsumerArguments {
             None => Ok(()),
         }
     }
+}
 
-    /// Reports each other lane whose counter in `account` differs from that in `reported_lanes`. Payers choose the lane,
-    /// and nobody pays those payments out unless that lane has a bridge too.
-    fn report_other_lanes(
-        &self,
-        account: &VerifiedAccount,
-        reported_lanes: &mut Vec<(Lane, u64)>,
-        output: Output,
-    ) -> anyhow::Result<()> {
-        let lanes = account.get_record().map(|record| record.incoming_sequences.clone()).unwrap_or_default();
-        for (lane, count) in lanes.iter().filter(|entry| entry.0 != self.lane && !reported_lanes.contains(entry)) {
-            output.print_result(
-                &json!({ "event": "unwatched_lane", "lane": lane, "payment_count": count }),
-                format_args!("lane {lane} has {count} payments, which this bridge does not pay out"),
-            )?;
+/// Returns a task of `runtime` that ends at SIGINT or SIGTERM. Its own thread lets it interrupt a wait for a lock.
+fn watch_signals(runtime: &tokio::runtime::Runtime) -> std::io::Result<tokio::task::JoinHandle<()>> {
+    let _context = runtime.enter();
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // The handler of SIGHUP stays installed, and ignores it, as that of a node does.
+    drop(signal(SignalKind::hangup())?);
+    Ok(runtime.spawn(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
         }
-        *reported_lanes = lanes;
-        Ok(())
-    }
+        tilbury_files::set_lock_timeout(EXIT_LOCK_TIMEOUT);
+    }))
 }

@@ -13,6 +13,7 @@ mod bridge;
 mod client_arguments;
 mod consumer;
 mod consumer_assets;
+mod consumer_events;
 #[cfg(feature = "test-tools")]
 mod demo;
 #[cfg(feature = "test-tools")]

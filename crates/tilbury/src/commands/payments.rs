@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use serde_json::json;
 use tilbury_api::AmountView;
 use tilbury_consumer::{
-    AssetTotals, Bridge, PaymentFilter, PaymentHandler, Terminal, Total, prune_payment_records, read_consumer_role,
-    read_gaps, read_pruned_ranges, read_skipped_ranges,
+    AssetTotals, Bridge, PaymentFilter, PaymentHandler, Terminal, Total, Webhook, prune_payment_records,
+    read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges,
 };
 use tilbury_types::{AssetId, AssetRecord};
 
@@ -42,13 +42,20 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
     #[arg(conflicts_with_all = ["from_sequence", "since", "until", "totals", "partner_balances"])]
     prune_before: Option<u64>,
+    /// Delete the webhook's position instead, while the consumer is stopped. Pruning then waits for no delivery, and the next
+    /// --webhook starts with the oldest stored payment.
+    #[arg(long, conflicts_with_all = ["from_sequence", "since", "until", "totals", "partner_balances", "prune_before"])]
+    reset_webhook: bool,
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let (genesis, assets) = arguments.genesis.read_chain()?;
     check_chain(&arguments.state, &genesis)?;
     let assets = assets.records;
-    if arguments.partner_balances {
+    if arguments.reset_webhook {
+        Webhook::reset_position(&arguments.state)?;
+        output.print_result(&json!({ "event": "webhook_reset" }), "the webhook's position is deleted")
+    } else if arguments.partner_balances {
         print_balances(&arguments.state, &assets, output)
     } else if read_consumer_role(&arguments.state)? == Bridge::ROLE {
         print_records::<Bridge>(&arguments, &assets, output)

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use serde::Serialize;
 use serde_json::json;
 use tilbury_api::{AmountView, ReferenceView};
-use tilbury_consumer::{Outcome, PaymentHandler, PaymentRecord, Terminal};
+use tilbury_consumer::{Outcome, PaymentHandler, PaymentRecord, Refund, Terminal};
 use tilbury_types::{Address, AssetRecord, Hash, Height, TransactionId};
 
 use super::time_arguments::format_time;
@@ -42,11 +42,24 @@ pub(super) struct RecordView<'a> {
     refund_id: Option<TransactionId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     refund_amount: Option<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    refunds: Vec<RefundView>,
+}
+
+#[derive(Serialize)]
+struct RefundView {
+    id: TransactionId,
+    amount: String,
+    precedes_freeze: bool,
 }
 
 impl<'a> RecordView<'a> {
     pub(super) fn new(role: &str, assets: &[AssetRecord], record: &'a PaymentRecord) -> Self {
-        let PaymentRecord { payment, outcome, accepted_reference, refund } = record;
+        let PaymentRecord { payment, outcome, accepted_reference, refunds } = record;
+        let format_amount = |amount| AmountView::new(assets, payment.transfer.asset, amount).value;
+        let first_refund = refunds.iter().find(|refund| !refund.precedes_freeze);
+        let create_view =
+            |&Refund { id, amount, precedes_freeze }| RefundView { id, amount: format_amount(amount), precedes_freeze };
         let (event, reason) = match outcome {
             Outcome::Fulfilled if role == Terminal::ROLE => ("released", None),
             Outcome::Fulfilled => ("paid", None),
@@ -68,8 +81,9 @@ impl<'a> RecordView<'a> {
             time: payment.timestamp_ms.map(format_time),
             reason,
             accepted_for: accepted_reference.as_ref().map(|bytes| String::from_utf8_lossy(bytes.as_slice()).into()),
-            refund_id: refund.map(|refund| refund.id),
-            refund_amount: refund.map(|refund| AmountView::new(assets, payment.transfer.asset, refund.amount).value),
+            refund_id: first_refund.map(|refund| refund.id),
+            refund_amount: first_refund.map(|_| format_amount(record.sum_refunds())),
+            refunds: refunds.iter().map(create_view).collect(),
         }
     }
 }
@@ -85,6 +99,9 @@ impl fmt::Display for RecordView<'_> {
         }
         self.reason.map_or(Ok(()), |reason| write!(formatter, " ({reason}), transaction {}", self.id))?;
         self.accepted_for.iter().try_for_each(|reference| write!(formatter, ", accepted for {reference:?}"))?;
-        self.refund_amount.iter().try_for_each(|amount| write!(formatter, ", refunded {amount} {asset}"))
+        self.refund_amount.iter().try_for_each(|amount| write!(formatter, ", refunded {amount} {asset}"))?;
+        let mut unconfirmed_refunds = self.refunds.iter().filter(|refund| refund.precedes_freeze);
+        unconfirmed_refunds
+            .try_for_each(|refund| write!(formatter, ", possibly refunded {} {asset} before a fork", refund.amount))
     }
 }

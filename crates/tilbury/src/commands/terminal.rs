@@ -22,6 +22,9 @@ pub(crate) struct Arguments {
     /// A CSV file in the format of `transfer --file`. Each row for this address and lane is an invoice.
     #[arg(id = "file", long = "invoices", value_name = "FILE")]
     invoices: Option<PathBuf>,
+    /// States that no payment below --first-sequence has paid a row of --invoices. Pass it once, if no gateway retains them.
+    #[arg(long, requires = "file")]
+    invoices_unpaid: bool,
     #[command(flatten)]
     layout: FileArguments,
     /// Release goods for a payment that names no stored invoice, too. This is for load tests.
@@ -30,8 +33,9 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let Arguments { consumer, invoices, layout, accept_any_invoice } = arguments;
+    let Arguments { consumer, invoices, invoices_unpaid, layout, accept_any_invoice } = arguments;
     let (genesis, mut assets) = consumer.genesis.read_chain()?;
+    let config = consumer.build_config(false)?;
     if invoices.is_some() {
         // A cell that names an unknown asset would leave the prices in the default one.
         consumer.refresh_assets(&genesis, &mut assets, output)?;
@@ -39,9 +43,10 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let invoices = invoices.map(|path| read_invoices(&path, &assets, &consumer, &layout, output)).transpose()?;
     let database = consumer.open_database::<Terminal>(&genesis, output)?;
     if let Some(invoices) = invoices {
-        Terminal::add_invoices(&consumer.state, &invoices)?;
+        let add_invoices = if invoices_unpaid { Terminal::add_unpaid_invoices } else { Terminal::add_invoices };
+        add_invoices(&consumer.state, &invoices)?;
     }
-    consumer.run_consumer(&genesis, database, Terminal { accepts_any_invoice: accept_any_invoice }, output)
+    consumer.run_consumer(&genesis, database, Terminal { accepts_any_invoice: accept_any_invoice }, config, output)
 }
 
 fn read_invoices(

@@ -23,7 +23,6 @@ pub(super) struct WebhookArguments {
 impl WebhookArguments {
     pub(super) fn open_webhook(&self, database_path: &Path) -> anyhow::Result<Option<Webhook>> {
         let Some((url, path)) = self.webhook.as_ref().zip(self.webhook_secret.as_ref()) else {
-            Webhook::record_disabled_start(database_path)?;
             return Ok(None);
         };
         let secret = tilbury_keys::read_secret_file(path).context("cannot read --webhook-secret")?;

@@ -1,5 +1,6 @@
 //! A webhook's receiver that verifies each signature, and fails half of its requests.
 
+use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 
 use axum::http::{HeaderMap, StatusCode};
@@ -15,6 +16,7 @@ pub(crate) const WEBHOOK_SECRET: &str = "whsec_BwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcH\
 struct State {
     request_count: usize,
     payments: Vec<Value>,
+    processed_ids: HashSet<String>,
 }
 
 pub(crate) struct WebhookReceiver {
@@ -31,8 +33,7 @@ fn handle_request(state: &mut State, headers: &HeaderMap, body: &str) -> StatusC
         Hmac::<sha2::Sha256>::new_from_slice(&[7; 24]).unwrap().chain_update(format!("{id}.{timestamp}.{body}"));
     signer.verify_slice(&BASE64_STANDARD.decode(signature.strip_prefix("v1,").unwrap()).unwrap()).unwrap();
     state.request_count += 1;
-    let last_sequence = state.payments.last().map_or(0, |payment| payment["sequence"].as_u64().unwrap());
-    if state.request_count % 4 != 1 && id.parse::<u64>().unwrap() > last_sequence {
+    if state.request_count % 4 != 1 && state.processed_ids.insert(id.into()) {
         state.payments.push(serde_json::from_str(body).unwrap());
     }
     [StatusCode::OK, StatusCode::FOUND, StatusCode::NO_CONTENT, StatusCode::BAD_GATEWAY][state.request_count % 4]

@@ -81,12 +81,16 @@ impl Workspace {
 
     /// Starts `tilbury --json ARGUMENTS`, and appends its standard output to the file `output_name`.
     pub(crate) fn spawn_command(&self, arguments: &str, output_name: &str) -> Process {
+        self.spawn_built_command(self.build_command(arguments), output_name)
+    }
+
+    pub(crate) fn spawn_built_command(&self, mut command: Command, output_name: &str) -> Process {
         let output_file = File::options().create(true).append(true).open(self.get_path(output_name)).unwrap();
         // Linux can end a killed process's write at a page boundary, so a predecessor can leave an unterminated line.
         let terminated_length =
             self.read_file(output_name).iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
         output_file.set_len(terminated_length as u64).unwrap();
-        Process(self.build_command(arguments).stdout(output_file).spawn().unwrap())
+        Process(command.stdout(output_file).spawn().unwrap())
     }
 
     /// Runs `tilbury --json ARGUMENTS`, which must succeed, and returns its JSON lines.

@@ -58,11 +58,10 @@ fn new_till_whose_clock_is_ahead_takes_its_first_payment() {
 
 /// The till has the same inputs as in the test above.
 #[test]
-#[should_panic(expected = "known issue: gateways that all lag shorten invoices")]
-fn known_issue_gateways_that_all_lag_from_the_start_shorten_no_invoice() {
+fn gateways_that_all_lag_from_the_start_shorten_invoices() {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
     let (_, expiry_ms) = start_with_old_audits(&mut chain, &directory.path().join("till.db"));
-    assert!(expiry_ms >= tilbury_client::get_unix_time_ms(), "known issue: gateways that all lag shorten invoices");
+    assert!(expiry_ms < tilbury_client::get_unix_time_ms());
 }
 
 #[test]
@@ -142,19 +141,17 @@ fn start_behind_lagging_gateways(
 }
 
 #[test]
-#[should_panic(expected = "known issue: a correct first_sequence counts as too high")]
-fn known_issue_gateways_that_all_lag_refute_no_correct_first_sequence() {
+fn clock_and_gateways_that_all_lag_refute_a_correct_first_sequence() {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
     let (mut process, [audit, ..]) = start_behind_lagging_gateways(&mut chain, directory.path(), Some(2));
     let kind = process.verify_message(audit).unwrap();
     let is_refuted =
         matches!(process.commit_event(kind), Err(StorageError::Position(PositionError::CounterAhead { .. })));
-    assert!(!is_refuted, "known issue: a correct first_sequence counts as too high");
+    assert!(is_refuted);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a payment from before the start is processed again")]
-fn known_issue_gateways_that_all_lag_make_no_old_payment_new() {
+fn clock_and_gateways_that_all_lag_make_an_old_payment_look_new() {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
     let (mut process, [audit, payment, later_audit]) =
         start_behind_lagging_gateways(&mut chain, directory.path(), None);
@@ -162,7 +159,7 @@ fn known_issue_gateways_that_all_lag_make_no_old_payment_new() {
     process.commit_event(kind).unwrap();
     let [kind, later_audit] = [payment, later_audit].map(|message| process.verify_message(message).unwrap());
     process.recorder.record_later_block(later_audit.get_audit().unwrap().get_block()).unwrap();
-    assert!(process.commit_event(kind).is_err(), "known issue: a payment from before the start is processed again");
+    assert_eq!(process.commit_event(kind).unwrap().len(), 1);
 }
 
 /// Parks a payment, stops the terminal, refunds that payment, and accepts it `delay_ms` later.

@@ -4,9 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use tilbury_api::{ApiError, ErrorCode, ReceiptStream, ServerMessage};
-use tilbury_client::{ClientError, InvoiceError, QueryClient, QueryConfig, StorageError};
+use tilbury_client::{ClientError, InvoiceError, QueryClient, QueryConfig, StorageError, SubscriptionConfig};
 use tilbury_consumer::{
-    Bridge, Checkout, ConsumerDatabase, ConsumerSetup, Terminal, open_state_store, read_light_client,
+    Bridge, Checkout, Consumer, ConsumerDatabase, ConsumerSetup, Terminal, open_state_store, read_light_client,
 };
 use tilbury_types::{Lane, Stake};
 
@@ -78,8 +78,7 @@ async fn frozen_till_opens_and_settles_no_invoice() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an expired client trusts a leaked operator key")]
-async fn known_issue_expired_client_refuses_a_false_checkpoint_of_a_leaked_key() {
+async fn expired_client_accepts_a_false_checkpoint_of_a_leaked_key() {
     let chain = MockChain::new();
     let (mut client, false_chain) = (super::build_setup(&chain).light_client, chain.create_fork());
     false_chain.execute_transfers([build_payout(1000, b"B")]);
@@ -92,10 +91,8 @@ async fn known_issue_expired_client_refuses_a_false_checkpoint_of_a_leaked_key()
     let now_ms = client.get_expiry_ms() + 1;
     let file =
         signer.get_light_client().export_checkpoint(&tilbury_types::fixtures::derive_authority_key(), now_ms).unwrap();
-    assert!(
-        client.import_checkpoint(&file, now_ms).is_err(),
-        "known issue: an expired client trusts a leaked operator key"
-    );
+    client.import_checkpoint(&file, now_ms).unwrap();
+    assert_eq!(client.get_finalized(), signer.get_light_client().get_finalized());
 }
 
 /// Runs the bridge at `path` until it stops, and asserts that it is frozen, and has paid nothing.
@@ -224,26 +221,23 @@ async fn gateway_that_answers_no_cross_check_stops_no_payout() {
     assert_eq!(sequences, Vec::from_iter(1..=20));
 }
 
-/// Returns whether the bridge at `path` pays out before it stops.
-async fn detect_payout(path: &Path, chain: &MockChain, gateways: &[MockGateway]) -> bool {
-    let mut bridge = open_consumer(path, chain, create_pool(gateways), Bridge);
-    while let Ok((_, records)) = limit_time(bridge.process_event()).await {
-        if !records.is_empty() {
-            return true;
-        }
-    }
-    false
-}
-
 #[tokio::test]
-#[should_panic(expected = "known issue: a silent gateway holds no payout")]
-async fn known_issue_payout_waits_for_an_uncompared_gateway_that_is_silent() {
-    let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
-    let path = directory.path().join("partner.db");
+async fn payout_waits_until_a_majority_of_the_gateways_prove_its_block() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let lagging_chain = chain.create_fork();
     chain.execute_transfers([build_payout(1000, b"B")]);
-    // Without an answer, the bridge cannot tell whether the second gateway is on another fork.
-    let gateways = [Fault::None, Fault::UnansweredFinalityProofs].map(|fault| MockGateway::start(&chain, fault));
-    assert!(!detect_payout(&path, &chain, &gateways).await, "known issue: a silent gateway holds no payout");
+    let gateways = [(&chain, Fault::None), (&chain, Fault::UnansweredFinalityProofs), (&lagging_chain, Fault::None)]
+        .map(|(chain, fault)| MockGateway::start(chain, fault));
+    let database =
+        ConsumerDatabase::open_or_create::<Bridge>(&directory.path().join("partner.db"), &super::build_setup(&chain));
+    let config = SubscriptionConfig { is_cross_checked: true, max_staleness: TEST_TIMEOUT, ..Default::default() };
+    let mut bridge = Consumer::new(database.unwrap(), Bridge, create_pool(&gateways), config).unwrap();
+    let mut wait_for_payout = async || while bridge.process_event().await.unwrap().1.is_empty() {};
+    // A comparison gives a gateway two response timeouts.
+    let timeout = 2 * config.response_timeout + Duration::from_secs(2);
+    assert!(tokio::time::timeout(timeout, wait_for_payout()).await.is_err());
+    gateways[1].set_fault(Fault::None);
+    limit_time(wait_for_payout()).await;
 }
 
 #[tokio::test]

@@ -1,14 +1,14 @@
-//! A till that has followed an abandoned fork, and continues on the other one.
+//! The refunds of a till, also of one that has followed an abandoned fork and continues on the other one.
 
 use std::path::Path;
 
 use tilbury_client::{SubscriptionConfig, get_unix_time_ms};
 use tilbury_consumer::rusqlite::Connection;
 use tilbury_consumer::{
-    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceStatus, PaymentRecord, Terminal, open_state_store,
-    read_payment_records,
+    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceStatus, PaymentFilter, PaymentRecord, Terminal, Total,
+    open_state_store, prune_payment_records, read_payment_records,
 };
-use tilbury_types::{Reference, Transfer};
+use tilbury_types::{Amount, AssetId, Reference, Transfer};
 
 use super::{build_invoice, build_setup, process_until_audit};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
@@ -17,8 +17,12 @@ use tilbury_test_support::{TEST_TIMEOUT, limit_time};
 
 /// Runs the till of account 0, the only one with funds, until it has found every refund. Returns all its records.
 async fn run_till(path: &Path, chain: &MockChain) -> Vec<PaymentRecord> {
+    run_till_with_fault(path, chain, Fault::None).await
+}
+
+async fn run_till_with_fault(path: &Path, chain: &MockChain, fault: Fault) -> Vec<PaymentRecord> {
     let (gateway, setup) =
-        (MockGateway::start(chain, Fault::None), ConsumerSetup { address: get_address(0), ..build_setup(chain) });
+        (MockGateway::start(chain, fault), ConsumerSetup { address: get_address(0), ..build_setup(chain) });
     let database = ConsumerDatabase::open_or_create::<Terminal>(path, &setup).unwrap();
     let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
     let mut terminal = Consumer::new(database, Terminal::default(), create_pool([&gateway]), config).unwrap();
@@ -30,8 +34,8 @@ async fn run_till(path: &Path, chain: &MockChain) -> Vec<PaymentRecord> {
 }
 
 /// Parks three payments at `path`, of which 1 is refunded before a fork, 2 on the abandoned side, and 3 on the continuing one.
-/// Runs `script` before the recovery, and returns which payments the till then reports as refunded.
-async fn list_refunds_after_recovery(path: &Path, script: &str) -> Vec<bool> {
+/// Runs `script` before the recovery, and returns `precedes_freeze` of each payment's refund, through a gateway with `fault`.
+async fn list_refunds_after_recovery(path: &Path, script: &str, fault: Fault) -> Vec<Option<bool>> {
     let (chain, transfer) = (MockChain::new(), Transfer { recipient: get_address(0), ..build_transfer(5, "mistyped") });
     chain.execute_transfers(vec![transfer.clone(); 3]);
     let records = run_till(path, &chain).await;
@@ -53,24 +57,62 @@ async fn list_refunds_after_recovery(path: &Path, script: &str) -> Vec<bool> {
     assert!(frozen_client.get_conflict().is_some());
     [frozen_client, common_client].iter().for_each(|client| store.save_light_client(client).unwrap());
     drop(store);
-    run_till(path, &chain).await[..3].iter().map(|record| record.refund.is_some()).collect()
+    let records = run_till_with_fault(path, &chain, fault).await;
+    records[..3].iter().map(|record| record.refunds.first().map(|refund| refund.precedes_freeze)).collect()
 }
 
 #[tokio::test]
 async fn recovered_till_has_the_refunds_of_the_continuing_chain_and_expires_no_earlier_invoice() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("till.db");
-    assert_eq!(list_refunds_after_recovery(&path, "UPDATE invoices SET expiry_ms = 1").await, [true, false, true]);
+    assert_eq!(
+        list_refunds_after_recovery(&path, "UPDATE invoices SET expiry_ms = 1", Fault::None).await,
+        [Some(false), None, Some(false)]
+    );
     let state = Checkout::open(&path).unwrap().read_invoice(&build_invoice("A", 1).reference).unwrap();
     assert_eq!(state.status, InvoiceStatus::Unknown);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an old payment keeps a refund of the abandoned fork")]
-async fn known_issue_recovered_till_forgets_an_abandoned_refund_of_an_old_payment() {
+async fn recovered_till_forgets_an_abandoned_refund_of_an_old_payment() {
+    let (directory, script) = (tempfile::tempdir().unwrap(), "UPDATE payments SET timestamp_ms = 1");
+    let refunds = list_refunds_after_recovery(&directory.path().join("till.db"), script, Fault::None).await;
+    assert_eq!(refunds, [Some(false), None, Some(false)]);
+}
+
+#[tokio::test]
+async fn refund_that_no_gateway_can_confirm_after_a_freeze_is_kept_and_not_counted() {
     let directory = tempfile::tempdir().unwrap();
-    let refunds =
-        list_refunds_after_recovery(&directory.path().join("till.db"), "UPDATE payments SET timestamp_ms = 1").await;
-    assert!(refunds[0] && refunds[2]);
-    assert!(!refunds[1], "known issue: an old payment keeps a refund of the abandoned fork");
+    let path = directory.path().join("till.db");
+    assert_eq!(
+        list_refunds_after_recovery(&path, "", Fault::PrunedBelow(5)).await,
+        [Some(true), Some(true), Some(false)]
+    );
+    let totals = PaymentFilter::default().compute_totals::<Terminal>(&path).unwrap();
+    assert_eq!(totals[&AssetId(0)].refunded, Total { count: 1, amount: Amount(5) });
+    assert_eq!(prune_payment_records::<Terminal>(&path, 1 << 60).unwrap(), 1);
+}
+
+#[tokio::test]
+async fn every_refund_of_a_payment_counts_once() {
+    let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
+    let (path, transfer) =
+        (directory.path().join("till.db"), Transfer { recipient: get_address(0), ..build_transfer(90, "mistyped") });
+    chain.execute_transfers([transfer.clone()]);
+    let reference = Reference::Refund(run_till(&path, &chain).await[0].payment.id);
+    let send_refund = |amount| {
+        chain.execute_transfers([Transfer { amount: Amount(amount), reference: reference.clone(), ..transfer.clone() }])
+    };
+    for expected_amounts in [&[10][..], &[10, 10]] {
+        send_refund(10);
+        let refunds = run_till(&path, &chain).await.remove(0).refunds;
+        assert_eq!(Vec::from_iter(refunds.iter().map(|refund| refund.amount.0)), expected_amounts);
+    }
+
+    // The totals add the refund that only the gateway has.
+    send_refund(5);
+    let gateway = MockGateway::start(&chain, Fault::None);
+    Connection::open(&path).unwrap().execute("UPDATE consumer SET gateway_urls = ?", [gateway.get_url()]).unwrap();
+    let (totals, failure_cause) = limit_time(PaymentFilter::default().fetch_totals::<Terminal>(&path)).await.unwrap();
+    assert_eq!((totals[&AssetId(0)].refunded, failure_cause), (Total { count: 1, amount: Amount(25) }, None));
 }

@@ -63,6 +63,9 @@ impl EntryView {
             transaction_id: receipt.id,
         };
         match &receipt.detail {
+            // Its leg has no recipient.
+            ReceiptDetail::Transfer { transfer, .. }
+                if (transfer.recipient, transfer.amount) == (receipt.sender, Amount(0)) => {}
             ReceiptDetail::Transfer { transfer, incoming_sequence } => {
                 (view.counterparty, view.lane) = (Some(transfer.recipient), Some(transfer.lane));
                 view.description = ReferenceView::new(&transfer.reference).map(|view| view.text.unwrap_or(view.hex));

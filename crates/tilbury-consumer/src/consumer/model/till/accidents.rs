@@ -8,7 +8,7 @@ use tilbury_types::{Amount, AssetId};
 
 use super::{PRICE, Process, Sale, Till, Verdict, get_reference};
 use crate::consumer::open_any_database;
-use crate::webhook::WebhookPosition;
+use crate::webhook::read_webhook_position;
 use crate::{Checkout, Invoice, Outcome, PaymentRecord, Terminal, read_payment_records};
 use tilbury_client::{PositionError, StorageError};
 
@@ -51,10 +51,10 @@ impl Till {
         (0..self.refunded_sequences.len()).for_each(|_| self.examine_refund());
         let is_wrong = |record: &PaymentRecord| {
             record.outcome != Outcome::Fulfilled
-                && record.refund.is_some() != self.refunded_sequences.contains(&record.payment.sequence)
+                && record.refunds.is_empty() == self.refunded_sequences.contains(&record.payment.sequence)
         };
         let record = read_records(&self.path).into_iter().find(is_wrong);
-        record.map_or(Ok(()), |it| Err(format!("payment {} has the refund {:?}", it.payment.sequence, it.refund)))
+        record.map_or(Ok(()), |it| Err(format!("payment {} has the refunds {:?}", it.payment.sequence, it.refunds)))
     }
 
     /// Answers the request of [`Checkout::audit_and_accept_payments`].
@@ -84,9 +84,8 @@ impl Till {
     /// Advances a webhook by at most `max_count` payments, and checks that each processed one still has its record.
     pub(super) fn deliver_records(&self, max_count: u64) -> Verdict {
         let database = open_any_database(&self.path).unwrap();
-        let position = WebhookPosition::locate(&database, &self.path).unwrap();
         let (mut sequence, records) =
-            (position.read_sequence(&database).unwrap().unwrap_or(1), read_records(&self.path));
+            (read_webhook_position(&database).unwrap().unwrap_or(1), read_records(&self.path));
         let end_sequence = sequence + max_count;
         while sequence < end_sequence && self.reports.contains_key(&sequence) {
             if records.iter().all(|record| record.payment.sequence != sequence) {
@@ -94,7 +93,10 @@ impl Till {
             }
             sequence += 1;
         }
-        position.write_sequence(sequence).map_err(|error| error.to_string())
+        database
+            .execute("UPDATE webhook SET next_sequence = ?", [sequence])
+            .map(drop)
+            .map_err(|error| error.to_string())
     }
 
     /// A gateway replays the chain 30 s late, or stays at one block as in a stall, and the cashier opens a sale.

@@ -1,0 +1,62 @@
+//! Tells a consumer's database from a copy of it.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use rusqlite::Connection;
+
+use super::decision::Evidence;
+use crate::consumer::effects::{record_unknown_acceptances, record_unknown_invoices};
+use crate::guard::Guard;
+use tilbury_client::StorageError;
+
+pub(crate) fn read_creation_time(path: &Path) -> io::Result<Option<Duration>> {
+    let time = path.metadata()?.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(time.filter(|time| !time.is_zero()))
+}
+
+/// Returns a value that a rename of the file `path` keeps, and that a copy does not have. The creation time comes first,
+/// because some file systems assign inode numbers anew at each mount.
+pub(super) fn read_file_id(path: &Path) -> io::Result<String> {
+    Ok(match read_creation_time(path)? {
+        Some(time) => format!("created {}", time.as_nanos()),
+        None => format!("inode {}", path.metadata()?.ino()),
+    })
+}
+
+/// Stores that another database can have processed later payments, and accepted any of the parked ones.
+pub(crate) fn mark_as_copy(database: &Connection) -> rusqlite::Result<()> {
+    database.execute("UPDATE consumer SET is_confirmed = FALSE, creation_time_ms = NULL", [])?;
+    if record_unknown_acceptances(database)? > 0 {
+        record_unknown_invoices(database)?;
+    }
+    Ok(())
+}
+
+/// Treats `database` as a copy if its `evidence` shows that a database at another path has continued the lane.
+pub(crate) fn record_successors(database: &Connection, evidence: &Evidence) -> rusqlite::Result<()> {
+    let Some(revision) = evidence.find_successor_revision() else { return Ok(()) };
+    mark_as_copy(database)?;
+    if database.execute("UPDATE consumer_effects SET revision = ?1 WHERE revision < ?1", [revision])? > 0 {
+        record_unknown_invoices(database)?;
+    }
+    Ok(())
+}
+
+/// Binds `database` to the file `path`, and returns whether it was not bound to it before.
+pub(crate) fn bind_to_file(database: &Connection, path: &Path) -> Result<bool, StorageError> {
+    let file_id = read_file_id(path).map_err(StorageError::from_io(path))?;
+    let is_unbound = database.query_row("SELECT file_id IS NOT ? FROM consumer", [&file_id], |row| row.get(0))?;
+    Ok(database.execute("UPDATE consumer SET file_id = ?", [file_id]).map(|_| is_unbound)?)
+}
+
+/// As [`bind_to_file`], and marks a database that was not bound to `path` as a copy.
+pub(crate) fn record_identity(database: &Connection, path: &Path) -> Result<bool, StorageError> {
+    let is_copy = bind_to_file(database, path)? && Guard::FileIdentity.is_enabled();
+    if is_copy {
+        mark_as_copy(database)?;
+    }
+    Ok(is_copy)
+}

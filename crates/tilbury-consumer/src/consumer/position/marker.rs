@@ -1,0 +1,191 @@
+//! A consumer's position in two files outside its database. They reveal that the database was deleted, or was overwritten
+//! with an older copy. One is beside the database. The second, elsewhere, survives a restore of that whole directory.
+//!
+//! The markers are synced after each commit that makes progress, and before its effects are reported. So they are never
+//! ahead of a database that is intact, and never behind an effect that the application has seen. The database's write
+//! lock guards them, because the consumer and [`crate::Checkout`] both write them.
+
+use std::cell::Cell;
+use std::ffi::OsString;
+use std::fs::{File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use rusqlite::Connection;
+use sha2::{Digest, Sha256};
+use tilbury_client::StorageError;
+use tilbury_client::database::begin_write;
+use tilbury_types::{decode, encode};
+
+use super::decision::{Evidence, Marker};
+use super::identity::read_file_id;
+use super::{Progress, StoredPosition};
+use crate::consumer::ranges::{self, Range, SKIPPED};
+use crate::consumer::schema::{read_lane_id, read_role};
+use crate::guard::Guard;
+use crate::{LaneId, migrations};
+
+/// A write of at most this size leaves the old or the new content after a power loss.
+const SECTOR_SIZE: usize = 512;
+
+/// The content of a marker file.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(crate) struct MarkerRecord {
+    pub(crate) lane_id: LaneId,
+    pub(crate) progress: Progress,
+    /// See [`compute_location`].
+    pub(crate) location: [u8; 32],
+    /// No database at this path has processed an earlier payment. `progress` counts skipped payments as settled.
+    pub(crate) start_sequence: u64,
+}
+
+/// Returns a value that differs for a copy of the file `path` in another directory or on another machine.
+fn compute_location(path: &Path) -> io::Result<[u8; 32]> {
+    let directory_id = read_file_id(path.parent().unwrap_or(path))?;
+    Ok(Sha256::digest(encode(&(directory_id, path.as_os_str().as_bytes()))).into())
+}
+
+/// Returns the content of `path`, which is empty if the file does not exist.
+fn read_bytes(path: &Path) -> io::Result<Vec<u8>> {
+    match std::fs::read(path) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(Vec::new()),
+        result => result,
+    }
+}
+
+/// Returns the directory of the second marker of `database`.
+pub(crate) fn read_marker_directory(database: &Connection) -> rusqlite::Result<Option<PathBuf>> {
+    let bytes: Option<Vec<u8>> = database.query_row("SELECT marker_directory FROM consumer", [], |row| row.get(0))?;
+    Ok(bytes.map(|bytes| OsString::from_vec(bytes).into()))
+}
+
+/// The marker files of one database.
+pub(crate) struct MarkerFiles {
+    lane_id: LaneId,
+    first_path: PathBuf,
+    /// It belongs to the consumer's user, so it can be inaccessible. The first one then still protects the database.
+    second_path: Option<PathBuf>,
+    /// The start of the name of the second marker of every database with this lane and role.
+    lane_prefix: String,
+    has_reported_failure: Cell<bool>,
+}
+
+impl MarkerFiles {
+    /// Returns the markers of `database`, whose file is `database_path`.
+    pub(crate) fn locate_files(database: &Connection, database_path: &Path) -> Result<Self, StorageError> {
+        let lane_id = read_lane_id(database)?;
+        let first_path = tilbury_files::get_lock_path(database_path).with_extension("position");
+        let [lane_prefix, name] =
+            [encode(&(lane_id, read_role(database)?)), first_path.as_os_str().as_bytes().to_vec()]
+                .map(|bytes| hex::encode(&Sha256::digest(bytes)[..16]));
+        let directory = read_marker_directory(database)?.filter(|_| Guard::SecondMarker.is_enabled());
+        let second_path = directory.map(|directory| directory.join(format!("{lane_prefix}-{name}.position")));
+        Ok(Self { lane_id, first_path, second_path, lane_prefix, has_reported_failure: Cell::new(false) })
+    }
+
+    /// Returns the position of `database`, which must hold its write lock, with all markers of its lane.
+    pub(crate) fn collect_evidence(&self, database: &Connection) -> Result<Evidence, StorageError> {
+        let (stored, own_markers) = (StoredPosition::read_tables(database)?, self.read_own_markers()?);
+        Ok(Evidence { stored, own_markers, other_markers: self.read_other_markers() })
+    }
+
+    /// Fails if a marker is ahead of `database`, which must hold its write lock. Only a failure scans a directory.
+    pub(crate) fn check_database(&self, database: &Connection) -> Result<(), StorageError> {
+        let stored = StoredPosition::read_tables(database)?.to_progress();
+        if self.read_own_markers()?.iter().any(|marker| marker.progress.is_ahead_of(&stored)) {
+            self.collect_evidence(database)?.check_own_markers()?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn read_own_markers(&self) -> Result<Vec<Marker>, StorageError> {
+        let mut markers = Vec::new();
+        for path in [&self.first_path].into_iter().chain(&self.second_path).filter(|_| Guard::Marker.is_enabled()) {
+            match self.read_marker(path) {
+                Err(error) if *path != self.first_path && error.kind() == ErrorKind::PermissionDenied => {}
+                result => markers.extend(result.map_err(StorageError::from_io(path))?),
+            }
+        }
+        Ok(markers)
+    }
+
+    fn read_other_markers(&self) -> Vec<Marker> {
+        let Some(own_path) = &self.second_path else { return Vec::new() };
+        // `write_progress` reports a directory that is inaccessible.
+        let entries = own_path.parent().into_iter().flat_map(std::fs::read_dir).flatten().flatten();
+        entries
+            .filter(|entry| {
+                entry.file_name().as_bytes().starts_with(self.lane_prefix.as_bytes()) && entry.path() != *own_path
+            })
+            .filter_map(|entry| self.read_marker(&entry.path()).ok()?)
+            .collect()
+    }
+
+    /// Returns the marker `path`, if it exists and belongs to this lane.
+    fn read_marker(&self, path: &Path) -> io::Result<Option<Marker>> {
+        let bytes = read_bytes(path)?;
+        if bytes.is_empty() {
+            return Ok(None);
+        }
+        let MarkerRecord { lane_id, mut progress, location, start_sequence } =
+            (decode(&bytes).ok()).or_else(|| migrations::decode_old_marker(&bytes, path)).ok_or_else(|| {
+                io::Error::other("the file is damaged; delete it only if the database is the latest copy")
+            })?;
+        if location != compute_location(path)? && Guard::CopiedMarker.is_enabled() {
+            progress.gaps = None;
+        }
+        Ok((lane_id == self.lane_id).then(|| Marker { progress, path: path.into(), start_sequence }))
+    }
+
+    /// Records the progress that `database` has committed.
+    pub(crate) fn write_progress(&self, database: &Connection) -> Result<(), StorageError> {
+        let transaction = begin_write(database)?;
+        let progress = StoredPosition::read_tables(&transaction)?.to_progress();
+        let start_sequence = self.compute_start_sequence(&transaction)?;
+        self.write_marker(&self.first_path, &progress, start_sequence)
+            .map_err(StorageError::from_io(&self.first_path))?;
+        if let Some(path) = &self.second_path
+            && let Err(error) = self.write_marker(path, &progress, start_sequence)
+            && !self.has_reported_failure.replace(true)
+        {
+            let path = path.display();
+            tracing::warn!(%path, %error, "without this file, a restore of the database's directory is not detected");
+        }
+        Ok(())
+    }
+
+    fn compute_start_sequence(&self, database: &Connection) -> rusqlite::Result<u64> {
+        // A database that continues from a marker has adopted its next sequence number.
+        if ranges::read_next_sequence(database)? == 1 {
+            return ranges::read_first_unprocessed_sequence(database);
+        }
+        let marker = self.second_path.as_ref().and_then(|path| self.read_marker(path).ok()?);
+        let pass_range = |next, range: &Range| if *range.start() == next { range.end() + 1 } else { next };
+        let first_unskipped_sequence = ranges::read_ranges(database, SKIPPED)?.iter().fold(1, pass_range);
+        Ok(marker.map_or(1, |marker| marker.start_sequence.min(first_unskipped_sequence)))
+    }
+
+    fn write_marker(&self, path: &Path, progress: &Progress, start_sequence: u64) -> io::Result<()> {
+        let (lane_id, progress, location) = (self.lane_id, progress.clone(), compute_location(path)?);
+        let (bytes, stored_bytes) =
+            (encode(&MarkerRecord { lane_id, progress, location, start_sequence }), read_bytes(path)?);
+        if bytes == stored_bytes {
+            return Ok(());
+        }
+        if bytes.len() == stored_bytes.len()
+            && bytes.len() <= SECTOR_SIZE
+            && let Ok(file) = File::options().write(true).open(path)
+        {
+            return file.write_all_at(&bytes, 0).and_then(|()| file.sync_data());
+        }
+        tilbury_files::replace_file(path, &bytes)?;
+        // Every user who writes the database reads its marker, which holds no secret. Some file systems have no permissions.
+        let _ = std::fs::set_permissions(path, Permissions::from_mode(0o644));
+        if *path != self.first_path {
+            migrations::delete_start_file(path);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,216 @@
+//! Feeds the verified payments of a lane to a sink.
+
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use tilbury_client::{
+    ClientError, Event, EventKind, GatewayPool, PositionError, QueryClient, StateStore, Subscription,
+    SubscriptionConfig,
+};
+use tilbury_light::LightClient;
+
+use super::{LaneId, PaymentSink, SinkCursor, SinkError, SinkSetup};
+use crate::consumer::{MAX_GROUP_EVENT_COUNT, list_payments};
+use crate::{Payment, PaymentRecord};
+
+/// Time between two attempts at an unavailable sink, or at payments that no gateway has served.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Number of payments by which the cursor can lead before a new subscription is cheaper than verifying them.
+const MAX_CURSOR_LEAD: u64 = 16_384;
+
+/// Commits each final payment of one lane to a [`PaymentSink`] exactly once and in order, beside any number of other
+/// consumers of that sink.
+pub struct SinkConsumer<S> {
+    sink: S,
+    setup: SinkSetup,
+    lane_id: LaneId,
+    store: Box<dyn StateStore>,
+    /// The content of `store`.
+    stored_client: LightClient,
+    pool: GatewayPool,
+    config: SubscriptionConfig,
+    /// `None` until the cursor is known, and after it has turned out to be far from the subscription's position.
+    subscription: Option<Subscription>,
+    /// The events that the subscription has yielded, and whose payments the sink may lack.
+    pending_events: Vec<Event>,
+    /// The sink's cursor when it was last read or written.
+    cursor: Option<SinkCursor>,
+    last_sequence: u64,
+}
+
+impl<S: PaymentSink> SinkConsumer<S> {
+    /// Creates a consumer with the trusted state in `store`. It connects in the first call of [`Self::process_event`].
+    ///
+    /// # Errors
+    /// Returns [`SinkError::Client`] if `store` is unreadable.
+    pub fn new(
+        sink: S,
+        setup: SinkSetup,
+        store: Box<dyn StateStore>,
+        pool: GatewayPool,
+        config: SubscriptionConfig,
+    ) -> Result<Self, SinkError> {
+        let stored_client = store.load_light_client()?;
+        let lane_id = LaneId { chain_id: *stored_client.get_chain_id(), address: setup.address, lane: setup.lane };
+        let config = SubscriptionConfig { skips_gaps: true, ..config };
+        let (subscription, pending_events, cursor) = Default::default();
+        Ok(Self {
+            sink,
+            setup,
+            lane_id,
+            store,
+            stored_client,
+            pool,
+            config,
+            subscription,
+            pending_events,
+            cursor,
+            last_sequence: u64::MAX,
+        })
+    }
+
+    /// Makes the consumer commit no payment after `last_sequence`.
+    pub fn set_last_sequence(&mut self, last_sequence: u64) {
+        self.last_sequence = last_sequence;
+    }
+
+    /// Returns the sink's cursor as of the latest event.
+    pub fn get_cursor(&self) -> Option<SinkCursor> {
+        self.cursor
+    }
+
+    /// Waits for the next event, and returns it with the records that this call is known to have committed. The sink has the
+    /// complete list. Cancelling the call loses no payment.
+    ///
+    /// The cursor never passes an [`EventKind::Gap`]: the consumer requests its payments again, until a gateway serves them.
+    ///
+    /// # Errors
+    /// Returns [`SinkError`] if the sink is unusable, its cursor contradicts the setup or the chain, or the trusted state is
+    /// expired or frozen. Drop the consumer then.
+    pub async fn process_event(&mut self) -> Result<(Event, Vec<PaymentRecord>), SinkError> {
+        loop {
+            match self.try_process_event().await {
+                Err(error @ (SinkError::Unavailable(_) | SinkError::Client(ClientError::Unavailable(_)))) => {
+                    tracing::warn!(%error, "retrying");
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_process_event(&mut self) -> Result<(Event, Vec<PaymentRecord>), SinkError> {
+        let Some(subscription) = &mut self.subscription else {
+            self.subscribe_at_cursor().await?;
+            return Ok((Event::new(EventKind::Advanced, 0), Vec::new()));
+        };
+        let result = receive_group(subscription, &mut self.pending_events).await;
+        let (light_client, next_sequence) = (subscription.get_light_client().clone(), subscription.get_next_sequence());
+        // A frozen state holds the evidence, and the pending payments can be on either side of its conflict.
+        self.save_light_client(light_client)?;
+        result?;
+        let (records, cursor) = self.commit_pending_payments().await?;
+        let mut event = self.pending_events.drain(..).next_back().expect("a group has an event");
+        self.cursor = Some(cursor);
+        if !(next_sequence..next_sequence + MAX_CURSOR_LEAD).contains(&cursor.next_sequence) {
+            self.subscription = None;
+        }
+        event.kind = self.restrict_event(event.kind, cursor)?;
+        Ok((event, records))
+    }
+
+    fn save_light_client(&mut self, light_client: LightClient) -> Result<(), SinkError> {
+        if light_client != self.stored_client {
+            self.store.save_light_client(&light_client)?;
+            self.stored_client = light_client;
+        }
+        Ok(())
+    }
+
+    async fn subscribe_at_cursor(&mut self) -> Result<(), SinkError> {
+        let cursor = if self.cursor.is_some() {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+            self.read_cursor().await?
+        } else {
+            let mut client = QueryClient::new(self.pool.clone(), self.stored_client.clone(), Default::default());
+            let result = self.setup.prepare_cursor(&mut self.sink, self.lane_id, &mut client).await;
+            // A subscription compares forks from its first state, so only a conflict is worth storing here.
+            if client.get_light_client().get_conflict().is_some() {
+                self.save_light_client(client.get_light_client().clone())?;
+            }
+            result?
+        };
+        let (pool, light_client, stream) = (self.pool.clone(), self.stored_client.clone(), self.setup.get_stream());
+        self.subscription = Some(Subscription::new(pool, light_client, stream, cursor.next_sequence, self.config));
+        self.cursor = Some(cursor);
+        Ok(())
+    }
+
+    async fn read_cursor(&mut self) -> Result<SinkCursor, SinkError> {
+        let cursor = self.sink.read_cursor(self.lane_id).await?;
+        cursor.ok_or_else(|| SinkError::Unusable("the lane's cursor has been deleted".into()))
+    }
+
+    /// Commits the pending payments from the sink's cursor on. Returns their records, and the cursor after that.
+    async fn commit_pending_payments(&mut self) -> Result<(Vec<PaymentRecord>, SinkCursor), SinkError> {
+        let blocks = self.pending_events.iter().filter_map(|event| match &event.kind {
+            EventKind::Receipts(verified) => Some(verified),
+            _ => None,
+        });
+        let mut payments: Vec<Payment> =
+            blocks.flat_map(list_payments).filter(|payment| payment.sequence <= self.last_sequence).collect();
+        // The first attempt assumes that no other consumer was faster.
+        let mut first_index = 0;
+        loop {
+            if let [first @ last] | [first, .., last] = &payments[first_index..] {
+                let cursor = SinkCursor { next_sequence: last.sequence + 1, height: last.block.height };
+                let commit = self.sink.commit_payments(self.lane_id, first.sequence, cursor, &payments[first_index..]);
+                if let Some(outcomes) = commit.await? {
+                    let records = payments.drain(first_index..).zip(outcomes);
+                    return Ok((
+                        records.map(|(payment, outcome)| PaymentRecord::new(payment, outcome)).collect(),
+                        cursor,
+                    ));
+                }
+            }
+            let cursor = self.read_cursor().await?;
+            match payments.iter().position(|payment| payment.sequence == cursor.next_sequence) {
+                Some(index) => first_index = index,
+                None => return Ok((Vec::new(), cursor)),
+            }
+        }
+    }
+
+    /// Returns what the subscription's event `kind` means for a sink at `cursor`.
+    fn restrict_event(&self, kind: EventKind, cursor: SinkCursor) -> Result<EventKind, PositionError> {
+        let next_sequence = cursor.next_sequence;
+        if let Some(account) = kind.get_audit() {
+            let proven_count = self.setup.get_stream().get_counter(account.get_record());
+            // An account's state excludes its own block.
+            if proven_count + 1 < next_sequence && account.get_block().get_height() > cursor.height {
+                return Err(PositionError::CounterAhead { proven_count, next_sequence });
+            } else if proven_count >= next_sequence {
+                return Ok(EventKind::Advanced);
+            }
+        }
+        Ok(match kind {
+            EventKind::Gap(range) if range.contains(&next_sequence) => EventKind::Gap(next_sequence..=*range.end()),
+            EventKind::Gap(_) => EventKind::Advanced,
+            kind => kind,
+        })
+    }
+}
+
+/// Waits until `events` has an event, and adds those that have already arrived after its payments.
+async fn receive_group(subscription: &mut Subscription, events: &mut Vec<Event>) -> Result<(), ClientError> {
+    if events.is_empty() {
+        events.push(subscription.receive_event().await?);
+    }
+    while events.len() < MAX_GROUP_EVENT_COUNT
+        && matches!(events.last(), Some(Event { kind: EventKind::Receipts(_), .. }))
+        && let Some(result) = subscription.receive_event().now_or_never()
+    {
+        events.push(result?);
+    }
+    Ok(())
+}

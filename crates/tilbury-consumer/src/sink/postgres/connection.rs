@@ -1,0 +1,142 @@
+//! The connection to a PostgreSQL server: its settings, its timeout, and which of its errors are transient.
+
+use std::error::Error as _;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use tilbury_client::internal::build_system_config;
+use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Config, Error, Row};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Parameter;
+use crate::SinkError;
+
+/// Time in which a host must accept a TCP connection, unless the URL has a `connect_timeout`.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time in which a login or a statement must complete.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The SQLSTATE classes "connection exception", "transaction rollback", "insufficient resources", "object not in prerequisite
+/// state", "operator intervention" and "system error".
+const TRANSIENT_CLASSES: [&str; 6] = ["08", "40", "53", "55", "57", "58"];
+
+/// A client, and the task that drives its socket.
+type Session = (Client, AbortOnDropHandle<Result<(), Error>>);
+
+/// Runs statements, on a new connection after each one that failed or was cancelled.
+pub(super) struct Connector {
+    config: Config,
+    idle_session: Option<Session>,
+}
+
+impl Connector {
+    pub(super) fn new(url: &str) -> Result<Self, SinkError> {
+        Ok(Self { config: parse_config(url)?, idle_session: None })
+    }
+
+    pub(super) async fn run_query(
+        &mut self,
+        statement: &str,
+        parameters: &[Parameter<'_>],
+    ) -> Result<Vec<Row>, SinkError> {
+        let session = self.take_session().await?;
+        let rows = limit_response_time(session.0.query_typed(statement, parameters)).await?;
+        self.idle_session = Some(session);
+        Ok(rows)
+    }
+
+    /// Runs the statements of `script` in one transaction.
+    pub(super) async fn run_script(&mut self, script: &str) -> Result<(), SinkError> {
+        limit_response_time(self.take_session().await?.0.batch_execute(script)).await
+    }
+
+    async fn take_session(&mut self) -> Result<Session, SinkError> {
+        if let Some(session) = self.idle_session.take().filter(|(client, _)| !client.is_closed()) {
+            return Ok(session);
+        }
+        let (client, connection) =
+            limit_response_time(self.config.connect(MakeRustlsConnect::new(build_system_config()))).await?;
+        Ok((client, AbortOnDropHandle::new(tokio::spawn(connection))))
+    }
+}
+
+async fn limit_response_time<T>(request: impl Future<Output = Result<T, Error>>) -> Result<T, SinkError> {
+    let Ok(result) = tokio::time::timeout(RESPONSE_TIMEOUT, request).await else {
+        return Err(SinkError::Unavailable(format!("no response within {} s", RESPONSE_TIMEOUT.as_secs())));
+    };
+    // A primary that a failover has demoted is read-only.
+    let is_transient = |state: &SqlState| {
+        *state == SqlState::READ_ONLY_SQL_TRANSACTION
+            || TRANSIENT_CLASSES.iter().any(|class| state.code().starts_with(class))
+    };
+    result.map_err(|error| match error.code().is_none_or(is_transient) {
+        true => SinkError::Unavailable(describe_error(&error)),
+        false => SinkError::Unusable(describe_error(&error)),
+    })
+}
+
+fn describe_error(error: &Error) -> String {
+    error.source().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"))
+}
+
+fn parse_config(url: &str) -> Result<Config, SinkError> {
+    // The library has one name for every mode that requires TLS, and leaves the verification to rustls.
+    let url = url.replace("sslmode=verify-full", "sslmode=require").replace("sslmode=verify-ca", "sslmode=require");
+    let format_error =
+        |cause| SinkError::Unusable(format!("expected postgres://USER:PASSWORD@HOST:PORT/DATABASE: {cause}"));
+    if !url.starts_with("postgres://") && !url.starts_with("postgresql://") {
+        return Err(format_error("the URL has another scheme".into()));
+    }
+    let mut config: Config = url.parse().map_err(|error| format_error(describe_error(&error)))?;
+    if config.get_hosts().is_empty() {
+        return Err(format_error("the URL has no host".into()));
+    }
+    let is_local = |host: &Host| match host {
+        Host::Tcp(name) => name == "localhost" || name.parse().is_ok_and(|address: IpAddr| address.is_loopback()),
+        Host::Unix(_) => true,
+    };
+    // In the library's default mode, anyone on the path can turn TLS off.
+    if config.get_ssl_mode() == SslMode::Prefer {
+        let is_local =
+            config.get_hosts().iter().all(is_local) && config.get_hostaddrs().iter().all(IpAddr::is_loopback);
+        config.ssl_mode(if is_local { SslMode::Disable } else { SslMode::Require });
+    }
+    config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT));
+    config.target_session_attrs(TargetSessionAttrs::ReadWrite);
+    Ok(config)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn remote_host_requires_tls_unless_the_url_disables_it() {
+        for (url, expected_mode) in [
+            ("postgres://bridge@db.example.com/ledger", SslMode::Require),
+            ("postgres://bridge@db.example.com/ledger?sslmode=prefer", SslMode::Require),
+            ("postgres://bridge@localhost,db.example.com/ledger", SslMode::Require),
+            ("postgres://bridge@localhost/ledger?hostaddr=192.0.2.1", SslMode::Require),
+            ("postgresql://bridge@localhost/ledger?sslmode=verify-full", SslMode::Require),
+            ("postgres://bridge@db.example.com/ledger?sslmode=disable", SslMode::Disable),
+            ("postgres://bridge@[::1]:5432/ledger", SslMode::Disable),
+            ("postgres:///ledger?host=/run/postgresql", SslMode::Disable),
+        ] {
+            assert_eq!(parse_config(url).unwrap().get_ssl_mode(), expected_mode, "{url}");
+        }
+    }
+
+    #[test]
+    fn error_for_an_invalid_url_omits_its_password() {
+        for url in [
+            "mysql://bridge:hunter2@host/ledger",
+            "postgres://bridge:hunter2@host:port/",
+            "postgres://bridge:hunter2@/",
+        ] {
+            let message = parse_config(url).unwrap_err().to_string();
+            assert!(message.contains("expected postgres://") && !message.contains("hunter2"), "{message}");
+        }
+    }
+}

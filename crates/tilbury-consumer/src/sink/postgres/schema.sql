@@ -1,0 +1,36 @@
+-- Two bridges can start at once, and concurrent CREATE TABLE IF NOT EXISTS statements conflict.
+SELECT pg_advisory_xact_lock(x'54494c43'::bigint);
+
+CREATE TABLE IF NOT EXISTS tilbury_cursors (
+    cursor_id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    chain_id text NOT NULL,
+    address text NOT NULL,
+    lane integer NOT NULL,
+    next_sequence bigint NOT NULL,
+    height bigint NOT NULL,
+    UNIQUE (chain_id, address, lane)
+);
+
+-- A row has either a partner_address or a parked_reason. Amounts are in base units of the asset with that index.
+CREATE TABLE IF NOT EXISTS tilbury_payments (
+    cursor_id integer NOT NULL,
+    sequence bigint NOT NULL,
+    receipt_id text NOT NULL,
+    sender text NOT NULL,
+    asset integer NOT NULL,
+    amount numeric NOT NULL,
+    partner_address text,
+    parked_reason text,
+    height bigint NOT NULL,
+    block_hash text NOT NULL,
+    timestamp_ms bigint NOT NULL,
+    PRIMARY KEY (cursor_id, sequence)
+);
+
+CREATE TABLE IF NOT EXISTS tilbury_partner_balances (
+    chain_id text NOT NULL,
+    partner_address text NOT NULL,
+    asset integer NOT NULL,
+    amount numeric NOT NULL,
+    PRIMARY KEY (chain_id, partner_address, asset)
+);

@@ -1,0 +1,67 @@
+//! The first cursor of a lane, and the operator's changes to it.
+
+use tilbury_api::ReceiptStream;
+use tilbury_client::{PositionError, QueryClient, ReceiptsResult};
+use tilbury_types::{Address, Height, Lane};
+
+use super::{LaneId, PaymentSink, SinkCursor, SinkError};
+
+/// The lane of a [`crate::SinkConsumer`], and where it starts.
+#[derive(Clone, Copy, Debug)]
+pub struct SinkSetup {
+    /// The recipient's account.
+    pub address: Address,
+    /// The recipient's lane. All its consumers must use one sink.
+    pub lane: Lane,
+    /// The operator's statement that exactly the payments below this number were settled elsewhere. A sink without a cursor
+    /// needs it if the lane has payments. It is ignored once the cursor has reached it.
+    pub first_sequence: Option<u64>,
+    /// Allows `first_sequence` to advance a cursor that is at this number, past payments that no gateway retains.
+    pub skipped_gap_sequence: Option<u64>,
+}
+
+impl SinkSetup {
+    pub(super) fn get_stream(&self) -> ReceiptStream {
+        ReceiptStream::Incoming { address: self.address, lane: self.lane }
+    }
+
+    /// Creates or advances the cursor of `lane_id` in `sink` as far as these settings ask, and returns it.
+    pub(super) async fn prepare_cursor(
+        &self,
+        sink: &mut impl PaymentSink,
+        lane_id: LaneId,
+        client: &mut QueryClient,
+    ) -> Result<SinkCursor, SinkError> {
+        // Another process can win each write, so the result is always read back.
+        loop {
+            match (sink.read_cursor(lane_id).await?, self.first_sequence) {
+                (None, _) => sink.create_cursor(lane_id, self.prove_first_cursor(client).await?).await?,
+                (Some(SinkCursor { next_sequence, .. }), Some(first_sequence)) if first_sequence > next_sequence => {
+                    if self.skipped_gap_sequence != Some(next_sequence) {
+                        return Err(PositionError::FirstSequenceConflict { first_sequence, next_sequence }.into());
+                    }
+                    sink.commit_payments(lane_id, next_sequence, self.prove_first_cursor(client).await?, &[]).await?;
+                }
+                (Some(cursor), _) => return Ok(cursor),
+            }
+        }
+    }
+
+    async fn prove_first_cursor(&self, client: &mut QueryClient) -> Result<SinkCursor, SinkError> {
+        let (stream, initial_cursor) = (self.get_stream(), SinkCursor { next_sequence: 1, height: Height(0) });
+        match self.first_sequence {
+            None => match stream.get_counter(client.fetch_settled_account(&self.address).await?.0.get_record()) {
+                0 => Ok(initial_cursor),
+                payment_count => Err(SinkError::MissingCursor { payment_count }),
+            },
+            Some(0 | 1) => Ok(initial_cursor),
+            Some(next_sequence) => match client
+                .fetch_receipts(stream, next_sequence - 1, Some(next_sequence - 1))
+                .await?
+            {
+                ReceiptsResult::Page(page) if page.is_empty() => Err(SinkError::UnprovenFirstSequence(next_sequence)),
+                _ => Ok(SinkCursor { next_sequence, height: client.get_light_client().get_finalized_height() }),
+            },
+        }
+    }
+}

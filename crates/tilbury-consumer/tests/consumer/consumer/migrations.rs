@@ -1,0 +1,137 @@
+//! Every later version opens `tests/fixtures/terminal-v3`, which version 0.3.0 wrote. Never regenerate it.
+//!
+//! That till skipped payment 1, listed A and B, released A and delivered it. It then parked 5.00, of which 2.00 were refunded.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tilbury_client::{PositionError, StorageError};
+use tilbury_consumer::rusqlite::Connection;
+use tilbury_consumer::{
+    Checkout, ConsumerDatabase, ConsumerSetup, InvoiceStatus, Terminal, read_light_client, read_payment_records,
+};
+use tilbury_types::{Amount, Lane};
+
+use super::restores::copy_fixture;
+use super::webhook::IdReceiver;
+use super::{build_invoice, list_outcomes};
+
+fn copy_till(name: &str, directory: &Path) -> (PathBuf, ConsumerSetup) {
+    let [path, ..] =
+        ["", ".position", ".webhook"].map(|suffix| copy_fixture(&format!("{name}/till.db{suffix}"), directory));
+    let address = read_payment_records::<Terminal>(&path, 1, 1).unwrap()[0].payment.transfer.recipient;
+    let light_client = read_light_client(&path).unwrap();
+    (path, ConsumerSetup { light_client, address, lane: Lane(0), first_sequence: None })
+}
+
+/// Writes the fixture's record of IDs for the lane of `setup`, with the JSON value `id_offset`.
+fn write_id_offset(directory: &Path, setup: &ConsumerSetup, id_offset: &str) {
+    let text = fs::read_to_string(copy_fixture("terminal-v3/lane.webhook-ids", directory)).unwrap();
+    let file_name = format!("{}.{}.0.webhook-ids", setup.light_client.get_chain_id(), setup.address);
+    fs::write(directory.join(file_name), text.replace("\"id_offset\":0", &format!("\"id_offset\":{id_offset}")))
+        .unwrap();
+}
+
+#[test]
+fn format_3_keeps_its_records_its_refund_and_its_marker() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, setup) = copy_till("terminal-v3", directory.path());
+    let records = read_payment_records::<Terminal>(&path, 1, u32::MAX).unwrap();
+    assert_eq!(list_outcomes(&records), [(2, "fulfilled"), (3, "unknown_invoice")]);
+    assert_eq!(records[1].sum_refunds(), Amount(200));
+    drop(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap());
+    assert_eq!(read_payment_records::<Terminal>(&path, 1, u32::MAX).unwrap(), records);
+    let mut names: Vec<_> = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    names.sort();
+    assert_eq!(names, ["till.db", "till.db.lock", "till.db.position"]);
+
+    fs::remove_file(&path).unwrap();
+    copy_fixture("terminal-v3/till.db.position", directory.path());
+    let error = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).err().unwrap();
+    assert!(
+        matches!(error, StorageError::Position(PositionError::Outdated { processed_next_sequence: 4, .. })),
+        "{error}"
+    );
+}
+
+#[test]
+fn second_marker_of_format_3_absorbs_its_start_file() {
+    let (directory, marker_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (path, setup) = copy_till("terminal-v3", directory.path());
+    let open_till = || {
+        ConsumerDatabase::open_with_marker_directory::<Terminal>(&path, &setup, Some(marker_directory.path())).unwrap();
+        Vec::from_iter(fs::read_dir(marker_directory.path()).unwrap().map(|entry| entry.unwrap().path()))
+    };
+    // The name of a second marker depends on the path of its database.
+    let marker_paths = open_till();
+    for extension in ["position", "start"] {
+        let fixture_path = copy_fixture(&format!("terminal-v3/second.{extension}"), directory.path());
+        fs::copy(fixture_path, marker_paths[0].with_extension(extension)).unwrap();
+    }
+    assert_eq!(open_till(), marker_paths);
+    assert!(fs::read(&marker_paths[0]).unwrap().ends_with(&2_u64.to_le_bytes()));
+}
+
+#[tokio::test]
+async fn undelivered_payments_keep_the_ids_that_their_release_would_send() {
+    // A listing with 0.3.0 stored `null` for the lane of a till that was still in format 2.
+    for (name, id_offset, expected_ids) in [
+        ("terminal-v2", "null", &["2", "3"][..]),
+        ("terminal-v3", "0", &["3"]),
+        ("terminal-v3", "null", &["3"]),
+        ("terminal-v3", "1000000000000", &["1000000000003"]),
+    ] {
+        let (directory, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
+        let (path, setup) = copy_till(name, directory.path());
+        write_id_offset(directory.path(), &setup, id_offset);
+        assert_eq!(receiver.deliver_payments(&path).await, expected_ids, "{name} with id_offset {id_offset}");
+        assert_eq!(receiver.deliver_payments(&path).await, [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn payments_that_no_webhook_can_have_delivered_get_receipt_ids() {
+    let (directory, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
+    let (path, setup) = copy_till("terminal-v3", directory.path());
+    fs::remove_file(path.with_added_extension("webhook")).unwrap();
+    write_id_offset(directory.path(), &setup, "null");
+    for path in [path, copy_fixture("terminal-v1.db", directory.path())] {
+        let records = read_payment_records::<Terminal>(&path, 1, u32::MAX).unwrap();
+        assert_eq!(receiver.deliver_payments(&path).await, [0, 1].map(|index| records[index].payment.id.to_string()));
+    }
+}
+
+#[test]
+fn list_after_an_upgrade_is_checked_against_skipped_payments_only_if_it_is_the_first() {
+    let skip_script = "DELETE FROM payments WHERE sequence = 2; INSERT INTO gaps VALUES (2, 2, 'skipped');";
+    let restore_script = format!("{skip_script} UPDATE invoices SET expiry_ms = NULL, first_sequence = 1");
+    let import_script = format!("{skip_script} UPDATE invoices SET expiry_ms = NULL, first_sequence = 2");
+    // An invoice is compared with the skipped ranges that end at its `first_sequence` or later.
+    for (name, script, expected_first_sequence) in [
+        ("terminal-v2", restore_script.as_str(), 2),
+        ("terminal-v2", &import_script, 3),
+        ("terminal-v3", "UPDATE invoices SET first_sequence = 2", 1),
+        ("terminal-v3", "", 3),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, _) = copy_till(name, directory.path());
+        Connection::open(&path).unwrap().execute_batch(script).unwrap();
+        Terminal::add_invoices(&path, &[build_invoice("N", 1)]).unwrap();
+        let query = "SELECT first_sequence FROM invoices WHERE reference = CAST('N' AS BLOB)";
+        let first_sequence = Connection::open(&path).unwrap().query_row(query, [], |row| row.get(0));
+        assert_eq!(first_sequence, Ok(expected_first_sequence), "{name} after {script:?}");
+    }
+}
+
+#[test]
+fn reader_follows_the_commits_of_a_running_earlier_release() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, _) = copy_till("terminal-v3", directory.path());
+    let (checkout, reference) = (Checkout::open(&path).unwrap(), build_invoice("B", 0).reference);
+    assert_eq!(checkout.read_invoice(&reference).unwrap().status, InvoiceStatus::Unknown);
+    Connection::open(&path)
+        .unwrap()
+        .execute_batch("UPDATE invoices SET status = 'paid', paid_by_sequence = 4")
+        .unwrap();
+    assert_eq!(checkout.read_invoice(&reference).unwrap().status, InvoiceStatus::Paid { sequence: 4 });
+}

@@ -1,0 +1,111 @@
+//! The lines that `terminal` and `bridge` print for the events of their lane.
+
+use serde_json::json;
+use tilbury_client::{Event, EventKind};
+use tilbury_consumer::{Bridge, PaymentHandler, PaymentRecord};
+use tilbury_light::VerifiedAccount;
+use tilbury_types::{AssetId, Lane};
+use tokio::sync::watch;
+
+use super::consumer_assets::ConsumerAssets;
+use super::record_view::print_gap;
+
+/// The last state that was printed.
+#[derive(Clone, PartialEq)]
+enum LaneState {
+    Unknown,
+    Current,
+    Stalled,
+}
+
+pub(super) struct EventPrinter<'a> {
+    role: &'static str,
+    lane: Lane,
+    assets: &'a ConsumerAssets<'a>,
+    /// Announces that the stored payments may have changed, and their highest asset so far.
+    change_sender: watch::Sender<AssetId>,
+    state: LaneState,
+    /// The first number of the last gap that was printed. A sink reports a gap at each attempt.
+    reported_gap_sequence: u64,
+    reported_lanes: Vec<(Lane, u64)>,
+}
+
+impl<'a> EventPrinter<'a> {
+    pub(super) fn new(
+        role: &'static str,
+        lane: Lane,
+        assets: &'a ConsumerAssets<'a>,
+        change_sender: watch::Sender<AssetId>,
+    ) -> Self {
+        let (state, reported_lanes) = (LaneState::Unknown, Vec::new());
+        Self { role, lane, assets, change_sender, state, reported_gap_sequence: 0, reported_lanes }
+    }
+
+    pub(super) fn is_current(&self) -> bool {
+        self.state == LaneState::Current
+    }
+
+    /// Prints `records`, and then `event`, after which the lane continues at `next_sequence`.
+    pub(super) fn print_event(
+        &mut self,
+        event: &Event,
+        records: &[PaymentRecord],
+        next_sequence: u64,
+    ) -> anyhow::Result<()> {
+        let output = self.assets.output;
+        // No outcome waits for the list of assets, so the first payment in an unknown asset is printed in base units.
+        for record in records {
+            let view = self.assets.create_view(self.role, record);
+            output.print_result(&view, &view)?;
+        }
+        let assets = records.iter().map(|record| record.payment.transfer.asset);
+        self.change_sender.send_modify(|max_asset| *max_asset = assets.fold(*max_asset, Ord::max));
+        if let Some(account) = event.kind.get_audit().filter(|_| self.role == Bridge::ROLE) {
+            self.report_other_lanes(account)?;
+        }
+        let gateway = self.assets.pool.get_gateway(event.gateway_index).to_string();
+        match &event.kind {
+            EventKind::Subscribed => output.print_result(
+                &json!({ "event": "subscribed", "gateway": gateway, "next_sequence": next_sequence }),
+                format_args!("subscribed at {gateway}; the next payment is #{next_sequence}"),
+            ),
+            EventKind::Disconnected(error) => {
+                self.state = LaneState::Unknown;
+                let line = json!({ "event": "disconnected", "gateway": gateway, "reason": error.to_string() });
+                output.print_result(&line, format_args!("disconnected from {gateway}: {error}"))
+            }
+            EventKind::Stalled(error, _) if self.state != LaneState::Stalled => {
+                self.state = LaneState::Stalled;
+                let line = json!({ "event": "stalled", "gateway": gateway, "reason": error.to_string() });
+                output.print_result(&line, format_args!("stalled at {gateway}: {error}"))
+            }
+            EventKind::Gap(gap) if *gap.start() != self.reported_gap_sequence => {
+                (self.state, self.reported_gap_sequence) = (LaneState::Unknown, *gap.start());
+                print_gap(gap, output)
+            }
+            EventKind::Audited(account) if !self.is_current() => {
+                self.state = LaneState::Current;
+                let (height, lane) = (account.get_block().get_height(), self.lane);
+                output.print_result(
+                    &json!({ "event": "current", "height": height, "next_sequence": next_sequence }),
+                    format_args!("current: no payment to lane {lane} before height {height} is missing"),
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Reports each other lane whose counter in `account` has changed. Payers choose the lane, and nobody pays those payments
+    /// out unless that lane has a bridge too.
+    fn report_other_lanes(&mut self, account: &VerifiedAccount) -> anyhow::Result<()> {
+        let lanes = account.get_record().map(|record| record.incoming_sequences.clone()).unwrap_or_default();
+        for (lane, count) in lanes.iter().filter(|entry| entry.0 != self.lane && !self.reported_lanes.contains(entry)) {
+            self.assets.output.print_result(
+                &json!({ "event": "unwatched_lane", "lane": lane, "payment_count": count }),
+                format_args!("lane {lane} has {count} payments, which this bridge does not pay out"),
+            )?;
+        }
+        self.reported_lanes = lanes;
+        Ok(())
+    }
+}

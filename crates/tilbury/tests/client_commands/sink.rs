@@ -1,0 +1,176 @@
+//! `tilbury bridge --sink` with a real PostgreSQL server.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::cluster::Cluster;
+use crate::postgres_server::PostgresServer;
+use crate::sender::Sender;
+use crate::workspace::{Process, Workspace, wait_until};
+
+const ROUND_COUNT: u64 = 16;
+const ROUND_PAYMENT_COUNT: u64 = 1500;
+const PAYMENT_COUNT: u64 = ROUND_COUNT * ROUND_PAYMENT_COUNT;
+
+/// Returns the command `arguments` with the sink `server`, whose URL is in `sink.url`.
+fn build_sink_command(workspace: &Workspace, server: &PostgresServer, arguments: &str) -> Command {
+    let mut command = workspace.build_command(&format!("{arguments} --sink @sink.url"));
+    command.env("SSL_CERT_FILE", server.workspace.get_path("server.crt"));
+    command
+}
+
+/// One bridge, whose whole disk is the directory `disk` of its workspace.
+struct Machine {
+    workspace: Workspace,
+    process: Option<Process>,
+}
+
+impl Machine {
+    fn start(cluster: &Cluster, server: &PostgresServer) -> Self {
+        let mut machine = Self { workspace: Workspace::create(), process: None };
+        machine.workspace.write_file("genesis.json", cluster.workspace.read_file("genesis.json"));
+        machine.workspace.write_secret_file("sink.url", server.format_url() + "\n");
+        machine.restart_bridge(cluster, server, "mkdir disk snapshot");
+        machine
+    }
+
+    /// Kills the bridge, runs `script`, and starts the bridge.
+    fn restart_bridge(&mut self, cluster: &Cluster, server: &PostgresServer, script: &str) {
+        assert_eq!(self.process.take().and_then(|mut process| process.poll_success()), None, "a bridge has exited");
+        assert!(
+            Command::new("sh")
+                .args(["-c", script])
+                .current_dir(self.workspace.get_path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+        let (chain, address) = (cluster.format_chain_arguments(), cluster.get_address(3));
+        let mut command = build_sink_command(
+            &self.workspace,
+            server,
+            &format!("bridge {chain} --address {address} --state disk/bridge.state"),
+        );
+        command.env("XDG_STATE_HOME", self.workspace.get_path("disk"));
+        self.process = Some(self.workspace.spawn_built_command(command, "bridge.out"));
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.process.as_ref().unwrap().0.id().cast_signed()), signal).unwrap();
+    }
+
+    fn list_printed_payouts(&self) -> Vec<u64> {
+        self.workspace.read_output("bridge.out").iter().filter_map(|line| line["sequence"].as_u64()).collect()
+    }
+}
+
+/// Pays `round` cents to each of [`ROUND_PAYMENT_COUNT`] partner addresses.
+fn send_round(cluster: &Cluster, round: u64) {
+    let rows = (0..ROUND_PAYMENT_COUNT).map(|index| format!("{},0.{round:02},USD,P-{index}\n", cluster.get_address(3)));
+    cluster
+        .workspace
+        .write_file("rows.csv", format!("recipient,amount,asset,partner_address\n{}", rows.collect::<String>()));
+    let chain = cluster.format_chain_arguments();
+    cluster.workspace.run_command(&format!("transfer {chain} --key payer.key --file rows.csv --batch round-{round}"));
+}
+
+fn wait_for_payouts(server: &PostgresServer, payment_count: u64) {
+    let is_complete =
+        || server.run_query("SELECT next_sequence - 1 FROM tilbury_cursors") == Ok(payment_count.to_string());
+    wait_until(&format!("the sink has {payment_count} payments"), is_complete);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_sink_of_two_bridges_pays_once_through_kills_pauses_and_disk_rollbacks() {
+    let seed: u64 = rand::random();
+    println!("seed of the faults: {seed}");
+    let (cluster, mut server, mut random) = (Cluster::start(20), PostgresServer::start(), StdRng::seed_from_u64(seed));
+    let mut machines = [(); 2].map(|()| Machine::start(&cluster, &server));
+    wait_for_payouts(&server, 0);
+    // Only the cursor may prevent a second payout.
+    server.run_query("ALTER TABLE tilbury_payments DROP CONSTRAINT tilbury_payments_pkey").unwrap();
+
+    // Each bridge pays alone while the other is paused, and then gets the snapshot to which it is rolled back.
+    for (round, machine) in (1..).zip(&mut machines) {
+        machine.send_signal(Signal::SIGSTOP);
+        send_round(&cluster, round);
+        wait_for_payouts(&server, round * ROUND_PAYMENT_COUNT);
+        machine.restart_bridge(&cluster, &server, "cp -a disk/. snapshot");
+    }
+    std::thread::scope(|scope| {
+        let payer = scope.spawn(|| (3..=ROUND_COUNT).for_each(|round| send_round(&cluster, round)));
+        for fault_index in (0..).take_while(|index| *index <= 12 || !payer.is_finished()) {
+            let machine = &mut machines[random.random_range(0..2)];
+            match fault_index % 3 {
+                _ if fault_index == 12 => server.restart_process(),
+                0 => machine.restart_bridge(&cluster, &server, "true"),
+                1 => machine.restart_bridge(&cluster, &server, "cp -a snapshot/. disk"),
+                _ => machine.send_signal(Signal::SIGSTOP),
+            }
+            std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
+            machine.send_signal(Signal::SIGCONT);
+        }
+    });
+    wait_for_payouts(&server, PAYMENT_COUNT);
+
+    let summary = server.run_query("SELECT count(*), count(DISTINCT receipt_id), max(sequence) FROM tilbury_payments");
+    assert_eq!(summary, Ok(format!("{PAYMENT_COUNT}|{PAYMENT_COUNT}|{PAYMENT_COUNT}")));
+    let expected_cents: u64 = (1..=ROUND_COUNT).sum();
+    let balances = server.run_query("SELECT amount, count(*) FROM tilbury_partner_balances GROUP BY amount");
+    assert_eq!(balances, Ok(format!("{expected_cents}|{ROUND_PAYMENT_COUNT}")));
+    assert_eq!(cluster.fetch_balance(3), format!("{}.00", 1_000_000 + expected_cents * ROUND_PAYMENT_COUNT / 100));
+    let payouts = machines.each_ref().map(Machine::list_printed_payouts).concat();
+    assert_eq!(BTreeSet::from_iter(&payouts).len(), payouts.len(), "a payout was printed twice");
+    assert!(machines.iter_mut().all(|machine| machine.process.as_mut().unwrap().poll_success().is_none()));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_sink_takes_over_from_a_database_and_refuses_a_wrong_password_or_certificate() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    let workspace = &sender.workspace;
+    let run_bridge = |arguments: &str| {
+        let arguments = sender.format_consumer(&format!("bridge --until-sequence 3 {arguments}"));
+        let output = build_sink_command(workspace, &server, &arguments).output().unwrap();
+        if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+    };
+    for arguments in ["--partner-address A", "--partner-address x'\\\");--", "--reference B", "--partner-address C"] {
+        sender.run_transfer(&format!("--to TO --amount 2.50 {arguments}"));
+    }
+    workspace.run_command(&sender.format_consumer("bridge --state partner.db --first-sequence 1 --until-sequence 1"));
+
+    workspace.write_secret_file("sink.url", server.format_url().replace("horse", "mule"));
+    let error = run_bridge("--state bridge.state").unwrap_err();
+    assert!(error.contains("password authentication failed") && !error.contains("mule"), "{error}");
+    workspace.write_secret_file("sink.url", server.format_url());
+    let mut command = workspace.build_command(&sender.format_consumer("bridge --state bridge.state --sink @sink.url"));
+    command.stderr(std::fs::File::create(workspace.get_path("bridge.err")).unwrap());
+    let process = workspace.spawn_built_command(command, "bridge.out");
+    wait_until("the certificate is refused", || {
+        String::from_utf8_lossy(&workspace.read_file("bridge.err")).contains("certificate")
+    });
+    drop(process);
+    for (state, expected_text) in [("partner.db", "needs a file of its own"), ("bridge.state", "pass --first-sequence")]
+    {
+        let error = run_bridge(&format!("--state {state}")).unwrap_err();
+        assert!(error.contains(expected_text), "{error}");
+    }
+
+    // The tables exist, so a role that cannot create any suffices.
+    let grant = "CREATE ROLE writer LOGIN PASSWORD 'correct-horse'; GRANT SELECT, INSERT, UPDATE ON ALL TABLES IN SCHEMA public TO writer";
+    server.run_query(grant).unwrap();
+    workspace.write_secret_file("sink.url", server.format_url().replace("bridge", "writer"));
+    for arguments in ["--first-sequence 2", "--first-sequence 2", ""] {
+        run_bridge(&format!("--state bridge.state {arguments}")).unwrap();
+        let rows = server
+            .run_query("SELECT sequence, amount, partner_address, parked_reason FROM tilbury_payments ORDER BY 1");
+        assert_eq!(rows.unwrap(), "2|250|x'\\\");--|\n3|250||no_partner_address");
+    }
+}
