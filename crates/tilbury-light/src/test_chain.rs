@@ -16,9 +16,9 @@ use tilbury_types::state::{
 };
 use tilbury_types::{
     AccountProof, AccountRecord, Address, AncestryProof, Attestation, BlsSecretKey, ChainId, ChainParameters,
-    Checkpoint, CheckpointCertificate, CommitVote, FinalityCertificate, FinalityProof, Genesis, HandoffProof, Hash,
-    Header, HeaderProof, Height, PaymentProof, QuorumSignature, Receipt, ReceiptProof, Seat, SeatIndex, SetDifference,
-    SignerBitmap, Stake, Statement, Term, ValidatorSet, Vote,
+    Checkpoint, CheckpointCertificate, CommitVote, FinalityCertificate, FinalityProof, Genesis, GovernancePath,
+    GovernanceProof, GovernanceState, HandoffProof, Hash, Header, HeaderProof, Height, PaymentProof, QuorumSignature,
+    Receipt, ReceiptProof, Seat, SeatIndex, SetDifference, SignerBitmap, Stake, Statement, Term, ValidatorSet, Vote,
 };
 
 use crate::{LightClient, SignedRoot, TermSource};
@@ -57,6 +57,7 @@ pub struct TestChain {
     receipts: BTreeMap<Height, Vec<Receipt>>,
     /// The accounts under the `state_root` of each height from the key onwards.
     account_versions: BTreeMap<Height, BTreeMap<Address, AccountRecord>>,
+    governance: Option<GovernanceState>,
 }
 
 impl TestChain {
@@ -76,9 +77,16 @@ impl TestChain {
             history_levels: alloc::vec![Vec::new(); 64],
             receipts: BTreeMap::new(),
             account_versions: BTreeMap::from([(Height(0), BTreeMap::new())]),
+            governance: None,
         };
         chain.elect_members((0..seat_count).map(|index| (index, TEST_STAKE)).collect());
         chain
+    }
+
+    /// Gives every block of this new chain the state and the protocol version of `governance`.
+    #[must_use]
+    pub fn with_governance(self, governance: GovernanceState) -> Self {
+        Self { governance: Some(governance), ..self }
     }
 
     /// Returns the genesis document.
@@ -155,7 +163,8 @@ impl TestChain {
             parent_hash: parent_id.hash,
             source: parent_id,
             receipts_root: MerkleTree::new(receipts.iter().map(Receipt::compute_leaf).collect()).compute_root(),
-            state_root: hash_state_root(&hash_subtree(&leaves, 0), &Hash::ZERO),
+            state_root: hash_state_root(&hash_subtree(&leaves, 0), &self.compute_system_hash()),
+            protocol_version: self.governance.as_ref().map_or(parent.protocol_version, |it| it.protocol_version),
             history_root: self.history_frontier.compute_root(),
             validator_set_hash: self.get_set(parameters.get_term(height)).get_hash(),
             elected_set_hash: self.get_set(elected_term).get_hash(),
@@ -300,8 +309,23 @@ impl TestChain {
             siblings.push(hash_subtree(other, depth + 1));
             leaves = own;
         }
-        let path = StatePath { leaf: leaves.first().map(|leaf| leaf.1.clone()), siblings, system_hash: Hash::ZERO };
+        let path = StatePath {
+            leaf: leaves.first().map(|leaf| leaf.1.clone()),
+            siblings,
+            system_hash: self.compute_system_hash(),
+        };
         AccountProof { header, address, path }
+    }
+
+    /// Returns the proof of the state of [`Self::with_governance`] in the block that `header` proves.
+    pub fn prove_governance(&self, header: HeaderProof) -> Option<GovernanceProof> {
+        let accounts_root = hash_subtree(&self.build_leaves(header.get_proven_header().height), 0);
+        let path = GovernancePath { accounts_root, summary_hash: Hash::ZERO, governance: self.governance.clone()? };
+        Some(GovernanceProof { header, path })
+    }
+
+    fn compute_system_hash(&self) -> Hash {
+        self.governance.as_ref().map_or(Hash::ZERO, |governance| governance.compute_system_hash(&Hash::ZERO))
     }
 
     fn get_accounts(&self, height: Height) -> &BTreeMap<Address, AccountRecord> {

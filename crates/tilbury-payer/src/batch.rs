@@ -1,151 +1,94 @@
-//! The attempts of one batch in memory, and the rules that give them fates.
-//!
-//! An attempt whose ID is among the sender's receipts has executed. An audit proves how many receipts precede its
-//! block. If the journal has all of them since an attempt was signed, and the attempt expired before that block, the
-//! attempt can never execute.
+//! A batch, and everything that a journal knows of it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashSet};
 
-use tilbury_types::TransactionId;
-
-use super::chain::{Audit, FinalReceipt};
-use super::error::PayError;
-use super::journal::{Attempt, BatchRecord, Changes, Journal, ReceiptSummary};
-use super::outcome::Fate;
-use crate::guard::Guard;
 use tilbury_client::StorageError;
+use tilbury_types::{KeyId, KeyedReceiptId, TransactionId};
 
-pub(super) struct Batch<'a> {
-    journal: &'a Journal,
-    record: BatchRecord,
-    attempts: Vec<Attempt>,
-    /// The index of each attempt without a fate.
-    pending_attempts: HashMap<TransactionId, usize>,
-    changes: Changes,
+use crate::journal::{Attempt, Journal, RunRecord, StoredReceipt};
+use crate::migrations;
+use crate::row::{BatchName, Row};
+
+/// Number of consecutive absent parts after which a batch is taken to end. Only pruning leaves a part absent before a
+/// stored one.
+pub(crate) const MAX_ABSENT_PART_COUNT: u32 = 64;
+
+/// The rows that share a name, and with it a series of idempotency keys.
+pub(crate) struct Batch {
+    pub(crate) name: BatchName,
+    pub(crate) rows: Vec<Row>,
+    /// The journal's record at the start of the run.
+    pub(crate) record: RunRecord,
 }
 
-impl<'a> Batch<'a> {
-    pub(super) fn load(journal: &'a Journal, record: BatchRecord) -> Result<Self, StorageError> {
-        let attempts = journal.load_attempts(&record.name)?;
-        let changes = Changes { stored_attempt_count: attempts.len(), ..Changes::default() };
-        let mut batch = Self { journal, record, attempts: Vec::new(), pending_attempts: HashMap::new(), changes };
-        batch.append_attempts(attempts);
-        Ok(batch)
+/// The proven receipts of a batch, and its transactions without any.
+#[derive(Default)]
+pub(crate) struct BatchState {
+    /// In the order of execution.
+    pub(crate) receipts: Vec<StoredReceipt>,
+    pub(crate) attempts: Vec<Attempt>,
+    /// The index after the last part that has receipts.
+    pub(crate) part_count: u32,
+    /// A receipt of each deadline with which a part has executed.
+    pub(crate) deadlines_s: BTreeMap<u32, TransactionId>,
+    /// A receipt of a part whose other receipts are not all stored.
+    pub(crate) incomplete_part: Option<TransactionId>,
+    /// A receipt of the last part whose predecessor is absent.
+    pub(crate) detached_part: Option<StoredReceipt>,
+    /// The index of the first part that is absent or incomplete.
+    pub(crate) complete_part_count: u32,
+}
+
+impl Batch {
+    pub(crate) fn derive_key_id(&self, part_index: u32) -> Option<KeyId> {
+        self.record.is_named.then(|| KeyId::derive(self.record.name.as_bytes(), part_index))
     }
 
-    pub(super) fn get_record(&self) -> &BatchRecord {
-        &self.record
+    /// Returns the names under which a journal can have the batch's attempts.
+    pub(crate) fn list_run_names(&self) -> Vec<String> {
+        [self.record.name.clone()].into_iter().chain(migrations::list_former_names(&self.name)).collect()
     }
 
-    pub(super) fn get_attempts(&self) -> &[Attempt] {
-        &self.attempts
-    }
-
-    pub(super) fn get_next_round(&self) -> u64 {
-        self.attempts.iter().map(|attempt| attempt.round + 1).max().unwrap_or(0)
-    }
-
-    fn iterate_pending_attempts(&self) -> impl Iterator<Item = &Attempt> {
-        self.pending_attempts.values().map(|index| &self.attempts[*index])
-    }
-
-    /// Returns the lowest sequence number that a pending attempt's receipt can have.
-    pub(super) fn get_first_pending_sequence(&self) -> Option<u64> {
-        self.iterate_pending_attempts().map(|attempt| attempt.first_sequence).min()
-    }
-
-    fn append_attempts(&mut self, attempts: Vec<Attempt>) {
-        let indexed_attempts = attempts.iter().zip(self.attempts.len()..);
-        self.pending_attempts.extend(
-            indexed_attempts.filter_map(|(attempt, index)| attempt.fate.is_none().then_some((attempt.id, index))),
-        );
-        self.attempts.extend(attempts);
-    }
-
-    /// Stores `attempts`, which are signed now, if `check_journal` passes in the same transaction. They may then be sent.
-    pub(super) fn commit_signed_attempts(
-        &mut self,
-        attempts: Vec<Attempt>,
-        check_journal: impl FnOnce(&Self) -> Result<(), PayError>,
-    ) -> Result<(), PayError> {
-        self.journal.run_transaction(|database| {
-            check_journal(self)?;
-            self.append_attempts(attempts);
-            self.changes.is_unreported = true;
-            Ok(self.write_changes(database)?)
+    /// Reads the batch's state from `journal`, with what earlier releases have sent.
+    pub(crate) fn load_state(&self, journal: &Journal) -> Result<BatchState, StorageError> {
+        journal.run_transaction(|| {
+            let mut state = BatchState::load(journal, &self.record)?;
+            migrations::add_former_records(journal, &self.name, &mut state)?;
+            let mut ids = HashSet::new();
+            state.receipts.retain(|receipt| ids.insert(receipt.id));
+            state.receipts.sort_by_key(|receipt| receipt.sequence);
+            Ok(state)
         })
     }
+}
 
-    /// Stores `marker` if this batch is named, and has none since its last transaction.
-    pub(super) fn commit_start_marker(&mut self, marker: Attempt) -> Result<(), StorageError> {
-        if self.record.has_chosen_name() && !self.attempts.last().is_some_and(Attempt::is_start_marker) {
-            self.attempts.push(marker);
+impl BatchState {
+    /// Reads what `journal` has under the name of `run`. The receipts are unordered.
+    pub(crate) fn load(journal: &Journal, run: &RunRecord) -> Result<Self, StorageError> {
+        let (receipts, attempts) = (journal.list_unkeyed_receipts(&run.name)?, journal.load_attempts(&run.name)?);
+        let (mut state, mut part_index) = (Self { receipts, attempts, ..Self::default() }, 0);
+        while run.is_named && part_index < state.part_count + MAX_ABSENT_PART_COUNT {
+            let key_id = KeyId::derive(run.name.as_bytes(), part_index);
+            let prefix = key_id.compute_receipt_prefix(&journal.chain_id, &journal.sender);
+            let receipts = journal.list_keyed_receipts(&prefix, u32::MAX)?;
+            part_index += 1;
+            // A key can execute again after its deadline.
+            let parse_id = |receipt: &StoredReceipt| KeyedReceiptId::from_id(&receipt.id);
+            for part in receipts.chunk_by(|first, second| parse_id(first).deadline_s == parse_id(second).deadline_s) {
+                let KeyedReceiptId { deadline_s, leg_count, .. } = parse_id(&part[0]);
+                if part_index > state.part_count + 1 {
+                    state.detached_part = Some(part[0].clone());
+                }
+                state.part_count = part_index;
+                state.deadlines_s.insert(deadline_s, part[0].id);
+                if part.len() != usize::from(leg_count) {
+                    state.incomplete_part = Some(part[0].id);
+                } else if part_index == state.complete_part_count + 1 {
+                    state.complete_part_count = part_index;
+                }
+            }
+            state.receipts.extend(receipts);
         }
-        self.commit_changes()
-    }
-
-    /// Adds attempts that another run signed, and whose receipts have their `first_sequence`.
-    pub(super) fn adopt_attempts(&mut self, attempts: Vec<Attempt>) {
-        (self.record.is_adopted, self.changes.is_adopted) = (true, true);
-        self.append_attempts(attempts);
-    }
-
-    /// Records that every receipt up to `complete_sequence` is stored, and that none up to `accepted_sequence` is needed.
-    pub(super) fn set_history_bounds(&mut self, complete_sequence: u64, accepted_sequence: u64) {
-        (self.changes.complete_sequence, self.changes.accepted_sequence) = (complete_sequence, accepted_sequence);
-    }
-
-    fn set_fate(&mut self, id: &TransactionId, fate: Fate) -> bool {
-        let Some(index) = self.pending_attempts.remove(id) else { return false };
-        self.attempts[index].fate = Some(fate);
-        self.changes.resolved_attempts.push(index);
-        true
-    }
-
-    fn apply_receipt(&mut self, ReceiptSummary { id, height, code, .. }: ReceiptSummary) -> bool {
-        self.set_fate(&id, Fate::Executed { height, code })
-    }
-
-    /// Stores `receipts` at the next commit, and resolves the attempts among them.
-    pub(super) fn record_receipts(&mut self, receipts: Vec<FinalReceipt>) {
-        for receipt in receipts {
-            let is_own = self.apply_receipt((&receipt).into());
-            self.changes.receipts.push((receipt, is_own));
-        }
-    }
-
-    /// Resolves the pending attempts that the stored receipts and `audit` decide. It commits recorded receipts first.
-    pub(super) fn resolve_attempts(&mut self, audit: &Audit) -> Result<(), StorageError> {
-        let expiries_ms = self.iterate_pending_attempts().map(|attempt| attempt.transaction.body.valid_until_ms);
-        let Some((first_sequence, last_expiry_ms)) = self.get_first_pending_sequence().zip(expiries_ms.max()) else {
-            return Ok(());
-        };
-        self.commit_changes()?;
-        // The receipts are read after the gaps, because another process can fill a gap in between.
-        let missing_ranges = self.journal.list_missing_ranges(first_sequence..=audit.record.outgoing_sequence)?;
-        for receipt in self.journal.list_receipts(first_sequence, last_expiry_ms)? {
-            self.apply_receipt(receipt);
-        }
-        let last_missing_sequence = missing_ranges.last().map_or(0, |range| *range.end());
-        let is_never_executed = |attempt: &&Attempt| {
-            attempt.transaction.body.valid_until_ms < audit.timestamp_ms
-                && (attempt.first_sequence > last_missing_sequence || !Guard::CompleteReceipts.is_enabled())
-        };
-        let ids: Vec<_> = self.iterate_pending_attempts().filter(is_never_executed).map(|attempt| attempt.id).collect();
-        for id in ids {
-            self.set_fate(&id, Fate::NeverExecuted { height: audit.height });
-        }
-        Ok(())
-    }
-
-    /// Makes all changes durable. SQLite does not write a transaction that changes nothing.
-    pub(super) fn commit_changes(&mut self) -> Result<(), StorageError> {
-        self.journal.run_transaction(|database| self.write_changes(database))
-    }
-
-    fn write_changes(&mut self, database: &rusqlite::Connection) -> Result<(), StorageError> {
-        Journal::write_changes(database, &self.record, &self.attempts, &self.changes)?;
-        self.changes = Changes { stored_attempt_count: self.attempts.len(), ..Changes::default() };
-        Ok(())
+        Ok(state)
     }
 }

@@ -1,6 +1,6 @@
 //! What the payer needs from the chain. Everything that an implementation returns is proven.
 
-use tilbury_types::{AccountRecord, Address, GovernanceState, Height, Receipt, Transaction, TransactionId};
+use tilbury_types::{AccountRecord, Address, GovernanceState, Height, KeyId, Receipt, Transaction, TransactionId};
 
 use tilbury_client::ClientError;
 
@@ -18,6 +18,7 @@ pub(super) struct Audit {
     pub(super) record: AccountRecord,
     pub(super) height: Height,
     pub(super) timestamp_ms: u64,
+    pub(super) protocol_version: u16,
 }
 
 /// The answer to a request for consecutive receipts.
@@ -34,6 +35,8 @@ pub(super) struct Update {
     pub(super) receipts: Vec<FinalReceipt>,
     /// An audit that counts no receipt after those of this update and the earlier ones.
     pub(super) audit: Option<Audit>,
+    /// Whether the gateways have refused the transaction with the claim that its key is used.
+    pub(super) is_key_used: bool,
     pub(super) warnings: Vec<String>,
 }
 
@@ -65,10 +68,19 @@ pub(super) trait Chain {
     /// Returns the receipt of any sender's transaction `id`.
     async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<Receipt, ClientError>;
 
-    /// Sends `transactions` until each has a receipt or has expired, and follows the sender's receipts from
-    /// `first_sequence` on. It replaces the previous settlement.
-    fn start_settlement(&mut self, first_sequence: u64, transactions: Vec<(TransactionId, Transaction)>);
+    /// Returns all receipts of an execution of the sender's key `key_id`. Their absence is only a claim.
+    async fn fetch_key_receipts(&mut self, key_id: &KeyId) -> Result<Option<Vec<FinalReceipt>>, ClientError>;
 
-    /// Returns the settlement's next update, or `None` after the timeout without a receipt of its transactions.
+    /// Sends `transaction` until it has a receipt or has expired, and follows the sender's receipts from
+    /// `first_sequence` on. One with any of `awaited_ids` ends an update. It replaces the previous settlement, which every
+    /// request ends too.
+    fn start_settlement(
+        &mut self,
+        first_sequence: u64,
+        transaction: Option<Transaction>,
+        awaited_ids: &[TransactionId],
+    );
+
+    /// Returns the settlement's next update, or `None` after the timeout without a receipt of its transaction.
     async fn receive_update(&mut self) -> Result<Option<Update>, ClientError>;
 }

@@ -8,8 +8,7 @@ use tilbury_client::{QueryConfig, SubscriptionConfig};
 /// Settings of a [`super::Payer`].
 #[derive(Clone, Copy, Debug)]
 pub struct PayerConfig {
-    /// Time for which a signed transaction can execute, which is rounded up to end at a whole second. It must be below
-    /// [`tilbury_types::MAX_VALIDITY_MS`].
+    /// Time for which a signed transaction can execute. It must be below [`tilbury_types::MAX_VALIDITY_MS`].
     pub validity: Duration,
     /// Unix time after which no transaction may execute, such as the expiry of a payment request.
     pub expiry_ms: Option<u64>,
@@ -28,8 +27,14 @@ pub struct PayerConfig {
     /// Whether to stop if the chain has more assets than the payer. The rows of a payment file are only valid if it was
     /// read with all of them.
     pub requires_all_assets: bool,
-    /// Whether the rows are those of a payment file, so that even a single one is compared as a file's row.
-    pub is_payment_file: bool,
+    /// The Unix time until which the batch's keys last, at most 15 days ahead. The payer then asks for each key's
+    /// receipts instead of reading the sender's history, and compares with no other batch. **Every run of a batch must
+    /// have the same value**, because the ledger forgets a key after its deadline.
+    pub deadline_s: Option<u32>,
+    /// Whether a row that has failed is reported again, instead of being sent again.
+    pub is_failure_final: bool,
+    /// The highest number of rows in one transaction, unless the protocol or the chain has a lower limit.
+    pub max_part_length: usize,
     /// Whether a batch counts as stopped until [`super::Payer::mark_reported`], and not only until its run returns.
     pub defers_report: bool,
     /// Settings of the requests for the sender's account and earlier receipts.
@@ -50,7 +55,9 @@ impl Default for PayerConfig {
             pruned_deposits: None,
             accepts_high_fee: false,
             requires_all_assets: false,
-            is_payment_file: false,
+            deadline_s: None,
+            is_failure_final: false,
+            max_part_length: tilbury_types::MAX_LEG_COUNT,
             defers_report: false,
             query: QueryConfig::default(),
             subscription: SubscriptionConfig::default(),

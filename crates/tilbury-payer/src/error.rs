@@ -1,24 +1,29 @@
 //! The reasons for which a run stops.
 
-use tilbury_types::{Address, TransactionId};
-
-use super::signer::SignError;
 use tilbury_client::{ClientError, StorageError};
+use tilbury_types::{Address, ResultCode, TransactionId};
+
+use crate::signer::SignError;
 
 /// The advice of an error that names only the first of the rows that another batch can have paid.
 const REPEAT_ADVICE: &str = "Remove the row, or pass --allow-repeat to pay it in addition. That option \
                              also pays every other unpaid row without a comparison, so check those first";
 
-/// A run stopped. The journal holds everything that was sent.
-#[derive(Debug, thiserror::Error)]
+fn describe_origin(batch_name: Option<&String>) -> String {
+    batch_name.map_or(", which is not part of this batch,".into(), |name| format!(" of the earlier batch {name:?}"))
+}
+
+/// A run stopped. Unless the error [is unresolved](Self::is_unresolved), it has left no transaction in flight.
+#[derive(Debug, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum PayError {
     /// A sent row is gone and another row is unpaid, so the unpaid row can be an edit of the sent one.
     #[error(
         "batch {batch_name:?} has already sent {sent_payment} (transaction {sent_id}), which the input no longer \
-         contains, and line {line_number} was not in the input then; paying it could pay an edited row twice. Restore \
-         the sent rows. Only if every row is a new payment, use --batch with a new name, which also pays the rows \
-         that this batch has paid"
+         contains, so line {line_number} can be its edit. Restore the sent rows. Only if every row is a new payment, use \
+         --batch with a new name, which also pays the rows that this batch has paid"
     )]
+    #[strum(serialize = "conflict")]
     EditedRow {
         /// The batch.
         batch_name: String,
@@ -26,78 +31,56 @@ pub enum PayError {
         sent_payment: String,
         /// Its transaction.
         sent_id: TransactionId,
-        /// The first row that can be its edit.
+        /// The first unpaid row.
         line_number: u64,
     },
-    /// A row of a batch whose name is derived equals a payment of another batch, or the batches are similar.
+    /// The batch has executed this transaction with another deadline than the caller's.
     #[error(
-        "line {line_number} has the recipient and amount of a payment of the earlier batch {batch_name:?}. Use --batch \
-         {batch_name:?} to continue that batch, or --batch with a new name to pay every row again"
+        "the batch has executed transaction {0} with another deadline. Pass the --deadline of its first run, or none to \
+         read the sender's history"
     )]
-    RepeatedRow {
+    #[strum(serialize = "conflict")]
+    OtherDeadline(TransactionId),
+    /// This transaction has cancelled the batch.
+    #[error("transaction {0} has cancelled the batch, so it pays no further row")]
+    Cancelled(TransactionId),
+    /// A row of a file without a name matches an earlier payment, and the file has paid nothing.
+    #[error(
+        "line {line_number} may already be paid: transaction {id}{} has two of its recipient, amount and reference, so \
+         the file may be a copy of a paid one. Use --batch with the earlier name to continue that batch, or with a new \
+         name to pay every row",
+        describe_origin(batch_name.as_ref())
+    )]
+    #[strum(serialize = "possible_repeat")]
+    CopiedFile {
         /// The row.
         line_number: u64,
-        /// The other batch.
-        batch_name: String,
+        /// The earlier payment.
+        id: TransactionId,
+        /// Its batch, if the journal knows that.
+        batch_name: Option<String>,
     },
-    /// A row may already be paid by a transaction that is not part of its batch.
+    /// A row matches a payment that is not part of its batch.
     #[error(
-        "line {line_number} may already be paid: transaction {id}, which is not part of this batch, has its recipient \
-         and amount. {REPEAT_ADVICE}"
+        "line {line_number} may already be paid: transaction {id}{} matches it. {REPEAT_ADVICE}",
+        describe_origin(batch_name.as_ref())
     )]
+    #[strum(serialize = "possible_repeat")]
     PaidElsewhere {
         /// The row.
         line_number: u64,
-        /// The other transaction.
+        /// The other payment.
         id: TransactionId,
+        /// Its batch, if the journal knows that.
+        batch_name: Option<String>,
     },
-    /// A row can be the correction of a payment outside its batch, or that payment can be the row's.
+    /// A row matches a transaction of a run that stopped before it reported the result.
     #[error(
-        "line {line_number} may already be paid in another form: transaction {id}, which is not part of this batch, has \
-         its reference, and its recipient or amount. {REPEAT_ADVICE}"
-    )]
-    EditedPayment {
-        /// The row.
-        line_number: u64,
-        /// The other transaction.
-        id: TransactionId,
-    },
-    /// Most rows of a file whose name is derived can be corrections of another batch's payments.
-    #[error(
-        "the file may be a corrected copy of a paid one: most of its rows differ from earlier payments only in their \
-         amount or reference, as line {line_number} does from transaction {id}. If the rows are new \
-         payments, pass --allow-repeat, or give each new file its own --batch name"
-    )]
-    CorrectedCopy {
-        /// The first such row.
-        line_number: u64,
-        /// Its earlier payment.
-        id: TransactionId,
-    },
-    /// Another journal of the sender has a transaction for a row that can still execute.
-    #[error(
-        "line {line_number} may be paid by transaction {id}, which the journal of another signer of the account \
-         has sent without a result. Run that command again for its result. {REPEAT_ADVICE}"
-    )]
-    PendingElsewhere {
-        /// The row.
-        line_number: u64,
-        /// The other transaction.
-        id: TransactionId,
-    },
-    /// A former issuer can have made the deposit, and no gateway has all of the depositor's receipts.
-    #[error(
-        "cannot tell whether a former issuer has made this deposit: no reachable gateway has all of the depositor's \
-         receipts. Add a --gateway that retains them, or pass --accept-history-gap once to confirm that you will not \
-         repeat a former issuer's deposits of this asset"
-    )]
-    PrunedDeposit,
-    /// A row equals a transaction of a run that stopped before it reported the result.
-    #[error(
-        "line {line_number} equals transaction {id} of batch {batch_name:?}, which stopped without a result, and has \
+        "line {line_number} matches transaction {id} of batch {batch_name:?}, which stopped without a result, and has \
          executed or still may. For that result, run that batch's own command again, with --batch {batch_name:?}. \
          {REPEAT_ADVICE}. Only a command with neither --file nor --batch then needs a new --batch name"
     )]
+    #[strum(serialize = "possible_repeat")]
     UnreportedPayment {
         /// The row.
         line_number: u64,
@@ -106,49 +89,102 @@ pub enum PayError {
         /// Its batch.
         batch_name: String,
     },
-    /// A row can have been executed by a transaction that the payer cannot attribute to any batch.
+    /// A row can have been executed by a transaction without a key, which the payer cannot attribute to any batch.
     #[error(
-        "line {line_number} may already have executed: transaction {id}, which this journal did not send, can be the \
-         same row of this batch, perhaps before an edit. Use the journal or the key file that sent it, or pass \
-         --allow-repeat to send every unpaid row in addition"
+        "line {line_number} may already have executed: transaction {id}, which this journal did not send, precedes the \
+         account's first idempotency key and can belong to this batch. Use the journal or the key file that sent it, or \
+         pass --allow-repeat to send every unpaid row in addition"
     )]
+    #[strum(serialize = "possible_repeat")]
     UnrecognizedReceipt {
         /// The row.
         line_number: u64,
         /// The other transaction.
         id: TransactionId,
     },
-    /// The journal of another chain has a payment of a row.
+    /// The journal of another chain, or of a former issuer, has a payment of a row.
     #[error(
-        "line {line_number} may have been paid, perhaps before an edit, by transaction {id} on another chain, whose \
-         balances this chain may continue. Remove the row, or pass --allow-repeat to pay it and every other \
-         unpaid row on this chain too"
+        "line {line_number} may have been paid, perhaps before an edit, by transaction {id} on another chain or of a \
+         former issuer. Pay only the unpaid rows under a new --batch name, or pass --allow-repeat to pay every row again"
     )]
+    #[strum(serialize = "possible_repeat")]
     PaidOnOtherChain {
         /// The row.
         line_number: u64,
-        /// The transaction on the other chain.
+        /// The other journal's transaction.
         id: TransactionId,
     },
+    /// A former issuer can have made the deposit, and no gateway has all of the depositor's receipts.
+    #[error(
+        "cannot tell whether a former issuer has made this deposit: no reachable gateway has all of the depositor's \
+         receipts. Add a --gateway that retains them, or pass --accept-history-gap once to confirm that you will not \
+         repeat a former issuer's deposits of this asset"
+    )]
+    #[strum(serialize = "history_gap")]
+    PrunedDeposit,
+    /// Neither the journal nor a gateway has some of the sender's receipts.
+    #[error(
+        "cannot tell what is already paid: the journal lacks the sender's receipts {first_sequence} to \
+         {last_sequence}, and no reachable gateway has them. Use the journal that sent them, add a --gateway that \
+         retains them, or pass --accept-history-gap once to confirm that you will not repeat those payments"
+    )]
+    HistoryGap {
+        /// The first missing outgoing sequence number.
+        first_sequence: u64,
+        /// The last missing one.
+        last_sequence: u64,
+    },
+    /// The sender's account counts a receipt that no gateway serves or claims to have pruned.
+    #[error("cannot tell what is already paid: every gateway withholds the sender's receipt {0}")]
+    #[strum(serialize = "missing_receipts")]
+    WithheldReceipt(u64),
+    /// The batch has this receipt, and others before or beside it that no gateway has served.
+    #[error(
+        "cannot tell what is already paid: the batch has executed {0}, and no gateway serves all its other receipts"
+    )]
+    #[strum(serialize = "missing_receipts")]
+    IncompleteBatch(TransactionId),
+    /// The batch's next key is used, and no receipt shows by what.
+    #[error(
+        "cannot tell what is already paid: the batch's idempotency key was refused as used, but no gateway serves its \
+         receipts. They are pruned, or belong to the chain from which this one was exported"
+    )]
+    #[strum(serialize = "missing_receipts")]
+    KeyUsed,
+    /// A key that was used since the latest proven block can expire before a new transaction does.
+    #[error("cannot tell what is already paid: the latest proven block is {0} ms older than the local clock")]
+    StaleHistory(u64),
     /// The journal and the gateway's chain have different final results for this transaction.
     #[error(
-        "the journal has a final result of transaction {0} that the gateway's chain contradicts, so they are of different \
-         forks. Use only gateways of the continuing chain. If this error remains, rename the journal once its \
-         transactions have expired, and rerun each batch since the fork"
+        "the journal and the gateway's chain contradict each other at transaction {0}, so they are of different forks. \
+         Use only gateways of the continuing chain. If this error remains, rename the journal once its transactions \
+         have expired, and rerun each batch since the fork"
     )]
     OtherFork(TransactionId),
-    /// The chain has stopped a row's transaction as a repetition, and the receipt of the first one is unknown.
+    /// Another process runs the batch with this name and the same journal.
+    #[error("batch {0:?} is in use by another process")]
+    BatchRunning(String),
+    /// The chain has this protocol version, which has no idempotency keys.
     #[error(
-        "line {line_number} is probably paid: its transaction {id} failed with salt_used, so another one has executed \
-         the row. Add a --gateway that retains that receipt, or pass --allow-repeat to send every unpaid row in \
-         addition"
+        "a file, a request, a refund, a deposit and --batch need protocol version 4, and the chain has version {0}; use \
+         release 0.3.0 for them until it is upgraded"
     )]
-    SaltUsed {
-        /// The row.
-        line_number: u64,
-        /// The failed transaction.
-        id: TransactionId,
-    },
+    UnsupportedVersion(u16),
+    /// The transaction by which the account uses its first key has not executed.
+    #[error(
+        "no row was sent, because transaction {0}, which upgrades the account to idempotency keys, has not executed; run \
+         the command again"
+    )]
+    UpgradeFailed(TransactionId),
+    /// The ledger has charged the fees of a transaction, and refused its key.
+    #[error("the ledger has refused transaction {0} with {1}, so its rows are not paid and its key is not used")]
+    RefusedByLedger(TransactionId, ResultCode),
+    /// No transaction of the offline file continues the batch.
+    #[error(
+        "line {0} is unpaid, but no transaction of the file continues the batch: another run has used its idempotency \
+         key, or an earlier release has built it. Build it again with --unsigned"
+    )]
+    OutdatedFile(u64),
     /// The published fee is out of proportion to a row.
     #[error(
         "line {line_number}: the issuer charges up to {fee} as the fee and account price, above the limit of {limit}; \
@@ -165,29 +201,11 @@ pub enum PayError {
     /// The chain has the asset with this code, which was unknown when the rows were read.
     #[error("the rows were read without the chain's asset {0}, which they may name; run the command again")]
     OutdatedAssets(String),
-    /// The ledger can forget a salt that was used since the latest proven block before a new transaction expires.
-    #[error("cannot tell what is already paid: the latest proven block is {0} ms older than the local clock")]
-    StaleHistory(u64),
-    /// A row needs a signature, and [`super::Payer::refuse_signing`] has given this reason against it.
+    /// A row needs a signature, and there is this reason against it, such as that of [`crate::Payer::refuse_signing`].
     #[error("{0}")]
     Refused(String),
-    /// Neither the journal nor a gateway has some of the sender's receipts.
-    #[error(
-        "cannot tell what is already paid: the journal lacks the sender's receipts {first_sequence} to \
-         {last_sequence}, and no reachable gateway has them. Use the journal that sent them, add a --gateway that \
-         retains them, or pass --accept-history-gap once to confirm that you will not repeat those payments"
-    )]
-    HistoryGap {
-        /// The first missing outgoing sequence number.
-        first_sequence: u64,
-        /// The last missing one.
-        last_sequence: u64,
-    },
-    /// The sender's account counts a receipt that no gateway serves or claims to have pruned.
-    #[error("cannot tell what is already paid: every gateway withholds the sender's receipt {0}")]
-    WithheldReceipt(u64),
-    /// A refund does not match the payment that it names.
-    #[error("line {line_number} cannot refund transaction {original_id}: {problem}")]
+    /// A refund or redemption does not match the payment that it names.
+    #[error("line {line_number} cannot refund or redeem transaction {original_id}: {problem}")]
     InvalidRefund {
         /// The row.
         line_number: u64,
@@ -195,14 +213,6 @@ pub enum PayError {
         original_id: TransactionId,
         /// The mismatch.
         problem: RefundProblem,
-    },
-    /// The payment to redeem has been refunded, or still can be.
-    #[error("payment {original_id} cannot be redeemed: transaction {refund_id} refunds it")]
-    RefundedRedemption {
-        /// The payment.
-        original_id: TransactionId,
-        /// Its refund.
-        refund_id: TransactionId,
     },
     /// Anyone can sign for the address that a row names.
     #[error("line {line_number}: {address} is a small-order key, for which anyone can sign")]
@@ -215,10 +225,17 @@ pub enum PayError {
     /// The time until which the rows may execute has passed.
     #[error("the payment request expired at Unix time {0} ms")]
     Expired(u64),
+    /// The caller's deadline has passed, and the sender's history has no payment of a row.
+    #[error("--deadline has passed, and the sender's history shows that a row was not paid")]
+    DeadlinePassed,
+    /// The caller's deadline is later than the ledger accepts.
+    #[error("--deadline is more than 15 days ahead")]
+    DistantDeadline,
     /// The balance does not cover the unpaid rows.
     #[error(
         "insufficient_funds: the unpaid amounts and fees exceed the balance of {balance} {asset_code} by {shortfall}"
     )]
+    #[strum(serialize = "insufficient_funds")]
     InsufficientBalance {
         /// The asset.
         asset_code: String,
@@ -229,22 +246,37 @@ pub enum PayError {
     },
     /// A device or a program made no signature.
     #[error("cannot sign: {0}")]
+    #[strum(serialize = "signer_failed")]
     Signer(SignError),
     /// The fee of the row with this line number has no known bound.
     #[error("line {0}: its asset does not exist, or its fee is above 10^19 base units")]
     UnknownFee(u64),
-    /// The rows have failed with each expiry within this number of days, so each of their IDs is used up.
-    #[error("these transactions have already failed with each expiry of the next {0} days; raise --valid-days")]
-    ExpiriesUsed(u64),
     /// The client cannot continue.
     #[error(transparent)]
+    #[strum(serialize = "chain_unavailable")]
     Client(#[from] ClientError),
     /// The journal failed.
     #[error(transparent)]
+    #[strum(serialize = "storage_failed")]
     Storage(#[from] StorageError),
+    /// The run stopped with this error while this transaction of its batch had no proven fate.
+    #[error("{0}. Transaction {1} has no proven fate, and may be paid")]
+    Unresolved(Box<Self>, TransactionId),
 }
 
-/// Why a refund is refused.
+impl PayError {
+    /// Returns the stable identifier of the cause, such as `conflict`.
+    pub fn get_code(&self) -> &'static str {
+        if let Self::Unresolved(cause, _) = self { cause.get_code() } else { self.into() }
+    }
+
+    /// Returns whether the batch is known to have a transaction whose result is not proven.
+    pub fn is_unresolved(&self) -> bool {
+        matches!(self, Self::Unresolved(..) | Self::IncompleteBatch(_) | Self::KeyUsed | Self::BatchRunning(_))
+    }
+}
+
+/// Why a refund or redemption is refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RefundProblem {
     /// No gateway proved the original's receipt.
@@ -259,24 +291,24 @@ pub enum RefundProblem {
     /// The refund has another asset, or a higher amount.
     #[error("it paid {0}, and a refund must be in that asset and at most that amount")]
     WrongAmount(String),
-    /// Another transaction has refunded the original, or still can.
-    #[error("transaction {0} already refunds it")]
+    /// The earlier refunds leave only this amount.
+    #[error("its earlier refunds leave only {0}")]
+    AboveRemainder(String),
+    /// The payment's next refund has this number.
+    #[error("its next refund has --refund-number {0}")]
+    WrongNumber(usize),
+    /// Another transaction is the refund with this number, or still can be.
+    #[error("transaction {0} already refunds it. A further refund needs the next --refund-number")]
     AlreadyRefunded(TransactionId),
     /// The issuer has burned the original, and pays it out elsewhere.
     #[error("transaction {0} has redeemed it")]
     AlreadyRedeemed(TransactionId),
-    /// The issuer has locked the original against a refund, so its burn can be in flight.
+    /// Release 0.3.0 has locked the original against a refund.
     #[error(
         "transaction {0} has started its redemption. Run `issuer redeem` again to complete that, or pass --allow-repeat \
-         if it has no burn that has succeeded or still can"
+         if it has no burn that has succeeded"
     )]
     RedemptionStarted(TransactionId),
-    /// A burn that the signer cannot attribute has the original's amount.
-    #[error(
-        "transaction {0}, which this journal did not send, has burned its amount, and can be its redemption. Use the \
-         journal or the key file that sent it, or pass --allow-repeat if the payment is not redeemed"
-    )]
-    UnattributedBurn(TransactionId),
     /// Another row refunds the original.
     #[error("line {0} refunds it too")]
     RepeatedInInput(u64),

@@ -2,37 +2,22 @@
 //!
 //! A receipt that no gateway retains is compared only with the sender's counter.
 
-use std::collections::HashMap;
+use crate::chain::{Audit, Chain, FinalReceipt, ReceiptPage};
+use crate::error::PayError;
+use crate::journal::{Journal, StoredReceipt, convert_detail};
 
-use super::batch::Batch;
-use super::chain::{Audit, Chain, ReceiptPage};
-use super::error::PayError;
-use super::journal::{Journal, ReceiptSummary};
-use super::outcome::Fate;
-
-/// Returns the stored receipts of the attempts of `batch`, each with its attempt's fate.
-fn list_batch_receipts(journal: &Journal, batch: &Batch) -> Result<Vec<(ReceiptSummary, Option<Fate>)>, PayError> {
-    let attempts = || batch.get_attempts().iter();
-    let Some(first_sequence) = attempts().map(|attempt| attempt.first_sequence).min() else { return Ok(Vec::new()) };
-    let last_expiry_ms = attempts().map(|attempt| attempt.transaction.body.valid_until_ms).max().unwrap_or(0);
-    let fates: HashMap<_, _> = attempts().map(|attempt| (attempt.id, attempt.fate)).collect();
-    let receipts = journal.list_receipts(first_sequence, last_expiry_ms)?.into_iter();
-    Ok(receipts.filter_map(|receipt| Some((receipt, *fates.get(&receipt.id)?))).collect())
-}
-
-/// Compares the last receipt of `journal`, and those of `batch`, with the chain of `audit`. Call it before `journal`
+/// Compares the last receipt of `journal`, and a batch's `receipts`, with the chain of `audit`. Call it before `journal`
 /// stores later receipts, which would hide that its earlier ones are from another fork.
-pub(super) async fn check_stored_receipts(
+pub(crate) async fn check_stored_receipts(
     chain: &mut impl Chain,
     journal: &Journal,
-    batch: &Batch<'_>,
+    mut receipts: Vec<StoredReceipt>,
     audit: &Audit,
 ) -> Result<(), PayError> {
-    let receipts: Vec<_> = list_batch_receipts(journal, batch)?.into_iter().map(|(receipt, _)| receipt).collect();
-    let last_receipts = journal.list_receipts(journal.read_last_sequence()?, u64::MAX)?;
-    if last_receipts.last() != receipts.last() {
-        compare_counted_receipts(chain, &last_receipts, audit).await?;
-    }
+    receipts.retain(|receipt| receipt.sequence > 0);
+    receipts.sort_by_key(|receipt| receipt.sequence);
+    let last_receipt = journal.find_last_receipt()?.filter(|last| receipts.last().is_none_or(|it| it.id != last.id));
+    compare_counted_receipts(chain, last_receipt.as_slice(), audit).await?;
     let mut receipts = compare_counted_receipts(chain, &receipts, audit).await?;
     // An audit does not count the receipts of its own block, of which a run that has just ended is one.
     while let Some(first) = receipts.first() {
@@ -49,9 +34,9 @@ pub(super) async fn check_stored_receipts(
 /// Compares those of `receipts` that precede `audit` with the chain, and returns the others.
 async fn compare_counted_receipts<'a>(
     chain: &mut impl Chain,
-    receipts: &'a [ReceiptSummary],
+    receipts: &'a [StoredReceipt],
     audit: &Audit,
-) -> Result<&'a [ReceiptSummary], PayError> {
+) -> Result<&'a [StoredReceipt], PayError> {
     let (mut counted_receipts, later_receipts) =
         receipts.split_at(receipts.partition_point(|it| it.sequence <= audit.record.outgoing_sequence));
     if let Some(receipt) = later_receipts.first().filter(|it| it.timestamp_ms < audit.timestamp_ms) {
@@ -67,30 +52,24 @@ async fn compare_counted_receipts<'a>(
 }
 
 /// Compares `page`, which starts at the first of `receipts`, with them, and returns those after it.
-fn compare_page(mut receipts: &[ReceiptSummary], page: ReceiptPage) -> Result<&[ReceiptSummary], PayError> {
+fn compare_page(mut receipts: &[StoredReceipt], page: ReceiptPage) -> Result<&[StoredReceipt], PayError> {
     let proven_receipts = match page {
         ReceiptPage::Receipts(proven_receipts) => proven_receipts,
         ReceiptPage::Pruned { first_retained_sequence } => {
             return Ok(&receipts[receipts.partition_point(|it| it.sequence < first_retained_sequence)..]);
         }
     };
-    for proven in proven_receipts.iter().map(ReceiptSummary::from) {
-        if let Some((stored, later_receipts)) = receipts.split_first().filter(|(it, _)| it.sequence == proven.sequence)
+    for FinalReceipt { receipt, height, timestamp_ms } in proven_receipts {
+        if let Some((stored, later_receipts)) =
+            receipts.split_first().filter(|(it, _)| it.sequence == receipt.outgoing_sequence)
         {
-            if *stored != proven {
+            let has_other_leg = convert_detail(&receipt.detail).is_some_and(|leg| stored.leg.as_ref() != Some(&leg));
+            let fields = (stored.id, stored.code, stored.height, stored.timestamp_ms);
+            if fields != (receipt.id, receipt.code, height, timestamp_ms) || has_other_leg {
                 return Err(PayError::OtherFork(stored.id));
             }
             receipts = later_receipts;
         }
     }
     Ok(receipts)
-}
-
-/// Fails if `journal` has a receipt for an attempt of `batch` that another fork has proven never to execute.
-pub(super) fn check_expired_attempts(journal: &Journal, batch: &Batch) -> Result<(), PayError> {
-    let receipts = list_batch_receipts(journal, batch)?;
-    match receipts.iter().find(|(_, fate)| matches!(fate, Some(Fate::NeverExecuted { .. }))) {
-        Some((receipt, _)) => Err(PayError::OtherFork(receipt.id)),
-        None => Ok(()),
-    }
 }

@@ -1,16 +1,15 @@
-//! Comparison of the rows that need a signature with the published fees and the sender's proven balance.
+//! Comparison of due rows with the published fees and the sender's proven balance.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tilbury_api::{describe_amount, format_amount};
-use tilbury_types::{AccountRecord, Action, Address, Amount, AssetId, AssetRecord, GovernanceAction};
+use tilbury_types::{AccountRecord, Address, Amount, AssetId, AssetRecord, GovernanceAction, Leg, MAX_LEG_COUNT};
 
-use super::chain::Chain;
-use super::error::PayError;
-use super::plan::PayableRow;
-use super::row::{Row, get_transfer};
-use super::sender::Sender;
-use super::signer::Signer;
+use crate::chain::Chain;
+use crate::error::PayError;
+use crate::journal::StoredReceipt;
+use crate::row::{Row, get_debit, get_governance_action};
+use crate::sender::Sender;
 
 /// A fee with the account price needs no confirmation up to the highest of this number of whole units,
 /// [`ORDINARY_FEE_BASE_UNITS`], and the amount divided by [`ORDINARY_FEE_DIVISOR`].
@@ -23,110 +22,128 @@ const ACCOUNT_REQUEST_COUNT: usize = 16;
 /// What the rows cost in one asset.
 #[derive(Default)]
 struct Cost {
-    /// The sum of the amounts and fees if every recipient has an account.
-    total: u128,
+    /// The sum of the fees if every recipient has an account. They are charged before any mint.
+    fees: u128,
+    debits: u128,
+    mints: u128,
     recipients: BTreeSet<Address>,
 }
 
-/// The assets with their published fees.
-struct Fees {
+/// The published fees and limits.
+pub(crate) struct Fees {
     assets: Vec<AssetRecord>,
     account_prices: Vec<Amount>,
-}
-
-/// Checks the fees of `rows`, and that the balance of `sender` covers them and the amounts of the transfers.
-/// `account` is its record, or `None` if a later final block is known to have changed that.
-pub(super) async fn check_funds(
-    chain: &mut impl Chain,
-    sender: &Sender,
-    account: Option<&AccountRecord>,
-    rows: &[PayableRow<'_>],
-) -> Result<(), PayError> {
-    if let Some(account) = account {
-        match Fees::fetch(chain, sender).await?.check_rows(chain, sender, account, rows).await {
-            // The funds, the asset or a lower fee can have arrived in the latest final block.
-            Err(PayError::InsufficientBalance { .. } | PayError::UnknownFee(_) | PayError::HighFee { .. }) => {}
-            result => return result,
-        }
-    }
-    let account = chain.fetch_audit(true).await?.record;
-    Fees::fetch(chain, sender).await?.check_rows(chain, sender, &account, rows).await
-}
-
-/// Checks only the fees of `rows`.
-pub(super) async fn check_fees(
-    chain: &mut impl Chain,
-    sender: &Sender,
-    rows: &[PayableRow<'_>],
-) -> Result<(), PayError> {
-    let fees = Fees::fetch(chain, sender).await?;
-    rows.iter().try_for_each(|payable| fees.compute_cost(sender, payable.row).map(drop))
+    /// The number of legs that fit in a transaction and in a block.
+    pub(crate) max_leg_count: usize,
 }
 
 impl Fees {
-    async fn fetch(chain: &mut impl Chain, sender: &Sender) -> Result<Self, PayError> {
+    pub(crate) async fn fetch(chain: &mut impl Chain, sender: &Sender) -> Result<Self, PayError> {
         let Some(state) = chain.fetch_governance().await? else {
-            return Ok(Self { assets: sender.assets.clone(), account_prices: vec![Amount(0); sender.assets.len()] });
+            let account_prices = vec![Amount(0); sender.assets.len()];
+            return Ok(Self { assets: sender.assets.clone(), account_prices, max_leg_count: 1 });
         };
+        // A deposit has two legs.
+        let max_leg_count = sender.config.max_part_length.clamp(2, MAX_LEG_COUNT).min(state.block_limit as usize);
         match state.assets.get(sender.assets.len()).filter(|_| sender.config.requires_all_assets) {
             Some(asset) => Err(PayError::OutdatedAssets(asset.code.clone())),
-            None => Ok(Self { assets: state.assets, account_prices: state.account_prices }),
+            None => Ok(Self { assets: state.assets, account_prices: state.account_prices, max_leg_count }),
         }
     }
 
-    /// Returns what `row` costs `sender` if its recipient has an account.
-    fn compute_cost(&self, sender: &Sender, &Row { line_number, ref action }: &Row) -> Result<u128, PayError> {
-        let (asset, amount) = (action.get_fee_asset(), get_transfer(action).map_or(0, |transfer| transfer.amount.0));
-        let (record, price) =
-            (self.assets.get(usize::from(asset.0)).zip(self.account_prices.get(usize::from(asset.0))))
-                .ok_or(PayError::UnknownFee(line_number))?;
-        let request = if let Action::Governance(request) = action { Some(&request.action) } else { None };
-        if request.is_some() && record.issuer == sender.signer.get_address() {
-            return Ok(0);
-        }
-        // The signers of an offline transaction have consented to its maximum fee.
-        let is_offline = matches!(sender.signer, Signer::Offline(_));
-        let max_fee = record.fee.0.saturating_add(price.0);
-        let limit = (ORDINARY_FEE_UNITS.saturating_mul(10u64.saturating_pow(record.decimals.into())))
-            .max(ORDINARY_FEE_BASE_UNITS)
-            .max(amount / ORDINARY_FEE_DIVISOR);
-        if max_fee > limit && !is_offline && !sender.config.accepts_high_fee {
-            let [fee, limit] = [max_fee, limit].map(|units| describe_amount(&self.assets, asset, Amount(units)));
-            return Err(PayError::HighFee { line_number, fee, limit });
-        }
-        let has_surcharge = is_offline || matches!(request, Some(GovernanceAction::SetSigners(_)));
-        Ok(u128::from(amount) + u128::from(if has_surcharge { max_fee } else { record.fee.0 }))
+    /// Returns the record and the account price of the fee asset of `row`.
+    fn find_asset(&self, row: &Row) -> Result<(&AssetRecord, u64), PayError> {
+        let index = usize::from(row.leg.get_fee_asset().0);
+        let price = self.account_prices.get(index).map(|price| price.0);
+        self.assets.get(index).zip(price).ok_or(PayError::UnknownFee(row.line_number))
     }
 
-    async fn check_rows(
+    /// Refuses a row whose fee is out of proportion to it.
+    pub(crate) fn check_fees(&self, rows: &[&Row]) -> Result<(), PayError> {
+        for row @ &&Row { line_number, ref leg } in rows {
+            let (record, price) = self.find_asset(row)?;
+            let limit = (ORDINARY_FEE_UNITS.saturating_mul(10u64.saturating_pow(record.decimals.into())))
+                .max(ORDINARY_FEE_BASE_UNITS)
+                .max(leg.get_transfer().map_or(0, |transfer| transfer.amount.0) / ORDINARY_FEE_DIVISOR);
+            let max_fee = record.fee.0.saturating_add(price);
+            if max_fee > limit {
+                let [fee, limit] =
+                    [max_fee, limit].map(|it| describe_amount(&self.assets, leg.get_fee_asset(), Amount(it)));
+                return Err(PayError::HighFee { line_number, fee, limit });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `row` costs `account` nothing, because it is an issuer's action in its own asset.
+    pub(crate) fn is_free(&self, account: &Address, row: &Row) -> bool {
+        matches!(row.leg, Leg::Governance(_) | Leg::Cancel { .. })
+            && self.find_asset(row).is_ok_and(|(record, _)| record.issuer == *account)
+    }
+
+    /// Returns the maximum fees of an offline transaction with `rows`. Each is the lowest power of ten that covers the
+    /// fees, the surcharge, and the account price of every recipient.
+    pub(crate) fn choose_max_fees(&self, rows: &[&Row]) -> Result<Vec<(AssetId, Amount)>, PayError> {
+        let mut totals = BTreeMap::new();
+        for row in rows {
+            let (record, price) = self.find_asset(row)?;
+            let (total, _) = totals.entry(row.leg.get_fee_asset()).or_insert((u128::from(price), row.line_number));
+            *total += u128::from(record.fee.0) + row.leg.get_transfer().map_or(0, |_| u128::from(price));
+        }
+        let round_up = |(asset, (total, line_number))| {
+            let mut powers = std::iter::successors(Some(1u64), |fee| fee.checked_mul(10));
+            Ok((asset, Amount(powers.find(|fee| u128::from(*fee) >= total).ok_or(PayError::UnknownFee(line_number))?)))
+        };
+        totals.into_iter().map(round_up).collect()
+    }
+
+    /// Checks that the balances of `account` cover `rows`, and the surcharge of each transaction that starts with one
+    /// of `offline_rows`. `record` precedes `later_receipts`, which are taken to have cost as much as they can.
+    pub(crate) async fn check_balances(
         &self,
         chain: &mut impl Chain,
-        sender: &Sender,
-        account: &AccountRecord,
-        rows: &[PayableRow<'_>],
+        (account, record, later_receipts): (&Address, &AccountRecord, &[StoredReceipt]),
+        rows: &[&Row],
+        offline_rows: &[Row],
     ) -> Result<(), PayError> {
         let mut costs = BTreeMap::<AssetId, Cost>::new();
-        for PayableRow { row, .. } in rows {
-            let cost = costs.entry(row.action.get_fee_asset()).or_default();
-            cost.total += self.compute_cost(sender, row)?;
-            cost.recipients.extend(get_transfer(&row.action).map(|transfer| transfer.recipient));
+        for row in rows {
+            let (cost, (asset, price)) = (costs.entry(row.leg.get_fee_asset()).or_default(), self.find_asset(row)?);
+            let is_charged = !self.is_free(account, row);
+            cost.fees += u128::from(if is_charged { asset.fee.0 } else { 0 });
+            match (get_governance_action(&row.leg), row.leg.get_transfer()) {
+                (Some(GovernanceAction::Mint(_, amount)), _) => cost.mints += u128::from(amount.0),
+                (Some(GovernanceAction::SetSigners(_)), _) if is_charged && offline_rows.is_empty() => {
+                    cost.fees += u128::from(price);
+                }
+                (_, Some(transfer)) => {
+                    cost.debits += u128::from(transfer.amount.0);
+                    cost.recipients.insert(transfer.recipient);
+                }
+                _ => {}
+            }
         }
-        if !sender.config.is_balance_checked {
-            return Ok(());
+        for row in offline_rows.iter().filter(|row| !self.is_free(account, row)) {
+            costs.entry(row.leg.get_fee_asset()).or_default().fees += u128::from(self.find_asset(row)?.1);
         }
-        for (asset, Cost { mut total, recipients }) in costs {
-            let (balance, price) =
-                (account.get_balance(asset), u128::from(self.account_prices[usize::from(asset.0)].0));
+        for (asset, cost) in costs {
+            let (AssetRecord { code, decimals, fee, .. }, index) =
+                (&self.assets[usize::from(asset.0)], usize::from(asset.0));
+            let price = self.account_prices[index].0;
+            let later_legs = later_receipts.iter().map(|receipt| receipt.leg.as_ref());
+            let debits = later_legs.filter(|leg| leg.is_none_or(|leg| leg.get_fee_asset() == asset));
+            let balance = (debits.flat_map(|leg| [leg.map_or(0, |leg| get_debit(leg).0), fee.0, price]))
+                .fold(record.get_balance(asset).0, u64::saturating_sub);
+            let (mut total, price) = (cost.fees + cost.debits.saturating_sub(cost.mints), u128::from(price));
             // Recipients are requested only while the result depends on whether they have accounts.
-            let mut recipients = Vec::from_iter(recipients);
-            while (total..total + price * recipients.len() as u128).contains(&balance.0.into()) {
+            let mut recipients = Vec::from_iter(cost.recipients);
+            while (total..total + price * recipients.len() as u128).contains(&balance.into()) {
                 let addresses = recipients.split_off(recipients.len().saturating_sub(ACCOUNT_REQUEST_COUNT));
                 total += price * chain.count_new_accounts(&addresses).await? as u128;
             }
-            let shortfall = Amount(total.saturating_sub(balance.0.into()).try_into().unwrap_or(u64::MAX));
-            if shortfall.0 > 0 {
-                let AssetRecord { code, decimals, .. } = &self.assets[usize::from(asset.0)];
-                let [balance, shortfall] = [balance, shortfall].map(|amount| format_amount(amount, *decimals));
+            let shortfall = total.saturating_sub(balance.into()).try_into().unwrap_or(u64::MAX);
+            if shortfall > 0 {
+                let [balance, shortfall] = [balance, shortfall].map(|units| format_amount(Amount(units), *decimals));
                 return Err(PayError::InsufficientBalance { asset_code: code.clone(), balance, shortfall });
             }
         }

@@ -3,10 +3,10 @@
 use futures_util::future::join_all;
 use tilbury_api::ReceiptStream;
 use tilbury_light::LightClient;
-use tilbury_types::{Address, GovernanceState, Height, PROTOCOL_VERSION_2, Receipt, Transaction, TransactionId};
+use tilbury_types::{Address, GovernanceState, Height, KeyId, PROTOCOL_VERSION_2, Receipt, Transaction, TransactionId};
 use tokio::task::JoinHandle;
 
-use super::chain::{Audit, Chain, ReceiptPage, Update};
+use super::chain::{Audit, Chain, FinalReceipt, ReceiptPage, Update};
 use super::config::PayerConfig;
 use super::settlement::{Settlement, iterate_receipts, to_audit};
 use tilbury_client::internal::format_receipts_path;
@@ -117,10 +117,21 @@ impl Chain for GatewayChain {
         Ok(self.end_settlement().fetch_receipt(id).await?.0.get_receipts()[0].clone())
     }
 
-    fn start_settlement(&mut self, first_sequence: u64, transactions: Vec<(TransactionId, Transaction)>) {
-        let light_client = self.end_settlement().get_light_client().clone();
+    async fn fetch_key_receipts(&mut self, key_id: &KeyId) -> Result<Option<Vec<FinalReceipt>>, ClientError> {
+        let sender = self.sender;
+        let receipts = self.end_settlement().fetch_key_receipts(&sender, key_id).await?;
+        Ok(receipts.map(|receipts| receipts.get_pages().iter().flat_map(iterate_receipts).collect()))
+    }
+
+    fn start_settlement(
+        &mut self,
+        first_sequence: u64,
+        transaction: Option<Transaction>,
+        awaited_ids: &[TransactionId],
+    ) {
+        let (light_client, start) = (self.end_settlement().get_light_client().clone(), (self.sender, first_sequence));
         self.settlement =
-            Some(Settlement::start(&self.pool, light_client, self.sender, first_sequence, transactions, &self.config));
+            Some(Settlement::start(&self.pool, light_client, start, transaction, awaited_ids, &self.config));
     }
 
     async fn receive_update(&mut self) -> Result<Option<Update>, ClientError> {

@@ -1,45 +1,45 @@
-//! The rules that keep a payment from being repeated. The model-based tests of the payer
-//! disable each in turn, to show that they can fail.
+//! The rules that keep a payment from being repeated. The model-based test disables each in turn, to show that it can fail.
 
 /// A rule that a test can disable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(test, derive(strum::VariantArray))]
 pub(crate) enum Guard {
-    /// A batch adopts its receipts that the journal lacks.
-    Adoption,
-    /// A transfer's salt is single-use.
-    SingleUseSalt,
-    /// A named batch stops when receipts are pruned that the journal has not seen.
+    /// A part counts only with all of its receipts.
+    CompletePart,
+    /// A part counts only with the parts before it.
+    ConsecutiveParts,
+    /// A file with unpaid rows must contain the paid ones.
+    PaidRowsRemain,
+    /// A cancelled batch sends nothing.
+    Cancellation,
+    /// A batch stops at receipts that are pruned and that the journal lacks.
     HistoryGap,
+    /// A key outlives every transaction that was signed without seeing its receipts.
+    LongDeadline,
+    /// A transaction's expiry is bounded by the time of the proven history, not only by the local clock.
+    ValidityFromProof,
+    /// A part with another deadline than the caller's is a conflict.
+    SameDeadline,
     /// An attempt counts as never executed only if no receipt since its signature is missing.
     CompleteReceipts,
-    /// A row that an edit replaced is not paid after its replacement.
-    RevertedEdit,
-    /// A row is not signed again after another batch has paid it.
+    /// A row is refused if it matches a payment since its batch became due.
     LaterPayment,
-    /// A row is not signed while a stopped run's equal payment is unreported.
+    /// A row is refused if it matches a payment of a run that stopped without a result.
     UnreportedPayment,
-    /// A file is refused if it resembles an earlier batch.
-    SimilarBatch,
-    /// A file is refused if it resembles receipts that the journal cannot attribute.
-    ForeignPayment,
+    /// A file without a name is refused if a row matches any earlier payment.
+    CopiedFile,
+    /// The comparison with other payments is repeated in the transaction that stores an attempt.
+    AtomicComparison,
     /// An unnamed run continues an equal one that was interrupted.
     UnnamedResumption,
-    /// A signer stops at a receipt whose salt it cannot test, because a key file derives that from its secret.
-    SecretSalt,
-    /// It also stops if the row can be an edit of that receipt.
-    EditedReceipt,
-    /// A row is compared with the payments that have its invoice and another amount or recipient.
-    EditedPayment,
-    /// A file is compared with single payments too.
-    SinglePayment,
-    /// The comparison with other payments is repeated in the transaction that stores the attempts.
-    AtomicComparison,
-    /// A run fetches the sender's receipts again if time has passed since it compared them.
-    RecentHistory,
-    /// The rerun of an interrupted payment with `--allow-repeat` is not another repetition.
-    InterruptedRepeat,
-    /// A payment is refunded once.
-    SingleRefund,
+    /// The refunds of a payment do not exceed it.
+    RefundSum,
+    /// A refund follows those with lower numbers.
+    RefundNumber,
+    /// The account uses a key before its history is read, which stops the payers of earlier releases.
+    UpgradeFirst,
+    /// Receipts with the salts of an earlier release count as paid rows.
+    SaltSearch,
 }
 
 impl Guard {

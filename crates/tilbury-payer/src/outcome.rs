@@ -20,9 +20,9 @@ pub enum Fate {
 }
 
 impl Fate {
-    /// Returns whether the recipient has received the amount.
+    /// Returns whether the recipient has received the amount, or another action has taken effect.
     pub fn is_paid(self) -> bool {
-        self.get_code() == Some(ResultCode::SUCCESS)
+        matches!(self.get_code(), Some(ResultCode::SUCCESS | ResultCode::QUOTA_SET))
     }
 
     /// Returns the height of the block that proves the fate.
@@ -43,7 +43,7 @@ impl Fate {
 /// The state of one row after a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowResult {
-    /// The row's latest transaction, or `None` if the run ended before it signed one, or cannot find that of an
+    /// The ID of the row's latest receipt, or `None` if the run ended before it signed one, or cannot find that of an
     /// earlier run.
     pub id: Option<TransactionId>,
     /// That transaction's fate, or `None` if it is not proven yet.
@@ -53,6 +53,9 @@ pub struct RowResult {
 }
 
 impl RowResult {
+    /// The result of a row without a transaction.
+    pub const NOT_SENT: Self = Self { id: None, fate: None, is_from_earlier_run: false };
+
     /// Returns `paid`, `failed`, `never_executed`, `unknown` or `not_sent`.
     pub fn get_status(&self) -> &'static str {
         match (self.id, self.fate) {
@@ -68,18 +71,15 @@ impl RowResult {
 /// A notification during a run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Progress {
-    /// These transactions are in the journal, and are about to be sent.
+    /// The rows whose receipts will have these IDs are in the journal, and are about to be sent.
     Signed(Vec<TransactionId>),
-    /// The fates of `count` of the `total_count` pending transactions are proven.
+    /// The run has nothing more to send for `count` of its `total_count` rows.
     Proven {
-        /// Number of proven fates.
+        /// Number of rows that are not due.
         count: usize,
-        /// Number of transactions that were pending.
+        /// Number of rows.
         total_count: usize,
     },
-    /// These transactions have expired, and the receipts that would show their fates are pruned. They stay `unknown`, and
-    /// their rows are not signed again, until a gateway has those receipts.
-    Pruned(Vec<TransactionId>),
     /// A gateway failed or refused a transaction. The payer continues.
     Warning(String),
 }

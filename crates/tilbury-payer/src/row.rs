@@ -1,91 +1,108 @@
-//! The input of a run.
+//! The input of a run: a batch's name and rows.
 
-use tilbury_api::AmountView;
-use tilbury_types::{Action, Address, Amount, AssetId, AssetRecord, Reference, TransactionId, Transfer};
+use serde::{Deserialize, Serialize};
+use tilbury_payment_file::PaymentRow;
+use tilbury_types::{
+    Amount, AssetId, AssetRecord, GovernanceAction, GovernanceRequest, Leg, Reference, TransactionId, Transfer,
+};
 
-/// The identity of a list of rows across runs, journals and machines.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+/// The identity of a list of rows across runs, journals, signers and machines.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BatchName {
     /// The user chose the name. The batch can repeat the payments of earlier batches.
     Explicit(String),
-    /// The name comes from the path of a file, which can be a copy of an earlier file. The batch is refused if it
-    /// resembles earlier payments.
+    /// The name comes from the path of a file, which can be a copy of an earlier file. The batch is refused if a row
+    /// matches an earlier payment.
     Derived(String),
+    /// The payment of a request, with the result of [`tilbury_client::PaymentRequest::derive_batch_name`].
+    Request(String),
+    /// The atomic mint and transfer of the deposit with this reference.
+    Deposit(String),
+    /// A refund or the redemption of a payment. All those of one payment are one batch.
+    Refund {
+        /// The payment.
+        original_id: TransactionId,
+        /// The position among its refunds, starting at 1. It is 1 for a redemption.
+        number: usize,
+    },
     /// Every run is a new batch, except that it continues the journal's latest run if that has the same rows and
     /// stopped without a result.
     Unnamed,
 }
 
-const DEPOSIT_PREFIXES: [&str; 2] = ["mint for deposit ", "transfer of deposit "];
-const REDEMPTION_PREFIX: &str = "redemption ";
-
 impl BatchName {
-    /// Returns the names of the mint and of the transfer of the deposit with `reference`.
-    pub fn from_deposit(reference: &[u8]) -> [Self; 2] {
-        DEPOSIT_PREFIXES.map(|prefix| Self::Explicit(format!("{prefix}{}", String::from_utf8_lossy(reference))))
-    }
-
-    /// Returns the name of the burn that redeems the payment `id`. It excludes a refund of that payment.
-    pub fn from_redemption(id: TransactionId) -> Self {
-        Self::Explicit(format_redemption_name(id))
-    }
-}
-
-pub(super) fn format_redemption_name(id: TransactionId) -> String {
-    format!("{REDEMPTION_PREFIX}{id}")
-}
-
-/// Returns the payment that the batch `batch_name` redeems with `action`.
-pub(super) fn get_redeemed_id(batch_name: &str, action: &Action) -> Option<TransactionId> {
-    batch_name.strip_prefix(REDEMPTION_PREFIX)?.parse().ok().filter(|_| matches!(action, Action::Governance(_)))
-}
-
-/// Returns whether `batch_name` identifies what is owed: a deposit, a redemption or a payment request. Two such batches
-/// are never retries of each other.
-pub(super) fn is_obligation_name(batch_name: &str) -> bool {
-    DEPOSIT_PREFIXES.into_iter().chain([REDEMPTION_PREFIX, "tilbury:til1"]).any(|prefix| batch_name.starts_with(prefix))
-}
-
-/// Returns whether `payment` settles the deposit or the payment request that the batch `batch_name` pays with `action`.
-pub(super) fn is_same_obligation(batch_name: &str, action: &Action, payment: &Action) -> bool {
-    let Some((row, payment)) = get_transfer(action).zip(get_transfer(payment)) else { return false };
-    if batch_name.starts_with(DEPOSIT_PREFIXES[1]) {
-        (row.recipient, row.asset, &row.reference) == (payment.recipient, payment.asset, &payment.reference)
-    } else {
-        is_obligation_name(batch_name) && row == payment
+    /// Returns the text from which the batch's idempotency keys are derived. An unnamed batch has no keys.
+    pub(crate) fn to_key_name(&self) -> Option<String> {
+        match self {
+            Self::Explicit(name) | Self::Derived(name) | Self::Request(name) => Some(name.clone()),
+            Self::Deposit(reference) => Some(format!("tilbury:deposit:{reference}")),
+            Self::Refund { original_id, .. } => Some(format!("tilbury:refund:{original_id}")),
+            Self::Unnamed => None,
+        }
     }
 }
 
-/// One transaction to execute once.
-#[derive(Clone, Debug)]
-pub(super) struct Row {
-    pub(super) line_number: u64,
-    pub(super) action: Action,
+/// One action to execute once. Equal rows are separate actions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Row {
+    /// The line that errors and results name.
+    pub line_number: u64,
+    /// The action.
+    #[serde(with = "crate::transaction_file::hex_encoding")]
+    pub leg: Leg,
 }
 
-/// The part of a transfer that a spreadsheet does not rewrite.
-pub(super) type PaymentKey = (Address, AssetId, Amount);
-
-pub(super) fn get_transfer(action: &Action) -> Option<&Transfer> {
-    if let Action::Transfer(transfer) = action { Some(transfer) } else { None }
+impl From<&PaymentRow> for Row {
+    fn from(row: &PaymentRow) -> Self {
+        Self { line_number: row.line_number, leg: Leg::Transfer(row.transfer.clone()) }
+    }
 }
 
-pub(super) fn get_payment_key(action: &Action) -> Option<PaymentKey> {
-    get_transfer(action).map(|transfer| (transfer.recipient, transfer.asset, transfer.amount))
+impl From<Leg> for Row {
+    fn from(leg: Leg) -> Self {
+        Self { line_number: 1, leg }
+    }
 }
 
-pub(super) fn get_refunded_id(action: &Action) -> Option<TransactionId> {
-    if let Reference::Refund(id) = get_transfer(action)?.reference { Some(id) } else { None }
+/// Returns the rows of the [`BatchName::Deposit`] that mints and pays `transfer`.
+pub fn build_deposit_rows(transfer: Transfer) -> Vec<Row> {
+    let mint = build_issuer_leg(transfer.asset, GovernanceAction::Mint(transfer.asset, transfer.amount));
+    vec![mint.into(), Leg::Transfer(transfer).into()]
 }
 
-pub(super) fn describe_amount(assets: &[AssetRecord], transfer: &Transfer) -> String {
-    let amount = AmountView::new(assets, transfer.asset, transfer.amount);
-    format!("{} {}", amount.value, amount.asset)
+pub(crate) fn build_issuer_leg(fee_asset: AssetId, action: GovernanceAction) -> Leg {
+    Leg::Governance(Box::new(GovernanceRequest { fee_asset, action }))
 }
 
-pub(super) fn describe_action(assets: &[AssetRecord], action: &Action) -> String {
-    let describe_transfer = |transfer| format!("{} to {}", describe_amount(assets, transfer), transfer.recipient);
-    get_transfer(action)
-        .map_or_else(|| format!("the action \"{}\"", tilbury_api::describe_action(assets, action)), describe_transfer)
+pub(crate) fn get_governance_action(leg: &Leg) -> Option<&GovernanceAction> {
+    if let Leg::Governance(request) = leg { Some(&request.action) } else { None }
+}
+
+/// Returns the amount that `leg` pays or burns, in its fee asset.
+pub(crate) fn get_debit(leg: &Leg) -> Amount {
+    match get_governance_action(leg) {
+        Some(GovernanceAction::Burn(_, amount)) => *amount,
+        _ => leg.get_transfer().map_or(Amount(0), |transfer| transfer.amount),
+    }
+}
+
+pub(crate) fn get_refunded_id(leg: &Leg) -> Option<TransactionId> {
+    if let Reference::Refund(id) = leg.get_transfer()?.reference { Some(id) } else { None }
+}
+
+/// Returns whether the receipt of `leg` omits its arguments.
+pub(crate) fn has_opaque_receipt(leg: &Leg) -> bool {
+    matches!(leg, Leg::Staking(_) | Leg::SetKeyQuota { .. })
+}
+
+/// Returns `leg` as the object of a sentence.
+pub(crate) fn describe_leg(assets: &[AssetRecord], leg: &Leg) -> String {
+    match leg.get_transfer() {
+        Some(Transfer { recipient, asset, amount, .. }) => {
+            format!("{} to {recipient}", tilbury_api::describe_amount(assets, *asset, *amount))
+        }
+        None => format!("the action \"{}\"", tilbury_api::describe_leg(assets, leg)),
+    }
 }

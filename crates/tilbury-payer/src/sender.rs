@@ -1,6 +1,6 @@
 //! What every run of one account uses.
 
-use tilbury_types::{AssetRecord, ChainId};
+use tilbury_types::AssetRecord;
 
 use super::config::PayerConfig;
 use super::journal::Journal;
@@ -8,7 +8,6 @@ use super::signer::Signer;
 
 /// An account that pays, with its journal and settings.
 pub(super) struct Sender {
-    pub(super) chain_id: ChainId,
     pub(super) assets: Vec<AssetRecord>,
     pub(super) signer: Signer,
     pub(super) journal: Journal,

@@ -1,60 +1,63 @@
-//! Sends transactions, and follows the sender's receipts until the caller has the fate of each.
+//! Sends a transaction, and follows the sender's receipts until the caller has its fate.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::time::Duration;
 
-use tilbury_api::ReceiptStream;
-use tilbury_light::{LightClient, VerifiedAccount, VerifiedReceipts};
-use tilbury_types::{Address, Transaction, TransactionId};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
-
-use super::chain::{Audit, FinalReceipt, Update};
-use super::config::PayerConfig;
+use tilbury_api::{ErrorCode, ReceiptStream};
 use tilbury_client::{
     ClientError, EventKind, GatewayPool, Refusal, RefusalReason, Submitter, SubmitterConfig, Subscription,
     SubscriptionConfig, get_unix_time_ms,
 };
+use tilbury_light::{LightClient, VerifiedAccount, VerifiedReceipts};
+use tilbury_types::{Address, KeyedReceiptId, ReceiptPrefix, Transaction, TransactionId, encode};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
+
+use crate::chain::{Audit, FinalReceipt, Update};
+use crate::config::PayerConfig;
 
 /// Time between audits, and between updates with receipts. A receipt that a crash loses is proven again.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// Number of consecutive transactions that go to one gateway.
-const CHUNK_LENGTH: usize = 1024;
+/// Number of a transaction's bytes for each of which its next submission waits one tick longer.
+const RESUBMISSION_SIZE_PER_TICK: usize = 256 * 1024;
 
-pub(super) fn to_audit(account: &VerifiedAccount) -> Audit {
+pub(crate) fn to_audit(account: &VerifiedAccount) -> Audit {
     let (record, block) = (account.get_record().cloned().unwrap_or_default(), account.get_block());
-    Audit { record, height: block.get_height(), timestamp_ms: block.get_timestamp_ms() }
+    let protocol_version = block.get_header().protocol_version;
+    Audit { record, height: block.get_height(), timestamp_ms: block.get_timestamp_ms(), protocol_version }
 }
 
-pub(super) fn iterate_receipts(verified: &VerifiedReceipts) -> impl Iterator<Item = FinalReceipt> {
+pub(crate) fn iterate_receipts(verified: &VerifiedReceipts) -> impl Iterator<Item = FinalReceipt> {
     let (height, timestamp_ms) = (verified.get_block().get_height(), verified.get_block().get_timestamp_ms());
     verified.get_receipts().iter().map(move |receipt| FinalReceipt { receipt: receipt.clone(), height, timestamp_ms })
 }
 
-pub(super) struct Settlement {
+pub(crate) struct Settlement {
     pool: GatewayPool,
     subscription: Subscription,
     submitter: Submitter,
     refusals: mpsc::Receiver<RefusalReason>,
-    /// The transactions in the order of submission. One with a receipt is `None`.
-    transactions: Vec<Option<Transaction>>,
-    /// The index of each transaction without a receipt.
-    pending_indices: HashMap<TransactionId, usize>,
+    /// It is `None` once it has a receipt.
+    transaction: Option<Transaction>,
+    awaited_ids: HashSet<TransactionId>,
+    /// What the IDs of the transaction's receipts start with.
+    awaited_prefixes: HashSet<ReceiptPrefix>,
     ticks: Interval,
-    /// Number of times that the pending transactions were submitted. Each shifts the assignment of gateways by one.
-    round_count: usize,
+    /// Number of times that the transaction was submitted, each time to the next gateway.
+    submission_count: usize,
+    next_submission_time: Instant,
     timeout: Duration,
-    /// When the settlement started, or one of its transactions last got a receipt.
+    /// When the settlement started, or last got a receipt of its transaction.
     progress_time: Instant,
 }
 
 impl Settlement {
-    pub(super) fn start(
+    pub(crate) fn start(
         pool: &GatewayPool,
         light_client: LightClient,
-        sender: Address,
-        first_sequence: u64,
-        transactions: Vec<(TransactionId, Transaction)>,
+        (sender, first_sequence): (Address, u64),
+        transaction: Option<Transaction>,
+        awaited_ids: &[TransactionId],
         config: &PayerConfig,
     ) -> Self {
         let (refusal_sender, refusals) = mpsc::channel(1);
@@ -63,28 +66,30 @@ impl Settlement {
             Submitter::start(pool, *light_client.get_parameters(), SubmitterConfig::default(), report_refusal);
         let stream = ReceiptStream::Outgoing { address: sender };
         let subscription_config = SubscriptionConfig { audit_interval: Some(TICK_INTERVAL), ..config.subscription };
-        let mut ticks = interval(TICK_INTERVAL);
+        let (start_time, mut ticks) = (Instant::now(), interval(TICK_INTERVAL));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             pool: pool.clone(),
             subscription: Subscription::new(pool.clone(), light_client, stream, first_sequence, subscription_config),
             submitter,
             refusals,
-            pending_indices: transactions.iter().map(|(id, _)| *id).zip(0..).collect(),
-            transactions: transactions.into_iter().map(|(_, transaction)| Some(transaction)).collect(),
+            transaction,
+            awaited_ids: awaited_ids.iter().copied().collect(),
+            awaited_prefixes: awaited_ids.iter().map(|id| KeyedReceiptId::from_id(id).prefix).collect(),
             ticks,
-            round_count: 0,
+            submission_count: 0,
+            next_submission_time: start_time,
             timeout: config.timeout,
-            progress_time: Instant::now(),
+            progress_time: start_time,
         }
     }
 
-    pub(super) fn get_light_client(&self) -> &LightClient {
+    pub(crate) fn get_light_client(&self) -> &LightClient {
         self.subscription.get_light_client()
     }
 
-    /// Implements [`super::chain::Chain::receive_update`].
-    pub(super) async fn receive_update(&mut self) -> Result<Option<Update>, ClientError> {
+    /// Implements [`crate::chain::Chain::receive_update`].
+    pub(crate) async fn receive_update(&mut self) -> Result<Option<Update>, ClientError> {
         let mut update = Update::default();
         loop {
             tokio::select! {
@@ -96,7 +101,7 @@ impl Settlement {
                     match event.kind {
                         EventKind::Receipts(verified) => {
                             update.receipts.extend(iterate_receipts(&verified));
-                            if self.remove_transactions(&verified) && self.pending_indices.is_empty() {
+                            if self.examine_receipts(&verified) {
                                 return Ok(Some(update));
                             }
                         }
@@ -109,13 +114,12 @@ impl Settlement {
                         _ => {}
                     }
                 }
-                _ = self.ticks.tick() => {
-                    // A gateway can accept a transaction and discard it, so an idle submitter starts another round.
-                    let is_idle = self.submitter.get_pending_count() == 0 && self.progress_time.elapsed() >= TICK_INTERVAL;
-                    if is_idle || self.round_count == 0 {
-                        self.submit_transactions();
+                time = self.ticks.tick() => {
+                    self.submit_transaction(time);
+                    if let Ok(reason) = self.refusals.try_recv() {
+                        update.is_key_used = matches!(&reason, RefusalReason::Gateway(it) if it.code == ErrorCode::KeyUsed);
+                        update.warnings.push(reason.to_string());
                     }
-                    update.warnings.extend(self.refusals.try_recv().ok().map(|reason| reason.to_string()));
                     if !(update.receipts.is_empty() && update.warnings.is_empty()) {
                         return Ok(Some(update));
                     }
@@ -124,24 +128,25 @@ impl Settlement {
         }
     }
 
-    /// Stops sending the transactions of `verified`, and returns whether there was one.
-    fn remove_transactions(&mut self, verified: &VerifiedReceipts) -> bool {
-        let pending_count = self.pending_indices.len();
-        for index in verified.get_receipts().iter().filter_map(|receipt| self.pending_indices.remove(&receipt.id)) {
-            (self.transactions[index], self.progress_time) = (None, Instant::now());
+    /// Stops sending if `verified` has a receipt of the transaction, and returns whether it has an awaited one.
+    fn examine_receipts(&mut self, verified: &VerifiedReceipts) -> bool {
+        let mut ids = verified.get_receipts().iter().map(|receipt| &receipt.id);
+        if ids.clone().any(|id| self.awaited_prefixes.contains(&KeyedReceiptId::from_id(id).prefix)) {
+            (self.transaction, self.progress_time) = (None, Instant::now());
         }
-        self.pending_indices.len() < pending_count
+        ids.any(|id| self.awaited_ids.contains(id))
     }
 
-    fn submit_transactions(&mut self) {
-        let now_ms = get_unix_time_ms();
-        for (index, transaction) in self.transactions.iter().enumerate() {
-            if let Some(transaction) = transaction.as_ref().filter(|pending| pending.body.valid_until_ms >= now_ms) {
-                // A transaction that does not fit in the queue is submitted in a later round.
-                let gateway_index = self.round_count + index / CHUNK_LENGTH;
-                let _ = self.submitter.submit_transaction(transaction, gateway_index, index as u64);
-            }
+    /// A gateway can accept a transaction and discard it, so an idle submitter gets it again at the tick `time`.
+    fn submit_transaction(&mut self, time: Instant) {
+        if let Some(transaction) = self.transaction.as_ref().filter(|it| it.body.valid_until_ms >= get_unix_time_ms())
+            && time >= self.next_submission_time
+            && self.submitter.get_pending_count() == 0
+            && self.submitter.submit_transaction(transaction, self.submission_count, 0).is_ok()
+        {
+            let tick_count = 1 + encode(transaction).len() / RESUBMISSION_SIZE_PER_TICK;
+            self.next_submission_time = time + TICK_INTERVAL * tick_count as u32;
+            self.submission_count += 1;
         }
-        self.round_count += 1;
     }
 }

@@ -2,8 +2,6 @@
 
 use tilbury_types::{Address, Authorization, Ed25519SecretKey, TransactionId};
 
-use super::transaction_file::TransactionFile;
-
 /// The error of a device or a program that was asked for a signature.
 pub type SignError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -11,6 +9,7 @@ pub type SignError = Box<dyn std::error::Error + Send + Sync>;
 pub type SignFunction = Box<dyn Fn(&TransactionId) -> Result<Authorization, SignError> + Send + Sync>;
 
 /// Signs for one account.
+#[expect(clippy::large_enum_variant, reason = "a payer has one signer")]
 pub enum Signer {
     /// The key that is the account's address.
     Key(Ed25519SecretKey),
@@ -21,8 +20,8 @@ pub enum Signer {
         /// The source of the signatures.
         sign_id: SignFunction,
     },
-    /// Signatures that were made offline. Rows for which the file has none are not sent.
-    Offline(TransactionFile),
+    /// No key of this account, which suffices to build and to submit a [`crate::TransactionFile`].
+    Offline(Address),
 }
 
 impl From<Ed25519SecretKey> for Signer {
@@ -36,8 +35,15 @@ impl Signer {
     pub fn get_address(&self) -> Address {
         match self {
             Self::Key(key) => key.get_address(),
-            Self::External { account, .. } => *account,
-            Self::Offline(file) => file.account,
+            Self::External { account, .. } | Self::Offline(account) => *account,
+        }
+    }
+
+    pub(crate) fn sign_id(&self, id: &TransactionId) -> Result<Authorization, SignError> {
+        match self {
+            Self::Key(key) => Ok(Authorization::Ed25519(key.sign(&id.to_message()))),
+            Self::External { sign_id, .. } => sign_id(id),
+            Self::Offline(_) => Err("the payer has no key".into()),
         }
     }
 }

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tilbury_types::{
-    Address, Authorization, ChainId, Ed25519Signature, MAX_SIGNER_COUNT, Transaction, TransactionBody, TransactionError,
+    Action, Address, Amount, AssetId, Authorization, ChainId, Compound, Ed25519Signature, Instruction, Leg,
+    MAX_SIGNER_COUNT, TransactionBody, TransactionError,
 };
 
-use super::row::BatchName;
-use super::signer::SignError;
+use crate::migrations::{build_upgrade_instruction, parse_first_format};
+use crate::row::{BatchName, Row};
+use crate::signer::SignError;
 
-const FORMAT_VERSION: u16 = 1;
+const FORMAT_VERSION: u16 = 2;
 
 /// Offline transactions of one account, with the signatures that they have so far.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,24 +21,24 @@ pub struct TransactionFile {
     format_version: u16,
     /// The chain.
     pub chain_id: ChainId,
-    /// The sender of every transaction.
+    /// The sender of every transaction, which pays the fees.
     pub account: Address,
-    /// The batch. No signature covers it, but the salts are derived from it.
+    /// The account's batch. No signature covers it, but the idempotency keys are derived from it.
     pub batch: BatchName,
     /// The lowest outgoing sequence number that a receipt of these transactions can have.
-    pub(super) first_sequence: u64,
-    /// The batch's rows.
-    pub rows: Vec<FileRow>,
+    pub(crate) first_sequence: u64,
+    /// The rows that earlier runs of the batch have sent.
+    pub sent_rows: Vec<Row>,
+    /// The transactions in the order of execution.
+    pub transactions: Vec<FileTransaction>,
 }
 
-/// One row of a [`TransactionFile`].
+/// One transaction of a [`TransactionFile`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct FileRow {
-    /// The row's line in its payment file.
-    pub line_number: u64,
-    /// Whether an earlier run of the batch has sent the row. It then gets no signature.
-    pub is_sent: bool,
+pub struct FileTransaction {
+    /// The lines of the batch's rows, which are the first legs. The account's upgrade to idempotency keys has none.
+    pub line_numbers: Vec<u64>,
     /// What a signature consents to, as the hexadecimal digits of its encoding.
     #[serde(with = "hex_encoding")]
     pub body: TransactionBody,
@@ -44,27 +46,29 @@ pub struct FileRow {
     pub signatures: BTreeMap<Address, Ed25519Signature>,
 }
 
-mod hex_encoding {
+pub(crate) mod hex_encoding {
+    use borsh::{BorshDeserialize, BorshSerialize};
     use serde::de::Error;
-    use tilbury_types::{TransactionBody, decode, encode};
+    use serde::{Deserializer, Serializer};
+    use tilbury_types::{decode, encode};
 
-    pub(super) fn serialize<S: serde::Serializer>(body: &TransactionBody, serializer: S) -> Result<S::Ok, S::Error> {
-        hex::serialize(encode(body), serializer)
+    pub(crate) fn serialize<S: Serializer>(value: &impl BorshSerialize, serializer: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(encode(value), serializer)
     }
 
-    pub(super) fn deserialize<'a, D: serde::Deserializer<'a>>(deserializer: D) -> Result<TransactionBody, D::Error> {
+    pub(crate) fn deserialize<'a, D: Deserializer<'a>, T: BorshDeserialize>(deserializer: D) -> Result<T, D::Error> {
         decode(&hex::deserialize::<_, Vec<u8>>(deserializer)?).map_err(D::Error::custom)
     }
 }
 
-/// A transaction file cannot be used.
+/// A transaction file cannot be used. A transaction is named by the line number of its first row.
 #[derive(Debug, thiserror::Error)]
 pub enum TransactionFileError {
     /// It is not the JSON of a transaction file.
     #[error("it is not a transaction file: {0}")]
     Malformed(#[from] serde_json::Error),
     /// It has another format.
-    #[error("format_version is {0}, expected {FORMAT_VERSION}")]
+    #[error("format_version is {0}, expected 1 to {FORMAT_VERSION}")]
     UnknownFormat(u16),
     /// It is for another chain.
     #[error("it is for chain {chain_id}, expected {expected_chain_id}")]
@@ -74,42 +78,84 @@ pub enum TransactionFileError {
         /// The caller's chain.
         expected_chain_id: ChainId,
     },
-    /// The row with this line number is not an offline transaction of the file's account.
+    /// The transaction is not an offline one of the file's account with its rows.
     #[error("line {0} is not an offline transaction of the file's account")]
     ForeignRow(u64),
-    /// The row with this line number is invalid.
+    /// The transaction is invalid.
     #[error("line {0}: {1}")]
     InvalidRow(u64, TransactionError),
-    /// The row with this line number has an invalid signature of this key.
-    #[error("line {0}: the signature of {1} is invalid, so the row was changed after it was signed")]
+    /// The transaction has an invalid signature of this key.
+    #[error("line {0}: the signature of {1} is invalid, so its transaction was changed after it was signed")]
     InvalidSignature(u64, Address),
-    /// The row with this line number has signatures, although it is marked as sent.
+    /// In format 1, the row has signatures, although it is marked as sent.
     #[error("line {0} has signatures and is_sent is true, so the row was changed after it was signed")]
     SignedSentRow(u64),
     /// Two files are not copies of one build.
     #[error("the files hold different transactions")]
     DifferentTransactions,
+    /// A file to join has this number of transactions with rows, or has signatures.
+    #[error("only an unsigned file with one transaction can be joined, but this one has {0} or is signed")]
+    NotJoinable(usize),
 }
 
-impl FileRow {
-    pub(super) fn to_transaction(&self) -> Transaction {
-        let signatures = self.signatures.iter().map(|(key, signature)| (*key, *signature)).collect();
-        Transaction { body: self.body.clone(), authorization: Authorization::combine_signatures(signatures) }
+/// Returns `body` as a compound transaction would have it.
+pub(crate) fn to_compound(body: &TransactionBody) -> Compound {
+    Leg::try_from(body.action.clone()).map_or_else(
+        |compound| *compound,
+        |leg| {
+            let max_fees = Vec::from_iter(body.offline_max_fee.map(|max_fee| (leg.get_fee_asset(), max_fee)));
+            Compound { is_offline: body.is_offline(), max_fees, ..Compound::new(None, vec![leg]) }
+        },
+    )
+}
+
+impl FileTransaction {
+    /// Returns the instructions, flags and maximum fees, whichever encoding the transaction has.
+    pub fn to_compound(&self) -> Compound {
+        to_compound(&self.body)
+    }
+
+    /// Returns whether the transaction does nothing but use its account's first idempotency key.
+    pub fn is_upgrade(&self) -> bool {
+        let instruction = || build_upgrade_instruction(self.body.action.get_fee_asset(), self.body.valid_until_ms);
+        self.line_numbers.is_empty() && self.to_compound().instructions == [instruction()]
+    }
+
+    pub(crate) fn list_rows(&self) -> Vec<Row> {
+        let instructions = self.to_compound().instructions.into_iter().take_while(|it| it.owner.is_none());
+        let legs = instructions.flat_map(|instruction| instruction.legs);
+        self.line_numbers.iter().zip(legs).map(|(&line_number, leg)| Row { line_number, leg }).collect()
+    }
+
+    pub(crate) fn combine_signatures(&self) -> Authorization {
+        Authorization::combine_signatures(self.signatures.iter().map(|(key, signature)| (*key, *signature)).collect())
+    }
+
+    fn get_line_number(&self) -> u64 {
+        self.line_numbers.first().copied().unwrap_or(0)
+    }
+
+    /// Fails if the transaction's parties cannot have `signature_count` signers.
+    fn check_signature_count(&self, signature_count: usize) -> Result<(), TransactionFileError> {
+        match signature_count <= MAX_SIGNER_COUNT * self.to_compound().list_parties(&self.body.sender).len() {
+            true => Ok(()),
+            false => Err(TransactionFileError::InvalidRow(
+                self.get_line_number(),
+                TransactionError::InvalidKeyList("signatures"),
+            )),
+        }
     }
 
     fn check_content(&self, chain_id: &ChainId, account: Address) -> Result<(), TransactionFileError> {
-        let Self { line_number, ref body, ref signatures, .. } = *self;
-        if body.sender != account || body.offline_max_fee.is_none() {
+        let (Self { line_numbers, body, signatures }, line_number) = (self, self.get_line_number());
+        let result = body.check_structure(chain_id).and(body.check_keys());
+        result.map_err(|error| TransactionFileError::InvalidRow(line_number, error))?;
+        let has_rows =
+            if line_numbers.is_empty() { self.is_upgrade() } else { self.list_rows().len() == line_numbers.len() };
+        if body.sender != account || !body.is_offline() || !has_rows {
             return Err(TransactionFileError::ForeignRow(line_number));
         }
-        if self.is_sent && !signatures.is_empty() {
-            return Err(TransactionFileError::SignedSentRow(line_number));
-        }
-        let count_error =
-            (signatures.len() > MAX_SIGNER_COUNT).then_some(TransactionError::InvalidKeyList("signatures"));
-        if let Some(error) = body.check_structure(chain_id).and(body.check_keys()).err().or(count_error) {
-            return Err(TransactionFileError::InvalidRow(line_number, error));
-        }
+        self.check_signature_count(signatures.len())?;
         let message = body.compute_id(chain_id).to_message();
         match signatures.iter().find(|(key, signature)| !signature.is_valid(&key.0, &message)) {
             Some((key, _)) => Err(TransactionFileError::InvalidSignature(line_number, *key)),
@@ -119,16 +165,9 @@ impl FileRow {
 }
 
 impl TransactionFile {
-    /// Returns a file without rows. As a [`super::Signer`], it suffices for [`super::Payer::build_file`].
-    pub fn new(chain_id: ChainId, account: Address) -> Self {
-        Self {
-            format_version: FORMAT_VERSION,
-            chain_id,
-            account,
-            batch: BatchName::Unnamed,
-            first_sequence: 1,
-            rows: Vec::new(),
-        }
+    pub(crate) fn new(chain_id: ChainId, account: Address, batch: BatchName, first_sequence: u64) -> Self {
+        let (sent_rows, transactions) = Default::default();
+        Self { format_version: FORMAT_VERSION, chain_id, account, batch, first_sequence, sent_rows, transactions }
     }
 
     /// Parses `bytes`, and checks every transaction and signature.
@@ -136,14 +175,19 @@ impl TransactionFile {
     /// # Errors
     /// Returns [`TransactionFileError`] if the file is invalid, or is not for `expected_chain_id`.
     pub fn from_bytes(bytes: &[u8], expected_chain_id: ChainId) -> Result<Self, TransactionFileError> {
-        let file: Self = serde_json::from_slice(bytes)?;
-        if file.format_version != FORMAT_VERSION {
-            return Err(TransactionFileError::UnknownFormat(file.format_version));
+        #[derive(Deserialize)]
+        struct Header {
+            format_version: u16,
         }
+        let file = match serde_json::from_slice::<Header>(bytes)?.format_version {
+            1 => parse_first_format(bytes)?,
+            FORMAT_VERSION => serde_json::from_slice(bytes)?,
+            version => return Err(TransactionFileError::UnknownFormat(version)),
+        };
         if file.chain_id != expected_chain_id {
             return Err(TransactionFileError::ForeignChain { chain_id: file.chain_id, expected_chain_id });
         }
-        file.rows.iter().try_for_each(|row| row.check_content(&file.chain_id, file.account))?;
+        file.transactions.iter().try_for_each(|it| it.check_content(&file.chain_id, file.account))?;
         Ok(file)
     }
 
@@ -152,31 +196,39 @@ impl TransactionFile {
         serde_json::to_vec_pretty(self).expect("every key is a string")
     }
 
-    /// Iterates over the rows that need signatures.
-    pub fn iterate_unsent_rows(&self) -> impl Iterator<Item = &FileRow> {
-        self.rows.iter().filter(|row| !row.is_sent)
+    /// Returns the batch's rows: those that were sent earlier, and then those of the transactions.
+    pub fn list_rows(&self) -> Vec<Row> {
+        self.sent_rows.iter().cloned().chain(self.transactions.iter().flat_map(FileTransaction::list_rows)).collect()
     }
 
-    /// Returns the keys that have signed every row that needs signatures.
+    /// Returns the accounts whose signers must sign.
+    pub fn list_parties(&self) -> BTreeSet<Address> {
+        self.transactions.iter().flat_map(|it| it.to_compound().list_parties(&self.account)).collect()
+    }
+
+    /// Returns the keys that have signed every transaction.
     pub fn list_signers(&self) -> Vec<Address> {
-        let keys = self.iterate_unsent_rows().take(1).flat_map(|row| row.signatures.keys().copied());
-        keys.filter(|key| self.iterate_unsent_rows().all(|row| row.signatures.contains_key(key))).collect()
+        let keys = self.transactions.iter().take(1).flat_map(|it| it.signatures.keys().copied());
+        keys.filter(|key| self.transactions.iter().all(|it| it.signatures.contains_key(key))).collect()
     }
 
     /// Adds the signatures of `key`, which `sign_message` makes.
     ///
     /// # Errors
-    /// Returns the first error of `sign_message`, or fails if a row has the most signatures that an account can need.
-    pub fn sign_rows(
+    /// Returns the first error of `sign_message`, or fails if the file has the most signatures that it can need.
+    pub fn sign_transactions(
         &mut self,
         key: Address,
         sign_message: impl Fn(&[u8]) -> Result<Ed25519Signature, SignError>,
     ) -> Result<(), SignError> {
-        for row in self.rows.iter_mut().filter(|row| !row.is_sent) {
-            if row.signatures.len() >= MAX_SIGNER_COUNT && !row.signatures.contains_key(&key) {
-                return Err(format!("the file has {MAX_SIGNER_COUNT} signers, which is the maximum").into());
+        for transaction in &mut self.transactions {
+            let other_count = transaction.signatures.keys().filter(|signer| **signer != key).count();
+            if transaction.check_signature_count(other_count + 1).is_err() {
+                return Err(format!("the file has {other_count} signers, which is the maximum").into());
             }
-            row.signatures.insert(key, sign_message(&row.body.compute_id(&self.chain_id).to_message())?);
+            transaction
+                .signatures
+                .insert(key, sign_message(&transaction.body.compute_id(&self.chain_id).to_message())?);
         }
         Ok(())
     }
@@ -185,31 +237,62 @@ impl TransactionFile {
     ///
     /// # Errors
     /// Returns [`TransactionFileError::DifferentTransactions`] if it is no copy, and
-    /// [`TransactionFileError::InvalidRow`] if a row would have more signatures than an account can have signers.
+    /// [`TransactionFileError::InvalidRow`] if there would be more signatures than the accounts can have signers.
     pub fn merge_signatures(&mut self, other: Self) -> Result<(), TransactionFileError> {
-        if !self
-            .rows
-            .iter()
-            .map(|row| (&row.body, row.is_sent))
-            .eq(other.rows.iter().map(|row| (&row.body, row.is_sent)))
-        {
+        if !self.transactions.iter().map(|it| &it.body).eq(other.transactions.iter().map(|it| &it.body)) {
             return Err(TransactionFileError::DifferentTransactions);
         }
-        let is_overfull = |(row, other): &(&FileRow, &FileRow)| {
-            row.signatures.keys().chain(other.signatures.keys()).collect::<BTreeSet<_>>().len() > MAX_SIGNER_COUNT
-        };
-        if let Some((row, _)) = self.rows.iter().zip(&other.rows).find(is_overfull) {
-            return Err(TransactionFileError::InvalidRow(
-                row.line_number,
-                TransactionError::InvalidKeyList("signatures"),
-            ));
+        for (own, other) in self.transactions.iter().zip(&other.transactions) {
+            own.check_signature_count(
+                own.signatures.keys().chain(other.signatures.keys()).collect::<BTreeSet<_>>().len(),
+            )?;
         }
-        self.rows.iter_mut().zip(other.rows).for_each(|(row, other)| row.signatures.extend(other.signatures));
+        self.transactions
+            .iter_mut()
+            .zip(other.transactions)
+            .for_each(|(own, other)| own.signatures.extend(other.signatures));
         Ok(())
     }
 
-    /// Removes the signatures of all keys outside `signers`, with which a transaction would be skipped.
-    pub fn retain_signers(&mut self, signers: &[Address]) {
-        self.rows.iter_mut().for_each(|row| row.signatures.retain(|key, _| signers.contains(key)));
+    /// Removes the signatures with which a transaction would be skipped. `signers` has those of each party.
+    pub fn retain_signers(&mut self, signers: &BTreeMap<Address, Vec<Address>>) {
+        for transaction in &mut self.transactions {
+            let parties = transaction.to_compound().list_parties(&self.account);
+            let keys: BTreeSet<_> = parties.iter().filter_map(|party| signers.get(party)).flatten().collect();
+            transaction.signatures.retain(|key, _| keys.contains(key));
+        }
+    }
+
+    /// Returns the index of the only transaction with rows.
+    fn find_joinable_transaction(&self) -> Result<usize, TransactionFileError> {
+        let count = self.transactions.iter().filter(|it| !it.line_numbers.is_empty()).count();
+        let index = self.transactions.iter().position(|it| !it.line_numbers.is_empty() && it.signatures.is_empty());
+        index.filter(|_| count == 1).ok_or(TransactionFileError::NotJoinable(count))
+    }
+
+    /// Adds the rows of `other` to this file's transaction, which then executes all of its legs or none. They keep
+    /// their account and their idempotency key, and this file's account pays their fees.
+    ///
+    /// # Errors
+    /// Returns [`TransactionFileError`] if a file is signed or has several transactions, or the result is invalid.
+    pub fn join_file(&mut self, other: &Self) -> Result<(), TransactionFileError> {
+        let (index, other_transaction) =
+            (self.find_joinable_transaction()?, &other.transactions[other.find_joinable_transaction()?]);
+        let mut transaction = self.transactions[index].clone();
+        let (mut compound, other_compound) = (transaction.to_compound(), other_transaction.to_compound());
+        let set_owner = |it: Instruction| Instruction { owner: Some(it.get_owner(&other.account)), ..it };
+        compound.instructions.extend(other_compound.instructions.into_iter().map(set_owner));
+        let mut max_fees = BTreeMap::<AssetId, Amount>::new();
+        for (asset, Amount(fee)) in compound.max_fees.into_iter().chain(other_compound.max_fees) {
+            let Amount(total) = max_fees.entry(asset).or_default();
+            *total = total.saturating_add(fee);
+        }
+        transaction.body.action =
+            Action::from(Compound { is_atomic: true, max_fees: max_fees.into_iter().collect(), ..compound });
+        transaction.body.offline_max_fee = None;
+        transaction.body.valid_until_ms = transaction.body.valid_until_ms.min(other_transaction.body.valid_until_ms);
+        transaction.check_content(&self.chain_id, self.account)?;
+        self.transactions[index] = transaction;
+        Ok(())
     }
 }

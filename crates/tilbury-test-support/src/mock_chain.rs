@@ -11,8 +11,9 @@ use tilbury_light::test_chain::{Churn, TestChain};
 use tilbury_light::{CatchUpPage, CatchUpStep, LightClient};
 use tilbury_types::fixtures::{FEE, INITIAL_BALANCE, derive_account_key};
 use tilbury_types::{
-    AccountProof, AccountRecord, Action, Address, Amount, AssetId, ChainParameters, FinalityProof, HeaderProof, Height,
-    Lane, PaymentProof, Receipt, ReceiptDetail, Reference, ResultCode, ShortBytes, Term, Transaction, TransactionId,
+    AccountProof, AccountRecord, Action, Address, Amount, AssetId, ChainParameters, Compound, FinalityProof, Genesis,
+    GovernanceProof, GovernanceState, HeaderProof, Height, Instruction, KeyedReceiptId, Lane, Leg, PROTOCOL_VERSION_4,
+    PaymentProof, Receipt, ReceiptDetail, Reference, ResultCode, ShortBytes, Term, Transaction, TransactionId,
     Transfer,
 };
 
@@ -51,6 +52,15 @@ pub struct MockChain(Arc<Mutex<ChainState>>);
 impl MockChain {
     /// Creates a chain that does not advance by itself.
     pub fn new() -> Self {
+        Self::create_chain(false)
+    }
+
+    /// As [`Self::new`], with protocol version 4. Its idempotency keys never expire.
+    pub fn with_idempotency_keys() -> Self {
+        Self::create_chain(true)
+    }
+
+    fn create_chain(has_keys: bool) -> Self {
         let defaults = ChainParameters::new(get_unix_time_ms() - 3_600_000, 4);
         let parameters = ChainParameters {
             slot_duration_ms: SLOT_DURATION_MS,
@@ -59,6 +69,17 @@ impl MockChain {
             ..defaults
         };
         let mut blocks = TestChain::new(parameters, Churn::Replace);
+        if has_keys {
+            let Genesis { authority, assets, .. } = blocks.get_genesis().clone();
+            blocks = blocks.with_governance(GovernanceState {
+                protocol_version: PROTOCOL_VERSION_4,
+                schedule: None,
+                authority,
+                block_limit: u32::MAX,
+                account_prices: vec![Amount(0); assets.len()],
+                assets,
+            });
+        }
         let record = AccountRecord { balances: vec![(AssetId(0), INITIAL_BALANCE)], ..Default::default() };
         blocks.set_account(get_address(0), record.clone());
         blocks.extend_to(Height(INITIAL_TERM_COUNT * EPOCH_LENGTH + 5));
@@ -136,7 +157,7 @@ impl ChainState {
         let transactions = std::mem::take(&mut self.queued_transactions).into_iter();
         let receipts: Vec<_> = transactions
             .filter(|transaction| transaction.body.check_window(parameters.get_slot_start_ms(slot)).is_ok())
-            .filter_map(|transaction| self.execute_transaction(transaction))
+            .flat_map(|transaction| self.execute_transaction(transaction))
             .collect();
         let height = self.blocks.append_edited_block(receipts.clone(), |header| header.slot = slot);
         if !receipts.is_empty() {
@@ -145,13 +166,27 @@ impl ChainState {
         self.receipts.extend((0..).zip(receipts).map(|(index, receipt)| (height, index, receipt)));
     }
 
-    fn execute_transaction(&mut self, Transaction { body, .. }: Transaction) -> Option<Receipt> {
-        let id = body.compute_id(&self.blocks.get_genesis().compute_chain_id());
-        let Action::Transfer(transfer) = body.action else { return None };
-        if !self.executed_ids.insert(id) {
-            return None;
+    /// Skips a transaction whose ID or key is used.
+    fn execute_transaction(&mut self, Transaction { body, .. }: Transaction) -> Vec<Receipt> {
+        let chain_id = self.blocks.get_genesis().compute_chain_id();
+        let id = body.compute_id(&chain_id);
+        let mut compound = Leg::try_from(body.action).map_or_else(|it| *it, |leg| Compound::new(None, vec![leg]));
+        let Instruction { key, legs, .. } = compound.instructions.remove(0);
+        if !self.executed_ids.insert(key.map_or(id, |key| TransactionId(key.id.compute_digest(&body.sender).0))) {
+            return Vec::new();
         }
-        let sender = self.accounts.get_mut(&body.sender)?;
+        let first_id = key.map_or(id, |key| {
+            let prefix = key.id.compute_receipt_prefix(&chain_id, &body.sender);
+            KeyedReceiptId { prefix, deadline_s: key.deadline_s, leg_count: legs.len() as u16, leg_index: 0 }.to_id()
+        });
+        let execute_leg = |(index, leg): (usize, &Leg)| {
+            self.execute_transfer(first_id.to_receipt_id(index), body.sender, leg.get_transfer()?.clone())
+        };
+        legs.iter().enumerate().filter_map(execute_leg).collect()
+    }
+
+    fn execute_transfer(&mut self, id: TransactionId, address: Address, transfer: Transfer) -> Option<Receipt> {
+        let sender = self.accounts.get_mut(&address)?;
         let balance = sender.balances[0].1.checked_sub(FEE)?;
         let remainder = balance.checked_sub(transfer.amount);
         sender.balances[0].1 = remainder.unwrap_or(balance);
@@ -164,7 +199,7 @@ impl ChainState {
             recipient.incoming_sequences = vec![(transfer.lane, incoming_sequence)];
         }
         let detail = ReceiptDetail::Transfer { transfer, incoming_sequence };
-        Some(Receipt { id, sender: body.sender, outgoing_sequence, fee: FEE, code, detail })
+        Some(Receipt { id, sender: address, outgoing_sequence, fee: FEE, code, detail })
     }
 
     pub fn get_finalized_height(&self) -> Height {
@@ -189,6 +224,11 @@ impl ChainState {
 
     pub fn prove_account(&self, address: Address) -> AccountProof {
         self.blocks.prove_account(HeaderProof::Finality(self.prove_block(self.get_finalized_height())), address)
+    }
+
+    /// Proves the governance state, if the chain has one.
+    pub fn prove_governance(&self) -> Option<GovernanceProof> {
+        self.blocks.prove_governance(HeaderProof::Finality(self.prove_block(self.get_finalized_height())))
     }
 
     /// Proves the final receipts of `stream` from `first_sequence` on that share a block.

@@ -129,6 +129,7 @@ impl MockGateway {
             .route(paths::TRANSACTIONS, post(accept_transactions))
             .route(paths::CATCH_UP, get(serve_page))
             .route(paths::ACCOUNT_PROOF, get(serve_account))
+            .route(paths::GOVERNANCE_PROOF, get(serve_governance))
             .route(paths::RECEIPT_PROOFS, get(serve_receipts))
             .route(paths::STREAM_RANGE, get(serve_stream_range))
             .route(paths::FINALITY_PROOF, get(serve_finality))
@@ -265,6 +266,11 @@ async fn serve_account(State(server): SharedServer, Path(address): Path<Address>
     let proof = Proof::Account(server.chain.lock().prove_account(address));
     server.chain.append_blocks(usize::from(server.get_fault() == Fault::BlockAfterEachAccountProof));
     encode(&proof)
+}
+
+async fn serve_governance(State(server): SharedServer) -> Result<Vec<u8>, axum::http::StatusCode> {
+    let proof = server.chain.lock().prove_governance().ok_or(axum::http::StatusCode::NOT_FOUND)?;
+    Ok(encode(&Proof::Governance(proof)))
 }
 
 async fn serve_receipts(State(server): SharedServer, Query(query): Query<tilbury_api::ReceiptsQuery>) -> Response {

@@ -40,8 +40,9 @@ fn main() -> ExitCode {
     match result {
         Ok(exit_code) => exit_code,
         Err(error) => {
-            output.print_error(&error);
-            error.downcast_ref::<ExitError>().map_or(ExitCode::FAILURE, |error| error.code.into())
+            let (code, exit_code) = commands::classify_error(&error).unwrap_or(("other", 1));
+            output.print_error(&error, code);
+            error.downcast_ref::<ExitError>().map_or(exit_code, |error| error.code).into()
         }
     }
 }

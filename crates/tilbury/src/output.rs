@@ -50,9 +50,13 @@ impl Output {
         };
     }
 
-    /// Prints `error` and its causes to standard error.
-    pub(crate) fn print_error(self, error: &anyhow::Error) {
-        let _ = std::io::stderr().write_all(self.format_diagnostic("error", format!("{error:#}")).as_bytes());
+    /// Prints `error` and its causes to standard error, and with `--json` its stable `code` too.
+    pub(crate) fn print_error(self, error: &anyhow::Error, code: &str) {
+        let line = match self.is_json {
+            true => format!("{}\n", serde_json::json!({ "error": format!("{error:#}"), "code": code })),
+            false => self.format_diagnostic("error", format!("{error:#}")),
+        };
+        let _ = std::io::stderr().write_all(line.as_bytes());
     }
 
     fn format_diagnostic(self, level: &str, message: String) -> String {

@@ -2,80 +2,179 @@
 
 use std::ops::RangeInclusive;
 
-use rusqlite::{Connection, params};
-use tilbury_types::{Action, Height, ReceiptDetail, ResultCode, TransactionId, decode, encode};
-
-use super::Journal;
-use crate::chain::FinalReceipt;
+use rusqlite::{Connection, Params, params};
 use tilbury_client::StorageError;
+use tilbury_types::{
+    Height, KeyedReceiptId, Leg, MAX_KEY_LIFETIME_S, ReceiptDetail, ReceiptPrefix, ResultCode, TransactionId, decode,
+    encode,
+};
 
-/// The part of a receipt that decides an attempt's fate.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct ReceiptSummary {
-    pub(crate) sequence: u64,
-    pub(crate) id: TransactionId,
-    pub(crate) height: Height,
-    pub(crate) timestamp_ms: u64,
-    pub(crate) code: ResultCode,
-}
+use super::{Journal, StoredReceipt};
+use crate::chain::FinalReceipt;
+use crate::error::PayError;
+use crate::match_key::{MatchKey, list_index_keys};
 
-/// A receipt whose transaction the journal does not hold.
-pub(crate) struct ForeignReceipt {
-    pub(crate) summary: ReceiptSummary,
-    pub(crate) detail: ReceiptDetail,
-    /// Whether it stops only an equal row, because the user has confirmed one that can be its edit.
-    pub(crate) is_confirmed: bool,
-}
+const SELECT_RECEIPTS: &str = "SELECT max(sequence, 0), id, height, timestamp_ms, result_code, leg FROM";
 
-impl ForeignReceipt {
-    /// Returns the action, or `None` for a staking action, whose receipt does not have it.
-    pub(crate) fn to_action(&self) -> Option<Action> {
-        match &self.detail {
-            ReceiptDetail::Transfer { transfer, .. } => Some(Action::Transfer(transfer.clone())),
-            ReceiptDetail::Staking => None,
-            ReceiptDetail::Governance(request) => Some(Action::Governance(request.clone())),
-        }
+/// Returns the action of a receipt with `detail`, or `None` if it omits that.
+pub(crate) fn convert_detail(detail: &ReceiptDetail) -> Option<Leg> {
+    match detail {
+        // An action that pays nobody appears as a transfer of zero.
+        ReceiptDetail::Transfer { transfer, .. } => (transfer.amount.0 > 0).then(|| Leg::Transfer(transfer.clone())),
+        ReceiptDetail::Staking => None,
+        ReceiptDetail::Governance(request) => Some(Leg::Governance(request.clone())),
     }
 }
 
-impl From<&FinalReceipt> for ReceiptSummary {
-    fn from(FinalReceipt { receipt, height, timestamp_ms }: &FinalReceipt) -> Self {
-        let (sequence, id, code) = (receipt.outgoing_sequence, receipt.id, receipt.code);
-        Self { sequence, id, height: *height, timestamp_ms: *timestamp_ms, code }
-    }
+/// Stores `entries`, each a key and a sequence number.
+pub(crate) fn insert_match_keys(database: &Connection, mut entries: Vec<(MatchKey, i64)>) -> Result<(), StorageError> {
+    entries.sort_unstable();
+    let mut statement = database.prepare_cached("INSERT OR IGNORE INTO match_keys VALUES (?, ?)")?;
+    Ok(entries.iter().try_for_each(|(key, sequence)| statement.execute(params![key.0, sequence]).map(drop))?)
 }
 
-fn read_summary(row: &rusqlite::Row) -> rusqlite::Result<ReceiptSummary> {
-    let (sequence, id, height, timestamp_ms, code) = row.try_into()?;
-    Ok(ReceiptSummary { sequence, id: TransactionId(id), height: Height(height), timestamp_ms, code: ResultCode(code) })
-}
-
-/// Stores `receipt`, unless another run has. One that `is_own` needs no detail, because its attempt has the action.
-pub(super) fn insert_receipt(database: &Connection, receipt: &FinalReceipt, is_own: bool) -> rusqlite::Result<()> {
-    let ReceiptSummary { sequence, id, height, timestamp_ms, code } = receipt.into();
-    let detail = (!is_own).then(|| encode(&receipt.receipt.detail));
-    let query = "INSERT INTO receipts VALUES (?, ?, ?, ?, ?, ?, FALSE, FALSE) \
-                 ON CONFLICT DO UPDATE SET detail = excluded.detail, is_outdated = FALSE WHERE is_outdated";
-    database.prepare_cached(query)?.execute(params![sequence, id.0, height.0, timestamp_ms, code.0, detail]).map(drop)
+fn read_receipt(row: &rusqlite::Row) -> Result<StoredReceipt, StorageError> {
+    let (sequence, id, height, timestamp_ms, code, leg): (_, _, _, _, _, Option<Vec<u8>>) = row.try_into()?;
+    let (id, height, code) = (TransactionId(id), Height(height), ResultCode(code));
+    Ok(StoredReceipt { sequence, id, height, timestamp_ms, code, leg: leg.as_deref().map(decode).transpose()? })
 }
 
 impl Journal {
+    /// Stores those of the consecutive `receipts` that no other run has stored.
+    pub(crate) fn insert_receipts(&self, receipts: &[FinalReceipt]) -> Result<(), PayError> {
+        if receipts.is_empty() {
+            return Ok(());
+        }
+        self.run_transaction(|| {
+            let mut entries = Vec::new();
+            for current @ FinalReceipt { receipt, .. } in receipts {
+                let (leg, sequence) = (convert_detail(&receipt.detail), receipt.outgoing_sequence);
+                if self.insert_receipt(current, leg.as_ref(), self.ends_keyed_instruction(current)?)? {
+                    let keys = list_index_keys(leg.as_ref(), receipt.code == ResultCode::SUCCESS);
+                    entries.extend(
+                        keys.into_iter().filter(|_| !receipt.code.is_refusal()).map(|key| (key, sequence as i64)),
+                    );
+                } else if self.find_receipt(&receipt.id)?.is_none_or(|stored| stored.sequence != sequence) {
+                    return Err(PayError::OtherFork(receipt.id));
+                }
+            }
+            Ok(insert_match_keys(&self.database, entries)?)
+        })
+    }
+
+    /// Returns whether `receipt` certainly is the last of an instruction with a key. A hash has the fields of a lone leg
+    /// with a probability below 2^-43, and two hashes never share a prefix.
+    fn ends_keyed_instruction(
+        &self,
+        FinalReceipt { receipt, timestamp_ms, .. }: &FinalReceipt,
+    ) -> Result<bool, StorageError> {
+        let (id, time_s) = (KeyedReceiptId::from_id(&receipt.id), timestamp_ms / 1000);
+        let has_valid_deadline = (time_s..=time_s + u64::from(MAX_KEY_LIFETIME_S)).contains(&id.deadline_s.into());
+        let find_previous_leg = || self.find_receipt(&KeyedReceiptId { leg_index: id.leg_index - 1, ..id }.to_id());
+        let is_last_leg = id.leg_count.checked_sub(1) == Some(id.leg_index);
+        Ok(has_valid_deadline && is_last_leg && (id.leg_index == 0 || find_previous_leg()?.is_some()))
+    }
+
+    /// Returns whether the receipt is new, or has got its sequence number.
+    fn insert_receipt(
+        &self,
+        FinalReceipt { receipt, height, timestamp_ms }: &FinalReceipt,
+        leg: Option<&Leg>,
+        has_key: bool,
+    ) -> Result<bool, StorageError> {
+        let query = "INSERT INTO history (sequence, id, height, timestamp_ms, result_code, leg, has_key) \
+                     VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) \
+                     ON CONFLICT (id) DO UPDATE SET sequence = ?1, timestamp_ms = ?4 WHERE sequence < 0 \
+                     ON CONFLICT DO NOTHING";
+        let (sequence, leg) = (receipt.outgoing_sequence, leg.map(encode));
+        let values = params![sequence, receipt.id.0, height.0, timestamp_ms, receipt.code.0, leg, has_key];
+        Ok(self.database.prepare_cached(query)?.execute(values)? > 0)
+    }
+
+    /// Returns the receipts that `source`, the part of a query after `FROM`, selects with `values`.
+    pub(crate) fn select_receipts(
+        &self,
+        source: &str,
+        values: impl Params,
+    ) -> Result<Vec<StoredReceipt>, StorageError> {
+        let mut statement = self.database.prepare_cached(&format!("{SELECT_RECEIPTS} {source}"))?;
+        statement.query_and_then(values, read_receipt)?.collect()
+    }
+
+    pub(crate) fn find_receipt(&self, id: &TransactionId) -> Result<Option<StoredReceipt>, StorageError> {
+        Ok(self.select_receipts("history WHERE id = ?", [id.0])?.pop())
+    }
+
+    /// Returns the receipt with the highest sequence number.
+    pub(crate) fn find_last_receipt(&self) -> Result<Option<StoredReceipt>, StorageError> {
+        Ok(self.select_receipts("history WHERE sequence > 0 ORDER BY sequence DESC LIMIT 1", [])?.pop())
+    }
+
+    pub(crate) fn list_receipts_after(&self, sequence: u64) -> Result<Vec<StoredReceipt>, StorageError> {
+        self.select_receipts("history WHERE sequence > ?", [sequence])
+    }
+
+    /// Returns the last `max_count` receipts with `prefix`, in descending order of ID.
+    pub(crate) fn list_keyed_receipts(
+        &self,
+        prefix: &ReceiptPrefix,
+        max_count: u32,
+    ) -> Result<Vec<StoredReceipt>, StorageError> {
+        let last_id = [&prefix.0[..], &[u8::MAX; 8]].concat();
+        let source = "history WHERE id BETWEEN ? AND ? ORDER BY id DESC LIMIT ?";
+        self.select_receipts(source, params![prefix.0, last_id, max_count])
+    }
+
+    /// Returns the receipts without a key that are attributed to the batch `name`.
+    pub(crate) fn list_unkeyed_receipts(&self, name: &str) -> Result<Vec<StoredReceipt>, StorageError> {
+        self.select_receipts("runs JOIN history USING (run_id) WHERE name = ?", [name])
+    }
+
+    /// Attributes the receipt `id`, which has no key, to the stored batch `name`.
+    pub(crate) fn attribute_receipt(&self, id: &TransactionId, name: &str, leg: &Leg) -> Result<(), StorageError> {
+        let query = "UPDATE history SET run_id = (SELECT run_id FROM runs WHERE name = ?), leg = ? WHERE id = ?";
+        Ok(self.database.prepare_cached(query)?.execute(params![name, encode(leg), id.0]).map(drop)?)
+    }
+
+    /// Returns the latest receipt with `key` that satisfies `is_match`.
+    pub(crate) fn find_latest_match(
+        &self,
+        key: MatchKey,
+        mut is_match: impl FnMut(&StoredReceipt) -> bool,
+    ) -> Result<Option<StoredReceipt>, StorageError> {
+        let source = "match_keys CROSS JOIN history USING (sequence) WHERE match_key = ? ORDER BY sequence DESC";
+        let mut statement = self.database.prepare_cached(&format!("{SELECT_RECEIPTS} {source}"))?;
+        statement.query_and_then([key.0], read_receipt)?.find(|it| it.as_ref().map_or(true, &mut is_match)).transpose()
+    }
+
+    /// Returns the receipts with `key`.
+    pub(crate) fn list_matches(&self, key: MatchKey) -> Result<Vec<StoredReceipt>, StorageError> {
+        self.select_receipts("match_keys CROSS JOIN history USING (sequence) WHERE match_key = ?", [key.0])
+    }
+
+    /// Returns the sequence number of the first stored receipt that has a key.
+    pub(crate) fn find_upgrade_sequence(&self) -> Result<Option<u64>, StorageError> {
+        let receipt =
+            self.select_receipts("history INDEXED BY keyed_history WHERE has_key ORDER BY sequence LIMIT 1", [])?.pop();
+        Ok(receipt.map(|last| last.sequence - u64::from(KeyedReceiptId::from_id(&last.id).leg_index)))
+    }
+
     /// Returns the sequence number up to which no receipt needs to be fetched, and the one up to which pruned receipts
     /// do not stop a run.
     pub(crate) fn read_history_bounds(&self) -> Result<(u64, u64), StorageError> {
         let query = "SELECT complete_sequence, accepted_sequence FROM sender";
-        Ok(self.database.query_row(query, [], |row| row.try_into())?)
+        Ok(self.database.prepare_cached(query)?.query_row([], |row| row.try_into())?)
     }
 
-    /// Returns the highest sequence number of a stored receipt, or zero.
-    pub(crate) fn read_last_sequence(&self) -> Result<u64, StorageError> {
-        Ok(self.database.query_row("SELECT coalesce(max(sequence), 0) FROM receipts", [], |row| row.get(0))?)
-    }
-
-    /// Returns the lowest sequence number from `first_sequence` on that has no stored receipt.
-    pub(crate) fn find_unused_sequence(&self, first_sequence: u64) -> Result<u64, StorageError> {
-        let end_sequence = first_sequence.max(self.read_last_sequence()? + 1);
-        Ok(self.list_missing_ranges(first_sequence..=end_sequence)?.first().map_or(end_sequence, |it| *it.start()))
+    /// Raises the results of [`Self::read_history_bounds`].
+    pub(crate) fn raise_history_bounds(
+        &self,
+        complete_sequence: u64,
+        accepted_sequence: u64,
+    ) -> Result<(), StorageError> {
+        let query = "UPDATE sender SET complete_sequence = max(complete_sequence, ?1), \
+                     accepted_sequence = max(accepted_sequence, ?2) WHERE complete_sequence < ?1 OR accepted_sequence < ?2";
+        Ok(self.database.prepare_cached(query)?.execute([complete_sequence, accepted_sequence]).map(drop)?)
     }
 
     /// Returns the sequence numbers in `range` that have no stored receipt, in ascending order.
@@ -83,25 +182,7 @@ impl Journal {
         &self,
         range: RangeInclusive<u64>,
     ) -> Result<Vec<RangeInclusive<u64>>, StorageError> {
-        self.list_other_ranges(range, "SELECT sequence FROM receipts WHERE sequence BETWEEN ? AND ? ORDER BY sequence")
-    }
-
-    /// As [`Self::list_missing_ranges`], with the receipts that an earlier format stored without their details.
-    pub(crate) fn list_unfetched_ranges(
-        &self,
-        range: RangeInclusive<u64>,
-    ) -> Result<Vec<RangeInclusive<u64>>, StorageError> {
-        let query =
-            "SELECT sequence FROM receipts WHERE sequence BETWEEN ? AND ? AND NOT is_outdated ORDER BY sequence";
-        self.list_other_ranges(range, query)
-    }
-
-    /// Returns the sequence numbers in `range` that `query` does not select.
-    fn list_other_ranges(
-        &self,
-        range: RangeInclusive<u64>,
-        query: &str,
-    ) -> Result<Vec<RangeInclusive<u64>>, StorageError> {
+        let query = "SELECT sequence FROM history WHERE sequence BETWEEN ? AND ? ORDER BY sequence";
         let mut statement = self.database.prepare_cached(query)?;
         let sequences = statement.query_map([range.start(), range.end()], |row| row.get(0))?;
         let (mut missing_ranges, mut next_sequence) = (Vec::new(), *range.start());
@@ -113,36 +194,5 @@ impl Journal {
             next_sequence = sequence + 1;
         }
         Ok(missing_ranges)
-    }
-
-    /// Returns the stored receipts from `first_sequence` on whose blocks are not later than `last_timestamp_ms`.
-    pub(crate) fn list_receipts(
-        &self,
-        first_sequence: u64,
-        last_timestamp_ms: u64,
-    ) -> Result<Vec<ReceiptSummary>, StorageError> {
-        let mut statement =
-            self.database.prepare_cached("SELECT * FROM receipts WHERE sequence >= ? ORDER BY sequence")?;
-        let receipts = statement.query_map([first_sequence], read_summary)?;
-        let is_late = |receipt: &ReceiptSummary| receipt.timestamp_ms > last_timestamp_ms;
-        Ok(receipts.take_while(|receipt| !receipt.as_ref().is_ok_and(is_late)).collect::<Result<_, _>>()?)
-    }
-
-    /// Sets [`ForeignReceipt::is_confirmed`] of the receipt `sequence`.
-    pub(crate) fn confirm_receipt(&self, sequence: u64) -> Result<(), StorageError> {
-        let query = "UPDATE receipts SET is_confirmed = TRUE WHERE sequence = ?";
-        Ok(self.database.prepare_cached(query)?.execute([sequence]).map(drop)?)
-    }
-
-    /// Returns the foreign receipts from `first_sequence` on, in ascending order.
-    pub(crate) fn list_foreign_receipts(&self, first_sequence: u64) -> Result<Vec<ForeignReceipt>, StorageError> {
-        let query = "SELECT * FROM receipts INDEXED BY foreign_receipts \
-                     WHERE sequence >= ? AND detail IS NOT NULL \
-                     AND NOT EXISTS (SELECT 1 FROM attempts WHERE transaction_id = id) ORDER BY sequence";
-        let read_receipt = |row: &rusqlite::Row| {
-            let detail = decode(&row.get::<_, Vec<u8>>("detail")?)?;
-            Ok(ForeignReceipt { summary: read_summary(row)?, detail, is_confirmed: row.get("is_confirmed")? })
-        };
-        self.database.prepare_cached(query)?.query_and_then([first_sequence], read_receipt)?.collect()
     }
 }

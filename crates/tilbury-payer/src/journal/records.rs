@@ -1,110 +1,87 @@
-//! What the journal stores of a batch.
+//! What the journal stores.
 
-use tilbury_types::{
-    Action, Address, Amount, AssetId, Authorization, ChainId, Ed25519Signature, Height, Lane, Reference, Transaction,
-    TransactionBody, TransactionId, Transfer, to_single_use_salt,
-};
+use tilbury_types::{Height, KeyedReceiptId, Leg, ResultCode, TransactionBody, TransactionId};
 
-use crate::chain::FinalReceipt;
 use crate::outcome::Fate;
 
-/// One signed transaction for one row.
+/// One of the sender's proven receipts.
+#[derive(Clone, Debug)]
+pub(crate) struct StoredReceipt {
+    /// Its outgoing sequence number, or zero if only a journal of release 0.1.0 has recorded it.
+    pub(crate) sequence: u64,
+    pub(crate) id: TransactionId,
+    pub(crate) height: Height,
+    pub(crate) timestamp_ms: u64,
+    pub(crate) code: ResultCode,
+    /// The action, unless the receipt omits it and another journal has sent it.
+    pub(crate) leg: Option<Leg>,
+}
+
+impl StoredReceipt {
+    pub(crate) fn get_fate(&self) -> Fate {
+        Fate::Executed { height: self.height, code: self.code }
+    }
+
+    pub(crate) fn is_success(&self) -> bool {
+        self.get_fate().is_paid()
+    }
+}
+
+/// The rows of one batch in a transaction that was sent, and whose receipts the journal does not have.
 #[derive(Clone, Debug)]
 pub(crate) struct Attempt {
+    /// The ID of the first receipt if the ledger refuses the key. It identifies the attempt.
     pub(crate) id: TransactionId,
-    pub(crate) transaction: Transaction,
-    /// Distinguishes the equal rows of a batch.
-    pub(crate) occurrence: usize,
-    /// Equal for the attempts that one run of a batch signed, and higher for later ones.
-    pub(crate) round: u64,
-    /// The lowest outgoing sequence number that the attempt's receipt can have.
+    /// The ID of the first receipt if the rows execute. Without a key, it equals `id`.
+    pub(crate) first_receipt_id: TransactionId,
+    /// The index from which the key is derived, if there is a key.
+    pub(crate) part_index: Option<u32>,
+    pub(crate) legs: Vec<Leg>,
+    pub(crate) valid_until_ms: u64,
+    /// The lowest outgoing sequence number that a receipt can have.
     pub(crate) first_sequence: u64,
-    pub(crate) fate: Option<Fate>,
+    /// The block that proves that the transaction never executed.
+    pub(crate) expiry_height: Option<Height>,
+    /// The transaction, if a later run can send it again.
+    pub(crate) body: Option<TransactionBody>,
 }
 
 impl Attempt {
-    /// The signature of an attempt that was recognized by its receipt. It has a fate, so it is never sent.
-    pub(crate) const ADOPTED_AUTHORIZATION: Authorization = Authorization::Ed25519(Ed25519Signature::ZERO);
-
-    /// Returns whether the attempt was signed without this journal. Its `round` is then that of its adoption.
-    pub(crate) fn is_adopted(&self) -> bool {
-        self.transaction.authorization == Self::ADOPTED_AUTHORIZATION
+    /// Iterates over the legs, each with the ID of its receipt.
+    pub(crate) fn iterate_legs(&self) -> impl Iterator<Item = (TransactionId, &Leg)> {
+        self.legs.iter().enumerate().map(|(index, leg)| (self.first_receipt_id.to_receipt_id(index), leg))
     }
 
-    /// Returns an attempt that only records that its batch was ordered before `first_sequence`. It pays nothing, matches
-    /// no row, and has expired before `height`.
-    pub(crate) fn create_start_marker(chain_id: &ChainId, first_sequence: u64, height: Height) -> Self {
-        let address = Address([0; 32]);
-        let transfer = Transfer {
-            recipient: address,
-            lane: Lane(0),
-            asset: AssetId(0),
-            amount: Amount(0),
-            reference: Reference::None,
-        };
-        let body = TransactionBody::new(chain_id, address, to_single_use_salt(0), 0, Action::Transfer(transfer));
-        let (id, fate) = (body.compute_id(chain_id), Some(Fate::NeverExecuted { height }));
-        let transaction = Transaction { body, authorization: Self::ADOPTED_AUTHORIZATION };
-        Self { id, transaction, occurrence: 0, round: 0, first_sequence, fate }
+    pub(crate) fn get_last_receipt_id(&self) -> TransactionId {
+        self.first_receipt_id.to_receipt_id(self.legs.len() - 1)
     }
 
-    pub(crate) fn is_start_marker(&self) -> bool {
-        self.transaction.body.valid_until_ms == 0
+    pub(crate) fn get_deadline_s(&self) -> Option<u32> {
+        self.part_index.map(|_| KeyedReceiptId::from_id(&self.first_receipt_id).deadline_s)
     }
 
-    pub(crate) fn get_action(&self) -> &Action {
-        &self.transaction.body.action
+    /// Returns whether the transaction is not proven to have expired without executing.
+    pub(crate) fn is_pending(&self) -> bool {
+        self.expiry_height.is_none()
     }
 
-    pub(crate) fn is_offline(&self) -> bool {
-        self.transaction.body.offline_max_fee.is_some()
-    }
-
-    /// Returns whether the attempt has paid, or is not proven not to.
-    pub(crate) fn is_live(&self) -> bool {
-        self.fate.is_none_or(Fate::is_paid)
+    /// Returns whether a block at `time_ms` or later can execute the transaction.
+    pub(crate) fn is_open(&self, time_ms: u64) -> bool {
+        self.is_pending() && self.valid_until_ms >= time_ms
     }
 }
 
-/// A stored batch.
-#[derive(Clone, Debug)]
-pub(crate) struct BatchRecord {
+/// What the journal knows of the runs of one batch.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RunRecord {
     pub(crate) name: String,
     pub(crate) is_named: bool,
-    /// Whether the user has got the fate of every row since the batch last signed.
+    /// Whether the user has got the results since the batch last sent a transaction.
     pub(crate) is_reported: bool,
-    /// Whether the batch has also run without this journal.
-    pub(crate) is_adopted: bool,
     /// Whether its first run had [`crate::PayerConfig::allows_repeats`].
     pub(crate) allows_repeats: bool,
-}
-
-impl BatchRecord {
-    /// The start of the name that an offline file without a batch name gets. 16 random hexadecimal digits follow.
-    pub(crate) const OFFLINE_NAME_PREFIX: &str = "offline-";
-
-    /// Returns whether the name comes from the user, who can have used it with another signer or other rows.
-    pub(crate) fn has_chosen_name(&self) -> bool {
-        let is_random = |suffix: &str| suffix.len() == 16 && u64::from_str_radix(suffix, 16).is_ok();
-        self.is_named && !self.name.strip_prefix(Self::OFFLINE_NAME_PREFIX).is_some_and(is_random)
-    }
-}
-
-/// The changes to one batch that a commit stores.
-#[derive(Default)]
-pub(crate) struct Changes {
-    /// Number of attempts that were stored before.
-    pub(crate) stored_attempt_count: usize,
-    /// The stored attempts that have got a fate.
-    pub(crate) resolved_attempts: Vec<usize>,
-    /// New receipts, each with whether it belongs to an attempt.
-    pub(crate) receipts: Vec<(FinalReceipt, bool)>,
-    /// A sequence number up to which every receipt is stored.
-    pub(crate) complete_sequence: u64,
-    /// A sequence number up to which every receipt is stored or accepted as pruned.
-    pub(crate) accepted_sequence: u64,
-    /// Whether one of the new attempts was signed without this journal.
-    pub(crate) is_adopted: bool,
-    /// Whether one of the new attempts is signed now, which clears [`BatchRecord::is_reported`].
-    pub(crate) is_unreported: bool,
+    /// The sequence number since which the batch has unpaid rows.
+    pub(crate) due_sequence: Option<u64>,
+    /// The sequence number before which a run last found every row paid.
+    pub(crate) finished_sequence: u64,
 }

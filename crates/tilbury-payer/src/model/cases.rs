@@ -1,605 +1,459 @@
-//! Single runs in virtual time whose exact results are known.
+//! Single accidents, each with the result that it must have.
 
-use std::sync::atomic::Ordering;
-
-use futures_util::FutureExt;
+use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key, derive_authority_key, derive_owner_key};
 use tilbury_types::{
-    Action, Amount, AssetId, Authorization, ChainId, GovernanceAction, GovernanceRequest, Reference, ShortBytes, Stake,
-    StakingAction, TransactionId,
+    Action, Amount, GovernanceAction, Leg, Reference, Stake, StakingAction, Transaction, TransactionId, Transfer,
 };
 
-use super::ledger::{Connection, Faults, Ledger};
-use super::operator::{Operator, build_payroll, build_transfer, create_sender, get_key, get_recipient};
-use super::process::number_rows;
-use crate::plan::Plan;
-use crate::run::Run;
-use crate::{BatchName, PayError, PayerConfig, PrunedDeposits, Signer};
+use super::network::DAY_MS;
+use super::world::{Outcome, Payment, World, build_rows, build_transfer, get_address, parse_name};
+use crate::migrations::SaltSearch;
+use crate::row::build_issuer_leg;
+use crate::{BatchName, Row, build_deposit_rows};
 
-/// Returns an operator each of whose signatures takes `block_count` blocks.
-pub(super) fn create_slow_operator(block_count: u64) -> Operator {
-    let mut operator = Operator::new(0);
-    let total_count = operator.ledger.signing_block_count.clone();
-    let sign_id = Box::new(move |id: &TransactionId| {
-        total_count.fetch_add(block_count, Ordering::Relaxed);
-        Ok(Authorization::Ed25519(get_key().sign(&id.to_message())))
-    });
-    operator.senders[0].signer = Signer::External { account: get_key().get_address(), sign_id };
-    operator
+const INVOICES: [Payment; 3] = [(2, 100, "INV-1"), (3, 200, "INV-2"), (4, 300, "INV-3")];
+const PAID: &str = "paid paid paid";
+const REPEAT: &str = "possible_repeat";
+/// Single payments, each with the result of [`INVOICES`] if it was due before them.
+const SINGLE_PAYMENTS: [(Payment, &str); 5] = [
+    ((2, 100, "INV-1"), REPEAT),
+    ((2, 100, ""), REPEAT),
+    ((2, 90, "INV-1"), REPEAT),
+    ((9, 100, "INV-1"), REPEAT),
+    ((2, 90, "advance"), PAID),
+];
+
+/// Returns the statuses of the rows, or the error's code.
+fn describe_outcome(outcome: Outcome) -> String {
+    outcome.map_or_else(
+        |error| error.get_code().into(),
+        |rows| Vec::from_iter(rows.iter().map(|it| it.get_status())).join(" "),
+    )
 }
 
-/// Returns an operator who issues the asset.
-pub(super) fn create_issuer() -> Operator {
-    let mut operator = Operator::new(0);
-    operator.senders[0].assets[0].issuer = get_key().get_address();
-    operator.ledger.governance = Some(operator.build_governance());
-    operator
+impl World {
+    #[track_caller]
+    fn assert_payment(&mut self, name: &str, payments: &[Payment], expected: &str) {
+        self.assert_rows(parse_name(name), build_rows(payments), expected);
+    }
+
+    #[track_caller]
+    fn assert_rows(&mut self, name: BatchName, rows: Vec<Row>, expected: &str) {
+        let outcome = self.execute_rows(name, rows.clone());
+        let context = format!("{outcome:?} of {rows:?}");
+        assert_eq!(describe_outcome(outcome), expected, "{context}");
+    }
+
+    /// Runs the batch `name` without a signer, so that it becomes due and sends nothing.
+    fn refuse_batch(&mut self, name: &str, payments: &[Payment]) {
+        self.refusal = Some("a signer is absent".into());
+        self.assert_payment(name, payments, "refused");
+        self.refusal = None;
+    }
+
+    /// Runs [`INVOICES`] as the batch `name`, whose first row fails.
+    fn fail_first_invoice(&mut self, name: &str) {
+        self.network.borrow_mut().set_frozen(get_address(2), true);
+        self.assert_payment(name, &INVOICES, "failed paid paid");
+        self.network.borrow_mut().set_frozen(get_address(2), false);
+    }
+
+    /// Executes `leg` as the key file of release 0.3.0 does for the batch `batch_name`.
+    fn execute_old_row(&self, batch_name: &str, leg: &Leg) {
+        let (mut network, action) =
+            (self.network.borrow_mut(), tilbury_types::decode(&tilbury_types::encode(leg)).unwrap());
+        let (chain_id, key) = (&network.chain_id, &network.key);
+        let salt = SaltSearch { chain_id, sender: key.get_address(), secret: None, batch_name }.derive_salt(
+            key.to_seed(),
+            &action,
+            0,
+        );
+        let transaction = Transaction::sign(chain_id, key, salt, network.time_ms + 60_000, action);
+        network.append_block(0, vec![transaction]);
+    }
+
+    /// Returns a world whose account issues the asset, and has received a payment of 100 with the returned ID.
+    fn create_issuer() -> (Self, TransactionId) {
+        let world = Self::new(0);
+        let mut network = world.network.borrow_mut();
+        network.key = derive_authority_key();
+        let [_, id] = [1000, 100].map(|amount| {
+            let transfer = Transfer { recipient: network.key.get_address(), ..build_transfer((0, amount, "")) };
+            network.execute_action(&derive_account_key(1), Action::Transfer(transfer))
+        });
+        drop(network);
+        (world, id)
+    }
+
+    /// Returns a world on a later chain, whose journal is beside the ones of this world.
+    fn start_next_chain(mut self, seed: u64, older_journals: Vec<crate::Journal>) -> Self {
+        let mut world = Self::new(seed);
+        world.network.borrow_mut().append_block(seed * DAY_MS, Vec::new());
+        let mut journal = world.copy_journal();
+        journal.other_journals = [self.copy_journal()].into_iter().chain(older_journals).collect();
+        world.replace_journal(Some(journal));
+        world
+    }
+}
+
+fn build_mint(amount: u64) -> Vec<Row> {
+    vec![build_issuer_leg(PAYMENT_ASSET, GovernanceAction::Mint(PAYMENT_ASSET, Amount(amount))).into()]
+}
+
+fn build_redemption() -> Vec<Row> {
+    vec![build_issuer_leg(PAYMENT_ASSET, GovernanceAction::Burn(PAYMENT_ASSET, Amount(100))).into()]
+}
+
+fn build_refund(id: TransactionId, amount: u64) -> Vec<Row> {
+    vec![Leg::Transfer(Transfer { reference: Reference::Refund(id), ..build_transfer((1, amount, "")) }).into()]
 }
 
 #[test]
-fn file_is_paid_by_a_signer_that_needs_many_validity_periods() {
-    let mut operator = create_slow_operator(1);
-    let actions: Vec<_> = (0..25).flat_map(|_| build_payroll("salary", u64::from)).collect();
-    let results = operator.run_payer(&BatchName::Derived("payroll.csv".into()), &actions, Faults::default());
-    assert_eq!((results, operator.ledger.reports.signing_months.len()), (Ok(Some(vec![true; 100])), 100));
+fn waiting_batch_repeats_no_later_payment_of_any_name_or_machine() {
+    for (name, other_name, machine_index) in
+        [("january", "", 0), ("payroll.csv", "", 0), ("january", "urgent", 0), ("january", "urgent", 1)]
+    {
+        for (payment, expected) in SINGLE_PAYMENTS {
+            let mut world = World::new(0);
+            world.refuse_batch(name, &INVOICES);
+            world.machine_index = machine_index;
+            world.assert_payment(other_name, &[payment], "paid");
+            world.machine_index = 0;
+            world.assert_payment(name, &INVOICES, expected);
+            world.assert_payment(name, &INVOICES[1..], "paid paid");
+        }
+    }
 }
 
 #[test]
-fn file_is_paid_with_a_clock_that_is_behind_by_more_than_the_validity() {
-    let (name, faults) =
-        (BatchName::Derived("payroll.csv".into()), Faults { clock_lag_ms: 20_000, ..Faults::default() });
-    assert_eq!(Operator::new(0).run_payer(&name, &build_payroll("salary", u64::from), faults), Ok(Some(vec![true; 4])));
+fn waiting_file_repeats_no_row_of_another_named_file() {
+    let mut world = World::new(0);
+    world.refuse_batch("january", &INVOICES);
+    world.assert_payment("urgent", &[(2, 100, ""), (3, 200, "")], "paid paid");
+    world.assert_payment("january", &INVOICES, REPEAT);
+    world.config.allows_repeats = true;
+    world.assert_payment("january", &INVOICES, PAID);
+}
+
+#[test]
+fn offline_file_repeats_no_payment_since_its_build_on_any_machine() {
+    for (row_count, (payment, expected)) in [1, 3].into_iter().flat_map(|count| SINGLE_PAYMENTS.map(|it| (count, it))) {
+        let mut world = World::new(0);
+        let file = world.build_file(parse_name("january"), build_rows(&INVOICES[..row_count])).unwrap();
+        world.assert_payment("urgent", &[payment], "paid");
+        world.replace_journal(None);
+        assert!(expected.starts_with(&describe_outcome(world.submit_file(&file))), "{payment:?}");
+    }
+}
+
+#[test]
+fn failed_row_is_not_paid_after_its_correction_with_or_without_the_journal() {
+    for (machine_index, (payment, expected)) in
+        [0, 1].into_iter().flat_map(|index| SINGLE_PAYMENTS.map(|it| (index, it)))
+    {
+        let mut world = World::new(0);
+        world.fail_first_invoice("january");
+        world.assert_payment("fix", &[payment], "paid");
+        (world.machine_index, world.has_token) = (machine_index, machine_index == 1);
+        world.assert_payment("january", &INVOICES[1..], "paid paid");
+        world.assert_payment("january", &INVOICES, expected);
+    }
+}
+
+#[test]
+fn old_refusal_stops_a_restored_row_but_no_new_one() {
+    for (refused_count, expected) in [(4, REPEAT), (3, "paid paid paid paid")] {
+        let (mut world, payments) = (World::new(0), [&INVOICES[..], &[(7, 50, "February")]].concat());
+        world.refuse_batch("expenses", &payments[..refused_count]);
+        world.assert_payment("expenses", &INVOICES, PAID);
+        world.assert_payment("", &[(7, 50, "January")], "paid");
+        world.assert_payment("expenses", &payments, expected);
+    }
+}
+
+#[test]
+fn appended_row_repeats_no_equal_payment_since_the_first_run() {
+    let mut world = World::new(0);
+    world.assert_payment("expenses", &INVOICES[..2], "paid paid");
+    world.assert_payment("", &INVOICES[2..], "paid");
+    world.assert_payment("expenses", &INVOICES, REPEAT);
+}
+
+#[test]
+fn renamed_copy_is_refused_after_any_one_correction_and_an_unrelated_file_is_paid() {
+    let cases: [([Payment; 2], [Payment; 2], _); 4] = [
+        ([(2, 100, "salary"), (3, 100, "salary")], [(4, 100, "salary"), (5, 100, "salary")], REPEAT),
+        ([(2, 100, ""), (3, 200, "")], [(2, 110, ""), (3, 210, "")], REPEAT),
+        ([(2, 100, "007"), (3, 200, "008")], [(2, 100, "7"), (3, 200, "8")], REPEAT),
+        ([(2, 100, "INV-1"), (3, 200, "INV-2")], [(2, 150, "INV-3"), (3, 250, "INV-4")], "paid paid"),
+    ];
+    for ((original, copy, expected), machine_index) in cases.into_iter().flat_map(|case| [(case, 0), (case, 1)]) {
+        let mut world = World::new(0);
+        world.assert_payment("payroll.csv", &original, "paid paid");
+        world.machine_index = machine_index;
+        world.assert_payment("copy.csv", &copy, expected);
+        world.assert_payment("february", &original, "paid paid");
+    }
+}
+
+#[test]
+fn file_is_no_copy_of_a_single_payment_with_only_its_recipient() {
+    let mut world = World::new(0);
+    world.assert_payment("", &[(2, 5, "")], "paid");
+    world.assert_payment("payroll.csv", &[(2, 100, "")], "paid");
+}
+
+/// Without a receipt or a journal, nothing links the two names. `docs/promises.md` states this limit.
+#[test]
+fn batch_without_a_receipt_or_journal_is_a_new_order() {
+    let mut world = World::new(0);
+    world.refuse_batch("january", &INVOICES);
+    world.assert_payment("retry", &INVOICES, PAID);
+    world.replace_journal(None);
+    world.assert_payment("january", &INVOICES, PAID);
+}
+
+#[test]
+fn failure_is_final_on_request_also_for_another_amount_and_machine() {
+    let mut world = World::new(0);
+    world.config.is_failure_final = true;
+    world.fail_first_invoice("order");
+    for machine_index in [0, 1] {
+        world.machine_index = machine_index;
+        world.assert_payment("order", &INVOICES, "failed paid paid");
+        world.assert_payment("order", &[(2, 101, "INV-1"), INVOICES[1], INVOICES[2]], "conflict");
+    }
+    world.config.is_failure_final = false;
+    world.assert_payment("order", &INVOICES, PAID);
+}
+
+#[test]
+fn deadline_needs_no_history_and_must_not_change() {
+    let mut world = World::new(0);
+    world.assert_payment("old", &INVOICES, PAID);
+    world.network.borrow_mut().append_block(30 * DAY_MS, Vec::new());
+    world.network.borrow_mut().prune_receipts(DAY_MS);
+    let deadline_s = (world.network.borrow().time_ms / 1000) as u32 + 3600;
+    for (name, offset_s, expected) in
+        [("order", 0, PAID), ("order", 0, PAID), ("order", 1, "conflict"), ("new", 16 * 86_400, "distant_deadline")]
+    {
+        world.config.deadline_s = Some(deadline_s + offset_s);
+        world.replace_journal(None);
+        world.assert_payment(name, &INVOICES, expected);
+    }
+    world.config.deadline_s = Some(deadline_s);
+    world.network.borrow_mut().append_block(DAY_MS, Vec::new());
+    world.assert_payment("order", &INVOICES, PAID);
+    world.assert_payment("new", &INVOICES, "history_gap");
+    world.config.accepts_history_gap = true;
+    world.assert_payment("new", &INVOICES, "deadline_passed");
+    assert_eq!(world.list_payments().len(), 6);
 }
 
 #[test]
 fn receipts_of_an_accepted_gap_are_requested_again() {
-    let (mut operator, name) = (Operator::new(0), BatchName::Explicit("january".into()));
-    let run_payroll = |it: &mut Operator| it.run_payer(&name, &build_payroll("salary", u64::from), Faults::default());
-    operator.ledger.is_version_2 = true;
-    let empty_journal = operator.senders[0].journal.create_copy();
-    run_payroll(&mut operator).unwrap();
-    operator.ledger.append_blocks(10);
-    (operator.ledger.pruned_count, operator.senders[0].journal) = (4, empty_journal);
-    operator.senders[0].config.accepts_history_gap = true;
-    assert_eq!(run_payroll(&mut operator), Ok(Some(vec![false; 4])));
-    operator.ledger.append_blocks(2000);
-    assert_eq!(run_payroll(&mut operator), Ok(None));
-    operator.ledger.pruned_count = 0;
-    assert_eq!((run_payroll(&mut operator), operator.ledger.check_payments()), (Ok(Some(vec![true; 4])), Ok(())));
+    let mut world = World::new(0);
+    world.assert_payment("january", &INVOICES, PAID);
+    world.network.borrow_mut().append_block(20 * DAY_MS, Vec::new());
+    world.network.borrow_mut().prune_receipts(DAY_MS);
+    world.replace_journal(None);
+    world.assert_payment("february", &INVOICES, "history_gap");
+    world.config.accepts_history_gap = true;
+    world.assert_payment("february", &INVOICES, PAID);
+    (world.network.borrow_mut().pruned_count, world.config.accepts_history_gap) = (0, false);
+    world.assert_payment("january", &INVOICES, PAID);
+    assert_eq!(world.list_payments().len(), 6);
 }
 
 #[test]
-fn file_that_stopped_after_its_first_chunk_is_recognized_in_a_copy() {
-    let mut operator = create_slow_operator(2);
-    let [name, copy_name] = ["payroll.csv", "copy.csv"].map(|name| BatchName::Derived(name.into()));
-    let faults = Faults { update_limit: Some(0), ..Faults::default() };
-    operator.run_payer(&name, &build_payroll("0123", u64::from), faults).unwrap();
-    assert_eq!(operator.run_payer(&copy_name, &build_payroll("123", u64::from), Faults::default()), Ok(None));
-    assert_eq!(operator.ledger.reports.signing_months.len(), 1);
-}
-
-#[test]
-fn row_that_failed_in_an_early_chunk_is_paid_from_a_shortened_file() {
-    let (mut operator, name) = (create_slow_operator(2), BatchName::Derived("payroll.csv".into()));
-    let (actions, mut end_failures) =
-        (build_payroll("salary", u64::from), |it: &mut Ledger| it.failure_probability = 0.0);
-    operator.ledger.failure_probability = 1.0;
-    let results = operator.ledger.run_payer(
-        &operator.senders[0],
-        (&name, &actions),
-        Faults::default(),
-        Some((5, &mut end_failures)),
-    );
-    assert_eq!(results, Ok(Some(vec![false, true, true, true])));
-    assert_eq!(operator.run_payer(&name, &actions[..1], Faults::default()), Ok(Some(vec![true])));
-}
-
-#[test]
-fn fee_that_rose_during_a_pause_stops_the_run() {
-    let mut operator = Operator::new(0);
-    let mut governance = operator.build_governance();
-    governance.assets[0].fee = Amount(1001);
-    let mut raise_fee = |ledger: &mut Ledger| {
-        ledger.governance = Some(governance.clone());
-        ledger.append_blocks(1000);
-    };
-    let input = (&BatchName::Unnamed, &build_payroll("salary", u64::from)[..1]);
-    operator.ledger.run_payer(&operator.senders[0], input, Faults::default(), Some((1, &mut raise_fee))).unwrap();
-    assert!(operator.ledger.reports.log[0].contains("signed 0: Err(HighFee"), "{:?}", operator.ledger.reports.log);
-}
-
-#[test]
-fn pending_offline_row_is_not_sent_again_after_another_machine_has_paid_it() {
-    for is_refund in [false, true] {
-        let mut operator = Operator::new(0);
-        let actions = if is_refund { vec![operator.receive_payment()] } else { build_payroll("salary", u64::from) };
-        let [name, copy_name] = ["payroll.csv", "copy.csv"].map(|name| BatchName::Derived(name.into()));
-        let other_sender = create_sender(operator.senders[0].journal.create_copy());
-        operator.senders[0].signer = Signer::Offline(operator.build_signed_file(&name, &actions).unwrap());
-        let faults = Faults { loss_probability: 1.0, update_limit: Some(1), ..Faults::default() };
-        operator.run_payer(&name, &actions, faults).unwrap();
-        let mut other_actions = actions.clone();
-        if let [Action::Transfer(partial_refund)] = &mut other_actions[..] {
-            partial_refund.amount.0 -= 1;
-        }
-        operator.ledger.run_payer(&other_sender, (&copy_name, &other_actions), Faults::default(), None).unwrap();
-        operator.ledger.append_blocks(2000);
-        assert_eq!(operator.run_payer(&name, &actions, Faults::default()), Ok(None));
-        assert_eq!(operator.ledger.list_successful_ids().len(), actions.len());
-    }
-}
-
-pub(super) fn build_request(action: GovernanceAction) -> [Action; 1] {
-    [Action::Governance(Box::new(GovernanceRequest { fee_asset: AssetId(0), action }))]
-}
-
-#[test]
-fn payment_is_either_refunded_or_redeemed_with_any_journal() {
-    for (first_index, is_journal_lost) in [(0, false), (0, true), (1, false), (1, true)] {
-        let mut operator = Operator::new(0);
-        let mut receive_payment = |month| {
-            operator.ledger.reports.month = month;
-            let burn = build_request(GovernanceAction::Burn(AssetId(0), Amount(50)));
-            [
-                (BatchName::Unnamed, [operator.receive_payment()]),
-                (BatchName::from_redemption(TransactionId([month; 32])), burn),
-            ]
+fn cancellation_or_an_online_run_revokes_a_signed_file_for_its_whole_validity() {
+    for is_cancelled in [true, false] {
+        let mut world = World::new(0);
+        let file = world.build_file(parse_name("january"), build_rows(&INVOICES)).unwrap();
+        let rows = if is_cancelled {
+            vec![Leg::Cancel { fee_asset: PAYMENT_ASSET }.into()]
+        } else {
+            build_rows(&INVOICES[2..])
         };
-        let [steps, other_steps] = [receive_payment(1), receive_payment(2)];
-        let empty_journal = operator.senders[0].journal.create_copy();
-        let results =
-            [&steps[first_index], &steps[1 - first_index], &other_steps[1 - first_index]].map(|(name, actions)| {
-                if is_journal_lost {
-                    operator.senders[0].journal = empty_journal.create_copy();
-                }
-                operator.run_payer(name, actions, Faults::default()).unwrap()
-            });
-        assert_eq!(results, [Some(vec![true]), None, Some(vec![true])]);
-    }
-}
-
-#[test]
-fn chain_stops_a_redemption_while_the_refund_of_another_machine_is_in_flight() {
-    let mut operator = create_issuer();
-    operator.ledger.is_version_2 = true;
-    let (refund, empty_journal) = (operator.receive_payment(), operator.senders[0].journal.create_copy());
-    operator.run_payer(&BatchName::Unnamed, &[refund], Faults { update_limit: Some(0), ..Faults::default() }).unwrap();
-    operator.senders[0].journal = empty_journal;
-    let (name, burn) =
-        (BatchName::from_redemption(TransactionId([0; 32])), GovernanceAction::Burn(AssetId(0), Amount(50)));
-    assert_eq!(operator.run_payer(&name, &build_request(burn), Faults::default()), Ok(Some(vec![false])));
-}
-
-#[test]
-fn deposits_of_one_amount_are_not_retries_of_each_other() {
-    let (mut operator, mint) = (Operator::new(0), build_request(GovernanceAction::Mint(AssetId(0), Amount(100))));
-    let [[first_name, _], [second_name, _]] = [b"W1", b"W2"].map(|reference| BatchName::from_deposit(reference));
-    let faults = Faults { loss_probability: 1.0, update_limit: Some(0), ..Faults::default() };
-    operator.run_payer(&first_name, &mint, faults).unwrap();
-    for name in [second_name, first_name] {
-        assert_eq!(operator.run_payer(&name, &mint, Faults::default()), Ok(Some(vec![true])));
-        operator.ledger.append_blocks(100);
-    }
-}
-
-#[test]
-fn slow_link_does_not_grow_the_journal_quadratically() {
-    let mut operator = Operator::new(0);
-    let actions: Vec<_> = (0..100).flat_map(|_| build_payroll("salary", u64::from)).collect();
-    let faults = Faults { send_limit: Some(10), ..Faults::default() };
-    assert_eq!(
-        operator.run_payer(&BatchName::Derived("payroll.csv".into()), &actions, faults),
-        Ok(Some(vec![true; 400]))
-    );
-    assert!(operator.ledger.reports.signing_months.len() <= 3 * actions.len());
-}
-
-/// The payer has the same inputs as in [`known_issue_batch_without_a_receipt_or_journal_repeats_its_retry`].
-#[test]
-fn equal_payroll_of_the_next_month_is_paid_without_the_journal() {
-    let (mut operator, actions) = (Operator::new(0), build_payroll("salary", u64::from));
-    operator.pay_with_secret_salts("december", &actions);
-    assert_eq!(pay_batch(&mut operator, "january", &actions), Some(vec![true; 4]));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a batch without a receipt or journal repeats its retry")]
-fn known_issue_batch_without_a_receipt_or_journal_repeats_its_retry() {
-    let (mut operator, actions) = (Operator::new(0), build_payroll("salary", u64::from));
-    let [name, retry_name] = ["january", "retry"].map(|name| BatchName::Explicit(name.into()));
-    let empty_journal = operator.senders[0].journal.create_copy();
-    operator.run_payer(&name, &actions, Faults { loss_probability: 1.0, ..Faults::default() }).unwrap();
-    assert_eq!(operator.run_payer(&retry_name, &actions, Faults::default()), Ok(Some(vec![true; 4])));
-    operator.senders[0].journal = empty_journal;
-    operator.run_payer(&name, &actions, Faults::default()).unwrap();
-    assert!(
-        operator.ledger.check_payments().is_ok(),
-        "known issue: a batch without a receipt or journal repeats its retry"
-    );
-}
-
-pub(super) fn to_batch_name(name: &str) -> BatchName {
-    if name.ends_with(".csv") { BatchName::Derived(name.into()) } else { BatchName::Explicit(name.into()) }
-}
-
-/// Returns the results of `actions` as the batch `name`, without faults.
-pub(super) fn pay_batch(operator: &mut Operator, name: &str, actions: &[Action]) -> Option<Vec<bool>> {
-    operator.run_payer(&to_batch_name(name), actions, Faults::default()).unwrap()
-}
-
-/// Returns a transfer for each index of a recipient, amount and reference.
-pub(super) fn build_rows(rows: &[(u8, u64, &str)]) -> Vec<Action> {
-    let build_row = |&(index, amount, text): &(u8, u64, &str)| {
-        let reference = Some(text).filter(|it| !it.is_empty()).map(|it| ShortBytes::new(it.as_bytes()).unwrap());
-        Action::Transfer(build_transfer(
-            get_recipient(index),
-            amount,
-            reference.map_or(Reference::None, Reference::Invoice),
-        ))
-    };
-    rows.iter().map(build_row).collect()
-}
-
-#[test]
-fn token_stops_at_a_row_that_can_be_the_edit_of_one_that_the_key_file_paid() {
-    let cases = [
-        ((1, 100, "salary"), (1, 90, "salary"), false),
-        ((1, 100, ""), (1, 90, ""), false),
-        ((1, 100, "salary"), (2, 100, "salary"), false),
-        ((1, 100, "000123"), (1, 100, "123"), false),
-        ((1, 125, "2027.0010"), (1, 125_000, "2027.001"), false),
-        ((1, 1_250_000, "private"), (1, 1250, ""), false),
-        ((1, 100, "January"), (1, 90, "February"), true),
-        ((1, 100, "salary"), (2, 90, "salary"), true),
-    ];
-    for (paid_row, row, is_paid) in cases {
-        let mut operator = create_slow_operator(0);
-        operator.pay_with_secret_salts(if is_paid { "earlier" } else { "payroll" }, &build_rows(&[paid_row]));
-        assert_eq!(pay_batch(&mut operator, "payroll", &build_rows(&[row])), is_paid.then(|| vec![true]), "{row:?}");
-    }
-}
-
-#[test]
-fn token_needs_one_confirmation_for_the_months_after_those_of_the_key_file() {
-    let (mut operator, build_month) = (create_slow_operator(0), |month| build_rows(&[(1, 100, month)]));
-    operator.pay_with_secret_salts("January", &build_month("January"));
-    for (month, allows_repeats, is_paid) in
-        [("February", false, false), ("February", true, true), ("March", false, true), ("January", false, false)]
-    {
-        operator.senders[0].config.allows_repeats = allows_repeats;
-        assert_eq!(pay_batch(&mut operator, month, &build_month(month)), is_paid.then(|| vec![true]), "{month}");
-    }
-}
-
-#[test]
-fn token_does_not_repeat_its_retry_of_a_row_that_failed_for_the_key_file() {
-    let (mut operator, actions) = (create_slow_operator(0), build_rows(&[(1, 100, "salary")]));
-    operator.ledger.failure_probability = 1.0;
-    operator.pay_with_secret_salts("january", &actions);
-    operator.ledger.failure_probability = 0.0;
-    assert_eq!(["retry", "january"].map(|name| pay_batch(&mut operator, name, &actions)), [Some(vec![true]), None]);
-}
-
-#[test]
-fn corrected_copy_is_refused_and_an_unrelated_file_is_paid() {
-    let cases: [(&[_], _); 8] = [
-        (&[(1, 90, "salary"), (2, 180, "salary")], false),
-        (&[(5, 300, "INV-3")], false),
-        (&[(1, 90, "salary"), (2, 180, "salary"), (5, 300, "INV-3"), (6, 1, "a"), (7, 1, "b"), (8, 1, "c")], false),
-        (&[(1, 90, "bonus"), (2, 180, "bonus")], true),
-        (&[(4, 390, "")], true),
-        (&[(5, 100, "salary"), (6, 100, "salary"), (7, 100, "salary")], true),
-        (&[(3, 50, "INV-3"), (5, 1, "INV-5"), (6, 2, "INV-6")], true),
-        (&[(5, 100, "salary"), (6, 200, "salary"), (7, 100, "salary"), (8, 200, "salary")], true),
-    ];
-    for (rows, is_paid) in cases {
-        let mut operator = Operator::new(0);
-        let paid_rows = [(1, 100, "salary"), (2, 200, "salary"), (3, 300, "INV-3"), (4, 400, "")];
-        pay_batch(&mut operator, "payroll.csv", &build_rows(&paid_rows)).unwrap();
-        assert_eq!(pay_batch(&mut operator, "other.csv", &build_rows(rows)).is_some(), is_paid, "{rows:?}");
-        assert_eq!(pay_batch(&mut operator, "february", &build_rows(rows)), Some(vec![true; rows.len()]));
-    }
-}
-
-#[test]
-fn failed_row_is_not_paid_after_its_correction() {
-    for correction in [(1, 90, "INV-1"), (2, 100, "INV-1")] {
-        let (mut operator, actions) = (Operator::new(0), build_rows(&[(1, 100, "INV-1")]));
-        operator.ledger.failure_probability = 1.0;
-        assert_eq!(pay_batch(&mut operator, "january", &actions), Some(vec![false]));
-        operator.ledger.failure_probability = 0.0;
-        assert_eq!(pay_batch(&mut operator, "correction.csv", &build_rows(&[correction])), Some(vec![true]));
-        assert_eq!(pay_batch(&mut operator, "january", &actions), None);
-    }
-}
-
-#[test]
-fn redemption_has_the_salt_of_version_0_2() {
-    let (name, burn) =
-        (format!("redemption {}", TransactionId([0; 32])), GovernanceAction::Burn(AssetId(0), Amount(50)));
-    let (mut operator, actions) = (Operator::new(0), build_request(burn));
-    operator.receive_payment();
-    pay_batch(&mut operator, &name, &actions).unwrap();
-    operator.ledger.append_blocks(100);
-    operator.pay_with_secret_salts(&name, &actions);
-    assert_eq!(operator.ledger.receipts[1].1, operator.ledger.receipts[2].1);
-}
-
-#[test]
-fn issuer_recognizes_its_refund_without_the_journal() {
-    let mut operator = create_issuer();
-    let (refund, empty_journal) = ([operator.receive_payment()], operator.senders[0].journal.create_copy());
-    pay_batch(&mut operator, "refund", &refund).unwrap();
-    operator.senders[0].journal = empty_journal;
-    assert_eq!((pay_batch(&mut operator, "refund", &refund), operator.ledger.receipts.len()), (Some(vec![true]), 1));
-}
-
-#[test]
-fn pruned_deposits_need_one_confirmation_after_each_hand_over() {
-    let (mut operator, mint) = (create_issuer(), build_request(GovernanceAction::Mint(AssetId(0), Amount(100))));
-    let hand_over = build_request(GovernanceAction::SetIssuer(AssetId(0), get_recipient(9)));
-    let mut references = b'a'..;
-    let mut is_minted = |operator: &mut Operator, accepts_history_gap| {
-        let config = operator.senders[0].config;
-        let pruned_deposits = Some(PrunedDeposits { asset: AssetId(0), is_first_issuer: true });
-        operator.senders[0].config = PayerConfig { accepts_history_gap, pruned_deposits, ..config };
-        let [name, _] = BatchName::from_deposit(&[references.next().unwrap()]);
-        let results = operator.run_payer(&name, &mint, Faults::default());
-        operator.senders[0].config = config;
-        results == Ok(Some(vec![true]))
-    };
-    assert!(is_minted(&mut operator, false));
-    for name in ["first", "second"] {
-        pay_batch(&mut operator, name, &hand_over).unwrap();
-        assert_eq!([false, true, false].map(|it| is_minted(&mut operator, it)), [false, true, true]);
-    }
-}
-
-#[test]
-fn extended_copy_is_refused_if_its_rows_share_a_recipient_and_an_amount() {
-    for references in [&["01"][..], &["01", "02", "03", "04"]] {
-        let mut operator = Operator::new(0);
-        let rows: Vec<_> = references.iter().map(|reference| (1, 50, *reference)).collect();
-        pay_batch(&mut operator, "/payouts.csv", &build_rows(&rows)).unwrap();
-        let rows: Vec<_> = references.iter().map(|it| (1, 50, &it[1..])).chain([(1, 30, "5"), (1, 35, "6")]).collect();
-        assert_eq!(pay_batch(&mut operator, "/copy.csv", &build_rows(&rows)), None, "{references:?}");
-    }
-}
-
-#[test]
-fn failed_row_is_not_paid_after_an_offline_file_that_was_built_earlier() {
-    let (mut operator, actions) = (Operator::new(0), build_rows(&[(1, 100, "INV-7")]));
-    let file = operator.build_signed_file(&BatchName::Explicit("offline".into()), &actions).unwrap();
-    operator.senders[0].signer = get_key().into();
-    pay_batch(&mut operator, "other", &build_rows(&[(2, 1, "")])).unwrap();
-    operator.ledger.failure_probability = 1.0;
-    assert_eq!(pay_batch(&mut operator, "invoice", &actions), Some(vec![false]));
-    (operator.ledger.failure_probability, operator.senders[0].signer) = (0.0, Signer::Offline(file));
-    assert_eq!(pay_batch(&mut operator, "offline", &actions), Some(vec![true]));
-    operator.senders[0].signer = get_key().into();
-    assert_eq!(pay_batch(&mut operator, "invoice", &actions), None);
-}
-
-#[test]
-fn edit_of_recipient_and_amount_is_refused_without_the_journal() {
-    for (reference, later_count) in [("INV-1", 100), ("", 3)] {
-        let mut operator = Operator::new(0);
-        operator.pay_with_secret_salts("order", &build_rows(&[(1, 100, reference)]));
-        operator.pay_with_secret_salts("later", &build_rows(&vec![(3, 1, ""); later_count]));
-        assert_eq!(pay_batch(&mut operator, "order", &build_rows(&[(2, 101, reference)])), None, "{reference}");
-    }
-}
-
-#[test]
-fn deposit_or_request_is_not_paid_after_a_transfer_with_its_reference() {
-    for (name, amount, is_paid) in
-        [("transfer of deposit W1", 90, false), ("tilbury:til1a", 100, false), ("tilbury:til1a", 90, true)]
-    {
-        let mut operator = Operator::new(0);
-        pay_batch(&mut operator, "manual", &build_rows(&[(1, amount, "W1")])).unwrap();
+        world.execute_rows(parse_name("january"), rows).unwrap();
+        let delay_ms = file.transactions[0].body.valid_until_ms - world.network.borrow().time_ms - 60_000;
+        world.network.borrow_mut().append_block(delay_ms, Vec::new());
         assert_eq!(
-            pay_batch(&mut operator, name, &build_rows(&[(1, 100, "W1")])).is_some(),
-            is_paid,
-            "{name} {amount}"
+            describe_outcome(world.submit_file(&file)),
+            if is_cancelled { "cancelled" } else { "outdated_file" }
         );
+        (0..3).for_each(|_| world.send_raw_file(&file));
+        world.run_until_idle();
+        assert_eq!(world.list_payments().len(), usize::from(!is_cancelled));
     }
 }
 
 #[test]
-fn exported_chain_repeats_no_stopped_foreign_or_edited_payment() {
-    let mut old_operator = Operator::new(0);
-    old_operator.pay_with_secret_salts("foreign", &build_rows(&[(1, 100, "a")]));
-    pay_batch(&mut old_operator, "january", &build_rows(&[(2, 200, "b")])).unwrap();
-    old_operator.ledger.failure_probability = 1.0;
-    pay_batch(&mut old_operator, "failed", &build_rows(&[(4, 400, "d")])).unwrap();
-    old_operator.ledger.failure_probability = 0.0;
-    pay_batch(&mut old_operator, "manual", &build_rows(&[(4, 400, "d")])).unwrap();
-    let faults = Faults { is_output_lost: true, ..Faults::default() };
-    old_operator.run_payer(&BatchName::Unnamed, &build_rows(&[(3, 300, "c")]), faults).unwrap();
-    let mut operator = Operator::new(0);
-    operator.senders[0].chain_id = ChainId([8; 32]);
-    operator.senders[0].journal.other_chains.push(old_operator.senders.remove(0).journal);
-    for (name, row, is_refused) in [
-        ("foreign", (1, 100, "a"), true),
-        ("foreign", (1, 110, "a"), true),
-        ("copy.csv", (1, 100, "a"), true),
-        ("january", (2, 210, "b"), true),
-        ("retry", (3, 300, "c"), true),
-        ("failed", (4, 400, "d"), true),
-        ("copy.csv", (2, 210, "b"), true),
-        ("transfer of deposit d", (4, 400, "d"), true),
-        ("february", (1, 100, "a"), false),
-        ("february", (2, 200, "b"), false),
+fn request_is_paid_once_also_after_its_renewal_or_an_equal_transfer() {
+    let (mut world, name) = (World::new(0), |text: &str| BatchName::Request(text.into()));
+    for machine_index in [0, 1] {
+        world.network.borrow_mut().append_block(DAY_MS, Vec::new());
+        (world.machine_index, world.config.expiry_ms) = (machine_index, Some(world.network.borrow().time_ms + 120_000));
+        world.assert_rows(name("first"), build_rows(&INVOICES[..1]), "paid");
+    }
+    world.assert_payment("", &INVOICES[1..2], "paid");
+    world.assert_rows(name("second"), build_rows(&INVOICES[1..2]), REPEAT);
+    assert_eq!(world.network.borrow().receipts.len(), 2);
+}
+
+#[test]
+fn staking_batch_does_not_execute_or_report_another_argument_on_any_machine() {
+    let mut world = World::new(0);
+    world.network.borrow_mut().key = derive_owner_key(0);
+    world.network.borrow_mut().append_block(0, Vec::new());
+    for (machine_index, stake, expected) in [(0, 5, "paid"), (0, 6, "conflict"), (1, 6, "conflict"), (1, 5, "paid")] {
+        world.machine_index = machine_index;
+        world.assert_rows(parse_name("top-up"), vec![Leg::Staking(StakingAction::Bond(Stake(stake))).into()], expected);
+    }
+    assert_eq!(world.network.borrow().receipts.len(), 2);
+}
+
+#[test]
+fn mint_is_not_repeated_with_another_amount_and_other_mints_need_no_confirmation() {
+    let (mut world, _) = World::create_issuer();
+    world.assert_rows(parse_name("first"), build_mint(100), "paid");
+    (world.machine_index, world.has_token) = (1, true);
+    assert_eq!(world.build_file(parse_name("first"), build_mint(90)).unwrap_err().get_code(), "conflict");
+    let files = ["", "second", "third"].map(|name| world.build_file(parse_name(name), build_mint(100)).unwrap());
+    world.machine_index = 2;
+    files.iter().for_each(|file| assert_eq!(describe_outcome(world.submit_file(file)), "paid"));
+    world.machine_index = 1;
+    world.assert_rows(parse_name("fourth"), build_mint(100), "paid");
+}
+
+#[test]
+fn deposit_mints_only_with_its_transfer_online_and_offline() {
+    let ((mut world, _), name) = (World::create_issuer(), BatchName::Deposit("W1".into()));
+    let build_rows = |amount| build_deposit_rows(build_transfer((2, amount, "W1")));
+    let get_supply =
+        |world: &World| world.network.borrow().ledger.get_finalized_state().get_governance().assets[1].supply.0;
+    let supply = get_supply(&world);
+    world.network.borrow_mut().set_frozen(get_address(2), true);
+    let file = world.build_file(name.clone(), build_rows(5000)).unwrap();
+    assert_eq!(describe_outcome(world.submit_file(&file)), "failed failed");
+    world.network.borrow_mut().set_frozen(get_address(2), false);
+    for (machine_index, amount, expected) in [(1, 6000, "paid paid"), (2, 6000, "paid paid"), (0, 5000, "conflict")] {
+        world.machine_index = machine_index;
+        world.assert_rows(name.clone(), build_rows(amount), expected);
+    }
+    assert_eq!(get_supply(&world), supply + 6000);
+}
+
+#[test]
+fn deposit_is_refused_after_a_transfer_with_its_reference() {
+    for (payment, is_frozen, expected) in [
+        ((2, 7, "W1"), false, REPEAT),
+        ((3, 50, "W1"), false, REPEAT),
+        ((3, 7, "W1"), true, REPEAT),
+        ((2, 50, "W2"), false, "paid paid"),
     ] {
-        let (rows, mut connection) =
-            (number_rows(&build_rows(&[row])), Connection::new(&mut operator.ledger, Faults::default(), None));
-        let mut run = Run::start(&operator.senders[0], &to_batch_name(name), &rows).unwrap();
-        match run.check_rows(&mut connection).now_or_never().unwrap() {
-            Err(
-                PayError::PaidOnOtherChain { .. } | PayError::PaidElsewhere { .. } | PayError::EditedPayment { .. },
-            ) if is_refused => {}
-            result => assert!(result.is_ok() && !is_refused, "{name} {row:?}: {result:?}"),
+        let (mut world, _) = World::create_issuer();
+        world.network.borrow_mut().set_frozen(get_address(payment.0), is_frozen);
+        world.pay_batch("manual", &[payment]).unwrap();
+        world.assert_rows(BatchName::Deposit("W1".into()), build_deposit_rows(build_transfer((2, 50, "W1"))), expected);
+    }
+}
+
+#[test]
+fn payment_is_either_refunded_or_redeemed_with_any_journal_and_release() {
+    for (is_refunded, is_old) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (mut world, original_id) = World::create_issuer();
+        let (name, mut rows) =
+            (|number| BatchName::Refund { original_id, number }, [build_redemption(), build_refund(original_id, 30)]);
+        rows.rotate_left(usize::from(is_refunded));
+        if is_old {
+            world.execute_old_row(&format!("redemption {original_id}"), &rows[0][0].leg);
         }
+        world.assert_rows(name(1), rows[0].clone(), "paid");
+        world.machine_index = 1;
+        [1, 2].into_iter().for_each(|number| world.assert_rows(name(number), rows[1].clone(), "invalid_refund"));
+        (world.machine_index, world.has_token) = (2, true);
+        assert!(world.execute_rows(name(1), rows[1].clone()).is_err());
     }
 }
 
 #[test]
-fn foreign_mint_is_no_retry_of_a_deposit_if_it_belongs_to_another() {
-    for (other_name, is_minted) in [("mint for deposit W2", true), ("manual", false)] {
-        let (mut operator, mint) = (Operator::new(0), build_request(GovernanceAction::Mint(AssetId(0), Amount(100))));
-        let faults = Faults { loss_probability: 1.0, ..Faults::default() };
-        operator.run_payer(&to_batch_name("mint for deposit W1"), &mint, faults).unwrap();
-        operator.pay_with_secret_salts(other_name, &mint);
-        operator.pay_with_secret_salts("transfer of deposit W2", &build_rows(&[(1, 100, "W2")]));
-        assert_eq!(pay_batch(&mut operator, "mint for deposit W1", &mint).is_some(), is_minted);
+fn refund_rows_of_a_file_are_the_batches_of_single_refunds() {
+    let (mut world, original_id) = World::create_issuer();
+    let other_id = world.network.borrow().other_receipts[0].id;
+    let rows = [build_refund(original_id, 30), build_rows(&[(1, 30, "")]), build_refund(other_id, 30)].concat();
+    let file = world.build_file(parse_name("returns.csv"), rows.clone()).unwrap();
+    assert_eq!(describe_outcome(world.submit_file(&file)), PAID);
+    world.machine_index = 1;
+    world.assert_rows(parse_name("returns.csv"), rows, PAID);
+    for (number, amount, expected) in
+        [(1, 30, "paid"), (3, 10, "invalid_refund"), (2, 71, "invalid_refund"), (2, 70, "paid")]
+    {
+        world.assert_rows(BatchName::Refund { original_id, number }, build_refund(original_id, amount), expected);
+    }
+    assert_eq!(world.list_payments().len(), 4);
+}
+
+#[test]
+fn batch_of_release_0_3_continues_without_its_journal() {
+    let mut world = World::new(0);
+    build_rows(&INVOICES[..2]).iter().for_each(|row| world.execute_old_row("january", &row.leg));
+    // These push the batch's receipts out of those that are always tested.
+    (0..70).for_each(|amount| world.execute_old_row("other", &Leg::Transfer(build_transfer((9, 1000 + amount, "")))));
+    world.assert_payment("january", &[INVOICES[0], (7, 201, "X"), INVOICES[2]], "conflict");
+    world.assert_payment("january", &INVOICES, PAID);
+    assert_eq!(world.list_payments().len(), 73);
+}
+
+#[test]
+fn token_needs_one_confirmation_for_the_months_after_those_of_an_old_key_file() {
+    let mut world = World::new(0);
+    world.execute_old_row("january", &Leg::Transfer(build_transfer((2, 100, "January"))));
+    world.has_token = true;
+    for (name, invoice, allows_repeats, expected) in [
+        ("february", "February", false, REPEAT),
+        ("february", "February", true, "paid"),
+        ("march", "March", false, "paid"),
+        ("january", "January", false, REPEAT),
+    ] {
+        world.config.allows_repeats = allows_repeats;
+        world.assert_payment(name, &[(2, 100, invoice)], expected);
     }
 }
 
 #[test]
-fn staking_batch_does_not_execute_with_another_argument_without_the_journal() {
-    let bonds = [1, 2].map(|units| StakingAction::Bond(Stake(units)));
-    for actions in [bonds, [1, 2].map(|index| StakingAction::Admit(get_recipient(index)))] {
-        let (mut operator, [first, second]) = (Operator::new(0), actions.map(Action::Staking));
-        operator.pay_with_secret_salts("ticket", &[first]);
-        assert_eq!(pay_batch(&mut operator, "ticket", &[second]), None);
-    }
-}
-
-#[test]
-fn copy_with_two_kinds_of_correction_is_refused() {
-    let mut operator = Operator::new(0);
-    pay_batch(&mut operator, "a.csv", &build_rows(&[(1, 1, "a"), (2, 2, "b"), (3, 3, "c"), (4, 4, "d")])).unwrap();
-    let copy = build_rows(&[(1, 11, "a"), (2, 12, "b"), (3, 3, "C"), (4, 4, "D")]);
-    assert_eq!(pay_batch(&mut operator, "b.csv", &copy), None);
-}
-
-#[test]
-fn expired_row_is_not_paid_after_its_correction_without_the_journal() {
-    let (mut operator, actions) = (Operator::new(0), build_rows(&[(1, 50, "INV-1"), (2, 100, "INV-2")]));
-    operator.pay_with_secret_salts("january", &actions[..1]);
-    operator.pay_with_secret_salts("correction", &build_rows(&[(2, 90, "INV-2")]));
-    assert_eq!(pay_batch(&mut operator, "january", &actions), None);
-}
-
-#[test]
-fn pending_attempt_of_another_signer_stops_a_second_refund_and_an_edit() {
-    let (mut token_operator, mut operator) = (create_slow_operator(0), Operator::new(0));
-    let (refund, faults) = ([token_operator.receive_payment()], Faults { update_limit: Some(0), ..Faults::default() });
-    token_operator.run_payer(&BatchName::Unnamed, &refund, faults).unwrap();
-    token_operator.run_payer(&to_batch_name("january"), &build_rows(&[(1, 100, "")]), faults).unwrap();
-    operator.senders[0].journal.other_chains.push(token_operator.senders.remove(0).journal);
-    operator.receive_payment();
-    assert_eq!(pay_batch(&mut operator, "refund", &refund), None);
-    assert_eq!(pay_batch(&mut operator, "january", &build_rows(&[(1, 90, "")])), None);
-}
-
-/// Runs a batch with the key file while a token, with another journal, has its rows in flight.
-fn overlap_signers() -> Operator {
-    let (mut operator, actions) = (Operator::new(0), build_payroll("salary", u64::from));
-    operator.ledger.is_version_2 = true;
-    let token_sender = create_slow_operator(0).senders.remove(0);
-    let (name, faults) = (BatchName::Explicit("january".into()), Faults { update_limit: Some(0), ..Faults::default() });
-    operator.ledger.run_payer(&token_sender, (&name, &actions), faults, None).unwrap();
-    pay_batch(&mut operator, "january", &actions);
-    operator
-}
-
-#[test]
-fn rows_that_two_signers_have_paid_are_reported_as_duplicates() {
-    let attempts = overlap_signers().senders[0].journal.load_attempts("january").unwrap();
-    let plan = Plan::new(&number_rows(&build_payroll("salary", u64::from)), &attempts);
-    assert_eq!(plan.duplicate_attempts.len(), 4);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the key file pays a row that a token has in flight")]
-fn known_issue_two_kinds_of_signer_pay_a_row_in_flight() {
-    let operator = overlap_signers();
-    assert!(
-        operator.ledger.check_payments().is_ok(),
-        "known issue: the key file pays a row that a token has in flight"
+fn deposit_that_release_0_3_has_minted_sends_only_its_transfer() {
+    let ((mut world, _), rows) = (World::create_issuer(), build_deposit_rows(build_transfer((2, 5000, "W1"))));
+    world.execute_old_row("mint for deposit W1", &rows[0].leg);
+    let results = world.execute_rows(BatchName::Deposit("W1".into()), rows).unwrap();
+    assert_eq!(
+        Vec::from_iter(results.iter().map(|it| (it.get_status(), it.is_from_earlier_run))),
+        [("paid", true), ("paid", false)]
     );
 }
 
 #[test]
-fn corrected_copy_without_matching_invoices_is_refused_until_it_is_named() {
-    let build_payouts = |amount: u64| {
-        let reference = Reference::PartnerAddress(ShortBytes::new(b"alice").unwrap());
-        vec![Action::Transfer(build_transfer(get_recipient(1), amount, reference))]
-    };
-    let cases = [(build_rows(&[(1, 100, "")]), build_rows(&[(1, 90, "")])), (build_payouts(100), build_payouts(90))];
-    for ((actions, corrected_actions), has_journal) in cases.iter().flat_map(|case| [(case, true), (case, false)]) {
-        let mut operator = Operator::new(0);
-        match has_journal {
-            true => drop(pay_batch(&mut operator, "payroll.csv", actions).unwrap()),
-            false => operator.pay_with_secret_salts("payroll.csv", actions),
-        }
-        assert_eq!(pay_batch(&mut operator, "corrected.csv", corrected_actions), None, "{corrected_actions:?}");
-        assert_eq!(pay_batch(&mut operator, "february", corrected_actions), Some(vec![true; actions.len()]));
+fn later_chain_repeats_no_paid_or_edited_row_of_the_former_one() {
+    let mut former_world = World::new(0);
+    former_world.assert_payment("january", &INVOICES, PAID);
+    let mut world = former_world.start_next_chain(1, Vec::new());
+    world.assert_payment("january", &INVOICES, REPEAT);
+    world.assert_payment("january", &[(7, 1, "edited")], REPEAT);
+    world.assert_payment("copy.csv", &INVOICES, REPEAT);
+    world.assert_payment("february", &INVOICES, PAID);
+}
+
+#[test]
+fn due_row_of_a_former_chain_is_compared_only_with_later_payments() {
+    for (payment, expected) in SINGLE_PAYMENTS {
+        let mut first_world = World::new(0);
+        first_world.assert_payment("january", &[(2, 100, "INV-0")], "paid");
+        let first_journal = first_world.copy_journal();
+        let mut second_world = first_world.start_next_chain(1, Vec::new());
+        second_world.assert_payment("", &[(8, 1, "")], "paid");
+        second_world.refuse_batch("february", &INVOICES);
+        let mut world = second_world.start_next_chain(2, vec![first_journal]);
+        world.assert_payment("", &[payment], "paid");
+        world.assert_payment("february", &INVOICES, expected);
     }
-}
-
-#[test]
-fn file_without_references_is_a_copy_only_if_most_rows_of_both_batches_pair() {
-    for (indices, is_paid) in [
-        (&[1, 2][..], true),
-        (&[1, 2, 3], false),
-        (&[1, 2, 3, 5, 6], false),
-        (&[1, 2, 3, 5, 6, 7], true),
-        (&[1, 1, 1], true),
-    ] {
-        let mut operator = Operator::new(0);
-        pay_batch(&mut operator, "payroll.csv", &build_rows(&[1, 2, 3, 4].map(|index| (index, 100, "")))).unwrap();
-        let rows: Vec<_> = indices.iter().zip(1..).map(|(index, amount)| (*index, amount, "")).collect();
-        assert_eq!(pay_batch(&mut operator, "other.csv", &build_rows(&rows)).is_some(), is_paid, "{indices:?}");
-    }
-    let mut operator = Operator::new(0);
-    operator.run_payer(&BatchName::Unnamed, &build_rows(&[(1, 1, "")]), Faults::default()).unwrap();
-    assert_eq!(pay_batch(&mut operator, "other.csv", &build_rows(&[(1, 100, "")])), Some(vec![true]));
-}
-
-#[test]
-fn extended_copy_of_a_corrected_or_one_row_batch_is_refused() {
-    let copy = build_rows(&[(1, 100, "1"), (2, 200, "2"), (3, 300, "3"), (4, 400, "4"), (5, 500, "5")]);
-    for (name, row_count) in [("/payroll.csv", 2), ("january", 1)] {
-        let mut operator = Operator::new(0);
-        if row_count == 2 {
-            operator.ledger.failure_probability = 1.0;
-            pay_batch(&mut operator, name, &build_rows(&[(6, 1000, "001"), (7, 2000, "002")])).unwrap();
-            operator.ledger.failure_probability = 0.0;
-        }
-        pay_batch(&mut operator, name, &build_rows(&[(1, 100, "001"), (2, 200, "002")][..row_count])).unwrap();
-        assert_eq!(pay_batch(&mut operator, "/copy.csv", &copy), None, "{name}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a corrected copy is paid again")]
-fn known_issue_corrected_copy_with_only_new_recipients_is_paid() {
-    let (mut operator, build_salaries) =
-        (Operator::new(0), |indices: [u8; 4]| build_rows(&indices.map(|it| (it, 100, "salary"))));
-    pay_batch(&mut operator, "payroll.csv", &build_salaries([1, 2, 3, 4])).unwrap();
-    let results = pay_batch(&mut operator, "corrected.csv", &build_salaries([5, 6, 7, 8]));
-    assert_eq!(results, None, "known issue: a corrected copy is paid again");
-}
-
-#[test]
-fn extended_file_is_no_copy_of_a_named_single_payment() {
-    let mut operator = Operator::new(0);
-    pay_batch(&mut operator, "rent", &build_rows(&[(2, 100, "January")])).unwrap();
-    pay_batch(&mut operator, "/expenses.csv", &build_rows(&[(1, 1, "a")])).unwrap();
-    pay_batch(&mut operator, "/expenses.csv", &build_rows(&[(1, 1, "a"), (2, 100, "January")]));
-    // A new name, which `RepeatedRow` advises, would pay the first row again.
-    assert!(operator.ledger.reports.log[2].contains("Err(PaidElsewhere"), "{:?}", operator.ledger.reports.log);
-    let rows = build_rows(&[(1, 1, "a"), (2, 100, "February")]);
-    assert_eq!(pay_batch(&mut operator, "/expenses.csv", &rows), Some(vec![true; 2]));
-}
-
-#[test]
-fn file_without_references_that_is_extended_in_place_is_no_copy() {
-    let (mut operator, build_file) = (Operator::new(0), |amount| build_rows(&[1, 2, 3, 4].map(|it| (it, amount, ""))));
-    pay_batch(&mut operator, "january.csv", &build_file(100)).unwrap();
-    for row_count in [2, 4] {
-        assert_eq!(pay_batch(&mut operator, "expenses.csv", &build_file(20)[..row_count]), Some(vec![true; row_count]));
-    }
-    assert_eq!(operator.ledger.receipts.len(), 8);
 }

@@ -1,32 +1,34 @@
-//! The seeded model-based test. It runs the payer's own logic and journal against a ledger in virtual time.
+//! Drives the real payer and the real ledger in virtual time, through kills, pauses, lost and restored journals,
+//! concurrent versions of a file, changed signers, and gateways that lag, hide, prune, delay and repeat.
 //!
-//! `PAYER_SEED_COUNT` selects another number of seeds.
+//! `PAYER_SEED_COUNT=10000 cargo test -p tilbury-payer nothing_is_paid_twice` runs more seeds.
 
-mod advice;
 mod cases;
-mod forks;
-mod interim_payments;
-mod ledger;
-mod operator;
-mod process;
-mod redemptions;
+mod gateway;
+mod network;
 mod scenarios;
-mod signers;
-mod supply_edits;
+pub(crate) mod world;
 
-use operator::Operator;
 use rayon::prelude::*;
+use tilbury_test_support::guard::assert_guards_are_needed;
+use world::World;
 
 use crate::guard::Guard;
-use tilbury_test_support::guard::assert_guards_are_needed;
 
 const DEFAULT_SEED_COUNT: u64 = 300;
+/// Number of seeds among which one must fail without a guard. The search ends at the first.
+const MAX_GUARD_SEED_COUNT: u64 = 1000;
 
 /// Returns the first violation of `seed`, with the events that led to it.
 fn find_violation(seed: u64) -> Option<String> {
-    let mut operator = Operator::new(seed);
-    let violation = operator.run_months().err()?;
-    Some(format!("seed {seed}: {violation}\n{}", operator.ledger.reports.log.join("\n")))
+    let mut world = World::new(seed);
+    let violation = scenarios::run_scenario(&mut world, seed).and_then(|()| world.check_reports()).err()?;
+    Some(format!("seed {seed}: {violation}\n{}", world.network.borrow().log.join("\n")))
+}
+
+/// As [`find_violation`], for seed number `index` from `FIRST_SEED` on of that seed's scenario.
+fn search_scenario<const FIRST_SEED: u64>(index: u64) -> Option<String> {
+    find_violation(FIRST_SEED + index * scenarios::SCENARIO_PERIOD)
 }
 
 #[test]
@@ -39,26 +41,21 @@ fn nothing_is_paid_twice_or_skipped_silently() {
 
 #[test]
 fn disabling_any_guard_causes_a_violation() {
-    use Guard::*;
-    let guards = [
-        Adoption,
-        SingleUseSalt,
-        HistoryGap,
-        CompleteReceipts,
-        RevertedEdit,
-        LaterPayment,
-        UnreportedPayment,
-        SimilarBatch,
-        ForeignPayment,
-        UnnamedResumption,
-        SingleRefund,
-        SecretSalt,
-        EditedReceipt,
-        EditedPayment,
-        SinglePayment,
-        AtomicComparison,
-        RecentHistory,
-        InterruptedRepeat,
-    ];
-    assert_guards_are_needed(&guards, DEFAULT_SEED_COUNT, find_violation);
+    <Guard as strum::VariantArray>::VARIANTS.par_iter().for_each(|guard| {
+        // Each search starts near a seed that is known to need the guard.
+        let find_violation = match guard {
+            Guard::CompletePart => search_scenario::<190>,
+            Guard::ConsecutiveParts => search_scenario::<5913>,
+            Guard::PaidRowsRemain | Guard::Cancellation | Guard::HistoryGap => search_scenario::<0>,
+            Guard::LongDeadline => search_scenario::<71>,
+            Guard::ValidityFromProof => search_scenario::<3181>,
+            Guard::SameDeadline => search_scenario::<513>,
+            Guard::RefundSum | Guard::RefundNumber => search_scenario::<15>,
+            Guard::UpgradeFirst | Guard::SaltSearch => search_scenario::<16>,
+            Guard::CompleteReceipts | Guard::UnnamedResumption => search_scenario::<27>,
+            Guard::CopiedFile | Guard::AtomicComparison => search_scenario::<18>,
+            Guard::LaterPayment | Guard::UnreportedPayment => search_scenario::<39>,
+        };
+        assert_guards_are_needed(&[*guard], MAX_GUARD_SEED_COUNT, find_violation);
+    });
 }

@@ -1,314 +1,285 @@
-//! The ways in which an operator comes close to paying twice.
+//! What operators do while faults occur, and what must hold afterwards.
 
 use std::collections::HashSet;
 
-use futures_util::FutureExt;
-use rand::RngExt;
-use rand::seq::{IndexedRandom, SliceRandom};
-use sha2::{Digest, Sha256};
-use tilbury_types::{
-    Action, Amount, Authorization, GovernanceState, Receipt, ReceiptDetail, Reference, ResultCode, Stake,
-    StakingAction, Transaction, TransactionId, encode, to_single_use_salt,
-};
+use rand::seq::SliceRandom;
+use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key};
+use tilbury_types::{Action, Amount, Leg, Reference, ResultCode, Transaction, Transfer};
 
-use super::ledger::{CHAIN_ID, Connection, Faults, Ledger};
-use super::operator::{
-    Operator, QUIET_BLOCK_COUNT, build_payroll, build_transfer, create_sender, get_key, get_recipient,
-};
-use super::process::number_rows;
-use crate::refund_lock::add_refund_lock;
-use crate::row::get_transfer;
-use crate::run::Run;
-use crate::{BatchName, OfflineTerms, Signer, TransactionFile};
+use super::network::DAY_MS;
+use super::world::{Payment, Slot, World, build_rows, build_transfer, get_address, parse_name};
+use crate::migrations::SaltSearch;
+use crate::{BatchName, PayError, Row, TransactionFile};
 
-const RUN_COUNT_PER_MONTH: usize = 7;
+/// Seeds that differ by this number have the same scenario.
+pub(super) const SCENARIO_PERIOD: u64 = 10;
+const RETENTION_MS: u64 = 21 * DAY_MS;
+const INVOICES: [Payment; 3] = [(2, 100, "INV-1"), (3, 200, "INV-2"), (4, 300, "INV-3")];
 
-/// What the operator does between the runs of one month, besides losing, copying and restoring journals.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Scenario {
-    /// Reruns the file, on any machine and at any time.
-    Rerun,
-    /// Changes amounts, reverts the changes, and removes and restores rows.
-    Edit,
-    /// Saves the file under new names with a spreadsheet, which can rewrite the references.
-    SaveAs,
-    /// Changes every amount, and saves the file under new names.
-    EditAndSaveAs,
-    /// Retries a run without a result under another name, and then runs the first command again.
-    Retry,
-    /// Refunds one payment again and again.
-    Refund,
-    /// Reruns a staking action without a name until it has a result, with or without `--allow-repeat`.
-    Bond,
-    /// Reruns the file with a key file, a token or offline signatures, perhaps after version 0.2.0 has paid it.
-    ChangeSigner,
-    /// Pays one row as a single payment, and then runs the file.
-    PaySingly,
-    /// Pays an unpaid row as another batch with a rewritten reference, and then runs the file again.
-    Correct,
-    /// Runs the file or a copy, on the same machine or another, while the first run is suspended.
-    Overlap,
+type Verdict = Result<(), String>;
+type Builds = Vec<Slot<Result<TransactionFile, PayError>>>;
+
+fn check_condition(condition: bool, violation: &str) -> Verdict {
+    if condition { Ok(()) } else { Err(violation.into()) }
 }
 
-/// Returns the salts that a key file and any other signer of version 0.2.0 give a row of the batch `name`.
-fn derive_salts(name: &str, action: &Action, occurrence: usize) -> [u64; 2] {
-    [get_key().to_seed(), get_key().get_address().0].map(|prefix| {
-        let digest = Sha256::new_with_prefix(b"tilbury payer salt").chain_update(prefix);
-        let digest = digest.chain_update(encode(&("row", name, action, occurrence as u64))).finalize();
-        to_single_use_salt(u64::from_le_bytes(*digest.first_chunk().unwrap()))
-    })
+pub(super) fn run_scenario(world: &mut World, seed: u64) -> Verdict {
+    world.network.borrow_mut().has_faults = true;
+    match seed % SCENARIO_PERIOD {
+        0..=2 => run_payroll(world),
+        3 | 4 => run_payroll_with_deadline(world),
+        5 => run_refunds(world),
+        6 => run_upgrade(world),
+        7 => run_single_payment(world),
+        8 => run_copied_file(world),
+        _ => run_other_name(world),
+    }
 }
 
-impl Operator {
-    pub(super) fn run_scenario(&mut self, scenario: Scenario) -> Result<(), String> {
-        let month = u64::from(self.ledger.reports.month);
-        let (name, mut amounts) = (BatchName::Explicit(format!("month {month}")), [100, 100, 200, 300]);
-        match scenario {
-            Scenario::Retry => return self.run_retries(&name),
-            Scenario::Bond => {
-                self.senders[0].config.allows_repeats = self.draw_event(0.4);
-                let result = self.run_bond();
-                self.senders[0].config.allows_repeats = false;
-                return result;
+/// Selects any machine and signer.
+fn draw_machine(world: &mut World) {
+    (world.machine_index, world.has_token) = (world.draw_index(3), world.draw_index(3) == 0);
+}
+
+/// Starts a payer of `rows`, or a build whose file is appended to `builds`.
+fn start_any_run(world: &mut World, name: BatchName, rows: Vec<Row>, builds: &mut Builds) {
+    match world.draw_index(3) {
+        0 => builds.push(world.start_build(name, rows)),
+        _ => drop(world.start_payer(name, rows, None)),
+    }
+}
+
+/// Submits any signed file of `builds`, with a payer or without one.
+fn submit_any_file(world: &mut World, builds: &Builds) {
+    let Some(build) = builds.get(world.draw_index(builds.len().max(1))) else { return };
+    match (&*build.borrow(), world.draw_index(2)) {
+        (Some(Ok(file)), 0) => world.send_raw_file(file),
+        (Some(Ok(file)), _) => drop(world.start_payer(file.batch.clone(), file.list_rows(), Some(file.clone()))),
+        _ => {}
+    }
+}
+
+fn advance_days(world: &World, day_counts: &[u64]) {
+    let delay_ms = day_counts[world.draw_index(day_counts.len())] * DAY_MS;
+    let mut network = world.network.borrow_mut();
+    network.append_block(delay_ms, Vec::new());
+    network.prune_receipts(RETENTION_MS);
+}
+
+fn end_faults(world: &mut World) {
+    world.network.borrow_mut().has_faults = false;
+    world.run_until_idle();
+    (2..6).for_each(|index| world.network.borrow_mut().set_frozen(get_address(index), false));
+}
+
+fn contains_payments(file: &[Payment], payments: &[Transfer]) -> bool {
+    let mut rows: Vec<_> = file.iter().copied().map(build_transfer).collect();
+    payments.iter().all(|paid| rows.iter().position(|row| row == paid).map(|index| rows.swap_remove(index)).is_some())
+}
+
+/// Three machines run sorted, edited, extended and restored versions of a file, online and offline.
+fn run_payroll(world: &mut World) -> Verdict {
+    let draw_row = |world: &World| (2 + world.draw_index(4), 10 + 10 * world.draw_index(3) as u64, "");
+    let mut versions = vec![Vec::from_iter((0..5).map(|_| draw_row(world)))];
+    let (mut builds, mut backup, has_other_deadline) =
+        (Builds::new(), None, !world.network.borrow().receipts.is_empty());
+    for _ in 0..5 + world.draw_index(25) {
+        let mut rows = versions.last().unwrap().clone();
+        rows.shuffle(&mut world.network.borrow_mut().random);
+        draw_machine(world);
+        match world.draw_index(100) {
+            0..42 => start_any_run(world, parse_name("january"), build_rows(&rows), &mut builds),
+            42..56 => submit_any_file(world, &builds),
+            56..63 => versions.push([&rows[1..], &[draw_row(world)]].concat()),
+            63..68 => versions.push([rows, vec![draw_row(world)]].concat()),
+            68..72 => versions.push(versions[world.draw_index(versions.len())].clone()),
+            72..75 => backup = Some(world.copy_journal()),
+            75..81 => world.replace_journal(backup.take()),
+            81..91 => advance_days(world, &[1, 1, 2, 2, 3, 8, 22]),
+            91..99 => {
+                let (holder, is_frozen) = (get_address(2 + world.draw_index(4)), world.draw_index(2) == 0);
+                world.network.borrow_mut().set_frozen(holder, is_frozen);
             }
-            Scenario::ChangeSigner => return self.run_signers(&format!("month {month}")),
-            Scenario::PaySingly => return self.run_single_payment(),
-            Scenario::Correct => return self.run_correction(&name),
-            Scenario::Overlap => return self.run_overlap(&name),
-            _ => {}
+            _ => drop(world.start_payer(
+                parse_name("january"),
+                vec![Leg::Cancel { fee_asset: PAYMENT_ASSET }.into()],
+                None,
+            )),
         }
-        let refund = self.receive_payment();
-        for _ in 0..RUN_COUNT_PER_MONTH {
-            let random = &mut self.ledger.random;
-            let (name, mut actions) = match scenario {
-                Scenario::Edit => {
-                    amounts[random.random_range(1..4)] = *[100, 90].choose(random).unwrap();
-                    let removed_recipient = get_recipient(random.random_range(1..8));
-                    let mut actions = build_payroll("salary", |index| amounts[usize::from(index)]);
-                    actions.retain(|action| get_transfer(action).unwrap().recipient != removed_recipient);
-                    (name.clone(), actions)
-                }
-                Scenario::SaveAs => {
-                    let name = BatchName::Derived(format!("/{month}/{}.csv", random.random_range(0..3)));
-                    (
-                        name,
-                        build_payroll(["0123", "123"].choose(random).unwrap(), |index| 1000 * month + u64::from(index)),
-                    )
-                }
-                Scenario::EditAndSaveAs => {
-                    let stem = random.random_range(0..3).to_string();
-                    (self.name_file(&stem), self.draw_corrected_payroll(&format!("wage {month}")))
-                }
-                Scenario::Refund => {
-                    ([BatchName::Unnamed, name.clone()].choose(random).unwrap().clone(), vec![refund.clone()])
-                }
-                _ => (name.clone(), build_payroll("salary", |index| amounts[usize::from(index)])),
-            };
-            actions.shuffle(&mut self.ledger.random);
-            self.run_with_faults(&name, &actions)?;
-            self.draw_accidents(matches!(scenario, Scenario::Rerun | Scenario::Refund));
+        world.run_steps();
+    }
+    end_faults(world);
+    let find_version = |world: &World| {
+        let version = versions.iter().rfind(|rows| contains_payments(rows, &world.list_payments()));
+        version.ok_or("the paid rows exceed every version of the file")
+    };
+    let rows = find_version(world)?;
+    world.replace_journal(None);
+    let outcome = world.pay_batch("january", rows);
+    let has_deadline_passed =
+        world.config.deadline_s.is_some_and(|it| u64::from(it) * 1000 < world.network.borrow().time_ms);
+    let is_excused = has_other_deadline
+        || has_deadline_passed
+        || world.network.borrow().pruned_count > 0
+        || matches!(outcome, Err(PayError::Cancelled(_)));
+    check_condition(
+        is_excused || (outcome.is_ok() && world.list_payments().len() == rows.len()),
+        "a rerun left a row unpaid",
+    )?;
+    advance_days(world, &[16, 100]);
+    for machine_index in 0..3 {
+        world.machine_index = machine_index;
+        let _ = world.pay_batch("january", rows);
+    }
+    let fates = world.reports.borrow().iter().filter_map(|(_, result)| result.fate).collect::<Vec<_>>();
+    for cancellation in fates.into_iter().filter(|fate| fate.get_code() == Some(ResultCode::CANCELLED)) {
+        let network = world.network.borrow();
+        let mut later_receipts = network.receipts.iter().filter(|it| it.height > cancellation.get_height());
+        check_condition(later_receipts.all(|it| it.receipt.get_payment().is_none()), "a cancelled batch has paid")?;
+    }
+    Ok(find_version(world).map(drop)?)
+}
+
+/// The same with a caller's deadline. In some seeds, the name has failed under an earlier one.
+fn run_payroll_with_deadline(world: &mut World) -> Verdict {
+    let get_deadline =
+        |world: &World, lifetime_ms| Some(((world.network.borrow().time_ms + lifetime_ms) / 1000) as u32);
+    if world.draw_index(3) == 0 {
+        (world.config.deadline_s, world.config.is_balance_checked) = (get_deadline(world, 600_000), false);
+        world.pay_batch("january", &[(2, u64::MAX / 2, "")]).unwrap();
+        world.replace_journal(None);
+        advance_days(world, &[1]);
+        world.network.borrow_mut().has_faults = true;
+    }
+    world.config.deadline_s = get_deadline(world, 14 * DAY_MS);
+    run_payroll(world)
+}
+
+/// Clerks send and repeat up to three partial refunds of a payment of 100. The last digit of an amount is its number.
+fn run_refunds(world: &mut World) -> Verdict {
+    let original = Action::Transfer(build_transfer((0, 100, "order")));
+    let (original_id, mut builds) =
+        (world.network.borrow_mut().execute_action(&derive_account_key(1), original), Builds::new());
+    for _ in 0..16 {
+        let number = 1 + world.draw_index(3);
+        let amount = Amount([20, 40, 70][world.draw_index(3)] + number as u64);
+        let refund = Transfer { amount, reference: Reference::Refund(original_id), ..build_transfer((1, 0, "")) };
+        draw_machine(world);
+        match world.draw_index(8) {
+            0 => advance_days(world, &[4, 8]),
+            1 | 2 => submit_any_file(world, &builds),
+            _ => start_any_run(
+                world,
+                BatchName::Refund { original_id, number },
+                vec![Leg::Transfer(refund).into()],
+                &mut builds,
+            ),
         }
-        Ok(())
+        world.run_steps();
     }
+    end_faults(world);
+    let amounts: Vec<_> = world.list_payments().iter().map(|refund| refund.amount.0).collect();
+    check_condition(amounts.iter().sum::<u64>() <= 100, "the refunds exceed the original")?;
+    check_condition(
+        amounts.iter().map(|it| it % 10).eq(1..=amounts.len() as u64),
+        "a refund's number is repeated or skipped",
+    )
+}
 
-    /// Adds a payment to the operator, and returns its refund.
-    pub(super) fn receive_payment(&mut self) -> Action {
-        let (id, sender) = (TransactionId([self.ledger.reports.month; 32]), get_recipient(8));
-        let transfer = build_transfer(self.senders[0].signer.get_address(), 50, Reference::None);
-        let (detail, code) = (ReceiptDetail::Transfer { transfer, incoming_sequence: 1 }, ResultCode::SUCCESS);
-        self.ledger.incoming_receipts.push(Receipt { id, sender, outgoing_sequence: 1, fee: Amount(0), code, detail });
-        Action::Transfer(build_transfer(sender, 50, Reference::Refund(id)))
-    }
-
-    fn run_retries(&mut self, name: &BatchName) -> Result<(), String> {
-        let actions =
-            build_payroll("bonus", |index| 5000 + 10 * u64::from(self.ledger.reports.month) + u64::from(index));
-        let faults = Faults { update_limit: Some(0), call_limit: None, ..self.draw_faults() };
-        let signed_count = self.ledger.reports.signing_months.len();
-        if self.run_payer(name, &actions, faults)?.is_none() && self.ledger.reports.signing_months.len() > signed_count
-        {
-            self.ledger.append_blocks(u64::from(self.ledger.reports.month % 2) * QUIET_BLOCK_COUNT);
-            // The retry can run on a copy of the journal.
-            let uses_copy = self.draw_event(0.5);
-            if uses_copy {
-                self.senders.insert(0, create_sender(self.senders[0].journal.create_copy()));
-            }
-            self.run_with_faults(&BatchName::Explicit(format!("retry {}", self.ledger.reports.month)), &actions)?;
-            if uses_copy {
-                self.ledger.append_blocks(QUIET_BLOCK_COUNT);
-                self.senders.swap(0, 1);
-            }
-            self.run_with_faults(name, &actions)?;
+/// A payer of release 0.3.0 has signed every row of a file, and its transactions arrive while this release runs it.
+fn run_upgrade(world: &mut World) -> Verdict {
+    let mut old_transactions = Vec::from(INVOICES.map(|payment| {
+        let (network, action) = (world.network.borrow(), Action::Transfer(build_transfer(payment)));
+        let (chain_id, sender) = (&network.chain_id, network.key.get_address());
+        let salt = SaltSearch { chain_id, sender, secret: None, batch_name: "january" }.derive_salt(
+            network.key.to_seed(),
+            &action,
+            0,
+        );
+        Transaction::sign(chain_id, &network.key, salt, network.time_ms + 240_000, action)
+    }));
+    for _ in 0..8 {
+        draw_machine(world);
+        match world.draw_index(2) {
+            0 => world.network.borrow_mut().in_flight.extend(old_transactions.pop()),
+            _ => drop(world.start_payer(parse_name("january"), build_rows(&INVOICES), None)),
         }
-        Ok(())
+        world.run_steps();
     }
+    end_faults(world);
+    world.has_token = false;
+    let is_reported = world.pay_batch("january", &INVOICES).is_ok();
+    let payments = world.list_payments();
+    check_condition(
+        is_reported && payments.len() == 3 && contains_payments(&INVOICES, &payments),
+        "a row is not paid once",
+    )
+}
 
-    fn run_bond(&mut self) -> Result<(), String> {
-        let actions = [Action::Staking(StakingAction::Bond(Stake(100 + u64::from(self.ledger.reports.month))))];
-        let pruning_report_count = self.ledger.reports.pruning_report_count;
-        for run_index in 0..RUN_COUNT_PER_MONTH + 2 {
-            // The last runs have no faults, and must not be refused.
-            let mut faults = self.draw_faults();
-            if run_index >= RUN_COUNT_PER_MONTH {
-                (faults, self.ledger.failure_probability) = (Faults::default(), 0.0);
-            }
-            let results = self.run_payer(&BatchName::Unnamed, &actions, faults)?;
-            if results == Some(vec![true]) {
-                return Ok(());
-            }
-            if self.draw_event(0.3) {
-                self.prune_receipts();
-            }
+/// A payment without a name is run again until it reports a result, while its receipt can be pruned.
+fn run_single_payment(world: &mut World) -> Verdict {
+    for _ in 0..5 {
+        let slot = world.start_payer(BatchName::Unnamed, build_rows(&INVOICES[..1]), None);
+        world.run_steps();
+        world.kill_processes();
+        if slot.take().is_some_and(|outcome| outcome.is_ok_and(|results| results[0].get_status() == "paid")) {
+            end_faults(world);
+            return check_condition(world.list_payments().len() == 1, "an interrupted payment is repeated");
         }
-        let is_pruned = self.ledger.reports.pruning_report_count > pruning_report_count;
-        if is_pruned { Ok(()) } else { Err("the rerun of an interrupted action has no result".into()) }
+        world.run_steps();
+        advance_days(world, &[0, 0, 1, 22]);
     }
+    end_faults(world);
+    let is_reported = world.pay_batch("", &INVOICES[..1]).is_ok();
+    check_condition(
+        is_reported && world.list_payments().len() <= 1,
+        "an interrupted payment is repeated or has no result",
+    )
+}
 
-    /// Returns a payroll whose amounts no other month has.
-    fn build_monthly_payroll(&self, reference: &str) -> Vec<Action> {
-        build_payroll(reference, |index| 1000 * u64::from(self.ledger.reports.month) + u64::from(index))
+/// Returns `payment`, perhaps with one corrected field. The hundreds of its amount identify its debt.
+fn draw_correction<'a>(world: &World, (index, amount, invoice): Payment<'a>) -> Payment<'a> {
+    [(index, amount, invoice), (index + 4, amount, invoice), (index, amount + 5, invoice), (index, amount, "")]
+        [world.draw_index(4)]
+}
+
+fn check_debts(world: &mut World) -> Verdict {
+    end_faults(world);
+    let mut debts = HashSet::new();
+    check_condition(world.list_payments().iter().all(|it| debts.insert(it.amount.0 / 100)), "a debt is paid twice")
+}
+
+/// A corrected copy of a file runs beside it with the same journal, or after it with any.
+fn run_copied_file(world: &mut World) -> Verdict {
+    world.start_payer(parse_name("payroll.csv"), build_rows(&INVOICES), None);
+    if world.draw_index(2) == 0 {
+        world.run_until_idle();
+        advance_days(world, &[0, 30]);
+        draw_machine(world);
+        world.network.borrow_mut().has_faults = false;
     }
+    let copy = INVOICES.map(|payment| draw_correction(world, payment));
+    world.start_payer(parse_name("copy.csv"), build_rows(&copy), None);
+    world.run_until_idle();
+    check_debts(world)
+}
 
-    fn name_file(&self, stem: &str) -> BatchName {
-        BatchName::Derived(format!("/{}/{stem}.csv", self.ledger.reports.month))
-    }
-
-    /// Pays `actions` as the batch `name`, with the salts of a key file of version 0.2.0.
-    pub(super) fn pay_with_secret_salts(&mut self, name: &str, actions: &[Action]) {
-        for (index, action) in actions.iter().enumerate() {
-            let occurrence = actions[..index].iter().filter(|other| *other == action).count();
-            let [salt, _] = derive_salts(name, action, occurrence);
-            let valid_until_ms = (self.ledger.get_time_ms() + 5000).next_multiple_of(1000);
-            let transaction = Transaction::sign(&CHAIN_ID, &get_key(), salt, valid_until_ms, action.clone());
-            self.ledger.send_transaction(transaction, 0);
+/// A batch stops. Its operator pays what the batch has not reported as paid under another name, and then runs it again.
+fn run_other_name(world: &mut World) -> Verdict {
+    let frozen_address = get_address(2 + world.draw_index(4));
+    world.network.borrow_mut().set_frozen(frozen_address, true);
+    let slot = world.start_payer(parse_name("january"), build_rows(&INVOICES), None);
+    (0..2).for_each(|_| world.run_steps());
+    world.kill_processes();
+    end_faults(world);
+    let (results, index) = (slot.take().and_then(Result::ok), world.draw_index(3));
+    if results.is_none_or(|results| results[index].get_status() != "paid") {
+        // A run that has not even read the chain leaves no trace, so its rerun is a new order.
+        let has_started = world.copy_journal().find_run("january").unwrap().is_some();
+        let _ = world.pay_batch(["", "urgent"][world.draw_index(2)], &[draw_correction(world, INVOICES[index])]);
+        if has_started {
+            let _ = world.pay_batch("january", &INVOICES);
         }
-        self.ledger.append_blocks(QUIET_BLOCK_COUNT);
     }
-
-    pub(super) fn build_governance(&self) -> GovernanceState {
-        let (authority, assets, account_prices) = (get_recipient(9), self.senders[0].assets.clone(), vec![Amount(0)]);
-        GovernanceState { protocol_version: 2, schedule: None, authority, block_limit: 1, assets, account_prices }
-    }
-
-    /// Returns the signed offline file of `actions`, or `None` if the payer refuses to build it.
-    pub(super) fn build_signed_file(&mut self, name: &BatchName, actions: &[Action]) -> Option<TransactionFile> {
-        let rows = add_refund_lock(name, number_rows(actions));
-        let (authority, governance) = (get_key().get_address(), self.build_governance());
-        self.senders[0].signer = Signer::Offline(TransactionFile::new(CHAIN_ID, authority));
-        let (terms, mut connection) =
-            (OfflineTerms { day_count: 1, governance }, Connection::new(&mut self.ledger, Faults::default(), None));
-        let mut run = Run::start(&self.senders[0], name, &rows).unwrap();
-        let mut file = run.build_file(&mut connection, name.clone(), &terms).now_or_never().unwrap().ok()?;
-        file.sign_rows(authority, |message| Ok(get_key().sign(message))).unwrap();
-        Some(file)
-    }
-
-    fn run_signers(&mut self, batch_name: &str) -> Result<(), String> {
-        let (mut actions, has_edits) = (self.build_monthly_payroll("salary"), self.draw_event(0.3));
-        if self.draw_event(0.4) {
-            self.pay_with_secret_salts(batch_name, &actions);
-        }
-        let name = BatchName::Explicit(batch_name.into());
-        for _ in 0..RUN_COUNT_PER_MONTH {
-            let signer_index = self.ledger.random.random_range(0..3usize);
-            if has_edits {
-                actions = self.draw_corrected_payroll("salary");
-            }
-            let sign_id = Box::new(|id: &TransactionId| Ok(Authorization::Ed25519(get_key().sign(&id.to_message()))));
-            self.senders[0].signer = match signer_index {
-                0 => get_key().into(),
-                1 => Signer::External { account: get_key().get_address(), sign_id },
-                _ => (self.build_signed_file(&name, &actions).map(Signer::Offline))
-                    .unwrap_or(Signer::External { account: get_key().get_address(), sign_id }),
-            };
-            // A lost offline transaction stays open for hours, so each run needs a timeout.
-            let faults = self.draw_faults();
-            self.run_signer(batch_name, &actions, Faults { update_limit: faults.update_limit.or(Some(30)), ..faults })?;
-            self.senders[0].signer = get_key().into();
-            self.draw_accidents(!has_edits);
-        }
-        Ok(())
-    }
-
-    /// Runs the batch `name`, and records each instance of `known_issue_two_kinds_of_signer_pay_a_row_in_flight`: the run
-    /// sends a row whose transaction with the other kind's salt neither its journal nor its gateway shows.
-    fn run_signer(&mut self, name: &str, actions: &[Action], faults: Faults) -> Result<(), String> {
-        let (hidden_ids, earlier_ids) =
-            (self.ledger.list_recent_ids(faults.lag_block_count), self.ledger.list_recent_ids(u64::MAX));
-        let known_attempts = self.senders[0].journal.load_attempts(name).unwrap();
-        self.run_payer(&BatchName::Explicit(name.into()), actions, faults)?;
-        let sent_ids = &self.ledger.list_recent_ids(u64::MAX) - &earlier_ids;
-        let mut sent_attempts = self.senders[0].journal.load_attempts(name).unwrap();
-        sent_attempts.retain(|attempt| sent_ids.contains(&attempt.id));
-        let hidden_attempts = (self.senders.iter().flat_map(|sender| sender.journal.load_attempts(name).unwrap()))
-            .filter(|it| hidden_ids.contains(&it.id) && known_attempts.iter().all(|known| known.id != it.id));
-        for hidden in hidden_attempts {
-            let expected_salts = HashSet::from(derive_salts(name, hidden.get_action(), hidden.occurrence));
-            let repetitions = sent_attempts.iter().filter(|sent| {
-                let salts = [*sent, &hidden].map(|it| to_single_use_salt(it.transaction.body.salt));
-                (sent.get_action(), sent.occurrence) == (hidden.get_action(), hidden.occurrence)
-                    && HashSet::from(salts) == expected_salts
-            });
-            self.ledger.reports.exempt_pairs.extend(repetitions.map(|it| (it.id.min(hidden.id), it.id.max(hidden.id))));
-        }
-        Ok(())
-    }
-
-    /// Returns the month's payroll, perhaps with a correction of every amount.
-    fn draw_corrected_payroll(&mut self, reference: &str) -> Vec<Action> {
-        let first_amount = 1000 * u64::from(self.ledger.reports.month) + 100 * self.ledger.random.random_range(0..3);
-        build_payroll(reference, |index| first_amount + u64::from(index))
-    }
-
-    fn run_single_payment(&mut self) -> Result<(), String> {
-        let actions = self.build_monthly_payroll("invoice");
-        self.run_with_faults(&BatchName::Unnamed, &actions[..1])?;
-        for _ in 0..2 {
-            self.draw_accidents(false);
-            self.run_with_faults(&self.name_file("suppliers"), &actions)?;
-        }
-        Ok(())
-    }
-
-    fn run_correction(&mut self, name: &BatchName) -> Result<(), String> {
-        let (actions, receipt_count) = (self.build_monthly_payroll("0123"), self.ledger.receipts.len());
-        self.ledger.failure_probability = *[0.3, 1.0].choose(&mut self.ledger.random).unwrap();
-        let results = self.run_with_faults(name, &actions)?;
-        self.ledger.failure_probability = 0.0;
-        let Some(index) = results.and_then(|results| results.iter().position(|is_paid| !is_paid)) else {
-            return Ok(());
-        };
-        let correction = self.build_monthly_payroll("123").swap_remove(index);
-        self.run_with_faults(&BatchName::Explicit(format!("correction {}", self.ledger.reports.month)), &[correction])?;
-        for _ in 0..2 {
-            // Without a receipt, only its journal shows that the batch has run.
-            if self.ledger.receipts.len() > receipt_count + 1 {
-                self.draw_accidents(false);
-            }
-            self.run_with_faults(name, &actions)?;
-        }
-        Ok(())
-    }
-
-    fn run_overlap(&mut self, name: &BatchName) -> Result<(), String> {
-        let actions = self.build_monthly_payroll("salary");
-        let other_sender = self.draw_event(0.5).then(|| create_sender(self.senders[0].journal.create_copy()));
-        let [name, other_name] = match other_sender.is_some() && self.draw_event(0.5) {
-            true => [name.clone(), name.clone()],
-            false => ["payroll", "payroll (1)"].map(|stem| self.name_file(stem)),
-        };
-        let ([faults, other_faults], mut other_result) = ([self.draw_faults(), self.draw_faults()], Ok(None));
-        let (call_count, block_count) =
-            (self.ledger.random.random_range(0..9), 2000 * self.ledger.random.random_range(0..2));
-        // Another journal cannot see what is in flight.
-        let quiet_block_count = if other_sender.is_some() { QUIET_BLOCK_COUNT } else { 0 };
-        let mut run_other = |ledger: &mut Ledger| {
-            ledger.append_blocks(quiet_block_count);
-            let sender = other_sender.as_ref().unwrap_or(&self.senders[0]);
-            other_result = ledger.run_payer(sender, (&other_name, &actions), other_faults, None);
-            ledger.append_blocks(quiet_block_count + block_count);
-        };
-        self.ledger.run_payer(&self.senders[0], (&name, &actions), faults, Some((call_count, &mut run_other)))?;
-        other_result.map(drop)
-    }
+    check_debts(world)
 }

@@ -1,119 +1,268 @@
-//! The checks that precede each signature, commit and repeated submission of a run.
+//! The checks that precede the first part of a run, and each further one.
 
-use std::cell::LazyCell;
-use std::collections::HashSet;
+use tilbury_types::Leg;
 
-use super::{Run, is_open};
+use super::{ActiveBatch, Run};
 use crate::chain::Chain;
-use crate::error::PayError;
-use crate::expiry::choose_expiry;
-use crate::funds::check_funds;
+use crate::comparison::{OtherPayments, Scope};
+use crate::decision::Conflict;
+use crate::error::{PayError, RefundProblem};
+use crate::funds::Fees;
 use crate::guard::Guard;
 use crate::history::History;
-use crate::journal::Attempt;
-use crate::other_journals::check_pending_attempts;
-use crate::outcome::Progress;
-use crate::plan::{PayableRow, Plan};
-use crate::refund::fetch_originals;
-use crate::review::check_gap;
+use crate::migrations::OldReceipts;
+use crate::refund::Original;
+use crate::row::{BatchName, Row, describe_leg};
 use crate::sender::Sender;
-use crate::signing::list_signable_rows;
+use crate::transaction_file::FileTransaction;
+use crate::validity::limit_expiry;
+
+impl ActiveBatch {
+    /// Returns the actions that an earlier release can have sent for `rows`, each with its line number.
+    fn list_former_legs(&self, rows: &[&Row]) -> Vec<(u64, Leg)> {
+        let redemption = self.original.as_ref().map(Original::build_redemption);
+        rows.iter().map(|row| (row.line_number, redemption.as_ref().unwrap_or(&row.leg).clone())).collect()
+    }
+
+    /// Fails with the conflict of the batch's decision.
+    fn check_conflict(&self, sender: &Sender) -> Result<(), PayError> {
+        let line_number = self.decision.due_rows.first().map_or(1, |index| self.batch.rows[*index].line_number);
+        Err(match (self.decision.conflict.clone(), &self.batch.name) {
+            (None, _) => return Ok(()),
+            (Some(Conflict::IncompletePart(id)), _) => PayError::IncompleteBatch(id),
+            (Some(Conflict::OtherDeadline(id)), _) => PayError::OtherDeadline(id),
+            (Some(Conflict::Cancelled(id)), _) => PayError::Cancelled(id),
+            (Some(Conflict::MissingRow(id, leg)), &BatchName::Refund { original_id, .. }) => {
+                let is_refund = leg.is_some_and(|leg| leg.get_transfer().is_some());
+                let problem =
+                    if is_refund { RefundProblem::AlreadyRefunded(id) } else { RefundProblem::AlreadyRedeemed(id) };
+                PayError::InvalidRefund { line_number, original_id, problem }
+            }
+            (Some(Conflict::MissingRow(sent_id, leg)), _) => {
+                let sent_payment =
+                    leg.map_or_else(|| "another action".into(), |leg| describe_leg(&sender.assets, &leg));
+                PayError::EditedRow { batch_name: self.batch.record.name.clone(), sent_payment, sent_id, line_number }
+            }
+        })
+    }
+}
 
 impl Run<'_> {
-    pub(super) fn check_refusal(&self) -> Result<(), PayError> {
-        self.sender.refusal.clone().map_or(Ok(()), |reason| Err(PayError::Refused(reason)))
+    fn iterate_due_batches(&self) -> impl Iterator<Item = (&ActiveBatch, Vec<&Row>)> {
+        self.batches.iter().map(|active| (active, active.list_due_rows())).filter(|(_, rows)| !rows.is_empty())
     }
 
-    /// Returns whether the open attempts of earlier runs may be sent again. Another batch can have paid their rows since.
-    /// The run then lets them expire, or stops if that takes days.
-    pub(super) async fn check_open_rows(
+    /// Returns the published fees if a row is to be sent, or the reason against it. `checks_funds` is false if the funds
+    /// can arrive later.
+    pub(super) async fn check_due_rows(
+        &mut self,
+        chain: &mut impl Chain,
+        history: &mut History,
+        checks_funds: bool,
+    ) -> Result<Option<Fees>, PayError> {
+        match self.check_against_history(chain, history, checks_funds).await {
+            // The latest final block can have brought the funds, the asset, a lower fee, or the payment itself.
+            Err(
+                PayError::InsufficientBalance { .. }
+                | PayError::UnknownFee(_)
+                | PayError::HighFee { .. }
+                | PayError::DeadlinePassed,
+            ) => {}
+            result => return result,
+        }
+        *history = History::fetch_audit(chain, true).await?;
+        self.read_receipts(chain, history).await?;
+        let is_final = |deadline_s| history.audit.timestamp_ms / 1000 > u64::from(deadline_s);
+        match self.check_against_history(chain, history, checks_funds).await {
+            Err(PayError::DeadlinePassed) if !self.sender.config.deadline_s.is_some_and(is_final) => {
+                Err(PayError::StaleHistory(chain.get_time_ms().saturating_sub(history.audit.timestamp_ms)))
+            }
+            result => result,
+        }
+    }
+
+    async fn check_against_history(
         &mut self,
         chain: &mut impl Chain,
         history: &History,
-        report_progress: &mut impl FnMut(Progress),
-    ) -> Result<bool, PayError> {
-        let plan = self.create_plan();
-        let rows = plan.list_open_rows(self.rows, self.batch.get_attempts(), |attempt| is_open(attempt, history));
-        if rows.is_empty() {
-            return Ok(false);
-        }
-        let result =
-            fetch_originals(chain, (self.sender, &self.batch.get_record().name), &rows, &mut self.originals).await;
-        let result =
-            result.and_then(|()| self.review.compare_rows((&self.batch, history, &self.originals), &plan, &rows));
-        match (result, rows.iter().filter_map(|row| row.unpaid_attempt).find(|attempt| attempt.is_offline())) {
-            (Err(error), Some(Attempt { id, .. })) => {
-                report_progress(Progress::Warning(format!(
-                    "transaction {id} is not sent again, but an earlier run has sent it, so it can execute until it expires"
-                )));
-                Err(error)
+        checks_funds: bool,
+    ) -> Result<Option<Fees>, PayError> {
+        self.batches.iter().try_for_each(|active| active.check_conflict(self.sender))?;
+        if self.has_due_rows() && !self.is_checked {
+            self.fetch_originals(chain).await?;
+            if self.attribute_old_receipts()? {
+                self.update_decisions(Some(history))?;
+                self.batches.iter().try_for_each(|active| active.check_conflict(self.sender))?;
             }
-            (result, _) => Ok(result.is_ok()),
         }
+        if !self.has_due_rows() {
+            return Ok(None);
+        }
+        self.sender.refusal.clone().map_or(Ok(()), |reason| Err(PayError::Refused(reason)))?;
+        self.check_refunds()?;
+        if !self.is_checked {
+            self.load_scopes()?;
+            self.compare_due_rows()?;
+        }
+        if Guard::HistoryGap.is_enabled() {
+            history.check_gap()?;
+        }
+        self.choose_expiry(chain, history)?;
+        let fees = Fees::fetch(chain, self.sender).await?;
+        if checks_funds {
+            self.check_funds(chain, history, &fees).await?;
+        }
+        self.is_checked = true;
+        Ok(Some(fees))
     }
 
-    /// Returns whether a row is to be signed, or the reason against one. The funds are checked once, for all chunks.
-    pub(super) async fn check_payable_rows(
-        &mut self,
-        chain: &mut impl Chain,
-        history: &History,
-    ) -> Result<bool, PayError> {
-        let (Sender { journal, config, .. }, plan) = (self.sender, self.create_plan());
-        if plan.iterate_matched_attempts().count() < self.rows.len() {
-            self.check_refusal()?;
-        }
-        let rows = list_signable_rows((&self.review, &self.signer), &self.batch, &plan);
-        if rows.is_empty() {
-            return Ok(false);
-        }
-        fetch_originals(chain, (self.sender, &self.batch.get_record().name), &rows, &mut self.originals).await?;
-        self.review.compare_rows((&self.batch, history, &self.originals), &plan, &rows)?;
-        if self.review.signed_attempts.is_empty() {
-            choose_expiry(config, self.batch.get_attempts(), chain.get_time_ms() + history.clock_lag_ms)?;
-            // An audit lacks the receipts of its own block, of which a run that has just ended is one.
-            let record = &history.audit.record;
-            let is_outdated = config.is_balance_checked
-                && self.review.needs_history(&self.batch)
-                && journal.read_last_sequence()? > record.outgoing_sequence;
-            check_funds(chain, self.sender, (!is_outdated).then_some(record), &rows).await?;
-        }
-        Ok(true)
+    /// Returns the expiry of an online transaction that is built now.
+    pub(super) fn choose_expiry(&self, chain: &impl Chain, history: &History) -> Result<u64, PayError> {
+        let (config, now_ms) = (&self.sender.config, chain.get_time_ms() + history.clock_lag_ms);
+        let preferred_ms = now_ms + config.validity.as_millis() as u64;
+        limit_expiry((&self.batches[0].batch.name, config), preferred_ms, now_ms, history.audit.timestamp_ms)
     }
 
-    /// Stores `attempts`, whose rows were compared with the journal at `revision`, if that comparison still holds.
-    pub(super) fn commit_attempts(
-        &mut self,
-        history: &History,
-        attempts: Vec<Attempt>,
-        revision: (u64, u64),
-    ) -> Result<(), PayError> {
-        let Self { sender, rows, batch, signer, review, originals, .. } = self;
-        let first_index = batch.get_attempts().len();
-        let ids: HashSet<_> = attempts.iter().map(|attempt| attempt.id).collect();
-        batch.commit_signed_attempts(attempts, |batch| {
-            check_gap(history)?;
-            let has_changed = sender.journal.read_revision()? != revision && Guard::AtomicComparison.is_enabled();
-            if has_changed || sender.config.allows_repeats || sender.config.pruned_deposits.is_some() {
-                let plan = Plan::new(rows, batch.get_attempts());
-                let rows = list_signable_rows((review, signer), batch, &plan);
-                review.compare_rows((batch, history, originals), &plan, &rows)?;
-                review.record_confirmation(history, &rows)?;
-                review.confirm_receipts(batch.get_record(), &rows)?;
+    async fn fetch_originals(&mut self, chain: &mut impl Chain) -> Result<(), PayError> {
+        for active in self.batches.iter_mut().filter(|it| it.original.is_none() && !it.decision.due_rows.is_empty()) {
+            if let BatchName::Refund { original_id, .. } = active.batch.name {
+                let line_number = active.batch.rows[0].line_number;
+                let original = Original::fetch(chain, &self.sender.journal.sender, &original_id).await?;
+                active.original =
+                    Some(original.map_err(|problem| PayError::InvalidRefund { line_number, original_id, problem })?);
             }
-            Ok(())
-        })?;
-        review.signed_attempts.extend(first_index..batch.get_attempts().len());
-        // No transaction spans two journals. Of two signers that each read the other's after their commit, one stops.
-        if !sender.config.allows_repeats {
-            let signed_rows = LazyCell::new(|| -> Vec<PayableRow> {
-                Plan::new(rows, batch.get_attempts())
-                    .list_open_rows(rows, batch.get_attempts(), |it| ids.contains(&it.id))
-            });
-            sender.journal.visit_other_journals(|journal| {
-                check_pending_attempts(review, (journal, &batch.get_record().name), history, &signed_rows)
-            })?;
         }
-        // They can have expired during a pause, and another batch can have sent an identical refund.
-        Ok(batch.resolve_attempts(&history.audit)?)
+        Ok(())
+    }
+
+    fn check_refunds(&self) -> Result<(), PayError> {
+        let Sender { assets, journal, config, .. } = self.sender;
+        for (active, rows) in self.iterate_due_batches() {
+            if let (&BatchName::Refund { original_id, number }, Some(original)) = (&active.batch.name, &active.original)
+            {
+                let &Row { line_number, ref leg } = rows[0];
+                let lock_problem = journal.find_refund_lock(leg)?.filter(|_| !config.allows_repeats);
+                let repetition = rows.get(1).map(|row| RefundProblem::RepeatedInInput(row.line_number));
+                if let Some(problem) =
+                    original.check_refund(assets, (number, leg), &active.state).err().or(lock_problem).or(repetition)
+                {
+                    return Err(PayError::InvalidRefund { line_number, original_id, problem });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the salts of an earlier release attribute further receipts to a batch.
+    fn attribute_old_receipts(&self) -> Result<bool, PayError> {
+        let (Sender { journal, signer, .. }, mut has_changed) = (self.sender, false);
+        for journal in [journal].into_iter().chain(&journal.other_journals).filter(|_| self.reads_history) {
+            let Some(receipts) = OldReceipts::find(journal, signer)? else { continue };
+            for (active, _) in self.iterate_due_batches().filter(|(active, _)| active.batch.record.is_named) {
+                let legs = active.list_former_legs(&Vec::from_iter(&active.batch.rows));
+                has_changed |=
+                    receipts.attribute_receipts(&active.batch, &Vec::from_iter(legs.iter().map(|it| &it.1)))?;
+            }
+        }
+        Ok(has_changed)
+    }
+
+    pub(super) fn load_scopes(&mut self) -> Result<(), PayError> {
+        for active in &mut self.batches {
+            let mut scope = Scope::load(&self.sender.journal, &active.batch, &active.state)?;
+            if let Some(file) =
+                self.file.filter(|_| active.batch.rows.iter().any(|row| row.leg.get_transfer().is_some()))
+            {
+                scope.add_build(file.first_sequence);
+            }
+            active.scope = Some(scope);
+        }
+        Ok(())
+    }
+
+    /// Compares all due rows with the payments that no key connects to them.
+    fn compare_due_rows(&self) -> Result<(), PayError> {
+        let Sender { journal, config, .. } = self.sender;
+        self.compare_rows(&self.iterate_due_batches().collect::<Vec<_>>())?;
+        if !config.allows_repeats {
+            self.batches[0].batch.rows.first().map_or(Ok(()), |row| journal.check_unmigrated_runs(row))?;
+            self.check_old_receipts(false)?;
+        }
+        config
+            .pruned_deposits
+            .filter(|_| !config.accepts_history_gap)
+            .map_or(Ok(()), |it| it.check_issuers(journal, false))
+    }
+
+    fn check_old_receipts(&self, is_confirmed: bool) -> Result<(), PayError> {
+        let Sender { journal, signer, config, .. } = self.sender;
+        if config.deadline_s.is_none()
+            && self.reads_history
+            && let Some(receipts) = OldReceipts::find(journal, signer)?
+        {
+            for (active, rows) in self.iterate_due_batches().filter(|(active, _)| active.batch.record.is_named) {
+                receipts.check_rows(&active.batch.name, &active.list_former_legs(&rows), is_confirmed)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn load_other_payments(&self) -> Result<OtherPayments<'_>, PayError> {
+        let batches: Vec<_> = self.batches.iter().map(|active| (&active.batch, &active.state)).collect();
+        Ok(OtherPayments::load(&self.sender.journal, &batches)?)
+    }
+
+    /// Compares the rows of each of `batches` with the payments of other batches.
+    pub(super) fn compare_rows(&self, batches: &[(&ActiveBatch, Vec<&Row>)]) -> Result<(), PayError> {
+        if self.sender.config.deadline_s.is_some() {
+            return Ok(());
+        }
+        let (mut others, empty_scope) = (self.load_other_payments()?, Scope::default());
+        for (ActiveBatch { batch, scope, .. }, rows) in batches {
+            if !self.sender.config.allows_repeats {
+                others.compare_rows(batch, scope.as_ref().unwrap_or(&empty_scope), rows)?;
+            } else if !batch.record.is_named && batch.record.due_sequence.is_none() {
+                others.check_interrupted_repetition(rows)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps what the user has confirmed of the due rows, so that next month's rows need no confirmation.
+    pub(super) fn record_confirmations(&self) -> Result<(), PayError> {
+        let Sender { journal, config, .. } = self.sender;
+        if config.allows_repeats {
+            let others = self.load_other_payments()?;
+            self.iterate_due_batches().try_for_each(|(_, rows)| others.confirm_rows(&rows))?;
+            self.check_old_receipts(true)?;
+        }
+        config
+            .pruned_deposits
+            .filter(|_| config.accepts_history_gap)
+            .map_or(Ok(()), |it| it.check_issuers(journal, true))
+    }
+
+    /// Checks the fees of the due rows before each part, and the balances before the first.
+    async fn check_funds(&self, chain: &mut impl Chain, history: &History, fees: &Fees) -> Result<(), PayError> {
+        let Sender { journal, config, .. } = self.sender;
+        let mut rows: Vec<_> = self.iterate_due_batches().flat_map(|(_, rows)| rows).collect();
+        // The signers of an offline transaction have consented to its maximum fee.
+        if self.file.is_none() && !config.accepts_high_fee {
+            fees.check_fees(&Vec::from_iter(rows.iter().copied().filter(|row| !fees.is_free(&journal.sender, row))))?;
+        }
+        if self.is_checked || !config.is_balance_checked {
+            return Ok(());
+        }
+        let upgrade_row =
+            self.needs_upgrade(history)?.then(|| Row::from(Leg::Cancel { fee_asset: rows[0].leg.get_fee_asset() }));
+        let transactions = self.file.iter().flat_map(|file| &file.transactions).map(FileTransaction::list_rows);
+        let mut offline_rows: Vec<_> = transactions.filter_map(|rows| rows.into_iter().next()).collect();
+        offline_rows.retain(|first_row| rows.contains(&first_row));
+        offline_rows.extend(upgrade_row.clone().filter(|_| self.file.is_some()));
+        rows.extend(&upgrade_row);
+        let record = &history.audit.record;
+        let later_receipts =
+            if self.reads_history { journal.list_receipts_after(record.outgoing_sequence)? } else { Vec::new() };
+        fees.check_balances(chain, (&journal.sender, record, &later_receipts), &rows, &offline_rows).await
     }
 }

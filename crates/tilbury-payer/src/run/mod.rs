@@ -1,404 +1,281 @@
-//! One run of a batch: reconcile with the chain, check, sign, and settle. It does no network I/O of its own.
-//!
-//! Rows are signed in chunks. A chunk is stored in the transaction that repeats its comparison, and only if the sender's
-//! receipts were requested just before. After a later pause of any length, its transactions have simply expired.
+//! One run: read the batch's receipts, decide, send the next part, and repeat. It does no network I/O of its own.
 
 mod checks;
+mod offline;
+mod parts;
+mod reconciliation;
+mod sending;
 
 use std::collections::HashSet;
 
-use tilbury_types::encode;
+pub use offline::MAX_OFFLINE_DAY_COUNT;
+use tilbury_client::StorageError;
+use tilbury_types::{Leg, StakingAction, TransactionId, is_small_order_key};
 
-use super::adoption::{find_own_receipts, take_signer_receipts};
-use super::batch::Batch;
-use super::chain::Chain;
-use super::error::PayError;
-use super::forks::check_stored_receipts;
-use super::funds::check_fees;
-use super::history::{History, reconcile_journal};
-use super::identity::BatchSigner;
-use super::journal::{Attempt, BatchLock, BatchRecord, Journal};
-use super::offline::OfflineTerms;
-use super::outcome::{Fate, Progress, RowResult};
-use super::plan::{PayableRow, Plan, RowState};
-use super::refund::{Originals, fetch_originals};
-use super::refund_lock::{BURN_INDEX, LOCK_INDEX, has_refund_lock};
-use super::review::{Review, check_keys};
-use super::row::{BatchName, Row};
-use super::sender::Sender;
-use super::signer::Signer;
-use super::signing::{check_salt_lifetime, list_signable_rows, sign_chunk};
-use super::transaction_file::{FileRow, TransactionFile};
+use crate::batch::{Batch, BatchState};
+use crate::chain::Chain;
+use crate::comparison::Scope;
+use crate::decision::Decision;
+use crate::error::PayError;
 use crate::guard::Guard;
+use crate::history::History;
+use crate::journal::{Attempt, BatchLock, Journal, RunRecord};
+use crate::match_key::Fields;
+use crate::outcome::{Fate, Progress, RowResult};
+use crate::refund::{Original, split_refunds};
+use crate::row::{BatchName, Row};
+use crate::sender::Sender;
+use crate::transaction_file::TransactionFile;
 
-/// Time after which the sender's receipts are requested again before signed rows are stored.
-const MAX_HISTORY_AGE_MS: u64 = 2000;
-/// The same for the published fees. From protocol version 3, they bound the fee of what is signed within 300 s.
-const MAX_FEE_AGE_MS: u64 = 60_000;
-
-pub(super) struct Run<'a> {
-    sender: &'a Sender,
-    rows: &'a [Row],
-    batch: Batch<'a>,
-    signer: BatchSigner<'a>,
-    review: Review<'a>,
-    /// The foreign receipts that are known not to belong to the batch.
-    tested_sequences: HashSet<u64>,
-    originals: Originals,
-    /// Whether the stored results have been compared with the chain.
-    is_fork_checked: bool,
-    lock: BatchLock,
+/// One of a run's batches, with what the run has found out about it.
+struct ActiveBatch {
+    batch: Batch,
+    /// The index of each of its rows among those of the run.
+    row_indices: Vec<usize>,
+    state: BatchState,
+    decision: Decision,
+    /// It is read before the run sends anything, so that the run's own parts do not widen it.
+    scope: Option<Scope>,
+    /// The payment that it refunds or redeems.
+    original: Option<Original>,
 }
 
-/// A batch in which every row has a fate. It counts as running until this is dropped, and then as stopped, unless it
-/// was marked as reported.
-pub(super) struct FinishedBatch {
-    name: String,
-    _lock: BatchLock,
-}
+impl ActiveBatch {
+    fn list_due_rows(&self) -> Vec<&Row> {
+        self.decision.due_rows.iter().map(|index| &self.batch.rows[*index]).collect()
+    }
 
-impl FinishedBatch {
-    pub(super) fn mark_reported(self, journal: &Journal) -> Result<(), PayError> {
-        Ok(journal.mark_reported(&self.name)?)
+    fn is_paid(&self) -> bool {
+        self.decision.results.iter().all(|result| result.fate.is_some_and(Fate::is_paid))
     }
 }
 
-/// Returns the latest batch of `sender` if it is an unnamed run of `rows` that stopped without a result. A confirmed
+pub(crate) struct Run<'a> {
+    sender: &'a Sender,
+    /// The named batch, and one for each refund among the rows.
+    batches: Vec<ActiveBatch>,
+    /// The only transactions that the run may send, if they were signed offline.
+    file: Option<&'a TransactionFile>,
+    /// Whether the run reads all of the sender's receipts, and not only those of its keys or of its own time.
+    reads_history: bool,
+    /// The lowest sequence number that the run's own transactions can get. It is known after the first audit.
+    start_sequence: Option<u64>,
+    /// Whether the checks that concern all due rows have passed.
+    is_checked: bool,
+    /// What the receipt IDs of each attempt that this run has created start with.
+    own_id_prefixes: HashSet<IdPrefix>,
+    lock: BatchLock,
+}
+
+/// The part of a receipt ID that all legs of an attempt share.
+type IdPrefix = [u8; 28];
+
+fn get_id_prefix(id: &TransactionId) -> IdPrefix {
+    *id.0.first_chunk().expect("an ID has 32 bytes")
+}
+
+/// The batches of a run in which every transaction has a fate. They count as running until this is dropped, and then as
+/// stopped, unless they were marked as reported.
+pub(crate) struct FinishedRun {
+    names: Vec<String>,
+    _lock: BatchLock,
+}
+
+impl FinishedRun {
+    pub(crate) fn mark_reported(self, journal: &Journal) -> Result<(), StorageError> {
+        journal.run_transaction(|| self.names.iter().try_for_each(|name| journal.mark_reported(name)))
+    }
+}
+
+/// Returns the latest run of `sender` if it is an unnamed one of `rows` that stopped without a result. A confirmed
 /// repetition continues only a run that had that confirmation too.
-fn find_interrupted_run(sender: &Sender, rows: &[Row]) -> Result<Option<(BatchRecord, BatchLock)>, PayError> {
+fn find_interrupted_run(sender: &Sender, rows: &[Row]) -> Result<Option<(RunRecord, BatchLock)>, StorageError> {
     let Sender { journal, config, .. } = sender;
-    let is_resumable = |record: &BatchRecord| {
-        let is_same_command =
-            !config.allows_repeats || (record.allows_repeats && Guard::InterruptedRepeat.is_enabled());
-        !record.is_named && !record.is_reported && is_same_command
+    let is_resumable = |run: &RunRecord| {
+        let is_same_command = !config.allows_repeats || run.allows_repeats;
+        !run.is_named && !run.is_reported && is_same_command && Guard::UnnamedResumption.is_enabled()
     };
-    let latest_record = journal.find_batch(None)?.filter(|_| Guard::UnnamedResumption.is_enabled());
-    let Some(BatchRecord { name, .. }) = latest_record.filter(is_resumable) else { return Ok(None) };
-    let attempts = journal.load_attempts(&name)?;
-    let has_same_rows = attempts.iter().all(|attempt| rows.iter().any(|row| row.action == *attempt.get_action()));
-    let Some(lock) = has_same_rows.then(|| journal.lock_batch(&name).ok()).flatten() else { return Ok(None) };
-    // The batch's own run can have reported and ended since the first read.
-    Ok(journal.find_batch(Some(&name))?.filter(is_resumable).map(|record| (record, lock)))
+    journal.run_transaction(|| {
+        let Some(run) = journal.find_latest_run()?.filter(is_resumable) else { return Ok(None) };
+        let BatchState { receipts, attempts, .. } = BatchState::load(journal, &run)?;
+        let mut legs = receipts.iter().filter_map(|it| it.leg.as_ref()).chain(attempts.iter().flat_map(|it| &it.legs));
+        if !legs.all(|leg| rows.iter().any(|row| row.leg == *leg)) {
+            return Ok(None);
+        }
+        Ok(journal.lock_batch(&run.name)?.map(|lock| (run, lock)))
+    })
+}
+
+/// Refuses a `row` that gives funds or a right to an account for which anyone can sign.
+fn check_row_keys(row: &Row) -> Result<(), PayError> {
+    let address = match &row.leg {
+        Leg::Transfer(transfer) => transfer.recipient,
+        Leg::Staking(StakingAction::Admit(owner)) => *owner,
+        Leg::PayInvoice { .. } => return Err(PayError::Refused("an invoice is paid as a BatchName::Request".into())),
+        _ => return Ok(()),
+    };
+    let line_number = row.line_number;
+    if row.leg.get_transfer().is_some_and(|transfer| transfer.amount.0 == 0) {
+        return Err(PayError::Refused(format!("line {line_number}: amount is 0")));
+    }
+    if is_small_order_key(&address.0) { Err(PayError::SmallOrderKey { line_number, address }) } else { Ok(()) }
 }
 
 impl<'a> Run<'a> {
-    /// Locks and loads the batch.
-    pub(super) fn start(sender: &'a Sender, batch_name: &BatchName, rows: &'a [Row]) -> Result<Self, PayError> {
-        rows.iter().try_for_each(check_keys)?;
-        let journal = &sender.journal;
-        let open_batch = |name: String, is_named| {
-            let lock = journal.lock_batch(&name)?;
-            let record = journal.find_batch(Some(&name))?;
-            let allows_repeats = sender.config.allows_repeats;
-            let new_record = BatchRecord { name, is_named, is_reported: false, is_adopted: false, allows_repeats };
-            Ok::<_, PayError>((record.unwrap_or(new_record), lock))
+    /// Locks the batch `name`, which has `rows`. With a `file`, the run sends only its transactions.
+    pub(crate) fn start(
+        sender: &'a Sender,
+        name: &BatchName,
+        rows: &[Row],
+        file: Option<&'a TransactionFile>,
+    ) -> Result<Self, PayError> {
+        rows.iter().try_for_each(check_row_keys)?;
+        let (Sender { journal, config, .. }, mut groups) = (sender, split_refunds(name, rows)?);
+        groups.retain(|(_, indices)| !indices.is_empty() || rows.is_empty());
+        let accepts_deadline = |name: &BatchName| matches!(name, BatchName::Explicit(_) | BatchName::Derived(_));
+        if config.deadline_s.is_some() && !groups.iter().all(|(name, _)| accepts_deadline(name)) {
+            return Err(PayError::Refused("--deadline needs --batch or --file, and does not apply to a refund".into()));
+        }
+        let (mut batches, mut lock) = (Vec::new(), None);
+        for (name, row_indices) in groups {
+            let rows: Vec<_> = row_indices.iter().map(|index| rows[*index].clone()).collect();
+            let load_record = |name: String, is_named| {
+                let record = journal.find_run(&name)?;
+                let new_record =
+                    RunRecord { name, is_named, allows_repeats: config.allows_repeats, ..RunRecord::default() };
+                Ok::<_, StorageError>(record.unwrap_or(new_record))
+            };
+            let record = match (name.to_key_name(), file.and_then(|file| file.transactions.last())) {
+                (Some(name), _) => load_record(name, true)?,
+                (None, Some(signed)) => {
+                    load_record(format!("offline-{}", signed.body.compute_id(&journal.chain_id)), false)?
+                }
+                (None, None) => match find_interrupted_run(sender, &rows)? {
+                    Some((record, own_lock)) => {
+                        lock = Some(own_lock);
+                        record
+                    }
+                    None => load_record(format!("unnamed-{:016x}", rand::random::<u64>()), false)?,
+                },
+            };
+            let decision = Decision { results: vec![RowResult::NOT_SENT; rows.len()], ..Decision::default() };
+            let (batch, state) = (Batch { name, rows, record }, BatchState::default());
+            batches.push(ActiveBatch { batch, row_indices, state, decision, scope: None, original: None });
+        }
+        let first_name = &batches[0].batch.record.name;
+        let lock = match lock {
+            Some(lock) => lock,
+            None => journal.lock_batch(first_name)?.ok_or_else(|| PayError::BatchRunning(first_name.clone()))?,
         };
-        let (record, lock) = match batch_name {
-            BatchName::Explicit(name) | BatchName::Derived(name) => open_batch(name.clone(), true)?,
-            BatchName::Unnamed => match find_interrupted_run(sender, rows)? {
-                Some(interrupted_run) => interrupted_run,
-                None => open_batch(format!("unnamed-{:016x}", rand::random::<u64>()), false)?,
-            },
-        };
-        let is_derived = matches!(batch_name, BatchName::Derived(_));
-        let batch = Batch::load(journal, record)?;
-        let is_rerun = !batch.get_attempts().is_empty();
+        let reads_history = config.deadline_s.is_none() && batches.iter().any(|it| it.batch.record.is_named);
+        let start_sequence = file.map(|file| file.first_sequence);
         Ok(Self {
             sender,
-            rows,
-            signer: BatchSigner::new(&sender.chain_id, &sender.signer, &batch.get_record().name),
-            batch,
-            review: Review { sender, rows, is_derived, is_rerun, signed_attempts: HashSet::new() },
-            tested_sequences: HashSet::new(),
-            originals: Originals::new(),
-            is_fork_checked: false,
+            batches,
+            file,
+            reads_history,
+            start_sequence,
+            is_checked: false,
+            own_id_prefixes: HashSet::new(),
             lock,
         })
     }
 
-    /// Pays the unpaid rows, until each has a fate or `chain` times out.
-    pub(super) async fn pay_rows(
+    /// Pays the due rows, until each has a fate or `chain` times out.
+    pub(crate) async fn pay_rows(
         &mut self,
         chain: &mut impl Chain,
         report_progress: &mut impl FnMut(Progress),
     ) -> Result<(), PayError> {
-        let is_paid = |attempt: &Attempt| attempt.fate.is_some_and(Fate::is_paid);
-        let paid_count = self
-            .create_plan()
-            .iterate_matched_attempts()
-            .filter(|index| is_paid(&self.batch.get_attempts()[*index]))
-            .count();
-        // Only a fork undoes paid rows, so their rerun also works without a gateway.
-        if paid_count == self.rows.len() && paid_count > 0 && self.batch.get_record().is_reported {
-            let result = async {
-                let audit = chain.fetch_audit(false).await?;
-                check_stored_receipts(chain, &self.sender.journal, &self.batch, &audit).await
-            };
-            return allow_client_error(result.await, report_progress);
-        }
-        let mut max_chunk_length = if self.has_refund_lock() { 1 } else { usize::MAX };
-        let mut fee_time_ms = chain.get_time_ms();
-        let history = loop {
-            let mut history = self.reconcile_batch(chain).await?;
-            if !self.list_open_attempts(&history).is_empty() {
-                let is_resent = self.check_open_rows(chain, &history, report_progress).await?;
-                if !self.settle_attempts(chain, &mut history, is_resent, report_progress).await? {
-                    break history;
-                }
-                continue;
+        let result = match self.reconcile_batches(chain, true).await {
+            Ok(mut history) => {
+                let result = self.send_parts(chain, &mut history, report_progress).await;
+                let updated = if result.is_err() { self.update_decisions(Some(&history)) } else { Ok(()) };
+                result.and(updated.and_then(|()| self.record_due_rows(&history)).map_err(PayError::from))
             }
-            let revision = self.sender.journal.read_revision()?;
-            let attempts = {
-                let result = self.check_payable_rows(chain, &history).await;
-                if !result.or_else(|error| self.record_start(&history).and(Err(error)))? {
-                    break history;
-                }
-                let rows = self.list_signable_rows(&self.create_plan());
-                let chunk = &rows[..rows.len().min(max_chunk_length)];
-                sign_chunk(chain, (&self.review, &self.signer), (&self.batch, &history), chunk)
-                    .or_else(|error| self.record_start(&history).and(Err(error)))?
-            };
-            let first_index = self.batch.get_attempts().len();
-            let (indices, ids) = (first_index..first_index + attempts.len(), attempts.iter().map(|it| it.id).collect());
-            if chain.get_time_ms().abs_diff(fee_time_ms) > MAX_FEE_AGE_MS {
-                fee_time_ms = chain.get_time_ms();
-                check_fees(chain, self.sender, &self.list_signable_rows(&self.create_plan())).await?;
+            Err(error) => {
+                self.decide_without_chain()?;
+                // Only a fork undoes paid rows, so their rerun also works without a gateway.
+                let is_paid = self.batches.iter().all(|it| it.is_paid() && it.decision.conflict.is_none());
+                if is_paid { allow_client_error(Err(error), report_progress) } else { Err(error) }
             }
-            if Guard::RecentHistory.is_enabled() {
-                if chain.get_time_ms().abs_diff(history.request_time_ms) > MAX_HISTORY_AGE_MS {
-                    history = self.reconcile_batch(chain).await?;
-                    if self.batch.get_attempts().len() > first_index {
-                        continue;
-                    }
-                }
-                check_salt_lifetime(&history, &attempts, chain.get_time_ms())?;
-            }
-            self.commit_attempts(&history, attempts, revision)?;
-            report_progress(Progress::Signed(ids));
-            let is_settled = self.settle_attempts(chain, &mut history, true, report_progress).await?;
-            let chunk = &self.batch.get_attempts()[indices];
-            let executed_count = chunk.iter().filter_map(|attempt| attempt.fate?.get_code()).count();
-            if !is_settled || executed_count == 0 || self.list_signable_rows(&self.create_plan()).is_empty() {
-                break history;
-            }
-            // On a slow link, the validity can end before the last transaction is sent. That is no reason to stop, but
-            // signing all remaining rows each time would grow the journal quadratically.
-            let sendable_count = if executed_count < chunk.len() { executed_count } else { max_chunk_length };
-            max_chunk_length = sendable_count.saturating_mul(2);
         };
-        let plan = self.create_plan();
-        for index in &plan.duplicate_attempts {
-            let id = self.batch.get_attempts()[*index].id;
-            report_progress(Progress::Warning(format!("transaction {id} paid a row twice: two runs overlapped")));
+        match (result, self.iterate_pending_attempts().next()) {
+            (Err(error), Some(attempt)) => Err(PayError::Unresolved(error.into(), attempt.first_receipt_id)),
+            (result, _) => result,
         }
-        let pruned_attempts = self.iterate_pending_attempts(&plan).filter(|attempt| !is_open(attempt, &history));
-        let pruned_ids: Vec<_> = pruned_attempts.map(|attempt| attempt.id).collect();
-        if !pruned_ids.is_empty() {
-            report_progress(Progress::Pruned(pruned_ids));
+    }
+
+    /// Does what [`Self::pay_rows`] does before it sends anything.
+    pub(crate) async fn check_rows(&mut self, chain: &mut impl Chain) -> Result<(), PayError> {
+        match self.reconcile_batches(chain, true).await {
+            Ok(mut history) => self.check_due_rows(chain, &mut history, true).await.map(drop),
+            Err(error) => self.decide_without_chain().map_err(PayError::from).and(Err(error)),
         }
-        Ok(self.batch.commit_changes()?)
     }
 
-    /// Ends the run. Returns `None` if a row has no fate, or another attempt of the batch can still pay.
-    pub(super) fn into_finished_batch(self) -> Option<FinishedBatch> {
-        let is_finished = self.iterate_pending_attempts(&self.create_plan()).next().is_none()
-            && self.list_results().iter().all(|result| result.fate.is_some());
-        is_finished.then(|| FinishedBatch { name: self.batch.get_record().name.clone(), _lock: self.lock })
-    }
-
-    /// Does what [`Self::pay_rows`] does before it signs, except that it waits for no attempt.
-    pub(super) async fn check_rows(&mut self, chain: &mut impl Chain) -> Result<(), PayError> {
-        let history = self.reconcile_batch(chain).await?;
-        self.check_payable_rows(chain, &history).await.map(drop)
-    }
-
-    /// Checks the rows of the named batch `batch`, and returns them as unsigned offline transactions. The funds can
-    /// arrive before they are submitted.
-    pub(super) async fn build_file(
-        &mut self,
-        chain: &mut impl Chain,
-        batch: BatchName,
-        terms: &OfflineTerms,
-    ) -> Result<TransactionFile, PayError> {
-        let (history, Sender { chain_id, signer, journal, .. }) = (self.reconcile_batch(chain).await?, self.sender);
-        self.record_start(&history)?;
-        let plan = self.create_plan();
-        let rows = plan.list_payable_rows(self.rows, self.batch.get_attempts());
-        if !rows.is_empty() {
-            self.check_refusal()?;
-            fetch_originals(chain, (self.sender, &self.batch.get_record().name), &rows, &mut self.originals).await?;
-            self.review.compare_rows((&self.batch, &history, &self.originals), &plan, &rows)?;
-            journal.run_transaction(|_| self.review.confirm_receipts(self.batch.get_record(), &rows))?;
-        }
-        let used_ids: HashSet<_> = journal.list_receipts(1, u64::MAX)?.iter().map(|receipt| receipt.id).collect();
-        let is_used = |row: &FileRow| used_ids.contains(&row.body.compute_id(chain_id));
-        let mut file = TransactionFile::new(*chain_id, signer.get_address());
-        file.rows = terms.build_rows(&self.signer, (self.rows, &plan), history.audit.timestamp_ms, is_used)?;
-        (file.batch, file.first_sequence) = (batch, history.next_sequence);
-        Ok(file)
-    }
-
-    /// Returns the state of each row. A redemption has that of its burn, or of the refund lock which keeps it from burning.
-    pub(super) fn list_results(&self) -> Vec<RowResult> {
-        let file_rows = if let Signer::Offline(file) = &self.sender.signer { &file.rows[..] } else { &[] };
-        let sent_actions: HashSet<_> =
-            file_rows.iter().filter(|it| it.is_sent).map(|it| encode(&it.body.action)).collect();
-        // The offline file was built with a live attempt of the row, which only another signer may recognize.
-        let is_sent_elsewhere = |row: &Row, unpaid_attempt: Option<usize>| {
-            let precedes_build =
-                |it: &Attempt| it.is_adopted() && Some(it.first_sequence) < self.review.get_build_sequence();
-            !sent_actions.is_empty()
-                && sent_actions.contains(&encode(&row.action))
-                && unpaid_attempt.is_none_or(|index| precedes_build(&self.batch.get_attempts()[index]))
-        };
-        let to_result = |(row, state)| match state {
-            RowState::Payable { unpaid_attempt, .. } if is_sent_elsewhere(row, unpaid_attempt) => {
-                RowResult { id: None, fate: None, is_from_earlier_run: true }
-            }
-            RowState::Live(index) | RowState::Payable { unpaid_attempt: Some(index), .. } => {
-                let Attempt { id, fate, .. } = self.batch.get_attempts()[index];
-                RowResult { id: Some(id), fate, is_from_earlier_run: !self.review.signed_attempts.contains(&index) }
-            }
-            RowState::Payable { .. } => RowResult { id: None, fate: None, is_from_earlier_run: false },
-        };
-        let results: Vec<_> = self.rows.iter().zip(self.create_plan().rows).map(to_result).collect();
-        if !self.has_refund_lock() {
-            return results;
-        }
-        vec![results[if results[LOCK_INDEX].fate.is_some_and(Fate::is_paid) { BURN_INDEX } else { LOCK_INDEX }]]
-    }
-
-    /// Records that the rows are due since `history` although none is signed, because the user can now pay one otherwise.
-    fn record_start(&mut self, history: &History) -> Result<(), PayError> {
-        let marker = Attempt::create_start_marker(&self.sender.chain_id, history.next_sequence, history.audit.height);
-        Ok(self.batch.commit_start_marker(marker)?)
-    }
-
-    fn has_refund_lock(&self) -> bool {
-        has_refund_lock(&self.batch.get_record().name, self.rows)
-    }
-
-    fn create_plan(&self) -> Plan {
-        let mut plan = Plan::new(self.rows, self.batch.get_attempts());
-        // A burn that is sent needs no refund lock, and one of version 0.2.0 has none.
-        if self.has_refund_lock() && matches!(plan.rows[BURN_INDEX], RowState::Live(_)) {
-            plan.rows[LOCK_INDEX] = plan.rows[BURN_INDEX];
-        }
-        plan
-    }
-
-    /// Iterates over the live attempts of `plan` that have no fate.
-    fn iterate_pending_attempts(&self, plan: &Plan) -> impl Iterator<Item = &Attempt> {
-        let live_attempts = plan.iterate_matched_attempts().chain(plan.orphaned_attempts.iter().copied());
-        live_attempts.map(|index| &self.batch.get_attempts()[index]).filter(|attempt| attempt.fate.is_none())
-    }
-
-    async fn reconcile_batch(&mut self, chain: &mut impl Chain) -> Result<History, PayError> {
-        let needs_history = self.review.needs_history(&self.batch);
-        let mut history =
-            reconcile_journal(chain, &self.sender.journal, &mut self.batch, needs_history, !self.is_fork_checked)
-                .await?;
-        self.is_fork_checked = true;
-        history.gap = history
-            .gap
-            .filter(|_| needs_history && !self.sender.config.accepts_history_gap && Guard::HistoryGap.is_enabled());
-        if needs_history && history.gap.is_none() {
-            self.batch.set_history_bounds(history.complete_sequence, history.audit.record.outgoing_sequence);
-        }
-        // A receipt that was unavailable at the previous call can have arrived.
-        self.adopt_receipts(if self.batch.get_record().is_named { 1 } else { history.next_sequence })?;
-        Ok(history)
-    }
-
-    /// Adopts the batch's receipts that other runs caused, among the stored ones from `first_sequence` on.
-    fn adopt_receipts(&mut self, first_sequence: u64) -> Result<(), PayError> {
+    /// Records which rows are paid, and which are due since `history`, because the user can now pay those otherwise.
+    fn record_due_rows(&self, history: &History) -> Result<(), StorageError> {
         let journal = &self.sender.journal;
-        let mut receipts = journal.list_foreign_receipts(first_sequence)?;
-        if !receipts.is_empty() && Guard::Adoption.is_enabled() {
-            let signer_attempts = journal.read_signer_journals(|it| it.load_attempts(&self.batch.get_record().name))?;
-            let round = self.batch.get_next_round();
-            let mut attempts = take_signer_receipts(signer_attempts, &mut receipts, round);
-            attempts.extend(find_own_receipts(&self.signer, self.rows, &receipts, round, &mut self.tested_sequences));
-            if !attempts.is_empty() {
-                self.batch.adopt_attempts(attempts);
-                self.batch.commit_changes()?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns the pending attempts whose fate the chain will still show, each with whether it has a row. The receipts
-    /// of one that is pending after its expiry are pruned.
-    fn list_open_attempts(&self, history: &History) -> Vec<(usize, bool)> {
-        let (plan, attempts) = (self.create_plan(), self.batch.get_attempts());
-        let orphans = plan.orphaned_attempts.iter().map(|index| (*index, false));
-        let live_attempts = plan.iterate_matched_attempts().map(|index| (index, true)).chain(orphans);
-        let mut open_attempts: Vec<_> =
-            live_attempts.filter(|(index, _)| is_open(&attempts[*index], history)).collect();
-        // Both rows of a redemption can have one attempt.
-        open_attempts.dedup();
-        open_attempts
-    }
-
-    /// Waits until no attempt is open. With `is_sending`, it sends those that have a row. Returns `false` after a timeout.
-    async fn settle_attempts(
-        &mut self,
-        chain: &mut impl Chain,
-        history: &mut History,
-        is_sending: bool,
-        report_progress: &mut impl FnMut(Progress),
-    ) -> Result<bool, PayError> {
-        let mut open_attempts = self.list_open_attempts(history);
-        let total_count = open_attempts.len();
-        let sendable_attempts = open_attempts.iter().filter(|(_, has_row)| *has_row && is_sending);
-        let sendable_attempts = sendable_attempts.map(|(index, _)| &self.batch.get_attempts()[*index]);
-        let transactions = sendable_attempts.map(|it| (it.id, self.signer.renew_signatures(&it.transaction))).collect();
-        chain.start_settlement(history.next_sequence, transactions);
-        loop {
-            report_progress(Progress::Proven { count: total_count - open_attempts.len(), total_count });
-            if open_attempts.is_empty() {
-                return Ok(true);
-            }
-            let Some(update) = chain.receive_update().await? else { return Ok(false) };
-            update.warnings.into_iter().map(Progress::Warning).for_each(&mut *report_progress);
-            let first_sequence = history.next_sequence;
-            if let Some(last) = update.receipts.last() {
-                history.next_sequence = last.receipt.outgoing_sequence + 1;
-            }
-            self.batch.record_receipts(update.receipts);
-            if let Some(audit) = update.audit {
-                history.audit = audit;
-                let attempts = self.batch.get_attempts();
-                let has_expired = |attempt: &Attempt| attempt.fate.is_none() && !is_open(attempt, history);
-                if open_attempts.iter().any(|(index, _)| has_expired(&attempts[*index])) {
-                    self.batch.resolve_attempts(&history.audit)?;
+        journal.run_transaction(|| {
+            let sequence = history.find_unused_sequence(journal)?;
+            for active @ ActiveBatch { batch: Batch { record, .. }, .. } in &self.batches {
+                let transfers = active.list_due_rows().into_iter().filter(|row| row.leg.get_transfer().is_some());
+                let row_keys: Vec<_> = transfers.map(|row| Fields::All(&row.leg).compute_key()).collect();
+                if record.is_named && active.is_paid() {
+                    journal.mark_finished(&record.name, sequence)?;
+                } else if record.is_named && !row_keys.is_empty() {
+                    journal.mark_due(record, sequence, &row_keys)?;
                 }
             }
-            self.batch.commit_changes()?;
-            let attempt_count = self.batch.get_attempts().len();
-            self.adopt_receipts(first_sequence)?;
-            if self.batch.get_attempts().len() > attempt_count {
-                open_attempts = self.list_open_attempts(history);
-            }
-            open_attempts.retain(|(index, _)| is_open(&self.batch.get_attempts()[*index], history));
-        }
+            Ok(())
+        })
     }
 
-    fn list_signable_rows(&self, plan: &Plan) -> Vec<PayableRow<'_>> {
-        list_signable_rows((&self.review, &self.signer), &self.batch, plan)
+    /// Returns whether the run has created a transaction for a row.
+    pub(crate) fn has_sent(&self) -> bool {
+        !self.own_id_prefixes.is_empty()
+    }
+
+    fn has_due_rows(&self) -> bool {
+        self.batches.iter().any(|active| !active.decision.due_rows.is_empty())
+    }
+
+    fn iterate_pending_attempts(&self) -> impl Iterator<Item = &Attempt> {
+        self.batches.iter().flat_map(|active| &active.state.attempts).filter(|attempt| attempt.is_pending())
+    }
+
+    /// Returns the state of each row.
+    pub(crate) fn list_results(&self) -> Vec<RowResult> {
+        let mut results = vec![RowResult::NOT_SENT; self.batches.iter().map(|it| it.row_indices.len()).sum()];
+        let sent_count = self.file.map_or(0, |file| file.sent_rows.len());
+        for (index, result) in self.batches.iter().flat_map(|it| it.row_indices.iter().zip(&it.decision.results)) {
+            let is_own = |id: &TransactionId| self.own_id_prefixes.contains(&get_id_prefix(id));
+            let is_from_earlier_run = result.id.map_or(*index < sent_count, |id| !is_own(&id));
+            results[*index] = RowResult { is_from_earlier_run, ..*result };
+        }
+        results
+    }
+
+    /// Returns the number of rows that the batches have paid, including those that the run lacks.
+    pub(crate) fn count_payments(&self) -> usize {
+        self.batches.iter().flat_map(|active| &active.state.receipts).filter(|receipt| receipt.is_success()).count()
+    }
+
+    /// Ends the run. Returns `None` if a transaction has no fate.
+    pub(crate) fn finish(self) -> Option<FinishedRun> {
+        let names = self.batches.iter().flat_map(|active| active.batch.list_run_names()).collect();
+        let is_finished = self.iterate_pending_attempts().next().is_none();
+        is_finished.then_some(FinishedRun { names, _lock: self.lock })
     }
 }
 
 /// Turns a failure to reach the chain in `result` into a warning.
-pub(super) fn allow_client_error(
+pub(crate) fn allow_client_error(
     result: Result<(), PayError>,
     report_progress: &mut impl FnMut(Progress),
 ) -> Result<(), PayError> {
     let Err(PayError::Client(error)) = result else { return result };
     report_progress(Progress::Warning(format!("the rows were not compared with the chain: {error}")));
     Ok(())
-}
-
-fn is_open(attempt: &Attempt, history: &History) -> bool {
-    attempt.fate.is_none() && attempt.transaction.body.valid_until_ms >= history.audit.timestamp_ms
 }

@@ -3,8 +3,8 @@ use std::time::Duration;
 use tilbury_client::{ClientError, GatewayPool, QueryClient, StorageError};
 use tilbury_payer::{BatchName, Fate, Journal, PayError, Payer, PayerConfig, Progress, RowResult, format_results};
 use tilbury_payment_file::PaymentRow;
-use tilbury_types::ResultCode;
 use tilbury_types::fixtures::{INITIAL_BALANCE, derive_account_key};
+use tilbury_types::{Compound, IdempotencyKey, KeyId, Leg, ResultCode, Transaction};
 
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
@@ -32,9 +32,23 @@ fn get_default_batch() -> BatchName {
     BatchName::Derived("payroll.csv".into())
 }
 
+/// Returns a chain on which account 0 has used its first key, for a transfer that has failed.
+fn create_upgraded_chain() -> MockChain {
+    let (chain, valid_until_ms) = (MockChain::with_idempotency_keys(), tilbury_client::get_unix_time_ms() + 60_000);
+    let key = IdempotencyKey { id: KeyId::derive(b"first", 0), deadline_s: (valid_until_ms / 1000) as u32 };
+    let action = Compound::new(Some(key), vec![Leg::Transfer(build_transfer(u64::MAX, "first"))]).into();
+    let transaction =
+        Transaction::sign(chain.create_client().get_chain_id(), &derive_account_key(0), 0, valid_until_ms, action);
+    chain.lock().queued_transactions.push(transaction);
+    // Further blocks at once would have slots ahead of the clock.
+    chain.append_blocks(1);
+    std::thread::sleep(Duration::from_millis(100));
+    chain
+}
+
 impl Sender {
     fn start() -> Self {
-        let chain = MockChain::start();
+        let chain = create_upgraded_chain().start_blocks();
         Self { gateway: MockGateway::start(&chain, Fault::None), chain, directory: tempfile::tempdir().unwrap() }
     }
 
@@ -62,7 +76,7 @@ impl Sender {
         let batch_name = get_default_batch();
         tokio::select! {
             result = payer.pay_rows(&batch_name, &rows, drop) => drop(result.unwrap()),
-            () = wait_until(|| gateway.get_received_count() >= amounts.len()) => {}
+            () = wait_until(|| gateway.get_received_count() > 0) => {}
         }
     }
 }
@@ -95,7 +109,9 @@ async fn refuses_a_copy_of_a_paid_file_unless_it_is_named_as_a_new_batch() {
     let sender = Sender::start();
     sender.pay_amounts(&[1, 2]).await.unwrap();
     let error = sender.pay_batch(BatchName::Derived("copy.csv".into()), &[9, 2]).await.unwrap_err();
-    assert!(matches!(error, PayError::RepeatedRow { line_number: 3, batch_name } if batch_name == "payroll.csv"));
+    assert!(
+        matches!(error, PayError::CopiedFile { line_number: 2, batch_name: Some(batch_name), .. } if batch_name == "payroll.csv")
+    );
     sender.pay_batch(BatchName::Explicit("payroll.csv".into()), &[1, 2]).await.unwrap();
     assert_eq!(sender.chain.list_paid_amounts(), [1, 2]);
     sender.pay_batch(BatchName::Explicit("february".into()), &[1, 2]).await.unwrap();
@@ -149,8 +165,8 @@ async fn withheld_receipt_is_unknown_and_never_a_reason_to_pay_again() {
 
     let config = PayerConfig { timeout: Duration::from_secs(2), ..Default::default() };
     let mut payer = sender.open_payer(create_pool([&gateway]), config);
-    let results = payer.pay_rows(&get_default_batch(), &build_rows(&[1, 2]), drop).await.unwrap();
-    assert_eq!(list_statuses(&results), [("unknown", true), ("not_sent", false)]);
+    let error = payer.pay_rows(&get_default_batch(), &build_rows(&[1, 2]), drop).await.unwrap_err();
+    assert_eq!((error.get_code(), error.is_unresolved(), gateway.get_received_count()), ("missing_receipts", true, 0));
     drop(payer);
     assert_eq!(list_statuses(&sender.pay_amounts(&[1, 2]).await.unwrap()), [("paid", true), ("paid", false)]);
     assert_eq!(sender.chain.list_paid_amounts(), [1, 2]);
@@ -172,7 +188,7 @@ async fn pays_through_the_next_gateway_when_one_discards_transactions() {
 #[tokio::test]
 async fn checks_the_balance_and_lets_a_failed_row_be_edited() {
     let (sender, amounts) = (Sender::start(), [100, INITIAL_BALANCE.0]);
-    let expected = "insufficient_funds: the unpaid amounts and fees exceed the balance of 10000000.00 USD by 1.20";
+    let expected = "insufficient_funds: the unpaid amounts and fees exceed the balance of 9999999.90 USD by 1.30";
     assert_eq!(sender.pay_amounts(&amounts).await.unwrap_err().to_string(), expected);
     assert_eq!(sender.gateway.get_received_count(), 0);
 
@@ -205,7 +221,7 @@ async fn batch_belongs_to_one_run_and_the_journal_to_one_sender() {
     let (batch_name, rows) = (get_default_batch(), build_rows(&[1]));
     let run_other_batches = async {
         wait_until(|| gateway.get_received_count() > 0).await;
-        assert!(matches!(sender.pay_amounts(&[1]).await, Err(PayError::Storage(StorageError::Locked(_)))));
+        assert!(matches!(sender.pay_amounts(&[1]).await, Err(PayError::BatchRunning(_))));
         sender.pay_batch(BatchName::Explicit("other".into()), &[2]).await.unwrap();
     };
     tokio::select! {
@@ -219,7 +235,7 @@ async fn batch_belongs_to_one_run_and_the_journal_to_one_sender() {
 
 #[tokio::test]
 async fn audit_of_a_stale_block_proves_that_a_transfer_never_executed() {
-    let chain = MockChain::new();
+    let chain = create_upgraded_chain();
     chain.append_blocks(2);
     let gateway = MockGateway::start(&chain, Fault::DiscardedTransactions);
     let sender = Sender { gateway, chain, directory: tempfile::tempdir().unwrap() };

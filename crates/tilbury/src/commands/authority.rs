@@ -5,8 +5,8 @@ use tilbury_api::{ControlsView, paths};
 use tilbury_client::{QueryConfig, fetch_claim};
 use tilbury_payment_file::parse_typed_amount;
 use tilbury_types::{
-    Action, Address, Amount, AssetFees, AssetId, AssetRecord, Genesis, GovernanceAction, GovernanceRequest,
-    STAKING_ASSET, Term, VersionSchedule,
+    Address, Amount, AssetFees, AssetId, AssetRecord, Genesis, GovernanceAction, GovernanceRequest, Leg, STAKING_ASSET,
+    Term, VersionSchedule,
 };
 
 use super::assets::AssetList;
@@ -85,6 +85,18 @@ enum Command {
         #[command(flatten)]
         request: RequestArguments,
     },
+    /// Set the number of idempotency keys that the payments in one asset can hold.
+    #[command(after_help = format_example("set-key-quota --asset USD --quota 200000000"))]
+    SetKeyQuota {
+        /// The asset's code.
+        #[arg(long, value_name = "CODE")]
+        asset: String,
+        /// The number. Without it, the asset gets an equal share of what no asset is assigned.
+        #[arg(long, value_name = "N")]
+        quota: Option<u32>,
+        #[command(flatten)]
+        request: RequestArguments,
+    },
     /// Schedule a protocol version, which takes effect once a quorum runs it. The version in effect cancels the schedule.
     #[command(after_help = format_example("schedule-version --protocol-version 3 --term 90000"))]
     ScheduleVersion {
@@ -115,9 +127,9 @@ fn format_example(arguments: &str) -> String {
 }
 
 /// Returns `action` with its fee in `fee_asset`, if it is within the limits that do not depend on the state.
-pub(super) fn build_request(fee_asset: AssetId, action: GovernanceAction) -> anyhow::Result<Action> {
+pub(super) fn build_request(fee_asset: AssetId, action: GovernanceAction) -> anyhow::Result<Leg> {
     action.check_structure()?;
-    Ok(Action::Governance(Box::new(GovernanceRequest { fee_asset, action })))
+    Ok(Leg::Governance(Box::new(GovernanceRequest { fee_asset, action })))
 }
 
 impl RequestArguments {
@@ -125,9 +137,12 @@ impl RequestArguments {
         self.sender.execute_action(output, |_, assets, _| self.build_action(assets, action.clone()))
     }
 
-    fn build_action(&self, assets: &AssetList, action: GovernanceAction) -> anyhow::Result<Action> {
-        let fee_asset = self.fee_asset.as_deref().map(|code| assets.require_asset(Some(code))).transpose()?;
-        build_request(fee_asset.unwrap_or(STAKING_ASSET), action)
+    fn build_action(&self, assets: &AssetList, action: GovernanceAction) -> anyhow::Result<Leg> {
+        build_request(self.select_fee_asset(assets)?, action)
+    }
+
+    fn select_fee_asset(&self, assets: &AssetList) -> anyhow::Result<AssetId> {
+        self.fee_asset.as_deref().map_or(Ok(STAKING_ASSET), |code| assets.require_asset(Some(code)))
     }
 
     /// Refuses to remove `owner` if it would keep its seat. An election unseats at most a third of the set.
@@ -183,6 +198,12 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         }
         Command::RemoveCandidate { owner, request, .. } => (request, GovernanceAction::RemoveCandidate(owner)),
         Command::SetBlockLimit { limit, request } => (request, GovernanceAction::SetBlockLimit(limit)),
+        Command::SetKeyQuota { asset, quota, request } => {
+            return request.sender.execute_action(output, |_, assets, _| {
+                let (fee_asset, asset) = (request.select_fee_asset(assets)?, assets.require_asset(Some(&asset))?);
+                Ok(Leg::SetKeyQuota { fee_asset, asset, quota })
+            });
+        }
         Command::ScheduleVersion { protocol_version: version, term, request } => {
             (request, GovernanceAction::ScheduleVersion(VersionSchedule { version, term: Term(term) }))
         }

@@ -1,19 +1,20 @@
 //! `tilbury issuer`: the actions of an asset's issuer.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, bail, ensure};
 use tilbury_client::parse_reference_text;
 use tilbury_client::statement::{PaymentSearch, find_payment};
-use tilbury_payer::{BatchName, PayError, Payer, PayerConfig, Progress, PrunedDeposits, RowResult};
-use tilbury_payment_file::PaymentRow;
+use tilbury_payer::{BatchName, PrunedDeposits, build_deposit_rows};
 use tilbury_types::{
-    Action, Address, Amount, AssetId, GovernanceAction, Lane, Receipt, Reference, ShortBytes, TransactionId, Transfer,
+    Address, Amount, AssetId, GovernanceAction, Lane, Receipt, Reference, ShortBytes, TransactionId, Transfer,
 };
 
 use super::assets::AssetList;
 use super::authority::{FeeArguments, build_request};
 use super::client_arguments::{create_lane_parser, create_runtime};
 use super::governance::ChainArguments;
-use super::sender_arguments::{ProvenFailure, Sender, SenderArguments};
+use super::sender_arguments::{Sender, SenderArguments};
 use crate::output::Output;
 
 /// As an asset's issuer, take a deposit, redeem one, freeze an account, or set the fees.
@@ -62,22 +63,26 @@ struct DepositArguments {
     #[arg(long, default_value = "0", value_parser = create_lane_parser())]
     lane: Lane,
     /// The deposit's unique identifier, such as that of the bank transfer. The depositor sees it.
-    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text, conflicts_with_all = ["batch", "unsigned"])]
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text, conflicts_with_all = ["batch", "deadline_s"])]
     reference: ShortBytes,
+    /// The journal of a former issuer, whose deposits are then refused. Pass it on a chain from an exported state, which
+    /// has no earlier receipts. Repeat it for each journal.
+    #[arg(long = "former-journal", value_name = "FILE")]
+    former_journals: Vec<PathBuf>,
     #[command(flatten)]
     amount: AmountArguments,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Mint an amount and pay it to a depositor, once per --reference. The issuer pays that transfer's fee.
+    /// Mint an amount and pay it to a depositor, both or neither, once per --reference. The issuer pays that transfer's fee.
     #[command(after_help = format_example("deposit --asset EUR --amount 5000 --to til1... --reference WIRE-17"))]
     Deposit(DepositArguments),
     /// Burn the amount of a final payment to the issuer, once per payment.
     #[command(after_help = format_example("redeem --payment 3cd45b..."))]
     Redeem {
         /// The ID of the holder's transfer to the issuer.
-        #[arg(long, value_name = "ID", conflicts_with = "batch")]
+        #[arg(long, value_name = "ID", conflicts_with_all = ["batch", "deadline_s"])]
         payment: TransactionId,
         #[command(flatten)]
         sender: SenderArguments,
@@ -147,75 +152,22 @@ impl AmountArguments {
     }
 }
 
-/// Each step is a named batch, so the chain's receipts show any later run what is done.
 fn take_deposit(
-    DepositArguments { to, lane, reference, amount: arguments }: DepositArguments,
+    DepositArguments { to, lane, reference, former_journals, amount: arguments }: DepositArguments,
     output: Output,
 ) -> anyhow::Result<()> {
     // A script's unset variable would make every later deposit look like a rerun of the first.
     ensure!(!reference.as_slice().trim_ascii().is_empty(), "--reference is empty, and must identify the deposit");
     let mut sender = arguments.issuer.sender.load_sender(output)?;
     let (asset, amount) = sender.parse_input(|_, assets| arguments.parse_price(assets))?;
-    let [mint_name, transfer_name] = BatchName::from_deposit(reference.as_slice());
-    let transfer = Transfer { recipient: to, lane, asset, amount, reference: Reference::Invoice(reference.clone()) };
-    let mint = build_request(asset, GovernanceAction::Mint(asset, amount))?;
-    let config = arguments.issuer.sender.build_config();
-    let transfer_state = check_transfer(&sender, config, &transfer_name, &transfer)?;
-    let is_sent = transfer_state.as_ref().is_ok_and(|result| result.id.is_some());
-    // A sent transfer has its mint, whose own batch reports an edit.
-    let transfer_error = transfer_state.err().filter(|error| !matches!(error, PayError::EditedRow { .. }));
-    let has_transfer_error = matches!(transfer_error, Some(PayError::EditedPayment { .. }));
-    let chain = &arguments.issuer.sender.payer.chain;
-    let result = if config.allows_repeats { Ok(()) } else { check_other_issuers(&mut sender, chain, &transfer) };
-    let issuer_refusal = result.err().map(|error| format!("{error:#}"));
-    sender.refusal = issuer_refusal.clone().or(transfer_error.map(|error| error.to_string()));
-    let find_former_mint = async |payer: &mut Payer| {
-        let transfers = payer.list_former_results(&transfer_name, &Action::Transfer(transfer.clone()))?;
-        let is_open = transfers.iter().all(|result| result.fate.is_none());
-        Ok(payer.list_former_results(&mint_name, &mint)?.first().and_then(|result| result.id).filter(|_| is_open))
-    };
-    let (former_mint_id, _) = sender.run_payer((config, false), find_former_mint)?;
-    match former_mint_id {
-        None => sender.complete_action(mint_name, mint)?,
-        // The transfer reports its own refusal.
-        Some(_) if has_transfer_error => {}
-        Some(id) => ensure!(
-            config.allows_repeats || is_sent,
-            "transaction {id} may have minted this deposit on another chain, whose journal has no proof of its transfer. If \
-             the depositor is unpaid, pass --allow-repeat, which sends only the transfer. If the balances of this chain \
-             lack that mint, run `issuer mint` first"
-        ),
+    let name = BatchName::Deposit(String::from_utf8_lossy(reference.as_slice()).into());
+    let transfer = Transfer { recipient: to, lane, asset, amount, reference: Reference::Invoice(reference) };
+    if !arguments.issuer.sender.build_config().allows_repeats {
+        let result = check_other_issuers(&mut sender, &arguments.issuer.sender.payer.chain, &transfer);
+        sender.refusal = result.err().map(|error| format!("{error:#}"));
     }
-    sender.refusal = issuer_refusal;
-    sender.complete_action(transfer_name, Action::Transfer(transfer)).map_err(|error| {
-        let is_unpaid = error.is::<ProvenFailure>()
-            || matches!(error.downcast_ref(), Some(PayError::HighFee { .. } | PayError::InsufficientBalance { .. }));
-        let state = if is_unpaid { "but not paid; remove the cause, and" } else { "and may be paid;" };
-        error.context(format!("the deposit is minted {state} run the same command again"))
-    })
-}
-
-/// Returns the state of `transfer` as the batch `name`, or why the payer would refuse it although it is minted.
-fn check_transfer(
-    sender: &Sender,
-    config: PayerConfig,
-    name: &BatchName,
-    transfer: &Transfer,
-) -> anyhow::Result<Result<RowResult, PayError>> {
-    let rows = [PaymentRow { line_number: 1, transfer: transfer.clone() }];
-    let check_rows = async |payer: &mut Payer| {
-        // A dry run only warns if no gateway answers, but the mint must not rely on such a run.
-        let mut warning = None;
-        let record_warning = |progress| {
-            if let Progress::Warning(text) = progress {
-                warning = Some(text);
-            }
-        };
-        let result = payer.check_rows(name, &rows, record_warning).await.map(|results| results[0]);
-        Ok(warning
-            .map_or(result, |text| Err(PayError::Refused(format!("the deposit's transfer is unchecked: {text}")))))
-    };
-    Ok(sender.run_payer((PayerConfig { is_balance_checked: false, ..config }, false), check_rows)?.0)
+    sender.former_journal_paths = &former_journals;
+    sender.complete_actions(name, &build_deposit_rows(transfer))
 }
 
 /// Refuses the `transfer` of a deposit that the issuer before a hand-over can have made. Only the depositor's receipts
@@ -261,7 +213,7 @@ fn redeem_payment(id: TransactionId, arguments: &SenderArguments, output: Output
         proven.get_receipts()[0].get_payment().with_context(|| format!("{id} is not a successful payment"))?;
     ensure!(payment.recipient == issuer, "payment {id} went to {}, not to this issuer", payment.recipient);
     let burn = build_request(payment.asset, GovernanceAction::Burn(payment.asset, payment.amount))?;
-    sender.complete_action(BatchName::from_redemption(id), burn)
+    sender.complete_actions(BatchName::Refund { original_id: id, number: 1 }, &[burn.into()])
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {

@@ -5,6 +5,7 @@ mod account_key;
 mod assets;
 mod authority;
 mod balance;
+mod batch;
 #[cfg(feature = "test-tools")]
 mod bench;
 #[cfg(feature = "test-tools")]
@@ -29,6 +30,7 @@ mod node;
 mod operator_arguments;
 mod output_file;
 mod payer_arguments;
+mod payer_outcome;
 mod payments;
 mod record_view;
 mod relay;
@@ -46,6 +48,7 @@ mod transfer;
 mod trust_arguments;
 mod webhook;
 
+pub(crate) use payer_outcome::classify_error;
 use tracing::level_filters::LevelFilter;
 
 use crate::output::Output;
@@ -64,6 +67,7 @@ pub(crate) enum Command {
     #[cfg(feature = "test-tools")]
     BenchCatchUp(bench_catch_up::Arguments),
     Transfer(Box<transfer::Arguments>),
+    Batch(Box<batch::Arguments>),
     Balance(balance::Arguments),
     Statement(statement::Arguments),
     Terminal(terminal::Arguments),
@@ -110,6 +114,7 @@ impl Command {
             #[cfg(feature = "test-tools")]
             Self::BenchCatchUp(arguments) => bench_catch_up::run_command(arguments, output),
             Self::Transfer(arguments) => transfer::run_command(*arguments, output),
+            Self::Batch(arguments) => batch::run_command(*arguments, output),
             Self::Balance(arguments) => balance::run_command(arguments, output),
             Self::Statement(arguments) => statement::run_command(arguments, output),
             Self::Terminal(arguments) => terminal::run_command(arguments, output),

@@ -6,12 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use serde_json::json;
-use tilbury_payer::{
-    BatchName, Fate, MAX_OFFLINE_DAY_COUNT, OfflineTerms, PayError, Payer, PayerConfig, PrunedDeposits, RowResult,
-    Signer, TransactionFile,
-};
-use tilbury_types::{Action, Address, Genesis, ResultCode};
+use tilbury_payer::{BatchName, MAX_OFFLINE_DAY_COUNT, PayError, Payer, PayerConfig, PrunedDeposits, Row, Signer};
+use tilbury_types::{Address, Genesis, Leg};
 
 use super::account_key::{AccountKey, build_signer, get_token_uri};
 use super::assets::AssetList;
@@ -19,6 +15,8 @@ use super::client_arguments::create_runtime;
 use super::governance::Demand;
 use super::output_file::{check_output_path, write_output_file};
 use super::payer_arguments::{PayerArguments, PayerSetup, print_progress};
+use super::payer_outcome::report_actions;
+use super::time_arguments::parse_time_ms;
 use super::transaction::print_file;
 use crate::output::Output;
 
@@ -35,10 +33,18 @@ pub(super) struct SenderArguments {
     /// The sender. The default is the address of the only --key.
     #[arg(long, value_name = "ADDRESS")]
     account: Option<Address>,
-    /// An idempotency key: a run with the same name repeats nothing that an earlier one did, on any machine. Without
-    /// a name, a run only continues the latest one if that is the same command and stopped without a result.
+    /// An idempotency key: a run with the same name repeats nothing that has succeeded, on any machine, and sends what
+    /// has failed or expired again. Without a name, a run only continues the latest one if that is the same command and
+    /// stopped without a result.
     #[arg(long, value_name = "NAME")]
-    batch: Option<String>,
+    pub(super) batch: Option<String>,
+    /// The time until which the batch can execute, such as 2027-02-01T12:00Z, at most 15 days ahead. The run then needs no
+    /// journal, and compares with no other batch. Store it with the order, and pass the same time on every attempt.
+    #[arg(long = "deadline", value_name = "TIME", value_parser = parse_deadline)]
+    deadline_s: Option<u32>,
+    /// Report a row that an earlier run of the batch has proven as failed, instead of sending it again.
+    #[arg(long)]
+    no_retry: bool,
     /// The time for which a signed transaction can execute.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_VALIDITY_S))]
@@ -65,17 +71,15 @@ pub(super) struct Sender<'a> {
     pub(super) refusal: Option<String>,
     /// The value of [`PayerConfig::pruned_deposits`].
     pub(super) pruned_deposits: Option<PrunedDeposits>,
+    /// The value of [`PayerSetup::former_journal_paths`].
+    pub(super) former_journal_paths: &'a [PathBuf],
     keys: OnceCell<Vec<Arc<AccountKey>>>,
 }
 
-/// An action is proven not to have succeeded.
-#[derive(Debug)]
-pub(super) struct ProvenFailure(String);
-
-impl std::fmt::Display for ProvenFailure {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&self.0)
-    }
+fn parse_deadline(text: &str) -> anyhow::Result<u32> {
+    // Machines in two time zones would give one batch two deadlines.
+    ensure!(text.parse::<jiff::Timestamp>().is_ok(), "expected a time with an offset, such as 2027-02-01T12:00Z");
+    u32::try_from(parse_time_ms(text)? / 1000).context("the time is more than 15 days ahead")
 }
 
 impl SenderArguments {
@@ -90,6 +94,7 @@ impl SenderArguments {
             output,
             refusal: None,
             pruned_deposits: None,
+            former_journal_paths: &[],
             keys: OnceCell::new(),
         })
     }
@@ -101,6 +106,8 @@ impl SenderArguments {
     pub(super) fn build_config(&self) -> PayerConfig {
         PayerConfig {
             accepts_high_fee: self.accept_high_fee,
+            deadline_s: self.deadline_s,
+            is_failure_final: self.no_retry,
             ..self.payer.build_config(Duration::from_secs(self.validity_s))
         }
     }
@@ -131,7 +138,7 @@ impl SenderArguments {
     pub(super) fn execute_action(
         &self,
         output: Output,
-        build_action: impl Fn(&Genesis, &AssetList, Address) -> anyhow::Result<Action>,
+        build_action: impl Fn(&Genesis, &AssetList, Address) -> anyhow::Result<Leg>,
     ) -> anyhow::Result<()> {
         self.execute_checked_action(output, build_action, |_, _| Ok(()))
     }
@@ -141,14 +148,14 @@ impl SenderArguments {
     pub(super) fn execute_checked_action(
         &self,
         output: Output,
-        build_action: impl Fn(&Genesis, &AssetList, Address) -> anyhow::Result<Action>,
+        build_action: impl Fn(&Genesis, &AssetList, Address) -> anyhow::Result<Leg>,
         check_state: impl FnOnce(&Genesis, Address) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let mut sender = self.load_sender(output)?;
         let account = sender.get_account()?;
         let action = sender.parse_input(|genesis, assets| build_action(genesis, assets, account))?;
         sender.refusal = check_state(&sender.genesis, account).err().map(|error| format!("{error:#}"));
-        sender.complete_action(self.get_explicit_batch().unwrap_or(BatchName::Unnamed), action)
+        sender.complete_actions(self.get_explicit_batch().unwrap_or(BatchName::Unnamed), &[action.into()])
     }
 }
 
@@ -191,7 +198,7 @@ impl Sender<'_> {
         let (account, mut keys, mut refusal) = (self.get_account()?, self.open_keys()?.to_vec(), None);
         let addresses: Vec<_> = keys.iter().map(|key| key.get_address()).collect();
         if keys.is_empty() {
-            return Ok((Signer::Offline(TransactionFile::new(self.genesis.compute_chain_id(), account)), None));
+            return Ok((Signer::Offline(account), None));
         }
         if addresses != [account] {
             match self.arguments.payer.select_signers(&self.genesis, account, &addresses) {
@@ -216,6 +223,7 @@ impl Sender<'_> {
             assets: &self.assets,
             signer,
             journal_path,
+            former_journal_paths: self.former_journal_paths,
             config: PayerConfig { pruned_deposits: self.pruned_deposits, ..config },
             is_dry_run,
             refusal,
@@ -223,80 +231,37 @@ impl Sender<'_> {
         create_runtime()?.block_on(self.arguments.payer.run_payer(setup, self.output, use_payer))
     }
 
-    /// Writes `rows`, each a line number and an action, to the file `path` of `--unsigned`.
+    /// Writes `rows` to the file `path` of `--unsigned`.
     pub(super) fn write_unsigned_file(
         &mut self,
         path: &Path,
         config: PayerConfig,
         batch_name: BatchName,
-        rows: Vec<(u64, Action)>,
+        rows: &[Row],
     ) -> anyhow::Result<()> {
         let SenderArguments { payer, valid_days, .. } = self.arguments;
         let known_count = self.assets.records.len();
-        let (governance, _) =
-            payer.chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Required, self.output)?;
+        payer.chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Required, self.output)?;
         if let Some(asset) = self.assets.records.get(known_count).filter(|_| config.requires_all_assets) {
             bail!(PayError::OutdatedAssets(asset.code.clone()));
         }
-        let terms = OfflineTerms { day_count: *valid_days, governance: governance.get_state().clone() };
-        let build_file = async |payer: &mut Payer| payer.build_file(batch_name, rows, &terms).await;
+        let build_file = async |payer: &mut Payer| payer.build_file(batch_name, rows, *valid_days).await;
         let (file, _) = self.run_payer((config, false), build_file)?;
-        ensure!(file.iterate_unsent_rows().next().is_some(), "nothing needs a signature: the batch has sent every row");
+        ensure!(!file.transactions.is_empty(), "nothing needs a signature: the batch has sent every row");
         write_output_file("--unsigned", path, &file.to_bytes())?;
         print_file(&file, &self.assets, self.output)
     }
 
-    /// Executes `action` as the only row of `batch_name`, and prints its result. With `--unsigned`, it writes that file.
-    pub(super) fn complete_action(&mut self, batch_name: BatchName, action: Action) -> anyhow::Result<()> {
+    /// Executes `rows` as the batch `batch_name`, and prints their results. With `--unsigned`, it writes that file.
+    pub(super) fn complete_actions(&mut self, batch_name: BatchName, rows: &[Row]) -> anyhow::Result<()> {
         if let Some(path) = &self.arguments.unsigned {
             self.arguments.check_output_path("--unsigned", path, None)?;
-            return self.write_unsigned_file(path, self.arguments.build_config(), batch_name, vec![(1, action)]);
+            return self.write_unsigned_file(path, self.arguments.build_config(), batch_name, rows);
         }
         let output = self.output;
-        let execute_action = async |payer: &mut Payer| {
-            if matches!(action, Action::Governance(_)) && payer.has_first_release_payments()? {
-                output.print_warning("this journal has payments of release 0.1.0, whose payer cannot read this account's receipts after this action; upgrade every payer of the account");
-            }
-            payer.execute_action(&batch_name, action, |progress| print_progress(progress, output)).await
-        };
-        let (result, payer) = self.run_payer((self.arguments.build_config(), false), execute_action)?;
-        report_actions(payer, &[result], output)
-    }
-}
-
-/// Records that the results of the run of `payer` are written. Until then, a rerun continues that run.
-pub(super) fn mark_reported(mut payer: Payer) -> anyhow::Result<()> {
-    payer.mark_reported().context("the journal did not record that the result was printed, so a rerun prints it again")
-}
-
-/// Prints the `results` of the actions that `payer` has executed, and fails unless all have succeeded.
-pub(super) fn report_actions(payer: Payer, results: &[RowResult], output: Output) -> anyhow::Result<()> {
-    let result = results.iter().try_for_each(|result| print_action_result(*result, output));
-    if result.as_ref().err().is_none_or(anyhow::Error::is::<ProvenFailure>) {
-        mark_reported(payer)?;
-    }
-    result
-}
-
-fn print_action_result(result: RowResult, output: Output) -> anyhow::Result<()> {
-    let RowResult { id: Some(id), fate, is_from_earlier_run } = result else {
-        bail!("not sent: an earlier transaction of the batch has no proven fate yet");
-    };
-    let origin = if is_from_earlier_run { " (sent by an earlier run)" } else { "" };
-    match fate {
-        Some(Fate::Executed { height, code: ResultCode::SUCCESS }) => output.print_result(
-            &json!({ "id": id, "height": height, "is_from_earlier_run": is_from_earlier_run }),
-            format_args!("Final at height {height}: {id}{origin}"),
-        ),
-        Some(Fate::Executed { code: ResultCode::SALT_USED, .. }) => {
-            bail!(
-                "transaction {id} failed with salt_used, so another transaction has executed the action or excludes it"
-            )
-        }
-        Some(Fate::Executed { height, code }) => {
-            bail!(ProvenFailure(format!("transaction {id} failed at height {height}: {code}")))
-        }
-        Some(Fate::NeverExecuted { .. }) => bail!(ProvenFailure(format!("transaction {id} expired without executing"))),
-        None => bail!("transaction {id} has no proven fate, and may have executed"),
+        let execute_rows =
+            async |payer: &mut Payer| payer.execute_rows(&batch_name, rows, |it| print_progress(it, output)).await;
+        let (results, payer) = self.run_payer((self.arguments.build_config(), false), execute_rows)?;
+        report_actions(payer, &results, output)
     }
 }

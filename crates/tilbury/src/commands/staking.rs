@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use tilbury_api::{ValidatorsView, format_amount, parse_amount, paths};
 use tilbury_client::QueryConfig;
-use tilbury_types::{Action, Address, Amount, Genesis, Hash, ProvenVoteKey, Registration, Stake, StakingAction};
+use tilbury_types::{Address, Amount, Genesis, Hash, Leg, ProvenVoteKey, Registration, Stake, StakingAction};
 
 use super::client_arguments::{GatewayArguments, create_runtime};
 use super::operator_arguments::{EndpointArguments, parse_stake};
@@ -113,7 +113,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         Command::Unbond { arguments: AmountArguments { amount, sender }, allow_below_minimum } => sender
             .execute_checked_action(
                 output,
-                |genesis, _, _| Ok(Action::Staking(StakingAction::Unbond(parse_stake(genesis, &amount)?))),
+                |genesis, _, _| Ok(Leg::Staking(StakingAction::Unbond(parse_stake(genesis, &amount)?))),
                 |genesis, owner| match allow_below_minimum {
                     true => Ok(()),
                     false => check_remaining_stake(
@@ -148,7 +148,7 @@ impl SenderArguments {
         output: Output,
         build_action: impl Fn(&Genesis, &Address) -> anyhow::Result<StakingAction>,
     ) -> anyhow::Result<()> {
-        self.execute_action(output, |genesis, _, owner| build_action(genesis, &owner).map(Action::Staking))
+        self.execute_action(output, |genesis, _, owner| build_action(genesis, &owner).map(Leg::Staking))
     }
 }
 

@@ -1,4 +1,4 @@
-//! `tilbury transaction`: reads, signs, combines and submits the files that `--unsigned` writes.
+//! `tilbury transaction`: reads, joins, signs, combines and submits the files that `--unsigned` writes.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -6,28 +6,28 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use serde_json::json;
-use tilbury_api::{describe_action, describe_amount};
-use tilbury_payer::{FileRow, Payer, PayerConfig, Signer, TransactionFile, format_results};
+use tilbury_api::{describe_amount, describe_leg};
+use tilbury_payer::{FileTransaction, Payer, PayerConfig, Row, Signer, TransactionFile};
 use tilbury_payment_file::PaymentRow;
-use tilbury_types::{Action, Address, Amount, AssetId, Genesis, StakingAction};
+use tilbury_types::{Address, Amount, AssetId, AssetRecord, Genesis, Leg, StakingAction};
 
 use super::account_key::AccountKey;
 use super::assets::AssetList;
 use super::client_arguments::{GenesisArguments, create_runtime};
 use super::governance::Demand;
 use super::output_file::{check_output_path, write_output_file};
-use super::payer_arguments::{PayerArguments, PayerSetup, print_progress};
-use super::sender_arguments::report_actions;
+use super::payer_arguments::{PayerArguments, PayerSetup};
+use super::payer_outcome::report_actions;
 use super::staking::check_remaining_stake;
-use super::transfer::report_file;
+use super::transfer::{ProgressDisplay, report_file};
 use crate::output::Output;
 
-/// Maximum size of a transaction file. A row with three signatures has about 1 kB.
+/// Maximum size of a transaction file. A row has at most 400 bytes, or 1 kB in the first format.
 const MAX_FILE_SIZE: u64 = 1 << 30;
 /// The last second of the year 9999, above which a time has no RFC 3339 form.
 const MAX_TIME_MS: u64 = 253_402_300_799_000;
 
-/// Inspect, sign, combine or submit a file of transactions that another command has written with --unsigned.
+/// Inspect, join, sign, combine or submit a file of transactions that another command has written with --unsigned.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tilbury transfer --genesis genesis.json --gateway URL --account til1... --file payroll.csv --unsigned payroll.json
@@ -52,6 +52,20 @@ enum Command {
     /// Show in plain words what a signature would consent to, and who has signed. It needs no network.
     #[command(after_help = "Example:\n  tilbury transaction inspect payroll.json --genesis genesis.json")]
     Inspect(FileArguments),
+    /// Make one transaction of several accounts' unsigned files. It executes all of their rows or none.
+    #[command(
+        after_help = "Example:\n  tilbury transaction join dealer.json customer.json --output exchange.json --genesis genesis.json"
+    )]
+    Join {
+        #[command(flatten)]
+        arguments: FileArguments,
+        /// The other files. The account of the first file pays their fees.
+        #[arg(required = true)]
+        others: Vec<PathBuf>,
+        /// The new file, which the signers of every account must sign.
+        #[arg(long = "output", value_name = "FILE")]
+        output_path: PathBuf,
+    },
     /// Add one key's signatures to the file. It needs no network.
     #[command(after_help = "Example:\n  tilbury transaction sign payroll.json --genesis genesis.json --key alice.key")]
     Sign {
@@ -95,29 +109,58 @@ fn read_file(path: &Path, genesis: &Genesis) -> anyhow::Result<TransactionFile> 
     read_content().with_context(|| format!("cannot use {}", path.display()))
 }
 
-/// Prints every field of the rows of `file` that need signatures, then their sums and their signers.
-pub(super) fn print_file(file: &TransactionFile, assets: &AssetList, output: Output) -> anyhow::Result<()> {
-    let (assets, mut totals) = (&assets.records, BTreeMap::<AssetId, u128>::new());
-    for FileRow { line_number, body, .. } in file.iterate_unsent_rows() {
-        let (id, action) = (body.compute_id(&file.chain_id), describe_action(assets, &body.action));
-        let max_fee = describe_amount(assets, body.action.get_fee_asset(), body.offline_max_fee.unwrap_or_default());
-        let expiry = UNIX_EPOCH + Duration::from_millis(body.valid_until_ms.min(MAX_TIME_MS));
-        let valid_until = humantime::format_rfc3339_seconds(expiry).to_string();
+/// Prints every leg and the terms of `transaction`, and adds its transfers to `totals`.
+fn print_transaction(
+    (file, transaction): (&TransactionFile, &FileTransaction),
+    assets: &[AssetRecord],
+    totals: &mut BTreeMap<AssetId, u128>,
+    output: Output,
+) -> anyhow::Result<()> {
+    let (id, compound) = (transaction.body.compute_id(&file.chain_id), transaction.to_compound());
+    let max_fees: Vec<_> = compound.max_fees.iter().map(|(asset, fee)| describe_amount(assets, *asset, *fee)).collect();
+    let expiry = UNIX_EPOCH + Duration::from_millis(transaction.body.valid_until_ms.min(MAX_TIME_MS));
+    let (max_fee, valid_until) = (max_fees.join(" and "), humantime::format_rfc3339_seconds(expiry).to_string());
+    let leg_count = compound.count_legs();
+    let terms = match (leg_count, compound.is_atomic) {
+        (1, _) => format!("; fee at most {max_fee}; valid until {valid_until}"),
+        (_, is_atomic) => format!(
+            "\nthese {leg_count} execute {}; fees at most {max_fee}; valid until {valid_until}",
+            if is_atomic { "together or not at all" } else { "separately" }
+        ),
+    };
+    for (index, (instruction, leg)) in compound.iterate_legs().enumerate() {
+        let (line_number, owner) = (transaction.line_numbers.get(index), instruction.get_owner(&file.account));
+        let action = match transaction.is_upgrade() {
+            true => "upgrade the account to idempotency keys, which stops its payers of earlier releases".into(),
+            false => describe_leg(assets, leg),
+        };
+        let line = json!({
+            "line": line_number, "id": id, "account": owner, "action": action, "is_atomic": compound.is_atomic,
+            "max_fee": max_fee, "valid_until": valid_until,
+        });
+        let subject = line_number.map_or_else(|| format!("account {owner}"), |number| format!("line {number}"));
         output.print_result(
-            &json!({ "line": line_number, "id": id, "action": action, "max_fee": max_fee, "valid_until": valid_until }),
-            format_args!("line {line_number}: {action}; fee at most {max_fee}; valid until {valid_until}"),
+            &line,
+            format_args!("{subject}: {action}{}", if index + 1 == leg_count { &terms } else { "" }),
         )?;
-        if let Action::Transfer(transfer) = &body.action {
+        if let Some(transfer) = leg.get_transfer() {
             *totals.entry(transfer.asset).or_default() += u128::from(transfer.amount.0);
         }
     }
+    Ok(())
+}
+
+/// Prints everything in `file` that needs signatures, then its sums and its signers.
+pub(super) fn print_file(file: &TransactionFile, assets: &AssetList, output: Output) -> anyhow::Result<()> {
+    let (assets, mut totals) = (&assets.records, BTreeMap::new());
+    file.transactions.iter().try_for_each(|it| print_transaction((file, it), assets, &mut totals, output))?;
     let describe_total = |(asset, total): (AssetId, u128)| match u64::try_from(total) {
         Ok(total) => describe_amount(assets, asset, Amount(total)),
         Err(_) => format!("more than {}", describe_amount(assets, asset, Amount(u64::MAX))),
     };
     let totals: Vec<_> = totals.into_iter().map(describe_total).collect();
-    let (account, signers, count) = (file.account, file.list_signers(), file.iterate_unsent_rows().count());
-    let sent_count = file.rows.len() - count;
+    let (account, signers) = (file.account, file.list_signers());
+    let (count, sent_count) = (file.transactions.len(), file.sent_rows.len());
     let mut text = format!("{count} transactions of account {account}");
     text += &if totals.is_empty() { String::new() } else { format!(", which pay {}", totals.join(" and ")) };
     text += &if sent_count == 0 { String::new() } else { format!("; {sent_count} other rows were sent earlier") };
@@ -152,60 +195,69 @@ fn submit_file(path: &Path, payer: &PayerArguments, allows_low_stake: bool, outp
     let (mut file, results_path) = (read_file(path, &genesis)?, path.with_extension("results.csv"));
     check_output_path("the results file", &results_path, &[("--journal", payer.journal.as_deref())])?;
     // The signers and the stake can have changed since the file was built, also through the file itself.
-    let check_stake = |row: &FileRow| match row.body.action {
-        Action::Staking(StakingAction::Unbond(stake)) if !allows_low_stake => {
+    let check_stake = |row: Row| match row.leg {
+        Leg::Staking(StakingAction::Unbond(stake)) if !allows_low_stake => {
             check_remaining_stake(&payer.chain.gateways, &genesis, &file.account, stake)
         }
         _ => Ok(()),
     };
-    let result = file.iterate_unsent_rows().try_for_each(check_stake);
-    let (signers, refusal) =
-        match result.and_then(|()| payer.select_signers(&genesis, file.account, &file.list_signers())) {
-            Ok(signers) => (signers, None),
-            Err(error) => (Vec::new(), Some(format!("{error:#}"))),
-        };
-    file.retain_signers(&signers);
+    let select_signers = |party| Ok((party, payer.select_signers(&genesis, party, &file.list_signers())?));
+    let result = (file.list_rows().into_iter().try_for_each(check_stake))
+        .and_then(|()| file.list_parties().into_iter().map(select_signers).collect());
+    let refusal = result.map(|signers| file.retain_signers(&signers)).err().map(|error| format!("{error:#}"));
     payer.chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
-    if let Some(row) =
-        file.rows.iter().find(|row| usize::from(row.body.action.get_fee_asset().0) >= assets.records.len())
-    {
-        bail!("line {}: asset {} does not exist", row.line_number, row.body.action.get_fee_asset());
+    let rows = file.list_rows();
+    if let Some(row) = rows.iter().find(|row| usize::from(row.leg.get_fee_asset().0) >= assets.records.len()) {
+        bail!("line {}: asset {} does not exist", row.line_number, row.leg.get_fee_asset());
     }
-    let (signer, config) = (Signer::Offline(file.clone()), payer.build_config(PayerConfig::default().validity));
     let setup = PayerSetup {
         genesis: &genesis,
         assets: &assets,
-        signer,
+        signer: Signer::Offline(file.account),
         journal_path: None,
-        config,
+        former_journal_paths: &[],
+        config: payer.build_config(PayerConfig::default().validity),
         is_dry_run: false,
         refusal,
     };
-    let execute_file = async |payer: &mut Payer| payer.execute_file(&file, |it| print_progress(it, output)).await;
-    let (results, payer) = create_runtime()?.block_on(payer.run_payer(setup, output, execute_file))?;
-    let to_payment = |FileRow { line_number, body, .. }: &FileRow| match &body.action {
-        Action::Transfer(transfer) => Some(PaymentRow { line_number: *line_number, transfer: transfer.clone() }),
-        _ => None,
+    let execute_file = async |payer: &mut Payer| {
+        let mut display = ProgressDisplay::new(rows.len(), output);
+        payer.execute_file(&file, |progress| display.show_progress(progress)).await
     };
-    match file.rows.iter().map(to_payment).collect::<Option<Vec<_>>>().filter(|rows| rows.len() > 1) {
-        Some(rows) => {
-            tilbury_client::write_file_atomically(&results_path, &format_results(&assets.records, &rows, &results))?;
-            let result = report_file(payer, &results, &results_path, output);
-            match results.iter().any(|row| row.fate.is_some_and(|fate| !fate.is_paid())) {
-                true => result.context("a row that has failed or expired needs a new --unsigned file"),
-                false => result,
-            }
-        }
-        None => report_actions(payer, &results, output),
+    let (results, payer) = create_runtime()?.block_on(payer.run_payer(setup, output, execute_file))?;
+    let to_payment =
+        |row: &Row| Some(PaymentRow { line_number: row.line_number, transfer: row.leg.get_transfer()?.clone() });
+    let Some(payments) = rows.iter().map(to_payment).collect::<Option<Vec<_>>>().filter(|rows| rows.len() > 1) else {
+        return report_actions(payer, &results, output);
+    };
+    let mut entries: Vec<_> = payments.into_iter().zip(results).collect();
+    entries.sort_by_key(|(row, _)| row.line_number);
+    let (payments, results): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+    let result = report_file(payer, (&assets.records, &payments, &results), &results_path, output);
+    match results.iter().any(|row| row.fate.is_some_and(|fate| !fate.is_paid())) {
+        true => result.context("a row that has failed or expired needs a new --unsigned file"),
+        false => result,
     }
+}
+
+fn join_files(arguments: &FileArguments, others: &[PathBuf], output_path: &Path, output: Output) -> anyhow::Result<()> {
+    let (genesis, assets) = arguments.genesis.read_chain()?;
+    let mut file = read_file(&arguments.file, &genesis)?;
+    for path in others {
+        file.join_file(&read_file(path, &genesis)?).with_context(|| format!("cannot join {}", path.display()))?;
+    }
+    write_output_file("--output", output_path, &file.to_bytes())?;
+    print_file(&file, &assets, output)
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     match arguments.command {
         Command::Inspect(arguments) => arguments.update_file(output, |_, _| Ok(())),
+        Command::Join { arguments, others, output_path } => join_files(&arguments, &others, &output_path, output),
         Command::Sign { arguments, key } => arguments.update_file(output, |file, _| {
             let key = AccountKey::open(&key)?;
-            file.sign_rows(key.get_address(), |message| key.sign_message(message)).map_err(|error| anyhow!(error))
+            file.sign_transactions(key.get_address(), |message| key.sign_message(message))
+                .map_err(|error| anyhow!(error))
         }),
         Command::Combine { arguments, copies } => arguments.update_file(output, |file, genesis| {
             copies.iter().try_for_each(|path| {

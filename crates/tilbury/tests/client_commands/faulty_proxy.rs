@@ -14,8 +14,6 @@ pub(crate) enum ProxyFault {
     LostReceipts,
     /// Passes no request for the governance proof on.
     LostGovernance,
-    /// The same, until a request names this account.
-    LostGovernanceUntil(tilbury_types::Address),
     /// Removes the `Upgrade` header.
     DroppedUpgrade,
     /// Routes the first four connections that submit to a gateway without peers, as a load balancer can.
@@ -111,14 +109,7 @@ impl Shared {
                 ProxyFault::LostReceipts if is_subscription || bytes.starts_with(b"GET /v1/proofs/payment") => {
                     return Ok(());
                 }
-                ProxyFault::LostGovernanceUntil(account)
-                    if String::from_utf8_lossy(bytes).contains(&account.to_string()) =>
-                {
-                    self.is_repaired.store(true, Ordering::SeqCst);
-                }
-                ProxyFault::LostGovernance | ProxyFault::LostGovernanceUntil(_)
-                    if bytes.starts_with(b"GET /v1/proofs/governance") =>
-                {
+                ProxyFault::LostGovernance if bytes.starts_with(b"GET /v1/proofs/governance") => {
                     return Ok(());
                 }
                 ProxyFault::DroppedUpgrade if is_subscription => {

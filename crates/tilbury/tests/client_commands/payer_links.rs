@@ -9,16 +9,16 @@ const ONE_PAYMENT: &str = "--to TO --amount 5 --validity-s 30 --timeout-s 30";
 
 #[test]
 fn payroll_completes_over_a_link_that_is_too_slow_for_one_validity_period() {
-    const ROW_COUNT: usize = 3000;
-    /// The encoded size of one of the transactions.
-    const TRANSACTION_SIZE: usize = 170;
+    const ROW_COUNT: usize = 11_000;
+    /// The encoded size of one of the legs.
+    const LEG_SIZE: usize = 48;
     let sender = Sender::create();
-    sender.write_payroll("payroll.csv", &[("1.00", "a"); ROW_COUNT]);
+    sender.write_payroll("payroll.csv", &[("0.10", "a"); ROW_COUNT]);
     let proxy = sender.start_proxy(ProxyFault::SlowUpload(60_000));
     let command = sender.format_transfer_through(&proxy.url, "--file payroll.csv --validity-s 5 --timeout-s 30");
     assert_eq!(sender.workspace.run_command(&command)[0]["paid_count"], ROW_COUNT);
-    assert_eq!(sender.fetch_balance(), "3000.00");
-    assert!(proxy.get_uploaded_size() < 3 * ROW_COUNT * TRANSACTION_SIZE, "{} bytes", proxy.get_uploaded_size());
+    assert_eq!(sender.fetch_balance(), "1100.00");
+    assert!(proxy.get_uploaded_size() < 3 * ROW_COUNT * LEG_SIZE, "{} bytes", proxy.get_uploaded_size());
 }
 
 #[test]

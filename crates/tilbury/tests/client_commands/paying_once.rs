@@ -1,6 +1,7 @@
 //! Ordinary accidents of a payments operator, none of which may pay twice.
 
 mod funds;
+mod keys;
 mod reruns;
 
 use std::os::unix::fs::PermissionsExt;
@@ -86,7 +87,7 @@ fn file_that_a_spreadsheet_saved_under_a_new_name_is_refused_until_confirmed() {
     sender.write_payroll("payroll.csv", &[("1.00", "000123"), ("2.00", "2027010000000001"), ("3.00", "2027-01")]);
     sender.run_transfer("--file payroll.csv");
     sender.write_payroll("saved.csv", &[("1", "123"), ("2", "2.02701E+15"), ("3", "Jan-27")]);
-    sender.assert_refused("--file saved.csv", "line 2 has the recipient and amount of a payment of the earlier batch");
+    sender.assert_refused("--file saved.csv", "payroll.csv\" has two of its recipient, amount and reference");
     sender.assert_refused("--key copy.key --file saved.csv", "may already be paid");
     assert_eq!(sender.fetch_balance(), "6.00");
     assert_eq!(sender.run_transfer("--file payroll.csv --batch 2027-02")["paid_earlier_count"], 0);
@@ -108,7 +109,12 @@ fn refund_goes_to_the_sender_of_a_proven_payment_once_and_at_most_its_amount() {
     for key in ["recipient.key", "copy.key"] {
         sender.assert_refused(&format!("--key {key} {refund} 1"), "already refunds it");
     }
-    assert_eq!(sender.fetch_balance(), "21.00");
+    sender.assert_refused(&format!("--key copy.key {refund} 1.01 --refund-number 2"), "leave only 1.00 USD");
+    for (key, is_from_earlier_run) in [("copy.key", false), ("recipient.key", true)] {
+        let result = sender.run_transfer(&format!("--key {key} {refund} 0.50 --refund-number 2"));
+        assert_eq!(result["is_from_earlier_run"], is_from_earlier_run);
+    }
+    assert_eq!(sender.fetch_balance(), "20.50");
 }
 
 #[test]
@@ -188,7 +194,9 @@ fn interrupted_bond_is_not_repeated() {
     let owner = tilbury_keys::read_account_key(&workspace.get_path("owner.key")).unwrap().get_address().to_string();
     let list_signed_ids = || {
         let journal = rusqlite::Connection::open(workspace.get_path("owner.key.journal"))?;
-        let mut statement = journal.prepare("SELECT lower(hex(transaction_id)) FROM attempts")?;
+        let mut statement = journal.prepare(
+            "SELECT lower(hex(id)) FROM pending_parts UNION SELECT lower(hex(id)) FROM history WHERE run_id",
+        )?;
         statement.query_map([], |row| row.get(0))?.collect::<rusqlite::Result<Vec<String>>>()
     };
     // The cluster changes this owner's stake too, to rotate the validators, so only the ID identifies the bond.

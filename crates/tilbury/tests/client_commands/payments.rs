@@ -56,7 +56,7 @@ fn single_payments_reach_every_kind_of_verifier() {
     let overdraft = format!("{transfer} --state light.state --to {bridge} --amount 2000000");
     assert!(workspace.run_failing_command(&overdraft).starts_with("insufficient_funds: "));
     let error = workspace.run_failing_command(&format!("{overdraft} --skip-balance-check"));
-    assert!(error.ends_with("failed with insufficient_funds, and is not paid"), "{error}");
+    assert!(error.ends_with("failed with insufficient_funds"), "{error}");
 
     let payout =
         workspace.run_command(&format!("{transfer} --to {bridge} --amount 5 --partner-address DE-1")).remove(0);

@@ -83,13 +83,20 @@ impl Sender {
 
     #[track_caller]
     pub(crate) fn assert_refused(&self, arguments: &str, expected_text: &str) {
-        let error =
-            self.workspace.run_failing_command(&self.format_transfer_through(&self.get_gateway_url(), arguments));
-        assert!(error.contains(expected_text), "{error}");
+        let (exit_code, error) =
+            self.workspace.run_until_error(&self.format_transfer_through(&self.get_gateway_url(), arguments));
+        assert!(exit_code != 4 && error["error"].as_str().unwrap().contains(expected_text), "{exit_code}: {error}");
+    }
+
+    /// Makes the account use its first idempotency key, so that the next batch starts with its own rows.
+    pub(crate) fn upgrade_account(&self) {
+        let chain = format!("--genesis genesis.json --gateway {}", self.get_gateway_url());
+        self.workspace.run_command(&format!("batch cancel {chain} --key payer.key --batch setup"));
     }
 
     /// Runs a transfer that ends as `unknown`, and whose transactions never reach a gateway.
     pub(crate) fn lose_transfer(&self, arguments: &str) {
+        self.upgrade_account();
         let proxy = self.start_proxy(ProxyFault::LostSubmissions);
         let command = self.format_transfer_through(&proxy.url, &format!("{arguments} --validity-s 2 --timeout-s 1"));
         let error = self.workspace.run_failing_command(&command);
@@ -100,6 +107,7 @@ impl Sender {
 
     /// Starts a transfer that cannot get its receipts, and waits until the recipient has `expected_balance`.
     pub(crate) fn start_blind_transfer(&self, arguments: &str, expected_balance: &str) -> (Process, FaultyProxy) {
+        self.upgrade_account();
         let proxy = self.start_proxy(ProxyFault::LostReceipts);
         let process = self.workspace.spawn_command(&self.format_transfer_through(&proxy.url, arguments), "blind.out");
         wait_until("the transfer has executed", || self.fetch_balance() == expected_balance);

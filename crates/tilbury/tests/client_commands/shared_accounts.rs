@@ -36,8 +36,8 @@ fn payment_file_from_a_shared_account_is_signed_offline_and_paid_once() {
     workspace.run_command(&format!("{transfer} --unsigned payroll.json"));
     workspace.run_command(&format!("{transfer} --unsigned rebuilt.json --valid-days 5"));
     let lines = workspace.run_command(&format!("transaction inspect payroll.json {OFFLINE}"));
-    assert_eq!(lines[2]["action"], format!("pay 5.00 USD to {employee}, lane 0"));
-    assert_eq!((&lines[3]["totals"], &lines[3]["signers"]), (&json!(["25.00 USD"]), &json!([])));
+    assert_eq!(lines[3]["action"], format!("pay 5.00 USD to {employee}, lane 0"));
+    assert_eq!((&lines[4]["totals"], &lines[4]["signers"]), (&json!(["25.00 USD"]), &json!([])));
 
     // The account's own key is no signer any more.
     workspace.write_file("bob.json", workspace.read_file("payroll.json"));
@@ -53,7 +53,7 @@ fn payment_file_from_a_shared_account_is_signed_offline_and_paid_once() {
     let text = String::from_utf8(workspace.read_file("payroll.json")).unwrap();
     workspace.write_file("edited.json", text.replace("f401000000000000", "f501000000000000"));
     let error = workspace.run_failing_command(&format!("transaction inspect edited.json {OFFLINE}"));
-    assert!(error.contains("line 4: the signature of"), "{error}");
+    assert!(error.contains("line 2: the signature of"), "{error}");
 
     assert_eq!(workspace.run_command(&submit)[0]["paid_count"], 3);
     sign_file(&cluster, "rebuilt.json", &["alice.key", "carol.key"]);

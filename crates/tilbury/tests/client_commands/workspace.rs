@@ -102,8 +102,17 @@ impl Workspace {
 
     /// Runs `tilbury --json ARGUMENTS`, which must fail, and returns its error message.
     pub(crate) fn run_failing_command(&self, arguments: &str) -> String {
+        self.run_until_error(arguments).1["error"].as_str().unwrap().to_owned()
+    }
+
+    /// Runs `tilbury --json ARGUMENTS`, which must be refused, fail or have no result. Returns its exit code and error.
+    pub(crate) fn run_until_error(&self, arguments: &str) -> (i32, Value) {
         let Output { status, stderr, .. } = self.build_command(arguments).output().unwrap();
-        assert_eq!(status.code(), Some(1), "`{arguments}`: {}", String::from_utf8_lossy(&stderr));
-        parse_lines(&stderr).last().unwrap()["error"].as_str().unwrap().to_owned()
+        assert!(
+            matches!(status.code(), Some(1 | 3 | 4)),
+            "`{arguments}`: {status}: {}",
+            String::from_utf8_lossy(&stderr)
+        );
+        (status.code().unwrap(), parse_lines(&stderr).pop().unwrap())
     }
 }

@@ -49,13 +49,14 @@ fn pruned_receipts_never_cause_a_second_payment_and_do_not_stop_other_rows() {
     std::fs::copy(workspace.get_path("payer.key"), workspace.get_path("copy.key")).unwrap();
     let transfer = format!("transfer {} --asset USD --file payroll.csv", network.format_chain_arguments());
     workspace.write_file("payroll.csv", format!("to,amount\n{merchant},1\n"));
+    workspace.run_command(&format!("batch cancel {} --key payer.key --batch setup", network.format_chain_arguments()));
     // The journal is restored from a copy in which the transfer is pending.
     let error = workspace.run_failing_command(&format!("{transfer} --key payer.key --validity-s 8 --timeout-s 0"));
     assert!(error.contains("1 have no proven fate"), "{error}");
     std::fs::copy(workspace.get_path("payer.key.journal"), workspace.get_path("backup")).unwrap();
     workspace.run_command(&format!("{transfer} --key payer.key --journal backup"));
     let url = format!(
-        "{}{}?address={}&from_sequence=1",
+        "{}{}?address={}&from_sequence=2",
         network.gateway.get_gateway_url(),
         paths::RECEIPT_PROOFS,
         payer.get_address()
@@ -63,9 +64,9 @@ fn pruned_receipts_never_cause_a_second_payment_and_do_not_stop_other_rows() {
     wait_until("the receipt is pruned", || send_request(&url, None).unwrap().0 == 410);
 
     workspace.write_file("payroll.csv", format!("to,amount\n{merchant},1\n{merchant},2\n"));
-    for key in ["copy.key", "payer.key"] {
+    for (key, first_sequence) in [("copy.key", 1), ("payer.key", 2)] {
         let error = workspace.run_failing_command(&format!("{transfer} --key {key}"));
-        assert!(error.contains("lacks the sender's receipts 1 to 1"), "{error}");
+        assert!(error.contains(&format!("lacks the sender's receipts {first_sequence} to 2")), "{error}");
     }
     for flag in ["--accept-history-gap", ""] {
         let error = workspace.run_failing_command(&format!("{transfer} --key payer.key {flag}"));

@@ -48,7 +48,7 @@ fn pay_invoice(workspace: &Workspace, gateway: &Node, merchant: &str, sequence: 
     workspace.run_command(&format!("{terminal} --until-current"));
     let payment = format!("--asset USD --amount 12.50 --reference INV-{sequence}");
     workspace.run_command(&format!("invoice --genesis genesis.json --state till.db {payment}"));
-    let transfer = format!("transfer {chain} --key payer.key --to {merchant} {payment} --batch order-{sequence}");
+    let transfer = format!("transfer {chain} --key payer.key --to {merchant} {payment}");
     let result = workspace.run_command(&transfer).remove(0);
     workspace.run_command(&format!("{terminal} --until-sequence {sequence}"));
     result
@@ -103,11 +103,12 @@ fn opens_and_continues_the_files_of_format_1() {
     let (merchant, id) = (expected["merchant"].as_str().unwrap(), expected["id"].as_str().unwrap());
     let url = gateway.get_gateway_url();
     workspace.run_command(&format!("light fetch-proof --state light.state --gateway {url} --output old.proof {id}"));
+    // The chain lacks protocol version 4, so only the journal can report the batch.
     let repeated = workspace.run_command(&format!(
-        "transfer --genesis genesis.json --gateway {url} --key payer.key --to {merchant} --asset USD --amount 12.50 \
-         --reference INV-1 --batch order-1"
+        "transfer --genesis genesis.json --gateway http://127.0.0.1:0 --key payer.key --to {merchant} --asset USD \
+         --amount 12.50 --reference INV-1 --batch order-1 --dry-run"
     ));
-    assert_eq!((&repeated[0]["id"], &repeated[0]["is_from_earlier_run"]), (&json!(id), &json!(true)));
+    assert_eq!(repeated, [json!({ "row_count": 1, "paid_earlier_count": 1, "unknown_count": 0 })]);
     let second = pay_invoice(&workspace, &gateway, merchant, 2);
     let records = workspace.run_command("payments --genesis genesis.json --state till.db");
     let outcomes: Vec<_> = records.iter().map(|record| json!([record["event"], record["id"]])).collect();

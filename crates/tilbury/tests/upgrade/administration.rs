@@ -90,6 +90,13 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
         get_text(&status["accounts"][index]["address"])
     });
     operator.run_command(&format!("authority hand-over --key net/keys/authority.key --to {board}"));
+    let error = operator.devnet.run_failing_command(&format!("{arguments} --batch signers {}", operator.chain));
+    assert!(error.contains("unsupported_version"), "{error}");
+    let term =
+        operator.devnet.run_command(Current, &format!("staking status {}", operator.gateway))["term"].as_u64().unwrap();
+    let schedule = format!("authority schedule-version --protocol-version 4 --term {} --fee-asset USD", term + 4);
+    operator.run_offline(&schedule, &board, ["alice", "bob"]);
+    wait_until("version 4 is in effect", || operator.run_command("governance")["protocol_version"] == 4);
     let asset = format!("--code EUR --decimals 2 --fee 0.01 --account-price 0.10 --issuer {issuer}");
     operator.run_offline(&format!("authority add-asset {asset} --fee-asset USD"), &board, ["alice", "bob"]);
     let issuer_options = "--key issuer.key --asset EUR";
@@ -112,7 +119,11 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
     sheet.write_column(1, 0, [&first_employee, &second_employee, &second_employee]).unwrap();
     sheet.write_column(1, 1, [2150.0, 1800.0, 0.5]).unwrap();
     workbook.save(operator.devnet.get_path("payroll.xlsx")).unwrap();
-    let report = operator.run_offline("transfer --asset EUR --file payroll.xlsx", &treasury, ["bob", "carol"]);
+    let report = operator.run_offline(
+        "transfer --asset EUR --file payroll.xlsx --total 3950.50 EUR",
+        &treasury,
+        ["bob", "carol"],
+    );
     assert_eq!(report["paid_count"], 3);
     wait_until("the webhook has accepted both payments", || receiver.read_state().0 >= 4);
     let payments = receiver.read_state().1;
@@ -146,9 +157,10 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
     operator.run_offline(&removal, &board, ["alice", "dave"]);
     wait_until("the removed validator has no seat", || !operator.list_seated_owners().contains(&owner));
 
-    // Five transfers paid the fee, three offline ones also the account price, and two that price for a new account.
+    // Five transfers and the treasury's upgrade paid the fee. Two offline transactions and two new accounts paid the
+    // account price.
     let statements = [&issuer, &treasury, &first_employee, &second_employee].map(|it| operator.fetch_statement(it));
-    assert_eq!(statements, [(99, 1), (104_897, 3 * 11 + 2 * 10), (114_999, 1), (180_050, 0)]);
+    assert_eq!(statements, [(99, 1), (104_906, 4 + 4 * 10), (114_999, 1), (180_050, 0)]);
     let supply = parse_cents(&operator.run_command("governance")["assets"][2]["supply"]);
     assert_eq!((supply, statements.iter().map(|(balance, fees)| balance + fees).sum()), (400_100, supply));
 }

@@ -9,6 +9,7 @@ mod clients;
 mod cluster;
 mod compound_receipts;
 mod consumers;
+mod payers;
 mod rolling;
 #[path = "../client_commands/webhook_receiver.rs"]
 mod webhook_receiver;

@@ -7,20 +7,20 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use indicatif::{ProgressBar, ProgressStyle};
 use tilbury_api::FinalityMode;
 use tilbury_client::{PaymentRequest, QueryClient, QueryConfig, parse_reference_text, write_file_atomically};
 use tilbury_light::LightClient;
-use tilbury_payer::{BatchName, Fate, Payer, PayerConfig, Progress, RowResult, format_results};
+use tilbury_payer::{BatchName, Fate, Payer, PayerConfig, Row, RowResult};
 use tilbury_payment_file::{DecimalSeparator, PaymentRow, ReadOptions};
-use tilbury_types::{Action, Address, Lane, Reference, ShortBytes, TransactionId, Transfer, encode};
+use tilbury_types::{Address, Lane, Reference, ShortBytes, TransactionId, Transfer, encode};
 
-pub(super) use self::report::report_file;
+pub(super) use self::report::{ProgressDisplay, report_file};
 use super::assets::AssetList;
 use super::client_arguments::{create_finality_parser, create_lane_parser, create_runtime};
 use super::file_arguments::FileArguments;
-use super::payer_arguments::{Interruption, print_progress};
-use super::sender_arguments::{Sender, SenderArguments, mark_reported};
+use super::payer_arguments::print_progress;
+use super::payer_outcome::{OutcomeError, check_result, report_run};
+use super::sender_arguments::{Sender, SenderArguments};
 use crate::output::Output;
 
 /// Send one payment or a file of payments, and prove the fate of each. It fails unless every payment is final.
@@ -30,7 +30,9 @@ use crate::output::Output;
   tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key --file payroll.csv
 
 A file has a header with the columns recipient and amount, and optionally asset, lane, and one of reference,
-partner_address and refund per row. After a crash or a timeout, run the same command again: no row is paid twice.")]
+partner_address and refund per row. After a crash or a timeout, run the same command again: no row is paid twice.
+
+Exit codes: 0 every row is paid; 1 refused, and nothing is in flight; 3 a row has failed or expired; 4 a row may be paid.")]
 pub(crate) struct Arguments {
     #[command(flatten)]
     sender: SenderArguments,
@@ -70,9 +72,12 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "TEXT", value_parser = parse_reference_text)]
     #[arg(group = "purpose", help_heading = "One payment")]
     partner_address: Option<ShortBytes>,
-    /// The payment to the sender that this one refunds. It must come from --to, and not be refunded yet.
+    /// The payment to the sender that this one refunds. It must come from --to. It names the batch, so --batch has no effect.
     #[arg(long, value_name = "ID", group = "purpose", help_heading = "One payment")]
     refund: Option<TransactionId>,
+    /// The position of this refund among those of the payment. Each number is paid once, however often the command runs.
+    #[arg(long, value_name = "N", default_value = "1", requires = "refund", help_heading = "One payment")]
+    refund_number: std::num::NonZeroUsize,
     /// A payment request from `tilbury invoice`, instead of --to. It is paid once, however often the command runs.
     #[arg(long, value_name = "URI", conflicts_with_all = ["to", "amount", "asset", "lane", "purpose", "batch", "file", "unsigned"])]
     #[arg(help_heading = "One payment")]
@@ -113,14 +118,14 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             })?;
             config.expiry_ms = request.expiry_ms;
             (
-                BatchName::Explicit(request.derive_batch_name()),
+                BatchName::Request(request.derive_batch_name()),
                 vec![PaymentRow { line_number: 1, transfer: request.to_transfer() }],
             )
         }
         // A file is valid only if it names no other asset than those of its rows, so it is read with all of them.
         None if arguments.file.is_some() => {
             sender.refresh_assets();
-            (config.requires_all_assets, config.is_payment_file) = (true, true);
+            config.requires_all_assets = true;
             let rows = arguments.read_rows(&sender.assets, output)?;
             (arguments.get_batch_name()?, rows)
         }
@@ -142,20 +147,22 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         path.iter().try_for_each(|path| arguments.sender.check_output_path(option, path, arguments.file.as_deref()))?;
     }
     if let Some(path) = unsigned_path {
-        let rows = rows.into_iter().map(|row| (row.line_number, Action::Transfer(row.transfer))).collect();
-        return sender.write_unsigned_file(path, config, batch_name, rows);
+        return sender.write_unsigned_file(path, config, batch_name, &Vec::from_iter(rows.iter().map(Row::from)));
     }
-    let (results, payer) = arguments.pay_rows(&sender, config, &batch_name, &rows)?;
-    let Some(results_path) = results_path else {
+    let pay_rows = async |payer: &mut Payer| {
+        let mut display = ProgressDisplay::new(rows.len(), output);
+        payer.pay_rows(&batch_name, &rows, |progress| display.show_progress(progress)).await
+    };
+    let (results, payer) = sender.run_payer((config, false), pay_rows)?;
+    if let Some(results_path) = results_path {
+        return report_file(payer, (&sender.assets.records, &rows, &results), &results_path, output);
+    }
+    report_run(payer, |payer| {
         report::print_result(results[0], output)?;
         let written = create_runtime()?.block_on(arguments.write_proof(results[0], payer.get_light_client().clone()));
-        written.context("the transfer has executed, but its --proof was not written; a rerun writes it")?;
-        mark_reported(payer)?;
-        return report::check_result(results[0]);
-    };
-    write_file_atomically(&results_path, &format_results(&sender.assets.records, &rows, &results))
-        .context("cannot write the results; a rerun with another --results writes them, and pays no row twice")?;
-    report_file(payer, &results, &results_path, output)
+        written.context("the transfer has executed, but its --proof was not written")
+    })?;
+    check_result("transfer", results[0])
 }
 
 /// Returns the state of each row. A file can be checked by someone who has neither the key nor a gateway.
@@ -171,10 +178,10 @@ fn check_rows(
     };
     match sender.run_payer((config, true), check_rows) {
         Ok((results, _)) => Ok(results?),
-        Err(error) if error.is::<Interruption>() => Err(error),
+        Err(error) if OutcomeError::is_interruption(&error) => Err(error),
         Err(error) => {
             sender.output.print_warning(format_args!("the rows were not compared with earlier payments: {error:#}"));
-            Ok(vec![RowResult { id: None, fate: None, is_from_earlier_run: false }; rows.len()])
+            Ok(vec![RowResult::NOT_SENT; rows.len()])
         }
     }
 }
@@ -200,6 +207,9 @@ impl Arguments {
     }
 
     fn get_batch_name(&self) -> anyhow::Result<BatchName> {
+        if let Some(original_id) = self.refund {
+            return Ok(BatchName::Refund { original_id, number: self.refund_number.get() });
+        }
         match (self.sender.get_explicit_batch(), &self.file) {
             (Some(name), _) => Ok(name),
             (None, Some(file)) => match file.canonicalize() {
@@ -209,30 +219,6 @@ impl Arguments {
             },
             (None, None) => Ok(BatchName::Unnamed),
         }
-    }
-
-    fn pay_rows(
-        &self,
-        sender: &Sender,
-        config: PayerConfig,
-        batch_name: &BatchName,
-        rows: &[PaymentRow],
-    ) -> anyhow::Result<(Vec<RowResult>, Payer)> {
-        let output = sender.output;
-        let progress_bar =
-            if self.file.is_some() && !output.is_json { ProgressBar::no_length() } else { ProgressBar::hidden() };
-        progress_bar.set_style(ProgressStyle::with_template("{wide_bar} {pos}/{len} proven, {elapsed}")?);
-        let show_progress = |progress| match progress {
-            Progress::Proven { count, total_count } => {
-                progress_bar.set_length(total_count as u64);
-                progress_bar.set_position(count as u64);
-            }
-            progress => progress_bar.suspend(|| print_progress(progress, output)),
-        };
-        let pay_rows = async |payer: &mut Payer| payer.pay_rows(batch_name, rows, show_progress).await;
-        let result = sender.run_payer((config, false), pay_rows);
-        progress_bar.finish_and_clear();
-        result
     }
 
     async fn write_proof(&self, result: RowResult, light_client: LightClient) -> anyhow::Result<()> {

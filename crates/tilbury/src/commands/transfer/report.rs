@@ -1,20 +1,55 @@
 //! The output of `tilbury transfer`.
 
+use std::io::{IsTerminal, Write};
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use tilbury_api::{AmountView, ReferenceView};
-use tilbury_payer::{Fate, Payer, RowResult};
+use tilbury_client::write_file_atomically;
+use tilbury_payer::{Fate, Payer, Progress, RowResult, format_results};
 use tilbury_payment_file::PaymentRow;
-use tilbury_types::{AssetRecord, ResultCode, Transfer};
+use tilbury_types::{AssetRecord, Transfer};
 
-use crate::commands::sender_arguments::mark_reported;
+use crate::commands::payer_arguments::print_progress;
+use crate::commands::payer_outcome::{OutcomeError, report_run};
 use crate::output::Output;
+
+/// Shows how many rows have a result: as a bar on a terminal, and otherwise as a line between two parts.
+pub(in crate::commands) struct ProgressDisplay {
+    bar: ProgressBar,
+    output: Output,
+    printed_count: usize,
+}
+
+impl ProgressDisplay {
+    pub(in crate::commands) fn new(row_count: usize, output: Output) -> Self {
+        let has_bar = row_count > 1 && !output.is_json && std::io::stderr().is_terminal();
+        let style =
+            ProgressStyle::with_template("{wide_bar} {pos}/{len} proven, {elapsed}").expect("the template is valid");
+        let bar = if has_bar { ProgressBar::new(row_count as u64) } else { ProgressBar::hidden() };
+        Self { bar: bar.with_style(style).with_finish(ProgressFinish::AndClear), output, printed_count: 0 }
+    }
+
+    pub(in crate::commands) fn show_progress(&mut self, progress: Progress) {
+        let Progress::Proven { count, total_count } = progress else {
+            return self.bar.suspend(|| print_progress(progress, self.output));
+        };
+        self.bar.set_position(count as u64);
+        if self.bar.is_hidden() && count < total_count && count > std::mem::replace(&mut self.printed_count, count) {
+            let line = match self.output.is_json {
+                true => json!({ "progress": { "proven_count": count, "row_count": total_count } }).to_string(),
+                false => format!("{count} of {total_count} rows are proven"),
+            };
+            let _ = writeln!(std::io::stderr(), "{line}");
+        }
+    }
+}
 
 /// Prints the `result` of a single payment.
 pub(super) fn print_result(result: RowResult, output: Output) -> anyhow::Result<()> {
-    let id = result.id.context("not sent: an earlier transfer of the batch has no proven fate yet")?;
+    let Some(id) = result.id else { return Ok(()) };
     let line = json!({
         "status": result.get_status(),
         "id": id,
@@ -28,20 +63,6 @@ pub(super) fn print_result(result: RowResult, output: Output) -> anyhow::Result<
         &line,
         format_args!("{}: transfer {id}{}{origin}", result.get_status(), at_height.unwrap_or_default()),
     )
-}
-
-/// Fails unless the single payment with `result` is paid.
-pub(super) fn check_result(result: RowResult) -> anyhow::Result<()> {
-    let id = result.id.context("not sent")?;
-    match result.fate {
-        Some(fate) if fate.is_paid() => Ok(()),
-        Some(Fate::Executed { code: ResultCode::SALT_USED, .. }) => {
-            bail!("transfer {id} failed with salt_used, so another transaction has made the payment or excludes it")
-        }
-        Some(Fate::Executed { code, .. }) => bail!("transfer {id} failed with {code}, and is not paid"),
-        Some(Fate::NeverExecuted { .. }) => bail!("transfer {id} expired without executing, and is not paid"),
-        None => bail!("transfer {id} has no proven fate, and may be paid; check it with `tilbury light fetch-proof`"),
-    }
 }
 
 /// Prints those of `rows` that a run would pay, and counts the others, which have been sent.
@@ -84,11 +105,11 @@ fn print_payment(assets: &[AssetRecord], transfer: &Transfer, output: Output) ->
     )
 }
 
-/// Prints the counts of the `results` of the file that `payer` has run, and fails unless every row is paid.
+/// Writes the `results` of the `rows` that `payer` has run, prints their counts, and fails unless every row is paid.
 pub(in crate::commands) fn report_file(
     payer: Payer,
-    results: &[RowResult],
-    results_path: &Path,
+    (assets, rows, results): (&[AssetRecord], &[PaymentRow], &[RowResult]),
+    path: &Path,
     output: Output,
 ) -> anyhow::Result<()> {
     let count_rows = |status| results.iter().filter(|result| result.get_status() == status).count();
@@ -96,7 +117,7 @@ pub(in crate::commands) fn report_file(
         ["paid", "failed", "never_executed", "unknown", "not_sent"].map(count_rows);
     let paid_earlier_count =
         results.iter().filter(|row| row.is_from_earlier_run && row.fate.is_some_and(Fate::is_paid)).count();
-    let (row_count, results_path) = (results.len(), results_path.display());
+    let (row_count, results_path) = (results.len(), path.display());
     let line = json!({
         "row_count": row_count, "paid_count": paid_count, "paid_earlier_count": paid_earlier_count,
         "failed_count": failed_count, "never_executed_count": never_executed_count, "unknown_count": unknown_count,
@@ -106,15 +127,17 @@ pub(in crate::commands) fn report_file(
         0 => String::new(),
         _ => format!(", {paid_earlier_count} of them by an earlier run (--batch with a new name pays them again)"),
     };
-    output.print_result(
-        &line,
-        format_args!("{paid_count} of {row_count} rows are paid{earlier_note}; see {results_path}"),
-    )?;
-    mark_reported(payer)?;
-    ensure!(
-        paid_count == row_count,
+    report_run(payer, |_| {
+        write_file_atomically(path, &format_results(assets, rows, results)).context("cannot write the results")?;
+        output.print_result(
+            &line,
+            format_args!("{paid_count} of {row_count} rows are paid{earlier_note}; see {results_path}"),
+        )
+    })?;
+    let message = format!(
         "{failed_count} rows failed, {never_executed_count} never executed, {unknown_count} have no proven \
          fate yet and {not_sent_count} were not sent; run the command again, which pays no row twice"
     );
+    ensure!(paid_count == row_count, OutcomeError::from_results(results, message));
     Ok(())
 }

@@ -1,23 +1,6 @@
 //! Nothing is sent that the balance, the fees or the chain's current assets rule out.
 
 use crate::cluster::Cluster;
-use crate::faulty_proxy::{FaultyProxy, ProxyFault};
-
-#[test]
-fn deposit_mints_nothing_if_an_outage_prevents_the_check_of_its_transfer() {
-    let cluster = Cluster::start(100_000);
-    let (workspace, holder, gateways) =
-        (&cluster.workspace, cluster.get_address(1), cluster.format_gateway_arguments());
-    let urls = gateways.trim_start_matches("--gateway ");
-    // The search for deposits of former issuers follows that check, and ends the outage.
-    let proxy = FaultyProxy::start(urls.split(',').next().unwrap(), ProxyFault::LostGovernanceUntil(holder));
-    let options = format!("--key devnet/keys/authority.key --asset USD --to {holder} --reference W1");
-    let deposit = format!("issuer deposit {} {options} --amount", cluster.format_chain_arguments());
-    let error = workspace.run_failing_command(&format!("{deposit} 50").replace(urls, &proxy.url));
-    assert!(error.starts_with("the deposit's transfer is unchecked"), "{error}");
-    // Another amount would be refused if the first had been minted.
-    workspace.run_command(&format!("{deposit} 60"));
-}
 
 #[test]
 fn balance_check_counts_account_prices_and_the_latest_block_also_in_a_dry_run() {
@@ -25,6 +8,7 @@ fn balance_check_counts_account_prices_and_the_latest_block_also_in_a_dry_run() 
     let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
     let fees = "--asset USD --fee 0.01 --account-price 0.10";
     workspace.run_command(&format!("issuer set-fees {chain} --key devnet/keys/authority.key {fees}"));
+    // The upgrade of the account costs one of the three fees.
     let format_transfer = |name: &str, recipient: &str, amounts: &[&str]| {
         let rows: String = amounts.iter().map(|amount| format!("{recipient},{amount}\n")).collect();
         workspace.write_file(name, format!("recipient,amount\n{rows}"));
@@ -32,7 +16,7 @@ fn balance_check_counts_account_prices_and_the_latest_block_also_in_a_dry_run() 
     };
     let (new_recipient, recipient) = (cluster.generate_key("new.key"), cluster.get_address(2).to_string());
     let [new_transfer, transfer] = [("new.csv", &new_recipient), ("all.csv", &recipient)]
-        .map(|(name, recipient)| format_transfer(name, recipient, &["900000.00", "99999.89"]));
+        .map(|(name, recipient)| format_transfer(name, recipient, &["900000.00", "99999.88"]));
     workspace.run_command(&format!("{transfer} --dry-run"));
     for option in ["--dry-run", ""] {
         let error = workspace.run_failing_command(&format!("{new_transfer} {option}"));
@@ -55,18 +39,19 @@ fn machine_without_an_asset_list_uses_the_current_assets_and_fees() {
     workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
     forget_assets();
     workspace.write_file("payroll.csv", format!("January (GOLD)\nrecipient,amount\n{issuer},5\n"));
-    let error =
-        workspace.run_failing_command(&format!("transfer {chain} --key payer.key --asset USD --file payroll.csv"));
-    assert!(error.contains("the title names GOLD"), "{error}");
+    let error = workspace.run_failing_command(&format!(
+        "transfer {chain} --key payer.key --asset USD --file payroll.csv --total 5 GOLD"
+    ));
+    assert!(error.contains("5.00 GOLD"), "{error}");
 
     let options = format!("{chain} --key issuer.key --asset GOLD");
     let deposit = format!("issuer deposit {options} --amount 500 --to {holder} --reference W1");
     assert!(workspace.run_failing_command(&deposit.replace(" W1", "=")).starts_with("--reference is empty"));
     workspace.run_command(&format!("issuer freeze {options} --holder {holder}"));
-    assert!(workspace.run_failing_command(&deposit).starts_with("the deposit is minted but not paid"));
+    assert!(workspace.run_failing_command(&deposit).ends_with("recipient_frozen"));
     workspace.run_command(&format!("issuer unfreeze {options} --holder {holder}"));
     let error = workspace.run_failing_command(&format!("{deposit} --timeout-s 0"));
-    assert!(error.starts_with("the deposit is minted and may be paid"), "{error}");
+    assert!(error.contains("has no proven fate"), "{error}");
     workspace.run_command(&deposit);
 
     workspace.run_command(&format!("issuer set-fees {options} --fee 400 --account-price 0"));
@@ -84,7 +69,7 @@ fn machine_without_an_asset_list_uses_the_current_assets_and_fees() {
         .run_command(&format!("issuer redeem {chain} --key issuer.key --payment {}", payment["id"].as_str().unwrap()));
 
     let bond = format!("staking bond {chain} --key devnet/keys/owner-0.key --batch top-up --amount");
-    workspace.run_command(&format!("{bond} 1 --allow-repeat"));
+    workspace.run_command(&format!("{bond} 1"));
     let error = workspace.run_failing_command(&format!("{bond} 2 --journal new.journal"));
-    assert!(error.contains("which this journal did not send"), "{error}");
+    assert!(error.contains("has already sent another action"), "{error}");
 }

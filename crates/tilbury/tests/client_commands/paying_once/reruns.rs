@@ -21,25 +21,11 @@ fn batch_that_the_key_has_paid_needs_no_offline_signature() {
         format_chain(&sender),
         sender.address
     );
-    for journal in ["", "--journal payer.key.journal"] {
+    for journal in ["", "--journal payer.key.journal", "--journal new"] {
         let error = sender.workspace.run_failing_command(&format!("{build} january {journal}"));
         assert!(error.starts_with("nothing needs a signature"), "{error}");
     }
-    // Another machine has neither the key's journal nor its secret, so these payments can be those of any batch.
-    for name in ["january", "february"] {
-        let mut command = sender.workspace.build_command(&format!("{build} {name}"));
-        let output = command.env("XDG_STATE_HOME", sender.workspace.get_path("other-state")).output().unwrap();
-        let error = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.code() == Some(1) && error.contains("which this journal did not send"), "{error}");
-    }
     sender.workspace.run_command(&format!("{build} february --journal new"));
-    sender.workspace.run_command(&format!("{build} february --journal payer.key.journal"));
-
-    sender.workspace.run_command("transaction sign out.json --genesis genesis.json --key payer.key");
-    let text = String::from_utf8(sender.workspace.read_file("out.json")).unwrap();
-    sender.workspace.write_file("out.json", text.replacen("\"is_sent\": false", "\"is_sent\": true", 1));
-    let error = sender.workspace.run_failing_command("transaction inspect out.json --genesis genesis.json");
-    assert!(error.contains("line 2 has signatures and is_sent is true"), "{error}");
 }
 
 #[test]
@@ -47,7 +33,7 @@ fn payment_whose_result_was_not_printed_is_continued() {
     let sender = Sender::create();
     let command = sender.format_transfer_through(&sender.get_gateway_url(), "--to TO --amount 5");
     let full_disk = File::options().write(true).open("/dev/full").unwrap();
-    assert_eq!(sender.workspace.build_command(&command).stdout(full_disk).output().unwrap().status.code(), Some(1));
+    assert_eq!(sender.workspace.build_command(&command).stdout(full_disk).output().unwrap().status.code(), Some(4));
     assert_eq!(sender.run_transfer("--to TO --amount 5")["is_from_earlier_run"], true);
     assert_eq!(sender.run_transfer("--to TO --amount 5")["is_from_earlier_run"], false);
     assert_eq!(sender.fetch_balance(), "10.00");
@@ -60,7 +46,7 @@ fn extended_file_that_repeats_an_unprinted_payment_keeps_its_name() {
     sender.run_transfer(file);
     let command = sender.format_transfer_through(&sender.get_gateway_url(), "--to TO --amount 5 --reference b");
     let full_disk = File::options().write(true).open("/dev/full").unwrap();
-    assert_eq!(sender.workspace.build_command(&command).stdout(full_disk).output().unwrap().status.code(), Some(1));
+    assert_eq!(sender.workspace.build_command(&command).stdout(full_disk).output().unwrap().status.code(), Some(4));
     sender.write_payroll("payroll.csv", &[("1.00", "a"), ("5.00", "b")]);
     sender.assert_refused(file, "run that batch's own command again");
     assert_eq!(sender.run_transfer(&format!("{file} --allow-repeat"))["paid_earlier_count"], 1);
@@ -84,9 +70,7 @@ fn file_that_another_chain_has_paid_is_refused_until_confirmed() {
     sender.write_payroll("payroll.csv", &[("1.00", "a")]);
     sender.lose_transfer("--file payroll.csv");
     let journal = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("payer.key.journal")).unwrap();
-    journal
-        .execute_batch("UPDATE sender SET chain_id = zeroblob(32); UPDATE attempts SET height = 1, result_code = 0")
-        .unwrap();
+    journal.execute_batch("UPDATE sender SET chain_id = zeroblob(32)").unwrap();
     drop(journal);
     let bytes = sender.workspace.read_file("payer.key.journal");
     sender.assert_refused("--file payroll.csv", "on another chain");
@@ -112,30 +96,19 @@ fn paid_row_that_is_edited_and_renamed_is_refused_until_confirmed() {
     sender.write_payroll("payroll.csv", &[("100", "salary")]);
     sender.run_transfer("--file payroll.csv");
     sender.write_payroll("corrected.csv", &[("90", "salary")]);
-    sender.assert_refused("--file corrected.csv", "line 2 may already be paid in another form");
+    sender.assert_refused("--file corrected.csv", "line 2 may already be paid");
     sender.run_transfer("--file corrected.csv --batch february");
     assert_eq!(sender.fetch_balance(), "190.00");
 }
 
 #[test]
-fn signer_does_not_repeat_the_pending_row_of_another_on_its_machine() {
-    let sender = Sender::create();
-    let (workspace, proxy) = (&sender.workspace, sender.start_proxy(ProxyFault::LostSubmissions));
-    let payment = format!("--to {} --amount 5 --batch", sender.recipient);
-    let build = format!("transfer {} --account {} --asset USD", format_chain(&sender), sender.address);
+fn key_file_does_not_repeat_a_pending_offline_row_under_any_name() {
+    let (sender, payment) = (Sender::create(), "--to TO --amount 5 --batch");
     submit_lost_payment(&sender, "");
-    for name in ["january", "retry"] {
-        sender.assert_refused(&format!("{payment} {name}"), "has sent without a result");
-    }
-    sender.run_transfer(&format!("{payment} february --reference february"));
-    sender.run_transfer(&format!("{payment} retry --allow-repeat"));
-
-    let payment = format!("--to {} --amount 7 --reference a --batch march", sender.recipient);
-    workspace.run_failing_command(
-        &sender.format_transfer_through(&proxy.url, &format!("{payment} --validity-s 240 --timeout-s 1")),
-    );
-    let error = workspace.run_failing_command(&format!("{build} {payment} --unsigned march.json"));
-    assert!(error.contains("has sent without a result"), "{error}");
+    sender.assert_refused(&format!("{payment} retry"), "stopped without a result");
+    sender.run_transfer(&format!("{payment} january"));
+    let result = sender.workspace.run_command(&format!("transaction submit out.json {}", format_chain(&sender)));
+    assert_eq!((&result[0]["is_from_earlier_run"], sender.fetch_balance()), (&true.into(), "5.00".into()));
 }
 
 #[test]
@@ -161,57 +134,26 @@ fn eleventh_signer_leaves_the_file_readable() {
 }
 
 #[test]
-fn offline_signer_reads_the_explicit_journal_of_a_key_file() {
-    let output = build_pending_row("");
-    let error = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(1) && error.contains("--allow-repeat"), "{error}");
-}
-
-#[test]
-fn offline_signer_reads_an_earlier_explicit_journal() {
-    let output = build_pending_row("--journal other.journal");
-    let error = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(1) && error.contains("has sent without a result"), "{error}");
-}
-
-#[test]
-fn key_file_reads_the_explicit_journal_of_an_offline_signer() {
+fn two_kinds_of_signer_with_a_row_in_flight_pay_it_once() {
     let sender = Sender::create();
     submit_lost_payment(&sender, "--journal offline.journal");
-    sender.assert_refused("--to TO --amount 5 --batch january", "has sent without a result");
-    std::fs::remove_file(sender.workspace.get_path("offline.journal")).unwrap();
-    sender.run_transfer("--to TO --amount 5 --batch february");
+    let submit = format!("transaction submit out.json {} --journal offline.journal", format_chain(&sender));
+    std::thread::scope(|scope| {
+        scope.spawn(|| sender.workspace.run_command(&submit));
+        sender.run_transfer("--to TO --amount 5 --batch january");
+    });
+    assert_eq!(sender.fetch_balance(), "5.00");
 }
 
 /// Submits an offline payment of 5 USD as the batch `january`, with `arguments`, through a proxy that loses it.
 fn submit_lost_payment(sender: &Sender, arguments: &str) {
+    sender.upgrade_account();
     let (workspace, proxy) = (&sender.workspace, sender.start_proxy(ProxyFault::LostSubmissions));
     let payment = format!("--account {} --asset USD --to {} --amount 5", sender.address, sender.recipient);
     workspace.run_command(&format!("transfer {} {payment} --batch january --unsigned out.json", format_chain(sender)));
     workspace.run_command("transaction sign out.json --genesis genesis.json --key payer.key");
     let submit = format!("transaction submit out.json --genesis genesis.json --gateway {} --timeout-s 1", proxy.url);
     assert!(workspace.run_failing_command(&format!("{submit} {arguments}")).contains("no proven fate"));
-}
-
-/// Leaves a row pending in a key file's `--journal`, makes another payment with `later_arguments`, and builds that row for an
-/// offline signer.
-fn build_pending_row(later_arguments: &str) -> std::process::Output {
-    let sender = Sender::create();
-    sender.run_transfer("--to TO --amount 1");
-    let proxy = sender.start_proxy(ProxyFault::LostSubmissions);
-    let row = format!("--to {} --amount 100 --reference INV-1 --batch january", sender.recipient);
-    let error = sender.workspace.run_failing_command(&format!(
-        "{} {row} --journal payroll.journal --validity-s 240 --timeout-s 1",
-        sender.format_transfer_through(&proxy.url, "")
-    ));
-    assert!(error.contains("no proven fate") || error.contains("timed out"), "{error}");
-    sender.run_transfer(&format!("--to TO --amount 2 {later_arguments}"));
-    let build = format!(
-        "transfer {} --account {} --asset USD {row} --unsigned out.json",
-        format_chain(&sender),
-        sender.address
-    );
-    sender.workspace.build_command(&build).output().unwrap()
 }
 
 #[test]

@@ -40,30 +40,26 @@ fn deposit_that_is_open_at_an_export_is_minted_once() {
     let (options, holder) = (format!("{options} --key issuer.key"), network.merchant.clone());
     let deposit = format!("issuer deposit {options} --amount 50 --to {holder} --reference W1");
     workspace.run_command(&format!("issuer freeze {options} --holder {holder}"));
-    assert!(workspace.run_failing_command(&deposit).starts_with("the deposit is minted but not paid"));
-    workspace.run_failing_command(&deposit.replace("W1", "W3"));
+    assert!(workspace.run_failing_command(&deposit).ends_with("recipient_frozen"));
     workspace.run_command(&format!("issuer unfreeze {options} --holder {holder}"));
-    // This is the journal of a run that was killed before the result of its mint.
-    let query = "UPDATE attempts SET height = NULL, result_code = NULL \
-                 WHERE batch_id = (SELECT id FROM batches WHERE name = 'mint for deposit W3')";
-    let journal = tilbury_consumer::rusqlite::Connection::open(workspace.get_path("issuer.key.journal")).unwrap();
-    assert_eq!(journal.execute(query, []), Ok(1));
+    let paid_deposit = deposit.replace("W1", "W3");
+    workspace.run_command(&paid_deposit);
     start_exported_chain(&workspace, &mut network);
-
-    workspace.run_command(&deposit.replace("W1", "W3 --allow-repeat"));
-    let error = workspace.run_failing_command(&deposit);
-    for command in [format!("{deposit} --allow-repeat"), deposit.clone(), deposit.replace("W1", "W2")] {
-        workspace.run_command(&command);
+    assert!(workspace.run_failing_command(&paid_deposit).contains("on another chain"));
+    // Without the old journal, the exported key stops it.
+    let (exit_code, error) = workspace.run_until_error(&format!("{paid_deposit} --journal new.journal --validity-s 4"));
+    assert_eq!((exit_code, error["code"].as_str()), (4, Some("missing_receipts")));
+    // The failed deposit has used its key too, so it gets a new reference.
+    for reference in ["W1-B", "W1-B", "W2"] {
+        workspace.run_command(&deposit.replace("W1", reference));
     }
     network.wait_for_balance(&holder, "EUR", "150.00", "");
     let governance = workspace.run_command(&format!("governance {}", network.format_chain_arguments()));
     assert_eq!(governance[0]["assets"][2]["supply"], "150.00");
-    assert!(error.contains("which sends only the transfer"), "{error}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a deposit of a former issuer is repeated after an export")]
-fn known_issue_deposit_of_a_former_issuer_is_repeated_after_an_export() {
+fn deposit_in_the_journal_of_a_former_issuer_is_refused_after_an_export() {
     let workspace = Workspace::create();
     let ((mut network, options), successor) =
         (start_network(&workspace), generate_account(&workspace, "successor.key"));
@@ -71,6 +67,7 @@ fn known_issue_deposit_of_a_former_issuer_is_repeated_after_an_export() {
     workspace.run_command(&format!("{deposit} issuer.key"));
     workspace.run_command(&format!("issuer hand-over {options} --key issuer.key --to {successor}"));
     start_exported_chain(&workspace, &mut network);
-    let output = workspace.build_command(&format!("{deposit} successor.key")).output().unwrap();
-    assert!(!output.status.success(), "known issue: a deposit of a former issuer is repeated after an export");
+    let command = format!("{deposit} successor.key --former-journal issuer.key.journal");
+    assert!(workspace.run_failing_command(&command).contains("of a former issuer"));
+    workspace.run_command(&command.replace("W1", "W2"));
 }

@@ -1,0 +1,167 @@
+//! What a batch pays next, as a pure function of its rows and its proven receipts.
+//!
+//! A row is identified by its action, not by its line, so sorting a file or saving it in another format changes
+//! nothing. The paid rows are subtracted from the file, counting duplicates, and the rest is due as the next part. If
+//! the receipts are outdated, another run has used that part's key, and the ledger refuses it.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use tilbury_types::{KeyedReceiptId, Leg, ResultCode, TransactionId, encode};
+
+use crate::batch::BatchState;
+use crate::guard::Guard;
+use crate::journal::{Attempt, StoredReceipt};
+use crate::outcome::{Fate, RowResult};
+use crate::row::{BatchName, Row, has_opaque_receipt};
+use crate::validity::compute_deadline_checksum;
+
+/// What a decision depends on, other than the batch.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Policy {
+    /// The time of the latest proven block.
+    pub(crate) time_ms: u64,
+    /// A row that has failed at this sequence number or later is not due, so that a run tries each row once.
+    pub(crate) start_sequence: u64,
+    /// Every receipt below this sequence number is stored, or pruned.
+    pub(crate) history_end_sequence: u64,
+    /// Whether a failed row counts like a paid one: it is never due again, and cannot be edited.
+    pub(crate) is_failure_final: bool,
+    /// The caller's deadline of every key.
+    pub(crate) deadline_s: Option<u32>,
+}
+
+/// Why a batch must not send its due rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Conflict {
+    /// Receipts of this receipt's part, or of an earlier one, are not proven.
+    IncompletePart(TransactionId),
+    /// This receipt's part has another deadline than the caller's.
+    OtherDeadline(TransactionId),
+    /// This receipt has cancelled the batch.
+    Cancelled(TransactionId),
+    /// The batch has sent this action, and no row has it. So a due row can be its edit.
+    MissingRow(TransactionId, Option<Leg>),
+}
+
+/// The result of [`decide_rows`].
+#[derive(Default)]
+pub(crate) struct Decision {
+    /// The state of each row. Every transaction counts as that of an earlier run.
+    pub(crate) results: Vec<RowResult>,
+    /// The indices of the rows to send, in ascending order.
+    pub(crate) due_rows: Vec<usize>,
+    /// The index of the key with which to send them.
+    pub(crate) part_index: u32,
+    pub(crate) conflict: Option<Conflict>,
+}
+
+/// Gives each row the first result that has its action.
+struct Assignment {
+    /// The indices of the rows without a result by their action, in descending order.
+    open_rows: HashMap<Vec<u8>, Vec<usize>>,
+    results: Vec<RowResult>,
+}
+
+impl Assignment {
+    fn new(rows: &[Row]) -> Self {
+        let mut open_rows = HashMap::<_, Vec<_>>::new();
+        for (index, row) in rows.iter().enumerate().rev() {
+            open_rows.entry(encode(&row.leg)).or_default().push(index);
+        }
+        Self { open_rows, results: vec![RowResult::NOT_SENT; rows.len()] }
+    }
+
+    /// Returns the index of the row that has got the result, or `None` if no row with `leg` is left.
+    fn assign_result(&mut self, leg: Option<&Leg>, id: TransactionId, fate: Option<Fate>) -> Option<usize> {
+        let index = self.open_rows.get_mut(&encode(leg?))?.pop()?;
+        self.results[index] = RowResult { id: Some(id), fate, is_from_earlier_run: true };
+        Some(index)
+    }
+}
+
+/// Returns the action of `receipt`. If it omits that, it can be that of the only one of `rows`.
+fn identify_leg<'a>(receipt: &'a StoredReceipt, rows: &'a [Row], policy: &Policy) -> Option<&'a Leg> {
+    let checksum = KeyedReceiptId::from_id(&receipt.id).deadline_s as u16;
+    let has_checksum = |leg| policy.deadline_s.is_some() || compute_deadline_checksum(leg) == checksum;
+    match (rows, receipt.code == ResultCode::CANCELLED) {
+        ([Row { leg: leg @ Leg::Cancel { .. }, .. }], true) => Some(leg),
+        (_, true) => None,
+        ([Row { leg, .. }], _) if receipt.leg.is_none() && has_opaque_receipt(leg) && has_checksum(leg) => Some(leg),
+        _ => receipt.leg.as_ref(),
+    }
+}
+
+/// Returns the receipts that concern the rows of `name`. Those of a refund follow the refunds with lower numbers.
+fn select_receipts<'a>(name: &BatchName, receipts: &'a [StoredReceipt]) -> &'a [StoredReceipt] {
+    let BatchName::Refund { number, .. } = name else { return receipts };
+    receipts.split_inclusive(StoredReceipt::is_success).nth(number.saturating_sub(1)).unwrap_or_default()
+}
+
+/// Decides which `rows` the batch `name` sends next, given its `state`.
+pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, policy: &Policy) -> Decision {
+    let (mut assignment, mut is_due, mut missing_row) = (Assignment::new(rows), vec![true; rows.len()], None);
+    let (successes, failures): (Vec<_>, Vec<_>) =
+        select_receipts(name, &state.receipts).iter().partition(|receipt| receipt.is_success());
+    let (final_failures, earlier_failures): (Vec<_>, Vec<_>) = failures.into_iter().rev().partition(|receipt| {
+        receipt.sequence >= policy.start_sequence || policy.is_failure_final || receipt.code == ResultCode::CANCELLED
+    });
+    // The rows of a pending attempt can be sent again only while its key excludes the new transaction.
+    let is_replaceable = |attempt: &&Attempt| {
+        attempt.part_index.is_some()
+            && (attempt.is_open(policy.time_ms) || attempt.get_deadline_s() == policy.deadline_s)
+    };
+    let (replaceable_attempts, binding_attempts): (Vec<_>, Vec<_>) =
+        state.attempts.iter().filter(|attempt| attempt.is_pending()).partition(is_replaceable);
+
+    let describe_receipt = |receipt| (identify_leg(receipt, rows, policy), receipt.id, Some(receipt.get_fate()));
+    let binding_legs = binding_attempts.iter().flat_map(|it| it.iterate_legs()).map(|(id, leg)| (Some(leg), id, None));
+    for (leg, id, fate) in successes.into_iter().map(describe_receipt).chain(binding_legs) {
+        match assignment.assign_result(leg, id, fate) {
+            Some(index) => is_due[index] = false,
+            None => _ = missing_row.get_or_insert((id, leg)),
+        }
+    }
+    for (id, leg) in replaceable_attempts.iter().rev().flat_map(|attempt| attempt.iterate_legs()) {
+        assignment.assign_result(Some(leg), id, None);
+    }
+    for (leg, id, fate) in final_failures.into_iter().map(describe_receipt) {
+        if let Some(index) = assignment.assign_result(leg, id, fate) {
+            is_due[index] = false;
+        } else if policy.is_failure_final && leg.is_none_or(|leg| !assignment.open_rows.contains_key(&encode(leg))) {
+            missing_row.get_or_insert((id, leg));
+        }
+    }
+    let mut unpaid_legs: Vec<_> = earlier_failures.into_iter().map(describe_receipt).collect();
+    for attempt in state.attempts.iter().filter(|attempt| !attempt.is_pending()) {
+        let fate = attempt.expiry_height.map(|height| Fate::NeverExecuted { height });
+        unpaid_legs.extend(attempt.iterate_legs().map(|(id, leg)| (Some(leg), id, fate)));
+    }
+    unpaid_legs.sort_by_key(|(.., fate)| Reverse(fate.map(Fate::get_height)));
+    for (leg, id, fate) in unpaid_legs {
+        assignment.assign_result(leg, id, fate);
+    }
+
+    let due_rows: Vec<_> = (0..rows.len()).filter(|index| is_due[*index]).collect();
+    let has_due_payment = due_rows.iter().any(|index| !matches!(rows[*index].leg, Leg::Cancel { .. }));
+    let cancellation = state.receipts.iter().find(|receipt| receipt.code == ResultCode::CANCELLED);
+    let other_deadline = state.deadlines_s.iter().find(|(it, _)| policy.deadline_s.is_some_and(|own| own != **it));
+    let detached_part = state.detached_part.as_ref().filter(|it| it.sequence >= policy.history_end_sequence);
+    let conflicts = [
+        (Guard::ConsecutiveParts, detached_part.map(|receipt| Conflict::IncompletePart(receipt.id))),
+        (Guard::CompletePart, state.incomplete_part.map(Conflict::IncompletePart)),
+        (Guard::SameDeadline, other_deadline.map(|(_, id)| Conflict::OtherDeadline(*id))),
+        (Guard::Cancellation, cancellation.filter(|_| has_due_payment).map(|it| Conflict::Cancelled(it.id))),
+        (
+            Guard::PaidRowsRemain,
+            missing_row.filter(|_| has_due_payment).map(|(id, leg)| Conflict::MissingRow(id, leg.cloned())),
+        ),
+    ];
+    let reserved_counts = binding_attempts.iter().filter_map(|attempt| Some(attempt.part_index? + 1));
+    Decision {
+        results: assignment.results,
+        due_rows,
+        part_index: reserved_counts.fold(state.part_count, u32::max),
+        conflict: conflicts.into_iter().find_map(|(guard, conflict)| conflict.filter(|_| guard.is_enabled())),
+    }
+}

@@ -1,0 +1,104 @@
+//! The journal's records of batches: whether each is running, reported or due, and what the user has confirmed.
+
+use std::collections::HashMap;
+
+use rusqlite::{Params, params};
+use tilbury_client::StorageError;
+use tilbury_types::{AssetId, KeyedReceiptId, TransactionId};
+
+use super::{BatchLock, Journal, RunRecord};
+use crate::match_key::MatchKey;
+
+fn read_run(row: &rusqlite::Row) -> rusqlite::Result<RunRecord> {
+    let (name, is_named, is_reported, allows_repeats, due_sequence, finished_sequence) = row.try_into()?;
+    Ok(RunRecord { name, is_named, is_reported, allows_repeats, due_sequence, finished_sequence })
+}
+
+impl Journal {
+    /// Marks the batch `name` as running. Returns `None` if it is.
+    pub(crate) fn lock_batch(&self, name: &str) -> Result<Option<BatchLock>, StorageError> {
+        // The transaction keeps this call from meeting a lock that `list_unreported_runs` holds for a moment.
+        self.run_transaction(|| BatchLock::try_acquire(self.path.as_deref(), name))
+    }
+
+    fn select_runs(&self, condition: &str, values: impl Params) -> Result<Vec<RunRecord>, StorageError> {
+        let query = format!(
+            "SELECT name, is_named, is_reported, allows_repeats, due_sequence, finished_sequence \
+             FROM runs WHERE {condition}"
+        );
+        Ok(self.database.prepare_cached(&query)?.query_map(values, read_run)?.collect::<Result<_, _>>()?)
+    }
+
+    pub(crate) fn find_run(&self, name: &str) -> Result<Option<RunRecord>, StorageError> {
+        Ok(self.select_runs("name = ?", [name])?.pop())
+    }
+
+    /// Returns the newest batch that has sent a transaction.
+    pub(crate) fn find_latest_run(&self) -> Result<Option<RunRecord>, StorageError> {
+        Ok(self.select_runs("has_sent ORDER BY run_id DESC LIMIT 1", [])?.pop())
+    }
+
+    /// Returns the batch of the receipt `id`, if this journal knows it.
+    pub(crate) fn find_receipt_run(&self, id: &TransactionId) -> Result<Option<RunRecord>, StorageError> {
+        let condition = "run_id IN (SELECT run_id FROM history WHERE id = ? UNION SELECT run_id FROM receipt_prefixes WHERE prefix = ?)";
+        Ok(self.select_runs(condition, params![id.0, KeyedReceiptId::from_id(id).prefix.0])?.pop())
+    }
+
+    /// Returns the batches whose results the user has not got, each with whether it is running.
+    pub(crate) fn list_unreported_runs(&self) -> Result<Vec<(RunRecord, bool)>, StorageError> {
+        let add_state = |run: RunRecord| {
+            let is_running = BatchLock::try_acquire(self.path.as_deref(), &run.name)?.is_none();
+            Ok((run, is_running))
+        };
+        self.run_transaction(|| self.select_runs("NOT is_reported", [])?.into_iter().map(add_state).collect())
+    }
+
+    /// Stores `run` as reported, unless the journal has its name. Returns its `run_id`.
+    pub(crate) fn insert_run(&self, run: &RunRecord) -> Result<i64, StorageError> {
+        let query = "INSERT OR IGNORE INTO runs (name, is_named, allows_repeats, is_reported) VALUES (?, ?, ?, TRUE)";
+        self.database.prepare_cached(query)?.execute(params![run.name, run.is_named, run.allows_repeats])?;
+        let mut statement = self.database.prepare_cached("SELECT run_id FROM runs WHERE name = ?")?;
+        Ok(statement.query_row([&run.name], |row| row.get(0))?)
+    }
+
+    /// Records that the user has the results of the batch `name`, or has confirmed its repetition.
+    pub(crate) fn mark_reported(&self, name: &str) -> Result<(), StorageError> {
+        let query = "UPDATE runs SET is_reported = TRUE WHERE name = ? AND NOT is_reported";
+        Ok(self.database.prepare_cached(query)?.execute([name]).map(drop)?)
+    }
+
+    /// Records that `run` has unpaid rows at `sequence`, and that those with `row_keys` are not sent.
+    pub(crate) fn mark_due(&self, run: &RunRecord, sequence: u64, row_keys: &[MatchKey]) -> Result<(), StorageError> {
+        let run_id = self.insert_run(run)?;
+        let query = "UPDATE runs SET due_sequence = ?1 WHERE run_id = ?2 AND coalesce(due_sequence > ?1, TRUE)";
+        self.database.prepare_cached(query)?.execute(params![sequence, run_id])?;
+        let mut statement = self.database.prepare_cached("INSERT OR IGNORE INTO due_rows VALUES (?, ?, ?)")?;
+        Ok(row_keys.iter().try_for_each(|key| statement.execute(params![run_id, key.0, sequence]).map(drop))?)
+    }
+
+    /// Returns the earliest `sequence` of [`Self::mark_due`] for each row key of the batch `name`.
+    pub(crate) fn load_due_rows(&self, name: &str) -> Result<HashMap<MatchKey, u64>, StorageError> {
+        let query = "SELECT match_key, sequence FROM runs JOIN due_rows USING (run_id) WHERE name = ?";
+        let read_row = |row: &rusqlite::Row| Ok((MatchKey(row.get(0)?), row.get(1)?));
+        Ok(self.database.prepare_cached(query)?.query_map([name], read_row)?.collect::<Result<_, _>>()?)
+    }
+
+    /// Records that every row of the batch `name` is paid before `sequence`.
+    pub(crate) fn mark_finished(&self, name: &str, sequence: u64) -> Result<(), StorageError> {
+        let query = "UPDATE runs SET due_sequence = NULL, finished_sequence = ? WHERE name = ?";
+        Ok(self.database.prepare_cached(query)?.execute(params![sequence, name]).map(drop)?)
+    }
+
+    /// Returns whether the user has accepted that deposits of the former issuers of `asset` can be pruned, since the
+    /// sender last handed it over with the receipt `hand_over_sequence`.
+    pub(crate) fn has_accepted_asset(&self, asset: AssetId, hand_over_sequence: u64) -> Result<bool, StorageError> {
+        let query = "SELECT 1 FROM accepted_assets WHERE asset = ? AND hand_over_sequence = ?";
+        Ok(self.database.prepare(query)?.exists(params![asset.0, hand_over_sequence])?)
+    }
+
+    /// Makes [`Self::has_accepted_asset`] true of `asset`.
+    pub(crate) fn accept_asset(&self, asset: AssetId, hand_over_sequence: u64) -> Result<(), StorageError> {
+        let query = "INSERT OR REPLACE INTO accepted_assets VALUES (?, ?)";
+        Ok(self.database.execute(query, params![asset.0, hand_over_sequence]).map(drop)?)
+    }
+}

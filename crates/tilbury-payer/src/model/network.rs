@@ -1,0 +1,144 @@
+//! The real ledger, and the transactions that are on their way to it.
+
+use std::sync::{Arc, LazyLock};
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key, derive_authority_key};
+use tilbury_ledger::{InitialState, Ledger};
+use tilbury_types::{
+    Action, Address, Attestation, Batch, BatchEntry, BlockTemplate, BlsSignature, ChainId, Ed25519SecretKey, Genesis,
+    GovernanceAction, GovernanceRequest, PROTOCOL_VERSION_2, QuorumSignature, Receipt, STAKING_ASSET, SeatIndex,
+    SignerBitmap, Term, Transaction, TransactionId, Vote,
+};
+
+use crate::chain::{Audit, FinalReceipt};
+
+pub(crate) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+const SLOT_DURATION_MS: u64 = 1000;
+
+static GENESIS: LazyLock<(Genesis, InitialState)> = LazyLock::new(|| {
+    let mut builder = GenesisBuilder::new(4, 0, 2);
+    (builder.parameters.genesis_time_ms, builder.parameters.slot_duration_ms) = (1_800_000_000_000, SLOT_DURATION_MS);
+    builder.parameters.epoch_length = 100_000;
+    let (mut genesis, allocations) = builder.build();
+    let state = InitialState { allocations, carried: None };
+    genesis.allocations_hash = state.compute_hash();
+    (genesis, state)
+});
+
+pub(crate) struct Network {
+    pub(crate) random: StdRng,
+    pub(crate) has_faults: bool,
+    pub(crate) ledger: Ledger,
+    pub(crate) chain_id: ChainId,
+    /// The key of the account that pays.
+    pub(crate) key: Ed25519SecretKey,
+    /// The time of the latest block, which every local clock shows too.
+    pub(crate) time_ms: u64,
+    pub(crate) in_flight: Vec<Transaction>,
+    /// The account before each block.
+    pub(crate) audits: Vec<Audit>,
+    /// The account's receipts.
+    pub(crate) receipts: Vec<FinalReceipt>,
+    pub(crate) other_receipts: Vec<Receipt>,
+    /// Number of the account's receipts that every gateway has pruned.
+    pub(crate) pruned_count: usize,
+    pub(crate) log: Vec<String>,
+}
+
+impl Network {
+    /// Starts a chain, whose ID depends on `seed`.
+    pub(super) fn new(seed: u64) -> Self {
+        let genesis = Genesis { network_name: format!("model-{seed}"), ..GENESIS.0.clone() };
+        let (in_flight, audits, receipts, other_receipts, log) = Default::default();
+        let mut network = Self {
+            random: StdRng::seed_from_u64(seed),
+            has_faults: false,
+            ledger: Ledger::from_initial_state(&genesis, &GENESIS.1).unwrap(),
+            chain_id: genesis.compute_chain_id(),
+            key: derive_account_key(0),
+            time_ms: genesis.parameters.genesis_time_ms,
+            in_flight,
+            audits,
+            receipts,
+            other_receipts,
+            pruned_count: 0,
+            log,
+        };
+        network.append_block(0, Vec::new());
+        network
+    }
+
+    pub(super) fn draw_fault(&mut self, probability: f64) -> bool {
+        self.has_faults && self.random.random_bool(probability)
+    }
+
+    /// Finalizes a block with `transactions`, one slot plus `delay_ms` after the latest.
+    pub(crate) fn append_block(&mut self, delay_ms: u64, transactions: Vec<Transaction>) {
+        self.time_ms += SLOT_DURATION_MS + delay_ms;
+        let (address, parent) = (self.key.get_address(), self.ledger.get_finalized_header().compute_id());
+        let record = self.ledger.get_account(&address).unwrap_or_default();
+        let to_batch = |it| Arc::new(Batch::new(vec![BatchEntry::new(&self.chain_id, it).unwrap()]).unwrap());
+        let batches: Vec<_> = transactions.into_iter().map(to_batch).collect();
+        // The ledger leaves the signatures of attestations to consensus.
+        let vote = Vote { term: Term(0), source: self.ledger.get_finalized_header().source, target: parent };
+        let signature = QuorumSignature {
+            signers: SignerBitmap::from_signers(4, (0..4).map(SeatIndex)),
+            aggregate: BlsSignature::ZERO,
+        };
+        let template = BlockTemplate {
+            protocol_version: PROTOCOL_VERSION_2,
+            parent,
+            slot: GENESIS.0.parameters.get_slot(self.time_ms),
+            source: parent,
+            proposer: SeatIndex(0),
+            attestations: Vec::from_iter((parent.height.0 > 0).then_some(Attestation { vote, signature })),
+        };
+        let (_, block) = self.ledger.build_block(template, Vec::new(), &batches).unwrap();
+        self.ledger.finalize(&block.id.hash).unwrap();
+        let (height, timestamp_ms) = (block.id.height, self.time_ms);
+        self.audits.push(Audit { record, height, timestamp_ms, protocol_version: block.header.protocol_version });
+        for receipt in (0..block.receipts.len()).map(|index| block.receipts.decode_receipt(index)) {
+            if receipt.sender == address {
+                self.log.push(format!("block {height} at {timestamp_ms}: {receipt:?}"));
+                self.receipts.push(FinalReceipt { receipt, height, timestamp_ms });
+            } else {
+                self.other_receipts.push(receipt);
+            }
+        }
+    }
+
+    /// Executes `action` for the account of `key` at once.
+    pub(crate) fn execute_action(&mut self, key: &Ed25519SecretKey, action: Action) -> TransactionId {
+        let transaction = Transaction::sign(&self.chain_id, key, 0, self.time_ms + 60_000, action);
+        let id = transaction.body.compute_id(&self.chain_id);
+        self.append_block(0, vec![transaction]);
+        id
+    }
+
+    /// Makes the transfers to `holder` fail, or succeed again.
+    pub(crate) fn set_frozen(&mut self, holder: Address, is_frozen: bool) {
+        let build_action = if is_frozen { GovernanceAction::Freeze } else { GovernanceAction::Unfreeze };
+        let request = GovernanceRequest { fee_asset: STAKING_ASSET, action: build_action(PAYMENT_ASSET, holder) };
+        self.execute_action(&derive_authority_key(), Action::Governance(request.into()));
+    }
+
+    /// Delivers any transaction that is in flight. A fault loses it, or keeps a copy in flight.
+    pub(super) fn deliver_transaction(&mut self) {
+        if !self.in_flight.is_empty() {
+            let index = self.random.random_range(0..self.in_flight.len());
+            let transaction =
+                if self.draw_fault(0.3) { self.in_flight[index].clone() } else { self.in_flight.remove(index) };
+            if !self.draw_fault(0.1) {
+                self.append_block(0, vec![transaction]);
+            }
+        }
+    }
+
+    /// Makes the gateways drop the receipts that are older than `retention_ms`.
+    pub(crate) fn prune_receipts(&mut self, retention_ms: u64) {
+        let count = self.receipts.partition_point(|it| it.timestamp_ms + retention_ms < self.time_ms);
+        self.pruned_count = self.pruned_count.max(count);
+    }
+}

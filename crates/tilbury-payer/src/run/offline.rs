@@ -1,0 +1,100 @@
+//! Builds the transactions that offline signers sign, and selects the next one of a signed file.
+
+use tilbury_client::StorageError;
+use tilbury_types::{Compound, KeyedReceiptId, MAX_OFFLINE_VALIDITY_MS, TransactionBody};
+
+use super::Run;
+use crate::chain::Chain;
+use crate::error::PayError;
+use crate::migrations::build_upgrade_instruction;
+use crate::row::{BatchName, Row};
+use crate::sender::Sender;
+use crate::transaction_file::{FileTransaction, TransactionFile};
+use crate::validity::limit_expiry;
+
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+/// Maximum number of midnights UTC after which an offline transaction expires.
+pub const MAX_OFFLINE_DAY_COUNT: u64 = MAX_OFFLINE_VALIDITY_MS / DAY_MS;
+
+impl Run<'_> {
+    /// Checks the due rows of the batch `name`, and returns them as unsigned transactions that expire after `day_count`
+    /// midnights. Each executes only after the one before it.
+    pub(crate) async fn build_file(
+        &mut self,
+        chain: &mut impl Chain,
+        name: BatchName,
+        day_count: u64,
+    ) -> Result<TransactionFile, PayError> {
+        let (Sender { journal, config, .. }, mut history) = (self.sender, self.reconcile_batches(chain, true).await?);
+        let fees = self.check_due_rows(chain, &mut history, false).await;
+        self.record_due_rows(&history)?;
+        let mut file =
+            TransactionFile::new(journal.chain_id, journal.sender, name, history.find_unused_sequence(journal)?);
+        for active in &self.batches {
+            let rows = active.batch.rows.iter().enumerate();
+            file.sent_rows.extend(
+                rows.filter(|it| active.decision.due_rows.binary_search(&it.0).is_err()).map(|it| it.1.clone()),
+            );
+        }
+        let Some(fees) = fees? else { return Ok(file) };
+        journal.run_transaction(|| self.record_confirmations())?;
+        let time_ms = history.audit.timestamp_ms;
+        let midnight_ms = (time_ms / DAY_MS + day_count.min(MAX_OFFLINE_DAY_COUNT)) * DAY_MS;
+        let valid_until_ms = limit_expiry((&file.batch, config), midnight_ms, time_ms, time_ms)?;
+        let mut append_transaction = |compound: Compound, rows: &[&Row], line_numbers| {
+            let compound = Compound { is_offline: true, max_fees: fees.choose_max_fees(rows)?, ..compound };
+            let mut body = self.build_body(compound, valid_until_ms);
+            // An ID executes once, also if the ledger has refused its key.
+            while journal.find_receipt(&body.compute_id(&journal.chain_id))?.is_some() {
+                body.salt += 1;
+            }
+            let id = body.compute_id(&journal.chain_id);
+            file.transactions.push(FileTransaction { line_numbers, body, signatures: [].into() });
+            Ok::<_, PayError>(id)
+        };
+        if self.needs_upgrade(&history)? {
+            let instruction = build_upgrade_instruction(self.get_upgrade_asset(), valid_until_ms);
+            let row = Row::from(instruction.legs[0].clone());
+            append_transaction(
+                Compound { instructions: vec![instruction], ..Compound::default() },
+                &[&row],
+                Vec::new(),
+            )?;
+        }
+        let mut previous = None;
+        for parts in self.split_due_rows(fees.max_leg_count) {
+            let rows: Vec<_> = parts.iter().flat_map(|part| self.list_part_rows(part)).collect();
+            let is_refund = matches!(self.batches[parts[0].batch_index].batch.name, BatchName::Refund { .. });
+            let compound = Compound {
+                previous: previous.filter(|_| !is_refund),
+                ..self.build_compound(&parts, valid_until_ms, time_ms)
+            };
+            previous = Some(append_transaction(compound, &rows, rows.iter().map(|row| row.line_number).collect())?);
+        }
+        Ok(file)
+    }
+
+    /// Returns the first transaction of `file` that continues the batches.
+    pub(super) fn select_signed_body(&self, file: &TransactionFile) -> Result<TransactionBody, PayError> {
+        for (index, signed) in file.transactions.iter().enumerate() {
+            let previous = file.transactions[..index].last().filter(|_| signed.to_compound().previous.is_some());
+            if self.match_transaction(&signed.body, 0).is_some()
+                && previous.map_or(Ok(true), |it| self.has_executed(it))?
+            {
+                return Ok(signed.body.clone());
+            }
+        }
+        let due_rows = self.batches.iter().flat_map(|active| active.list_due_rows());
+        Err(PayError::OutdatedFile(due_rows.map(|row| row.line_number).min().unwrap_or(1)))
+    }
+
+    /// Returns whether the journal has the receipts of `signed`, and not those of another transaction with its key.
+    fn has_executed(&self, signed: &FileTransaction) -> Result<bool, StorageError> {
+        let (journal, instruction) = (&self.sender.journal, signed.to_compound().instructions.swap_remove(0));
+        let Some(key) = instruction.key else { return Ok(true) };
+        let mut receipts = journal
+            .list_keyed_receipts(&key.id.compute_receipt_prefix(&journal.chain_id, &journal.sender), u32::MAX)?;
+        receipts.retain(|receipt| KeyedReceiptId::from_id(&receipt.id).deadline_s == key.deadline_s);
+        Ok(receipts.iter().rev().map(|receipt| receipt.leg.as_ref()).eq(instruction.legs.iter().map(Some)))
+    }
+}

@@ -1,0 +1,155 @@
+//! Reads the receipts on which a run's decisions depend.
+
+use tilbury_client::StorageError;
+use tilbury_types::PROTOCOL_VERSION_4;
+
+use super::Run;
+use crate::chain::Chain;
+use crate::decision::{Policy, decide_rows};
+use crate::error::PayError;
+use crate::forks::check_stored_receipts;
+use crate::history::History;
+use crate::journal::{Attempt, Journal};
+use crate::sender::Sender;
+
+impl Run<'_> {
+    /// Proves the sender's account, stores the receipts that the run needs, and decides. The first call of a run, which
+    /// `is_first` marks, also compares the journal with the chain.
+    pub(super) async fn reconcile_batches(
+        &mut self,
+        chain: &mut impl Chain,
+        is_first: bool,
+    ) -> Result<History, PayError> {
+        let journal = &self.sender.journal;
+        if self.reads_history {
+            chain.prefetch_receipts(journal.find_last_receipt()?.map_or(0, |receipt| receipt.sequence) + 1);
+        }
+        let mut history = History::fetch_audit(chain, false).await?;
+        if is_first {
+            let version = history.audit.protocol_version;
+            if version >= PROTOCOL_VERSION_4 {
+                journal.complete_migration()?;
+            } else if self.batches.iter().any(|it| it.batch.record.is_named || it.batch.rows.len() > 1) {
+                return Err(PayError::UnsupportedVersion(version));
+            }
+            self.update_decisions(None)?;
+            let receipts = self.batches.iter().flat_map(|active| &active.state.receipts);
+            check_stored_receipts(chain, journal, receipts.cloned().collect(), &history.audit).await?;
+        }
+        self.read_receipts(chain, &mut history).await.map(|()| history)
+    }
+
+    /// Stores the receipts up to the audit of `history` that the run needs, and decides.
+    pub(super) async fn read_receipts(
+        &mut self,
+        chain: &mut impl Chain,
+        history: &mut History,
+    ) -> Result<(), PayError> {
+        let Sender { journal, config, .. } = self.sender;
+        if let Some(deadline_s) = config.deadline_s {
+            self.read_keys(chain, history).await?;
+            // No further transaction can show whether a key is used.
+            let has_passed = u64::from(deadline_s) * 1000 <= chain.get_time_ms() + history.clock_lag_ms;
+            self.reads_history |= has_passed && self.has_due_rows();
+            if !self.reads_history {
+                return Ok(());
+            }
+        }
+        let stopped_runs = journal.list_unreported_runs()?.into_iter().filter(|(_, is_running)| !is_running);
+        let stopped_names: Vec<_> = stopped_runs.map(|(run, _)| run.name).collect();
+        if self.reads_history {
+            history.complete_journal(chain, journal, config.accepts_history_gap).await?;
+        } else if let Some(first_sequence) = self.find_first_needed_sequence(&stopped_names)? {
+            history.fetch_receipts(chain, journal, first_sequence).await?;
+        }
+        journal.run_transaction(|| {
+            stopped_names.iter().try_for_each(|name| journal.resolve_attempts(name, history).map(drop))?;
+            self.attribute_file_receipts()?;
+            self.resolve_attempts(history)
+        })?;
+        Ok(self.update_decisions(Some(history))?)
+    }
+
+    /// Stores the parts of the batch that a gateway serves by their keys. An absent part proves nothing.
+    pub(super) async fn read_keys(&mut self, chain: &mut impl Chain, history: &History) -> Result<(), PayError> {
+        let (journal, active) = (&self.sender.journal, &self.batches[0]);
+        let mut part_index = active.state.complete_part_count;
+        while let Some(key_id) = active.batch.derive_key_id(part_index)
+            && let Some(receipts) = chain.fetch_key_receipts(&key_id).await?
+        {
+            journal.insert_receipts(&receipts)?;
+            part_index += 1;
+        }
+        self.resolve_attempts(history)?;
+        Ok(self.update_decisions(Some(history))?)
+    }
+
+    /// Returns the first receipt that can concern an unnamed run, or a pending attempt of `stopped_names`.
+    fn find_first_needed_sequence(&self, stopped_names: &[String]) -> Result<Option<u64>, StorageError> {
+        let (journal, mut sequences) = (&self.sender.journal, Vec::new());
+        // It does not ask again for the receipts of other batches that are accepted as pruned.
+        let (_, accepted_sequence) = journal.read_history_bounds()?;
+        for name in stopped_names {
+            let attempts = journal.load_attempts(name)?.into_iter().filter(Attempt::is_pending);
+            sequences.extend(attempts.map(|attempt| attempt.first_sequence.max(accepted_sequence + 1)));
+        }
+        let own_sequences =
+            self.batches[0].batch.record.due_sequence.into_iter().chain(self.file.map(|it| it.first_sequence));
+        Ok(sequences.into_iter().chain(own_sequences).min())
+    }
+
+    /// Attributes the receipts of an offline transaction without a key, which another journal can have submitted.
+    fn attribute_file_receipts(&self) -> Result<(), StorageError> {
+        let (journal, batch) = (&self.sender.journal, &self.batches[0].batch);
+        if let Some(signed) = self.file.and_then(|file| file.transactions.last()).filter(|_| !batch.record.is_named) {
+            let id = signed.body.compute_id(&journal.chain_id);
+            journal.insert_run(&batch.record)?;
+            for (index, row) in batch.rows.iter().enumerate() {
+                journal.attribute_receipt(&id.to_receipt_id(index), &batch.record.name, &row.leg)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the batches' attempts that `history` decides, and returns the pending ones.
+    pub(super) fn resolve_attempts(&self, history: &History) -> Result<Vec<Attempt>, StorageError> {
+        let (journal, mut attempts) = (&self.sender.journal, Vec::new());
+        journal.run_transaction(|| {
+            let mut names = self.batches.iter().flat_map(|active| active.batch.list_run_names());
+            names.try_for_each(|name| journal.resolve_attempts(&name, history).map(|pending| attempts.extend(pending)))
+        })?;
+        Ok(attempts)
+    }
+
+    /// Decides from what the journal has now. Without a `history`, no attempt counts as expired.
+    pub(super) fn update_decisions(&mut self, history: Option<&History>) -> Result<(), StorageError> {
+        self.decide_from(&self.sender.journal, history)
+    }
+
+    /// Decides from the journal alone, in whichever format it is.
+    pub(super) fn decide_without_chain(&mut self) -> Result<(), StorageError> {
+        let journal = &self.sender.journal;
+        self.decide_from(journal.copy_unmigrated_content()?.as_ref().unwrap_or(journal), None)
+    }
+
+    fn decide_from(&mut self, journal: &Journal, history: Option<&History>) -> Result<(), StorageError> {
+        let config = &self.sender.config;
+        if let (None, Some(history)) = (self.start_sequence, history) {
+            self.start_sequence = Some(history.find_unused_sequence(journal)?);
+        }
+        let policy = Policy {
+            time_ms: history.map_or(0, |history| history.audit.timestamp_ms),
+            start_sequence: self.start_sequence.unwrap_or(u64::MAX),
+            history_end_sequence: history.filter(|_| self.reads_history).map_or(0, |history| history.next_sequence),
+            is_failure_final: config.is_failure_final,
+            deadline_s: config.deadline_s,
+        };
+        let sent_count = self.file.map_or(0, |file| file.sent_rows.len());
+        for active in &mut self.batches {
+            active.state = active.batch.load_state(journal)?;
+            active.decision = decide_rows(&active.batch.name, &active.batch.rows, &active.state, &policy);
+            active.decision.due_rows.retain(|index| active.row_indices[*index] >= sent_count);
+        }
+        Ok(())
+    }
+}

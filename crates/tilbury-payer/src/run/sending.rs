@@ -1,0 +1,339 @@
+//! The loop that sends one transaction after another, and follows the sender's receipts until each has a fate.
+
+use tilbury_client::StorageError;
+use tilbury_types::{AssetId, Compound, Leg, MAX_LEG_COUNT, ResultCode, Transaction, TransactionBody, TransactionId};
+
+use super::Run;
+use crate::chain::Chain;
+use crate::error::PayError;
+use crate::guard::Guard;
+use crate::history::History;
+use crate::journal::Attempt;
+use crate::migrations::{build_upgrade_instruction, is_revoked_by_upgrade};
+use crate::outcome::Progress;
+use crate::row::BatchName;
+use crate::sender::Sender;
+use crate::transaction_file::{FileTransaction, to_compound};
+
+/// Time after which the sender's receipts are requested again before a transaction is built, for the comparison with
+/// other batches.
+const MAX_HISTORY_AGE_MS: u64 = 2000;
+/// A transaction with more legs can expire on a slow link. It is then sent again, divided by [`SHRINK_DIVISOR`].
+const MAX_SMALL_LEG_COUNT: usize = 256;
+const SHRINK_DIVISOR: usize = 8;
+
+/// How the wait for a transaction ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WaitResult {
+    Resolved,
+    /// It is resolved, and a gateway has claimed that its key is used.
+    ResolvedAfterKeyClaim,
+    TimedOut,
+}
+
+impl Run<'_> {
+    /// Sends the due rows. It ends early after a timeout, and when a transaction of its own has expired.
+    pub(super) async fn send_parts(
+        &mut self,
+        chain: &mut impl Chain,
+        history: &mut History,
+        report_progress: &mut impl FnMut(Progress),
+    ) -> Result<(), PayError> {
+        let (mut max_leg_count, mut is_refreshed) = (MAX_LEG_COUNT, false);
+        loop {
+            let total_count = self.batches.iter().map(|active| active.batch.rows.len()).sum();
+            let due_count: usize = self.batches.iter().map(|active| active.decision.due_rows.len()).sum();
+            report_progress(Progress::Proven { count: total_count - due_count, total_count });
+            let open_attempts: Vec<_> =
+                self.iterate_pending_attempts().filter(|it| it.is_open(history.audit.timestamp_ms)).cloned().collect();
+            // No key excludes these, so nothing else is sent until each has a fate.
+            if open_attempts.iter().any(|attempt| attempt.part_index.is_none()) {
+                if self.await_unkeyed_attempts(chain, history, &open_attempts, report_progress).await?
+                    == WaitResult::TimedOut
+                {
+                    return Ok(());
+                }
+                continue;
+            }
+            let fees = match self.check_due_rows(chain, history, true).await {
+                Ok(Some(fees)) => fees,
+                Ok(None) => return Ok(()),
+                // The earlier run's transaction can be the cause of the refusal, as when it has replaced the signer.
+                Err(PayError::Refused(_)) if open_attempts.iter().any(|attempt| attempt.body.is_some()) => {
+                    match self.await_attempts(chain, history, None, &open_attempts, report_progress).await? {
+                        WaitResult::TimedOut => return Ok(()),
+                        _ => continue,
+                    }
+                }
+                Err(error) => return Err(error),
+            };
+            if self.needs_upgrade(history)? {
+                self.upgrade_account(chain, history, report_progress).await?;
+                continue;
+            }
+            is_refreshed = !is_refreshed && chain.get_time_ms().abs_diff(history.update_time_ms) > MAX_HISTORY_AGE_MS;
+            if is_refreshed {
+                *history = self.reconcile_batches(chain, false).await?;
+                continue;
+            }
+            let body = self.select_body(chain, history, &open_attempts, max_leg_count.min(fees.max_leg_count))?;
+            let (transaction, attempts, is_new) = self.commit_transaction(history, body)?;
+            report_progress(Progress::Signed(
+                attempts.iter().flat_map(|it| it.iterate_legs().map(|(id, _)| id)).collect(),
+            ));
+            let result = self.await_attempts(chain, history, Some(transaction), &attempts, report_progress).await?;
+            if result == WaitResult::TimedOut {
+                return Ok(());
+            }
+            if self.has_advanced(chain, history, &attempts, result).await? || (!is_new && self.file.is_none()) {
+                continue;
+            }
+            let leg_count: usize = attempts.iter().map(|attempt| attempt.legs.len()).sum();
+            if leg_count <= MAX_SMALL_LEG_COUNT || self.file.is_some() {
+                return self.prove_absence(chain, history).await;
+            }
+            max_leg_count = leg_count / SHRINK_DIVISOR;
+        }
+    }
+
+    /// Returns the next transaction. One of `open_attempts` is preferred, because the second of two pays its fees too.
+    fn select_body(
+        &self,
+        chain: &impl Chain,
+        history: &History,
+        open_attempts: &[Attempt],
+        max_leg_count: usize,
+    ) -> Result<TransactionBody, PayError> {
+        if let Some(file) = self.file {
+            return self.select_signed_body(file);
+        }
+        let has_own_deadline =
+            |it: &&Attempt| self.sender.config.deadline_s.is_none_or(|own| it.get_deadline_s() == Some(own));
+        let mut bodies =
+            open_attempts.iter().rev().filter(has_own_deadline).filter_map(|attempt| attempt.body.as_ref());
+        if let Some(body) = bodies.find(|body| self.match_transaction(body, 0).is_some()) {
+            return Ok(body.clone());
+        }
+        let (parts, valid_until_ms) =
+            (self.split_due_rows(max_leg_count).swap_remove(0), self.choose_expiry(chain, history)?);
+        Ok(self.build_body(self.build_compound(&parts, valid_until_ms, history.audit.timestamp_ms), valid_until_ms))
+    }
+
+    /// Stores the attempts of `body` in the transaction that compares its rows with other batches, and signs it.
+    /// Returns them, and whether the journal lacked them.
+    fn commit_transaction(
+        &mut self,
+        history: &History,
+        body: TransactionBody,
+    ) -> Result<(Transaction, Vec<Attempt>, bool), PayError> {
+        let journal = &self.sender.journal;
+        let first_sequence =
+            history.find_unused_sequence(journal)?.min(self.file.map_or(u64::MAX, |it| it.first_sequence.max(1)));
+        let parts =
+            self.match_transaction(&body, first_sequence).expect("the selected transaction continues the batches");
+        let get_record = |index: usize| &self.batches[index].batch.record;
+        let is_new = journal.run_transaction(|| {
+            if Guard::AtomicComparison.is_enabled() {
+                let rows = parts.iter().map(|(part, _)| (&self.batches[part.batch_index], self.list_part_rows(part)));
+                self.compare_rows(&rows.collect::<Vec<_>>())?;
+            }
+            if !self.has_sent() {
+                self.record_confirmations()?;
+            }
+            let insert_attempt = |_, (part, attempt): &(super::parts::Part, _)| {
+                journal.insert_attempt(get_record(part.batch_index), attempt)
+            };
+            Ok::<_, PayError>(parts.iter().try_fold(false, insert_attempt)?)
+        })?;
+        let transaction = self.sign_body(body);
+        if transaction.is_err() && is_new {
+            parts.iter().try_for_each(|(part, attempt)| {
+                journal.delete_attempt(&get_record(part.batch_index).name, &attempt.id)
+            })?;
+        }
+        let attempts: Vec<_> = parts.into_iter().map(|(_, attempt)| attempt).collect();
+        self.own_id_prefixes
+            .extend(attempts.iter().filter(|_| is_new).map(|it| super::get_id_prefix(&it.first_receipt_id)));
+        Ok((transaction?, attempts, is_new))
+    }
+
+    fn sign_body(&self, body: TransactionBody) -> Result<Transaction, PayError> {
+        let Sender { signer, journal, refusal, .. } = self.sender;
+        refusal.clone().map_or(Ok(()), |reason| Err(PayError::Refused(reason)))?;
+        let authorization = match self.file.and_then(|file| file.transactions.iter().find(|signed| signed.body == body))
+        {
+            Some(signed) => signed.combine_signatures(),
+            None => signer.sign_id(&body.compute_id(&journal.chain_id)).map_err(PayError::Signer)?,
+        };
+        Ok(Transaction { body, authorization })
+    }
+
+    /// Returns whether the rows of `attempts`, or other rows with their keys, have executed. Fails if the ledger has
+    /// refused them for another reason.
+    async fn has_advanced(
+        &mut self,
+        chain: &mut impl Chain,
+        history: &History,
+        attempts: &[Attempt],
+        result: WaitResult,
+    ) -> Result<bool, PayError> {
+        let (journal, mut has_advanced) = (&self.sender.journal, false);
+        for attempt in attempts {
+            let refusal = journal.find_receipt(&attempt.id)?.map(|it| it.code).filter(|_| attempt.part_index.is_some());
+            if refusal == Some(ResultCode::KEY_USED) && !self.reads_history {
+                self.read_keys(chain, history).await?;
+            }
+            match (journal.has_receipts(attempt)?, refusal) {
+                (true, _) => has_advanced = true,
+                (false, Some(ResultCode::KEY_USED)) => return Err(PayError::KeyUsed),
+                (false, Some(code)) => return Err(PayError::RefusedByLedger(attempt.id, code)),
+                (false, None) if result == WaitResult::ResolvedAfterKeyClaim => return Err(PayError::KeyUsed),
+                (false, None) => {}
+            }
+        }
+        Ok(has_advanced)
+    }
+
+    /// Reads the sender's history if the run has relied on a gateway's claim that its expired part has not executed.
+    async fn prove_absence(&mut self, chain: &mut impl Chain, history: &mut History) -> Result<(), PayError> {
+        if self.sender.config.deadline_s.is_some() && Guard::CompleteReceipts.is_enabled() {
+            self.reads_history = true;
+            self.read_receipts(chain, history).await?;
+            if self.check_due_rows(chain, history, false).await?.is_some() {
+                history.check_gap()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for `attempts`, which earlier runs have sent without a key.
+    async fn await_unkeyed_attempts(
+        &mut self,
+        chain: &mut impl Chain,
+        history: &mut History,
+        attempts: &[Attempt],
+        report_progress: &mut impl FnMut(Progress),
+    ) -> Result<WaitResult, PayError> {
+        if attempts.iter().any(is_revoked_by_upgrade) && self.sender.refusal.is_none() && self.needs_upgrade(history)? {
+            return self.upgrade_account(chain, history, report_progress).await.map(|()| WaitResult::Resolved);
+        }
+        let mut transaction = None;
+        if let Some(body) = attempts[0].body.clone().filter(|_| !self.batches[0].batch.record.is_named) {
+            self.load_scopes()?;
+            let (active, is_offline) = (&self.batches[0], body.is_offline());
+            let result =
+                self.compare_rows(&[(active, active.batch.rows.iter().collect())]).and_then(|()| self.sign_body(body));
+            // A transaction that is not sent again expires soon, unless it is an offline one.
+            transaction = if is_offline { Some(result?) } else { result.ok() };
+        }
+        let attempts: Vec<_> = attempts.iter().filter(|attempt| attempt.part_index.is_none()).cloned().collect();
+        self.await_attempts(chain, history, transaction, &attempts, report_progress).await
+    }
+
+    /// Sends `transaction` until none of `attempts` is open, and decides anew.
+    async fn await_attempts(
+        &mut self,
+        chain: &mut impl Chain,
+        history: &mut History,
+        transaction: Option<Transaction>,
+        attempts: &[Attempt],
+        report_progress: &mut impl FnMut(Progress),
+    ) -> Result<WaitResult, PayError> {
+        let ids: std::collections::HashSet<_> =
+            attempts.iter().flat_map(|it| [it.id, it.get_last_receipt_id()]).collect();
+        let is_resolved = |run: &Self, history: &History| {
+            let is_open = |attempt: &Attempt| ids.contains(&attempt.id) && attempt.is_open(history.audit.timestamp_ms);
+            Ok(!run.resolve_attempts(history)?.iter().any(is_open))
+        };
+        let awaited_ids = ids.iter().copied().collect();
+        let result =
+            self.follow_receipts(chain, history, (transaction, awaited_ids), is_resolved, report_progress).await?;
+        self.update_decisions(Some(history))?;
+        Ok(result)
+    }
+
+    /// Sends `transaction`, and stores the sender's receipts until `is_resolved`. A receipt with one of `awaited_ids` is
+    /// stored at once.
+    async fn follow_receipts(
+        &mut self,
+        chain: &mut impl Chain,
+        history: &mut History,
+        (transaction, awaited_ids): (Option<Transaction>, Vec<TransactionId>),
+        is_resolved: impl Fn(&Self, &History) -> Result<bool, StorageError>,
+        report_progress: &mut impl FnMut(Progress),
+    ) -> Result<WaitResult, PayError> {
+        let (journal, mut result, mut is_started) = (&self.sender.journal, WaitResult::Resolved, false);
+        let mut is_finished = is_resolved(self, history)?;
+        while !is_finished {
+            if !std::mem::replace(&mut is_started, true) {
+                chain.start_settlement(history.next_sequence, transaction.clone(), &awaited_ids);
+            }
+            let Some(update) = chain.receive_update().await? else { return Ok(WaitResult::TimedOut) };
+            update.warnings.into_iter().map(Progress::Warning).for_each(&mut *report_progress);
+            history.next_sequence += update.receipts.len() as u64;
+            if let Some(audit) = update.audit {
+                history.audit = audit;
+            }
+            is_finished = journal.run_transaction(|| {
+                journal.insert_receipts(&update.receipts)?;
+                Ok::<_, PayError>(is_resolved(self, history)?)
+            })?;
+            if update.is_key_used {
+                result = WaitResult::ResolvedAfterKeyClaim;
+                if !is_finished && !self.reads_history {
+                    self.read_keys(chain, history).await?;
+                    (is_finished, is_started) = (is_resolved(self, history)?, false);
+                }
+            }
+        }
+        Ok(result)
+    }
+
+    /// Returns whether the account must use a key before the batches can tell what earlier releases have paid. The
+    /// ledger pays a request once, and a cancellation pays nothing.
+    pub(super) fn needs_upgrade(&self, history: &History) -> Result<bool, StorageError> {
+        let (Sender { journal, config, .. }, batch) = (self.sender, &self.batches[0].batch);
+        let is_exempt = matches!(batch.name, BatchName::Request(_))
+            || batch.rows.iter().all(|row| matches!(row.leg, Leg::Cancel { .. }))
+            || (self.file.is_some() && self.find_signed_upgrade().is_none())
+            || !Guard::UpgradeFirst.is_enabled();
+        Ok(self.reads_history && config.deadline_s.is_none() && !is_exempt && !history.is_upgraded(journal)?)
+    }
+
+    fn find_signed_upgrade(&self) -> Option<&FileTransaction> {
+        self.file?.transactions.first().filter(|signed| signed.is_upgrade())
+    }
+
+    /// Returns the asset in which the account pays for its upgrade: that of the first due row.
+    pub(super) fn get_upgrade_asset(&self) -> AssetId {
+        let mut rows = self.batches.iter().flat_map(|active| active.list_due_rows()).chain(&self.batches[0].batch.rows);
+        rows.next().expect("a run without rows needs no upgrade").leg.get_fee_asset()
+    }
+
+    /// Makes the account use its first key, and reads the receipts before it.
+    async fn upgrade_account(
+        &mut self,
+        chain: &mut impl Chain,
+        history: &mut History,
+        report_progress: &mut impl FnMut(Progress),
+    ) -> Result<(), PayError> {
+        let (journal, valid_until_ms) = (&self.sender.journal, self.choose_expiry(chain, history)?);
+        let body = self.find_signed_upgrade().map(|signed| signed.body.clone()).unwrap_or_else(|| {
+            let instructions = vec![build_upgrade_instruction(self.get_upgrade_asset(), valid_until_ms)];
+            self.build_body(Compound { instructions, ..Compound::default() }, valid_until_ms)
+        });
+        let (id, valid_until_ms) = (body.compute_id(&journal.chain_id), body.valid_until_ms);
+        let awaited_ids = to_compound(&body).instructions[0].key.map(|key| journal.compute_first_receipt_id(key, 1));
+        let is_resolved = |_: &Self, history: &History| {
+            Ok(history.is_upgraded(journal)?
+                || history.audit.timestamp_ms > valid_until_ms
+                || journal.find_receipt(&id)?.is_some())
+        };
+        let submission = (Some(self.sign_body(body)?), awaited_ids.into_iter().chain([id]).collect());
+        self.follow_receipts(chain, history, submission, is_resolved, report_progress).await?;
+        self.resolve_attempts(history)?;
+        self.update_decisions(Some(history))?;
+        self.is_checked = false;
+        if history.is_upgraded(journal)? { Ok(()) } else { Err(PayError::UpgradeFailed(id)) }
+    }
+}

@@ -1,0 +1,134 @@
+//! Deadlines, final failures, cancellations and joined transactions, with their error and exit codes.
+
+use serde_json::{Value, json};
+use tilbury_client::get_unix_time_ms;
+use tilbury_types::Genesis;
+
+use crate::faulty_proxy::ProxyFault;
+use crate::sender::Sender;
+
+fn format_deadline(lifetime_s: i64) -> String {
+    format!("--deadline {}", jiff::Timestamp::from_second((get_unix_time_ms() / 1000) as i64 + lifetime_s).unwrap())
+}
+
+impl Sender {
+    fn format_command(&self, arguments: &str) -> String {
+        format!("{arguments} --genesis genesis.json --gateway {}", self.get_gateway_url())
+    }
+
+    /// Returns the exit code and the error code of the transfer with `arguments`.
+    fn run_failing_transfer(&self, arguments: &str) -> Value {
+        let (exit_code, error) =
+            self.workspace.run_until_error(&self.format_transfer_through(&self.get_gateway_url(), arguments));
+        json!([exit_code, error["code"]])
+    }
+}
+
+#[test]
+fn replicas_with_two_amounts_for_one_key_pay_one() {
+    for option in [String::new(), format_deadline(3600)] {
+        let sender = &Sender::create();
+        let exit_codes = std::thread::scope(|scope| {
+            let threads = ["258.00", "258.10"].map(|amount| {
+                let arguments =
+                    format!("--to TO --amount {amount} --batch order-7 --journal {amount}.journal {option}");
+                let command = sender.format_transfer_through(&sender.get_gateway_url(), &arguments);
+                scope.spawn(move || sender.workspace.build_command(&command).output().unwrap().status.code().unwrap())
+            });
+            threads.map(|thread| thread.join().unwrap())
+        });
+        let balance = sender.fetch_balance();
+        assert!(matches!((exit_codes, &*balance), ([0, 1], "258.00") | ([1, 0], "258.10")), "{exit_codes:?} {balance}");
+    }
+}
+
+#[test]
+fn exit_codes_tell_refused_failed_and_unknown_apart() {
+    let (sender, deadline) = (Sender::create(), format_deadline(3600));
+    let payment = format!("--to TO --batch order-1 --no-retry {deadline} --amount");
+    assert_eq!(sender.run_failing_transfer(&format!("{payment} 20000")), json!([1, "insufficient_funds"]));
+    assert_eq!(sender.run_failing_transfer(&format!("{payment} 20000 --skip-balance-check")), json!([3, "failed"]));
+    assert_eq!(sender.run_failing_transfer(&format!("{payment} 20000 --journal second")), json!([3, "failed"]));
+    assert_eq!(sender.run_failing_transfer(&format!("{payment} 5 --journal third")), json!([1, "conflict"]));
+    let other_deadline = payment.replace(&deadline, &format_deadline(7200));
+    assert_eq!(
+        sender.run_failing_transfer(&format!("{other_deadline} 20000 --journal fourth")),
+        json!([1, "conflict"])
+    );
+    let late_payment = format!("--to TO --amount 5 --batch order-2 {}", format_deadline(-60));
+    assert_eq!(sender.run_failing_transfer(&late_payment), json!([1, "deadline_passed"]));
+
+    let (payment, proxy) =
+        (format!("--to TO --amount 5 --batch order-3 {deadline}"), sender.start_proxy(ProxyFault::LostSubmissions));
+    let command = sender.format_transfer_through(&proxy.url, &format!("{payment} --timeout-s 1"));
+    let (exit_code, error) = sender.workspace.run_until_error(&command);
+    assert_eq!(json!([exit_code, error["code"]]), json!([4, "unknown"]));
+    assert_eq!(sender.run_transfer(&format!("{payment} --journal fifth"))["id"], sender.run_transfer(&payment)["id"]);
+    assert_eq!(sender.fetch_balance(), "5.00");
+}
+
+#[test]
+fn cancellation_revokes_a_signed_file_and_counts_the_paid_rows() {
+    let (sender, file) = (Sender::create(), "--file payroll.csv --batch january");
+    sender.write_payroll("payroll.csv", &[("1.00", "a")]);
+    sender.run_transfer(file);
+    sender.write_payroll("payroll.csv", &[("1.00", "a"), ("2.00", "b")]);
+    let build = format!("transfer --account {} --asset USD {file} --unsigned out.json", sender.address);
+    sender.workspace.run_command(&sender.format_command(&build));
+    sender.workspace.run_command("transaction sign out.json --genesis genesis.json --key payer.key");
+    for journal in ["first", "second"] {
+        let command =
+            sender.format_command(&format!("batch cancel --key payer.key --batch january --journal {journal}"));
+        assert_eq!(sender.workspace.run_command(&command)[0]["paid_count"], 1);
+    }
+    assert_eq!(
+        sender.workspace.run_until_error(&sender.format_command("transaction submit out.json")).1["code"],
+        "cancelled"
+    );
+    assert_eq!(sender.run_failing_transfer(file), json!([1, "cancelled"]));
+    assert_eq!(sender.fetch_balance(), "1.00");
+}
+
+#[test]
+fn joined_files_execute_together_or_not_at_all() {
+    let sender = Sender::create();
+    let workspace = &sender.workspace;
+    let sign_exchange = |name: &str, return_amount: u64, keys: &[&str]| {
+        let parties = [
+            ("first", &sender.address, &sender.recipient, 90),
+            ("second", &sender.recipient, &sender.address, return_amount),
+        ];
+        for (file_name, account, recipient, amount) in parties {
+            let payment = format!("--account {account} --to {recipient} --amount {amount} --asset USD --batch {name}");
+            workspace.run_command(&sender.format_command(&format!("transfer {payment} --unsigned {file_name}.json")));
+        }
+        workspace.run_command("transaction join first.json second.json --output joined.json --genesis genesis.json");
+        for key in keys {
+            workspace.run_command(&format!("transaction sign joined.json --genesis genesis.json --key {key}.key"));
+        }
+    };
+    let submit = sender.format_command("transaction submit joined.json");
+    sign_exchange("quote-1", 91, &["payer"]);
+    assert!(workspace.run_failing_command(&submit).contains(&format!("account {} needs 1", sender.recipient)));
+    sign_exchange("quote-1", 91, &["payer", "recipient"]);
+    assert!(workspace.run_failing_command(&submit).ends_with("aborted"));
+    sign_exchange("quote-2", 30, &["payer", "recipient"]);
+    for journal in ["first", "second"] {
+        workspace.run_command(&format!("{submit} --journal {journal}"));
+    }
+    assert_eq!(sender.fetch_balance(), "60.00");
+}
+
+#[test]
+fn request_with_an_expiry_debits_one_customer() {
+    let [first, second] = [(); 2].map(|()| Sender::create());
+    let genesis: Genesis = serde_json::from_slice(&first.workspace.read_file("genesis.json")).unwrap();
+    let (chain_id, expiry_ms) = (genesis.compute_chain_id(), get_unix_time_ms() + 600_000);
+    let request = format!(
+        "--request tilbury:{}?chain={chain_id}&asset=USD&amount=12&reference=a&expires_ms={expiry_ms}",
+        first.recipient
+    );
+    first.run_transfer(&request);
+    assert_eq!(second.run_failing_transfer(&request), json!([3, "failed"]));
+    assert_eq!(first.fetch_balance(), "12.00");
+}
