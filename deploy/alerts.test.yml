@@ -246,6 +246,18 @@ tests:
               summary: The gateway refuses clients. Add a gateway.
   - interval: 1m
     input_series:
+      - { series: 'tilbury_archive_missing_blocks{instance="faulty"}', values: 900x60 }
+      - { series: 'tilbury_archive_missing_blocks{instance="healthy"}', values: 0x60 }
+      - { series: 'tilbury_archive_missing_blocks{instance="healthy-downloading"}', values: 900-10x60 }
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TilburyArchiveIncomplete
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The archive lacks old blocks, and no peer serves them. See "Incomplete archive" in the runbook.
+  - interval: 1m
+    input_series:
       - { series: 'tilbury_gateway_missing_receipt_blocks{instance="faulty"}', values: 900x30 }
       - { series: 'tilbury_gateway_imported_blocks_total{instance="faulty"}', values: 0x30 }
       - { series: 'tilbury_gateway_missing_receipt_blocks{instance="healthy"}', values: 0x30 }
@@ -258,7 +270,7 @@ tests:
         exp_alerts:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
-              summary: The gateway lacks receipts that it should retain. Set gateway.receipt_sources, or enlarge the disk.
+              summary: The gateway lacks receipts that it should retain. Start a gateway that has them, or enlarge the disk.
   - interval: 1m
     input_series:
       - { series: 'tilbury_gateway_checkpoint_age_ratio{instance="faulty"}', values: 0.51x30 }

@@ -140,7 +140,13 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The gateway lacks receipts that it should retain. Set gateway.receipt_sources, or enlarge the disk.
+          summary: The gateway lacks receipts that it should retain. Start a gateway that has them, or enlarge the disk.
+      - alert: TilburyArchiveIncomplete
+        expr: tilbury_archive_missing_blocks > 0 and delta(tilbury_archive_missing_blocks[30m]) == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: The archive lacks old blocks, and no peer serves them. See "Incomplete archive" in the runbook.
       - alert: TilburyCheckpointOld
         expr: tilbury_gateway_checkpoint_age_ratio > 0.5
         for: 5m

@@ -11,9 +11,7 @@ two thirds of the receipts.
 
 **Cost.** None.
 
-**Still open.** A holder that is silent in the next survey is skipped, as in 0.2.0, and the gateway lists the range as missing. A
-paused holder and a lost one look alike, and a gateway that waited for a lost one would serve nothing. A longer timeout would only
-move the limit. `receipt_sources` fills the range later.
+**A silent holder.** One that is silent in the next survey is still skipped. A paused holder and a lost one look alike, and a gateway that
+waited for a lost one would serve nothing. The gateway [imports those receipts later](../skipped-history.md).
 
-**Test.** `gateway_continues_with_the_only_holder_after_its_timeout`. `known_issue_gateway_skips_the_blocks_of_a_paused_holder` is
-expected to fail.
+**Test.** `gateway_continues_with_the_only_holder_after_its_timeout` and `gateway_does_not_wait_for_a_silent_holder`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::future::BoxFuture;
 use tilbury_api::SeatHealth;
 use tilbury_ledger::{FinalizedState, StakingView};
-use tilbury_node::{ChainStores, NodeHandle, SubmitError};
+use tilbury_node::{ChainStores, NodeHandle, PeerReceiptClient, SubmitError};
 use tilbury_types::state::StatePath;
 use tilbury_types::{Address, AssetRecord, Evidence, FinalityProof, Height, Transaction, TransactionId};
 
@@ -32,6 +32,10 @@ pub trait ChainNode: Send + Sync {
     fn get_progress(&self) -> NodeProgress;
     /// Returns the readers of the finalized chain.
     fn get_stores(&self) -> &ChainStores;
+    /// Returns the client of the receipts of peer gateways, if the node has a network.
+    fn get_peer_receipt_client(&self) -> Option<PeerReceiptClient> {
+        None
+    }
     /// Returns the staking state, once the node has a ledger.
     fn get_staking_view(&self) -> Option<Arc<StakingView>>;
     /// Returns the finalized state once the node has a ledger, with the proof of its block unless that is genesis.
@@ -49,6 +53,10 @@ pub trait ChainNode: Send + Sync {
 }
 
 impl ChainNode for NodeHandle {
+    fn get_peer_receipt_client(&self) -> Option<PeerReceiptClient> {
+        Some(self.get_peer_receipt_client().clone())
+    }
+
     fn get_progress(&self) -> NodeProgress {
         // Unlike `get_status`, this does not list the peers. Every heartbeat calls it.
         let status = self.get_published_status();

@@ -39,7 +39,7 @@ pub struct GatewayConfig {
     pub max_receipt_bytes: Option<u64>,
     /// Size of one file of the receipt log, which is the unit of deletion. Values above 2 GiB count as 2 GiB.
     pub segment_bytes: u64,
-    /// URLs of gateways from which this one imports the receipts that it lacks.
+    /// URLs of gateways from which this one imports the receipts that it lacks. Without any, it asks its peers.
     pub receipt_sources: Vec<String>,
     /// The accounts whose checkpoint files the gateway stores and serves, besides the chain's authority.
     pub checkpoint_operators: Vec<Address>,

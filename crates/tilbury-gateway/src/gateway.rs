@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
+use tilbury_api::ExportQuery;
 use tilbury_client::{GatewayConfigError, GatewayPool};
 use tilbury_node::{ChainEvent, GatewayRole};
 use tilbury_storage::{IoContext, StorageError};
-use tilbury_types::{Genesis, Height};
+use tilbury_types::{Genesis, Height, encode};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
 
@@ -23,6 +24,7 @@ use crate::push::{Dispatcher, SubscriberRegistry};
 use crate::receipts::archive::ReceiptArchive;
 use crate::receipts::disk_budget::measure_log_budget;
 use crate::receipts::fork_check::ForkCheck;
+use crate::receipts::import_sources::ImportSources;
 use crate::receipts::imported_stores::ImportedStores;
 use crate::receipts::importer::ReceiptImporter;
 use crate::receipts::migrations::migrate_receipts;
@@ -181,10 +183,14 @@ impl Gateway {
     /// Returns the argument of [`tilbury_node::start_node`] that connects the node to this gateway.
     pub fn create_role(&self) -> GatewayRole {
         let (is_listening, tips, fork_check) = (self.is_listening.clone(), self.tips.clone(), self.fork_check.clone());
+        let receipts = self.receipts.clone();
         GatewayRole {
             events: self.get_event_sender(),
             receipt_retention_ms: self.config.get_retention(&self.genesis.parameters).max_age_ms.unwrap_or(u64::MAX),
             next_receipt_height: self.next_receipt_height,
+            export_receipts: Arc::new(move |from_height, from_index| {
+                receipts.export_page(ExportQuery { from_height, from_index }).map(|page| encode(&page))
+            }),
             is_serving: Arc::new(move |node_height| {
                 is_listening.load(Ordering::Relaxed) && check_heights(&tips, &fork_check, node_height).is_ok()
             }),
@@ -246,7 +252,11 @@ impl Gateway {
         };
         let urls = &self.config.receipt_sources;
         let mut importer = ReceiptImporter {
-            sources: (!urls.is_empty()).then(|| GatewayPool::new(urls)).transpose()?,
+            sources: if urls.is_empty() {
+                node.get_peer_receipt_client().map(ImportSources::Peers)
+            } else {
+                Some(ImportSources::Urls(GatewayPool::new(urls)?))
+            },
             stores,
             archive: self.receipts.clone(),
             fork_check: self.fork_check.clone(),

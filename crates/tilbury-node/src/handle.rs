@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use crate::submission::Submitter;
 use crate::supervisor::Supervisor;
 use crate::view::NodeView;
-use crate::{ChainStores, NodeError, NodeStatus, SubmitError};
+use crate::{ChainStores, NodeError, NodeStatus, PeerReceiptClient, SubmitError};
 
 /// A running node. Clones refer to the same node.
 #[derive(Clone)]
@@ -22,6 +22,7 @@ pub struct NodeHandle {
     pub(crate) view: Arc<NodeView>,
     pub(crate) stores: ChainStores,
     pub(crate) network: Network,
+    pub(crate) peer_receipts: PeerReceiptClient,
     pub(crate) submitter: Submitter,
     pub(crate) driver_thread: Arc<Mutex<Option<JoinHandle<()>>>>,
 }
@@ -56,6 +57,11 @@ impl NodeHandle {
     /// Returns the readers of the finalized chain.
     pub fn get_stores(&self) -> &ChainStores {
         &self.stores
+    }
+
+    /// Returns the client of the receipts of peer gateways.
+    pub fn get_peer_receipt_client(&self) -> &PeerReceiptClient {
+        &self.peer_receipts
     }
 
     /// Returns the finalized staking state, or `None` while the ledger is loading.

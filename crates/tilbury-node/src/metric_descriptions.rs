@@ -50,6 +50,8 @@ const GAUGES: &[(&str, &str)] = &[
     ("mempool_block_limit_transactions", "The most transactions that this node would propose in one block."),
     ("yielding", "1 if a quorum finds this validator late, so that it leaves its turns to other seats."),
     ("block_log_bytes", "Size of the block log."),
+    ("first_block_height", "Height of the first retained block."),
+    ("archive_missing_blocks", "Number of blocks that an archive has yet to download below its first."),
     ("peers", "Connected peers."),
     ("network_udp_blocked", "1 if datagrams reach less than half of the peers."),
     ("network_send_queue_bytes", "Bytes that wait to be sent."),

@@ -107,6 +107,11 @@ pub(crate) fn render_metrics(node: &NodeHandle) -> String {
         ("tilbury_peers", network.peer_count),
         ("tilbury_network_udp_blocked", network.is_udp_blocked.into()),
         ("tilbury_block_log_bytes", node.stores.blocks.get_total_size()),
+        ("tilbury_first_block_height", node.stores.blocks.get_retained_range().map_or(0, |range| range.start().0)),
+        (
+            "tilbury_archive_missing_blocks",
+            node.stores.blocks.get_missing_range().map_or(0, |range| range.end().0 + 1 - range.start().0),
+        ),
     ] {
         gauge!(name).set(value as f64);
     }

@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::supervisor::Supervisor;
-use crate::{NetworkSection, NodeError, peers, telemetry};
+use crate::{NetworkSection, NodeError, PeerReceiptClient, peers, telemetry};
 
 /// Size up to which a message is decoded on the network thread, in less time than two thread switches take.
 const MAX_INLINE_DECODE_SIZE: usize = 16 << 10;
@@ -79,7 +79,7 @@ pub(crate) fn start_transport(
     chain_id: ChainId,
     secret_key: &Ed25519SecretKey,
     vote_key: Option<&BlsSecretKey>,
-) -> Result<(Network, LoadingInbound), NodeError> {
+) -> Result<(Network, PeerReceiptClient, LoadingInbound), NodeError> {
     let started_network = Arc::new(OnceLock::new());
     let runtime = start_network_thread(supervisor, started_network.clone())?;
     let _runtime_guard = runtime.enter();
@@ -111,7 +111,9 @@ pub(crate) fn start_transport(
         })?;
     }
     runtime.spawn(decoder.route_messages(receivers.bulk, large_sender));
-    Ok((network, LoadingInbound::start_discarding(&runtime, receivers.events, gossip, receivers.sync)))
+    let (peer_receipts, (sync_sender, sync)) = (PeerReceiptClient::new(network.clone()), unbounded_channel());
+    runtime.spawn(peer_receipts.clone().route_messages(receivers.sync, sync_sender));
+    Ok((network, peer_receipts, LoadingInbound::start_discarding(&runtime, receivers.events, gossip, sync)))
 }
 
 fn start_network_thread(supervisor: &Supervisor, network: Arc<OnceLock<Network>>) -> Result<Handle, NodeError> {

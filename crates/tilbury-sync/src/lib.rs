@@ -34,7 +34,7 @@ pub use chain_sync::ChainSync;
 pub use interface::{HeldBatches, Import, SyncConfig, SyncEffect, SyncInput};
 pub use jobs::{SyncJob, SyncJobId, SyncJobResult};
 pub use memory_store::MemoryStore;
-pub use protocol::{Inventory, Request, SnapshotOffer, SyncMessage};
+pub use protocol::{FRAGMENT_SIZE, Inventory, Request, SnapshotOffer, SyncMessage};
 pub use retention::HistoryRetention;
 pub use store::{StoreResult, SyncStore, VerifiedSnapshot};
 pub use trust::{Trust, TrustTimes};

@@ -8,7 +8,7 @@ use tilbury_types::{
 };
 
 /// Size of every fragment of a response except the last. Each fragment shows that its sender is not silent.
-pub(crate) const FRAGMENT_SIZE: usize = 64 << 10;
+pub const FRAGMENT_SIZE: usize = 64 << 10;
 /// Size that a [`BatchPage`] must reach unless it holds all requested batches.
 pub(crate) const MIN_BATCH_PAGE_SIZE: usize = 1 << 20;
 /// Maximum number of headers in a [`BlockRange`], which extends to the next stored proof.
@@ -63,8 +63,13 @@ impl SyncMessage {
         parts.map(|(index, bytes)| Self::Fragment { id, index, count, bytes: bytes.to_vec() }).collect()
     }
 
-    /// A queued fragment stays useful however slow the link is, so the message never expires.
-    pub(crate) fn to_outbound(&self, peer: NetworkKey) -> Outbound {
+    /// Returns the ID of the encoded message `payload` if that is a response, without decoding the rest.
+    pub fn read_response_id(mut payload: &[u8]) -> Option<u64> {
+        <(u8, u64)>::deserialize(&mut payload).ok().filter(|(kind, _)| *kind != 0).map(|(_, id)| id)
+    }
+
+    /// Addresses the message to `peer`. A queued fragment stays useful however slow the link is, so the message never expires.
+    pub fn to_outbound(&self, peer: NetworkKey) -> Outbound {
         Outbound { to: vec![peer], priority: Priority::Sync, expiry_us: u64::MAX, payload: encode(self).into() }
     }
 }
@@ -90,6 +95,8 @@ pub enum Request {
     Terms { first_term: Term, last_term: Term, min_signed_slot: Slot },
     /// The bytes of chunk `index` of the snapshot at `height`, without a length prefix.
     Chunk { height: Height, index: u64 },
+    /// The page that the peer's gateway serves at `/v1/receipts`, from receipt `first_index` of block `first_height`.
+    Receipts { first_height: Height, first_index: u32 },
 }
 
 impl Request {
@@ -99,7 +106,7 @@ impl Request {
     }
 
     /// Returns the number of fragments that the largest valid response needs.
-    pub(crate) fn get_max_fragment_count(&self) -> u16 {
+    pub fn get_max_fragment_count(&self) -> u16 {
         let max_size = match self {
             Self::Inventory | Self::Offer { .. } => FRAGMENT_SIZE,
             Self::Range { .. } => 3 * FRAGMENT_SIZE,
@@ -107,7 +114,9 @@ impl Request {
             Self::Batches { .. } | Self::Headers { .. } => 4 << 20,
             // A survey asks every peer for handoffs at once.
             Self::Handoffs { first_term, last_term } => (last_term.0 - first_term.0).max(1) as usize * (36 << 10),
-            Self::Terms { .. } => 9 << 20,
+            // A gateway asks every peer for this empty page at once.
+            Self::Receipts { first_height: Height(u64::MAX), .. } => FRAGMENT_SIZE,
+            Self::Terms { .. } | Self::Receipts { .. } => 9 << 20,
         };
         max_size.div_ceil(FRAGMENT_SIZE) as u16
     }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 
 use tilbury_ledger::{Ledger, SnapshotError};
-use tilbury_storage::{StorageError, TermElection, TermRecord};
+use tilbury_storage::{StorageError, StoredBlock, TermElection, TermRecord};
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{AncestryProof, Block, FinalityProof, Header, Height, Term};
 
@@ -36,6 +36,22 @@ impl fmt::Debug for VerifiedSnapshot {
 pub trait SyncStore {
     /// Returns the heights of the readable blocks.
     fn get_retained_range(&self) -> Option<RangeInclusive<Height>>;
+
+    /// Returns the heights that an archive lacks directly below its retained range.
+    fn get_missing_range(&self) -> Option<RangeInclusive<Height>> {
+        None
+    }
+
+    /// Durably stores `blocks`, which end at the end of [`Self::get_missing_range`]. `proof` proves the last of them or a
+    /// descendant in its term.
+    fn prepend_blocks(&self, _blocks: &[StoredBlock], _proof: &FinalityProof) -> StoreResult<()> {
+        Err(StorageError::InvalidAppend("the store lacks no block".into()))
+    }
+
+    /// Returns the response to [`crate::Request::Receipts`], if the node has a gateway.
+    fn read_receipt_page(&self, _first_height: Height, _first_index: u32) -> StoreResult<Option<Vec<u8>>> {
+        Ok(None)
+    }
 
     /// Returns the block at `height` without its batches.
     fn read_block(&self, height: Height) -> StoreResult<Option<Block>>;

@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tilbury_api::{ErrorCode, ExportedBlock, HeightRange, paths};
-use tilbury_client::{Gateway, GatewayError, GatewayPool};
+use tilbury_api::{ExportedBlock, HeightRange};
+use tilbury_client::GatewayError;
 use tilbury_storage::{HistoryStore, StorageError};
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{ChainParameters, Height, Receipt};
@@ -15,6 +15,7 @@ use tilbury_types::{ChainParameters, Height, Receipt};
 use crate::chain_tips::ChainTips;
 use crate::receipts::archive::{ReceiptArchive, find_first_match};
 use crate::receipts::fork_check::ForkCheck;
+use crate::receipts::import_sources::{ImportSource, ImportSources, SourceError};
 use crate::receipts::imported_stores::{ImportLimit, ImportedStores, MAX_STORE_COUNT};
 use crate::receipts::store::BlockReceipts;
 
@@ -31,7 +32,7 @@ enum ImportError {
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(transparent)]
-    Source(#[from] GatewayError),
+    Source(#[from] SourceError),
     #[error("the receipts of block {0} do not match its header")]
     InvalidBlock(Height),
     #[error("this gateway lacks header {0}")]
@@ -47,7 +48,7 @@ struct Turns {
 }
 
 pub(crate) struct ReceiptImporter {
-    pub(crate) sources: Option<GatewayPool>,
+    pub(crate) sources: Option<ImportSources>,
     pub(crate) stores: ImportedStores,
     pub(crate) archive: Arc<ReceiptArchive>,
     pub(crate) fork_check: Arc<ForkCheck>,
@@ -80,7 +81,7 @@ impl ReceiptImporter {
             if self.stores.count_stores() + due_ranges.len() > MAX_STORE_COUNT / 4 {
                 due_ranges.reverse();
             }
-            if !self.import_next_range(&sources, &due_ranges, &mut turns).await? {
+            if !self.import_next_range(&sources.select_sources().await, &due_ranges, &mut turns).await? {
                 previous_ranges = ranges;
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
@@ -126,13 +127,14 @@ impl ReceiptImporter {
     /// passes the blocks that a source cannot read only if no source has served any.
     async fn import_next_range(
         &mut self,
-        sources: &GatewayPool,
+        sources: &[ImportSource],
         ranges: &[HeightRange],
         turns: &mut Turns,
     ) -> Result<bool, StorageError> {
-        let (mut sources, duration) = (Vec::from_iter(sources.get_gateways()), turns.duration);
-        sources.rotate_left(turns.first_index);
-        turns.first_index = (turns.first_index + 1) % sources.len();
+        let (mut sources, duration) = (Vec::from_iter(sources), turns.duration);
+        let first_index = turns.first_index % sources.len().max(1);
+        sources.rotate_left(first_index);
+        turns.first_index = first_index + 1;
         let mut attempts = VecDeque::from_iter(itertools::iproduct!(ranges, sources, [false]));
         while let Some((range, source, is_damaged)) = attempts.pop_front() {
             let (mut start_height, mut next_height) = (range.first_height, range.first_height);
@@ -145,14 +147,18 @@ impl ReceiptImporter {
             };
             let result = tokio::time::timeout(duration, import).await.unwrap_or_else(|_| {
                 turns.duration = MAX_TURN_DURATION.min(2 * duration);
-                if next_height > start_height { Ok(()) } else { Err(GatewayError::Timeout(duration).into()) }
+                if next_height > start_height {
+                    Ok(())
+                } else {
+                    Err(SourceError::from(GatewayError::Timeout(duration)).into())
+                }
             });
             match result {
                 Ok(()) | Err(ImportError::Limit(ImportLimit::Size)) => {}
                 Err(ImportError::Storage(error)) => return Err(error),
                 Err(error) => {
                     tracing::warn!(%source, %error, height = next_height.0, "cannot import receipts");
-                    if !is_damaged && matches!(&error, ImportError::Source(cause) if is_read_failure(cause)) {
+                    if !is_damaged && matches!(&error, ImportError::Source(cause) if cause.is_read_failure()) {
                         attempts.push_back((range, source, true));
                     }
                 }
@@ -170,7 +176,7 @@ impl ReceiptImporter {
     /// Imports the blocks that `source` has from `next_height` to `last_height`, and advances `next_height` past them.
     async fn import_range(
         &mut self,
-        source: &Gateway,
+        source: &ImportSource,
         next_height: &mut Height,
         last_height: Height,
     ) -> Result<(), ImportError> {
@@ -182,7 +188,7 @@ impl ReceiptImporter {
             self.stores.choose_store(*next_height)?;
             let (height, index) =
                 incomplete_block.as_ref().map_or((*next_height, 0), |it| (it.height, it.receipts.len()));
-            let page = fetch_page(source, height, index).await?;
+            let page = source.fetch_page(height, index).await?;
             if page.first().is_none_or(|part| part.receipts.is_empty() && part.receipt_count > 0) {
                 return Ok(());
             }
@@ -235,23 +241,14 @@ impl ReceiptImporter {
     }
 }
 
-async fn fetch_page(source: &Gateway, height: Height, index: usize) -> Result<Vec<ExportedBlock>, GatewayError> {
-    let path = format!("{}?from_height={height}&from_index={index}", paths::RECEIPT_EXPORT);
-    source.fetch_binary(&path).await
-}
-
-fn is_read_failure(error: &GatewayError) -> bool {
-    matches!(error, GatewayError::Refused(refusal) if refusal.code == ErrorCode::Internal)
-}
-
 /// Returns the height at which `source` can read again, given that it cannot read the start of `range`.
-async fn skip_damaged_blocks(source: &Gateway, range: &HeightRange) -> Height {
+async fn skip_damaged_blocks(source: &ImportSource, range: &HeightRange) -> Height {
     let (mut damaged_height, mut end_height, mut step) = (range.first_height.0, range.last_height.0 + 1, 1);
     // The steps double until a request succeeds, and then bisect.
     while damaged_height + 1 < end_height {
         let height = (damaged_height + step).min(damaged_height.midpoint(end_height));
-        match fetch_page(source, Height(height), 0).await {
-            Err(error) if is_read_failure(&error) => (damaged_height, step) = (height, 2 * step),
+        match source.fetch_page(Height(height), 0).await {
+            Err(error) if error.is_read_failure() => (damaged_height, step) = (height, 2 * step),
             _ => end_height = height,
         }
     }

@@ -3,6 +3,7 @@
 pub(crate) mod archive;
 pub(crate) mod disk_budget;
 pub(crate) mod fork_check;
+pub(crate) mod import_sources;
 pub(crate) mod imported_stores;
 pub(crate) mod importer;
 pub(crate) mod migrations;

@@ -83,7 +83,18 @@ async fn check_health(State(node): NodeState) -> (StatusCode, String) {
     )
 }
 
-async fn check_readiness(State(node): NodeState, gateway_check: Option<GatewayCheck>) -> (StatusCode, &'static str) {
+async fn check_readiness(State(node): NodeState, gateway_check: Option<GatewayCheck>) -> (StatusCode, String) {
+    let (status, message) = check_participation(&node, gateway_check);
+    match node.stores.blocks.get_missing_range().filter(|_| status.is_success()) {
+        Some(range) => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            format!("the archive lacks blocks {} to {}\n", range.start(), range.end()),
+        ),
+        None => (status, message.into()),
+    }
+}
+
+fn check_participation(node: &NodeHandle, gateway_check: Option<GatewayCheck>) -> (StatusCode, &'static str) {
     let consensus = node.view.sample.lock().map(|sample| sample.consensus);
     let is_suspended = consensus.is_some_and(|status| status.is_suspended);
     match node.view.get_status() {

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use tilbury_consensus::{Consensus, RecoveryObstacle, RecoveryRequest, RestoredState};
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, Role};
-use tilbury_storage::{RecoveredLog, SignerFile};
+use tilbury_storage::{RecoveredLog, SignerFile, StorageError};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{BlsSecretKey, Header, Height};
 use tokio::sync::mpsc;
@@ -37,12 +37,17 @@ pub struct GatewayRole {
     pub receipt_retention_ms: u64,
     /// The first height after its stored receipts, unless its store is new. The node repeats the blocks from there.
     pub next_receipt_height: Option<Height>,
+    /// Serves its receipts to peer gateways.
+    pub export_receipts: ReceiptExport,
     /// A condition of the admin API's `/ready`.
     pub is_serving: GatewayCheck,
 }
 
 /// Returns whether the gateway answers clients while its node is caught up at the given finalized height.
 pub type GatewayCheck = Arc<dyn Fn(Height) -> bool + Send + Sync>;
+
+/// Returns the encoded page of receipts from the given height and index in that block. It may block on the disk.
+pub type ReceiptExport = Arc<dyn Fn(Height, u32) -> Result<Vec<u8>, StorageError> + Send + Sync>;
 
 /// Starts a node on the current multi-threaded Tokio runtime. The ledger loads in the background.
 ///
@@ -76,7 +81,8 @@ pub(crate) async fn start_with_recovery(
     LazyLock::force(&telemetry::RECORDER);
     let (supervisor, faults) = (Supervisor::new(), InjectedFaults::default());
     let stop_guard = supervisor.stop_token.clone().drop_guard();
-    let (network, inbound) = start_transport(&supervisor, &config.network, chain_id, &network_key, vote_key.as_ref())?;
+    let (network, peer_receipts, inbound) =
+        start_transport(&supervisor, &config.network, chain_id, &network_key, vote_key.as_ref())?;
     let admin_listener = admin::bind_listener(config.admin.listen_address).await?;
 
     // An unusable port, or a signer file that refuses the upgrade, must leave the files as the previous release wrote them.
@@ -91,6 +97,7 @@ pub(crate) async fn start_with_recovery(
             tracing::warn!(%error, "the block log starts after a lost file");
         }
     }
+    let export_receipts = gateway.as_ref().map(|role| role.export_receipts.clone());
     let next_receipt_height = gateway.as_ref().and_then(|role| role.next_receipt_height);
     let gateway_check = gateway.as_ref().map(|role| role.is_serving.clone());
     let (events, replay_window_ms) = gateway.map(|role| (role.events, role.receipt_retention_ms)).unzip();
@@ -110,7 +117,8 @@ pub(crate) async fn start_with_recovery(
     let (submitter, client_requests) = Submitter::create_channel(chain_id);
     let events = EventSender { events, stop_token: supervisor.stop_token.clone() };
     let stores = writer.stores.clone();
-    let node = NodeHandle { supervisor, view, stores, network, submitter, driver_thread: Arc::default() };
+    let node =
+        NodeHandle { supervisor, view, stores, network, peer_receipts, submitter, driver_thread: Arc::default() };
     admin::start_admin_server(&node, admin_listener, gateway_check, config.testing.is_some().then(|| faults.clone()));
 
     let launcher = Launcher {
@@ -127,6 +135,7 @@ pub(crate) async fn start_with_recovery(
         recovery,
         sync_config,
         next_receipt_height,
+        export_receipts,
         inbound,
         client_requests,
         events,
@@ -153,6 +162,7 @@ struct Launcher {
     recovery: Option<RecoveryRequest>,
     sync_config: SyncConfig,
     next_receipt_height: Option<Height>,
+    export_receipts: Option<ReceiptExport>,
     inbound: LoadingInbound,
     client_requests: mpsc::Receiver<ClientRequest>,
     events: EventSender,
@@ -179,7 +189,8 @@ impl Launcher {
         let mut chain = chain.unwrap_or_default();
         chain.add_log(self.recovered)?;
         let _announcement_guard = announce_decisions(&node, &chain.record, self.finalized.height);
-        let sync_runner = SyncRunner::new(genesis.clone(), &self.writer, node.supervisor.runtime.clone());
+        let sync_runner =
+            SyncRunner::new(genesis.clone(), &self.writer, self.export_receipts, node.supervisor.runtime.clone());
         let mut restorer = Restorer { node: &node, writer: &mut self.writer, events: &self.events };
         let needs_genesis = may_replay_from_genesis(&self.sync_config, self.config.storage.snapshot_interval_blocks);
         let allocations_file = self.config.allocations_file.as_deref().filter(|_| needs_genesis);

@@ -1,12 +1,14 @@
 //! Connects [`tilbury_sync`] to a node's files, configuration and network.
 
 mod join;
+mod peer_receipts;
 mod runner;
 mod snapshot_loader;
 mod store;
 mod trusted_block;
 
 pub(crate) use self::join::{DownloadedSnapshot, download_snapshot};
+pub use self::peer_receipts::PeerReceiptClient;
 pub(crate) use self::runner::SyncRunner;
 pub use self::trusted_block::confirm_block;
 pub(crate) use self::trusted_block::{build_sync_config, read_trusted_height, report_missing_trust};

@@ -7,7 +7,7 @@ use tilbury_sync::{BlsVerifier, SyncJob, SyncJobResult};
 use tilbury_types::{ChainParameters, Genesis};
 
 use super::store::DiskStore;
-use crate::ChainWriter;
+use crate::{ChainWriter, ReceiptExport};
 
 /// Clones share one snapshot download.
 #[derive(Clone)]
@@ -19,9 +19,19 @@ pub(crate) struct SyncRunner {
 }
 
 impl SyncRunner {
-    pub(crate) fn new(genesis: Arc<Genesis>, writer: &ChainWriter, runtime: tokio::runtime::Handle) -> Self {
+    pub(crate) fn new(
+        genesis: Arc<Genesis>,
+        writer: &ChainWriter,
+        export_receipts: Option<ReceiptExport>,
+        runtime: tokio::runtime::Handle,
+    ) -> Self {
         let verifier = BlsVerifier::new(genesis.compute_chain_id(), genesis.parameters);
-        Self { parameters: genesis.parameters, store: Arc::new(DiskStore::new(genesis, writer)), verifier, runtime }
+        Self {
+            parameters: genesis.parameters,
+            store: Arc::new(DiskStore::new(genesis, writer, export_receipts)),
+            verifier,
+            runtime,
+        }
     }
 
     /// Returns a runner for a node without a ledger. It loads a snapshot during the download, which saves a second pass.

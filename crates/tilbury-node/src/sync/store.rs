@@ -5,31 +5,37 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tilbury_ledger::{Ledger, SnapshotError};
-use tilbury_storage::{TermElection, TermRecord};
+use tilbury_storage::{EarlierBlockWriter, StoredBlock, TermElection, TermRecord};
 use tilbury_sync::{StoreResult, SyncStore, VerifiedSnapshot};
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{AncestryProof, Block, FinalityProof, Genesis, Header, Height, Term};
 
 use super::snapshot_loader::SnapshotLoader;
-use crate::{ChainStores, ChainWriter};
+use crate::{ChainStores, ChainWriter, ReceiptExport};
 
 pub(super) struct DiskStore {
     genesis: Arc<Genesis>,
     stores: ChainStores,
+    earlier_writer: Arc<Mutex<EarlierBlockWriter>>,
+    export_receipts: Option<ReceiptExport>,
     /// Whether a download builds the ledger. Otherwise it only verifies the file.
     builds_ledger: bool,
     download: Mutex<Option<SnapshotLoader>>,
 }
 
 impl DiskStore {
-    pub(super) fn new(genesis: Arc<Genesis>, writer: &ChainWriter) -> Self {
-        Self { genesis, stores: writer.stores.clone(), builds_ledger: false, download: Mutex::default() }
+    pub(super) fn new(genesis: Arc<Genesis>, writer: &ChainWriter, export_receipts: Option<ReceiptExport>) -> Self {
+        let (stores, earlier_writer) =
+            (writer.stores.clone(), Arc::new(Mutex::new(writer.log.create_earlier_writer())));
+        Self { genesis, stores, earlier_writer, export_receipts, builds_ledger: false, download: Mutex::default() }
     }
 
     pub(super) fn create_ledger_loader(&self) -> Self {
         Self {
             genesis: self.genesis.clone(),
             stores: self.stores.clone(),
+            earlier_writer: self.earlier_writer.clone(),
+            export_receipts: self.export_receipts.clone(),
             builds_ledger: true,
             download: Mutex::default(),
         }
@@ -49,6 +55,18 @@ impl DiskStore {
 impl SyncStore for DiskStore {
     fn get_retained_range(&self) -> Option<RangeInclusive<Height>> {
         self.stores.blocks.get_retained_range()
+    }
+
+    fn get_missing_range(&self) -> Option<RangeInclusive<Height>> {
+        self.stores.blocks.get_missing_range()
+    }
+
+    fn prepend_blocks(&self, blocks: &[StoredBlock], proof: &FinalityProof) -> StoreResult<()> {
+        self.earlier_writer.lock().prepend_blocks(blocks, proof)
+    }
+
+    fn read_receipt_page(&self, first_height: Height, first_index: u32) -> StoreResult<Option<Vec<u8>>> {
+        self.export_receipts.as_ref().map(|export_receipts| export_receipts(first_height, first_index)).transpose()
     }
 
     fn read_block(&self, height: Height) -> StoreResult<Option<Block>> {

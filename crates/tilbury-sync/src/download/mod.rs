@@ -4,6 +4,7 @@ mod ancestry;
 mod blocks;
 mod bodies;
 mod candidate;
+mod earlier_blocks;
 mod history;
 mod offer_check;
 mod pace;

@@ -1,7 +1,8 @@
-//! Finds the next page of headers or terms that a store lacks.
+//! Finds the next page of headers, terms or blocks that a store lacks.
 
 use tilbury_types::{BlockId, ChainParameters, Height, Slot, Term};
 
+use super::Written;
 use crate::protocol::{MAX_HEADER_COUNT, MAX_TERM_COUNT};
 use crate::query::Query;
 use crate::store::{StoreResult, SyncStore};
@@ -50,4 +51,23 @@ pub(super) fn find_missing_page(
     let first_height =
         first_height.max(*gap.start()).max(Height(last_height.next().0.saturating_sub(MAX_HEADER_COUNT)));
     Ok(Some(Query::Headers { first_height, last_height, anchor }))
+}
+
+/// Finds the query for the highest blocks that an archive lacks: up to `block_count`, of one term.
+pub(super) fn find_missing_blocks(
+    parameters: &ChainParameters,
+    store: &dyn SyncStore,
+    block_count: u64,
+) -> StoreResult<Written> {
+    let Some(range) = store.get_missing_range() else { return Ok(Written::MissingBlocks(None)) };
+    let last_height = *range.end();
+    let parent_height = Height(last_height.0.saturating_sub(block_count).max(range.start().0 - 1))
+        .max(parameters.get_root_height(parameters.get_term(last_height)));
+    let Some(parent) = store.read_header(parent_height)? else { return Ok(Written::UnreadableHistory) };
+    Ok(Written::MissingBlocks(Some(Box::new(Query::Range {
+        parent: Box::new(parent),
+        last_height,
+        anchor: None,
+        set: None,
+    }))))
 }

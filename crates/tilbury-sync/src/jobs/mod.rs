@@ -6,10 +6,12 @@ mod history_gaps;
 mod response_check;
 mod serve;
 
+use std::sync::Arc;
+
 use tilbury_ledger::SnapshotError;
-use tilbury_storage::TermRecord;
+use tilbury_storage::{StorageError, StoredBlock, TermRecord};
 use tilbury_types::merkle::MerkleFrontier;
-use tilbury_types::{ChainParameters, Header, NetworkKey, Outbound, Term};
+use tilbury_types::{ChainParameters, FinalityProof, Header, NetworkKey, Outbound, Term};
 
 pub(crate) use self::chain_checks::InvalidResponse;
 use self::chain_checks::{CheckError, Checker};
@@ -43,6 +45,14 @@ pub(crate) enum Task {
 pub(crate) enum Write {
     /// It only reads, but must see the earlier writes.
     FindMissingPage(HistoryRange),
+    /// It only reads too.
+    FindMissingBlocks {
+        block_count: u64,
+    },
+    PrependBlocks {
+        blocks: Vec<StoredBlock>,
+        proof: Arc<FinalityProof>,
+    },
     InsertHeaders {
         frontier: MerkleFrontier,
         headers: Vec<Header>,
@@ -68,6 +78,8 @@ pub(crate) enum Outcome {
 pub(crate) enum Written {
     /// What remains of the range, and the query for its next page.
     MissingPage(HistoryRange, Option<Box<Query>>),
+    /// The query for the highest blocks that an archive lacks.
+    MissingBlocks(Option<Box<Query>>),
     UnreadableHistory,
     Chunk,
     Snapshot(VerifiedSnapshot),
@@ -108,15 +120,24 @@ impl SyncJob {
     }
 }
 
+fn report_unreadable_history(error: &StorageError) -> Written {
+    tracing::error!(%error, "cannot read the history; delete the file, and peers will supply it again");
+    Written::UnreadableHistory
+}
+
 fn run_write(parameters: &ChainParameters, store: &dyn SyncStore, write: Write) -> StoreResult<Written> {
     Ok(match write {
         Write::FindMissingPage(mut range) => match history_gaps::find_missing_page(parameters, store, &mut range) {
             Ok(query) => Written::MissingPage(range, query.map(Box::new)),
-            Err(error) => {
-                tracing::error!(%error, "cannot read the history; delete the file, and peers will supply it again");
-                Written::UnreadableHistory
-            }
+            Err(error) => report_unreadable_history(&error),
         },
+        Write::FindMissingBlocks { block_count } => {
+            match history_gaps::find_missing_blocks(parameters, store, block_count) {
+                Ok(written) => written,
+                Err(error) => report_unreadable_history(&error),
+            }
+        }
+        Write::PrependBlocks { blocks, proof } => store.prepend_blocks(&blocks, &proof).map(|()| Written::Nothing)?,
         Write::InsertHeaders { frontier, headers } => {
             store.insert_headers(&frontier, &headers).map(|()| Written::Nothing)?
         }

@@ -58,6 +58,9 @@ pub(super) fn read_response(store: &dyn SyncStore, request: Request) -> StoreRes
             encode(&require!(read_terms(store, first_term, last_term, min_signed_slot)?))
         }
         Request::Chunk { height, index } => require!(store.read_snapshot_chunk(height, index)?),
+        Request::Receipts { first_height, first_index } => {
+            require!(store.read_receipt_page(first_height, first_index)?)
+        }
     }))
 }
 

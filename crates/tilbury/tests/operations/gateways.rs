@@ -10,7 +10,7 @@ use crate::network::{Network, SHORT_RETENTION, select_ports};
 use crate::node::{GATEWAY_CONFIG, Node, parse_file_number, send_request};
 use crate::workspace::{Workspace, wait_until};
 
-fn fetch_json(node: &Node, path: &str) -> Value {
+pub(crate) fn fetch_json(node: &Node, path: &str) -> Value {
     let response = send_request(&format!("{}{path}", node.get_gateway_url()), None);
     response.map_or(Value::Null, |(_, body)| serde_json::from_slice(&body).unwrap())
 }
@@ -46,6 +46,8 @@ fn gateway_that_starts_from_a_snapshot_imports_the_earlier_receipts() {
 
     let mut newcomer = Node::create(&workspace, "newcomer", GATEWAY_CONFIG, select_ports(&network.port_lease, 6));
     newcomer.generate_key("network", "network.key");
+    // With a source, even an unreachable one, it asks no peer.
+    newcomer.set_config("gateway.receipt_sources = ['http://127.0.0.1:1']");
     newcomer.start_process();
     newcomer.wait_for_blocks(2);
     let path = format!("/v1/transactions/{}", payment["id"].as_str().unwrap());

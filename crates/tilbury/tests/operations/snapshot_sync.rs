@@ -3,6 +3,7 @@
 mod memory;
 mod own_files;
 mod restored_copy;
+mod skipped_history;
 
 use std::path::Path;
 

@@ -1,7 +1,7 @@
-//! Every later version opens the files of `tests/fixtures/format-1`. Never regenerate them: add another directory.
+//! Every later version opens the files in `tests/fixtures`. Never regenerate them: add another directory.
 
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 use tilbury_devnet::PortLease;
@@ -14,8 +14,11 @@ use crate::network::{Network, select_ports};
 use crate::node::{GATEWAY_CONFIG, Node, PORTS_PER_NODE, VALIDATOR_CONFIG};
 use crate::workspace::Workspace;
 
-const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
 const STORAGE_CONFIG: &str = "storage = { snapshot_interval_blocks = 32, segment_bytes = 32768 }";
+
+fn get_fixture_directory(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
+}
 
 /// Copies the files for which `is_included` holds. The copies are private, as key files must be.
 pub(crate) fn copy_files(source: &Path, destination: &Path, is_included: impl Fn(&str) -> bool) {
@@ -85,8 +88,22 @@ fn read_whole_chain(workspace: &Workspace, node: &Node) -> Value {
 
 #[test]
 fn opens_and_continues_the_files_of_format_1() {
+    assert_opens_and_continues("format-1");
+}
+
+#[test]
+fn opens_and_continues_the_files_of_version_0_2() {
+    assert_opens_and_continues("version-0.2.0");
+}
+
+#[test]
+fn opens_and_continues_the_files_of_version_0_3() {
+    assert_opens_and_continues("version-0.3.0");
+}
+
+fn assert_opens_and_continues(fixture_name: &str) {
     let workspace = Workspace::create();
-    copy_files(Path::new(FIXTURE_DIRECTORY), &workspace.get_path(""), |_| true);
+    copy_files(&get_fixture_directory(fixture_name), &workspace.get_path(""), |_| true);
     let expected: Value = serde_json::from_slice(&workspace.read_file("expected.json")).unwrap();
     workspace.run_command("genesis verify --genesis genesis.json --allocations allocations.bin");
     // Without this file, a node cannot replace a snapshot that it fails to read.
@@ -118,7 +135,7 @@ fn opens_and_continues_the_files_of_format_1() {
 #[test]
 fn refused_start_does_not_convert_the_signer_file() {
     let workspace = Workspace::create();
-    copy_files(Path::new(FIXTURE_DIRECTORY), &workspace.get_path(""), |_| true);
+    copy_files(&get_fixture_directory("format-1"), &workspace.get_path(""), |_| true);
     let lease = PortLease::acquire(PORTS_PER_NODE).unwrap();
     let mut node = Node::create(&workspace, "validator-0", VALIDATOR_CONFIG, select_ports(&lease, 0));
     let content = workspace.read_file("validator-0/data/signer/state");
@@ -130,9 +147,10 @@ fn refused_start_does_not_convert_the_signer_file() {
 }
 
 #[test]
-#[ignore = "writes the fixture, which is done once per format version"]
+#[ignore = "writes the fixture, which is done once per release"]
 fn write_fixture() {
-    assert!(!Path::new(FIXTURE_DIRECTORY).exists(), "{FIXTURE_DIRECTORY} exists");
+    let directory = get_fixture_directory(concat!("version-", env!("CARGO_PKG_VERSION")));
+    assert!(!directory.exists(), "{} exists", directory.display());
     let workspace = Workspace::create();
     // The trusted states stay usable for a century.
     let periods = "parameters = { trusting_period_ms = 3_000_000_000_000, unbonding_period_ms = 3_000_000_000_001 }";
@@ -153,7 +171,7 @@ fn write_fixture() {
     workspace.write_file("expected.json", serde_json::to_vec_pretty(&expected).unwrap());
     let prefixes = ["gateway/data", "gateway/network", "validator-0/data", "validator-0/network", "validator-0/vote"];
     let prefixes = [&prefixes[..], &["genesis", "allocations", "expected", "payer", "till", "light"]].concat();
-    copy_files(&workspace.get_path(""), Path::new(FIXTURE_DIRECTORY), |name| {
+    copy_files(&workspace.get_path(""), &directory, |name| {
         prefixes.iter().any(|prefix| name.starts_with(prefix)) && !name.ends_with("lock")
     });
 }

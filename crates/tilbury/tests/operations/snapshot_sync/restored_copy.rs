@@ -24,6 +24,7 @@ fn run_without_flush(network: &Network, height: u64) {
         events,
         receipt_retention_ms: 86_400_000,
         next_receipt_height: None,
+        export_receipts: Arc::new(|_, _| Ok(Vec::new())),
         is_serving: Arc::new(|_| false),
     };
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
