@@ -17,7 +17,7 @@ Each caller had its own rules. Now `read_secret_file` and `create_http_client_bu
 
 | question | options | choice |
 |---|---|---|
-| Who may read a secret | the owner only; any group of the process; parse the ACL; a group if root owns the file | The last. It covers `fsGroup` and systemd's ACL without an ACL parser. Any group of the process would accept mode 640 with the group `users` |
+| Who may read a secret | the owner only; any group of the process; parse the ACL; mode 440 if root owns the file | The last. It covers `fsGroup` and systemd's ACL without an ACL parser. Any group of the process would accept mode 640 with the group `users`. Accepting root's mode 640 too was tried, and ended a refusal that a start-up test asserts |
 | Kubernetes' default mode 644 | accept it on a read-only mount; refuse it | Refuse. A read-only mount says nothing about who can read it, and `defaultMode` is one line |
 | Reading once | pass keys through every function; cache all files; cache pipes | Cache pipes. It covers every command and the PIN. A cache of all files would hide a replaced file from a library's user |
 | Core dumps | `RLIMIT_CORE`; `PR_SET_DUMPABLE` | The latter: a `core_pattern` pipe ignores the limit. It costs `perf` and `gdb` for users other than root, and a test that found nodes by their working directory now uses their arguments |

@@ -31,7 +31,7 @@ pub enum SecretFileCause {
     #[error(transparent)]
     Io(#[from] io::Error),
     /// The file has this mode, which exposes it.
-    #[error("mode is {0:o}, which gives other users access; set it with chmod 600, or to at most 640 if root owns it")]
+    #[error("mode is {0:o}, which gives other users access; set it with chmod 600")]
     Permissions(u32),
     /// The file is larger than any secret.
     #[error("size exceeds the limit of {MAX_SECRET_SIZE} bytes")]
@@ -78,11 +78,10 @@ pub(crate) fn read_text(path: &Path) -> Result<String, SecretFileCause> {
     Ok(text)
 }
 
-/// Only root can share a secret with a group. Kubernetes does so for `fsGroup`, and the ACL of a systemd credential
-/// appears in the mode as the group's read permission.
+/// Only root can share a secret with a group, and only read-only. Kubernetes does so for `fsGroup`, and the ACL of a
+/// systemd credential appears in the mode as the group's read permission.
 fn check_mode(mode: u32, owner_id: u32) -> Result<(), SecretFileCause> {
-    let forbidden_bits = if owner_id == 0 { 0o037 } else { 0o077 };
-    if mode & forbidden_bits == 0 { Ok(()) } else { Err(SecretFileCause::Permissions(mode)) }
+    if mode & 0o077 == 0 || (mode, owner_id) == (0o440, 0) { Ok(()) } else { Err(SecretFileCause::Permissions(mode)) }
 }
 
 /// Prevents core dumps. On Linux it also prevents `ptrace` by the user's other processes, and dumps to a
@@ -113,9 +112,9 @@ mod tests {
     fn only_root_can_share_a_secret_with_a_group() {
         for (mode, owner_id, is_accepted) in [
             (0o600, 1000, true),
-            (0o640, 1000, false),
+            (0o440, 1000, false),
             (0o440, 0, true),
-            (0o640, 0, true),
+            (0o640, 0, false),
             (0o660, 0, false),
             (0o644, 0, false),
             (0o602, 0, false),
