@@ -56,7 +56,7 @@ impl Executor<'_> {
                 continue;
             }
             for (instruction, request) in group.iter().zip(requests) {
-                request.inspect(|request| self.use_key(request, &instruction.get_owner(&prepared.parties[0])));
+                request.inspect(|request| self.use_key(request, execution.get_owner_index(instruction)));
             }
             match is_atomic {
                 true => self.execute_atomically(&mut execution),

@@ -14,6 +14,7 @@ use tilbury_types::{Batch, Block, BlockId, Hash, Header, LagState, Operation, ST
 use self::preparation::{count_replay_keys, prepare_runs};
 use self::transactions::Executor;
 use crate::Receipts;
+use crate::parallel::map_tasks;
 use crate::state::accounts::WorkingSet;
 use crate::state::{State, StateCache};
 
@@ -87,7 +88,8 @@ pub(crate) fn execute_block(
     let applied_operations = body.operations.iter().filter(|operation| executor.apply_operation(operation));
     let applied_operations = applied_operations.cloned().collect();
     executor.execute_runs(&runs);
-    drop(runs);
+    let compound_count = runs.iter().map(|run| run.compounds.len()).sum();
+    map_tasks(runs, compound_count, drop);
     let rewards = executor.staking.settle_block(header, attestations, &mut executor.fee_pools, &executor.governance);
     executor.pay_rewards(parent.staking.get_open_term(), rewards, rules.has_reward_receipts);
 

@@ -21,6 +21,9 @@ use crate::state::accounts::{AccountIndex, WorkingSet};
 use crate::state::key_table::KeyWriter;
 use crate::state::replay::{ReplayKey, ReplayWriter};
 
+/// Number of legs and accounts of a compound transaction that are loaded into the cache in advance.
+const WARM_LEG_COUNT: usize = 4;
+
 /// The state during the execution of a block.
 pub(super) struct Executor<'a> {
     pub(super) batches: &'a [Arc<Batch>],
@@ -49,17 +52,36 @@ impl Executor<'_> {
                 if !run.key_requests.is_empty() {
                     warm_cache(items.clone().map(|(entry, [sender, _])| self.load_key_slots(run, entry, *sender)));
                 }
+                if !run.compounds.is_empty() {
+                    self.warm_compounds(run, entries, &compound_indices);
+                }
                 items.for_each(|(entry, parties)| self.execute_transaction(run, entry, *parties, &compound_indices));
             }
         }
+    }
+
+    /// Loads the first legs, accounts and key of each compound transaction of `entries` into the cache.
+    fn warm_compounds(&self, run: &PreparedRun, entries: &[PreparedEntry], compound_indices: &[AccountIndex]) {
+        let compounds = entries.iter().filter_map(|entry| match entry.action {
+            PreparedAction::Compound(index) => Some(&run.compounds[index as usize]),
+            _ => None,
+        });
+        let legs = compounds.clone().flat_map(|it| it.get_compound().iterate_legs().take(WARM_LEG_COUNT));
+        warm_cache(legs.map(|(_, leg)| leg.get_fee_asset().0.into()));
+        let indices =
+            compounds.clone().flat_map(|it| compound_indices[it.address_range.clone()].iter().take(WARM_LEG_COUNT));
+        warm_cache(indices.map(|index| self.accounts[*index].is_controlled.into()));
+        let requests = compounds.filter_map(|compound| compound.key_requests[0]);
+        warm_cache(requests.map(|request| self.keys.load_slot(&request.get_entry())));
     }
 
     /// Reads the first memory that the key table needs for `entry`, if that is a keyed transfer.
     #[inline]
     fn load_key_slots(&self, run: &PreparedRun, entry: &PreparedEntry, sender: AccountIndex) -> u64 {
         let PreparedAction::KeyedTransfer(index, _) = entry.action else { return 0 };
+        let sender = Some(&self.accounts[sender]).filter(|sender| !sender.has_upgrade_entry);
         self.keys.load_slot(&run.key_requests[index as usize].get_entry())
-            ^ self.keys.load_slot(&to_upgrade_entry(&self.accounts[sender].get_account().address))
+            ^ sender.map_or(0, |sender| self.keys.load_slot(&to_upgrade_entry(&sender.get_account().address)))
     }
 
     /// Executes `entry` and adds its receipts, unless it is skipped.
@@ -108,10 +130,10 @@ impl Executor<'_> {
         if self.accounts[sender].is_controlled {
             self.governance.check_controls(&get_entry(self.batches, entry.position).to_transaction()).ok()?;
         }
-        let (terms, owner) = (FeeTerms::for_transfer(transfer.asset), self.accounts[sender].get_account().address);
+        let terms = FeeTerms::for_transfer(transfer.asset);
         let outcome = self.charge_and_run(entry, sender, terms, |it, fee| {
             it.get_key_checker().check_request(request, None, &KEY_CODES)?;
-            it.use_key(request, &owner);
+            it.use_key(request, sender);
             it.execute_transfer(transfer, parties, sender, fee, terms)
         })?;
         let key_prefix =
@@ -126,10 +148,11 @@ impl Executor<'_> {
 
     /// Records the accepted key `request` of `owner`.
     #[inline]
-    pub(super) fn use_key(&mut self, request: &EntryRequest, owner: &Address) {
+    pub(super) fn use_key(&mut self, request: &EntryRequest, owner: AccountIndex) {
         request.insert_entry(&mut self.keys);
-        let upgrade_entry = to_upgrade_entry(owner);
-        if !self.keys.contains(&upgrade_entry) {
+        let owner = &mut self.accounts[owner];
+        let upgrade_entry = to_upgrade_entry(&owner.get_account().address);
+        if !std::mem::replace(&mut owner.has_upgrade_entry, true) && !self.keys.contains(&upgrade_entry) {
             self.keys.insert_permanent(&upgrade_entry);
         }
     }
