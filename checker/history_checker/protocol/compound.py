@@ -127,5 +127,6 @@ def read_compound(reader: Reader, sender: bytes) -> Compound:
     require(len(legs) == 1 or all(map(_is_combinable, legs)), "a leg must be the only one")
     has_all_max_fees = set(map(get_fee_asset, legs)) <= compound.max_fees.keys()
     require(not is_offline or has_all_max_fees, "max_fees lacks a fee asset")
+    require(len(max_fees) <= len(legs), "max_fees has more items than the transaction has legs")
     require(is_offline or previous is None, "a transaction with previous is not offline")
     return compound

@@ -12,8 +12,8 @@ use tilbury_node::{ChainWriter, StorageSection};
 use tilbury_types::{
     Action, Allocation, Attestation, Batch, BatchEntry, Block, BlockId, BlockTemplate, BlsSignature, ChainId,
     ChainParameters, Checkpoint, CheckpointSignature, FinalityCertificate, FinalityProof, Genesis, Height,
-    MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature, SeatIndex,
-    SignerBitmap, Slot, Statement, Term, Transaction, ValidatorSet, Vote, compute_allocations_hash,
+    MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, ProtocolRules, QuorumSignature,
+    SeatIndex, SignerBitmap, Slot, Statement, Term, Transaction, ValidatorSet, Vote, compute_allocations_hash,
 };
 
 use crate::candidates::Candidates;
@@ -208,7 +208,7 @@ impl Generator {
     /// none, and the others' are unsigned.
     fn take_attestations(&mut self, parent: BlockId) -> Vec<Attestation> {
         let signed_attestations = std::mem::take(&mut self.unrecorded_attestations);
-        if self.protocol_version == PROTOCOL_VERSION_1 {
+        if !ProtocolRules::for_version(self.protocol_version).has_rounds {
             return signed_attestations;
         }
         let signers = SignerBitmap::from_signers(self.parameters.seat_count.into(), []);
@@ -262,7 +262,7 @@ impl Generator {
 
     fn write_last_block(&self, writer: &mut ChainWriter, last: BuiltBlock, proof: &FinalityProof) -> Result<()> {
         let BuiltBlock { mut block, executed } = last;
-        if self.protocol_version == PROTOCOL_VERSION_1 {
+        if !ProtocolRules::for_version(self.protocol_version).has_rounds {
             block.proposer_signature =
                 self.sign_as_seat(&executed.validator_set, block.header.proposer, &block.to_proposal())?;
         }

@@ -82,6 +82,9 @@ pub enum CompoundError {
     /// `max_fees` is unordered or repeats an asset.
     #[error("max_fees must be in strictly ascending order of asset")]
     UnorderedMaxFees,
+    /// `max_fees` is longer than the legs need. Otherwise a transaction's size would not be bounded by its weight.
+    #[error("max_fees has {0} items, which is more than the transaction has legs")]
+    TooManyMaxFees(usize),
     /// An offline transaction does not limit one of its fees.
     #[error("max_fees of an offline transaction lacks asset {0}")]
     MissingMaxFee(AssetId),
@@ -134,6 +137,7 @@ impl Compound {
         check_condition(self.instructions.iter().all(|it| !it.legs.is_empty()), CompoundError::EmptyInstruction)?;
         check_condition(self.list_parties(sender).len() <= MAX_PARTY_COUNT, CompoundError::TooManyParties)?;
         check_condition(self.is_offline || self.previous.is_none(), CompoundError::PreviousWithoutOffline)?;
+        check_condition(self.max_fees.len() <= leg_count, CompoundError::TooManyMaxFees(self.max_fees.len()))?;
         let is_ascending = self.max_fees.is_sorted_by(|first, second| first.0 < second.0);
         check_condition(is_ascending, CompoundError::UnorderedMaxFees)?;
         for (instruction, leg) in self.iterate_legs() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tilbury_ledger::{ExecutedBlock, Ledger, StakingView};
 use tilbury_types::{
     Block, BlockId, BlockTemplate, ChainId, Checkpoint, CheckpointSignature, FinalityProof, Genesis, Height, Operation,
-    PROTOCOL_VERSION_1, Statement, Term,
+    Statement, Term,
 };
 
 use super::balances::check_balances;
@@ -76,8 +76,7 @@ impl FinalChain {
     /// Returns whether the final root of `term` is a block from before an upgrade.
     pub(crate) fn is_transition_term(&self, term: Term) -> bool {
         let root = self.blocks.get(self.store.parameters.get_root_height(term).0 as usize);
-        self.is_upgraded
-            && root.is_some_and(|root| self.store.get_header(&root.hash).protocol_version == PROTOCOL_VERSION_1)
+        self.is_upgraded && root.is_some_and(|root| !self.store.get_header(&root.hash).get_rules().has_rounds)
     }
 
     /// Returns the sets that propose or finalize the blocks within `distance` of the final block.

@@ -60,7 +60,8 @@ fn malformed_compound_is_refused_with_its_cause() {
         (Compound::new(KEY, vec![payment.clone(), quota]), UncombinableLeg),
         (Compound::new(KEY, vec![payment, CANCEL]), InvalidCancellation),
         (Compound::new(None, vec![CANCEL]), InvalidCancellation),
-        (Compound { max_fees: vec![limit; 2], ..build_payments(1, 0) }, UnorderedMaxFees),
+        (Compound { max_fees: vec![limit; 2], ..build_payments(2, 0) }, UnorderedMaxFees),
+        (Compound { max_fees: vec![limit, (AssetId(1), Amount(1))], ..build_payments(1, 0) }, TooManyMaxFees(2)),
         (Compound { is_offline: true, max_fees: vec![limit], ..build_payments(1, 0) }, MissingMaxFee(AssetId(1))),
         (Compound { previous: Some(TransactionId::ZERO), ..build_payments(1, 0) }, PreviousWithoutOffline),
     ];

@@ -1,5 +1,7 @@
 //! Random compound transactions. Few keys, invoices and amounts make repetitions and failures frequent.
 
+use std::collections::BTreeMap;
+
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -59,7 +61,8 @@ impl Generator<'_> {
             compound.previous =
                 previous.filter(|_| self.random.random()).map(|it| it.body.compute_id(&self.chain.chain_id));
             let max_fee = Amount(self.choose_item(&[115, 150, 1000]));
-            (compound.is_offline, compound.max_fees) = (true, vec![(PAYMENT_ASSET, max_fee), (EURO, max_fee)]);
+            let max_fees = BTreeMap::from_iter(compound.iterate_legs().map(|(_, leg)| (leg.get_fee_asset(), max_fee)));
+            (compound.is_offline, compound.max_fees) = (true, Vec::from_iter(max_fees));
         }
         let sender = self.choose_item(self.addresses);
         let authorization = match compound.list_parties(&sender) {

@@ -36,6 +36,8 @@ struct Entry {
     asset: AssetId,
     expiry_s: u32,
     is_long: bool,
+    /// The value of [`Model::step_index`] when it was added.
+    step_index: u64,
 }
 
 #[derive(Clone)]
@@ -45,6 +47,8 @@ struct Model {
     issuer: Address,
     frozen_address: Address,
     time_s: u32,
+    /// Counts the calls of [`Self::revert_on_error`]. Within one, earlier short entries count against the long limits too.
+    step_index: u64,
     accounts: BTreeMap<Address, Account>,
     /// By the encoding of a key with its owner, or of an invoice.
     entries: BTreeMap<Vec<u8>, Entry>,
@@ -67,6 +71,7 @@ impl Model {
     }
 
     fn revert_on_error<T, E>(&mut self, run_step: impl FnOnce(&mut Self) -> Result<T, E>) -> Result<T, E> {
+        self.step_index += 1;
         let saved = self.clone();
         run_step(self).inspect_err(|_| *self = saved)
     }
@@ -76,12 +81,15 @@ impl Model {
         check_condition((self.time_s..=self.time_s + 15 * DAY_S).contains(&deadline_s), codes[0])?;
         check_condition(!self.entries.contains_key(&name), codes[1])?;
         let entries = self.entries.values().filter(|entry| entry.asset == asset);
-        let (total_count, long_count) = (entries.clone().count(), entries.filter(|entry| entry.is_long).count());
+        let (total_count, long_count) = (
+            entries.clone().count(),
+            entries.filter(|entry| entry.is_long || entry.step_index == self.step_index).count(),
+        );
         let is_long = deadline_s > self.time_s + 900;
         let max_long_count = if deadline_s > self.time_s + 2 * DAY_S { QUOTA / 2 } else { QUOTA };
         check_condition(total_count < QUOTA + QUOTA / 5 && (!is_long || long_count < max_long_count), codes[2])?;
         let expiry_s = deadline_s.next_multiple_of(if is_long { 3600 } else { 60 });
-        self.entries.insert(name, Entry { asset, expiry_s, is_long });
+        self.entries.insert(name, Entry { asset, expiry_s, is_long, step_index: self.step_index });
         Ok(())
     }
 
@@ -258,6 +266,7 @@ fn check_seed(mut chain: TestChain, seed: u64) -> BTreeSet<u16> {
         issuer: addresses[0],
         frozen_address: addresses[3],
         time_s: 0,
+        step_index: 0,
         accounts: read_accounts(&chain, &addresses),
         entries: BTreeMap::new(),
         executed_ids: BTreeSet::new(),

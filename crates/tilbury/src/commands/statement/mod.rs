@@ -18,7 +18,7 @@ use tilbury_client::statement::{
 };
 use tilbury_client::{ClientError, QueryClient, get_unix_time_ms};
 use tilbury_light::VerifiedAccount;
-use tilbury_types::{Address, PROTOCOL_VERSION_2, Proof};
+use tilbury_types::{Address, Proof};
 use views::{EntryView, SummaryView};
 use writer::{Format, StatementWriter};
 
@@ -102,7 +102,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     state.save_state(client.get_light_client(), output);
     let (account, proof) = result.map_err(|error| state.explain_error(error))?;
     // A version 1 chain has no such proof, and no new assets.
-    if account.get_block().get_header().protocol_version >= PROTOCOL_VERSION_2
+    if account.get_block().get_header().get_rules().has_governance
         && chain.fetch_governance(&genesis, &mut assets, Demand::Optional, output).is_err()
     {
         chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
