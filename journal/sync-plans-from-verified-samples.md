@@ -55,7 +55,7 @@ long steps need. A backfill merges the lists of three peers, which triples that 
 ## What remains
 
 - A peer with a valid offer can [withhold its chunks](bugs/withholding-snapshot-sources-delay-a-catch-up.md).
-- A node without a ledger knows no seat and verifies no offer in its survey, so it checks false offers one at a time.
+- A node without a ledger verifies no offer in its survey, and treats its seeds as seats. If no seed has a snapshot, it checks false offers one at a time.
 - A sole holder that stays just within the allowance makes a gateway's catch-up last three times its downtime.
 
 ## Mistakes

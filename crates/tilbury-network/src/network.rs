@@ -183,6 +183,11 @@ impl Network {
         peers
     }
 
+    /// Returns whether `peer` is one of the configured seeds.
+    pub fn is_seed(&self, peer: NetworkKey) -> bool {
+        self.seeds.iter().any(|seed| seed.network_key == peer)
+    }
+
     /// Returns the measured round trip to `peer`, injected delays included.
     pub fn get_round_trip(&self, peer: NetworkKey) -> Option<Duration> {
         self.get_session(&peer)?.ping.lock().estimate_round_trip()

@@ -43,7 +43,14 @@ pub(crate) async fn download_snapshot(
             report_trust(sync.needs_trusted_block());
         }
         let inputs = tokio::select! {
-            _ = poll_timer.tick() => update_peers(&mut peers, network),
+            _ = poll_timer.tick() => {
+                let inputs = update_peers(&mut peers, network);
+                // Without a ledger no seat is known. The seeds are the only peers whose number an attacker cannot raise.
+                let seeds = peers.iter().copied().filter(|peer| network.is_seed(*peer));
+                let find_round_trip_us = |peer| network.get_round_trip(peer).map(|it| it.as_micros() as u64);
+                sync.set_seated_peers(seeds.map(|peer| (peer, find_round_trip_us(peer))));
+                inputs
+            }
             Some((id, result)) = results.recv() => vec![SyncInput::Done(id, Result::map_err(result, NodeError::from)?)],
             Some(message) = messages.recv() => vec![SyncInput::Received(message.peer, message.payload)],
         };

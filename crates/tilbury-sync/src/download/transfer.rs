@@ -167,8 +167,14 @@ impl Transfer {
         };
         // Each probe of a withholding peer costs a timeout, so the peers must not determine the order.
         let hasher = SipHasher13::new_with_keys(self.start_us, 0);
-        let get_rank =
-            |peer: &NetworkKey| (self.probe_counts.get(peer), session.requests.has_failed(peer), hasher.hash(&peer.0));
+        let get_rank = |peer: &NetworkKey| {
+            (
+                self.probe_counts.get(peer),
+                !session.requests.ranking.is_seated(peer),
+                session.requests.has_failed(peer),
+                hasher.hash(&peer.0),
+            )
+        };
         let Some(peer) = session.connected_peers.iter().filter(is_candidate).copied().min_by_key(get_rank) else {
             return self.schedule_probe(session.time.monotonic_us);
         };

@@ -28,9 +28,9 @@ impl PeerRanking {
         self.seat_round_trips_us.contains_key(peer)
     }
 
-    /// Returns whether unverified data from `peer` may end a download from `source`.
+    /// Returns whether unverified data from `peer` may end a download from `source`. Only a seat replaces one of several seats.
     pub(crate) fn may_replace_source(&self, peer: &NetworkKey, source: &NetworkKey) -> bool {
-        peer != source && (self.is_seated(peer) || self.seat_round_trips_us.keys().all(|seat| seat == source))
+        peer != source && (self.is_seated(peer) || !self.is_seated(source) || self.seat_round_trips_us.len() == 1)
     }
 
     pub(super) fn get_class(&self, peer: &NetworkKey) -> PeerClass {

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use tilbury_sync::{Inventory, Request, SnapshotOffer, SyncInput, SyncStore};
+use tilbury_sync::{ChainSync, Inventory, Request, SnapshotOffer, SyncInput, SyncStore};
 use tilbury_types::{BlsPublicKey, BlsSignature, HandoffProof, Height, Seat, Term, decode, encode};
 
 use crate::catch_up::{build_chains, build_cluster};
 use crate::chain::Chain;
-use crate::cluster::{Cluster, Peer, get_key};
+use crate::cluster::{Cluster, Peer, build_config, get_key};
 
 /// The replay windows, in blocks, of a validator and of a gateway.
 const REPLAY_BLOCK_COUNTS: [u64; 2] = [0, 1000];
@@ -71,6 +71,22 @@ fn hundred_false_claims_with_slow_refusals_cost_at_most_one_timeout() {
             );
         }
     }
+}
+
+/// Such a node cannot verify an offer during its survey.
+#[test]
+fn node_without_a_ledger_takes_the_offer_of_a_seat_before_false_ones() {
+    let (node, chain) = build_chains(&[45]);
+    let create_sync = |time| ChainSync::without_ledger(build_config(&node, None), node.get_tip(), Height(1), time);
+    let mut cluster = Cluster::with_sync(&node, &[&chain; HONEST_PEERS.end], create_sync);
+    cluster.seat_peers(HONEST_PEERS);
+    let mut offer = SnapshotOffer { proof: chain.store.read_proof(Height(45)).unwrap().unwrap(), size: 1 };
+    offer.proof.header.height = Height(1000);
+    for peer in &mut cluster.peers[..FALSE_PEER_COUNT] {
+        set_false_claims(peer, build_inventory(1000, 1000, &[1000]), Some(offer.clone()));
+    }
+    cluster.run_until(|cluster| cluster.imported_block_count > 0 || cluster.get_elapsed_ms() >= 1000);
+    assert_eq!(cluster.snapshot_heights, [45]);
 }
 
 #[test]
