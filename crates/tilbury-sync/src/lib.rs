@@ -8,6 +8,7 @@
 //!
 //! - Nothing is stored or imported before it is verified against the node's own chain and its trusted block.
 //! - The time until a node has caught up does not depend on the chain's age. Older history follows in the background.
+//! - A peer's claim ranks no plan until a sample supports it, and never changes the price of another peer's plan.
 //! - No response makes a job fail. An invalid one costs its sender the rest of that sync.
 //! - Timeouts measure silence, so a transfer that makes progress completes. A slow peer is overtaken, not timed out.
 //! - [`Trust`] limits what a node follows from a state that is older than the trusting period.

@@ -10,7 +10,7 @@ use crate::protocol::Inventory;
 use crate::query::{HandoffQuery, Query};
 use crate::requests::{HEDGE_DELAY_US, SILENCE_TIMEOUT_US, Target};
 
-/// Time for further peers to connect and answer, before a node skips blocks that it wants to execute.
+/// Time for further peers to connect, before a node skips blocks that it wants to execute.
 const PEER_CONNECTION_TIME_US: u64 = 2_000_000;
 /// Time in which any peer can send its inventory and then its samples.
 pub(super) const SAMPLING_TIME_US: u64 = 2 * HEDGE_DELAY_US;
@@ -18,7 +18,7 @@ pub(super) const SAMPLING_TIME_US: u64 = 2 * HEDGE_DELAY_US;
 #[derive(Debug)]
 pub(super) struct Survey {
     pub(super) start_us: u64,
-    /// The end of the wait for peers that have not connected or answered.
+    /// The end of the wait for peers that have not connected. Those that have not answered get one more hedge delay.
     connection_deadline_us: u64,
     /// When a plan was first known.
     first_plan_us: Option<u64>,
@@ -34,7 +34,7 @@ impl Survey {
         Self {
             start_us: session.time.monotonic_us,
             connection_deadline_us: (search_start_us + PEER_CONNECTION_TIME_US)
-                .max(session.time.monotonic_us + SAMPLING_TIME_US),
+                .max(session.time.monotonic_us + HEDGE_DELAY_US),
             first_plan_us: None,
             has_requested_handoffs: false,
             candidates: peers.into_iter().map(|peer| Candidate::start(session, peer, true)).collect(),
@@ -144,8 +144,8 @@ impl Survey {
         {
             return false;
         }
-        let mut awaited = self.candidates.iter().filter(|candidate| candidate.is_awaited);
         if plan.skipped_count == 0 {
+            let mut awaited = self.candidates.iter().filter(|candidate| candidate.is_awaited);
             let ranking = &session.requests.ranking;
             let is_reliable = ranking.is_seated(&plan.peer) && self.is_verified(plan);
             return is_reliable
@@ -154,10 +154,8 @@ impl Survey {
         }
         let deadline_us = if self.is_complete() {
             self.connection_deadline_us.min(session.connected_since_us + PEER_CONNECTION_TIME_US)
-        } else if awaited.any(|it| it.inventory.as_ref().is_some_and(|it| planner.claims_next_block(it))) {
-            self.connection_deadline_us + HEDGE_DELAY_US
         } else {
-            self.connection_deadline_us
+            self.connection_deadline_us + HEDGE_DELAY_US
         };
         session.wait_until(deadline_us)
     }
