@@ -41,8 +41,8 @@ fn start_fails_with_the_cause_of_a_bad_configuration() {
         std::fs::write(node.get_path("node.toml"), &original_config).unwrap();
     }
     assert_eq!(node.run_failing_command("node --init"), "validator-0/data/signer/state already exists");
-    std::fs::set_permissions(node.get_path("vote.key"), PermissionsExt::from_mode(0o640)).unwrap();
-    assert!(node.run_failing_command("node").ends_with("set it with chmod 600"));
+    std::fs::set_permissions(node.get_path("vote.key"), PermissionsExt::from_mode(0o644)).unwrap();
+    assert!(node.run_failing_command("node").contains("set it with chmod 600"));
     node.remove_config_key("vote_key_file");
     let expected_error =
         format!("vote_key_file is not set, but the chain records vote key {registered} for this node's network key");

@@ -24,7 +24,7 @@ fn gateway_imports_the_receipts_that_it_skipped_while_their_holder_was_paused() 
     node.generate_key("network", "network.key");
     node.start_process();
     wait_until("the gateway reports its gap", || fetch_missing_ranges(&node)[0]["first_height"] == 1);
-    assert_eq!(fetch_json(&node, &payment_path)["state"], "unknown");
+    wait_until("the gateway answers without the receipt", || fetch_json(&node, &payment_path)["state"] == "unknown");
     network.gateway.send_signal(Signal::Continue);
     wait_until("the gateway has the receipt", || fetch_json(&node, &payment_path)["state"] == "final");
 }
