@@ -217,10 +217,14 @@ mod tests {
     fn large_temporary_table_needs_no_temporary_directory() {
         let directory = tempfile::tempdir().unwrap();
         let database = Database::connect(&directory.path().join("test.db"), OpenFlags::SQLITE_OPEN_CREATE).unwrap();
+        // SQLite's temporary files have no directory entry.
+        let count_unlinked_files = || {
+            let descriptors = std::fs::read_dir("/proc/self/fd").unwrap();
+            let open_paths = descriptors.filter_map(|entry| entry.ok()?.path().read_link().ok());
+            open_paths.filter(|path| path.to_string_lossy().ends_with(" (deleted)")).count()
+        };
+        let initial_count = count_unlinked_files();
         database.execute_batch("CREATE TEMP TABLE large AS SELECT randomblob(16000000)").unwrap();
-        let descriptors = std::fs::read_dir("/proc/self/fd").unwrap();
-        let mut open_paths = descriptors.filter_map(|entry| entry.ok()?.path().read_link().ok());
-        // SQLite's temporary files have this prefix.
-        assert_eq!(open_paths.find(|path| path.to_string_lossy().contains("etilqs_")), None);
+        assert_eq!(count_unlinked_files(), initial_count);
     }
 }
