@@ -63,6 +63,8 @@ export interface Receipt {
   } | null;
 }
 
+export type PaymentContent = Pick<NonNullable<Receipt["transfer"]>, "recipient" | "lane" | "amount" | "reference">;
+
 export interface PaymentFields {
   sender: string;
   recipient: string;
@@ -76,6 +78,8 @@ export interface PaymentFields {
   lane?: number;
   salt: number;
   validUntilMs: number;
+  /** An idempotency key, with its deadline in Unix seconds. */
+  key?: { name: string; deadlineS: number };
   /** In hexadecimal. */
   signature?: string;
 }
@@ -124,12 +128,14 @@ export class LightClient {
   fetchGovernance(gatewayUrl: string | URL): Promise<VerifiedBlock>;
   /** Returns the final receipt of a transaction, successful or not. `null` is the gateway's claim that it has none. */
   fetchReceipt(gatewayUrl: string | URL, id: string): Promise<Receipt | null>;
+  /** As `fetchReceipt`, for a receipt with the idempotency key of the receipt `id`, and with any deadline or content. */
+  fetchKeyReceipt(gatewayUrl: string | URL, id: string): Promise<Receipt | null>;
   /** Submits a hexadecimal transaction. Neither acceptance nor refusal proves anything; see `settlePayment`. */
   submitTransaction(gatewayUrl: string | URL, transaction: string): Promise<void>;
   /** Returns the address of an Ed25519 public key. */
   formatAddress(publicKey: Bytes): string;
-  /** Returns a payment's ID, the bytes to sign and, given their signature, the transaction; see `signPayment`. */
-  buildPayment(fields: PaymentFields): { id: string; message: number[]; transaction: string | null };
+  /** Returns the ID and the transfer of a payment's receipt, the bytes to sign and, given their signature, the transaction; see `signPayment`. */
+  buildPayment(fields: PaymentFields): { id: string; transfer: PaymentContent; message: number[]; transaction: string | null };
   /**
    * Returns the start of the first range after `fromSequence` that the gateway claims to retain, by default of its last range.
    * All lower receipts are proven to exist. Without `lane`, they are the account's outgoing receipts.

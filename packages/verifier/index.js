@@ -14,6 +14,8 @@ const CATCH_UP_TIMEOUT_MS = 15_000;
 const CHECKPOINT_MARGIN_MS = 3_600_000;
 const MIN_PAGE_LENGTH = 16;
 const MAX_PAGE_LENGTH = 256;
+/** Number of hexadecimal digits that the IDs of all receipts of an idempotency key share. */
+const KEY_PREFIX_LENGTH = 48;
 
 export class VerifierError extends Error {
   name = "VerifierError";
@@ -289,13 +291,28 @@ export class LightClient {
     return block;
   }
 
-  async fetchReceipt(gatewayUrl, id) {
-    const url = buildUrl(gatewayUrl, `/v1/proofs/payment/${id}`);
+  fetchReceipt(gatewayUrl, id) {
+    return this.#fetchFirstReceipt(gatewayUrl, "payment", id, (receiptId) => receiptId === id.toLowerCase());
+  }
+
+  fetchKeyReceipt(gatewayUrl, id) {
+    const prefix = id.slice(0, KEY_PREFIX_LENGTH).toLowerCase();
+    return this.#fetchFirstReceipt(gatewayUrl, "key", prefix, (receiptId) => receiptId.slice(0, KEY_PREFIX_LENGTH) === prefix);
+  }
+
+  /**
+   * @param {string | URL} gatewayUrl
+   * @param {"payment" | "key"} route
+   * @param {string} id
+   * @param {(receiptId: string) => boolean} isRequested
+   */
+  async #fetchFirstReceipt(gatewayUrl, route, id, isRequested) {
+    const url = buildUrl(gatewayUrl, `/v1/proofs/${route}/${id}`);
     const block = await this.#fetchVerified(gatewayUrl, "verify_proof", () => url).catch((error) => {
       if (!["not_found", "not_final"].includes(error.code)) throw error;
     });
     if (!block) return null;
-    if (block.receipts?.[0].id !== id.toLowerCase()) throw buildGatewayError(`proof is not the receipt of ${id}`);
+    if (!block.receipts || !isRequested(block.receipts[0].id)) throw buildGatewayError(`proof is not the receipt of ${id}`);
     return { ...block.receipts[0], timestamp_ms: block.timestamp_ms };
   }
 

@@ -1,4 +1,4 @@
-import type { Bytes, LightClient, PaymentFields, Receipt, VerifierError } from "./index.js";
+import type { Bytes, LightClient, PaymentContent, PaymentFields, Receipt, VerifierError } from "./index.js";
 
 /** An Ed25519 account key. It can wrap a non-extractable `CryptoKey` or a key service. */
 export interface Signer {
@@ -8,6 +8,10 @@ export interface Signer {
 }
 
 export interface PaymentOptions extends Pick<PaymentFields, "recipient" | "asset" | "amount" | "reference" | "lane"> {
+  /** A name, such as an order's ID, under which the account pays at most once. It needs `deadlineMs` and protocol version 4. */
+  idempotencyKey?: string;
+  /** The Unix time after which no attempt executes, at most 15 days ahead. Pass the same one on every attempt. */
+  deadlineMs?: number;
   /** For how long the payment can execute. The default is 30,000, and the maximum 240,000. */
   validityMs?: number;
   /**
@@ -26,13 +30,17 @@ export interface SignedPayment {
   validUntilMs: number;
   /** The lowest outgoing sequence number that its receipt can have. */
   fromSequence: number;
+  /** What the receipt must say, if the payment has an idempotency key. */
+  keyedTransfer?: PaymentContent;
 }
 
 /**
  * `paid`, `failed` and `expired` are proven and final; only after the last two is it safe to sign the payment anew.
  * `unknown` means that no gateway proved a result in time: call `settlePayment` again.
+ * `conflict` means that the idempotency key has executed with another payment or deadline. A payment with a key is never
+ * `expired`, because an earlier attempt can have executed: after `unknown`, sign it anew with the same key and deadline.
  */
-export type PaymentResult = { status: "paid" | "failed"; receipt: Receipt } | { status: "expired" | "unknown" };
+export type PaymentResult = { status: "paid" | "failed" | "conflict"; receipt: Receipt } | { status: "expired" | "unknown" };
 
 export interface SettleOptions {
   /** The time after which no gateway is tried again. By default it ends 60 s after the payment's expiry. */

@@ -3,8 +3,10 @@ import { parseAmount, toBaseUnits } from "./amounts.js";
 import { VerifierError } from "./index.js";
 import { isGatewayError, sleep, tryGateways } from "./search.js";
 
+const OPTION_NAMES = ["recipient", "asset", "amount", "reference", "lane", "idempotencyKey", "deadlineMs", "validityMs", "acceptsHighFee"];
 const DEFAULT_VALIDITY_MS = 30_000;
 const MAX_VALIDITY_MS = 240_000;
+const MAX_KEY_LIFETIME_MS = 15 * 24 * 3_600_000;
 /** Time from the block that publishes a higher fee to the first that charges it. */
 const FEE_NOTICE_MS = 300_000;
 /** Time after a payment's expiry for which gateways are asked for a proof of its result. */
@@ -68,7 +70,31 @@ function checkFee(assets, { asset, amount }) {
   throw new VerifierError({ message, recovery: null, code: "high_fee" });
 }
 
-export async function signPayment(client, gatewayUrls, signer, { validityMs = DEFAULT_VALIDITY_MS, acceptsHighFee, ...payment }) {
+/**
+ * Returns the fields that give a payment the key of `options`, if it has one.
+ * @param {import("./index.js").LightClient} client
+ * @param {import("./pay.js").PaymentOptions} options
+ * @param {number} validUntilMs
+ */
+function buildKeyFields(client, { idempotencyKey, deadlineMs }, validUntilMs) {
+  if (idempotencyKey === undefined && deadlineMs === undefined) return {};
+  if (!idempotencyKey || typeof idempotencyKey !== "string" || !Number.isSafeInteger(deadlineMs)) {
+    throw new TypeError("idempotencyKey, a non-empty string, and deadlineMs, a Unix time in ms, must be passed together");
+  }
+  const { protocol_version: version, finalized_timestamp_ms: timeMs } = client.getStatus();
+  if (version < 4) {
+    const message = `idempotencyKey needs protocol version 4, but the chain has version ${version}`;
+    throw new VerifierError({ message, recovery: null, code: "unsupported_version" });
+  }
+  if (deadlineMs > timeMs + MAX_KEY_LIFETIME_MS) throw new RangeError(`deadlineMs ${deadlineMs} is over 15 days after the latest block`);
+  const deadlineS = Math.floor(deadlineMs / 1000);
+  return { key: { name: idempotencyKey, deadlineS }, validUntilMs: Math.min(validUntilMs, deadlineS * 1000) };
+}
+
+export async function signPayment(client, gatewayUrls, signer, options) {
+  const { recipient, asset, amount, reference, lane, validityMs = DEFAULT_VALIDITY_MS, acceptsHighFee } = options;
+  const unknownName = Object.keys(options).find((name) => !OPTION_NAMES.includes(name));
+  if (unknownName) throw new TypeError(`unknown field \`${unknownName}\`, expected one of ${OPTION_NAMES.join(", ")}`);
   if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
   if (!(validityMs > 0 && validityMs <= MAX_VALIDITY_MS)) {
     throw new RangeError(`validityMs ${validityMs} is not in 1 to ${MAX_VALIDITY_MS}`);
@@ -78,12 +104,27 @@ export async function signPayment(client, gatewayUrls, signer, { validityMs = DE
   const { account, assets, validUntilMs } = await tryGateways(client, gatewayUrls, requestTerms, TERMS_TIMEOUT_MS);
   // The 53 bits of a safe integer never have the prefix of a single-use salt.
   const salt = Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);
-  const fields = { ...payment, reference: payment.reference?.normalize("NFC"), sender, salt, validUntilMs };
+  const payment = { recipient, asset, amount, lane, reference: reference?.normalize("NFC") };
+  const fields = { ...payment, sender, salt, validUntilMs, ...buildKeyFields(client, options, validUntilMs) };
   const { message } = client.buildPayment(fields);
   if (!acceptsHighFee) checkFee(assets, payment);
   const signature = encodeHex(await signer.sign(new Uint8Array(message)));
-  const { id, transaction } = client.buildPayment({ ...fields, signature });
-  return { id, transaction, sender, validUntilMs, fromSequence: account.outgoing_sequence + 1 };
+  const { id, transaction, transfer } = client.buildPayment({ ...fields, signature });
+  const fromSequence = account.outgoing_sequence + 1;
+  return { id, transaction, sender, validUntilMs: fields.validUntilMs, fromSequence, ...(fields.key && { keyedTransfer: transfer }) };
+}
+
+/**
+ * Returns the status that `receipt` proves. With a key, it can be the receipt of another attempt.
+ * @param {import("./pay.js").SignedPayment} payment
+ * @param {import("./index.js").Receipt} receipt
+ */
+function deriveStatus({ id, keyedTransfer }, receipt) {
+  const describeTransfer = (transfer) =>
+    [transfer?.recipient, transfer?.lane, transfer?.amount.asset, transfer?.amount.value, transfer?.reference?.kind, transfer?.reference?.hex].join();
+  const hasOtherContent = keyedTransfer && receipt.result !== "cancelled" && describeTransfer(receipt.transfer) !== describeTransfer(keyedTransfer);
+  if (receipt.id !== id || hasOtherContent) return "conflict";
+  return receipt.result === "success" ? "paid" : "failed";
 }
 
 /**
@@ -119,7 +160,7 @@ async function pollGateway(client, gatewayUrl, payment, reportError) {
       if (refusal) reportError(refusal);
       isSubmissionDue = refusal?.code === "not_caught_up";
     }
-    const receipt = await client.fetchReceipt(gatewayUrl, payment.id);
+    const receipt = await (payment.keyedTransfer ? client.fetchKeyReceipt(gatewayUrl, payment.id) : client.fetchReceipt(gatewayUrl, payment.id));
     if (receipt) return receipt;
     if (Date.now() > payment.validUntilMs) return auditPayment(client, gatewayUrl, payment, deadline);
     await sleep(POLL_INTERVAL_MS);
@@ -133,12 +174,15 @@ export async function settlePayment(client, gatewayUrls, { ...payment }, { timeo
     if (!isGatewayError(error)) throw error;
     onError?.(error);
   };
+  const auditedUrls = new Set();
   // Each gateway has a turn, so that a slow first one cannot use up the time of every call.
   for (let index = 0; index < gatewayUrls.length || performance.now() < deadline; index += 1) {
     const gatewayUrl = gatewayUrls[index % gatewayUrls.length];
     const receipt = await pollGateway(client, gatewayUrl, payment, reportError).catch(reportError);
-    if (receipt === null) return { status: "expired" };
-    if (receipt) return { status: receipt.result === "success" ? "paid" : "failed", receipt };
+    if (receipt) return { status: deriveStatus(payment, receipt), receipt };
+    if (receipt === null && !payment.keyedTransfer) return { status: "expired" };
+    // This attempt has not executed, but another gateway can have the receipt of an earlier one.
+    if (receipt === null && auditedUrls.add(gatewayUrl).size === gatewayUrls.length) break;
     await sleep(POLL_INTERVAL_MS);
   }
   return { status: "unknown" };

@@ -9,6 +9,7 @@
 mod error;
 mod payment;
 mod session;
+mod state;
 
 use std::cell::RefCell;
 

@@ -2,10 +2,10 @@
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tilbury_api::parse_amount;
+use tilbury_api::{AmountView, ReferenceView, parse_amount};
 use tilbury_types::{
-    Action, Address, AssetId, AssetRecord, Authorization, ChainId, Ed25519Signature, Lane, Reference, ShortBytes,
-    Transaction, TransactionBody, Transfer, decode, encode,
+    Action, Address, AssetId, AssetRecord, Authorization, ChainId, Compound, Ed25519Signature, IdempotencyKey, KeyId,
+    KeyedReceiptId, Lane, Leg, Reference, ShortBytes, Transaction, TransactionBody, Transfer, decode, encode,
 };
 
 use crate::error::CallError;
@@ -22,7 +22,15 @@ struct PaymentFields {
     reference: Option<String>,
     salt: u64,
     valid_until_ms: u64,
+    key: Option<KeyFields>,
     signature: Option<Ed25519Signature>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct KeyFields {
+    name: String,
+    deadline_s: u32,
 }
 
 /// Returns the text form of the public key `input`.
@@ -30,17 +38,36 @@ pub(crate) fn format_address(input: &[u8]) -> Result<Value, CallError> {
     Ok(json!(decode::<Address>(input).map_err(|_| CallError::from_input("publicKey must have 32 bytes"))?))
 }
 
-/// Returns the ID and the signing message of the JSON payment `input` and, if that has a signature, the transaction.
+/// Returns the ID and the transfer of the receipt, and the signing message, of the JSON payment `input`.
+/// If that has a signature, it also returns the transaction.
 pub(crate) fn build_payment(chain_id: &ChainId, assets: &[AssetRecord], input: &[u8]) -> Result<Value, CallError> {
     let fields: PaymentFields = serde_json::from_slice(input)
         .map_err(|error| CallError::from_input(format_args!("invalid payment: {error}")))?;
-    let action = Action::Transfer(build_transfer(assets, &fields)?);
+    let transfer = build_transfer(assets, &fields)?;
+    let transfer_view = json!({
+        "recipient": transfer.recipient,
+        "lane": transfer.lane,
+        "amount": AmountView::new(assets, transfer.asset, transfer.amount),
+        "reference": ReferenceView::new(&transfer.reference),
+    });
+    let key = fields
+        .key
+        .map(|KeyFields { name, deadline_s }| IdempotencyKey { id: KeyId::derive(name.as_bytes(), 0), deadline_s });
+    let action = match key {
+        Some(_) => Compound::new(key, vec![Leg::Transfer(transfer)]).into(),
+        None => Action::Transfer(transfer),
+    };
     let body = TransactionBody::new(chain_id, fields.sender, fields.salt, fields.valid_until_ms, action);
     body.check_structure(chain_id).and_then(|()| body.check_keys()).map_err(CallError::from_input)?;
     let id = body.compute_id(chain_id);
     let transaction = fields.signature.map(|it| Transaction { body, authorization: Authorization::Ed25519(it) });
+    let receipt_id = key.map_or(id, |key| {
+        let prefix = key.id.compute_receipt_prefix(chain_id, &fields.sender);
+        KeyedReceiptId { prefix, deadline_s: key.deadline_s, leg_count: 1, leg_index: 0 }.to_id()
+    });
     Ok(json!({
-        "id": id,
+        "id": receipt_id,
+        "transfer": transfer_view,
         "message": id.to_message().as_slice(),
         "transaction": transaction.map(|transaction| hex::encode(encode(&transaction))),
     }))

@@ -8,6 +8,7 @@ use tilbury_types::{Address, AssetRecord, Genesis, Proof, decode, encode};
 
 use crate::error::CallError;
 use crate::payment::{build_payment, format_address};
+use crate::state::{decode_state, encode_state};
 
 /// A client, and the assets of its genesis document, which give amounts their precision.
 pub(crate) struct Session {
@@ -17,6 +18,8 @@ pub(crate) struct Session {
     genesis_asset_count: usize,
     /// The option `operatorKey`. It replaces the key of a restored state, which can have leaked.
     operator_key: Option<Address>,
+    /// The keys that were replaced. An outdated program that passes one does not pin it again.
+    replaced_keys: Vec<Address>,
 }
 
 #[derive(Deserialize)]
@@ -41,7 +44,7 @@ pub(crate) fn call_method(
         return Ok(session.insert(Session::create(input)?).describe_status().to_string().into_bytes());
     };
     let output = match name {
-        b"get_state" => return Ok(session.client.to_bytes()),
+        b"get_state" => return Ok(encode_state(&session.client, &session.replaced_keys)),
         b"get_conflict" => return Ok(session.client.get_conflict().map(encode).unwrap_or_default()),
         b"get_status" => session.describe_status(),
         b"restore_state" => session.restore_state(input)?,
@@ -86,24 +89,27 @@ impl Session {
             genesis_asset_count: genesis.assets.len(),
             assets: genesis.assets,
             operator_key: options.operator_key,
+            replaced_keys: Vec::new(),
         })
     }
 
     fn restore_state(&mut self, input: &[u8]) -> Result<Value, CallError> {
-        let client = LightClient::from_bytes(input).map_err(CallError::from_input)?;
+        let (client, mut replaced_keys) = decode_state(input)?;
         let (chain_id, expected_id) = (client.get_chain_id(), self.client.get_chain_id());
         if chain_id != expected_id {
             return Err(CallError::from_input(format_args!("state is for chain {chain_id}, expected {expected_id}")));
         }
         let settings = *client.get_settings();
-        let operator_key = self.operator_key.or(settings.operator_key);
+        let operator_key = self.operator_key.filter(|key| !replaced_keys.contains(key)).or(settings.operator_key);
+        replaced_keys.extend(settings.operator_key.filter(|key| Some(*key) != operator_key));
+        self.replaced_keys = replaced_keys;
         self.client = client.with_settings(Settings { operator_key, ..settings });
         Ok(self.describe_status())
     }
 
     /// Continues with the higher of the client and its copy in `input`. A conflict of the copy, or with it, freezes.
     fn merge_state(&mut self, input: &[u8]) -> Result<Value, CallError> {
-        let copy = LightClient::from_bytes(input).map_err(CallError::from_input)?;
+        let (copy, _) = decode_state(input)?;
         self.client.cross_check(&copy)?;
         if copy.get_finalized_height() > self.client.get_finalized_height() {
             self.client = copy;

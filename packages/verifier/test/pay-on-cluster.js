@@ -16,7 +16,7 @@ import { watchPayments } from "@tilbury/verifier/watch";
 /** A page of receipts without a proof, from a gateway at height 0. */
 const EMPTY_PAGE = Buffer.alloc(12);
 
-const [recipient, gatewayUrl] = process.argv.slice(2);
+const [recipient, gatewayUrl, tilburyPath] = process.argv.slice(2);
 const genesis = readFileSync("genesis.json", "utf8");
 const client = await LightClient.create({ genesis });
 const signer = await importKeyFile(readFileSync("payer.key", "utf8"));
@@ -128,6 +128,26 @@ test("pays with a clock that is behind by more than the validity", async (contex
   assert.equal((await settlePayment(client, [gatewayUrl], payment)).status, "paid");
 });
 
+test("a key pays once across concurrent attempts, changed orders and the command line", async (context) => {
+  const order = { idempotencyKey: "order-7", deadlineMs: Date.now() + 3_600_000 };
+  const payOrder = async (changes, url = gatewayUrl) => settlePayment(client, [url], await signDollars({ ...order, ...changes }));
+  const results = [...(await Promise.all([payOrder(), payOrder()])), await payOrder()];
+  assert.equal(results[0].status, "paid");
+  assert.deepEqual(results, Array(3).fill(results[0]));
+  for (const changes of [{ amount: "2" }, { reference: "other" }, { lane: 1 }, { deadlineMs: order.deadlineMs + 1_000 }]) {
+    assert.deepEqual(await payOrder(changes), { ...results[0], status: "conflict" });
+  }
+  const hidingUrl = await startProxy(context, (path) => (path.startsWith("/v1/proofs/key") ? null : path));
+  // An attempt that was signed long after the first, so its audit does not reach that receipt.
+  const laterAttempt = { ...(await signDollars({ ...order, validityMs: 1 })), fromSequence: results[0].receipt.outgoing_sequence + 1 };
+  assert.equal((await settlePayment(client, [hidingUrl], laterAttempt)).status, "unknown");
+
+  const deadline = new Date(order.deadlineMs).toISOString();
+  const command = `transfer --json --genesis genesis.json --gateway ${gatewayUrl} --key payer.key --to ${recipient} --asset USD --amount 1`;
+  const output = execFileSync(tilburyPath, [...command.split(" "), "--batch", order.idempotencyKey, "--deadline", deadline, "--no-retry"]);
+  assert.equal(JSON.parse(output).id, results[0].receipt.id);
+});
+
 test("reports a failed payment with its cause", async () => {
   const { status, receipt } = await settlePayment(client, [gatewayUrl], await signDollars({ amount: "2000000" }));
   assert.deepEqual([status, receipt.result], ["failed", "insufficient_funds"]);
@@ -144,6 +164,10 @@ test("refuses invalid input before signing", async () => {
   await assert.rejects(signDollars({ amount: 1.5 }), /expected a string/);
   await assert.rejects(signDollars({ asset: "GBP" }), /asset "GBP" is unknown/);
   await assert.rejects(signDollars({ memo: "rent" }), /unknown field `memo`/);
+  await assert.rejects(signDollars({ salt: 7 }), /unknown field `salt`/);
+  await assert.rejects(signDollars({ validUntilMs: Date.now() }), /unknown field `validUntilMs`/);
+  await assert.rejects(signDollars({ idempotencyKey: "order" }), /must be passed together/);
+  await assert.rejects(signDollars({ idempotencyKey: "order", deadlineMs: Date.now() + 16 * 86_400_000 }), /over 15 days/);
   await assert.rejects(signDollars({ lane: 256 }), /lane/);
   await assert.rejects(importKeyFile('{"secret": x123'), /^TypeError: keyFileText is not an account key file$/);
 });

@@ -17,7 +17,7 @@ import { watchPayments } from "@tilbury/verifier/watch";
 const packageDirectory = fileURLToPath(new URL("..", import.meta.url));
 const directory = mkdtempSync(join(tmpdir(), "tilbury-verifier-"));
 after(() => rmSync(directory, { recursive: true }));
-const cargoArguments = ["run", "--quiet", "--package", "tilbury-wasm", "--example", "write_test_files", directory];
+const cargoArguments = ["run", "--quiet", "--example", "write_test_files", directory];
 execFileSync("cargo", cargoArguments, { cwd: packageDirectory, stdio: "inherit" });
 
 const readTestFile = (name) => readFileSync(join(directory, name));
@@ -109,10 +109,10 @@ test("an explicit operatorKey replaces that of a stored state", async () => {
   assert.deepEqual(restoredClient.getStatus(), { ...oldClient.getStatus(), operator_key: merchant });
 });
 
-test("known_issue_npm_pins_a_replaced_key_again", async () => {
+test("does not pin a replaced operator key again", async () => {
   let client;
   for (const operatorKey of [operator, merchant, operator]) client = await LightClient.create({ genesis, state: client?.getState(), operatorKey });
-  assert.throws(() => assert.notEqual(client.getStatus().operator_key, operator), assert.AssertionError);
+  assert.equal(client.getStatus().operator_key, merchant);
 });
 
 test("stays frozen across a restart after a conflicting proof", async () => {

@@ -18,8 +18,9 @@ fn npm_package_pays_and_proves_the_result() {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packages/verifier/test/pay-on-cluster.js");
     let gateway_url = chain.rsplit(',').next().unwrap();
     let mut command = Command::new("node");
-    command.args([script, &cluster.get_address(2).to_string(), gateway_url]).current_dir(workspace.get_path(""));
+    command.args([script, &cluster.get_address(2).to_string(), gateway_url, env!("CARGO_BIN_EXE_tilbury")]);
+    command.env("XDG_STATE_HOME", workspace.get_path("state")).current_dir(workspace.get_path(""));
     let output = command.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
-    assert_eq!(cluster.fetch_balance(2), "1000014.50");
+    assert_eq!(cluster.fetch_balance(2), "1000015.50");
 }
