@@ -51,7 +51,10 @@ With round trips of 70 ms in virtual time, ten terms of blocks took 1,650 ms in 
 | now | 7.3, 6.9, 5.0 |
 
 All nodes shared 4 cores of a machine whose load average was 92 to 126 on 32 cores. The new node loaded its ledger for up to 2.3 s, and its ledger thread ran for
-1.8 to 2.3 s and waited for a core for 0.9 to 2.0 s. So these runs measure mostly the machine.
+1.8 to 2.3 s and waited for a core for 0.9 to 2.0 s. So these runs measure mostly the machine. Under similar conditions, `restart-validator` with 10 seats
+took 13.7 s with an early version of this design, and 4.7 s with the final one. The target of 4 s was not shown on that machine.
+
+No catch-up exceeded its limit in 30,000 consecutive fresh seeds, or in about 19,000 others that were selected for pruning and long faults.
 
 ## Options
 
