@@ -18,7 +18,7 @@ use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
 use crate::receipts::{Outcome, get_entry};
 use crate::staking::{ActionContext, Staking};
 use crate::state::accounts::{AccountIndex, WorkingSet};
-use crate::state::key_table::KeyWriter;
+use crate::state::key_table::{KeyEntry, KeyWriter};
 use crate::state::replay::{ReplayKey, ReplayWriter};
 
 /// Number of legs and accounts of a compound transaction that are loaded into the cache in advance.
@@ -50,7 +50,9 @@ impl Executor<'_> {
                 warm_cache(entries.iter().map(|entry| self.replay.load_slot(&entry.replay_key)));
                 let items = entries.iter().zip(indices.as_chunks().0);
                 if !run.key_requests.is_empty() {
-                    warm_cache(items.clone().map(|(entry, [sender, _])| self.load_key_slots(run, entry, *sender)));
+                    let key_entries =
+                        items.clone().flat_map(|(entry, [sender, _])| self.list_key_entries(run, entry, *sender));
+                    self.keys.warm_entries(key_entries.flatten());
                 }
                 if !run.compounds.is_empty() {
                     self.warm_compounds(run, entries, &compound_indices);
@@ -72,16 +74,23 @@ impl Executor<'_> {
             compounds.clone().flat_map(|it| compound_indices[it.address_range.clone()].iter().take(WARM_LEG_COUNT));
         warm_cache(indices.map(|index| self.accounts[*index].is_controlled.into()));
         let requests = compounds.filter_map(|compound| compound.key_requests[0]);
-        warm_cache(requests.map(|request| self.keys.load_slot(&request.get_entry())));
+        self.keys.warm_entries(requests.map(|request| request.get_entry()));
     }
 
-    /// Reads the first memory that the key table needs for `entry`, if that is a keyed transfer.
+    /// Returns the entries that `entry` looks up in the key table, if it is a keyed transfer.
     #[inline]
-    fn load_key_slots(&self, run: &PreparedRun, entry: &PreparedEntry, sender: AccountIndex) -> u64 {
-        let PreparedAction::KeyedTransfer(index, _) = entry.action else { return 0 };
+    fn list_key_entries(
+        &self,
+        run: &PreparedRun,
+        entry: &PreparedEntry,
+        sender: AccountIndex,
+    ) -> [Option<KeyEntry>; 2] {
+        let PreparedAction::KeyedTransfer(index, _) = entry.action else { return [None; 2] };
         let sender = Some(&self.accounts[sender]).filter(|sender| !sender.has_upgrade_entry);
-        self.keys.load_slot(&run.key_requests[index as usize].get_entry())
-            ^ sender.map_or(0, |sender| self.keys.load_slot(&to_upgrade_entry(&sender.get_account().address)))
+        [
+            Some(run.key_requests[index as usize].get_entry()),
+            sender.map(|it| to_upgrade_entry(&it.get_account().address)),
+        ]
     }
 
     /// Executes `entry` and adds its receipts, unless it is skipped.

@@ -62,9 +62,13 @@ impl EntryList {
     }
 
     #[inline]
+    pub(super) fn locate_entry(&self, index: u32) -> &[AtomicU64; 2] {
+        &self.pages[index as usize / PAGE_LENGTH][index as usize % PAGE_LENGTH]
+    }
+
+    #[inline]
     pub(super) fn get_entry(&self, index: u32) -> Entry {
-        let words = &self.pages[index as usize / PAGE_LENGTH][index as usize % PAGE_LENGTH];
-        Entry(words.each_ref().map(|word| word.load(Relaxed)))
+        Entry::load_words(self.locate_entry(index))
     }
 
     /// Appends `entry`. No clone that is still read may be longer than this list.

@@ -12,6 +12,8 @@ mod shard;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tilbury_types::Hash;
 
@@ -40,6 +42,11 @@ impl Entry {
     #[inline]
     fn from_bytes(bytes: &[u8; 16]) -> Self {
         Self([0, 1].map(|index| u64::from_le_bytes(bytes.as_chunks().0[index])))
+    }
+
+    #[inline]
+    fn load_words(words: &[AtomicU64; 2]) -> Self {
+        Self([words[0].load(Relaxed), words[1].load(Relaxed)])
     }
 
     #[inline]
@@ -84,7 +91,7 @@ impl EntrySet {
             set.lists.insert(list_id, list.clone());
             for start in (0..list.get_length()).step_by(WARM_GROUP_LENGTH) {
                 let indices = (start..list.get_length()).take(WARM_GROUP_LENGTH);
-                warm_cache(indices.clone().map(|index| set.load_slot(list.get_entry(index))));
+                set.warm_slots(indices.clone().map(|index| list.get_entry(index)));
                 indices.for_each(|index| set.index_entry(list.get_entry(index), list_id, index));
             }
         }
@@ -139,7 +146,32 @@ impl EntrySet {
     #[inline]
     pub(crate) fn load_slot(&self, entry: Entry) -> u64 {
         let hash = entry.compute_index_hash();
-        self.shards[self.get_shard_index(hash)].load_slot(hash)
+        self.shards[self.get_shard_index(hash)].locate_slots(hash)[0].load(Relaxed)
+    }
+
+    /// Reads the slots of `entries`. It computes all addresses first, because a shorter loop overlaps more cache misses.
+    fn warm_slots(&self, entries: impl Iterator<Item = Entry>) {
+        let hashes = entries.map(Entry::compute_index_hash);
+        let slots = Vec::from_iter(hashes.map(|hash| self.shards[self.get_shard_index(hash)].locate_slots(hash)));
+        warm_cache(slots.as_flattened().iter().map(|slot| slot.load(Relaxed)));
+    }
+
+    /// Reads the memory that finding `entries` needs: their slots, and then the stored entries that those refer to.
+    pub(crate) fn warm_entries(&self, entries: &[Entry]) {
+        self.warm_slots(entries.iter().copied());
+        let locate_candidate = |entry: &Entry| {
+            let hash = entry.compute_index_hash();
+            self.locate_entry(self.shards[self.get_shard_index(hash)].find_slot(hash, |_| true).ok()?)
+        };
+        let candidates = Vec::from_iter(entries.iter().filter_map(locate_candidate));
+        warm_cache(candidates.iter().map(|words| words[0].load(Relaxed)));
+    }
+
+    /// Returns the entry that `slot` refers to, unless its list is removed or a descendant has added it.
+    #[inline]
+    fn locate_entry(&self, slot: Slot) -> Option<&[AtomicU64; 2]> {
+        let list = self.lists.get(&slot.get_list_id())?;
+        (slot.get_index() < list.get_length()).then(|| list.locate_entry(slot.get_index()))
     }
 
     #[inline]
@@ -151,11 +183,8 @@ impl EntrySet {
     #[inline]
     pub(crate) fn find_list(&self, entry: Entry) -> Option<ListId> {
         let hash = entry.compute_index_hash();
-        let slot = self.shards[self.get_shard_index(hash)].find_slot(hash, |slot| {
-            let (list, index) = (self.lists.get(&slot.get_list_id()), slot.get_index());
-            list.is_some_and(|list| index < list.get_length() && list.get_entry(index) == entry)
-        });
-        slot.ok().map(Slot::get_list_id)
+        let is_match = |slot| self.locate_entry(slot).is_some_and(|words| Entry::load_words(words) == entry);
+        self.shards[self.get_shard_index(hash)].find_slot(hash, is_match).ok().map(Slot::get_list_id)
     }
 
     /// Appends `entry`, which the set does not contain, to the list `list_id`. It creates that list if necessary.
@@ -187,10 +216,12 @@ impl EntrySet {
 
     /// Prepares for `additional_count` insertions, so that they rebuild each shard about once at most.
     pub(crate) fn reserve_entries(&mut self, additional_count: usize) {
-        self.reserved_count = self.entry_count + additional_count;
-        while self.reserved_count > self.shards.len() * SHARD_LENGTH {
+        let reserved_count = self.entry_count + additional_count;
+        // The reservation follows the splits, so that no capacity is allocated for a shard that is split again.
+        while reserved_count > self.shards.len() * SHARD_LENGTH {
             self.split_next_shard();
         }
+        self.reserved_count = reserved_count;
     }
 
     /// Removes the list `list_id`. Reuse its ID as late as possible, because a new list keeps the old one's slots allocated.
@@ -242,8 +273,8 @@ impl EntrySet {
         let new_index = self.shards.len();
         let split_bit = 1 << new_index.ilog2();
         let slots = self.list_live_slots(new_index - split_bit);
-        let entries: Vec<_> =
-            slots.iter().map(|slot| self.get_list(slot.get_list_id()).get_entry(slot.get_index())).collect();
+        let addresses = Vec::from_iter(slots.iter().map(|slot| self.locate_entry(*slot).expect("the slot is live")));
+        let entries = Vec::from_iter(addresses.into_iter().map(Entry::load_words));
         let mut halves = [Vec::new(), Vec::new()];
         for (slot, entry) in slots.into_iter().zip(entries) {
             halves[usize::from(entry.compute_index_hash() as usize & split_bit != 0)].push(slot);

@@ -77,11 +77,11 @@ impl Shard {
         }
     }
 
-    /// Reads the first two cache lines that a lookup of `hash` can need.
+    /// Returns a word of each of the first two cache lines that a lookup of `hash` can need.
     #[inline]
-    pub(super) fn load_slot(&self, hash: u64) -> u64 {
+    pub(super) fn locate_slots(&self, hash: u64) -> [&AtomicU64; 2] {
         let position = self.get_first_position(hash);
-        self.slots[position].load(Relaxed) ^ self.slots[(position + 7).min(self.slots.len() - 1)].load(Relaxed)
+        [&self.slots[position], &self.slots[(position + 7).min(self.slots.len() - 1)]]
     }
 
     /// Adds `slot` to a shard that is not full, and returns its position.

@@ -235,10 +235,9 @@ pub(crate) struct KeyWriter {
 }
 
 impl KeyWriter {
-    /// Reads the first memory that finding `entry` needs, for [`crate::parallel::warm_cache`].
-    #[inline]
-    pub(crate) fn load_slot(&self, entry: &KeyEntry) -> u64 {
-        self.table.entries.load_slot(*entry)
+    /// Loads the memory that finding `entries` needs into the CPU cache.
+    pub(crate) fn warm_entries(&self, entries: impl Iterator<Item = KeyEntry>) {
+        self.table.entries.warm_entries(&Vec::from_iter(entries));
     }
 
     #[inline]
