@@ -5,4 +5,4 @@
 - **Cause:** Format 3, which was unreleased, gained two columns and a table without a new version number.
 - **Fix:** The writers that use them add them where they are missing. The migration to format 3 calls the same function.
 - **Cost:** None. That build named its second marker differently, so only the first one protects the first start.
-- **Test:** `database_of_a_development_build_continues`.
+- **Since format 4:** Only released formats are converted, so that function and its test are deleted.

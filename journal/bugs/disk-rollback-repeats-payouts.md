@@ -7,5 +7,5 @@
   the consumer must process the later payments. Only a record outside the disk tells them apart. A consumer has no key to write one to the
   chain, and trusts no gateway to keep one. So the receiver of the effect must deduplicate by sequence number, as the EVM contract does. Partial
   restores are detected.
-- **Cost:** It stays open.
-- **Test:** `known_issue_rollback_of_the_whole_disk_pays_nothing_again`.
+- **Result:** A [sink](../sinks.md) does that. Without one, it is a stated assumption.
+- **Test:** `rollback_of_the_whole_disk_is_undetectable_without_a_sink`.

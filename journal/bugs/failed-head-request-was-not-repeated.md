@@ -8,6 +8,6 @@
 - **Cost:** A gateway that is down now delays the first `current` of a new or copied database by 5 s, as a hung one did. A model tester measured
   4.2 s for a payment in that time, and a restart within it [asks for the flag](killed-first-run-kept-lagging-date.md). The fix stays: a refused connection is what a
   restarting gateway gives, and the old bug paid twice. `--first-sequence` avoids both.
-  `known_issue_failed_gateway_delays_no_first_start` shows the delay.
+  `first_start_waits_one_response_timeout_for_a_failed_gateway` shows the delay.
 - **Limit:** A gateway that is down for longer dates nothing, which leaves [gateways that all lag](restored-consumer-acts-behind-lagging-gateways.md).
 - **Test:** `failed_head_request_is_repeated_before_the_position_is_confirmed`.

@@ -14,6 +14,19 @@
 - **Tests:** `format_1_copy_that_overwrote_an_older_backup_repeats_nothing`, and with both released binaries
   `released_bridge_continues_without_a_flag_and_its_backup_does_not`.
 
+## The opposite error
+
+A database that 0.1.0 created with one `--until-current` run was refused as a copy. A final header is a second or two old, so that run stores one that precedes the file.
+A tolerance of four slots alone would accept every backup that is taken just after a stop. What differs is how long the file was written: six such runs had
+8 to 10 ms between its creation and its last modification, and a copy has at most one tick of 4 ms, or a negative time with `cp -a`. So a file in the consumer's
+order is also an original if it was written for over 5 ms, and last written within four slots and a second of its header.
+
+With the released 0.1.0, that rule accepted 20 of 20 originals. It refused all 60 immediate copies, 20 each by `cp -r`, `cp -a` and `cp t.db*`. The test is
+`database_of_one_short_run_continues_without_a_flag`.
+
+Two cases remain. If `invoice` wrote to that database later, and no terminal did, it still needs `--first-sequence`: it equals a copy of a running consumer whose log
+a reader has merged. And such a copy passes, in its backup directory, if that reader or a slow `cp` ended within those four seconds.
+
 ## What cannot be detected
 
 `cp backup/partner.db partner.db`, before this version has ever run there, is a [rollback](disk-rollback-repeats-payouts.md) of
@@ -21,11 +34,11 @@ everything that 0.1.0 has stored. The bytes, the inode, the creation time and th
 stopped at the backup. Only the modification time is later. But 0.1.0 uses a write-ahead log, which any later reader, such as
 `payments`, writes into the database, so an original has a late modification time too. With the released binary, `payments` 5 s after
 the stop set that time and the change time to its own, and removed the log. Refusing the rollback would refuse that ordinary upgrade.
-`known_issue_format_1_rollback_in_place_repeats_nothing` shows it.
+`format_1_rollback_in_place_is_undetectable` shows it.
 
 A backup directory whose lock file is old and was not copied again, as with `cp -u`, passes for the same reason: it equals a
 database that was moved there once and has run since. So does a fresh copy of both files within one tick of a slow clock.
-`known_issue_format_1_incremental_backup_repeats_nothing` shows it.
+`format_1_incremental_backup_passes_as_its_original` shows it.
 Once the original has been upgraded, [its second marker](confirmed-copy-paid-out-again.md) reveals both on that machine.
 
 ## Two attempts at the incremental backup

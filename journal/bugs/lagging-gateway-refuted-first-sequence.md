@@ -8,5 +8,5 @@
 - **Cost:** A wrong position is refused two round trips later, or after the response timeout of a hung gateway.
 - **Open:** If every gateway that answers lags, the Rust, npm and C clients still stop. Their inputs then equal those of a position that is too high.
 - **Tests:** `lagging_gateway_does_not_refute_the_first_sequence_on_a_clock_that_is_behind`,
-  `known_issue_gateways_that_all_lag_refute_no_correct_first_sequence`, and in `till.test.js`,
-  `known_issue_gateways_that_all_lag_stop_a_new_client_whose_clock_is_behind`. The C example has no such test.
+  `clock_and_gateways_that_all_lag_refute_a_correct_first_sequence`, and in `till.test.js`,
+  "limit: gateways that all lag stop a new client whose clock is behind". The C example has no such test.

@@ -8,4 +8,4 @@
   [no rule can separate them](npm-till-accepts-behind-lagging-gateway.md): `new_till_whose_clock_is_ahead_takes_its_first_payment` requires the other
   expiry from the same input.
 - **Test:** The till model, `each_invoice_has_one_true_outcome_and_each_payment_is_accounted_for_once`, which fails without
-  `TimeLowerBound`; `known_issue_gateways_that_all_lag_from_the_start_shorten_no_invoice`.
+  `TimeLowerBound`; `gateways_that_all_lag_from_the_start_shorten_invoices`.

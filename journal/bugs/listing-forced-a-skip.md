@@ -1,4 +1,4 @@
-# A listing still forced a till to skip payments (partly open)
+# A listing still forced a till to skip payments
 
 - **Found by:** a model tester of the terminal, as a regression from 0.2.0.
 - **Symptom:** A till was stopped before payments 1 to 3, and a new database on its machine listed payment 3. The till then started only with
@@ -8,7 +8,7 @@
   minimum over all databases at that path. Importing `--invoices` ends no invoice, so it no longer repeats the check that its terminal has just passed.
 - **Cost:** With such a number, a backup also repeats the payments of a real successor, if the original's marker is not on that machine.
 - **Rejected:** Writing no second marker with `--until-sequence`. A bridge pays out in such a run, and a script of such runs would lose that protection.
-- **Open:** A listing is a real consumer, so one that starts at or before the till's next payment counts as its successor. So does a listing of 0.2.0, for an
+- **Limit:** A listing is a real consumer, so one that starts at or before the till's next payment counts as its successor. So does a listing of 0.2.0, for an
   earlier gap, once this version has run on it: its tables equal those of a till that has given up that gap with `--skip-gap`, and whose backup must not
-  fill it. Deleting the marker that the error names ends both. `known_issue_converted_listing_leaves_an_earlier_gap_open` shows the second.
+  fill it. Deleting the marker that the error names ends both. `converted_listing_counts_as_a_till_that_gave_up_the_gap` shows the second.
 - **Tests:** `listing_of_a_later_payment_forces_no_skip`, `listings_after_a_gap_do_not_make_a_till_a_copy`.

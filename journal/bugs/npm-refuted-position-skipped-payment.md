@@ -16,7 +16,7 @@
   position behind [gateways that all lag](npm-till-accepts-behind-lagging-gateway.md). Ignoring the local clock would let the only gateway
   of a correctly configured client stop it.
 - **Tests:** `till.test.js`: "a payment ... hides no position that is too high", "a new client with a correct position continues after
-  ...", and `known_issue_clock_that_is_ahead_hides_a_high_position_as_if_gateways_all_lag`. `scripts/check-c-library`.
+  ...", and "limit: a clock that is ahead hides a position that is too high". `scripts/check-c-library`.
 - **Wrong guesses:** The first fix only audited more often, which shortened the race to 5 s. Its test passed without it, because the
   scripted chain had a new block at every request. The test of the remainder paid in a block from before the start, which is a
   correct position.

@@ -31,7 +31,7 @@ much, and lagging gateways hide a larger error. Only a fresh value in a final bl
 send one.
 
 **Test.** `till.test.js`: "gateways that all lag from the start prove nothing" and "a clock that is behind hides no refund".
-The remainder is `known_issue_clock_that_is_behind_hides_a_refund_from_gateways_that_all_lag`.
+The remainder is "limit: a till whose clock and gateways all lag accepts a payment that was just refunded".
 
 **Wrong guess.** The first fix trusted the estimate once every gateway had answered, to keep a fast clock working. The two
 causes cannot be told apart, but only one of the two errors loses money.

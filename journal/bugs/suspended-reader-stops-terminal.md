@@ -1,4 +1,4 @@
-# A reader that is suspended within a read stops the terminal (partly open)
+# A reader that is suspended within a read stops the terminal
 
 - **Found by:** a model tester of the clients.
 - **Symptom:** `invoice --wait` got SIGSTOP within one of its reads, which took 20 and 150 attempts beside 500 parked payments. The terminal
@@ -8,7 +8,9 @@
 - **Fix:** The ordinary trigger is Ctrl-Z on `invoice --wait`, which reads 40 times a second. `invoice` now blocks SIGTSTP, and lets it through between
   two reads of `--wait`.
 - **Cost:** Ctrl-Z does not suspend the other actions of `invoice`, which end within seconds.
-- **Open:** SIGSTOP cannot be blocked, and `payments` does not block SIGTSTP, because it can wait on a pager. A write-ahead log would free the writer from
+- **Second fix:** The consumer waits without a timeout, because a restart would meet the same lock, and logs the holder's process ID from `/proc/locks`. That wait
+  blocks its runtime, so another thread receives SIGTERM, and ends it.
+- **Limit:** The wait remains. SIGSTOP cannot be blocked, and `payments` does not block SIGTSTP, because it can wait on a pager. A write-ahead log would free the writer from
   readers, but changes the stored format, and a copy of the database file alone would then lack commits. A reader without a lock could report a commit
-  that is rolled back. Neither helps against a suspended writer. `known_issue_suspended_reader_blocks_no_commit` shows it.
-- **Test:** `ctrl_z_suspends_invoice_only_outside_a_transaction`.
+  that is rolled back. Neither helps against a suspended writer.
+- **Test:** `ctrl_z_suspends_invoice_only_outside_a_transaction`, `terminal_names_a_suspended_reader_and_waits_until_it_resumes_or_a_signal_arrives`.

@@ -69,3 +69,22 @@ fn released_bridge_continues_without_a_flag_and_its_backup_does_not() {
     assert!(error.contains("--first-sequence"), "{error}");
     assert!(devnet.run_command(Current, &sync)["finalized_height"].as_u64().unwrap() > released_height);
 }
+
+/// The stored header of such a database is older than its file, as that of a copy is.
+#[test]
+#[ignore = "needs the released binary, which scripts/check-upgrade builds"]
+fn database_of_one_short_run_continues_without_a_flag() {
+    let devnet = Devnet::start(Current, DEFAULT_SLOT_DURATION_MS, 0);
+    let status = devnet.read_status();
+    let (url, address) =
+        (status["gateway_urls"][0].as_str().unwrap(), status["accounts"][1]["address"].as_str().unwrap());
+    let chain = format!("--genesis net/genesis.json --gateway {url}");
+    let terminal = format!("terminal {chain} --address {address} --state till.db");
+    devnet.run_command(Released, &format!("{terminal} --until-current"));
+    devnet.run_command(
+        Current,
+        &format!("transfer {chain} --key net/keys/account-0.key --to {address} --asset USD --amount 1"),
+    );
+    devnet.run_command(Current, &format!("{terminal} --until-sequence 1"));
+    assert_eq!(devnet.run_command(Current, "payments --genesis net/genesis.json --state till.db")["sequence"], 1);
+}
