@@ -70,21 +70,47 @@ fn released_bridge_continues_without_a_flag_and_its_backup_does_not() {
     assert!(devnet.run_command(Current, &sync)["finalized_height"].as_u64().unwrap() > released_height);
 }
 
+/// Returns a chain, its arguments, and the addresses of its accounts 0 and 1.
+fn start_chain() -> (Devnet, String, [String; 2]) {
+    let devnet = Devnet::start(Current, DEFAULT_SLOT_DURATION_MS, 0);
+    let status = devnet.read_status();
+    let chain = format!("--genesis net/genesis.json --gateway {}", status["gateway_urls"][0].as_str().unwrap());
+    (devnet, chain, [0, 1].map(|index| status["accounts"][index]["address"].as_str().unwrap().into()))
+}
+
 /// The stored header of such a database is older than its file, as that of a copy is.
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
 fn database_of_one_short_run_continues_without_a_flag() {
-    let devnet = Devnet::start(Current, DEFAULT_SLOT_DURATION_MS, 0);
-    let status = devnet.read_status();
-    let (url, address) =
-        (status["gateway_urls"][0].as_str().unwrap(), status["accounts"][1]["address"].as_str().unwrap());
-    let chain = format!("--genesis net/genesis.json --gateway {url}");
-    let terminal = format!("terminal {chain} --address {address} --state till.db");
+    let (devnet, chain, [_, merchant]) = start_chain();
+    let terminal = format!("terminal {chain} --address {merchant} --state till.db");
     devnet.run_command(Released, &format!("{terminal} --until-current"));
     devnet.run_command(
         Current,
-        &format!("transfer {chain} --key net/keys/account-0.key --to {address} --asset USD --amount 1"),
+        &format!("transfer {chain} --key net/keys/account-0.key --to {merchant} --asset USD --amount 1"),
     );
     devnet.run_command(Current, &format!("{terminal} --until-sequence 1"));
     assert_eq!(devnet.run_command(Current, "payments --genesis net/genesis.json --state till.db")["sequence"], 1);
+}
+
+#[test]
+#[ignore = "needs the released binary, which scripts/check-upgrade builds"]
+fn upgraded_till_finds_the_refunds_that_its_release_passed_over() {
+    let (devnet, chain, [customer, merchant]) = start_chain();
+    let transfer = format!("transfer {chain} --asset USD --key net/keys/account");
+    let payment = devnet.run_command(Current, &format!("{transfer}-0.key --to {merchant} --amount 9"));
+    for number in [1, 2] {
+        let refund = format!("--refund {} --refund-number {number}", payment["id"].as_str().unwrap());
+        devnet.run_command(Current, &format!("{transfer}-1.key --to {customer} --amount {number} {refund}"));
+    }
+    let terminal = format!("terminal {chain} --address {merchant} --state till.db --first-sequence 1 --until-current");
+    // A statement waits until a proven state counts both refunds.
+    devnet.run_command(Current, &format!("statement {chain} {merchant} --output statement.json"));
+    for version in [Released, Current] {
+        devnet.run_command(version, &terminal);
+    }
+    assert_eq!(
+        devnet.run_command(Current, "payments --genesis net/genesis.json --state till.db")["refund_amount"],
+        "3.00"
+    );
 }

@@ -105,7 +105,7 @@ async fn payments_that_no_webhook_can_have_delivered_get_receipt_ids() {
 fn list_after_an_upgrade_is_checked_against_skipped_payments_only_if_it_is_the_first() {
     let skip_script = "DELETE FROM payments WHERE sequence = 2; INSERT INTO gaps VALUES (2, 2, 'skipped');";
     let restore_script = format!("{skip_script} UPDATE invoices SET expiry_ms = NULL, first_sequence = 1");
-    let import_script = format!("{skip_script} UPDATE invoices SET expiry_ms = NULL, first_sequence = 2");
+    let import_script = format!("{skip_script} UPDATE invoices SET expiry_ms = NULL, first_sequence = 3");
     // An invoice is compared with the skipped ranges that end at its `first_sequence` or later.
     for (name, script, expected_first_sequence) in [
         ("terminal-v2", restore_script.as_str(), 2),
