@@ -21,7 +21,7 @@ A gateway that is behind does not count, even if its block is a proven ancestor:
 
 ## Cost
 
-An operator with two gateways loses failover, until a third is added or `--min-gateways 1` is passed. A gateway that hangs still delays each payment by up to 10 s
+An operator with two gateways loses failover, until a third is added or `--min-gateways 1` is passed, as `bench` does. A gateway that hangs still delays each payment by up to 10 s
 although a majority has answered, because it can be about to prove a conflict. [sinks.md](sinks.md#measured) has the delay with healthy gateways.
 
 `payout_waits_until_a_majority_of_the_gateways_prove_its_block` has one silent and one lagging gateway of three.

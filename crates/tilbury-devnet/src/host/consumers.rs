@@ -63,7 +63,8 @@ pub(super) fn build_consumer_arguments(plan: &Plan, cluster: &Cluster, name: Pro
     for gateway_index in rank_gateways(plan, name) {
         add_option("--gateway", plan.cluster.get_gateways()[gateway_index].get_api_url().into());
     }
-    arguments.extend((name != ProcessName::Bridge).then(|| "--accept-any-invoice".into()));
+    // A fault plan can end with one gateway running, and the bridge must still complete its payouts.
+    arguments.push(if name == ProcessName::Bridge { "--min-gateways=1" } else { "--accept-any-invoice" }.into());
     arguments
 }
 
