@@ -49,3 +49,7 @@ A ceremony's balances file has no options. Its titles are skipped, where 0.3.0 r
 Of 134 generated variants of two sample files, read with their total, 96 gave the clean file's payments, 38 were refused with the line or the cause, and none was
 misread. Seven of the refusals came from the total: a name had replaced a recipient's address. Two refused an ordinary form, `2.000000E+04`, as 0.3.0 does,
 because spreadsheets round scientific notation.
+
+A model tester then found three faults. A second table's header counted as a row without a recipient, so its swapped `Notes` and `Invoice` columns were read by the
+first header, and the total was still right: skipping rows was wider than what a total can check. `net_pay_eur` could be mapped and paid in USD. And gross minus deductions,
+4321.10 - 4233.33, is 87.7700000000004 even at 15 digits, which 0.3.0 refused too. A stored number is now rounded if that changes it by at most 0.0001 base units.

@@ -84,6 +84,17 @@ pub(super) fn detect_separator(text: &str, asset: &AssetRecord) -> Option<Decima
     }
 }
 
+/// Rounds `number`, which a workbook has stored, to the precision of `asset` if that changes it by at most a
+/// ten-thousandth of a base unit. A subtraction leaves such errors: 4321.10 - 4233.33 is 87.7700000000004.
+pub(super) fn remove_float_error(number: &str, asset: &AssetRecord) -> String {
+    let decimals = usize::from(asset.decimals);
+    let excess_digits = number.split_once('.').and_then(|(_, fraction)| fraction.get(decimals..decimals + 4));
+    match (excess_digits, number.parse::<f64>()) {
+        (Some("0000" | "9999"), Ok(value)) => format!("{value:.decimals$}"),
+        _ => number.into(),
+    }
+}
+
 /// Returns whether `text` is zero, in digits or as the dash of an accounting format.
 pub(super) fn is_zero_amount(text: &str, asset: &AssetRecord) -> bool {
     let number = strip_currency(text, asset);

@@ -3,11 +3,22 @@
 use std::fmt;
 
 use tilbury_client::parse_reference_text;
-use tilbury_types::{Address, Lane, MAX_LANE_COUNT, Reference, is_small_order_key};
+use tilbury_types::{Address, AssetRecord, Lane, MAX_LANE_COUNT, Reference, is_small_order_key};
 
+use crate::amount::remove_float_error;
 use crate::table::Row;
 use crate::workbook::CellType;
 use crate::{Column, RowProblem};
+
+/// Returns the amount of `row`, which is in `asset`, as text.
+pub(super) fn get_amount_text(row: &Row, asset: &AssetRecord) -> String {
+    let cell = row.get_cell(Column::Amount).unwrap_or_default();
+    if let Some(CellType::Number(_)) = row.get_cell_type(Column::Amount) {
+        remove_float_error(cell, asset)
+    } else {
+        cell.into()
+    }
+}
 
 /// Returns the text that the number format adds to the amount of `row`.
 pub(super) fn get_format_labels<'a>(row: &'a Row) -> &'a [String] {

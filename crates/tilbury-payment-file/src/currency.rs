@@ -66,3 +66,13 @@ pub(super) fn iterate_markers<'a>(text: &'a str, assets: &'a [AssetRecord]) -> i
         if is_code { Some(word) } else { word.contains(is_currency_sign).then(|| word.trim_matches(char::is_numeric)) }
     })
 }
+
+/// Returns the markers in the column name `name`, and the codes that it has in any letter case, as in `netPayEur`.
+pub(super) fn list_name_markers(name: &str, assets: &[AssetRecord]) -> Vec<String> {
+    let mut upper_case_words = String::new();
+    for (previous, character) in std::iter::once(' ').chain(name.chars()).zip(name.chars()) {
+        upper_case_words.extend((previous.is_lowercase() && character.is_uppercase()).then_some(' '));
+        upper_case_words.push(if character.is_alphabetic() { character.to_ascii_uppercase() } else { ' ' });
+    }
+    iterate_markers(name, assets).chain(iterate_markers(&upper_case_words, &[])).map(String::from).collect()
+}

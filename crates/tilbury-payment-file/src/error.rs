@@ -85,6 +85,9 @@ pub enum RowProblem {
     /// A row above the header has a recipient and an amount.
     #[error("a payment is above the header")]
     PaymentAboveHeader,
+    /// The rows that follow would be read with the wrong columns.
+    #[error("the row is a second header with other columns; save each table as a file of its own")]
+    SecondHeader,
     /// The sheet does not show the row, so its author may not intend it.
     #[error("the row is hidden or filtered out; show it to pay it, or delete it")]
     HiddenRow,

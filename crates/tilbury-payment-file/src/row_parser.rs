@@ -4,10 +4,11 @@ use tilbury_client::find_asset;
 use tilbury_types::{Address, Amount, AssetId, AssetRecord, Lane, Transfer};
 
 use crate::cell::{
-    check_cell_type, check_encoding, get_format_labels, parse_cell, parse_lane, parse_recipient, parse_reference,
+    check_cell_type, check_encoding, get_amount_text, get_format_labels, parse_cell, parse_lane, parse_recipient,
+    parse_reference,
 };
 use crate::column::strip_column_name;
-use crate::currency::{check_markers, iterate_markers};
+use crate::currency::{check_markers, list_name_markers};
 use crate::error::quote_cell;
 use crate::table::{AmountSplit, Row, RowKind, Table, contains_address};
 use crate::totals::Totals;
@@ -54,8 +55,8 @@ impl<'a> RowParser<'a> {
     /// Creates a parser with the conventions that the rows of `table` have in common.
     fn new(table: &Table, assets: &'a [AssetRecord], options: ReadOptions) -> Result<Self, PaymentFileError> {
         let (totals, problems) = Default::default();
-        let header_labels =
-            Vec::from_iter(iterate_markers(table.get_amount_name(), assets).map(strip_column_name).map(String::from));
+        let markers = list_name_markers(table.get_amount_name(), assets);
+        let header_labels = Vec::from_iter(markers.iter().map(|marker| strip_column_name(marker).to_owned()));
         let header_asset = header_labels.iter().find_map(|label| find_asset(assets, label));
         let options = ReadOptions { default_asset: options.default_asset.or(header_asset), ..options };
         let mut parser = Self {
@@ -95,6 +96,7 @@ impl<'a> RowParser<'a> {
                 Ok(())
             }
             RowKind::Title => self.check_title(row).map(|()| self.skip_row(row, SkipCause::Title)),
+            RowKind::Text if row.is_other_header(self.assets) => Err(RowProblem::SecondHeader),
             RowKind::Text => row.check_quotes().map(|()| self.skip_row(row, SkipCause::NoRecipient)),
             RowKind::Header => {
                 row.check_quotes().and(check_encoding("the header", row.get_cell(Column::Amount).unwrap_or_default()))
@@ -132,8 +134,9 @@ impl<'a> RowParser<'a> {
 
     /// Returns whether the amount of `row` is zero, and is not the start of an amount such as an unquoted `0,50`.
     fn has_zero_amount(&self, row: &Row) -> bool {
-        let (Ok(asset), Some(cell)) = (self.parse_asset(row), row.get_cell(Column::Amount)) else { return false };
-        amount::is_zero_amount(cell, &self.assets[usize::from(asset.0)]) && !self.is_amount_split(row)
+        let Ok(asset) = self.parse_asset(row) else { return false };
+        let record = &self.assets[usize::from(asset.0)];
+        amount::is_zero_amount(&get_amount_text(row, record), record) && !self.is_amount_split(row)
     }
 
     fn is_amount_split(&self, row: &Row) -> bool {
@@ -200,7 +203,7 @@ impl<'a> RowParser<'a> {
         if self.is_amount_split(row) {
             return Err(RowProblem::SplitAmount(quote_cell(cell)));
         }
-        amount::parse_amount_cell(cell, record, self.get_separator(row))
+        amount::parse_amount_cell(&get_amount_text(row, record), record, self.get_separator(row))
             .map_err(|cause| RowProblem::from_invalid_cell("amount", cell, cause))
     }
 

@@ -185,7 +185,9 @@ impl<'a> Table<'a> {
     fn classify_row(&self, position: usize, row: &Row) -> RowKind {
         if position < self.header_position {
             RowKind::Title
-        } else if row.iterate_cells().eq(self.header.iter().map(str::trim)) {
+        } else if row.has_all_cells()
+            && row.iterate_cells().zip(&self.header).all(|(cell, name)| cell.eq_ignore_ascii_case(name.trim()))
+        {
             RowKind::Header
         } else if row.is_total() {
             RowKind::Total
@@ -220,6 +222,14 @@ impl Row<'_> {
     /// Returns the type of the cell in `column`, or `None` if it is text.
     pub(super) fn get_cell_type(&self, column: Column) -> Option<&CellType> {
         self.get_cell_type_at(self.table.find_column(column)?)
+    }
+
+    /// Returns whether the row names the recipients' column as the header does, or has a header's default names.
+    pub(super) fn is_other_header(&self, assets: &[AssetRecord]) -> bool {
+        let (cells, table) = (Vec::from_iter(self.iterate_cells()), self.table);
+        let recipient_name = table.find_column(Column::Recipient).map_or("", |index| table.header[index].trim());
+        cells.iter().any(|cell| cell.eq_ignore_ascii_case(recipient_name))
+            || match_header(&cells, assets, &Layout::default()).is_some()
     }
 
     pub(super) fn is_hidden(&self) -> bool {

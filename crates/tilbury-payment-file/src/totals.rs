@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tilbury_api::format_amount;
 use tilbury_types::{Amount, AssetId, AssetRecord};
 
-use super::amount::{DecimalSeparator, parse_amount_cell};
+use super::amount::{DecimalSeparator, parse_amount_cell, remove_float_error};
 use super::currency::check_markers;
 use super::error::RowProblem;
 
@@ -67,7 +67,7 @@ impl Totals {
             let asset = total.asset.or(only_asset).ok_or(RowProblem::MissingCell("the asset of the total"))?;
             let (record, sum) = (&assets[usize::from(asset.0)], sums.get(&asset).copied().unwrap_or(0));
             check_markers("the number format", &total.format_labels, record)?;
-            let stated = parse_amount_cell(&total.amount_cell, record, total.separator)
+            let stated = parse_amount_cell(&remove_float_error(&total.amount_cell, record), record, total.separator)
                 .map_err(|cause| RowProblem::from_invalid_cell("total", &total.amount_cell, cause))?;
             if u128::from(stated.0) == sum {
                 return Ok(());

@@ -117,3 +117,23 @@ fn header_of_the_amounts_can_name_their_asset() {
         assert!(confirm_text(&format!("to,{name}\nADDRESS,3"), &[], &[]).is_err(), "{name}");
     }
 }
+
+#[test]
+fn second_table_is_not_read_with_the_first_header() {
+    let fill_text = |header| format!("to,amount,invoice,notes\nADDRESS,1,A,x\n{header}\nADDRESS,2,private,B");
+    for header in ["to,amount,notes,invoice", "to,Amount (NGN),invoice,notes", "To,Net", "amount,to"] {
+        assert_error(confirm_text(&fill_text(header), &[], &[300]), "line 3: the row is a second header");
+    }
+    assert_eq!(confirm_text(&fill_text("To,Amount,Invoice,Notes"), &[], &[300]), Ok(vec![100, 200]));
+    let footer = "to,amount\nADDRESS,1\nAddress,1 High St";
+    assert_eq!(confirm_text(footer, &[], &[100]), Ok(vec![100]));
+}
+
+#[test]
+fn mapped_header_cannot_name_another_currency_in_any_letter_case() {
+    for name in ["net_pay_eur", "amount_eur", "NetPayEUR", "Net (Eur)", "netPayEur"] {
+        let result = confirm_text(&format!("to,{name}\nADDRESS,3"), &[(Column::Amount, name)], &[300]);
+        assert_error(result, "the header shows the amount with \"EUR\"");
+    }
+    assert_eq!(confirm_text("to,Valeur\nADDRESS,3", &[(Column::Amount, "Valeur")], &[300]), Ok(vec![300]));
+}

@@ -242,3 +242,13 @@ fn total_whose_format_shows_another_currency_is_refused() {
     assert!(result.unwrap_err().contains("line 6: the number format shows the amount with \"€\""));
     assert_eq!(dollar_result.unwrap().len(), 1);
 }
+
+#[test]
+fn error_of_binary_arithmetic_is_no_fraction_of_a_base_unit() {
+    for (number, expected) in [(4321.10 - 4233.33, 8777), (9_000_000.1 - 9_000_000.0, 10)] {
+        let rows = read_workbook(2, |sheet, _| {
+            sheet.write_column(4, 2, [number; 2]).unwrap().write(5, 1, "Total").unwrap();
+        });
+        assert_eq!(rows.map(|rows| rows[0].transfer.amount.0), Ok(expected));
+    }
+}
