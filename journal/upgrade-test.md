@@ -1,4 +1,4 @@
-# Testing the upgrade from 0.1.0
+# Testing the upgrades from released binaries
 
 ## Problem
 
@@ -23,3 +23,11 @@ first new final block.
 
 All 16 cases passed. The pause was 3.3 to 5.7 s, with a median of 3.9 s. The largest lag was 3 in all but one case,
 where it was 4 and the pause the longest. Eight further cases with 250 ms slots and a later build paused for 0.9 to 1.5 s, with a lag of at most 4.
+
+## Later releases
+
+A chain of 0.2.0 or 0.3.0 is upgraded one node at a time, and then switches to each later protocol version. With 0.3.0, two outdated standbys beside four seats must
+delay the switch, and one must not. A vote key also runs in both binaries at once, among seats of both.
+
+The cases mostly wait. On 4 cores of a busy machine, the three releases took 76, 205 and 243 s, with 411 s of CPU time together. So the script runs the releases
+concurrently, and from 8 cores three tests of each.

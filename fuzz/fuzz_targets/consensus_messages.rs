@@ -9,8 +9,8 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::BorshDeserialize;
 use tilbury_consensus::{
-    Config, Consensus, Effect, Input, Message, PeerStatus, Progress, RestoredState, SignatureScheme, SignerMessage,
-    SignerState, SigningStatus, StateRecord, VerificationKey,
+    Config, Consensus, Effect, Input, LeaseExtension, LeaseResponse, Message, PeerStatus, Progress, RestoredState,
+    SignatureScheme, SignerMessage, SignerState, SigningStatus, StateRecord, VerificationKey,
 };
 use tilbury_fuzz::{CHAIN, select_item};
 use tilbury_types::fixtures::derive_vote_key;
@@ -58,9 +58,13 @@ fn submit_input(consensus: &mut Consensus, now_ms: u64, input: Input) {
             Effect::ExecuteBlock { hash, .. } => {
                 Some(Input::BlockExecuted { hash, child_elected_set: TIP.child_elected_set.clone() })
             }
-            Effect::Send { to, message: Message::Signer(SignerMessage::SignatureRequest { request_id }) } => {
-                let response =
-                    SignerMessage::SignatureResponse { request_id, statements: Vec::new(), has_duplicate: false };
+            Effect::Send { to, message: Message::Signer(SignerMessage::LeaseRequest(request)) } => {
+                let response = SignerMessage::LeaseResponse(LeaseResponse {
+                    request,
+                    granted: Some(LeaseExtension::NONE),
+                    statements: Vec::new(),
+                    has_duplicate: false,
+                });
                 Some(Input::Message { from: to, message: Message::Signer(response) })
             }
             _ => None,
@@ -101,7 +105,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let start_ms = now_ms - STARTUP_DURATION_MS;
     let consensus = &mut Consensus::new(config, restored, to_time(start_ms));
     for (peer, vote_key) in PEERS.iter().copied() {
-        submit_input(consensus, start_ms, Input::PeerConnected { peer, vote_key: Some(vote_key) });
+        submit_input(consensus, start_ms, Input::PeerConnected { peer, vote_key: Some(vote_key), has_leases: true });
     }
     (start_ms..=now_ms).step_by(500).for_each(|time_ms| submit_statuses(consensus, time_ms));
     assert_eq!(consensus.get_status().signing, SigningStatus::Active);

@@ -10,10 +10,12 @@
   restarted seat and seats of 0.2.0. A process that was paused for 3 s asks its quorum again, because the ends of its sessions can
   still be queued.
 - **Cost:** After a lost or old signer file, the wait at start lasts 4.5 s longer, within the fence. A pause of 3 s costs a round trip.
-- **Test:** `seat_vouches_for_a_copy_only_once_the_silent_session_has_timed_out_at_its_other_end`,
-  `copy_that_has_seen_another_process_sign_waits_until_its_sessions_have_timed_out` and
+- **Test:** `seat_leases_to_a_copy_only_once_the_lease_of_a_silent_session_has_expired`,
+  `copy_that_has_seen_another_process_sign_waits_until_its_leases_have_expired` and
   `process_that_was_paused_signs_nothing_on_its_old_sessions`.
 - **Rejected:** Holding back after every end of a session would lengthen each ordinary restart to 3 s. Counting a session for only
   0.8 s would suspend signers at every short partition.
 - **Wrong guess:** These rules left a copy with current watermarks uncovered. The first rejected option
   [has replaced](copy-signs-after-a-one-sided-reset.md) the first rule.
+
+[Leases](../leases.md) have since replaced vouching in sessions.

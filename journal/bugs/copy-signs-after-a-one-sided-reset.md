@@ -16,3 +16,5 @@
 - **Rejected:** Holding back only on a halted chain. A standby's copy also sees no signature, just before its handoff.
 - **Wrong guesses:** The margin first applied only to sessions, and the copy got a grant instead. A declined request also hid that a
   duplicate had stopped, which doubled the survivor's wait.
+
+[Leases](../leases.md) have since replaced vouching in sessions.

@@ -36,3 +36,5 @@ upgraded validator.
 - Requests were first ordered by their clock alone, so a backward step blocked a process's grants. A model tester saw that in the
   code (`backward_clock_step_interrupts_no_grant`).
 - Gateways first relayed too. If only a gateway connects two halves, the chain halts anyway, as under 0.2.0, and every node said `ready`.
+
+[Leases](../leases.md) have since replaced vouching in sessions.

@@ -85,6 +85,8 @@ pub enum Input {
         peer: NetworkKey,
         /// The vote key whose signature of `peer` the driver has verified. It need not be registered.
         vote_key: Option<BlsPublicKey>,
+        /// Whether `peer` understands a [`crate::LeaseRequest`], as every release after 0.3.0 does.
+        has_leases: bool,
     },
     /// The connection is closed.
     PeerDisconnected(NetworkKey),

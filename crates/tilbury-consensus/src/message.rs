@@ -71,7 +71,7 @@ pub enum Message {
     BlockRequest(Hash),
     /// Answers [`Message::BlockRequest`].
     Block(Arc<Block>),
-    /// The query for a key's latest signatures, its response, or a message about a grant.
+    /// A message about a lease, or about a second process with one vote key.
     Signer(SignerMessage),
 }
 

@@ -57,7 +57,7 @@ pub struct Status {
     pub is_yielding: bool,
     /// Whether the node signs.
     pub signing: SigningStatus,
-    /// Whether an active signer has lost the quorum that vouched for it or its trusted state, and so signs nothing.
+    /// Whether an active signer has lost the leases of a quorum or its trusted state, and so signs nothing.
     pub is_suspended: bool,
     /// Whether the round watermark is above `round`, so that the node signs in no round until it has a later certificate.
     pub is_behind_watermark: bool,

@@ -10,7 +10,7 @@ use tilbury_types::{Block, FinalityProof, Statement};
 use crate::interface::{Effect, PersistId};
 use crate::quorum::{Claim, Quorum, RoundId};
 use crate::record::StateRecord;
-use crate::signer::SignerState;
+use crate::signer::{LeaseExtension, SignerState};
 
 /// Number of statements that wait for the disk. Beyond it the oldest is never signed.
 const MAX_WAITING_STATEMENT_COUNT: usize = 256;
@@ -23,8 +23,8 @@ fn get_round(state: Option<SignerState>) -> Option<RoundId> {
     state?.round_watermark.map(|watermark| RoundId { term: watermark.term, round: watermark.round })
 }
 
-fn has_open_grants(state: Option<SignerState>) -> bool {
-    state.is_some_and(|state| state.has_open_grants)
+fn get_extension(state: Option<SignerState>) -> LeaseExtension {
+    state.unwrap_or_default().lease_extension
 }
 
 #[derive(Debug)]
@@ -36,8 +36,8 @@ pub(crate) struct Writer {
     signer_state: Option<SignerState>,
     /// The round watermark on disk, followed by those of the outstanding writes.
     round_writes: VecDeque<(PersistId, Option<RoundId>)>,
-    /// The latest write that changed `has_open_grants`.
-    grant_write_id: PersistId,
+    /// The latest write that changed `lease_extension`, with the least value on disk until it completes.
+    extension_write: (PersistId, LeaseExtension),
     /// Authorized statements, each with the write that it waits for, once that is requested.
     statements: VecDeque<(Option<PersistId>, Statement)>,
     /// The same for commit certificates.
@@ -54,7 +54,7 @@ impl Writer {
             record,
             signer_state,
             round_writes,
-            grant_write_id: id,
+            extension_write: (id, LeaseExtension::NONE),
             statements,
             commits: VecDeque::new(),
         }
@@ -69,9 +69,15 @@ impl Writer {
         self.round_writes[0].1
     }
 
-    /// Returns whether a restart would find `has_open_grants` set, whichever of the outstanding writes complete.
-    pub(crate) fn are_open_grants_stored(&self) -> bool {
-        has_open_grants(self.signer_state) && self.grant_write_id <= self.completed_id
+    /// Returns whether the write that raises the round watermark to `round` is outstanding.
+    pub(crate) fn is_round_write_outstanding(&self, round: RoundId) -> bool {
+        self.round_writes.iter().skip(1).any(|(_, written_round)| *written_round == Some(round))
+    }
+
+    /// Returns the least `lease_extension` that a restart could find, whichever of the outstanding writes complete.
+    pub(crate) fn get_stored_extension(&self) -> LeaseExtension {
+        let (write_id, least_extension) = self.extension_write;
+        if write_id <= self.completed_id { get_extension(self.signer_state) } else { least_extension }
     }
 
     /// Holds `statement`, which the signer has authorized, until the write that [`Self::assign_writes`] selects.
@@ -109,12 +115,13 @@ impl Writer {
 
     /// Returns the write of `record` and `signer_state`. The blocks of the record must be in earlier writes.
     pub(crate) fn write_state(&mut self, record: StateRecord, signer_state: Option<SignerState>) -> Effect {
+        let stored_extension = self.get_stored_extension();
         let (id, previous_signer_state) = (self.allocate_id(), std::mem::replace(&mut self.signer_state, signer_state));
         if get_round(self.signer_state) != get_round(previous_signer_state) {
             self.round_writes.push_back((id, get_round(self.signer_state)));
         }
-        if has_open_grants(self.signer_state) != has_open_grants(previous_signer_state) {
-            self.grant_write_id = id;
+        if get_extension(self.signer_state) != get_extension(previous_signer_state) {
+            self.extension_write = (id, stored_extension.min(get_extension(signer_state)));
         }
         let state = (record != self.record).then(|| record.clone());
         self.record = record;

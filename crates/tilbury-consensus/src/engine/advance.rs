@@ -13,7 +13,7 @@ use crate::quorum::{Claim, Quorum};
 use crate::record::StateRecord;
 use crate::rounds::{Action, OwnAck, OwnProposal, RoundView, list_contending_blocks, list_duties};
 use crate::signature_scheme::StatementSignature;
-use crate::signer::{ChainView, SignerEffect};
+use crate::signer::ChainView;
 use crate::verification::Verified;
 use crate::votes::{list_votes, select_attestations};
 
@@ -62,12 +62,9 @@ impl Consensus {
             is_caught_up: self.sync.is_caught_up,
             is_trusted: !self.sync.evidence.is_untrusted,
             is_seated: self.terms.is_seated(self.signer.get_vote_key()),
-            are_open_grants_stored: self.writer.are_open_grants_stored(),
+            stored_extension: self.writer.get_stored_extension(),
         };
-        self.effects.extend(self.signer.poll(self.time, view).into_iter().map(|effect| match effect {
-            SignerEffect::Send { to, message } => Effect::Send { to, message: Message::Signer(message) },
-            SignerEffect::SubmitOperation(operation) => Effect::SubmitOperation(operation),
-        }));
+        self.effects.extend(self.signer.poll(self.time, view).into_iter().map(Effect::from));
         if may_sign {
             self.advance_recovery();
         }
@@ -109,6 +106,12 @@ impl Consensus {
             && self.votes.get_decided() == parent
             && select_attestations(&self.votes, &self.tree, parent).is_none();
         self.rounds.update_start(self.time, &self.tree, is_suspended);
+        if self.writer.is_round_write_outstanding(self.rounds.get_id()) {
+            self.rounds.restart_if_late(self.time.monotonic_us, &self.timeouts);
+        }
+        if self.signer.is_suspended() {
+            self.rounds.record_signer_suspension(self.time.monotonic_us);
+        }
         if self.base_round.is_some() {
             self.ack_base();
             return None;

@@ -142,9 +142,9 @@ impl Consensus {
         match input {
             Input::Timer => return false,
             Input::Message { from, message } => return self.receive_message(from, message),
-            Input::PeerConnected { peer, vote_key } => {
+            Input::PeerConnected { peer, vote_key, has_leases } => {
                 self.peers.connect_peer(peer, vote_key);
-                self.signer.connect_peer(peer, vote_key);
+                self.signer.connect_peer(self.time.monotonic_us, peer, vote_key, has_leases);
                 self.greet_peer(peer);
             }
             Input::PeerDisconnected(peer) => {

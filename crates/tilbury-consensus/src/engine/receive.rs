@@ -13,7 +13,7 @@ use crate::quorum::{Claim, Quorum, RoundId};
 use crate::quorums::MAX_ACK_COUNT_PER_SEAT;
 use crate::rounds::{ProposalError, check_proposal};
 use crate::signature_scheme::StatementSignature;
-use crate::signer::{SignerMessage, is_wait_request};
+use crate::signer::{LeaseRequest, SignerMessage, is_wait_request};
 use crate::terms::TermSet;
 use crate::verification::{Sender, SignatureError, Verified};
 
@@ -61,11 +61,14 @@ impl Consensus {
             }
             Message::Block(block) => self.receive_block(peer, block),
             Message::Signer(message) => {
-                if let SignerMessage::SignatureRequest { request_id } = &message {
+                if let SignerMessage::LeaseRequest(LeaseRequest { request_id, .. })
+                | SignerMessage::SignatureRequest { request_id } = &message
+                {
                     self.peers.set_waiting(peer, is_wait_request(request_id));
                 }
-                self.signer.receive_message(self.time, peer, message, &self.terms, &self.witness);
-                Ok(true)
+                let needs_poll = self.signer.receive_message(self.time, peer, message, &self.terms, &self.witness);
+                self.effects.extend(self.signer.take_effects().into_iter().map(Effect::from));
+                Ok(needs_poll)
             }
         };
         outcome.unwrap_or_else(|reason| {

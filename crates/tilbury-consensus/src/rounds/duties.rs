@@ -159,8 +159,11 @@ impl Planner<'_> {
 
     /// After the timeout all honest seats ack each other's parents, so the round ends without any proposal.
     fn add_timeout_acks(&mut self) {
+        let suspension_delay =
+            self.rounds.get_signer_suspension_us().saturating_sub(self.start_us) / self.timeouts.rank_us;
         for block in self.rounds.iterate_parents().filter(|block| self.view.tree.is_executed(*block)) {
-            let delay = if self.view.is_restored || self.is_joinable(block) { 0 } else { TIMEOUT_DELAY };
+            let delay =
+                if self.view.is_restored || self.is_joinable(block) { 0 } else { suspension_delay + TIMEOUT_DELAY };
             self.add_ack(delay, OwnAck { block, rank: None, is_timely: false });
         }
     }

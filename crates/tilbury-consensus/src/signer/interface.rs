@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tilbury_types::{BlsSecretKey, ChainId, ChainParameters, Hash, Height, NetworkKey, Operation, ValidatorSet};
 
-use super::GrantMessage;
-use crate::{SignatureScheme, StatementSignature};
+use super::{GrantMessage, LeaseExtension, LeaseRequest, LeaseResponse};
+use crate::{Effect, Message, SignatureScheme, StatementSignature};
 
 /// Settings that are fixed for the life of the process.
 #[derive(Clone)]
@@ -37,8 +37,8 @@ pub struct ChainView<'a> {
     pub is_trusted: bool,
     /// Whether the vote key has a seat in any known set. Other keys get no grants.
     pub is_seated: bool,
-    /// Whether `has_open_grants` is set in the signer file on disk, and in all of its outstanding writes.
-    pub are_open_grants_stored: bool,
+    /// The least `lease_extension` of the signer file on disk and of its outstanding writes.
+    pub stored_extension: LeaseExtension,
 }
 
 /// Whether a node signs.
@@ -60,14 +60,14 @@ pub enum SigningStatus {
 /// A message between signers. Variants are kind tags: append new ones and never reorder them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SignerMessage {
-    /// Asks for the latest statements that the sender's own vote key signed.
+    /// [`SignerMessage::LeaseRequest`], from or to a node of release 0.3.0.
     SignatureRequest {
         /// A random value that the response repeats. Its first 16 bytes identify the sender's process.
         request_id: Hash,
     },
     /// Answers [`SignerMessage::SignatureRequest`].
     SignatureResponse {
-        /// The request's ID, by which the sender vouches for the process. Zero while another one relies on it.
+        /// The request's ID, or zero if the sender declines the lease.
         request_id: Hash,
         /// The latest statement of each kind that the sender holds of the requester's vote key.
         statements: Vec<StatementSignature>,
@@ -78,6 +78,10 @@ pub enum SignerMessage {
     DuplicateNotice,
     /// A message from, to or about a process that has no sessions with a quorum.
     Grant(Box<GrantMessage>),
+    /// Asks for a lease, and for the latest statements of the sender's vote key.
+    LeaseRequest(LeaseRequest),
+    /// Answers [`SignerMessage::LeaseRequest`].
+    LeaseResponse(LeaseResponse),
 }
 
 /// An action for the engine.
@@ -92,4 +96,13 @@ pub enum SignerEffect {
     },
     /// Add an operation to the pool. It is repeated until a final block holds it.
     SubmitOperation(Operation),
+}
+
+impl From<SignerEffect> for Effect {
+    fn from(effect: SignerEffect) -> Self {
+        match effect {
+            SignerEffect::Send { to, message } => Self::Send { to, message: Message::Signer(message) },
+            SignerEffect::SubmitOperation(operation) => Self::SubmitOperation(operation),
+        }
+    }
 }

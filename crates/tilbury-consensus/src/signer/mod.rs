@@ -1,8 +1,8 @@
 //! The vote key: what it may sign, and when a process must not use it.
 //!
 //! - [`SignerRule`] keeps one key from signing conflicting statements, across restarts, given its [`SignerState`].
-//! - [`Signer`] adds the defences against a state that cannot be trusted: the wait at start, the fence, and the
-//!   detection of a second process with the key. A [`Grant`] extends that to seats without a session.
+//! - [`Signer`] adds the defences against a state that cannot be trusted: the wait at start and the fence.
+//! - Each seat's [`LeaseTable`] keeps a second process with the key from signing.
 //! - [`Witness`] holds the other seats' latest statements, which answer their waits and yield evidence.
 
 mod component;

@@ -2,16 +2,18 @@
 //!
 //! The network layer keeps one session per network key, and never lets another process replace a responsive one. So
 //! two processes with one vote key are either two peers here, or each peer is connected to only one of them. In that
-//! case a quorum vouches for at most one of them.
+//! case at most one of them holds the leases of a quorum.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tilbury_types::{BlsPublicKey, Hash, NetworkKey, SeatIndex, Stake, ValidatorSet};
 
 use super::interface::{SignerEffect, SignerMessage};
+use super::lease::released_peers::{self, SEND_TIME_OFFSET};
+use super::lease::{HeldLease, LeaseRequest, RoundTrips};
 
 /// A random value that distinguishes the processes with one vote key. It is the first half of their request IDs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ProcessId([u8; 16]);
 
 impl ProcessId {
@@ -19,9 +21,10 @@ impl ProcessId {
         Self(std::array::from_fn(|index| request_id.0[index]))
     }
 
-    /// Returns the request ID of this process that has the second half of `suffix`.
+    /// Returns the request ID of this process that has 8 bytes of `suffix`.
     pub(super) fn to_request_id(self, mut suffix: Hash) -> Hash {
         suffix.0[..self.0.len()].copy_from_slice(&self.0);
+        suffix.0[SEND_TIME_OFFSET..].fill(0);
         suffix
     }
 }
@@ -31,24 +34,25 @@ pub(crate) fn is_wait_request(request_id: &Hash) -> bool {
     *request_id != ProcessId::from_request_id(request_id).to_request_id(Hash::ZERO)
 }
 
-/// A peer's answer to this node's current signature request.
+/// A peer's answer to the requests of this node's current wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Answer {
-    /// The peer sees no other process with this node's key, and its statements are verified.
+    /// The peer has granted a lease and sees no other process with this node's key, and its statements are verified.
     Confirmed,
     /// The peer sees another process with this node's key.
     Duplicate,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Process {
     pub(super) vote_key: Option<BlsPublicKey>,
-    /// The time of the last poll before the session began.
+    /// The time at which the session began.
     pub(super) connection_us: u64,
-    /// The ID in its latest request.
-    pub(super) id: Option<ProcessId>,
-    /// Whether it has repeated a request ID of this process. It then gives no other one a grant during the session.
-    pub(super) is_vouching: bool,
+    /// Whether it understands a [`LeaseRequest`].
+    has_leases: bool,
+    /// The lease that it has granted to this process in this session.
+    pub(super) lease: HeldLease,
+    pub(super) round_trips: RoundTrips,
     /// Whether its latest status says that it signs.
     pub(super) is_signing: bool,
     /// Number of unanswered requests to it, up to 2. At most one response is verified per request.
@@ -57,14 +61,33 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    /// Returns whether it can count the session as part of its quorum. Version 0.2.0 signs without a request.
-    pub(super) fn can_count_session(&self) -> bool {
-        self.id.is_some() || self.is_signing
+    pub(super) fn new(connection_us: u64, vote_key: Option<BlsPublicKey>, has_leases: bool, lease_us: u64) -> Self {
+        let lease = HeldLease::new(if has_leases { lease_us } else { released_peers::RELEASED_LEASE_US });
+        Self {
+            vote_key,
+            connection_us,
+            has_leases,
+            lease,
+            round_trips: RoundTrips::new(lease_us, connection_us),
+            is_signing: false,
+            due_response_count: 0,
+            answer: None,
+        }
     }
 
-    pub(super) fn request_signatures(&mut self, peer: NetworkKey, request_id: Hash) -> SignerEffect {
+    pub(super) fn is_lease_held(&self, now_us: u64) -> bool {
+        self.lease.find_end_us(now_us).is_some()
+    }
+
+    /// Adds the messages that send `request` to this process, which is `peer`, to `effects`.
+    pub(super) fn request_lease(&mut self, peer: NetworkKey, request: LeaseRequest, effects: &mut Vec<SignerEffect>) {
         self.due_response_count = (self.due_response_count + 1).min(2);
-        SignerEffect::Send { to: peer, message: SignerMessage::SignatureRequest { request_id } }
+        self.lease.record_request(request.send_us);
+        let to_effect = |message| SignerEffect::Send { to: peer, message };
+        match self.has_leases {
+            true => effects.push(to_effect(SignerMessage::LeaseRequest(request))),
+            false => effects.extend(released_peers::encode_request(&request).map(to_effect)),
+        }
     }
 }
 
@@ -73,8 +96,9 @@ impl Process {
 pub(crate) struct Processes(pub(super) BTreeMap<NetworkKey, Process>);
 
 impl Processes {
-    pub(super) fn insert(&mut self, connection_us: u64, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
-        self.0.insert(peer, Process { vote_key, connection_us, ..Process::default() });
+    pub(super) fn insert(&mut self, peer: NetworkKey, process: Process) {
+        let vote_key = process.vote_key;
+        self.0.insert(peer, process);
         if self.iterate_duplicates(&peer).next().is_some() {
             tracing::warn!(?vote_key, %peer, "two connected processes have one vote key");
         }

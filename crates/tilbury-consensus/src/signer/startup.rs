@@ -4,12 +4,12 @@
 //! It then asks its peers for them, until a quorum has answered and sees no other process with its key. Two quorums
 //! share an honest seat, so of two processes that stay connected, at most one ends its wait.
 //!
-//! A process for which no quorum vouches any longer repeats only the requests: another one may have signed meanwhile.
+//! A process that has lost the leases of a quorum repeats only the requests: another one may have signed meanwhile.
 
 use tilbury_types::{Hash, Height, Stake};
 
-use super::interface::{ChainView, SignerEffect};
-use super::processes::{Answer, Processes};
+use super::interface::ChainView;
+use super::processes::Processes;
 use super::timeouts::SignerTimeouts;
 
 #[derive(Debug)]
@@ -70,27 +70,17 @@ impl StartupWait {
         self.first_contact.is_some_and(|(_, height)| view.finalized_height > height)
     }
 
-    /// Adds the requests that are due to `effects`.
-    pub(super) fn send_requests(
-        &mut self,
-        now_us: u64,
-        view: &ChainView<'_>,
-        processes: &mut Processes,
-        effects: &mut Vec<SignerEffect>,
-    ) {
+    /// Returns whether requests are due, and schedules the next ones if so.
+    pub(super) fn start_requests(&mut self, now_us: u64, view: &ChainView<'_>) -> bool {
         self.first_contact = self.first_contact.or(view.is_caught_up.then_some((now_us, view.finalized_height)));
         if now_us < self.next_request_us && (self.has_requested || !self.has_new_final_block(view)) {
-            return;
+            return false;
         }
         (self.next_request_us, self.has_requested) = (now_us + self.timeouts.retry_us, true);
-        for (peer, process) in &mut processes.0 {
-            if process.answer != Some(Answer::Confirmed) {
-                effects.push(process.request_signatures(*peer, self.request_id));
-            }
-        }
+        true
     }
 
-    /// `stake` is that of this node and of the seats that have confirmed `request_id`, in a session or by a grant.
+    /// `stake` is that of this node and of the seats whose leases confirm `request_id`.
     pub(super) fn is_complete(&self, now_us: u64, view: &ChainView<'_>, processes: &Processes, stake: Stake) -> bool {
         let set = view.validator_set;
         if self.is_resumption {

@@ -1,7 +1,9 @@
-//! The durations of the wait and of grants.
+//! The durations of the wait and of leases.
 
-/// The silence timeout of the network layer: a process counts a session for this long after it last heard the peer.
-pub(super) const SESSION_TIMEOUT_US: u64 = 3_000_000;
+/// The lower bound of [`SignerTimeouts::lease_us`].
+const MIN_LEASE_US: u64 = 3_000_000;
+/// The longest time between two checks for due renewals, however long the slots are.
+pub(super) const MAX_RENEWAL_CHECK_INTERVAL_US: u64 = MIN_LEASE_US / 4;
 
 /// The comments give the values for 750 ms slots.
 #[derive(Clone, Copy, Debug)]
@@ -12,9 +14,9 @@ pub(crate) struct SignerTimeouts {
     pub(super) response_us: u64,
     /// 200 ms between requests to a peer.
     pub(super) retry_us: u64,
-    /// 4.5 s from the latest statement of another process with the key: the sessions that it has lost have timed out.
-    pub(super) takeover_us: u64,
-    /// 3 s from its request: a grant expires. The requester and the grantor must agree on this value.
+    /// 3 s from its request: a lease expires. The holder and the seat must agree on this value.
+    pub(super) lease_us: u64,
+    /// 3 s from its request, and at most `lease_us`: the holder of a relayed lease stops counting it.
     pub(super) grant_lifetime_us: u64,
     /// 750 ms between requests for grants.
     pub(super) grant_interval_us: u64,
@@ -29,8 +31,8 @@ impl SignerTimeouts {
         Self {
             final_block_us: 4 * slot_us,
             response_us: slot_us,
-            retry_us: slot_us * 4 / 15,
-            takeover_us: SESSION_TIMEOUT_US + 2 * slot_us,
+            retry_us: MAX_RENEWAL_CHECK_INTERVAL_US.min(slot_us * 4 / 15),
+            lease_us: MIN_LEASE_US.max(4 * slot_us),
             grant_lifetime_us: 4 * slot_us,
             grant_interval_us: slot_us,
             min_grant_interval_us: slot_us / 2,

@@ -4,6 +4,7 @@
 //! ones, which allow every schedule, timeout and restart.
 
 mod block_tree;
+mod lease;
 mod migration;
 mod quorum_model;
 mod rounds;

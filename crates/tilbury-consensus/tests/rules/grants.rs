@@ -1,7 +1,6 @@
 //! The engine's part in grants. The signer's unit tests have several processes, with copies and lying seats.
 
 use tilbury_consensus::*;
-use tilbury_types::fixtures::derive_vote_key;
 use tilbury_types::*;
 
 use crate::chain::*;
@@ -32,6 +31,16 @@ fn certificates_end_no_suspension_but_the_grants_of_a_quorum_do() {
 }
 
 #[test]
+fn round_timeout_counts_from_the_end_of_a_suspension() {
+    let mut node = start_with_failed_links(&[3]);
+    node.wait_until(10_000);
+    node.granting_seats.push(4);
+    node.wait_until(20_000);
+    let timeout_ms = node.find_ack_time_ms(&TestBlock::from_genesis(), 1).unwrap();
+    assert!((10_000 + 15 * T_MS..=10_000 + SLOT_MS + 16 * T_MS).contains(&timeout_ms), "at {timeout_ms} ms");
+}
+
+#[test]
 fn paused_validator_with_failed_links_is_caught_up_by_the_claims_in_grants() {
     let mut node = start_with_failed_links(&[3, 4]);
     node.pause_process(5000);
@@ -41,26 +50,43 @@ fn paused_validator_with_failed_links_is_caught_up_by_the_claims_in_grants() {
 }
 
 #[test]
-fn grant_is_sent_only_once_the_signer_file_says_that_grants_are_open() {
-    let (mut node, key) = (start_with_failed_links(&[3, 4]), derive_vote_key(6));
-    let has_granted = |node: &TestNode| {
-        node.list_messages_to(1).iter().any(|message| match message {
-            Message::Signer(SignerMessage::Grant(message)) => matches!(**message, GrantMessage::Grant(..)),
-            _ => false,
-        })
+fn lease_is_extended_only_once_the_signer_file_says_so() {
+    let mut node = TestNode::new(0);
+    let Some(Message::Signer(SignerMessage::LeaseRequest(own_request))) = node.list_messages_to(1).pop() else {
+        panic!("the last message to seat 1 renews a lease")
     };
-    node.wait_until(4000);
-    node.is_held = |input| matches!(input, Input::Persisted(_));
-    let (vote_key, clock_ms) = (key.get_public_key(), GENESIS_TIME_MS);
-    let request = GrantRequest { vote_key, request_id: Hash([1; 32]), clock_ms, sequence_number: 0 };
-    let message = GrantMessage::ForwardedRequest(request, key.sign(&request.to_message(&CHAIN_ID)));
-    node.send_message(1, Message::Signer(SignerMessage::Grant(Box::new(message))));
-    node.wait_until(5000);
-    assert!(!has_granted(&node));
+    // Every seat answers 4 s late, and seat 1 renews its lease. Returns the last lease that it is granted.
+    let run_slow_seats = |node: &mut TestNode, end_ms: u64| {
+        let mut granted = None;
+        while node.get_now_ms() < end_ms {
+            node.wait_until(node.get_now_ms() + 250);
+            let now_us = 1000 * (GENESIS_TIME_MS + node.get_now_ms());
+            let request = LeaseRequest { send_us: now_us - 4_000_000, ..own_request };
+            let response = LeaseResponse { request, granted: None, statements: Vec::new(), has_duplicate: false };
+            let message = Message::Signer(SignerMessage::LeaseResponse(response));
+            (1..SEAT_COUNT).for_each(|seat| node.send_message(seat, message.clone()));
+            let request = LeaseRequest { request_id: Hash([1; 32]), send_us: now_us, needs_statements: false };
+            node.send_message(1, Message::Signer(SignerMessage::LeaseRequest(request)));
+            if let Some(Message::Signer(SignerMessage::LeaseResponse(response))) = node.list_messages_to(1).pop() {
+                granted = response.granted;
+            }
+        }
+        granted
+    };
+    node.is_held = |input| is_timely_lease(input) || matches!(input, Input::Persisted(_));
+    assert_eq!(run_slow_seats(&mut node, 8000), Some(LeaseExtension::NONE));
+    let write_ids =
+        node.select_effects(|effect| if let Effect::Persist { id, .. } = effect { Some(*id) } else { None });
+    node.submit_input(Input::Persisted(*write_ids.last().unwrap()));
+    assert_eq!(run_slow_seats(&mut node, 8250), Some(LeaseExtension(2)));
+    assert_eq!(node.disk.signer_state.unwrap().lease_extension, LeaseExtension(2));
     node.release_held_inputs();
-    assert!(has_granted(&node) && node.disk.signer_state.unwrap().has_open_grants);
-    node.wait_until(7500);
-    assert!(!node.disk.signer_state.unwrap().has_open_grants);
+    node.wait_until(21_000);
+    assert_eq!(node.disk.signer_state.unwrap().lease_extension, LeaseExtension::NONE);
+}
+
+fn is_timely_lease(input: &Input) -> bool {
+    matches!(input, Input::Message { message: Message::Signer(SignerMessage::LeaseResponse(_)), .. })
 }
 
 #[test]
@@ -88,8 +114,13 @@ fn count_reachable_seats(node: &mut TestNode) -> usize {
     (reachable_stake.0 / (total_stake.0 / SEAT_COUNT as u64)) as usize
 }
 
+/// Seat 3 runs release 0.3.0.
 fn send_signature_request(node: &mut TestNode, seat: usize, request_id: Hash) {
-    node.send_message(seat, Message::Signer(SignerMessage::SignatureRequest { request_id }));
+    let message = match seat {
+        3 => SignerMessage::SignatureRequest { request_id },
+        _ => SignerMessage::LeaseRequest(LeaseRequest { request_id, send_us: 0, needs_statements: true }),
+    };
+    node.send_message(seat, Message::Signer(message));
 }
 
 #[test]

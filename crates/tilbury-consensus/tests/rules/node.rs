@@ -79,6 +79,7 @@ impl TestNode {
             node.submit_input(Input::PeerConnected {
                 peer: get_peer(peer),
                 vote_key: Some(derive_vote_key(peer).get_public_key()),
+                has_leases: true,
             });
         }
         node
@@ -158,9 +159,13 @@ impl TestNode {
                 from: peers.first().copied().unwrap_or(get_peer(1)),
                 message: Message::Block(self.served_blocks.get(&hash)?.0.clone()),
             },
-            Effect::Send { to, message: Message::Signer(SignerMessage::SignatureRequest { request_id }) } => {
-                let response =
-                    SignerMessage::SignatureResponse { request_id, statements: vec![], has_duplicate: false };
+            Effect::Send { to, message: Message::Signer(SignerMessage::LeaseRequest(request)) } => {
+                let response = SignerMessage::LeaseResponse(LeaseResponse {
+                    request,
+                    granted: Some(LeaseExtension::NONE),
+                    statements: vec![],
+                    has_duplicate: false,
+                });
                 Input::Message { from: to, message: Message::Signer(response) }
             }
             _ => return None,

@@ -56,6 +56,20 @@ fn a_backup_that_acked_rivals_in_the_previous_round_acks_its_own_proposal_only_a
 }
 
 #[test]
+fn no_timer_of_a_round_fires_while_its_watermark_is_being_written() {
+    let (mut node, chain) = (start_first_round(5), build_chain(2));
+    node.send_proposal(chain[1].to_proposal(1, None));
+    node.is_held = |input| matches!(input, Input::Persisted(_));
+    node.send_quorum(chain[1].to_certificate(1));
+    node.wait_until(2 * SLOT_MS + 20 * T_MS);
+    node.release_held_inputs();
+    node.send_proposal(chain[2].to_proposal(2, Some(chain[1].to_certificate(1))));
+    node.send_quorum(chain[2].to_certificate(2));
+    assert_eq!((node.find_proposal_time_ms(2), node.find_ack_time_ms(&chain[1], 2)), (None, None));
+    assert!(node.has_signed(Statement::Lock(chain[2].in_round(2))));
+}
+
+#[test]
 fn silent_and_yielding_seats_delay_nobody() {
     let mut node = TestNode::new(0);
     node.silent_seats.insert(1);

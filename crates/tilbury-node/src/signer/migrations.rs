@@ -1,4 +1,4 @@
-//! Converts the signer files and exports of release 0.1.0.
+//! Converts the signer files and exports of earlier releases.
 
 use tilbury_consensus::{SignerState, Version1SignerState};
 use tilbury_types::{Height, decode, encode};
@@ -24,5 +24,28 @@ pub(super) fn migrate_state(config: &NodeConfig, bytes: &[u8], max_height: Heigh
              clock is wrong"
         )),
         _ => Ok(encode(&state)),
+    }
+}
+
+/// Removes `has_open_grants` from the `state` of an export of 0.3.0. The wait of every start outlasts those grants.
+pub(super) fn remove_obsolete_fields(mut state: serde_json::Value) -> serde_json::Value {
+    state.as_object_mut().and_then(|fields| fields.remove("has_open_grants"));
+    state
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_consensus::LeaseExtension;
+
+    use super::*;
+
+    #[test]
+    fn signer_file_and_export_of_0_3_0_with_open_grants_keep_their_watermarks() {
+        let state = SignerState { recovered_height: Height(7), ..SignerState::default() };
+        let mut exported_state = serde_json::to_value(state).unwrap();
+        exported_state["has_open_grants"] = true.into();
+        assert_eq!(serde_json::from_value::<SignerState>(remove_obsolete_fields(exported_state)).unwrap(), state);
+        let stored_state: SignerState = decode(&encode(&(state, true))).unwrap();
+        assert_eq!(stored_state, SignerState { lease_extension: LeaseExtension(1), ..state });
     }
 }

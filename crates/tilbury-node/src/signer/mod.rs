@@ -12,7 +12,7 @@ use tilbury_consensus::{Fence, SignerState};
 use tilbury_storage::{BlockLog, SignerContent, SignerFile, SignerIdentity, StorageError};
 use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode, encode};
 
-use self::migrations::{migrate_state, upgrade_state};
+use self::migrations::{migrate_state, remove_obsolete_fields, upgrade_state};
 use crate::clock::get_max_height;
 use crate::state_record::UnfinalizedChain;
 use crate::{NodeConfig, NodeError, read_genesis_file};
@@ -104,7 +104,7 @@ fn read_export(config: &NodeConfig, path: &Path) -> Result<(SignerState, Option<
         }
         let state = match export.format_version {
             1 => upgrade_state(config, serde_json::from_value(export.state)?)?,
-            2..=EXPORT_FORMAT_VERSION => serde_json::from_value(export.state)?,
+            2..=EXPORT_FORMAT_VERSION => serde_json::from_value(remove_obsolete_fields(export.state))?,
             version => return Err(format!("format_version {version} is above {EXPORT_FORMAT_VERSION}").into()),
         };
         let state_record = Some(export.state_record).filter(|bytes| !bytes.is_empty());

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use tilbury_consensus::Message;
-use tilbury_consensus::{SignerMessage, SignerState, SigningStatus};
+use tilbury_consensus::{LeaseExtension, LeaseResponse, SignerMessage, SignerState, SigningStatus};
 use tilbury_sync::SyncMessage;
 use tilbury_types::encode;
 
@@ -171,14 +171,17 @@ impl<'a> Adversary<'a> {
     }
 }
 
-/// Returns `message` as a Byzantine node receives it: it never learns of its own signatures or of its twin.
+/// Returns `message` as a Byzantine node receives it: it never learns of its own signatures, of its twin, or of a declined lease.
 fn hide_own_signatures(message: &SignerMessage) -> Option<Bytes> {
     let replacement = match *message {
-        SignerMessage::SignatureRequest { .. } => message.clone(),
-        SignerMessage::SignatureResponse { request_id, .. } => {
-            SignerMessage::SignatureResponse { request_id, statements: Vec::new(), has_duplicate: false }
-        }
-        SignerMessage::DuplicateNotice | SignerMessage::Grant(_) => return None,
+        SignerMessage::LeaseRequest(_) => message.clone(),
+        SignerMessage::LeaseResponse(LeaseResponse { request, .. }) => SignerMessage::LeaseResponse(LeaseResponse {
+            request,
+            granted: Some(LeaseExtension::NONE),
+            statements: Vec::new(),
+            has_duplicate: false,
+        }),
+        _ => return None,
     };
     Some(encode(&Message::Signer(replacement)).into())
 }

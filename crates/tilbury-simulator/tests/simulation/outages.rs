@@ -1,7 +1,7 @@
 //! Outages of the whole network at each step of a handoff, and overload. Every run also checks P1 to P4.
 
 use tilbury_simulator::Direction::Both;
-use tilbury_simulator::FaultKind::{Crash, DelayExecution, DelayFsync, DelayMessages, Partition, Pause};
+use tilbury_simulator::FaultKind::{Crash, Delay, DelayExecution, DelayFsync, DelayMessages, Partition, Pause};
 use tilbury_simulator::{DiskDamage, Fault, Report, Scenario, Trigger};
 use tilbury_types::{Stake, Term};
 
@@ -59,10 +59,9 @@ fn resumes_after_a_partition_during_which_every_node_restarted() {
     }));
 }
 
-/// The paused seat sees the end of the old process's session only when it resumes, and excludes the new one from then.
+/// The paused seat reads the old process's last requests and the end of its session only when it resumes.
 #[test]
-#[should_panic(expected = "known issue: finality resumes")]
-fn known_issue_restart_during_a_pause_of_a_peer_prolongs_the_stall() {
+fn resumes_within_3_s_after_a_pause_during_which_a_peer_restarted() {
     let mut scenario = Scenario { swap_count: 0, handoff_count: 1, ..Scenario::new(0, 4) };
     let crash = build_fault(build_height_trigger(5), 1, [0], Crash(DiskDamage::None));
     scenario.faults = vec![
@@ -74,8 +73,7 @@ fn known_issue_restart_during_a_pause_of_a_peer_prolongs_the_stall() {
     let end_s = events.iter().find(|(_, text)| text.contains("Pause ends on")).unwrap().0;
     let (final_s, _) = events.iter().find(|(time_s, text)| *time_s > end_s && text.contains("n2 finalizes")).unwrap();
     let delay_s = final_s - end_s;
-    assert!(delay_s <= 3.2 + 3.0, "{delay_s} s exceed the exclusion and the stall limit");
-    assert!(delay_s <= 3.0, "known issue: finality resumes {delay_s} s after the pause");
+    assert!(delay_s <= 3.0, "finality resumes {delay_s} s after the pause");
 }
 
 #[test]
@@ -91,6 +89,18 @@ fn resumes_after_45_s_of_slow_disks_or_links_on_every_node() {
         scenario.faults = overloads[scenario.seed as usize].iter().map(build_overload).collect();
         scenario.handoff_count = 5;
     });
+}
+
+/// Each seat then answers some lease requests in time, but a quorum never does at once.
+#[test]
+fn rounds_end_while_each_message_is_delayed_by_up_to_7_s() {
+    let mut scenario = Scenario { swap_count: 0, handoff_count: 1, ..Scenario::new(0, 15) };
+    scenario.faults = vec![build_fault(build_height_trigger(5), 70_000, scenario.list_nodes(), Delay(7000))];
+    let events = record_events(&Scenario { checks_liveness_bounds: false, ..scenario });
+    let is_round_end = |(time_s, text): &&(f64, String)| {
+        (30.0..70.0).contains(time_s) && text.starts_with("n0 sends quorum of ack") && !text.contains(" to n")
+    };
+    assert!(events.iter().filter(is_round_end).count() >= 3);
 }
 
 /// The time of an execution, of an fsync and of a message.

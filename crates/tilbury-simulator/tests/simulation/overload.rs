@@ -101,7 +101,9 @@ fn known_issue_overloaded_links_carry_most_of_their_capacity() {
 #[test]
 #[should_panic(expected = "known issue: an overload from genesis delays the first final block")]
 fn known_issue_overloaded_links_delay_the_first_final_block() {
-    let message = run_scenario(&build_overloaded_links(15), None).err().map(|failure| failure.to_string());
+    // About one seed in 50 shows it, and any new message changes which.
+    let find_failure = |seed| run_scenario(&Scenario { handoff_count: 0, ..build_overloaded_links(seed) }, None).err();
+    let message = (15..300).find_map(find_failure).map(|failure| failure.to_string());
     assert!(message.as_ref().is_none_or(|it| it.contains("has stayed at 0 for more than 3000 ms")), "{message:?}");
     assert_eq!(message, None, "known issue: an overload from genesis delays the first final block");
 }

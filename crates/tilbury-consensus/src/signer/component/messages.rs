@@ -6,34 +6,41 @@ use super::Signer;
 use crate::StatementSignature;
 use crate::signer::evidence::verify_signature;
 use crate::signer::lease::grants::Arrival;
-use crate::signer::processes::{Answer, ProcessId, is_wait_request};
-use crate::signer::{GrantMessage, SignerEffect, SignerMessage, WITNESSED_KIND_COUNT, Witness};
+use crate::signer::lease::released_peers;
+use crate::signer::processes::{Answer, Process, ProcessId, is_wait_request};
+use crate::signer::{
+    GrantMessage, LeaseExtension, LeaseRequest, LeaseResponse, SignerEffect, SignerMessage, WITNESSED_KIND_COUNT,
+    Witness,
+};
 use crate::terms::Terms;
 
 impl Signer {
-    /// Handles a new connection. `vote_key` is the key that `peer` has proved.
+    /// Handles a new connection. `vote_key` is the key that `peer` has proved. `has_leases` is `false` for release 0.3.0.
     ///
     /// Every new peer is asked for the key's statements, also before and after the wait: its set can be out of date.
-    pub fn connect_peer(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
-        self.processes.insert(self.now_us, peer, vote_key);
-        self.connected_term = None;
-        // A duplicate that waits could otherwise collect a quorum of confirmations, each from another reconnection.
+    pub fn connect_peer(&mut self, now_us: u64, peer: NetworkKey, vote_key: Option<BlsPublicKey>, has_leases: bool) {
+        self.processes.insert(peer, Process::new(now_us, vote_key, has_leases, self.timeouts.lease_us));
+        self.direct_quorum = None;
+        // A duplicate that waits must stop counting this node's earlier confirmation.
         let waiting_duplicates = self.processes.iterate_duplicates(&peer).filter(|(_, other)| !other.is_signing);
         self.effects.extend(
             waiting_duplicates.map(|(&to, _)| SignerEffect::Send { to, message: SignerMessage::DuplicateNotice }),
         );
-        let request_id = self.get_request_id();
-        let process = self.processes.0.get_mut(&peer).filter(|_| self.own_key.is_some());
-        self.effects.extend(process.map(|process| process.request_signatures(peer, request_id)));
+        let (request_id, send_us) = (self.get_request_id(), now_us);
+        if let Some(process) = self.processes.0.get_mut(&peer).filter(|_| self.own_key.is_some()) {
+            let request = LeaseRequest { request_id, send_us, needs_statements: true };
+            process.request_lease(peer, request, &mut self.effects);
+        }
     }
 
     /// Handles the end of a connection.
     pub fn disconnect_peer(&mut self, now_us: u64, peer: NetworkKey) {
-        if let Some(process) = self.processes.0.remove(&peer) {
-            self.grantor.record_session_end(now_us, &process);
+        if let Some(vote_key) = self.processes.0.remove(&peer).and_then(|process| process.vote_key) {
+            self.leases.end_session(now_us, &vote_key, peer);
+            self.leases.prune_leases(now_us, |vote_key| self.processes.iterate_with_key(vote_key).next().is_some());
         }
         self.requester.forget_relay(&peer);
-        self.connected_term = None;
+        self.direct_quorum = None;
     }
 
     /// Handles a status in which `peer` says whether it signs.
@@ -45,7 +52,7 @@ impl Signer {
         }
     }
 
-    /// Handles a `message` from the connected `peer`.
+    /// Handles a `message` from the connected `peer`. Returns whether it needs a poll, which a renewal does not.
     pub(crate) fn receive_message(
         &mut self,
         time: Time,
@@ -53,40 +60,114 @@ impl Signer {
         message: SignerMessage,
         terms: &Terms,
         witness: &Witness,
-    ) {
-        let Some(process) = self.processes.0.get_mut(&peer) else { return };
-        match message {
-            SignerMessage::SignatureRequest { request_id } => {
-                let Some(vote_key) = process.vote_key else { return };
-                let process_id = *process.id.insert(ProcessId::from_request_id(&request_id));
-                // Only the end of a wait adds a signing process. One that already signs must keep its quorum.
-                let is_early = is_wait_request(&request_id)
-                    && self.own_key.is_some()
-                    && self.grantor.has_inherited_sessions(time.monotonic_us);
-                let may_vouch = !is_early && self.grantor.may_vouch(time.monotonic_us, vote_key, process_id);
-                let message = SignerMessage::SignatureResponse {
-                    request_id: if may_vouch { request_id } else { Hash::ZERO },
-                    statements: witness.get_latest_signatures(&vote_key),
-                    has_duplicate: Some(vote_key) == self.own_key
-                        || self.processes.iterate_duplicates(&peer).next().is_some(),
-                };
-                self.effects.push(SignerEffect::Send { to: peer, message });
+    ) -> bool {
+        let Some(process) = self.processes.0.get_mut(&peer) else { return false };
+        let now_us = time.monotonic_us;
+        match (message, process.vote_key) {
+            (SignerMessage::LeaseRequest(_) | SignerMessage::SignatureRequest { .. }, None) => false,
+            (SignerMessage::LeaseRequest(request), Some(vote_key)) => {
+                let may_extend = self.needs_slow_seats && terms.is_seated(Some(vote_key));
+                let extension =
+                    process.round_trips.find_needed_extension(now_us).filter(|_| may_extend).unwrap_or_default();
+                self.answer_lease_request(now_us, (peer, vote_key), request, extension, witness);
+                false
             }
-            SignerMessage::SignatureResponse { request_id, statements, has_duplicate } => {
-                let Some(due_count) = process.due_response_count.checked_sub(1) else { return };
-                process.due_response_count = due_count;
-                process.is_vouching |= ProcessId::from_request_id(&request_id) == self.process_id;
-                // A peer that still declines the request can already show that the duplicate has gone.
-                process.answer.take_if(|answer| *answer == Answer::Duplicate && !has_duplicate && self.wait.is_some());
-                let answer = if has_duplicate { Answer::Duplicate } else { Answer::Confirmed };
-                let answer = self.observe_shown_statements(&statements).then_some(answer);
-                if self.wait.as_ref().is_some_and(|wait| wait.request_id == request_id) {
-                    self.processes.0.entry(peer).and_modify(|process| process.answer = answer);
-                }
+            (SignerMessage::SignatureRequest { request_id }, Some(vote_key)) => {
+                self.answer_released_peer(now_us, (peer, vote_key), request_id, witness);
+                false
             }
-            SignerMessage::DuplicateNotice => process.answer = Some(Answer::Duplicate),
-            SignerMessage::Grant(message) => self.receive_grant_message(time, peer, *message, terms, witness),
+            (SignerMessage::LeaseResponse(response), _) => self.receive_lease_response(now_us, peer, &response),
+            (SignerMessage::SignatureResponse { request_id, statements, has_duplicate }, _) => {
+                let response = released_peers::decode_response(request_id, statements, has_duplicate);
+                self.receive_lease_response(now_us, peer, &response)
+            }
+            (SignerMessage::DuplicateNotice, _) => {
+                process.answer = Some(Answer::Duplicate);
+                true
+            }
+            (SignerMessage::Grant(message), _) => {
+                self.receive_grant_message(time, peer, *message, terms, witness);
+                true
+            }
         }
+    }
+
+    /// Returns whether this node or another peer has the vote key of `peer`, which has one.
+    fn is_duplicated(&self, peer: NetworkKey) -> bool {
+        self.processes.0[&peer].vote_key == self.own_key || self.processes.iterate_duplicates(&peer).next().is_some()
+    }
+
+    /// Returns whether `peer` may have a lease. Of two connected processes with one key, only one that signs may.
+    fn is_eligible(&self, peer: NetworkKey, request_id: &Hash) -> bool {
+        (self.processes.0[&peer].is_signing && !is_wait_request(request_id)) || !self.is_duplicated(peer)
+    }
+
+    fn answer_lease_request(
+        &mut self,
+        now_us: u64,
+        (peer, vote_key): (NetworkKey, BlsPublicKey),
+        request: LeaseRequest,
+        preferred_extension: LeaseExtension,
+        witness: &Witness,
+    ) {
+        let granted = match self.is_eligible(peer, &request.request_id) {
+            true => self.leases.grant_lease(now_us, vote_key, &request, preferred_extension, self.stored_extension),
+            false => None,
+        };
+        // Another process can have held a whole lease while the request for an extended one was in flight.
+        let has_statements = request.needs_statements || granted > Some(LeaseExtension::NONE);
+        let statements = if has_statements { witness.get_latest_signatures(&vote_key) } else { Vec::new() };
+        let response = LeaseResponse { request, granted, statements, has_duplicate: self.is_duplicated(peer) };
+        self.effects.push(SignerEffect::Send { to: peer, message: SignerMessage::LeaseResponse(response) });
+    }
+
+    fn answer_released_peer(
+        &mut self,
+        now_us: u64,
+        (peer, vote_key): (NetworkKey, BlsPublicKey),
+        request_id: Hash,
+        witness: &Witness,
+    ) {
+        let is_granted =
+            self.is_eligible(peer, &request_id) && self.leases.grant_session_lease(now_us, vote_key, &request_id, peer);
+        let has_duplicate = self.is_duplicated(peer);
+        // Such a process ignores `has_duplicate` in a response that does not repeat its ID.
+        let notice = (has_duplicate && is_wait_request(&request_id)).then_some(SignerMessage::DuplicateNotice);
+        let response = SignerMessage::SignatureResponse {
+            request_id: if is_granted { request_id } else { Hash::ZERO },
+            statements: witness.get_latest_signatures(&vote_key),
+            has_duplicate,
+        };
+        self.effects
+            .extend([response].into_iter().chain(notice).map(|message| SignerEffect::Send { to: peer, message }));
+    }
+
+    /// Returns whether `response` needs a poll.
+    fn receive_lease_response(&mut self, now_us: u64, peer: NetworkKey, response: &LeaseResponse) -> bool {
+        let LeaseResponse { request, granted, ref statements, has_duplicate } = *response;
+        if !self.observe_shown_statements(peer, statements) {
+            return true;
+        }
+        let process = self.processes.0.get_mut(&peer).expect("the sender of a message is connected");
+        if ProcessId::from_request_id(&request.request_id) == self.process_id {
+            // The second request to a peer of 0.3.0 has no time.
+            if request.send_us > 0 {
+                process.round_trips.record_response(now_us, request.send_us);
+            }
+            if let Some(extension) = granted {
+                process.lease.record_grant(now_us, &request, extension);
+            }
+        }
+        if let Some(wait) = &self.wait {
+            process.answer = match (wait.request_id == request.request_id, has_duplicate) {
+                (true, true) => Some(Answer::Duplicate),
+                (true, false) if granted.is_some() => Some(Answer::Confirmed),
+                // A peer that still declines the lease can already show that the duplicate has gone.
+                (_, false) => process.answer.filter(|answer| *answer != Answer::Duplicate),
+                (false, true) => process.answer,
+            };
+        }
+        self.wait.is_some() || !statements.is_empty()
     }
 
     fn receive_grant_message(
@@ -105,7 +186,14 @@ impl Signer {
                 self.effects.extend(self.relay.forward_request(&arrival, (request, signature), term, &seats));
             }
             GrantMessage::ForwardedRequest(request, signature) => {
-                self.grantor.receive_request(&arrival, (request, signature), self.finalized_height, witness);
+                let (height, leases) = (self.finalized_height, &mut self.leases);
+                self.effects.extend(self.grantor.receive_request(
+                    &arrival,
+                    (request, signature),
+                    height,
+                    witness,
+                    leases,
+                ));
             }
             GrantMessage::Grant(grant, _) | GrantMessage::ForwardedGrant(grant, _)
                 if grant.statements.len() > WITNESSED_KIND_COUNT => {}
@@ -130,9 +218,14 @@ impl Signer {
         }
     }
 
-    /// Returns whether every statement that the watermarks do not cover has a valid signature.
-    fn observe_shown_statements(&mut self, statements: &[StatementSignature]) -> bool {
+    /// Returns whether every statement that the watermarks do not cover was requested from `peer`, and has a valid signature.
+    fn observe_shown_statements(&mut self, peer: NetworkKey, statements: &[StatementSignature]) -> bool {
         let Some(own_key) = self.own_key.filter(|_| statements.len() <= WITNESSED_KIND_COUNT) else { return false };
+        if statements.iter().any(|signed| !self.get_state().covers(&signed.statement)) {
+            let process = self.processes.0.get_mut(&peer).filter(|process| process.due_response_count > 0);
+            let Some(process) = process else { return false };
+            process.due_response_count -= 1;
+        }
         for signed in statements {
             if !self.get_state().covers(&signed.statement) {
                 if !verify_signature(&*self.config.signature_scheme, &self.config.chain_id, &own_key, signed) {

@@ -1,7 +1,7 @@
 //! The signer of a running node.
 
+mod leases;
 mod messages;
-mod vouching;
 
 use std::collections::BTreeSet;
 
@@ -12,10 +12,11 @@ use tilbury_types::{
 
 use super::interface::{ChainView, SignerConfig, SignerEffect, SigningStatus};
 use super::lease::grants::{Grantor, Relay, Requester};
+use super::lease::{LeaseExtension, LeaseTable};
 use super::processes::{Answer, ProcessId, Processes};
 use super::protection::{Fence, Recovery, RoundWatermark, SignerError, SignerRule, SignerState, get_statement_term};
 use super::startup::StartupWait;
-use super::timeouts::{SESSION_TIMEOUT_US, SignerTimeouts};
+use super::timeouts::{MAX_RENEWAL_CHECK_INTERVAL_US, SignerTimeouts};
 
 /// A fence nonce that no final block holds yet.
 #[derive(Clone, Copy, Debug)]
@@ -41,17 +42,24 @@ pub struct Signer {
     /// The round watermark at the latest start of the wait, and the round that the process loaded or recovered.
     restored_rounds: [Option<RoundWatermark>; 2],
     wait: Option<StartupWait>,
-    /// The time until which another process that has signed with the key can count sessions that this one now has.
-    takeover_end_us: Option<u64>,
+    /// The time by which the previous process had ended.
+    start_us: u64,
     processes: Processes,
-    /// The time of the next requests to the peers that do not vouch for this process, outside a wait.
-    next_retry_us: u64,
+    /// The time of the latest check for due lease requests.
+    request_check_us: u64,
+    leases: LeaseTable,
+    /// Whether the quorum needs seats whose round trips outlast an ordinary lease.
+    needs_slow_seats: bool,
+    /// The latest time at which the round trips to a quorum were within an ordinary lease.
+    timely_quorum_us: u64,
+    /// The least `lease_extension` that a restart could find.
+    stored_extension: LeaseExtension,
     requester: Requester,
     relay: Relay,
     grantor: Grantor,
     has_duplicate: bool,
-    /// The term for whose set the peers that vouch for this process are known to be a quorum.
-    connected_term: Option<Term>,
+    /// The term for whose set the leases of the connected seats are known to be a quorum, and until when.
+    direct_quorum: Option<(Term, u64)>,
     is_recovery_requested: bool,
     /// Whether only the requested recovery keeps `wait` from ending.
     is_recovery_due: bool,
@@ -69,8 +77,11 @@ impl Signer {
     pub fn new(config: SignerConfig, state: Option<SignerState>, now_us: u64) -> Self {
         let own_key = config.vote_key.as_ref().map(|key| key.get_public_key());
         let timeouts = SignerTimeouts::new(config.parameters.slot_duration_ms);
-        let has_inherited_grants = own_key.is_some() && state.is_none_or(|state| state.has_open_grants);
         let state = own_key.map_or_else(SignerState::default, |_| state.unwrap_or_else(SignerState::new_fenced));
+        let leases = match own_key {
+            Some(_) => LeaseTable::new_after_restart(timeouts.lease_us, now_us, state.lease_extension),
+            None => LeaseTable::new(timeouts.lease_us),
+        };
         let mut signer = Self {
             own_key,
             process_id: ProcessId::from_request_id(&hash_value(Domain::Statement, &config.random_seed)),
@@ -81,14 +92,18 @@ impl Signer {
             round: None,
             restored_rounds: [state.round_watermark, None],
             wait: None,
-            takeover_end_us: None,
+            start_us: now_us,
             processes: Processes::default(),
-            next_retry_us: now_us,
+            request_check_us: now_us,
+            leases,
+            needs_slow_seats: false,
+            timely_quorum_us: now_us,
+            stored_extension: LeaseExtension::NONE,
             requester: Requester::new(timeouts),
             relay: Relay::new(timeouts),
-            grantor: Grantor::new(timeouts, now_us, has_inherited_grants),
+            grantor: Grantor::new(timeouts),
             has_duplicate: false,
-            connected_term: None,
+            direct_quorum: None,
             is_recovery_requested: false,
             is_recovery_due: false,
             pending_nonce: None,
@@ -148,7 +163,7 @@ impl Signer {
         self.is_signing(term) && !self.is_suspended()
     }
 
-    /// Returns whether the process has lost the quorum that vouched for it, or its trusted state, after its wait at start.
+    /// Returns whether the process has lost the leases of a quorum, or its trusted state, after its wait at start.
     pub fn is_suspended(&self) -> bool {
         self.wait.as_ref().is_some_and(|wait| wait.is_resumption)
     }
@@ -235,8 +250,6 @@ impl Signer {
             tracing::error!(?statement, "signer is fenced: its key signed a statement above its watermarks");
             self.rule.set_fence(Fence::AwaitingNonce);
         }
-        // The statement may be that of a running process.
-        self.takeover_end_us = Some(self.now_us + self.timeouts.takeover_us).filter(|_| !self.is_recovery_requested);
         if self.has_started() {
             self.start_wait();
         }
@@ -283,28 +296,39 @@ impl Signer {
         }
     }
 
-    /// Advances the wait, the grants and the fence, and returns the effects of all calls since the last poll.
+    /// Advances the wait, the leases and the fence, and returns the effects of all calls since the last poll.
     pub fn poll(&mut self, time: Time, view: ChainView<'_>) -> Vec<SignerEffect> {
-        let was_paused = time.monotonic_us >= self.now_us + SESSION_TIMEOUT_US.max(self.timeouts.response_us);
         (self.now_us, self.finalized_height) = (time.monotonic_us, view.finalized_height);
         self.open_term = self.config.parameters.get_open_term(view.finalized_height);
         if let Some(own_key) = self.own_key {
             self.requester.expire_grants(self.now_us);
+            self.grantor.prune_grants(self.now_us);
             self.detect_duplicate(&view, &own_key);
-            self.check_quorum(&view, was_paused);
+            self.check_quorum(&view);
+            self.request_leases(&view);
             self.advance_wait(&view);
-            self.retry_requests();
             self.request_grants(time, &view);
-            self.send_grants(&view);
+            self.store_extension(&view);
             self.submit_nonce(&view, own_key);
         }
+        self.take_effects()
+    }
+
+    /// Takes the effects of all calls since the last poll.
+    pub(crate) fn take_effects(&mut self) -> Vec<SignerEffect> {
         std::mem::take(&mut self.effects)
     }
 
     /// Returns the time of the next poll that no input causes. It is later than the latest poll.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
         let nonce_deadline_us = self.pending_nonce.map(|pending| pending.next_submission_us);
-        self.wait.iter().map(StartupWait::get_next_deadline_us).chain(nonce_deadline_us).min()
+        let renewal_deadline_us = self.is_active().then_some(self.request_check_us + MAX_RENEWAL_CHECK_INTERVAL_US);
+        self.wait
+            .iter()
+            .map(StartupWait::get_next_deadline_us)
+            .chain(nonce_deadline_us)
+            .chain(renewal_deadline_us)
+            .min()
     }
 
     fn generate_random_hash(&mut self) -> Hash {
@@ -342,20 +366,11 @@ impl Signer {
     }
 
     fn advance_wait(&mut self, view: &ChainView<'_>) {
-        let is_takeover_over = self.takeover_end_us.take_if(|end_us| self.now_us >= *end_us).is_some();
-        let new_request_id = is_takeover_over.then(|| self.generate_request_id());
-        let Some(wait) = &mut self.wait else { return };
-        if let Some(request_id) = new_request_id {
-            wait.request_id = request_id;
-            self.processes.forget_answers(Answer::Confirmed);
-        }
-        wait.send_requests(self.now_us, view, &mut self.processes, &mut self.effects);
-        let stake = self.sum_vouching_stake(view.validator_set);
-        // A seat that signs must also confirm waits, because suspended seats can need it for their quorum.
+        let Some(wait) = &self.wait else { return };
+        // A seat that signs must also grant leases, because suspended seats can need it for their quorum.
         let is_complete = !self.has_duplicate
-            && !self.grantor.has_inherited_sessions(self.now_us)
-            && self.takeover_end_us.is_none()
-            && self.wait.as_ref().is_some_and(|wait| wait.is_complete(self.now_us, view, &self.processes, stake));
+            && self.now_us >= self.start_us + self.timeouts.lease_us
+            && wait.is_complete(self.now_us, view, &self.processes, self.sum_leased_stake(view.validator_set));
         self.is_recovery_due = is_complete && self.is_recovery_requested;
         if is_complete && !self.is_recovery_requested {
             self.end_wait();

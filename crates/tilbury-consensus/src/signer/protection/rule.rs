@@ -7,6 +7,7 @@ use tilbury_types::{BlockId, Height, RoundBlock, Statement, Term};
 
 use super::state::{Fence, SignerState};
 use super::watermark::{RoundWatermark, Version1Watermark, VoteWatermark};
+use crate::signer::LeaseExtension;
 
 /// The signer refuses a statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -97,8 +98,8 @@ impl SignerRule {
         self.state.fence = Some(fence);
     }
 
-    pub(crate) fn set_open_grants(&mut self, has_open_grants: bool) {
-        self.state.has_open_grants = has_open_grants;
+    pub(crate) fn set_lease_extension(&mut self, lease_extension: LeaseExtension) {
+        self.state.lease_extension = lease_extension;
     }
 
     /// Raises the watermarks to a `statement` that another process has signed.

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tilbury_types::{Height, Statement, Term, Vote};
 
 use super::watermark::{RoundWatermark, Version1Watermark, VoteWatermark};
+use crate::signer::LeaseExtension;
 
 /// The key's history is unknown. A later variant is stricter.
 #[derive(
@@ -42,22 +43,26 @@ pub struct SignerState {
     pub recovered_height: Height,
     /// The latest fence. It remains after its term has begun, and then has no effect.
     pub fence: Option<Fence>,
-    /// Whether a [`super::Grant`] of this node can be unexpired. It is encoded only if it is set.
-    #[borsh(serialize_with = "write_trailing_flag", deserialize_with = "read_trailing_flag")]
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_open_grants: bool,
+    /// The longest extension of an open lease that this node has granted. It is encoded only if there is one.
+    #[borsh(serialize_with = "write_trailing_extension", deserialize_with = "read_trailing_extension")]
+    #[serde(default, skip_serializing_if = "LeaseExtension::is_none")]
+    pub lease_extension: LeaseExtension,
 }
 
-fn write_trailing_flag(is_set: &bool, writer: &mut impl io::Write) -> io::Result<()> {
-    writer.write_all(if *is_set { &[1] } else { &[] })
+fn write_trailing_extension(extension: &LeaseExtension, writer: &mut impl io::Write) -> io::Result<()> {
+    if extension.is_none() { Ok(()) } else { writer.write_all(&[extension.0]) }
 }
 
-fn read_trailing_flag(reader: &mut impl io::Read) -> io::Result<bool> {
+/// Release 0.3.0 wrote a 1 here while it had open grants, which an extension of 1 outlasts.
+fn read_trailing_extension(reader: &mut impl io::Read) -> io::Result<LeaseExtension> {
     let mut bytes = [0];
-    match (reader.read(&mut bytes)?, bytes) {
-        (0, _) => Ok(false),
-        (_, [1]) => Ok(true),
-        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "has_open_grants must be absent or 1")),
+    match (reader.read(&mut bytes)?, LeaseExtension(bytes[0])) {
+        (0, _) => Ok(LeaseExtension::NONE),
+        (_, extension) if !extension.is_none() && extension <= LeaseExtension::MAX => Ok(extension),
+        _ => {
+            let message = format!("lease_extension must be absent or within 1..={}", LeaseExtension::MAX.0);
+            Err(io::Error::new(io::ErrorKind::InvalidData, message))
+        }
     }
 }
 
@@ -106,7 +111,7 @@ impl SignerState {
             ),
             recovered_height: self.recovered_height.max(other.recovered_height),
             fence: self.fence.max(other.fence),
-            has_open_grants: self.has_open_grants || other.has_open_grants,
+            lease_extension: self.lease_extension.max(other.lease_extension),
         }
     }
 

@@ -183,9 +183,7 @@ fn signing_processes_that_meet_after_a_partition_stop() {
     network.run_for(3200);
     network.set_links(0, 1..4, false);
     network.set_links(DUPLICATE, 1..4, true);
-    network.run_for(3200);
-    assert_eq!(network.get_statuses(), [Active, Starting], "process 0 can count its sessions until now");
-    network.run_for(50);
+    network.assert_during(3250, |network| !network.can_sign(0));
     assert_eq!(network.get_statuses(), [Active; 2]);
     // The seats must know that the copy signs, or they would notify it as a process that waits.
     network.run_for(950);
@@ -252,19 +250,27 @@ fn start_with_waiting_copy() -> Network {
     network
 }
 
-/// Gives the copy the session of seat 2, which process 0 counts for a further `remaining_ms`.
+/// Gives the copy the session of seat 2. Process 0 has no relay, and sees that session end only after `remaining_ms`.
 fn assert_takeover_waits(mut network: Network, remaining_ms: u64) {
+    let list_signing = |network: &Network| [0, DUPLICATE].map(|index| network.signers[index].can_sign(Term(1)));
+    network.filter_grant_message = Box::new(|sender, _| sender != 0);
     network.set_session(2, 0, false);
     network.set_links(DUPLICATE, [2], true);
-    network.run_for(remaining_ms);
-    assert_eq!([0, DUPLICATE].map(|index| network.signers[index].can_sign(Term(1))), [true, false]);
+    // Its lease was renewed within the last 800 ms.
+    network.assert_during(2100, |network| list_signing(network) == [true, false]);
+    network.assert_during(remaining_ms - 2100, |network| list_signing(network) != [true; 2]);
     network.set_session(0, 2, false);
-    network.run_for(2000);
-    assert_eq!([0, DUPLICATE].map(|index| network.signers[index].can_sign(Term(1))), [false, true]);
+    network.assert_during(2000, |network| list_signing(network) != [true; 2]);
+    assert_eq!(list_signing(&network), [false, true]);
 }
 
 #[test]
-fn seat_vouches_for_a_copy_only_once_the_silent_session_has_timed_out_at_its_other_end() {
+fn exclusion_holds_however_long_a_process_counts_a_closed_session() {
+    assert_takeover_waits(start_with_waiting_copy(), 20_000);
+}
+
+#[test]
+fn seat_leases_to_a_copy_only_once_the_lease_of_a_silent_session_has_expired() {
     let mut network = start_with_waiting_copy();
     network.silent_links.insert((0, 2));
     network.run_for(800);
@@ -272,13 +278,12 @@ fn seat_vouches_for_a_copy_only_once_the_silent_session_has_timed_out_at_its_oth
 }
 
 #[test]
-fn copy_that_has_seen_another_process_sign_waits_until_its_sessions_have_timed_out() {
+fn copy_that_has_seen_another_process_sign_waits_until_its_leases_have_expired() {
     let mut network = start_with_waiting_copy();
     network.signers[DUPLICATE].observe_own(&build_vote(0, 6, 1, 1));
     network.run_for(750);
     network.signers[DUPLICATE].observe_final_operation(&network.operations[0], Height(7));
-    // Its own 4.5 s outlast the seat's 3.2 s, because a seat of 0.2.0 does not wait.
-    assert_takeover_waits(network, 4500 - 750);
+    assert_takeover_waits(network, 3750);
 }
 
 /// To the seat, this is a restart. The copy has seen no signature of process 0, as on a halted chain.

@@ -54,19 +54,6 @@ impl Network {
         first.for_each(|index| self.set_links(index, second.clone(), is_connected));
     }
 
-    fn can_sign(&self, index: usize) -> bool {
-        self.signers[index].can_sign(Term(0))
-    }
-
-    /// Runs for `duration_ms`, and asserts `predicate` after each step.
-    #[track_caller]
-    fn assert_during(&mut self, duration_ms: u64, predicate: impl Fn(&Self) -> bool) {
-        for step in 1..=duration_ms / STEP_MS {
-            self.run_for(STEP_MS);
-            assert!(predicate(self), "after {} ms", step * STEP_MS);
-        }
-    }
-
     /// Runs for `duration_ms`, in which process 0 and `copy` must not both be able to sign.
     #[track_caller]
     fn assert_exclusion(&mut self, duration_ms: u64, copy: usize) {
@@ -90,7 +77,8 @@ fn connected_quorum_uses_no_grants() {
     network.restart_process(0, Some(network.read_signer_file(0)));
     network.run_for(200);
     network.set_links(3, 0..3, false);
-    network.assert_during(3000, |network| network.can_sign(1));
+    network.assert_during(2750, |network| network.signers[1].is_suspended());
+    network.run_for(250);
     network.assert_during(5000, |network| (0..3).all(|index| network.can_sign(index)));
     assert_eq!(network.grant_messages.first(), None);
 }
@@ -142,13 +130,15 @@ fn repaired_link_replaces_the_grants_without_a_suspension() {
     let mut network = start_with_one_relay();
     network.set_links(0, [2], true);
     network.assert_during(4000, |network| (0..3).all(|index| network.can_sign(index)));
-    assert!((0..3).all(|index| !network.read_signer_file(index).has_open_grants));
+    network.grant_messages.clear();
+    network.run_for(2000);
+    assert_eq!(network.grant_messages.first(), None);
 }
 
 #[test]
 fn two_regions_without_a_link_resume_after_a_pause_of_the_third() {
     let mut network = Network::start_seats(45, Arc::default());
-    // Only one seat of the third region relays. The others lie, or run version 0.2.0.
+    // Only one seat of the third region relays. The others lie.
     network.filter_grant_message = Box::new(|sender, _| sender <= 30);
     network.set_region_links(0..15, 15..30, false);
     network.set_region_links(0..30, 30..45, false);
@@ -244,7 +234,7 @@ fn statement_in_a_grant_fences_an_old_signer_file() {
     }
 }
 
-/// Starts a copy of process 0, and for each of `lying_seats` a second process that vouches for only that copy.
+/// Starts a copy of process 0, and for each of `lying_seats` a second process that leases only to that copy.
 fn add_copy(network: &mut Network, lying_seats: Range<usize>) -> usize {
     let copy = network.add_process(0);
     let liars: Vec<_> = lying_seats.map(|seat| network.add_process(seat)).collect();
@@ -261,11 +251,14 @@ fn majority_of_sessions_with_14_lying_seats_does_not_let_two_copies_sign() {
     network.set_links(0, 1..17, false);
     network.set_links(copy, 1..17, true);
     network.assert_exclusion(8000, copy);
+    assert!(network.can_sign(0), "it renews its leases through relays");
+    network.filter_grant_message = Box::new(|sender, _| sender != 0);
+    network.assert_exclusion(4000, copy);
     assert!(network.can_sign(copy));
 }
 
 #[test]
-fn seat_vouches_for_a_copy_only_after_its_grant_has_expired_even_if_it_restarts() {
+fn seat_leases_to_a_copy_only_after_its_grant_has_expired_even_if_it_restarts() {
     for (is_restarted, has_signer_file) in [(false, true), (true, true), (true, false)] {
         let mut network = start_with_one_relay();
         let copy = add_copy(&mut network, 1..2);
@@ -275,6 +268,8 @@ fn seat_vouches_for_a_copy_only_after_its_grant_has_expired_even_if_it_restarts(
             network.restart_process(2, has_signer_file.then(|| network.read_signer_file(2)));
         }
         network.set_links(copy, [2], true);
+        network.filter_grant_message =
+            Box::new(|sender, message| sender != 0 || !matches!(message, GrantMessage::Request { .. }));
         network.assert_exclusion(4000, copy);
         assert!(network.can_sign(copy));
     }
@@ -345,7 +340,7 @@ fn replayed_grants_neither_delay_nor_end_a_suspension() {
 }
 
 #[test]
-fn session_counts_only_once_the_seat_has_vouched_in_it() {
+fn session_counts_only_once_the_seat_has_granted_a_lease_in_it() {
     for (delay_ms, can_sign) in [(1000, false), (3500, true)] {
         let mut network = Network::start_seats(4, Arc::default());
         network.restart_process(1, None);
@@ -388,7 +383,8 @@ fn relay_that_forges_signatures_causes_few_verifications_and_hides_no_other_rela
         network.set_links(3, [4], false);
         network.set_links(0, [2], false);
         network.assert_during(2000, |network| !network.can_sign(0));
-        assert_eq!(network.read_signer_file(2).has_open_grants, !is_request_forged);
+        let is_granted = |message: &GrantMessage| matches!(message, GrantMessage::Grant(grant, _) if grant.grantor == get_vote_key(2));
+        assert_eq!(network.grant_messages.iter().any(is_granted), !is_request_forged);
         let verification_count = scheme.verification_count.load(Ordering::Relaxed);
         for (message, recipient) in network.grant_messages.clone().iter().flat_map(|it| [(it, 0), (it, 2)]) {
             network.deliver_message(1, recipient, SignerMessage::Grant(Box::new(message.clone())));

@@ -2,6 +2,7 @@
 
 mod component;
 mod grants;
+mod leases;
 mod network;
 mod rule;
 mod witness;

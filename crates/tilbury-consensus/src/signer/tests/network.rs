@@ -1,6 +1,6 @@
 //! Signers that exchange their messages at each step. No block becomes final unless a test says so.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tilbury_types::{ChainParameters, Domain, NetworkKey, Operation, Time, decode, encode, hash_value};
@@ -29,6 +29,10 @@ pub(super) struct Network {
     pub(super) paused_process: Option<usize>,
     /// The time by which the slot clocks have stepped back.
     pub(super) clock_step_ms: u64,
+    /// The delay of all messages to a process.
+    pub(super) inbound_delays_ms: BTreeMap<usize, u64>,
+    /// The delayed messages and those to the paused process, each with its arrival time, sender and recipient.
+    queued_messages: Vec<(u64, usize, usize, SignerMessage)>,
     seat_indices: Vec<usize>,
     links: BTreeSet<(usize, usize)>,
     terms: Terms,
@@ -52,6 +56,8 @@ impl Network {
             silent_links: BTreeSet::new(),
             paused_process: None,
             clock_step_ms: 0,
+            inbound_delays_ms: BTreeMap::new(),
+            queued_messages: Vec::new(),
             seat_indices: Vec::new(),
             links: BTreeSet::new(),
             terms: Terms::new(None),
@@ -111,13 +117,13 @@ impl Network {
         let now_us = self.get_time().monotonic_us;
         if is_connected && self.links.insert((index, peer)) {
             let vote_key = self.signers[peer].get_vote_key();
-            self.signers[index].connect_peer(to_peer(peer), vote_key);
+            self.signers[index].connect_peer(now_us, to_peer(peer), vote_key, true);
         } else if !is_connected && self.links.remove(&(index, peer)) {
             self.signers[index].disconnect_peer(now_us, to_peer(peer));
         }
     }
 
-    fn get_time(&self) -> Time {
+    pub(super) fn get_time(&self) -> Time {
         Time { monotonic_us: 1000 * self.now_ms, slot_clock_ms: self.now_ms - self.clock_step_ms }
     }
 
@@ -132,6 +138,33 @@ impl Network {
             (0..self.signers.len())
                 .filter(|index| Some(*index) != paused_process)
                 .for_each(|index| self.poll_signer(index));
+            let now_ms = self.now_ms;
+            let due_messages = self
+                .queued_messages
+                .extract_if(.., |(arrival_ms, _, to, _)| *arrival_ms <= now_ms && Some(*to) != paused_process);
+            for (_, from, to, message) in due_messages.collect::<Vec<_>>() {
+                self.deliver_message(from, to, message);
+            }
+        }
+    }
+
+    pub(super) fn can_sign(&self, index: usize) -> bool {
+        self.signers[index].can_sign(Term(0))
+    }
+
+    /// Runs for `duration_ms`, and asserts `predicate` after each step.
+    #[track_caller]
+    pub(super) fn assert_during(&mut self, duration_ms: u64, predicate: impl Fn(&Self) -> bool) {
+        for step in 1..=duration_ms / STEP_MS {
+            self.run_for(STEP_MS);
+            assert!(predicate(self), "after {} ms", step * STEP_MS);
+        }
+    }
+
+    fn send_message(&mut self, from: usize, to: usize, message: SignerMessage) {
+        match self.inbound_delays_ms.get(&to).copied().or((self.paused_process == Some(to)).then_some(0)) {
+            Some(delay_ms) => self.queued_messages.push((self.now_ms + delay_ms, from, to, message)),
+            None => self.deliver_message(from, to, message),
         }
     }
 
@@ -147,7 +180,7 @@ impl Network {
             is_caught_up: true,
             is_trusted: true,
             is_seated: self.terms.is_seated(self.signers[index].get_vote_key()),
-            are_open_grants_stored: self.signers[index].get_state().has_open_grants,
+            stored_extension: self.signers[index].get_state().lease_extension,
         };
         let time = self.get_time();
         for effect in self.signers[index].poll(time, view) {
@@ -158,7 +191,7 @@ impl Network {
                         self.deliver_message(index, to.0[0].into(), SignerMessage::Grant(message));
                     }
                 }
-                SignerEffect::Send { to, message } => self.deliver_message(index, to.0[0].into(), message),
+                SignerEffect::Send { to, message } => self.send_message(index, to.0[0].into(), message),
                 SignerEffect::SubmitOperation(operation) => self.operations.push(operation),
             }
         }

@@ -8,12 +8,12 @@ use tilbury_types::{
 use crate::StatementSignature;
 use crate::signer::{SignerEffect, SignerMessage};
 
-/// Asks seats to vouch for one process.
+/// Asks seats for their leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GrantRequest {
     /// The key of the process, which signs the request.
     pub vote_key: BlsPublicKey,
-    /// As in [`SignerMessage::SignatureRequest`].
+    /// As in [`crate::LeaseRequest`].
     pub request_id: Hash,
     /// The slot clock of the process. It orders the requests of different processes, and limits replays.
     pub clock_ms: u64,
@@ -28,7 +28,7 @@ impl GrantRequest {
     }
 }
 
-/// For the lifetime of a grant, `grantor` vouches for no other process with the key of `request`.
+/// The lease that `grantor` gives to the process of `request`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
     /// The request.
@@ -37,7 +37,7 @@ pub struct Grant {
     pub grantor: BlsPublicKey,
     /// The grantor's final height.
     pub finalized_height: Height,
-    /// As in [`SignerMessage::SignatureResponse`].
+    /// As in [`crate::LeaseResponse`].
     pub statements: Vec<StatementSignature>,
 }
 

@@ -1,7 +1,4 @@
-//! Grants let a seat vouch for a process with which it has no session. A seat with sessions to both relays them.
-//!
-//! A process signs only while a quorum vouches for it. An honest seat gives no grant while it vouches for another
-//! process with that key, and vouches for no other process until the grant has expired. Two quorums share an honest seat.
+//! A grant is a signed lease, for a process that has no session with the seat. A seat with sessions to both relays it.
 
 mod grantor;
 mod message;

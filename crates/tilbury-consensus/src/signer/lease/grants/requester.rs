@@ -7,6 +7,7 @@ use tilbury_types::{
 };
 
 use super::{Arrival, ExcludedPaths, Grant, GrantMessage, GrantRequest};
+use crate::signer::lease::compute_max_drift_us;
 use crate::signer::processes::ProcessId;
 use crate::signer::timeouts::SignerTimeouts;
 use crate::signer::{SignerConfig, SignerEffect};
@@ -53,9 +54,9 @@ impl Requester {
         }
     }
 
-    /// Drops what has expired. A margin of 1% covers different rates of the two clocks.
+    /// Drops what has expired.
     pub(crate) fn expire_grants(&mut self, now_us: u64) {
-        let lifetime_us = self.timeouts.grant_lifetime_us / 100 * 99;
+        let lifetime_us = self.timeouts.grant_lifetime_us - compute_max_drift_us(self.timeouts.grant_lifetime_us);
         self.requests.retain(|(request_us, _)| now_us < request_us + lifetime_us);
         self.grants.retain(|_, held| now_us < held.request_us + lifetime_us);
         if self.requests.is_empty() {
