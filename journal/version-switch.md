@@ -28,9 +28,12 @@ weight cap, for 43,740 inputs.
 less than a third, although each bonds one more unit to be elected. An outdated candidate now counts with at least the lowest seat's stake. Counting
 it with the highest would make three small standbys block a chain with one large seat. Counting its owner's balance would block every test network.
 
+It also trusted the ending set's signals. In seeds 1008691 and 1017991, a jailed seat signalled a version that it lacked, and the ending set then had no
+quorum for the next term's first block. A proposer now checks that set's handshakes too.
+
 **What remains.** Stakes can change after a seat has signalled. If outdated candidates bond far more, or upgraded ones leave, and too few seats
 propose again before the switch, the chain still halts until those nodes are upgraded. With the reference parameters, 22 seats propose after the election, and
-15 withdrawals suffice. An offline candidate delays the switch like an old one, so each proposer logs the blocking keys.
+15 withdrawals suffice. A seat that lies in its handshake is down after the switch, like an outdated one. An offline candidate delays the switch like an old one, so each proposer logs the blocking keys.
 
 ## From version 4
 

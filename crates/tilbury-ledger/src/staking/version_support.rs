@@ -3,9 +3,9 @@
 //! Up to version 3, the signals of the ending set alone switch the version, and they outlast an election. So a proposer
 //! must not signal while any later set could be unable to finalize. This is no rule of block validity.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tilbury_types::{BlsPublicKey, Stake, compute_weight_cap, is_quorum};
+use tilbury_types::{BlsPublicKey, Stake, ValidatorSet, compute_weight_cap, is_quorum};
 
 use super::records::Candidate;
 use super::{Staking, is_electable};
@@ -38,7 +38,9 @@ impl Staking {
             self.get_owners(&self.elected_set).into_iter().zip(seats.iter().map(|seat| seat.vote_key)).collect();
         let lowest_seat_stake = seats.iter().map(|seat| seat.stake).min().unwrap_or_default();
 
-        let mut outdated_keys: Vec<_> = seated_keys.values().copied().filter(is_outdated).collect();
+        let known_sets = [&self.validator_set, &self.elected_set];
+        let known_keys = known_sets.iter().flat_map(|set| set.get_seats()).map(|seat| seat.vote_key);
+        let mut outdated_keys: BTreeSet<_> = known_keys.filter(is_outdated).collect();
         let (mut outdated_stakes, mut upgraded_stakes) = (Vec::new(), Vec::new());
         for candidate in self.candidates.iter() {
             let seated_key = seated_keys.get(&candidate.owner).copied();
@@ -54,10 +56,14 @@ impl Staking {
             }
         }
 
-        let upgraded_seats = seats.iter().filter(|seat| !is_outdated(&seat.vote_key));
-        let is_safe = self.elected_set.is_quorum(Stake(upgraded_seats.map(|seat| seat.stake.0).sum()))
+        // The signals of the current set are no proof, because a faulty seat can signal a version that it lacks.
+        let has_upgraded_quorum = |set: &ValidatorSet| {
+            let upgraded_seats = set.get_seats().iter().filter(|seat| !is_outdated(&seat.vote_key));
+            set.is_quorum(Stake(upgraded_seats.map(|seat| seat.stake.0).sum()))
+        };
+        let is_safe = known_sets.iter().all(|set| has_upgraded_quorum(set))
             && has_quorum_in_every_set(self.chain.parameters.seat_count.into(), &outdated_stakes, upgraded_stakes);
-        if is_safe { Vec::new() } else { outdated_keys }
+        if is_safe { Vec::new() } else { outdated_keys.into_iter().collect() }
     }
 }
 
