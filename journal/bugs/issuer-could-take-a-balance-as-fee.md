@@ -16,7 +16,7 @@ clients decode. They enter the hash and the snapshot only while there are any, w
 delay.
 
 **Test:** `fee_rise_is_charged_600_seconds_after_the_latest_change_and_a_cut_at_once`, `chain-version-3.json` in the history
-checker, and `chain_of_version_2_switches_to_version_3_under_load`.
+checker, and `chain_is_upgraded_one_node_at_a_time_and_switches_to_each_later_version_under_load`.
 
 **What remains:** Version 2, whose charges the first test pins too. The promises therefore assume a later version. Its stored blocks must replay, so the charge cannot
 change. Honest proposers could withhold transfers after a rise, but a signed transfer does not show when it was signed, and one proposer

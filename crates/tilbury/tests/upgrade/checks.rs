@@ -32,14 +32,15 @@ pub(crate) fn check_final_blocks(nodes: &[Node]) {
     }
 }
 
+pub(crate) fn list_statements(node: &Node, version: Version) -> Vec<Statement> {
+    let decode_statement = |event: &Value| decode(&hex::decode(event["statement"].as_str().unwrap()).unwrap()).unwrap();
+    node.read_events(version, "signed").iter().map(decode_statement).collect()
+}
+
 /// No validator is fenced by the upgrade, or signs a slashable pair across it.
 pub(crate) fn check_signatures(validators: &[Node]) {
     for node in validators {
-        let [released, current] = VERSIONS.map(|version| {
-            let decode_statement =
-                |event: &Value| decode(&hex::decode(event["statement"].as_str().unwrap()).unwrap()).unwrap();
-            node.read_events(version, "signed").iter().map(decode_statement).collect::<Vec<Statement>>()
-        });
+        let [released, current] = VERSIONS.map(|version| list_statements(node, version));
         assert!(!current.is_empty(), "{} has signed nothing since the upgrade", node.name);
         for statement in &current {
             let conflict = released.iter().chain(&current).find(|other| other.conflicts_in_version_2(statement));
@@ -49,19 +50,33 @@ pub(crate) fn check_signatures(validators: &[Node]) {
     }
 }
 
+fn get_time_ms(event: &Value) -> u64 {
+    get_number(&event["time_us"]) / 1000
+}
+
+/// Returns the times at which the process of `version` finalized the blocks above `height`.
+fn list_finalization_times_ms(node: &Node, version: Version, height: u64) -> Vec<u64> {
+    let events = node.read_events(version, "finalized");
+    events.iter().filter(|event| get_number(&event["block"]["height"]) > height).map(get_time_ms).collect()
+}
+
+/// The process of `version` finalizes the blocks above `height` at most [`MAX_STALL_MS`] apart. Returns the longest stall.
+pub(crate) fn check_stalls(node: &Node, version: Version, height: u64) -> u64 {
+    let times_ms = list_finalization_times_ms(node, version, height);
+    let stall_ms = times_ms.windows(2).map(|pair| pair[1].saturating_sub(pair[0])).max().unwrap();
+    assert!(stall_ms <= MAX_STALL_MS, "{} stalled for {stall_ms} ms above height {height}", node.name);
+    stall_ms
+}
+
 /// On every node, the current binary finalizes a block above `released_height` within [`MAX_PAUSE_MS`] of its start, and
 /// each further one within [`MAX_STALL_MS`]. Returns the longest pause and the longest stall, in milliseconds.
 pub(crate) fn check_time_limits(nodes: &[Node], released_height: u64) -> (u64, u64) {
-    let get_time_ms = |event: &Value| get_number(&event["time_us"]) / 1000;
     let (mut max_pause_ms, mut max_stall_ms) = (0, 0);
     for node in nodes {
-        let events = node.read_events(Version::Current, "finalized");
-        let new_events = events.iter().filter(|event| get_number(&event["block"]["height"]) > released_height);
-        let times_ms: Vec<_> = new_events.map(get_time_ms).collect();
+        let times_ms = list_finalization_times_ms(node, Version::Current, released_height);
         let pause_ms = times_ms[0] - get_time_ms(&node.read_events(Version::Current, "started")[0]);
-        let stall_ms = times_ms.windows(2).map(|pair| pair[1].saturating_sub(pair[0])).max().unwrap();
         assert!(pause_ms <= MAX_PAUSE_MS, "{} finalized no new block for {pause_ms} ms after its start", node.name);
-        assert!(stall_ms <= MAX_STALL_MS, "{} stalled for {stall_ms} ms after the upgrade", node.name);
+        let stall_ms = check_stalls(node, Version::Current, released_height);
         (max_pause_ms, max_stall_ms) = (max_pause_ms.max(pause_ms), max_stall_ms.max(stall_ms));
     }
     (max_pause_ms, max_stall_ms)

@@ -75,11 +75,21 @@ impl Drop for Process {
 
 pub(crate) struct Node {
     pub(crate) name: String,
-    directory: PathBuf,
+    pub(crate) directory: PathBuf,
     process: Option<Process>,
 }
 
 impl Node {
+    /// Returns the stopped node whose `config.toml` is in `directory`.
+    pub(crate) fn new(directory: PathBuf) -> Self {
+        Self { name: directory.file_name().unwrap().to_str().unwrap().into(), directory, process: None }
+    }
+
+    pub(crate) fn stop_process(&mut self) {
+        self.send_signal(Signal::Term);
+        wait_until(&format!("{} has exited", self.name), || !self.is_running());
+    }
+
     pub(crate) fn start_process(&mut self, version: Version) {
         let path = self.directory.join("config.toml");
         let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
@@ -135,10 +145,20 @@ pub(crate) struct Devnet {
 impl Devnet {
     /// Starts five validators and two gateways of `version`.
     pub(crate) fn start(version: Version, slot_duration_ms: u64, swap_count: usize) -> Self {
+        Self::start_with_standbys(version, slot_duration_ms, swap_count, 1)
+    }
+
+    pub(crate) fn start_with_standbys(
+        version: Version,
+        slot_duration_ms: u64,
+        swap_count: usize,
+        standby_count: usize,
+    ) -> Self {
         let devnet = Self { directory: tempfile::tempdir().unwrap(), version };
         let arguments = format!(
-            "devnet up --dir net --validators {SEAT_COUNT} --standby 1 --gateways 2 --slot-ms {slot_duration_ms} \
-             --epoch-length {EPOCH_LENGTH} --switch-delay {SWITCH_DELAY} --snapshot-interval 24 --swaps {swap_count}"
+            "devnet up --dir net --validators {SEAT_COUNT} --standby {standby_count} --gateways 2 \
+             --slot-ms {slot_duration_ms} --epoch-length {EPOCH_LENGTH} --switch-delay {SWITCH_DELAY} \
+             --snapshot-interval 24 --swaps {swap_count}"
         );
         devnet.run_command(version, &arguments);
         devnet
@@ -178,7 +198,7 @@ impl Devnet {
         let stop_node = |node: &Value| {
             let name = node["name"].as_str().unwrap();
             self.run_command(self.version, &format!("devnet kill {name} --dir net"));
-            Node { name: name.into(), directory: self.get_path("net").join(name), process: None }
+            Node::new(self.get_path("net").join(name))
         };
         self.read_status()["nodes"].as_array().unwrap().iter().map(stop_node).collect()
     }

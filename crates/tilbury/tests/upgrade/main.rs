@@ -9,6 +9,8 @@ mod clients;
 mod cluster;
 mod compound_receipts;
 mod consumers;
+mod fencing;
+mod outdated_standbys;
 mod payers;
 mod rolling;
 #[path = "../client_commands/webhook_receiver.rs"]
@@ -33,8 +35,9 @@ const ROOT_HEIGHT: u64 = 2 * EPOCH_LENGTH + SWITCH_DELAY;
 /// The number of blocks after the upgrade within which the current binary finalizes a root of its own.
 const MAX_WINDOW_LENGTH: u64 = EPOCH_LENGTH + 2 * MAX_FINALITY_LAG;
 const DEFAULT_SLOT_DURATION_MS: u64 = 250;
-/// Number of cores for each concurrent case: one for each of its seven nodes, and one for its clients.
-const CASE_CORE_COUNT: usize = 8;
+/// Number of cores for each concurrent case. Its seven nodes and its clients use less than one on average.
+const CASE_CORE_COUNT: usize = 4;
+const MAX_CONCURRENT_CASE_COUNT: usize = 4;
 
 #[derive(Debug)]
 struct Case {
@@ -123,7 +126,8 @@ fn released_chain_continues_after_an_upgrade() {
     let seeds = std::env::var("UPGRADE_SEEDS").map_or(0..8, |text| parse_seeds(&text).expect("UPGRADE_SEEDS is A..B"));
     let slot_duration_ms =
         std::env::var("UPGRADE_SLOT_MS").map_or(DEFAULT_SLOT_DURATION_MS, |text| text.parse().unwrap());
-    let thread_count = (std::thread::available_parallelism().unwrap().get() / CASE_CORE_COUNT).max(1);
+    let thread_count =
+        (std::thread::available_parallelism().unwrap().get() / CASE_CORE_COUNT).clamp(1, MAX_CONCURRENT_CASE_COUNT);
     std::thread::scope(|scope| {
         for thread_seeds in (0..thread_count).map(|index| seeds.clone().skip(index).step_by(thread_count)) {
             scope.spawn(|| thread_seeds.for_each(|seed| run_case(seed, slot_duration_ms)));

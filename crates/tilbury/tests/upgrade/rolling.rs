@@ -1,40 +1,70 @@
-//! The upgrade from a release with protocol version 2: one node at a time, and then the switch to version 3.
+//! The upgrade from a release with rounds: one node at a time, and then the switch to each later protocol version.
 
-use sysinfo::Signal;
+use tilbury_types::LATEST_PROTOCOL_VERSION;
 
 use crate::clients::{Consumer, run_with_consumers};
 use crate::cluster::Version::{Current, Released};
-use crate::cluster::{Devnet, EPOCH_LENGTH, wait_until};
+use crate::cluster::{Devnet, EPOCH_LENGTH, Node, wait_until};
 use crate::{DEFAULT_SLOT_DURATION_MS, GATEWAY_INDEX, checks, wait_for_height};
+
+/// Replaces the released binary of `node`, and waits until the current one has finalized half an epoch.
+pub(crate) fn upgrade_node(node: &mut Node) {
+    wait_until("the node follows the chain", || node.read_finalized_height(Released) >= EPOCH_LENGTH);
+    node.stop_process();
+    let height = node.read_finalized_height(Released) + EPOCH_LENGTH / 2;
+    node.start_process(Current);
+    wait_for_height(std::slice::from_mut(node), [0], height);
+}
+
+/// The authority of a chain, which uses the first gateway.
+pub(crate) struct Authority<'a> {
+    devnet: &'a Devnet,
+    chain_options: String,
+}
+
+impl<'a> Authority<'a> {
+    pub(crate) fn new(devnet: &'a Devnet) -> Self {
+        let url = devnet.read_status()["gateway_urls"][0].as_str().unwrap().to_owned();
+        Self { devnet, chain_options: format!("--genesis net/genesis.json --gateway {url}") }
+    }
+
+    pub(crate) fn read_version(&self) -> u16 {
+        let view = self.devnet.run_command(Released, &format!("governance {}", self.chain_options));
+        serde_json::from_value(view["protocol_version"].clone()).unwrap()
+    }
+
+    /// Schedules `version` for the third term after that of the upgraded `gateway`, and returns that term.
+    pub(crate) fn schedule_version(&self, gateway: &Node, version: u16) -> u64 {
+        let term = gateway.read_finalized_height(Current) / EPOCH_LENGTH + 3;
+        let schedule = format!("--key net/keys/authority.key --protocol-version {version} --term {term}");
+        self.devnet.run_command(Current, &format!("authority schedule-version {schedule} {}", self.chain_options));
+        term
+    }
+}
 
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
-fn chain_of_version_2_switches_to_version_3_under_load() {
+fn chain_is_upgraded_one_node_at_a_time_and_switches_to_each_later_version_under_load() {
     let devnet = Devnet::start(Released, DEFAULT_SLOT_DURATION_MS, 1);
-    let (status, mut nodes) = (devnet.read_status(), devnet.take_nodes());
-    let chain = format!("--genesis net/genesis.json --gateway {}", status["gateway_urls"][0].as_str().unwrap());
-    let read_version = || devnet.run_command(Released, &format!("governance {chain}"))["protocol_version"].clone();
+    let authority = Authority::new(&devnet);
+    let (released_version, mut nodes) = (authority.read_version(), devnet.take_nodes());
+    assert!(released_version < LATEST_PROTOCOL_VERSION);
     nodes.iter_mut().for_each(|node| node.start_process(Released));
-    let ((), payment_count) = run_with_consumers(&devnet, &[Consumer::FirstTerminal], || {
-        let mut height = EPOCH_LENGTH;
-        for index in 0..nodes.len() {
-            wait_until("the node follows the chain", || nodes[index].read_finalized_height(Released) >= height);
-            nodes[index].send_signal(Signal::Term);
-            wait_until("the released node has exited", || !nodes[index].is_running());
-            height = nodes[index].read_finalized_height(Released) + EPOCH_LENGTH / 2;
-            nodes[index].start_process(Current);
-            wait_for_height(&mut nodes, [index], height);
+    let (upgrade_height, payment_count) = run_with_consumers(&devnet, &[Consumer::FirstTerminal], || {
+        nodes.iter_mut().for_each(upgrade_node);
+        assert_eq!(authority.read_version(), released_version);
+        let upgrade_height = nodes[GATEWAY_INDEX].read_finalized_height(Current);
+        for version in released_version + 1..=LATEST_PROTOCOL_VERSION {
+            let term = authority.schedule_version(&nodes[GATEWAY_INDEX], version);
+            wait_for_height(&mut nodes, [GATEWAY_INDEX], term * EPOCH_LENGTH);
+            wait_until(&format!("version {version} is in effect"), || authority.read_version() == version);
+            let height = nodes[GATEWAY_INDEX].read_finalized_height(Current) + EPOCH_LENGTH;
+            wait_for_height(&mut nodes, 0..GATEWAY_INDEX + 2, height);
         }
-        assert_eq!(read_version(), 2);
-        let term = nodes[GATEWAY_INDEX].read_finalized_height(Current) / EPOCH_LENGTH + 4;
-        let schedule = format!("--key net/keys/authority.key --protocol-version 3 --term {term}");
-        devnet.run_command(Current, &format!("authority schedule-version {schedule} {chain}"));
-        wait_for_height(&mut nodes, [GATEWAY_INDEX], term * EPOCH_LENGTH);
-        wait_until("version 3 is in effect", || read_version() == 3);
-        height = nodes[GATEWAY_INDEX].read_finalized_height(Current) + EPOCH_LENGTH;
-        wait_for_height(&mut nodes, 0..GATEWAY_INDEX + 2, height);
+        upgrade_height
     });
     assert!(payment_count > 0);
     checks::check_final_blocks(&nodes);
     checks::check_signatures(&nodes[..GATEWAY_INDEX]);
+    checks::check_stalls(&nodes[GATEWAY_INDEX], Current, upgrade_height);
 }
