@@ -19,4 +19,4 @@ The code that fails is in the released binary.
 **Cost.** The account's payers must be upgraded first.
 
 **Test.** `dry_run_leaves_a_released_journal_in_its_format` covers the detection;
-`known_issue_first_release_cannot_decode_a_governance_receipt`.
+`first_release_verifies_a_transfer_but_cannot_decode_a_governance_receipt`.

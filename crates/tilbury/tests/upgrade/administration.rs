@@ -167,8 +167,7 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
 
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
-#[should_panic(expected = "known issue: release 0.1.0 cannot decode a governance receipt")]
-fn known_issue_first_release_cannot_decode_a_governance_receipt() {
+fn first_release_verifies_a_transfer_but_cannot_decode_a_governance_receipt() {
     let devnet = Devnet::start(Current, DEFAULT_SLOT_DURATION_MS, 0);
     let status = devnet.read_status();
     let (gateway, recipient) =
@@ -180,7 +179,6 @@ fn known_issue_first_release_cannot_decode_a_governance_receipt() {
         let arguments = format!("light fetch-proof --state light.state {gateway} {id} --output {id}.proof");
         devnet.build_command(Released, &arguments).output().unwrap().status.success()
     };
-    let is_mint_readable = is_readable("issuer mint --amount 10");
+    assert!(!is_readable("issuer mint --amount 10"));
     assert!(is_readable(&format!("transfer --amount 1 --to {recipient}")));
-    assert!(is_mint_readable, "known issue: release 0.1.0 cannot decode a governance receipt");
 }
