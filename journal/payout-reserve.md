@@ -24,7 +24,8 @@ amount, would separate them. A contract can only raise the number of accounts th
 
 Senders are counted only within the reserve, so a payout at usual volumes writes no further slot. The quota's periods are fixed, which
 needs one slot per sender: exhausting the reserve takes 25 accounts, or 13 across a period's boundary. `retryPayment` never uses the reserve,
-because a parked payment does not store its sender. A single payment above three quarters of the limit needs the administrator's `redirectPayment`.
+because a parked payment does not store its sender. A single payment above three quarters of the limit is parked as `AboveLimit`, and needs a higher limit or the administrator's `redirectPayment`. Paying it into an
+empty window would let one sender stop any idle lane again, and a reserve on top of the limit would break the bound that the administrator has set.
 
 | build | code size (limit 24,576) | gas for each of 20 payments (test limit 16,240) |
 |---|--:|--:|

@@ -19,6 +19,8 @@ which a wallet has replaced the command's own transaction. If the limit leaves n
 
 A command signs locally, so it knows the hash even if the request fails. It polls all its hashes, because a replaced transaction can
 still be mined. At `--timeout-s` it reports an unknown outcome, and `--resume HASH` continues after comparing the sender and the call.
+Only a recognized refusal counts as a failure: a first version took every JSON-RPC error for one, also a proxy's timeout. That version's resumed
+`deploy` also repeated `trustHeader`, which undid a later freeze. It now starts only a contract that never held a set.
 
 | option | why it lost |
 |---|---|

@@ -268,10 +268,13 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
             if (decimalShift < 0 && amount % scale != 0) return Outcome.InexactAmount;
             Window storage window = _windows[asset];
             uint256 totalAmount = window.advanceWindow(PERIOD_S) + amount;
-            if (totalAmount > limit - limit / RESERVE_DIVISOR) {
+            uint256 unreservedAmount = limit - limit / RESERVE_DIVISOR;
+            if (totalAmount > unreservedAmount) {
                 // A payment that waits at the limit is processed again, so it uses no quota yet.
                 bool isWaiting = totalAmount > limit;
                 if (access != ReserveAccess.Full) {
+                    // No wait would make this payment fit.
+                    if (amount > unreservedAmount) return Outcome.AboveLimit;
                     uint256 quota = access == ReserveAccess.None ? 0 : limit / SENDER_QUOTA_DIVISOR;
                     if (!_useQuota(_reserveUsages[asset][sender], amount, quota, isWaiting)) {
                         return Outcome.AboveSenderQuota;

@@ -1,6 +1,7 @@
 //! The calls of the contract's administrator.
 
 use alloy::primitives::{Address, U256};
+use alloy::rpc::types::TransactionRequest;
 use tilbury_light::LightClient;
 use tilbury_types::{Address as Account, Amount, AssetId, ChainId, ChainParameters, Lane, encode};
 
@@ -21,7 +22,8 @@ pub struct BridgeConfig {
     pub period_s: u64,
 }
 
-/// Deploys a contract whose administrator is the account of `partner`. It is frozen until [`trust_header`].
+/// Deploys a contract whose administrator is the account of `partner`. It is frozen until [`start_bridge`]. If
+/// `partner` resumes the transaction of that function, it returns that transaction's contract.
 ///
 /// # Errors
 /// Returns the error of [`Partner::send_transaction`].
@@ -32,6 +34,13 @@ pub async fn deploy_bridge(
     config: BridgeConfig,
 ) -> Result<Address, RelayError> {
     let BridgeConfig { account, lane, first_sequence, period_s } = config;
+    if let Some((hash, contract)) = partner.fetch_resumed_contract().await? {
+        let state = partner.fetch_state(contract).await?;
+        let is_same_lane = (state.chain_id, state.account, state.lane) == (*chain_id, account, lane);
+        return is_same_lane
+            .then_some(contract)
+            .ok_or(RelayError::NotResumable { hash, cause: "its contract pays another lane" });
+    }
     let (provider, chain, admin) =
         (partner.get_provider(), convert_parameters(chain_id, parameters), partner.get_sender());
     let builder = TilburyBridge::deploy_builder(
@@ -47,11 +56,38 @@ pub async fn deploy_bridge(
     receipt.contract_address.ok_or_else(|| RelayError::Partner("the receipt has no contract address".into()))
 }
 
+/// As [`trust_header`], but it has no effect on a contract that was ever started. So it never undoes a freeze.
+///
+/// # Errors
+/// As [`trust_header`].
+pub async fn start_bridge(partner: &mut Partner, contract: Address, client: &LightClient) -> Result<(), RelayError> {
+    let is_new =
+        async |partner: &Partner| Ok::<_, RelayError>(partner.fetch_state(contract).await?.set_hashes.is_empty());
+    let request = build_trust_request(partner, contract, client).await?;
+    // The pending transaction of an earlier run can start it.
+    if is_new(partner).await? && partner.fetch_resumed_contract().await?.is_none() {
+        partner.wait_for_free_nonce(&request).await?;
+    }
+    if is_new(partner).await? {
+        partner.send_transaction(request).await?;
+    }
+    Ok(())
+}
+
 /// Starts or recovers `contract` from the finalized header of `client`.
 ///
 /// # Errors
 /// Returns [`RelayError::UnusableState`], or the error of [`Partner::send_transaction`].
 pub async fn trust_header(partner: &mut Partner, contract: Address, client: &LightClient) -> Result<(), RelayError> {
+    let request = build_trust_request(partner, contract, client).await?;
+    partner.send_transaction(request).await.map(drop)
+}
+
+async fn build_trust_request(
+    partner: &Partner,
+    contract: Address,
+    client: &LightClient,
+) -> Result<TransactionRequest, RelayError> {
     let bridge = TilburyBridge::new(contract, partner.get_provider().clone());
     let chain = bridge.getChainParameters().call().await.map_err(|error| partner.convert_error(error))?;
     if chain.chainId.0 != client.get_chain_id().0 {
@@ -64,7 +100,7 @@ pub async fn trust_header(partner: &mut Partner, contract: Address, client: &Lig
     let set = client.get_validator_set(client.get_parameters().get_term(header.height));
     let set = set.ok_or(RelayError::UnusableState("at the root of a term: run `tilbury light sync`"))?;
     let call = bridge.trustHeader(encode(header).into(), encode_seats(set), encode_key_ys(set));
-    partner.send_transaction(call.into_transaction_request()).await.map(drop)
+    Ok(call.into_transaction_request())
 }
 
 /// Maps `asset`, which has `decimals`, to `token`. At most `limit` is paid per period.

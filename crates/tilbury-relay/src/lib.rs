@@ -20,7 +20,7 @@ mod retries;
 mod step;
 mod views;
 
-pub use administration::{BridgeConfig, deploy_bridge, set_asset, trust_header};
+pub use administration::{BridgeConfig, deploy_bridge, set_asset, start_bridge, trust_header};
 pub use error::RelayError;
 pub use first_sequence::{FirstSequenceError, check_first_sequence, fetch_first_sequence};
 pub use parked::ParkedPayment;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use alloy::eips::BlockId;
 use alloy::primitives::Address;
 use alloy::providers::Provider;
 use tilbury_types::{Amount, AssetId};
@@ -45,21 +46,37 @@ pub(crate) fn get_cause_name(outcome: u8) -> &'static str {
 }
 
 impl Partner {
-    /// Returns the parked payments of `contract` in a prefix of `sequences`, and the number after that prefix.
+    /// Returns the parked payments of `contract` in a prefix of `sequences`, and the number after that prefix. With
+    /// `retry_gas`, it returns only the first one that a retry with that much gas pays.
     pub(crate) async fn fetch_parked_page(
         &self,
         contract: Address,
         sequences: Range<u64>,
+        retry_gas: Option<u64>,
     ) -> Result<(Vec<ParkedPayment>, u64), RelayError> {
         let (provider, end_sequence) =
             (self.get_provider(), sequences.end.min(sequences.start.saturating_add(PAGE_SEQUENCE_COUNT)));
-        let reader =
-            ParkedPaymentReader::deploy_builder(provider, contract, sequences.start, end_sequence, PAGE_ENTRY_COUNT);
-        let Err(error) = provider.call(reader.into_transaction_request()).latest().await else {
-            return Err(RelayError::Partner("eth_call has returned no page of parked payments".into()));
+        // A successful retry changes the state that the next one would see.
+        let (entry_count, retry_gas) = retry_gas.map_or((PAGE_ENTRY_COUNT, 0), |gas| (1, gas));
+        let request = ParkedPaymentReader::deploy_builder(
+            provider,
+            contract,
+            sequences.start,
+            end_sequence,
+            entry_count,
+            retry_gas,
+        )
+        .into_transaction_request();
+        let read_page = async |time| match provider.call(request.clone()).latest().with_block_overrides_opt(time).await
+        {
+            Ok(_) => Ok(None),
+            Err(error) => {
+                error.as_error_resp().and_then(|response| response.as_decoded_error::<Page>()).map(Some).ok_or(error)
+            }
         };
-        let page = error.as_error_resp().and_then(|response| response.as_decoded_error::<Page>());
-        let page = page.filter(|page| page.nextSequence > sequences.start).ok_or_else(|| self.convert_error(error))?;
+        let page = self.run_simulation(&self.fetch_header(BlockId::latest()).await?, read_page).await?;
+        let page = (page.filter(|page| page.nextSequence > sequences.start))
+            .ok_or_else(|| RelayError::Partner("eth_call has returned no page of parked payments".into()))?;
         let payments = page.entries.iter().map(|entry| ParkedPayment {
             sequence: entry.sequence,
             recipient: entry.recipient,
@@ -81,7 +98,7 @@ impl Partner {
         let (mut payments, mut sequence) = (Vec::new(), 1);
         while sequence < next_sequence {
             let page;
-            (page, sequence) = self.fetch_parked_page(contract, sequence..next_sequence).await?;
+            (page, sequence) = self.fetch_parked_page(contract, sequence..next_sequence, None).await?;
             payments.extend(page);
         }
         Ok(payments)

@@ -1,4 +1,4 @@
-//! A relayer's retries of parked payments. It visits them in a cycle, one in each step, so it also finds those that
+//! A relayer's retries of parked payments. It visits them in a cycle, one page in each step, so it also finds those that
 //! another relayer has parked, or that a reorganization has parked again.
 
 use std::collections::BTreeMap;
@@ -33,10 +33,10 @@ impl Retries {
             return Ok(None);
         }
         let first_sequence = if self.visited_sequence + 1 < next_sequence { self.visited_sequence + 1 } else { 1 };
-        let (payments, end_sequence) = partner.fetch_parked_page(contract, first_sequence..next_sequence).await?;
-        let payment = payments.iter().find(|payment| {
-            !payment.recipient.is_zero() && self.failure_counts.get(&payment.sequence) < Some(&MAX_FAILURE_COUNT)
-        });
+        let (payments, end_sequence) =
+            partner.fetch_parked_page(contract, first_sequence..next_sequence, Some(MAX_RETRY_GAS)).await?;
+        let payment =
+            payments.iter().find(|payment| self.failure_counts.get(&payment.sequence) < Some(&MAX_FAILURE_COUNT));
         self.visited_sequence = payment.map_or(end_sequence - 1, |payment| payment.sequence);
         let Some(payment) = payment else { return Ok(None) };
         let bridge = TilburyBridge::new(contract, partner.get_provider());

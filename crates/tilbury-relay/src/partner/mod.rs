@@ -171,7 +171,7 @@ impl Partner {
         })
     }
 
-    async fn fetch_header(&self, block: EvmBlockId) -> Result<Header, RelayError> {
+    pub(crate) async fn fetch_header(&self, block: EvmBlockId) -> Result<Header, RelayError> {
         let answer = self.provider.get_block(block).await.map_err(|error| self.convert_error(error))?;
         Ok(answer.ok_or_else(|| RelayError::Partner(format!("block {block} is unknown")))?.header)
     }
@@ -220,7 +220,7 @@ impl Partner {
     ///
     /// The latest block of an idle chain can be of any age. The pending state is of no use, because it may include the
     /// stuck transaction that this one replaces.
-    async fn run_simulation<T>(
+    pub(crate) async fn run_simulation<T>(
         &self,
         latest: &Header,
         simulate: impl AsyncFn(Option<BlockOverrides>) -> TransportResult<T>,

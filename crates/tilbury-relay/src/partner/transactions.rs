@@ -10,7 +10,7 @@ use alloy::eips::eip1559::Eip1559Estimation;
 use alloy::network::{EthereumWallet, NetworkTransactionBuilder, TransactionBuilder};
 use alloy::primitives::{Address, B256, TxHash};
 use alloy::providers::Provider;
-use alloy::rpc::types::{TransactionReceipt, TransactionRequest};
+use alloy::rpc::types::{Transaction, TransactionReceipt, TransactionRequest};
 use alloy::transports::{TransportError, TransportResult};
 use tokio::time::Instant;
 
@@ -21,6 +21,10 @@ use crate::contract::TilburyBridge;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Parts of the messages with which nodes refuse a transaction because of its fees.
 const FEE_REFUSALS: [&str; 2] = ["underpriced", "replace"];
+/// Parts of the messages with which nodes refuse an invalid transaction. Any other error, such as a timeout of a proxy,
+/// leaves the outcome unknown.
+const VALIDITY_REFUSALS: [&str; 6] =
+    ["insufficient funds", "intrinsic gas", "gas limit", "base fee", "exceeds the configured cap", "oversized"];
 /// Parts of the messages with which nodes refuse a transaction that they hold already.
 const DUPLICATE_REFUSALS: [&str; 3] = ["already known", "already imported", "known transaction"];
 
@@ -37,6 +41,17 @@ impl Partner {
     /// sent, instead of sending a second one.
     pub fn resume_transaction(&mut self, hash: TxHash) {
         self.resumed_hash = Some(hash);
+    }
+
+    /// Returns the contract that the transaction to resume calls, unless there is none or it is a deployment.
+    pub(crate) async fn fetch_resumed_contract(&self) -> Result<Option<(TxHash, Address)>, RelayError> {
+        let Some(hash) = self.resumed_hash else { return Ok(None) };
+        Ok(self.fetch_resumed_transaction(hash).await?.to().map(|contract| (hash, contract)))
+    }
+
+    async fn fetch_resumed_transaction(&self, hash: TxHash) -> Result<Transaction, RelayError> {
+        let answer = self.provider.get_transaction_by_hash(hash).await.map_err(|error| self.convert_error(error))?;
+        answer.ok_or(RelayError::NotResumable { hash, cause: "the node does not hold it" })
     }
 
     /// Simulates `request`, sends it, and replaces it with higher fees until it is mined.
@@ -114,7 +129,7 @@ impl Partner {
     }
 
     /// Waits until the account has no pending transaction, and returns its next nonce.
-    async fn wait_for_free_nonce(&self, request: &TransactionRequest) -> Result<u64, RelayError> {
+    pub(crate) async fn wait_for_free_nonce(&self, request: &TransactionRequest) -> Result<u64, RelayError> {
         let (start_time, mut reported_nonce) = (Instant::now(), None);
         loop {
             let nonce = self.fetch_nonce(EvmBlockId::latest()).await?;
@@ -150,8 +165,7 @@ impl Partner {
         request: TransactionRequest,
         hash: TxHash,
     ) -> Result<(TransactionRequest, Submissions), RelayError> {
-        let answer = self.provider.get_transaction_by_hash(hash).await.map_err(|error| self.convert_error(error))?;
-        let transaction = answer.ok_or(RelayError::NotResumable { hash, cause: "the node does not hold it" })?;
+        let transaction = self.fetch_resumed_transaction(hash).await?;
         if transaction.inner.signer() != self.get_sender()
             || transaction.kind() != request.to.unwrap_or_default()
             || Some(transaction.input()) != request.input.input()
@@ -207,7 +221,9 @@ impl Partner {
                     replaced_fees = Some(fees);
                     continue;
                 }
-                Err(error) if error.is_error_resp() => return Err(self.convert_error(error)),
+                Err(error) if is_refusal(&error, &FEE_REFUSALS) || is_refusal(&error, &VALIDITY_REFUSALS) => {
+                    return Err(self.convert_error(error));
+                }
                 Err(error) => {
                     let cause = self.convert_error(error);
                     // The next step of a relayer outbids the transaction, if the node has received it.

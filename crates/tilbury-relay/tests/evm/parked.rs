@@ -66,3 +66,24 @@ async fn evm_parked_payments_are_listed_across_pages_and_at_a_low_gas_limit() {
         assert!(payments.iter().map(|payment| payment.sequence).eq(1990..2120), "{payments:?}");
     }
 }
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_one_step_passes_many_unpayable_payments() {
+    let (mut fixture, gateways) = (Fixture::create().await, [MockGateway::start_server().await]);
+    let mut recipients = vec![*fixture.bridge.address(); 120];
+    // The test token consumes all gas for the first of these.
+    recipients.extend([EvmAddress::repeat_byte(0xff), RECIPIENT]);
+    let mut lane = LaneChain { chain: fixture.chain.clone(), positions: Vec::new() };
+    lane.append_receipts(
+        (1..)
+            .zip(recipients)
+            .map(|(sequence, recipient)| build_payment(sequence, 0, 5, &recipient.to_string()))
+            .collect(),
+    );
+    gateways[0].serve_chain(&mut lane, 3);
+    let call = build_payout(&lane.chain, lane.chain.prove_finality(lane.positions[0].0), &Vec::from_iter(0..122));
+    fixture.send_call(&call).await.unwrap();
+    fixture.add_token(0, 2).await;
+    assert_eq!(create_relayer(&fixture, &gateways).run_step().await.unwrap().unwrap().paid, [122]);
+}

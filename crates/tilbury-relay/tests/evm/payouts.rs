@@ -215,6 +215,9 @@ async fn evm_one_sender_cannot_exhaust_the_rate_limit() {
     let call = fixture.append_payments(vec![own_payment, other_payment], &[0, 1]);
     fixture.send_call(&call).await.unwrap();
     assert_eq!(fetch_balance(&token, RECIPIENT).await, 1);
+    fixture.advance_time(2 * PERIOD_S).await;
+    assert_eq!(get_error_name(fixture.send_call(&retryPaymentCall { sequence: 1 }).await), "AboveLimit");
+    fixture.send_as_admin(&redirectPaymentCall { sequence: 1, recipient: RECIPIENT }).await.unwrap();
 }
 
 #[tokio::test]

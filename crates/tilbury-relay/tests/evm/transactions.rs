@@ -8,9 +8,10 @@ use alloy::rpc::types::TransactionRequest;
 use serde_json::{Value, json};
 use tilbury_client::GatewayPool;
 use tilbury_relay::contract::TilburyBridge::freezeClientCall;
-use tilbury_relay::{Partner, PartnerConfig, RelayError, Relayer};
+use tilbury_relay::{BridgeConfig, Partner, PartnerConfig, RelayError, Relayer, deploy_bridge, start_bridge};
 
 use crate::mock_gateway::{LaneChain, MockGateway};
+use crate::node_proxy::connect_through_proxy;
 use crate::support::*;
 
 const GWEI: u128 = 1_000_000_000;
@@ -141,4 +142,40 @@ async fn evm_transaction_with_an_unknown_outcome_is_resumed_replaced_and_mined_o
     partner.resume_transaction(receipt.transaction_hash);
     assert_eq!(partner.send_transaction(build_transfer()).await.unwrap(), receipt);
     assert_eq!(partner.get_provider().get_transaction_count(partner.get_sender()).pending().await.unwrap(), 1);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_deployment_resumes_from_either_transaction_and_undoes_no_freeze() {
+    let mut fixture = Fixture::create().await;
+    fixture.send_as_admin(&freezeClientCall).await.unwrap();
+    let (client, state) = (fixture.chain.create_client(), fixture.fetch_state().await);
+    let config = BridgeConfig { account: state.account, lane: state.lane, first_sequence: 1, period_s: PERIOD_S };
+    for block_number in [1, 2] {
+        let mut partner = connect_partner(&fixture.node, 0);
+        let block = partner.get_provider().get_block_by_number(block_number.into()).await.unwrap().unwrap();
+        partner.resume_transaction(block.transactions.hashes().next().unwrap());
+        let contract = deploy_bridge(&mut partner, &state.chain_id, client.get_parameters(), config).await.unwrap();
+        start_bridge(&mut partner, contract, &client).await.unwrap();
+        assert_eq!((contract, fixture.fetch_state().await.is_frozen), (*fixture.bridge.address(), true));
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_unrecognized_error_of_a_submission_is_no_failure() {
+    let fixture = Fixture::create().await;
+    let provider = fixture.admin.get_provider().clone();
+    let mut partner = connect_through_proxy(&fixture.node, move |request| {
+        let (provider, parameters) = (provider.clone(), request["params"].clone());
+        let is_submission = request["method"] == "eth_sendRawTransaction";
+        if is_submission {
+            tokio::spawn(
+                async move { provider.raw_request::<_, Value>("eth_sendRawTransaction".into(), parameters).await },
+            );
+        }
+        !is_submission
+    })
+    .await;
+    partner.send_transaction(build_transfer()).await.unwrap();
 }

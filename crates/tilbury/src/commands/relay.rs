@@ -12,7 +12,7 @@ use tilbury_consumer::read_light_client;
 use tilbury_keys::{read_secret_file, resolve_secret_argument};
 use tilbury_relay::{
     BridgeConfig, BridgeState, ParkedPayment, Partner, PartnerConfig, RelayError, Relayer, check_first_sequence,
-    deploy_bridge, fetch_first_sequence, set_asset, trust_header,
+    deploy_bridge, fetch_first_sequence, set_asset, start_bridge, trust_header,
 };
 use tilbury_types::{Address, Lane};
 
@@ -89,7 +89,7 @@ enum Command {
         /// The token's contract.
         #[arg(long, value_parser = parse_evm_address)]
         token: EvmAddress,
-        /// The most that is paid in any period. Its last quarter is reserved for at most 1% per sender.
+        /// The most that is paid in any period. A single payment above three quarters of it is parked.
         #[arg(long, value_name = "AMOUNT")]
         limit: String,
     },
@@ -228,9 +228,9 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
             }
             let contract = (deploy_bridge(&mut partner, client.get_chain_id(), client.get_parameters(), config).await)
                 .map_err(|error| add_resume_hint(error, SAME_COMMAND))?;
-            (trust_header(&mut partner, contract, &client).await)
-                .map_err(|error| add_resume_hint(error, "that command"))
-                .with_context(|| format!("contract {contract} is deployed; start it with `tilbury relay trust`"))?;
+            (start_bridge(&mut partner, contract, &client).await)
+                .map_err(|error| add_resume_hint(error, SAME_COMMAND))
+                .with_context(|| format!("contract {contract} is deployed, but its start, which `tilbury relay trust` can also make, is not confirmed"))?;
             (partner, contract)
         }
         Command::SetAsset { target, transaction, genesis, asset, token, limit } => {
