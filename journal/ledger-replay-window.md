@@ -24,4 +24,4 @@ is skipped. Colliding with another sender's transaction is a second preimage. Th
 because IDs can be ground.
 
 In a profile of 105,000-transfer blocks with 60 s of validity, lookups were 1.4% and insertions 1.0% of all samples. A
-full window of 42 million IDs was not measured.
+full window of 42 million IDs was not measured. A bucket that grew as a whole later paused the chain: see [key-table.md](key-table.md).

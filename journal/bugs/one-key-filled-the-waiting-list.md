@@ -9,7 +9,7 @@
 any bounded list must refuse it or drop an accepted transaction.
 
 **Fix:** A sender without an account does not wait. It gets `not_final` before its signature is verified, whatever others submit, and the
-SDK of every release retries that code every 200 ms. Each of the 3,328 entries therefore needs an account, which has a price. A holding gets
+SDK retries that code every 200 ms. Each of the 3,328 entries therefore needs an account, which has a price. A holding gets
 half of the room that the others leave. Accepted transactions that lose their funds have [a limit of their own](frozen-payer-filled-the-waiting-list.md).
 
 **Cost:** A program that uses the HTTP API directly, and pays from an account before its first funding is final, must retry. A dozen
