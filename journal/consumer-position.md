@@ -12,6 +12,19 @@ payment were spread over eight functions that also read directories and updated 
   which disable each rule in turn, needed no change to their scenarios.
 - Only `migrations` knows earlier formats. The guess whether a format 1 file is a copy runs once, in the conversion.
 
+## A second marker that cannot be written
+
+With a read-only home directory, a bridge logged a warning and continued. A restore of its directory then repeated 3 of 6 payouts.
+
+| option | verdict |
+|---|---|
+| Warn | The default loses money, and the log is read afterwards. |
+| Fall back to the database's directory, or to `/tmp` | The first is restored with the database, and the second is lost with the container. |
+| A flag that runs without it | It would be copied into every container definition. A second volume is no more work. |
+| **Stop, and name the directory, the cause and `XDG_STATE_HOME`** | At the start, before any payment, and after any later commit whose marker fails. |
+
+`invoice` still only warns. A cashier can be another user, its change is in the first marker, and the consumer's next commit writes it to the second.
+
 ## Reading an old format
 
 | option | verdict |

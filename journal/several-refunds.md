@@ -17,3 +17,8 @@ Any refund still forbids `--accept`. Accepting the remainder was rejected: a mer
 
 An earlier release can have passed over a second refund. The migration restarts the search only if a payment is partly refunded and, in Rust, the stored header
 has version 4. Restarting it always would turn pruned receipts into refund gaps, which block the acceptance of old payments.
+
+## Pruning
+
+Pruning deleted a parked payment after its first refund, so 99.00 of 100.00 could vanish from the list while more refunds were due. Both tills now keep it until it is
+accepted or fully refunded. A payment of which the merchant keeps a part therefore stays listed.

@@ -30,9 +30,19 @@ Only the last was built. The trait has three methods, and a lost answer needs no
 - **tokio-postgres**, not sqlx: four statements need no pool, macros or migrations. Its default `sslmode=prefer` lets anyone on the path turn TLS off, and fails
   on a self-signed local server once certificates are verified. So the default is `require` for other hosts, and `disable` for the local one.
 
+## Faults that a tester found
+
+| fault | fix | rejected |
+|---|---|---|
+| During `pg_restore --clean`, bridges committed the lost payments before the operator's trigger existed: 5 of 8 were never posted. | A commit requires the foreign key of `tilbury_payments`. A serial restore drops foreign keys before triggers, and creates them afterwards. A parallel one has no such order, and a bridge that starts while the tables are absent creates them, so the manual excludes both. | A trigger of our own: triggers are restored in the order of their names. |
+| A primary that accepted TCP and never answered hid its promoted standby. | One login timeout per host. The library has one only for TCP. | Shuffling the hosts, which bounds no delay. |
+| With a `statement_timeout` of 5 s and a trigger of 5 ms, a backlog stopped at 128 of 6,000. | A timeout halves the commit, and a full commit raises the limit by an eighth. | A fixed size, which a slower trigger exceeds. Halving at every error, which shrinks it to 1 in an outage. |
+| The previous SQLite bridge, restarted, paid the sink's payments again. | A sink's bridge writes a second marker for its lane. A failure is a warning, because the sink does not need it. | |
+| `--skip-gap` skipped payments that gateways served. | Each skipped payment must be in a range that they report as pruned. | |
+
 ## Measured
 
-A debug build, four validators, three gateways and PostgreSQL 15 without TLS shared three cores of a machine with a load average above 80. So compare the rows only.
+A debug build, four validators, three gateways and PostgreSQL 15 without TLS shared three cores of a machine with a load average above 80. So compare the rows only. These runs precede the foreign key and the sink's marker.
 
 | bridge | block time to printed payout, median and maximum of 20 | a backlog of 100,000 payouts to as many addresses, three alternating runs |
 |---|--:|--:|

@@ -23,6 +23,14 @@ A delivery can be in flight at the upgrade, so the migration stores the last seq
 It knows the database's format, which the old code did not: format 2 always has offset 0, whatever record a listing has left for the lane.
 Format 1 had no webhook, so its payments get receipt IDs. The `.webhook-ids` files are left alone, because a restored backup in format 3 needs them.
 
+An original in format 3 with neither a position nor a record of IDs gets receipt IDs too. With numeric ones, two such tills both sent `1` to their first webhook.
+A copy can have lost those files, and keeps numeric IDs. The cost: a till whose webhook ran only under 0.2.0, and whose position was deleted, sends its stored payments with new IDs.
+
+One case is open. A backup in format 2 or 3 on a new machine, started with a `--first-sequence` below what its original processed, sends those payments with receipt IDs.
+Its original sent numeric IDs if it was never upgraded, and receipt IDs if it was, and the backup is the same in both histories. Numeric IDs for the whole life of an upgraded
+database would cover both, but would keep the collisions between lanes for every existing user. The body's `id` is equal in all versions, so a receiver can compare that.
+The test is `known_issue_backup_of_format_3_repeats_a_later_payment_with_its_numeric_id`.
+
 ## The position
 
 It moved from a side file into the database. That deleted the checks that it belongs to this lane and to this database. It is written after each page of 256,

@@ -18,14 +18,24 @@
 
 A database that 0.1.0 created with one `--until-current` run was refused as a copy. A final header is a second or two old, so that run stores one that precedes the file.
 A tolerance of four slots alone would accept every backup that is taken just after a stop. What differs is how long the file was written: six such runs had
-8 to 10 ms between its creation and its last modification, and a copy has at most one tick of 4 ms, or a negative time with `cp -a`. So a file in the consumer's
-order is also an original if it was written for over 5 ms, and last written within four slots and a second of its header.
+8 to 10 ms between its creation and its last modification, and a copy has at most one tick of 4 ms, or a negative time with `cp -a`. So a rule was built by which a file in the consumer's
+order was also an original if it was written for over 5 ms, and last written within four slots and a second of its header. With the released 0.1.0, it accepted
+20 of 20 originals, and refused all 60 immediate copies, 20 each by `cp -r`, `cp -a` and `cp t.db*`.
 
-With the released 0.1.0, that rule accepted 20 of 20 originals. It refused all 60 immediate copies, 20 each by `cp -r`, `cp -a` and `cp t.db*`. The test is
-`database_of_one_short_run_continues_without_a_flag`.
+**That rule was reverted.** Those copies were of stopped consumers. A backup of a running one has a write-ahead log, which its first reader merges, as 0.1.0 does when it
+exits. Read within those four seconds, or copied slowly, it has a lock file, then a database that is written for some milliseconds, and a header just before both: the
+inputs of the short run. It passed, and processed a payment again. A narrower window cannot separate them, because a backup script that checks its copy at once is as fast as the run.
+The contents cannot either, because a short run with `--first-sequence 1` stores payments too.
 
-Two cases remain. If `invoice` wrote to that database later, and no terminal did, it still needs `--first-sequence`: it equals a copy of a running consumer whose log
-a reader has merged. And such a copy passes, in its backup directory, if that reader or a slow `cp` ended within those four seconds.
+So both are refused, as in 0.3.0, once the lane has a payment that precedes the start. The false refusal costs one `--first-sequence`, whose number the error names; the false
+acceptance repeats payouts. The tests are `format_1_live_backup_that_was_read_at_once_repeats_nothing` and `database_of_one_short_run_needs_a_flag_only_without_a_file_identity`.
+
+## A directory of 0.2.0 that was restored in place
+
+Format 2 has a file identity, which `cp -a backup/. bridge/` keeps, and one marker, which it overwrites. So two payouts were repeated. But the copy also raises the change time
+of the lock file, which no consumer does. The conversion now treats the database as a copy if that time follows the stored header. `chown -R` and a rename raise the same
+time, and are refused with it, for the reason above. A restore that omits the lock file and overwrites the marker is still a rollback of every marker.
+The test is `format_2_counts_as_a_copy_once_its_directory_is_overwritten`.
 
 ## What cannot be detected
 

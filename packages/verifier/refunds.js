@@ -33,7 +33,7 @@ const sumBaseUnits = (refunds) => refunds.reduce((sum, { amount }) => sum + toBa
  * Returns whether the search can find another refund of a payment.
  * @param {Payment} payment
  */
-const isRefundable = ({ amount, refunds }) => sumBaseUnits(refunds.filter((refund) => !refund.precedesFreeze)) < toBaseUnits(amount);
+export const isRefundable = ({ amount, refunds }) => sumBaseUnits(refunds.filter((refund) => !refund.precedesFreeze)) < toBaseUnits(amount);
 
 /**
  * Returns the total of the refunds of a payment that has any, under the ID of the first.

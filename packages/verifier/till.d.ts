@@ -91,6 +91,6 @@ export class Till {
   listGaps(): [number, number][];
   /** Returns the amounts by asset code. `refunded` counts the refunds that `followLane` has found among the outgoing receipts that gateways serve. */
   computeTotals(period?: Period): Record<string, { released: string; parked: string; refunded: string }>;
-  /** Deletes earlier payments, except unresolved parked ones, and returns their number. Nothing is released again. */
+  /** Deletes earlier payments, except parked ones that are neither accepted nor fully refunded, and returns their number. Nothing is released again. */
   prunePayments(beforeMs: number): Promise<number>;
 }

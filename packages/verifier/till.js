@@ -3,7 +3,7 @@ import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
 import { ChainClock } from "./clock.js";
 import { VerifierError } from "./index.js";
 import { convertBaseUnits, migrateState } from "./migrations.js";
-import { countOutgoingReceipts, createRefundState, deleteAbandonedRefunds, examinePage, findUnexaminedRange, matchRefunds, sumRefunds } from "./refunds.js";
+import { countOutgoingReceipts, createRefundState, deleteAbandonedRefunds, examinePage, findUnexaminedRange, isRefundable, matchRefunds, sumRefunds } from "./refunds.js";
 import { ReceiptSearch, isGatewayError, sleep, subtractRange, tryGateways } from "./search.js";
 import { watchPayments } from "./watch.js";
 
@@ -302,7 +302,8 @@ export class Till {
 
   prunePayments(beforeMs) {
     return this.#changeState((state) => {
-      const isPruned = (payment) => payment.timestampMs < beforeMs && !isUnresolved(payment);
+      const isSettled = (payment) => payment.parkedReason === null || payment.acceptedFor || !isRefundable(payment);
+      const isPruned = (payment) => payment.timestampMs < beforeMs && isSettled(payment);
       const pruned = state.payments.filter(isPruned);
       state.listedSinceMs = pruned.reduce((timeMs, it) => Math.max(timeMs, it.timestampMs + 1), state.listedSinceMs);
       state.payments = state.payments.filter((payment) => !isPruned(payment));

@@ -171,6 +171,19 @@ pub enum StorageError {
         /// The system's error.
         cause: std::io::Error,
     },
+    /// A consumer cannot store its position outside the directory of its database.
+    #[error(
+        "cannot write the second position marker in {}: {cause}. Without it, a restored database would repeat payments. \
+         Make that directory writable, or set XDG_STATE_HOME to a persistent directory that is never restored with the \
+         database, such as a second volume",
+        directory.display()
+    )]
+    MarkerDirectory {
+        /// The directory of the second marker.
+        directory: PathBuf,
+        /// The system's error.
+        cause: std::io::Error,
+    },
     /// SQLite failed.
     #[error("database error: {0}")]
     Database(String),
@@ -239,7 +252,8 @@ pub enum PositionError {
     #[error(
         "this database is new or a copy, and the lane has older payments that another database may have processed. If \
          the path is right, pass --first-sequence with the first payment that no database has processed: \
-         {next_sequence} if this one has all that were"
+         {next_sequence} if this one has all that were. An original of version 0.1.0 or 0.2.0 can look like a copy; \
+         start it once with that number"
     )]
     Unconfirmed {
         /// The first payment that the database has not processed.

@@ -27,6 +27,19 @@ pub struct PartnerBalance {
 pub struct Bridge;
 
 impl Bridge {
+    /// Stores in `marker_directory` that a sink has every payment of `lane_id` below `next_sequence`. A bridge's database
+    /// with [that directory](crate::ConsumerDatabase::open_with_marker_directory) then refuses a start that would repeat one.
+    ///
+    /// # Errors
+    /// Returns the system's error if `marker_directory` is not writable.
+    pub fn record_sink_position(
+        marker_directory: &Path,
+        lane_id: crate::LaneId,
+        next_sequence: u64,
+    ) -> std::io::Result<()> {
+        crate::consumer::write_sink_marker(marker_directory, lane_id, Self::ROLE, next_sequence)
+    }
+
     /// Returns the partner ledger in the database at `path`, in order of address and asset. The bridge can be running.
     ///
     /// # Errors

@@ -190,7 +190,10 @@ test("parked payments are accepted or refunded, and pruning releases nothing aga
   await assert.rejects(till.acceptPayments("A", [1, 2, 3]), /payment 2 is not parked/);
   assert.equal((await waitForResult(till.acceptPayments("A"))).status, "paid");
   assert.deepEqual(till.computeTotals(), { USD: { released: "11.00", parked: "1.00", refunded: "0.50" } });
-  assert.equal(await till.prunePayments(Infinity), 3);
+  assert.equal(await till.prunePayments(Infinity), 2);
+  refundPayment(2, "0.50");
+  await advanceTime(60_000);
+  assert.equal(await till.prunePayments(Infinity), 1);
   assert.throws(() => till.listPayments({ sinceMs: 0 }), /pruned/);
   assert.throws(() => till.computeTotals({ untilMs: lane.timeMs }), /pruned/);
 

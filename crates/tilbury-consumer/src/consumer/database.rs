@@ -77,7 +77,8 @@ impl ConsumerDatabase {
     /// it reveals that the database's own directory was overwritten with an older copy.
     ///
     /// # Errors
-    /// As [`Self::open_or_create`].
+    /// As [`Self::open_or_create`], and [`StorageError::MarkerDirectory`] if `marker_directory` is not writable. That error
+    /// also stops a running consumer.
     pub fn open_with_marker_directory<H: PaymentHandler>(
         path: &Path,
         setup: &ConsumerSetup,
@@ -129,6 +130,7 @@ impl ConsumerDatabase {
         let directory_bytes = directory.as_ref().map(|directory| directory.as_os_str().as_bytes());
         transaction.execute("UPDATE consumer SET marker_directory = ?", [directory_bytes])?;
         database.markers = MarkerFiles::locate_files(&transaction, path)?;
+        database.markers.prepare_directory()?;
         let has_history = is_copy
             || ranges::read_next_sequence(&transaction)? > 1
             || AuditRecord::read(&transaction)?.block_time_ms > 0;
@@ -154,8 +156,6 @@ impl ConsumerDatabase {
         }
         H::handle_start(&transaction, start)?;
         transaction.commit()?;
-        // `write_progress` reports a directory that is not writable.
-        let _ = directory.as_deref().map(tilbury_files::create_directory);
         // The previous process can have stopped between its last commit and the markers.
         database.markers.write_progress(&database.connection)?;
         Ok(database)

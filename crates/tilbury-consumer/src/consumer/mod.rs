@@ -31,8 +31,8 @@ use futures_util::{FutureExt, StreamExt};
 pub(crate) use payment::list_payments;
 pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund, RepeatRule};
 pub(crate) use position::Progress;
-pub(crate) use position::identity::{bind_to_file, read_creation_time};
-pub(crate) use position::marker::{MarkerRecord, read_marker_directory};
+pub(crate) use position::identity::{bind_to_file, is_bound_to_file, read_creation_time};
+pub(crate) use position::marker::{MarkerRecord, read_marker_directory, write_sink_marker};
 use ranges::Range;
 pub(crate) use ranges::{
     MISSING, SKIPPED, insert_range, read_first_complete_sequence, read_first_unprocessed_sequence,

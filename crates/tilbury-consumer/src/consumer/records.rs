@@ -227,7 +227,7 @@ impl PaymentFilter {
 }
 
 /// Deletes the records of the application `H` at `path` whose blocks precede `before_ms`, and returns their number. It keeps
-/// parked payments that are neither accepted nor refunded, and those that a [`crate::Webhook`] has yet to deliver. The
+/// parked payments that are neither accepted nor fully refunded, and those that a [`crate::Webhook`] has yet to deliver. The
 /// sequence numbers stay accounted for, and the references of invoices stay used, so nothing can be processed again.
 ///
 /// # Errors
@@ -266,8 +266,7 @@ pub fn prune_payment_records<H: PaymentHandler>(path: &Path, before_ms: u64) -> 
 fn prune_page(database: &Connection, sequences: Range<u64>, before_ms: u64) -> Result<usize, StorageError> {
     // A record without a time precedes `listed_since_ms`.
     let delete = "DELETE FROM payments WHERE coalesce(timestamp_ms, (SELECT listed_since_ms - 1 FROM consumer)) < ? \
-                  AND (parked_reason IS NULL OR accepted_reference IS NOT NULL \
-                      OR EXISTS (SELECT 1 FROM refunds WHERE payment_sequence = sequence AND NOT precedes_freeze)) \
+                  AND (parked_reason IS NULL OR accepted_reference IS NOT NULL OR is_fully_refunded) \
                   AND sequence >= ? AND sequence < ? RETURNING sequence, timestamp_ms, accepted_reference IS NOT NULL";
     let mut statement = database.prepare(delete)?;
     let rows = statement.query_map([before_ms, sequences.start, sequences.end], |row| row.try_into())?;

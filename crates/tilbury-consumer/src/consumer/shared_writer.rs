@@ -63,7 +63,15 @@ fn commit_write<T>(
     record_identity(&transaction, path)?;
     let result = write(&transaction)?;
     transaction.commit()?;
-    markers.write_progress(database).map(|()| result)
+    match markers.write_progress(database) {
+        // That directory belongs to the consumer, which can have another user or container.
+        Err(StorageError::MarkerDirectory { directory, cause }) => {
+            let directory = directory.display();
+            tracing::warn!(%directory, %cause, "the second marker lacks this change until the consumer's next commit");
+        }
+        other => other?,
+    }
+    Ok(result)
 }
 
 /// The trusted state in the database of a consumer that is stopped. The database keeps its format if it can.

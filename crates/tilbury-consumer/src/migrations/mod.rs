@@ -48,10 +48,11 @@ pub(crate) fn upgrade_database(database: &Database, path: &Path) -> Result<(), S
     if !has_old_format(database)? {
         return Ok(());
     }
-    // The conversion changes the file's modification time.
-    let is_unbound_original = !file_times::has_file_id(database)? && !is_unbound_copy(database, path)?;
+    let (has_file_id, is_copy) = (file_times::has_file_id(database)?, is_unbound_copy(database, path)?);
     database.migrate_file_with(path, &FORMAT, |transaction, previous_version| {
-        if is_unbound_original {
+        if is_copy {
+            transaction.execute("UPDATE consumer SET file_id = NULL", [])?;
+        } else if !has_file_id {
             bind_to_file(transaction, path)?;
         }
         tables::infer_listed_skip(transaction, previous_version)?;

@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use tilbury_client::StorageError;
 
 use crate::LaneId;
-use crate::consumer::{read_first_unprocessed_sequence, read_lane_id, read_marker_directory};
+use crate::consumer::{is_bound_to_file, read_first_unprocessed_sequence, read_lane_id, read_marker_directory};
 
 #[derive(serde::Deserialize)]
 struct OffsetRecord {
@@ -52,6 +52,8 @@ pub(super) fn import_files(database: &Connection, path: &Path, previous_version:
         2 => Some(0),
         _ => match read_offset_record(database, path, &format!("{chain_id}.{address}.{lane}.webhook-ids"))? {
             Some(OffsetRecord { id_offset: None }) if next_sequence.is_none() => None,
+            // A webhook would have left its files beside the original. A copy can have lost them.
+            None if next_sequence.is_none() && is_bound_to_file(database, path)? => None,
             record => record.and_then(|record| record.id_offset).or(Some(0)),
         },
     };

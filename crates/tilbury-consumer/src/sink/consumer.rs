@@ -36,6 +36,8 @@ pub struct SinkConsumer<S> {
     /// The sink's cursor when it was last read or written.
     cursor: Option<SinkCursor>,
     last_sequence: u64,
+    /// Maximum number of payments in a commit. A timeout halves it, and each full commit raises it by an eighth.
+    max_commit_length: usize,
 }
 
 impl<S: PaymentSink> SinkConsumer<S> {
@@ -66,6 +68,7 @@ impl<S: PaymentSink> SinkConsumer<S> {
             pending_events,
             cursor,
             last_sequence: u64::MAX,
+            max_commit_length: usize::MAX,
         })
     }
 
@@ -90,7 +93,11 @@ impl<S: PaymentSink> SinkConsumer<S> {
     pub async fn process_event(&mut self) -> Result<(Event, Vec<PaymentRecord>), SinkError> {
         loop {
             match self.try_process_event().await {
-                Err(error @ (SinkError::Unavailable(_) | SinkError::Client(ClientError::Unavailable(_)))) => {
+                Err(
+                    error @ (SinkError::Unavailable(_)
+                    | SinkError::Timeout(_)
+                    | SinkError::Client(ClientError::Unavailable(_))),
+                ) => {
                     tracing::warn!(%error, "retrying");
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
@@ -109,9 +116,13 @@ impl<S: PaymentSink> SinkConsumer<S> {
         // A frozen state holds the evidence, and the pending payments can be on either side of its conflict.
         self.save_light_client(light_client)?;
         result?;
-        let (records, cursor) = self.commit_pending_payments().await?;
-        let mut event = self.pending_events.drain(..).next_back().expect("a group has an event");
+        let payments = self.list_pending_payments();
+        let (records, cursor) = self.commit_next_payments(&payments).await?;
         self.cursor = Some(cursor);
+        if find_payment(&payments, cursor).is_some() {
+            return Ok((Event::new(EventKind::Advanced, self.pending_events[0].gateway_index), records));
+        }
+        let mut event = self.pending_events.drain(..).next_back().expect("a group has an event");
         if !(next_sequence..next_sequence + MAX_CURSOR_LEAD).contains(&cursor.next_sequence) {
             self.subscription = None;
         }
@@ -151,34 +162,48 @@ impl<S: PaymentSink> SinkConsumer<S> {
         cursor.ok_or_else(|| SinkError::Unusable("the lane's cursor has been deleted".into()))
     }
 
-    /// Commits the pending payments from the sink's cursor on. Returns their records, and the cursor after that.
-    async fn commit_pending_payments(&mut self) -> Result<(Vec<PaymentRecord>, SinkCursor), SinkError> {
+    fn list_pending_payments(&self) -> Vec<Payment> {
         let blocks = self.pending_events.iter().filter_map(|event| match &event.kind {
             EventKind::Receipts(verified) => Some(verified),
             _ => None,
         });
-        let mut payments: Vec<Payment> =
-            blocks.flat_map(list_payments).filter(|payment| payment.sequence <= self.last_sequence).collect();
+        blocks.flat_map(list_payments).filter(|payment| payment.sequence <= self.last_sequence).collect()
+    }
+
+    /// Makes at most one commit of `payments`, from the sink's cursor on. Returns its records, and the cursor after that.
+    async fn commit_next_payments(
+        &mut self,
+        payments: &[Payment],
+    ) -> Result<(Vec<PaymentRecord>, SinkCursor), SinkError> {
         // The first attempt assumes that no other consumer was faster.
-        let mut first_index = 0;
+        let mut first_index = self.cursor.and_then(|cursor| find_payment(payments, cursor)).unwrap_or(0);
         loop {
-            if let [first @ last] | [first, .., last] = &payments[first_index..] {
-                let cursor = SinkCursor { next_sequence: last.sequence + 1, height: last.block.height };
-                let commit = self.sink.commit_payments(self.lane_id, first.sequence, cursor, &payments[first_index..]);
-                if let Some(outcomes) = commit.await? {
-                    let records = payments.drain(first_index..).zip(outcomes);
-                    return Ok((
-                        records.map(|(payment, outcome)| PaymentRecord::new(payment, outcome)).collect(),
-                        cursor,
-                    ));
-                }
+            if let Some(chunk) = payments[first_index..].chunks(self.max_commit_length).next()
+                && let Some(result) = self.commit_chunk(chunk).await?
+            {
+                return Ok(result);
             }
             let cursor = self.read_cursor().await?;
-            match payments.iter().position(|payment| payment.sequence == cursor.next_sequence) {
+            match find_payment(payments, cursor) {
                 Some(index) => first_index = index,
                 None => return Ok((Vec::new(), cursor)),
             }
         }
+    }
+
+    /// Commits `chunk`, which is not empty, if the sink's cursor is at its first payment.
+    async fn commit_chunk(&mut self, chunk: &[Payment]) -> Result<Option<(Vec<PaymentRecord>, SinkCursor)>, SinkError> {
+        let last = &chunk[chunk.len() - 1];
+        let cursor = SinkCursor { next_sequence: last.sequence + 1, height: last.block.height };
+        let result = self.sink.commit_payments(self.lane_id, chunk[0].sequence, cursor, chunk).await;
+        match result {
+            Err(SinkError::Timeout(_)) => self.max_commit_length = chunk.len().div_ceil(2),
+            Ok(Some(_)) if chunk.len() == self.max_commit_length => self.max_commit_length += chunk.len().div_ceil(8),
+            _ => {}
+        }
+        let Some(outcomes) = result? else { return Ok(None) };
+        let records = chunk.iter().zip(outcomes).map(|(payment, outcome)| PaymentRecord::new(payment.clone(), outcome));
+        Ok(Some((records.collect(), cursor)))
     }
 
     /// Returns what the subscription's event `kind` means for a sink at `cursor`.
@@ -199,6 +224,11 @@ impl<S: PaymentSink> SinkConsumer<S> {
             kind => kind,
         })
     }
+}
+
+/// Returns the index of the payment at `cursor` in `payments`.
+fn find_payment(payments: &[Payment], cursor: SinkCursor) -> Option<usize> {
+    payments.binary_search_by_key(&cursor.next_sequence, |payment| payment.sequence).ok()
 }
 
 /// Waits until `events` has an event, and adds those that have already arrived after its payments.

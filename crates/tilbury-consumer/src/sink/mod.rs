@@ -42,7 +42,7 @@ pub trait PaymentSink {
     /// Returns the cursor of `lane_id`, or `None` if it has none yet.
     ///
     /// # Errors
-    /// [`SinkError::Unavailable`] is retried, and any other error stops the consumer.
+    /// [`SinkError::Unavailable`] and [`SinkError::Timeout`] are retried, and any other error stops the consumer.
     fn read_cursor(&mut self, lane_id: LaneId) -> impl Future<Output = Result<Option<SinkCursor>, SinkError>> + Send;
 
     /// Stores `cursor` for `lane_id`, unless it has one.
@@ -76,6 +76,9 @@ pub enum SinkError {
     /// The sink is unreachable or busy. A [`SinkConsumer`] logs this error, and retries.
     #[error("the sink is unavailable: {0}")]
     Unavailable(String),
+    /// A request took too long. A [`SinkConsumer`] logs this error, and retries with half as many payments.
+    #[error("the sink has timed out: {0}")]
+    Timeout(String),
     /// The sink's settings, permissions or tables are wrong, so a retry would fail too.
     #[error("the sink cannot be used: {0}")]
     Unusable(String),
@@ -91,6 +94,11 @@ pub enum SinkError {
     /// [`SinkSetup::first_sequence`] would skip a payment that does not exist yet.
     #[error("--first-sequence {0} is too high: no gateway proves that payment #{previous} exists", previous = .0 - 1)]
     UnprovenFirstSequence(u64),
+    /// [`SinkSetup::skipped_gap_sequence`] would skip a payment that is in no gap.
+    #[error(
+        "a gateway serves payment #{0}, which is in no gap: remove --skip-gap, or pass a --first-sequence of at most {0}"
+    )]
+    RetainedPayment(u64),
     /// The cursor contradicts the operator or the chain.
     #[error(transparent)]
     Position(#[from] PositionError),

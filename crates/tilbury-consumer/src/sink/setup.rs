@@ -40,11 +40,34 @@ impl SinkSetup {
                     if self.skipped_gap_sequence != Some(next_sequence) {
                         return Err(PositionError::FirstSequenceConflict { first_sequence, next_sequence }.into());
                     }
-                    sink.commit_payments(lane_id, next_sequence, self.prove_first_cursor(client).await?, &[]).await?;
+                    let (cursor, last_sequence) = (self.prove_first_cursor(client).await?, first_sequence - 1);
+                    self.check_gap(client, next_sequence, last_sequence).await?;
+                    if sink.commit_payments(lane_id, next_sequence, cursor, &[]).await?.is_some() {
+                        tracing::warn!("the sink has skipped payments #{next_sequence} to #{last_sequence}");
+                    }
                 }
                 (Some(cursor), _) => return Ok(cursor),
             }
         }
+    }
+
+    /// Fails if a gateway serves a payment from `sequence` to `last_sequence`.
+    async fn check_gap(
+        &self,
+        client: &mut QueryClient,
+        mut sequence: u64,
+        last_sequence: u64,
+    ) -> Result<(), SinkError> {
+        while sequence <= last_sequence {
+            sequence = match client.fetch_receipts(self.get_stream(), sequence, Some(sequence)).await? {
+                ReceiptsResult::Pruned { first_retained_sequence } => first_retained_sequence,
+                ReceiptsResult::Page(page) if page.is_empty() => {
+                    return Err(SinkError::UnprovenFirstSequence(last_sequence + 1));
+                }
+                ReceiptsResult::Page(_) => return Err(SinkError::RetainedPayment(sequence)),
+            };
+        }
+        Ok(())
     }
 
     async fn prove_first_cursor(&self, client: &mut QueryClient) -> Result<SinkCursor, SinkError> {

@@ -3,13 +3,15 @@
 use anyhow::{Context, bail, ensure};
 use tilbury_client::{EventKind, StateFile, StateStore, SubscriptionConfig};
 use tilbury_consumer::{
-    Bridge, PaymentHandler, PostgresLedger, SinkConsumer, SinkError, SinkSetup, open_state_store, read_consumer_role,
+    Bridge, LaneId, PaymentHandler, PostgresLedger, SinkConsumer, SinkError, SinkSetup, open_state_store,
+    read_consumer_role,
 };
 use tilbury_keys::resolve_secret_argument;
 use tilbury_types::Genesis;
 
 use super::client_arguments::{check_chain, explain_error};
 use super::consumer::ConsumerArguments;
+use super::trust_arguments::find_state_directory;
 use crate::output::Output;
 
 /// Run the bridge, which pays out each final payment on a partner ledger exactly once.
@@ -63,6 +65,8 @@ fn run_with_sink(
     let pool = arguments.gateways.create_pool()?;
     let mut consumer = SinkConsumer::new(ledger, setup, store, pool.clone(), config)?;
     consumer.set_last_sequence(until_sequence.unwrap_or(u64::MAX));
+    let lane_id = LaneId { chain_id: genesis.compute_chain_id(), address, lane };
+    let mut marker_directory = find_state_directory();
     arguments.run_event_loop::<Bridge>(genesis, &pool, output, async move |mut printer| {
         loop {
             let (event, records) = consumer.process_event().await.map_err(|error| match error {
@@ -70,6 +74,14 @@ fn run_with_sink(
                 error => error.into(),
             })?;
             let next_sequence = consumer.get_cursor().map_or(1, |cursor| cursor.next_sequence);
+            // The sink's own payouts do not depend on this marker.
+            if let Some(directory) = &marker_directory
+                && let Err(error) = Bridge::record_sink_position(directory, lane_id, next_sequence)
+            {
+                let directory = directory.display();
+                tracing::warn!(%directory, %error, "no marker stops a bridge without --sink from repeating these payouts");
+                marker_directory = None;
+            }
             printer.print_event(&event, &records, next_sequence)?;
             if (until_current && printer.is_current()) || until_sequence.is_some_and(|last| next_sequence > last) {
                 return Ok(());

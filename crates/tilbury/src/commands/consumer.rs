@@ -115,10 +115,12 @@ impl ConsumerArguments {
         let light_client = self.create_initial_client(genesis)?;
         let Self { address, lane, first_sequence, .. } = *self;
         let setup = ConsumerSetup { light_client, address, lane, first_sequence };
-        let marker_directory = find_state_directory();
-        let database =
-            ConsumerDatabase::open_with_marker_directory::<H>(&self.state, &setup, marker_directory.as_deref())
-                .with_context(|| format!("cannot open --state {}", self.state.display()))?;
+        let marker_directory = find_state_directory().context(
+            "the user has no home directory for the second position marker. Set XDG_STATE_HOME to the absolute path of a \
+             persistent directory that is never restored with the database",
+        )?;
+        let database = ConsumerDatabase::open_with_marker_directory::<H>(&self.state, &setup, Some(&marker_directory))
+            .with_context(|| format!("cannot open --state {}", self.state.display()))?;
         if let Some(key) = self.operator
             && !database.pin_operator_key(key)?
         {

@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use crate::sender::Sender;
 use crate::workspace::{Process, wait_until};
 
 #[test]
@@ -22,4 +23,30 @@ fn container_command_without_a_signal_handler_ends_at_sigterm() {
         process.poll_success().is_some()
     });
     assert_eq!(process.0.wait().unwrap().code(), Some(128 + Signal::SIGTERM as i32));
+}
+
+#[test]
+#[ignore = "needs unshare and user namespaces"]
+fn container_bridge_with_a_read_only_home_needs_a_state_volume_and_then_detects_a_restore() {
+    let sender = Sender::create();
+    let run_bridge = |script: &str, arguments: &str| {
+        let script = format!(
+            "mkdir -p home data state && mount --bind -o ro home home && export HOME=$PWD/home && {script} && exec \"$0\" {}",
+            sender.format_consumer(&format!("bridge --state data/partner.db {arguments}"))
+        );
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_tilbury")]);
+        let output = command.env_remove("XDG_STATE_HOME").current_dir(sender.workspace.get_path("")).output().unwrap();
+        if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+    };
+    for amount in [1, 2] {
+        sender.run_transfer(&format!("--to TO --amount {amount} --partner-address A"));
+    }
+    let error = run_bridge("true", "--first-sequence 1 --until-sequence 1").unwrap_err();
+    assert!(error.contains("Read-only file system") && error.contains("XDG_STATE_HOME"), "{error}");
+    let export = "export XDG_STATE_HOME=$PWD/state";
+    run_bridge(export, "--first-sequence 1 --until-sequence 1").unwrap();
+    run_bridge(&format!("{export} && cp -a data backup"), "--until-sequence 2").unwrap();
+    let error = run_bridge(&format!("{export} && cp -a backup/. data"), "--until-sequence 2").unwrap_err();
+    assert!(error.contains("--first-sequence 3"), "{error}");
 }

@@ -25,6 +25,7 @@ mod secrets;
 mod sender;
 mod shared_accounts;
 mod sink;
+mod state_directory;
 mod statement;
 mod suspended_reader;
 mod webhook;

@@ -77,6 +77,14 @@ impl PostgresServer {
         format!("postgres://bridge:{PASSWORD}@127.0.0.1:{}/postgres?sslmode=require", self.port)
     }
 
+    /// Returns the SQL statements that replace the database's objects with their present state.
+    pub(crate) fn dump_database(&self) -> String {
+        let output = self.build_command("pg_dump").args(["--clean", "--inserts", &self.format_url()]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        // A backslash starts a command of psql.
+        String::from_utf8_lossy(&output.stdout).split_inclusive('\n').filter(|line| !line.starts_with('\\')).collect()
+    }
+
     /// Returns the rows of `query` as lines, with `|` between their values.
     pub(crate) fn run_query(&self, query: &str) -> Result<String, String> {
         let arguments = ["--no-psqlrc", "--no-align", "--tuples-only", "--command", query, &self.format_url()];

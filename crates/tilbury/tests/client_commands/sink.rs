@@ -173,4 +173,76 @@ fn postgres_sink_takes_over_from_a_database_and_refuses_a_wrong_password_or_cert
             .run_query("SELECT sequence, amount, partner_address, parked_reason FROM tilbury_payments ORDER BY 1");
         assert_eq!(rows.unwrap(), "2|250|x'\\\");--|\n3|250||no_partner_address");
     }
+    let error = workspace.run_failing_command(&sender.format_consumer("bridge --state partner.db --until-sequence 3"));
+    assert!(error.contains("sink.position") && error.contains("up to payment #3"), "{error}");
+}
+
+/// Starts a bridge with the sink `url`, which logs to `bridge.err`.
+fn start_bridge(sender: &Sender, server: &PostgresServer, url: &str) -> Process {
+    let (workspace, arguments) =
+        (&sender.workspace, sender.format_consumer("bridge --state bridge.state --first-sequence 1"));
+    workspace.write_secret_file("sink.url", url);
+    let mut command = build_sink_command(workspace, server, &arguments);
+    command.stderr(std::fs::File::create(workspace.get_path("bridge.err")).unwrap());
+    workspace.spawn_built_command(command, "bridge.out")
+}
+
+/// Adds a trigger that runs `statement` for each payment.
+fn create_trigger(server: &PostgresServer, statement: &str) {
+    let script = format!(
+        "CREATE FUNCTION post_payout() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {statement}; RETURN NEW; END $$;
+        CREATE TRIGGER post_payout AFTER INSERT ON tilbury_payments FOR EACH ROW EXECUTE FUNCTION post_payout()"
+    );
+    server.run_query(&script).unwrap();
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_sink_commits_nothing_until_a_restore_has_created_the_triggers() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    let mut bridge = start_bridge(&sender, &server, &server.format_url());
+    wait_for_payouts(&server, 0);
+    server.run_query("CREATE TABLE postings (sequence bigint)").unwrap();
+    create_trigger(&server, "INSERT INTO postings VALUES (NEW.sequence)");
+    let script = server.dump_database();
+    let (script_head, script_tail) = script.split_at(script.find("CREATE TRIGGER").unwrap());
+    server.run_query(script_head).unwrap();
+    sender.run_transfer("--to TO --amount 1 --partner-address A");
+    let count_warnings =
+        || String::from_utf8_lossy(&sender.workspace.read_file("bridge.err")).matches("foreign key").count();
+    let (initial_count, is_paid) = (count_warnings(), || server.run_query("TABLE tilbury_payments") != Ok("".into()));
+    wait_until("the bridge has tried to commit", || count_warnings() > initial_count + 1 || is_paid());
+    server.run_query(script_tail).unwrap();
+    wait_for_payouts(&server, 1);
+    assert_eq!(server.run_query("TABLE postings").unwrap(), "1");
+    assert_eq!(bridge.poll_success(), None);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_sink_splits_a_commit_that_exceeds_the_statement_timeout() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    server.run_query("ALTER ROLE bridge SET statement_timeout = '1s'").unwrap();
+    let _bridge = start_bridge(&sender, &server, &server.format_url());
+    wait_for_payouts(&server, 0);
+    create_trigger(&server, "PERFORM pg_sleep(0.03)");
+    let rows: String = (0..40).map(|index| format!("{},0.01,USD,P-{index}\n", sender.recipient)).collect();
+    sender.workspace.write_file("rows.csv", format!("recipient,amount,asset,partner_address\n{rows}"));
+    sender.run_transfer("--file rows.csv");
+    let list_payouts = || {
+        Vec::from_iter(sender.workspace.read_output("bridge.out").iter().filter_map(|line| line["sequence"].as_u64()))
+    };
+    wait_until("the last payout is printed", || list_payouts().contains(&40));
+    assert_eq!(list_payouts(), Vec::from_iter(1..=40));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_sink_passes_a_host_that_accepts_connections_and_never_answers() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = server.format_url().replace('@', &format!("@{},", silent_listener.local_addr().unwrap()));
+    let _bridge = start_bridge(&sender, &server, &format!("{url}&connect_timeout=1"));
+    sender.run_transfer("--to TO --amount 1 --partner-address A");
+    wait_for_payouts(&server, 1);
 }

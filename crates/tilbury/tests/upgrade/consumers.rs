@@ -78,10 +78,10 @@ fn start_chain() -> (Devnet, String, [String; 2]) {
     (devnet, chain, [0, 1].map(|index| status["accounts"][index]["address"].as_str().unwrap().into()))
 }
 
-/// The stored header of such a database is older than its file, as that of a copy is.
+/// The stored header of such a database is older than its file, as that of a copy is. Only a file identity tells them apart.
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
-fn database_of_one_short_run_continues_without_a_flag() {
+fn database_of_one_short_run_needs_a_flag_only_without_a_file_identity() {
     let (devnet, chain, [_, merchant]) = start_chain();
     let terminal = format!("terminal {chain} --address {merchant} --state till.db");
     devnet.run_command(Released, &format!("{terminal} --until-current"));
@@ -89,7 +89,13 @@ fn database_of_one_short_run_continues_without_a_flag() {
         Current,
         &format!("transfer {chain} --key net/keys/account-0.key --to {merchant} --asset USD --amount 1"),
     );
-    devnet.run_command(Current, &format!("{terminal} --until-sequence 1"));
+    // Version 0.2.0 introduced the marker together with the file identity.
+    let has_file_id = devnet.get_path("till.db.position").exists();
+    let output = devnet.build_command(Current, &format!("{terminal} --until-sequence 1")).output().unwrap();
+    if !output.status.success() {
+        assert!(!has_file_id && format!("{output:?}").contains("1 if this one has all"), "{output:?}");
+        devnet.run_command(Current, &format!("{terminal} --until-sequence 1 --first-sequence 1"));
+    }
     assert_eq!(devnet.run_command(Current, "payments --genesis net/genesis.json --state till.db")["sequence"], 1);
 }
 

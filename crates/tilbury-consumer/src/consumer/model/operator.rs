@@ -323,7 +323,7 @@ impl Operator {
                 self.chain.advance_time(1);
                 return self.follow_honest_gateway();
             }
-            (8, Some([database, marker])) if self.path.with_file_name("state").is_dir() => {
+            (8, Some([database, marker])) if !self.path.with_file_name("state").is_file() => {
                 self.log.push(format!("backup {backup_index:?} overwrites the directory"));
                 fs::write(&self.path, database).unwrap();
                 fs::write(self.get_marker_path(), marker).unwrap();

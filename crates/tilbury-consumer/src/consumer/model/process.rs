@@ -46,8 +46,9 @@ impl Process {
     pub(super) fn start(chain: &Chain, path: &Path, first_sequence: Option<u64>) -> Result<Self, StorageError> {
         let (address, light_client) = (chain.address, chain.blocks.create_client());
         let setup = ConsumerSetup { light_client, address, lane: LANE, first_sequence };
-        let marker_directory = path.with_file_name("state");
-        let database = ConsumerDatabase::open_with_marker_directory::<Terminal>(path, &setup, Some(&marker_directory))?;
+        let marker_directory = Some(path.with_file_name("state")).filter(|path| !path.is_file());
+        let database =
+            ConsumerDatabase::open_with_marker_directory::<Terminal>(path, &setup, marker_directory.as_deref())?;
         let (light_client, is_write_failing) = (database.load_light_client()?, Rc::default());
         let handler = FallibleTerminal { is_failing: Rc::clone(&is_write_failing) };
         let (recorder, next_sequence) = Recorder::new(database, handler)?;

@@ -45,10 +45,16 @@ pub(crate) fn record_successors(database: &Connection, evidence: &Evidence) -> r
     Ok(())
 }
 
+/// Returns whether `database` stores the identity of the file `path`.
+pub(crate) fn is_bound_to_file(database: &Connection, path: &Path) -> Result<bool, StorageError> {
+    let file_id = read_file_id(path).map_err(StorageError::from_io(path))?;
+    Ok(database.query_row("SELECT file_id IS ? FROM consumer", [file_id], |row| row.get(0))?)
+}
+
 /// Binds `database` to the file `path`, and returns whether it was not bound to it before.
 pub(crate) fn bind_to_file(database: &Connection, path: &Path) -> Result<bool, StorageError> {
+    let is_unbound = !is_bound_to_file(database, path)?;
     let file_id = read_file_id(path).map_err(StorageError::from_io(path))?;
-    let is_unbound = database.query_row("SELECT file_id IS NOT ? FROM consumer", [&file_id], |row| row.get(0))?;
     Ok(database.execute("UPDATE consumer SET file_id = ?", [file_id]).map(|_| is_unbound)?)
 }
 

@@ -5,7 +5,6 @@
 //! ahead of a database that is intact, and never behind an effect that the application has seen. The database's write
 //! lock guards them, because the consumer and [`crate::Checkout`] both write them.
 
-use std::cell::Cell;
 use std::ffi::OsString;
 use std::fs::{File, Permissions};
 use std::io::{self, ErrorKind};
@@ -61,15 +60,56 @@ pub(crate) fn read_marker_directory(database: &Connection) -> rusqlite::Result<O
     Ok(bytes.map(|bytes| OsString::from_vec(bytes).into()))
 }
 
+fn hash_name(bytes: &[u8]) -> String {
+    hex::encode(&Sha256::digest(bytes)[..16])
+}
+
+fn compute_lane_prefix(lane_id: LaneId, role: &str) -> String {
+    hash_name(&encode(&(lane_id, role)))
+}
+
+/// Stores in `directory` that a sink has every payment below `next_sequence`. To the lane's databases with `role`, that
+/// sink is then a database at another path.
+pub(crate) fn write_sink_marker(directory: &Path, lane_id: LaneId, role: &str, next_sequence: u64) -> io::Result<()> {
+    let path = directory.join(format!("{}-sink.position", compute_lane_prefix(lane_id, role)));
+    let progress = Progress { next_sequence, settled_count: next_sequence.saturating_sub(1), revision: 0, gaps: None };
+    if !path.exists() {
+        tilbury_files::create_directory(directory)?;
+    }
+    let record = MarkerRecord { lane_id, progress, location: compute_location(&path)?, start_sequence: 1 };
+    update_file(&path, &encode(&record)).map(drop)
+}
+
+/// Stores `bytes` in the marker `path`, and returns whether that has replaced the file.
+fn update_file(path: &Path, bytes: &[u8]) -> io::Result<bool> {
+    let stored_bytes = read_bytes(path)?;
+    if bytes == stored_bytes {
+        return Ok(false);
+    }
+    if bytes.len() == stored_bytes.len()
+        && bytes.len() <= SECTOR_SIZE
+        && let Ok(file) = File::options().write(true).open(path)
+    {
+        return file.write_all_at(bytes, 0).and_then(|()| file.sync_data()).map(|()| false);
+    }
+    replace_file(path, bytes).map(|()| true)
+}
+
+fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    tilbury_files::replace_file(path, bytes)?;
+    // Every user who writes the database reads its marker, which holds no secret. Some file systems have no permissions.
+    let _ = std::fs::set_permissions(path, Permissions::from_mode(0o644));
+    Ok(())
+}
+
 /// The marker files of one database.
 pub(crate) struct MarkerFiles {
     lane_id: LaneId,
     first_path: PathBuf,
-    /// It belongs to the consumer's user, so it can be inaccessible. The first one then still protects the database.
+    /// It belongs to the consumer's user, so it can be inaccessible to another program.
     second_path: Option<PathBuf>,
     /// The start of the name of the second marker of every database with this lane and role.
     lane_prefix: String,
-    has_reported_failure: Cell<bool>,
 }
 
 impl MarkerFiles {
@@ -77,12 +117,11 @@ impl MarkerFiles {
     pub(crate) fn locate_files(database: &Connection, database_path: &Path) -> Result<Self, StorageError> {
         let lane_id = read_lane_id(database)?;
         let first_path = tilbury_files::get_lock_path(database_path).with_extension("position");
-        let [lane_prefix, name] =
-            [encode(&(lane_id, read_role(database)?)), first_path.as_os_str().as_bytes().to_vec()]
-                .map(|bytes| hex::encode(&Sha256::digest(bytes)[..16]));
+        let lane_prefix = compute_lane_prefix(lane_id, &read_role(database)?);
+        let name = hash_name(first_path.as_os_str().as_bytes());
         let directory = read_marker_directory(database)?.filter(|_| Guard::SecondMarker.is_enabled());
         let second_path = directory.map(|directory| directory.join(format!("{lane_prefix}-{name}.position")));
-        Ok(Self { lane_id, first_path, second_path, lane_prefix, has_reported_failure: Cell::new(false) })
+        Ok(Self { lane_id, first_path, second_path, lane_prefix })
     }
 
     /// Returns the position of `database`, which must hold its write lock, with all markers of its lane.
@@ -113,7 +152,7 @@ impl MarkerFiles {
 
     fn read_other_markers(&self) -> Vec<Marker> {
         let Some(own_path) = &self.second_path else { return Vec::new() };
-        // `write_progress` reports a directory that is inaccessible.
+        // `prepare_directory` reports a directory that is inaccessible.
         let entries = own_path.parent().into_iter().flat_map(std::fs::read_dir).flatten().flatten();
         entries
             .filter(|entry| {
@@ -139,6 +178,24 @@ impl MarkerFiles {
         Ok((lane_id == self.lane_id).then(|| Marker { progress, path: path.into(), start_sequence }))
     }
 
+    /// Runs `write` on the path of the second marker, if there is one.
+    fn write_second_path(&self, write: impl FnOnce(&Path) -> io::Result<()>) -> Result<(), StorageError> {
+        let Some(path) = &self.second_path else { return Ok(()) };
+        write(path).map_err(|cause| StorageError::MarkerDirectory { directory: path.with_file_name(""), cause })
+    }
+
+    /// Creates the directory of the second marker, and fails unless that marker is writable. [`Self::write_progress`] skips
+    /// a marker that is current, so it would fail only after the commit of the next payment.
+    pub(crate) fn prepare_directory(&self) -> Result<(), StorageError> {
+        self.write_second_path(|path| {
+            tilbury_files::create_directory(&path.with_file_name(""))?;
+            match File::options().write(true).open(path) {
+                Err(error) if error.kind() != ErrorKind::NotFound => replace_file(path, &std::fs::read(path)?),
+                _ => Ok(()),
+            }
+        })
+    }
+
     /// Records the progress that `database` has committed.
     pub(crate) fn write_progress(&self, database: &Connection) -> Result<(), StorageError> {
         let transaction = begin_write(database)?;
@@ -146,14 +203,7 @@ impl MarkerFiles {
         let start_sequence = self.compute_start_sequence(&transaction)?;
         self.write_marker(&self.first_path, &progress, start_sequence)
             .map_err(StorageError::from_io(&self.first_path))?;
-        if let Some(path) = &self.second_path
-            && let Err(error) = self.write_marker(path, &progress, start_sequence)
-            && !self.has_reported_failure.replace(true)
-        {
-            let path = path.display();
-            tracing::warn!(%path, %error, "without this file, a restore of the database's directory is not detected");
-        }
-        Ok(())
+        self.write_second_path(|path| self.write_marker(path, &progress, start_sequence))
     }
 
     fn compute_start_sequence(&self, database: &Connection) -> rusqlite::Result<u64> {
@@ -169,21 +219,8 @@ impl MarkerFiles {
 
     fn write_marker(&self, path: &Path, progress: &Progress, start_sequence: u64) -> io::Result<()> {
         let (lane_id, progress, location) = (self.lane_id, progress.clone(), compute_location(path)?);
-        let (bytes, stored_bytes) =
-            (encode(&MarkerRecord { lane_id, progress, location, start_sequence }), read_bytes(path)?);
-        if bytes == stored_bytes {
-            return Ok(());
-        }
-        if bytes.len() == stored_bytes.len()
-            && bytes.len() <= SECTOR_SIZE
-            && let Ok(file) = File::options().write(true).open(path)
-        {
-            return file.write_all_at(&bytes, 0).and_then(|()| file.sync_data());
-        }
-        tilbury_files::replace_file(path, &bytes)?;
-        // Every user who writes the database reads its marker, which holds no secret. Some file systems have no permissions.
-        let _ = std::fs::set_permissions(path, Permissions::from_mode(0o644));
-        if *path != self.first_path {
+        let is_replaced = update_file(path, &encode(&MarkerRecord { lane_id, progress, location, start_sequence }))?;
+        if is_replaced && *path != self.first_path {
             migrations::delete_start_file(path);
         }
         Ok(())

@@ -1,7 +1,7 @@
 -- A concurrent commit holds the cursor's row lock. When that ends, PostgreSQL evaluates the condition again on the new row.
 WITH advanced_cursor AS (
     UPDATE tilbury_cursors SET next_sequence = $4, height = $5
-    WHERE chain_id = $1 AND address = $2 AND lane = $3 AND next_sequence = $6
+    WHERE chain_id = $1 AND address = $2 AND lane = $3 AND next_sequence = $6 AND {has_foreign_key}
     RETURNING cursor_id
 ), payments AS (
     INSERT INTO tilbury_payments (

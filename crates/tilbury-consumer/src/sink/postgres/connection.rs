@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use tilbury_client::internal::build_system_config;
-use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
+use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode, TargetSessionAttrs};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, Error, Row};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -16,7 +16,7 @@ use crate::SinkError;
 
 /// Time in which a host must accept a TCP connection, unless the URL has a `connect_timeout`.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time in which a login or a statement must complete.
+/// Time in which a statement must complete.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The SQLSTATE classes "connection exception", "transaction rollback", "insufficient resources", "object not in prerequisite
 /// state", "operator intervention" and "system error".
@@ -27,13 +27,14 @@ type Session = (Client, AbortOnDropHandle<Result<(), Error>>);
 
 /// Runs statements, on a new connection after each one that failed or was cancelled.
 pub(super) struct Connector {
-    config: Config,
+    /// The settings of each host. The one that accepted the latest login is first.
+    host_configs: Vec<Config>,
     idle_session: Option<Session>,
 }
 
 impl Connector {
     pub(super) fn new(url: &str) -> Result<Self, SinkError> {
-        Ok(Self { config: parse_config(url)?, idle_session: None })
+        Ok(Self { host_configs: split_config(&parse_config(url)?)?, idle_session: None })
     }
 
     pub(super) async fn run_query(
@@ -42,29 +43,77 @@ impl Connector {
         parameters: &[Parameter<'_>],
     ) -> Result<Vec<Row>, SinkError> {
         let session = self.take_session().await?;
-        let rows = limit_response_time(session.0.query_typed(statement, parameters)).await?;
+        let rows = limit_response_time(RESPONSE_TIMEOUT, session.0.query_typed(statement, parameters)).await?;
         self.idle_session = Some(session);
         Ok(rows)
     }
 
     /// Runs the statements of `script` in one transaction.
     pub(super) async fn run_script(&mut self, script: &str) -> Result<(), SinkError> {
-        limit_response_time(self.take_session().await?.0.batch_execute(script)).await
+        limit_response_time(RESPONSE_TIMEOUT, self.take_session().await?.0.batch_execute(script)).await
     }
 
     async fn take_session(&mut self) -> Result<Session, SinkError> {
         if let Some(session) = self.idle_session.take().filter(|(client, _)| !client.is_closed()) {
             return Ok(session);
         }
-        let (client, connection) =
-            limit_response_time(self.config.connect(MakeRustlsConnect::new(build_system_config()))).await?;
-        Ok((client, AbortOnDropHandle::new(tokio::spawn(connection))))
+        let mut errors = Vec::new();
+        for _ in 0..self.host_configs.len() {
+            let config = &self.host_configs[0];
+            // One timeout is for the TCP connection, and one for the login.
+            let timeout = config.get_connect_timeout().unwrap_or(&CONNECT_TIMEOUT).saturating_mul(2);
+            match limit_response_time(timeout, config.connect(MakeRustlsConnect::new(build_system_config()))).await {
+                Ok((client, connection)) => return Ok((client, AbortOnDropHandle::new(tokio::spawn(connection)))),
+                Err(SinkError::Timeout(cause) | SinkError::Unavailable(cause)) => errors.push(cause),
+                Err(error) => return Err(error),
+            }
+            self.host_configs.rotate_left(1);
+        }
+        Err(SinkError::Unavailable(errors.join("; ")))
     }
 }
 
-async fn limit_response_time<T>(request: impl Future<Output = Result<T, Error>>) -> Result<T, SinkError> {
-    let Ok(result) = tokio::time::timeout(RESPONSE_TIMEOUT, request).await else {
-        return Err(SinkError::Unavailable(format!("no response within {} s", RESPONSE_TIMEOUT.as_secs())));
+/// Returns the settings of `config` for each of its hosts. The library's own iteration has no timeout for a login, so it
+/// never passes a host that accepts a TCP connection and does not answer.
+fn split_config(config: &Config) -> Result<Vec<Config>, SinkError> {
+    let (hosts, addresses, ports) = (config.get_hosts(), config.get_hostaddrs(), config.get_ports());
+    if ![0, hosts.len()].contains(&addresses.len()) || ![0, 1, hosts.len()].contains(&ports.len()) {
+        return Err(SinkError::Unusable("the URL's lists of host, hostaddr and port differ in length".into()));
+    }
+    let mut common = Config::new();
+    config.get_user().map(|user| common.user(user));
+    config.get_password().map(|password| common.password(password));
+    config.get_dbname().map(|name| common.dbname(name));
+    config.get_options().map(|options| common.options(options));
+    config.get_application_name().map(|name| common.application_name(name));
+    config.get_connect_timeout().map(|timeout| common.connect_timeout(*timeout));
+    config.get_tcp_user_timeout().map(|timeout| common.tcp_user_timeout(*timeout));
+    config.get_keepalives_interval().map(|interval| common.keepalives_interval(interval));
+    config.get_keepalives_retries().map(|count| common.keepalives_retries(count));
+    common.keepalives(config.get_keepalives()).keepalives_idle(config.get_keepalives_idle());
+    common.ssl_mode(config.get_ssl_mode()).ssl_negotiation(config.get_ssl_negotiation());
+    common.channel_binding(config.get_channel_binding()).target_session_attrs(config.get_target_session_attrs());
+    // This shuffles the addresses of one name, so that a silent one does not fail every attempt.
+    common.load_balance_hosts(LoadBalanceHosts::Random);
+    let build_config = |(index, host): (usize, &Host)| {
+        let mut config = common.clone();
+        match host {
+            Host::Tcp(name) => config.host(name),
+            Host::Unix(path) => config.host_path(path),
+        };
+        addresses.get(index).map(|address| config.hostaddr(*address));
+        ports.get(index).or(ports.first()).map(|port| config.port(*port));
+        config
+    };
+    Ok(hosts.iter().enumerate().map(build_config).collect())
+}
+
+async fn limit_response_time<T>(
+    timeout: Duration,
+    request: impl Future<Output = Result<T, Error>>,
+) -> Result<T, SinkError> {
+    let Ok(result) = tokio::time::timeout(timeout, request).await else {
+        return Err(SinkError::Timeout(format!("no response within {} s", timeout.as_secs())));
     };
     // A primary that a failover has demoted is read-only.
     let is_transient = |state: &SqlState| {
@@ -72,6 +121,7 @@ async fn limit_response_time<T>(request: impl Future<Output = Result<T, Error>>)
             || TRANSIENT_CLASSES.iter().any(|class| state.code().starts_with(class))
     };
     result.map_err(|error| match error.code().is_none_or(is_transient) {
+        true if error.code() == Some(&SqlState::QUERY_CANCELED) => SinkError::Timeout(describe_error(&error)),
         true => SinkError::Unavailable(describe_error(&error)),
         false => SinkError::Unusable(describe_error(&error)),
     })

@@ -15,6 +15,10 @@ use super::{LaneId, PaymentSink, SinkCursor, SinkError};
 use crate::bridge::parse_partner_address;
 use crate::{Outcome, Payment};
 
+/// An SQL condition that is false during a restore, from before the triggers are dropped until they exist again.
+const HAS_FOREIGN_KEY: &str = "EXISTS (SELECT FROM pg_constraint \
+    WHERE conrelid = to_regclass('tilbury_payments') AND confrelid = to_regclass('tilbury_cursors'))";
+
 type Parameter<'a> = (&'a (dyn ToSql + Sync), Type);
 
 /// The [`PaymentSink`] of the bridge. It records each payment in the table `tilbury_payments`, and credits it in
@@ -52,7 +56,20 @@ impl PostgresLedger {
         let (chain_id, address) = (lane_id.chain_id.to_string(), lane_id.address.to_string());
         let lane = i32::from(lane_id.lane.0);
         let lane_parameters: [Parameter; _] = [(&chain_id, Type::TEXT), (&address, Type::TEXT), (&lane, Type::INT4)];
-        self.connector.run_query(statement, &[&lane_parameters, parameters].concat()).await
+        let result = self.connector.run_query(statement, &[&lane_parameters, parameters].concat()).await;
+        if let Err(SinkError::Unusable(_)) = result {
+            self.check_schema().await?;
+        }
+        result
+    }
+
+    /// Returns [`SinkError::Unavailable`] while a restore has not completed the tables.
+    async fn check_schema(&mut self) -> Result<(), SinkError> {
+        if self.connector.run_query(&format!("SELECT WHERE {HAS_FOREIGN_KEY}"), &[]).await?.is_empty() {
+            let cause = "tilbury_payments has no foreign key to tilbury_cursors, as during a restore";
+            return Err(SinkError::Unavailable(cause.into()));
+        }
+        Ok(())
     }
 }
 
@@ -60,7 +77,9 @@ impl PaymentSink for PostgresLedger {
     async fn read_cursor(&mut self, lane_id: LaneId) -> Result<Option<SinkCursor>, SinkError> {
         let query =
             "SELECT next_sequence, height FROM tilbury_cursors WHERE chain_id = $1 AND address = $2 AND lane = $3";
-        let Some(row) = self.query_lane(query, lane_id, &[]).await?.pop() else { return Ok(None) };
+        let Some(row) = self.query_lane(&format!("{query} AND {HAS_FOREIGN_KEY}"), lane_id, &[]).await?.pop() else {
+            return self.check_schema().await.map(|()| None);
+        };
         match [0, 1].map(|index| u64::try_from(row.try_get::<_, i64>(index).ok()?).ok()) {
             [Some(next_sequence @ 1..), Some(height)] => Ok(Some(SinkCursor { next_sequence, height: Height(height) })),
             _ => Err(SinkError::Unusable("next_sequence or height in tilbury_cursors is out of range".into())),
@@ -90,7 +109,8 @@ impl PaymentSink for PostgresLedger {
             (&expected_sequence, Type::INT8),
             (&rows, Type::TEXT),
         ];
-        let is_committed = !self.query_lane(include_str!("commit.sql"), lane_id, &parameters).await?.is_empty();
+        let statement = format!(include_str!("commit.sql"), has_foreign_key = HAS_FOREIGN_KEY);
+        let is_committed = !self.query_lane(&statement, lane_id, &parameters).await?.is_empty();
         let get_outcome = |payment| match parse_partner_address(payment) {
             Ok(_) => Outcome::Fulfilled,
             Err(reason) => Outcome::Parked(reason.into()),

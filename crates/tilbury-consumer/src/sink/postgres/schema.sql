@@ -13,7 +13,8 @@ CREATE TABLE IF NOT EXISTS tilbury_cursors (
 
 -- A row has either a partner_address or a parked_reason. Amounts are in base units of the asset with that index.
 CREATE TABLE IF NOT EXISTS tilbury_payments (
-    cursor_id integer NOT NULL,
+    -- A restore drops foreign keys before triggers, and creates them afterwards. Bridges commit only while this one exists.
+    cursor_id integer NOT NULL REFERENCES tilbury_cursors,
     sequence bigint NOT NULL,
     receipt_id text NOT NULL,
     sender text NOT NULL,

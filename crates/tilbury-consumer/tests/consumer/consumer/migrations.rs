@@ -135,3 +135,54 @@ fn reader_follows_the_commits_of_a_running_earlier_release() {
         .unwrap();
     assert_eq!(checkout.read_invoice(&reference).unwrap().status, InvoiceStatus::Paid { sequence: 4 });
 }
+
+/// Stores the identity of the file `path` in it, as its release would have.
+fn bind_fixture(path: &Path) {
+    let creation_time = path.metadata().unwrap().created().unwrap().duration_since(std::time::UNIX_EPOCH).unwrap();
+    let file_id = format!("created {}", creation_time.as_nanos());
+    Connection::open(path).unwrap().execute("UPDATE consumer SET file_id = ?", [file_id]).unwrap();
+}
+
+#[tokio::test]
+async fn format_3_without_webhook_files_gets_receipt_ids_unless_it_is_a_copy() {
+    for is_original in [true, false] {
+        let (directory, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
+        let path = copy_fixture("terminal-v3/till.db", directory.path());
+        let mut expected_id = "2".to_owned();
+        if is_original {
+            bind_fixture(&path);
+            expected_id = read_payment_records::<Terminal>(&path, 1, 1).unwrap()[0].payment.id.to_string();
+        }
+        assert_eq!(receiver.deliver_payments(&path).await[0], expected_id);
+    }
+}
+
+/// The backup cannot tell whether its original delivered payment 3 before or after an upgrade.
+#[tokio::test]
+#[should_panic(expected = "known issue: a payment that follows a backup in format 3 loses its numeric ID")]
+async fn known_issue_backup_of_format_3_repeats_a_later_payment_with_its_numeric_id() {
+    let (directory, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
+    let (path, _) = copy_till("terminal-v3", directory.path());
+    // The conversion precedes payment 3, whose row stands for the payment that the backup processes again.
+    Connection::open(&path).unwrap().execute_batch("UPDATE consumer SET next_sequence = 3").unwrap();
+    let ids = receiver.deliver_payments(&path).await;
+    assert_eq!(ids.len(), 1);
+    assert_eq!(ids, ["3"], "known issue: a payment that follows a backup in format 3 loses its numeric ID");
+}
+
+#[test]
+fn format_2_counts_as_a_copy_once_its_directory_is_overwritten() {
+    for (script, is_original) in [("true", true), ("cp -a backup/. .", false), ("cp backup/* .", false)] {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("till.db.lock"), []).unwrap();
+        let (path, setup) = copy_till("terminal-v2", directory.path());
+        bind_fixture(&path);
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", &format!("mkdir backup && cp -a till.* backup && sleep 0.05 && {script}")]);
+        assert!(command.current_dir(directory.path()).status().unwrap().success());
+        drop(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap());
+        let is_confirmed =
+            Connection::open(&path).unwrap().query_row("SELECT is_confirmed FROM consumer", [], |row| row.get(0));
+        assert_eq!(is_confirmed, Ok(is_original), "{script}");
+    }
+}

@@ -116,3 +116,17 @@ async fn every_refund_of_a_payment_counts_once() {
     let (totals, failure_cause) = limit_time(PaymentFilter::default().fetch_totals::<Terminal>(&path)).await.unwrap();
     assert_eq!((totals[&AssetId(0)].refunded, failure_cause), (Total { count: 1, amount: Amount(25) }, None));
 }
+
+#[tokio::test]
+async fn pruning_keeps_a_parked_payment_until_it_is_fully_refunded() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (path, transfer) =
+        (directory.path().join("till.db"), Transfer { recipient: get_address(0), ..build_transfer(100, "mistyped") });
+    chain.execute_transfers([transfer.clone()]);
+    let reference = Reference::Refund(run_till(&path, &chain).await[0].payment.id);
+    for (amount, expected_count) in [(Amount(1), 0), (Amount(99), 1)] {
+        chain.execute_transfers([Transfer { amount, reference: reference.clone(), ..transfer.clone() }]);
+        run_till(&path, &chain).await;
+        assert_eq!(prune_payment_records::<Terminal>(&path, 1 << 60).unwrap(), expected_count);
+    }
+}

@@ -262,6 +262,23 @@ async fn rollback_of_the_whole_disk_is_undetectable_without_a_sink() {
     assert_eq!(result.unwrap(), [1]);
 }
 
+/// A reader merges the write-ahead log, so this backup has the file times of an original that ran once, briefly.
+#[tokio::test]
+async fn format_1_live_backup_that_was_read_at_once_repeats_nothing() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (path, ..) = create_format_1_till(&chain, directory.path()).await;
+    let backup_path = directory.path().join("backup.db");
+    fs::write(backup_path.with_added_extension("lock"), []).and_then(|()| fs::copy(&path, &backup_path)).unwrap();
+    let read_time = backup_path.metadata().unwrap().created().unwrap() + Duration::from_millis(10);
+    fs::File::open(&backup_path).unwrap().set_modified(read_time).unwrap();
+    let run_till = async |first_sequence| {
+        run_consumer(open_database::<Terminal>(&backup_path, &chain, first_sequence)?, &chain, Terminal::default())
+            .await
+    };
+    assert_unconfirmed(run_till(None).await);
+    assert_eq!(run_till(Some(3)).await.unwrap(), [3]);
+}
+
 /// A copy over an older file has a creation time that precedes its stored header.
 #[tokio::test]
 async fn format_1_copy_that_overwrote_an_older_backup_repeats_nothing() {

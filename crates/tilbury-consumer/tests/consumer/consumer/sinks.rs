@@ -243,3 +243,16 @@ async fn fork_freezes_the_state_file_before_any_commit() {
     let path = paths.find(|path| path.extension().unwrap() == "state").unwrap();
     assert!(tilbury_consumer::read_light_client(&path).unwrap().get_conflict().is_some());
 }
+
+#[tokio::test]
+async fn operator_cannot_skip_a_payment_that_a_gateway_serves() {
+    for (fault, expected_text) in [(Fault::None, "serves payment #1"), (Fault::PrunedBelow(3), "serves payment #3")] {
+        let scenario = Scenario::start(4);
+        let cursor = Some(SinkCursor { next_sequence: 1, height: Height(0) });
+        scenario.sink.0.lock().unwrap().cursor = cursor;
+        scenario.gateways[0].set_fault(fault);
+        let error = wait_for_verdict(&mut scenario.create_consumer(Some(4), Some(1))).await.unwrap_err();
+        assert!(error.to_string().contains(expected_text), "{error}");
+        assert_eq!(scenario.sink.read_ledger().cursor, cursor);
+    }
+}
