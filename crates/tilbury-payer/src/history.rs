@@ -42,9 +42,7 @@ impl History {
         first_sequence: u64,
     ) -> Result<Vec<RangeInclusive<u64>>, PayError> {
         let (counter, mut pruned_ranges) = (self.audit.record.outgoing_sequence, Vec::new());
-        for range in journal.list_missing_ranges(first_sequence.max(1)..=counter)? {
-            fetch_range(chain, journal, *range.start(), Some(*range.end()), &mut pruned_ranges).await?;
-        }
+        fetch_missing_receipts(chain, journal, first_sequence.max(1)..=counter, &mut pruned_ranges).await?;
         // An audit does not count the receipts of its own block, of which a run that has just ended is one.
         let missing_ranges = journal.list_missing_ranges(counter + 1..=self.find_unused_sequence(journal)?)?;
         let next_sequence = missing_ranges.first().map_or(counter + 1, |range| *range.start());
@@ -60,13 +58,23 @@ impl History {
         journal: &Journal,
         accepts_gap: bool,
     ) -> Result<(), PayError> {
-        let ((complete_sequence, accepted_sequence), counter) =
-            (journal.read_history_bounds()?, self.audit.record.outgoing_sequence);
-        let mut pruned_ranges = self.fetch_receipts(chain, journal, complete_sequence + 1).await?;
-        let complete_sequence = pruned_ranges.first().map_or(counter, |range| range.start() - 1);
-        pruned_ranges.retain(|range| *range.end() > accepted_sequence && !accepts_gap);
-        self.gap = pruned_ranges.first().zip(pruned_ranges.last()).map(|(first, last)| *first.start()..=*last.end());
-        Ok(journal.raise_history_bounds(complete_sequence, if self.gap.is_none() { counter } else { 0 })?)
+        let ((complete_sequence, accepted_sequence), known_ranges) = journal.run_transaction(|| {
+            Ok::<_, StorageError>((journal.read_history_bounds()?, journal.list_pruned_ranges()?))
+        })?;
+        // Another gateway can have retained them.
+        let mut pruned_ranges = Vec::new();
+        for range in &known_ranges {
+            fetch_missing_receipts(chain, journal, range.clone(), &mut pruned_ranges).await?;
+        }
+        pruned_ranges.extend(self.fetch_receipts(chain, journal, complete_sequence + 1).await?);
+        let gaps = pruned_ranges.iter().filter(|range| *range.end() > accepted_sequence);
+        let bounds = gaps.clone().map(|range| *range.start()).min().zip(gaps.map(|range| *range.end()).max());
+        self.gap = bounds.filter(|_| !accepts_gap).map(|(first, last)| first..=last);
+        let counter = self.audit.record.outgoing_sequence;
+        Ok(journal.run_transaction(|| {
+            journal.replace_pruned_ranges(&known_ranges, &pruned_ranges)?;
+            journal.raise_history_bounds(counter, if self.gap.is_none() { counter } else { 0 })
+        })?)
     }
 
     /// Fails if the journal lacks receipts that the user has not accepted as pruned.
@@ -87,6 +95,19 @@ impl History {
     pub(crate) fn is_upgraded(&self, journal: &Journal) -> Result<bool, StorageError> {
         Ok(journal.find_upgrade_sequence()?.is_some_and(|sequence| sequence < self.next_sequence))
     }
+}
+
+/// As [`fetch_range`], for those of the counted receipts in `range` that `journal` lacks.
+async fn fetch_missing_receipts(
+    chain: &mut impl Chain,
+    journal: &Journal,
+    range: RangeInclusive<u64>,
+    pruned_ranges: &mut Vec<RangeInclusive<u64>>,
+) -> Result<(), PayError> {
+    for missing_range in journal.list_missing_ranges(range)? {
+        fetch_range(chain, journal, *missing_range.start(), Some(*missing_range.end()), pruned_ranges).await?;
+    }
+    Ok(())
 }
 
 /// Stores the receipts from `next_sequence` to `last_sequence`, or to the last final one, and appends those that are

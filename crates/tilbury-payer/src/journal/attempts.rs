@@ -4,6 +4,8 @@
 //! receipts precede its block. If the journal has all of them since an attempt was signed, and the attempt expired
 //! before that block, it never executed.
 
+use std::collections::{HashMap, HashSet};
+
 use rusqlite::params;
 use tilbury_client::StorageError;
 use tilbury_types::{Height, IdempotencyKey, KeyedReceiptId, TransactionId, decode, encode};
@@ -61,14 +63,15 @@ impl Journal {
         self.run_transaction(|| {
             let mut attempts = self.load_attempts(name)?;
             attempts.retain(Attempt::is_pending);
-            let Some(first_sequence) = attempts.iter().map(|it| it.first_sequence).min() else { return Ok(attempts) };
-            let missing_ranges = self.list_missing_ranges(first_sequence..=history.next_sequence - 1)?;
-            let last_missing_sequence = missing_ranges.last().map_or(0, |range| *range.end());
             let (is_upgraded, mut pending_attempts) = (history.is_upgraded(self)?, Vec::new());
+            let mut gaps = HashMap::new();
+            for first_sequence in attempts.iter().map(|attempt| attempt.first_sequence).collect::<HashSet<_>>() {
+                gaps.insert(first_sequence, self.has_missing_receipt(first_sequence..=history.next_sequence - 1)?);
+            }
             for attempt in attempts {
                 let has_ended =
                     !attempt.is_open(history.audit.timestamp_ms) || (is_upgraded && is_revoked_by_upgrade(&attempt));
-                let has_gap = attempt.first_sequence <= last_missing_sequence && Guard::CompleteReceipts.is_enabled();
+                let has_gap = gaps[&attempt.first_sequence] && Guard::CompleteReceipts.is_enabled();
                 if self.claim_receipts(name, &attempt)? {
                     self.delete_attempt(name, &attempt.id)?;
                 } else if has_ended && !has_gap {

@@ -159,7 +159,7 @@ impl Journal {
         Ok(receipt.map(|last| last.sequence - u64::from(KeyedReceiptId::from_id(&last.id).leg_index)))
     }
 
-    /// Returns the sequence number up to which no receipt needs to be fetched, and the one up to which pruned receipts
+    /// Returns the sequence number up to which each receipt was requested, and the one up to which pruned receipts
     /// do not stop a run.
     pub(crate) fn read_history_bounds(&self) -> Result<(u64, u64), StorageError> {
         let query = "SELECT complete_sequence, accepted_sequence FROM sender";
@@ -175,6 +175,41 @@ impl Journal {
         let query = "UPDATE sender SET complete_sequence = max(complete_sequence, ?1), \
                      accepted_sequence = max(accepted_sequence, ?2) WHERE complete_sequence < ?1 OR accepted_sequence < ?2";
         Ok(self.database.prepare_cached(query)?.execute([complete_sequence, accepted_sequence]).map(drop)?)
+    }
+
+    /// Returns the receipts that no gateway has served, up to the first of [`Self::read_history_bounds`].
+    pub(crate) fn list_pruned_ranges(&self) -> Result<Vec<RangeInclusive<u64>>, StorageError> {
+        let mut statement = self.database.prepare_cached("SELECT first_sequence, last_sequence FROM pruned_ranges")?;
+        Ok(statement.query_map([], |row| Ok(row.get(0)?..=row.get(1)?))?.collect::<Result<_, _>>()?)
+    }
+
+    /// Replaces `old_ranges`, a result of [`Self::list_pruned_ranges`], and keeps those that another run has added.
+    pub(crate) fn replace_pruned_ranges(
+        &self,
+        old_ranges: &[RangeInclusive<u64>],
+        new_ranges: &[RangeInclusive<u64>],
+    ) -> Result<(), StorageError> {
+        for range in old_ranges.iter().filter(|range| !new_ranges.contains(range)) {
+            let query = "DELETE FROM pruned_ranges WHERE first_sequence = ? AND last_sequence = ?";
+            self.database.execute(query, [range.start(), range.end()])?;
+        }
+        for range in new_ranges {
+            self.database.execute("INSERT OR IGNORE INTO pruned_ranges VALUES (?, ?)", [range.start(), range.end()])?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a sequence number in `range` has no stored receipt. It reads no receipt after the first such one.
+    pub(crate) fn has_missing_receipt(&self, range: RangeInclusive<u64>) -> Result<bool, StorageError> {
+        let mut statement =
+            self.database.prepare_cached("SELECT sequence FROM history WHERE sequence >= ? ORDER BY sequence")?;
+        let mut sequences = statement.query_map([range.start()], |row| row.get(0))?;
+        for expected_sequence in range {
+            if sequences.next().transpose()? != Some(expected_sequence) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the sequence numbers in `range` that have no stored receipt, in ascending order.

@@ -1,7 +1,7 @@
 //! The journal's tables. `sender` and `accepted_assets` are older, and [`crate::migrations`] creates them.
 //!
-//! - `history` is the copy of the sender's receipts. It has every one up to `sender.complete_sequence`, and those up to
-//!   `sender.accepted_sequence` may be pruned without stopping a run. `run_id` attributes a receipt without a key to
+//! - `history` is the copy of the sender's receipts. Up to `sender.complete_sequence`, it lacks only `pruned_ranges`.
+//!   Those up to `sender.accepted_sequence` do not stop a run. `run_id` attributes a receipt without a key to
 //!   its batch. `has_key` is set for the last receipt of each instruction that has used a key.
 //! - `match_keys` indexes `history` by [`crate::match_key::list_index_keys`].
 //! - `runs` and `pending_parts` hold the [`super::RunRecord`] and [`super::Attempt`] values.
@@ -21,6 +21,9 @@ pub(crate) fn create_tables(database: &Connection) -> Result<(), StorageError> {
          ) STRICT;
          CREATE INDEX IF NOT EXISTS history_by_run ON history (run_id);
          CREATE INDEX IF NOT EXISTS keyed_history ON history (sequence) WHERE has_key;
+         CREATE TABLE IF NOT EXISTS pruned_ranges (
+             first_sequence INTEGER NOT NULL, last_sequence INTEGER NOT NULL, PRIMARY KEY (first_sequence, last_sequence)
+         ) STRICT, WITHOUT ROWID;
          CREATE TABLE IF NOT EXISTS match_keys (
              match_key BLOB NOT NULL, sequence INTEGER NOT NULL, PRIMARY KEY (match_key, sequence)
          ) STRICT, WITHOUT ROWID;

@@ -158,8 +158,9 @@ impl PayerArguments {
 /// Prints what a user must know of `progress`, other than the counts.
 pub(super) fn print_progress(progress: Progress, output: Output) {
     match progress {
-        Progress::Signed(ids) if ids.len() == 1 && !output.is_json => {
-            _ = writeln!(std::io::stderr(), "sending transaction {}", ids[0])
+        // A deposit has two rows.
+        Progress::Signed(ids) if ids.len() <= 2 && !output.is_json => {
+            ids.iter().for_each(|id| _ = writeln!(std::io::stderr(), "sending transaction {id}"));
         }
         Progress::Signed(_) | Progress::Proven { .. } => {}
         Progress::Warning(message) => output.print_warning(message),
