@@ -29,6 +29,17 @@ pub(super) enum ReceiptPage {
     Pruned { first_retained_sequence: u64 },
 }
 
+/// What a settlement sends and waits for.
+#[derive(Clone)]
+pub(super) struct Submission {
+    pub(super) transaction: Option<Transaction>,
+    /// A receipt with one of these IDs ends an update.
+    pub(super) awaited_ids: Vec<TransactionId>,
+    /// Whether another transaction waits for this one. A commit certificate then suffices, which exists a slot earlier.
+    /// It needs the same honest stake, and the proof of the last transaction finalizes its block too.
+    pub(super) has_successor: bool,
+}
+
 /// What a settlement has proven since its previous update.
 #[derive(Default)]
 pub(super) struct Update {
@@ -71,15 +82,9 @@ pub(super) trait Chain {
     /// Returns all receipts of an execution of the sender's key `key_id`. Their absence is only a claim.
     async fn fetch_key_receipts(&mut self, key_id: &KeyId) -> Result<Option<Vec<FinalReceipt>>, ClientError>;
 
-    /// Sends `transaction` until it has a receipt or has expired, and follows the sender's receipts from
-    /// `first_sequence` on. One with any of `awaited_ids` ends an update. It replaces the previous settlement, which every
-    /// request ends too.
-    fn start_settlement(
-        &mut self,
-        first_sequence: u64,
-        transaction: Option<Transaction>,
-        awaited_ids: &[TransactionId],
-    );
+    /// Sends the transaction of `submission` until it has a receipt or has expired, and follows the sender's receipts
+    /// from `first_sequence` on. It replaces the previous settlement, which every request ends too.
+    fn start_settlement(&mut self, first_sequence: u64, submission: Submission);
 
     /// Returns the settlement's next update, or `None` after the timeout without a receipt of its transaction.
     async fn receive_update(&mut self) -> Result<Option<Update>, ClientError>;

@@ -3,10 +3,10 @@
 use futures_util::future::join_all;
 use tilbury_api::ReceiptStream;
 use tilbury_light::LightClient;
-use tilbury_types::{Address, GovernanceState, Height, KeyId, PROTOCOL_VERSION_2, Receipt, Transaction, TransactionId};
+use tilbury_types::{Address, GovernanceState, Height, KeyId, PROTOCOL_VERSION_2, Receipt, TransactionId};
 use tokio::task::JoinHandle;
 
-use super::chain::{Audit, Chain, FinalReceipt, ReceiptPage, Update};
+use super::chain::{Audit, Chain, FinalReceipt, ReceiptPage, Submission, Update};
 use super::config::PayerConfig;
 use super::settlement::{Settlement, iterate_receipts, to_audit};
 use tilbury_client::internal::format_receipts_path;
@@ -123,15 +123,9 @@ impl Chain for GatewayChain {
         Ok(receipts.map(|receipts| receipts.get_pages().iter().flat_map(iterate_receipts).collect()))
     }
 
-    fn start_settlement(
-        &mut self,
-        first_sequence: u64,
-        transaction: Option<Transaction>,
-        awaited_ids: &[TransactionId],
-    ) {
+    fn start_settlement(&mut self, first_sequence: u64, submission: Submission) {
         let (light_client, start) = (self.end_settlement().get_light_client().clone(), (self.sender, first_sequence));
-        self.settlement =
-            Some(Settlement::start(&self.pool, light_client, start, transaction, awaited_ids, &self.config));
+        self.settlement = Some(Settlement::start(&self.pool, light_client, start, submission, &self.config));
     }
 
     async fn receive_update(&mut self) -> Result<Option<Update>, ClientError> {

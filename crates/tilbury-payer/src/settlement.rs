@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use tilbury_api::{ErrorCode, ReceiptStream};
+use tilbury_api::{ErrorCode, FinalityMode, ReceiptStream};
 use tilbury_client::{
     ClientError, EventKind, GatewayPool, Refusal, RefusalReason, Submitter, SubmitterConfig, Subscription,
     SubscriptionConfig, get_unix_time_ms,
@@ -13,7 +13,7 @@ use tilbury_types::{Address, KeyedReceiptId, ReceiptPrefix, Transaction, Transac
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 
-use crate::chain::{Audit, FinalReceipt, Update};
+use crate::chain::{Audit, FinalReceipt, Submission, Update};
 use crate::config::PayerConfig;
 
 /// Time between audits, and between updates with receipts. A receipt that a crash loses is proven again.
@@ -56,8 +56,7 @@ impl Settlement {
         pool: &GatewayPool,
         light_client: LightClient,
         (sender, first_sequence): (Address, u64),
-        transaction: Option<Transaction>,
-        awaited_ids: &[TransactionId],
+        Submission { transaction, awaited_ids, has_successor }: Submission,
         config: &PayerConfig,
     ) -> Self {
         let (refusal_sender, refusals) = mpsc::channel(1);
@@ -65,7 +64,9 @@ impl Settlement {
         let submitter =
             Submitter::start(pool, *light_client.get_parameters(), SubmitterConfig::default(), report_refusal);
         let stream = ReceiptStream::Outgoing { address: sender };
-        let subscription_config = SubscriptionConfig { audit_interval: Some(TICK_INTERVAL), ..config.subscription };
+        let finality = if has_successor { FinalityMode::Commit } else { config.subscription.finality };
+        let subscription_config =
+            SubscriptionConfig { finality, audit_interval: Some(TICK_INTERVAL), ..config.subscription };
         let (start_time, mut ticks) = (Instant::now(), interval(TICK_INTERVAL));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {

@@ -10,7 +10,7 @@ use tilbury_types::{
 };
 
 use super::network::Network;
-use crate::chain::{Audit, Chain, FinalReceipt, ReceiptPage, Update};
+use crate::chain::{Audit, Chain, FinalReceipt, ReceiptPage, Submission, Update};
 
 const PAGE_LENGTH: usize = 3;
 /// Number of updates after which a settlement times out.
@@ -94,7 +94,7 @@ impl Chain for Gateway {
         Ok(if is_oldest { executions.next() } else { executions.next_back() }.map(Vec::from))
     }
 
-    fn start_settlement(&mut self, first_sequence: u64, transaction: Option<Transaction>, _: &[TransactionId]) {
+    fn start_settlement(&mut self, first_sequence: u64, Submission { transaction, .. }: Submission) {
         let is_restart = transaction.is_some() && transaction == self.transaction;
         (self.next_sequence, self.transaction) = (first_sequence, transaction);
         self.update_count = if is_restart { self.update_count } else { 0 };

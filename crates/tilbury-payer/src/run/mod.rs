@@ -238,7 +238,11 @@ impl<'a> Run<'a> {
     }
 
     fn has_due_rows(&self) -> bool {
-        self.batches.iter().any(|active| !active.decision.due_rows.is_empty())
+        self.count_due_rows() > 0
+    }
+
+    fn count_due_rows(&self) -> usize {
+        self.batches.iter().map(|active| active.decision.due_rows.len()).sum()
     }
 
     fn iterate_pending_attempts(&self) -> impl Iterator<Item = &Attempt> {

@@ -1,10 +1,10 @@
 //! The loop that sends one transaction after another, and follows the sender's receipts until each has a fate.
 
 use tilbury_client::StorageError;
-use tilbury_types::{AssetId, Compound, Leg, MAX_LEG_COUNT, ResultCode, Transaction, TransactionBody, TransactionId};
+use tilbury_types::{AssetId, Compound, Leg, MAX_LEG_COUNT, ResultCode, Transaction, TransactionBody};
 
 use super::Run;
-use crate::chain::Chain;
+use crate::chain::{Chain, Submission};
 use crate::error::PayError;
 use crate::guard::Guard;
 use crate::history::History;
@@ -42,8 +42,7 @@ impl Run<'_> {
         let (mut max_leg_count, mut is_refreshed) = (MAX_LEG_COUNT, false);
         loop {
             let total_count = self.batches.iter().map(|active| active.batch.rows.len()).sum();
-            let due_count: usize = self.batches.iter().map(|active| active.decision.due_rows.len()).sum();
-            report_progress(Progress::Proven { count: total_count - due_count, total_count });
+            report_progress(Progress::Proven { count: total_count - self.count_due_rows(), total_count });
             let open_attempts: Vec<_> =
                 self.iterate_pending_attempts().filter(|it| it.is_open(history.audit.timestamp_ms)).cloned().collect();
             // No key excludes these, so nothing else is sent until each has a fate.
@@ -245,20 +244,19 @@ impl Run<'_> {
             let is_open = |attempt: &Attempt| ids.contains(&attempt.id) && attempt.is_open(history.audit.timestamp_ms);
             Ok(!run.resolve_attempts(history)?.iter().any(is_open))
         };
-        let awaited_ids = ids.iter().copied().collect();
-        let result =
-            self.follow_receipts(chain, history, (transaction, awaited_ids), is_resolved, report_progress).await?;
+        let has_successor = self.count_due_rows() > attempts.iter().map(|attempt| attempt.legs.len()).sum();
+        let submission = Submission { transaction, awaited_ids: ids.iter().copied().collect(), has_successor };
+        let result = self.follow_receipts(chain, history, submission, is_resolved, report_progress).await?;
         self.update_decisions(Some(history))?;
         Ok(result)
     }
 
-    /// Sends `transaction`, and stores the sender's receipts until `is_resolved`. A receipt with one of `awaited_ids` is
-    /// stored at once.
+    /// Sends `submission`, and stores the sender's receipts until `is_resolved`.
     async fn follow_receipts(
         &mut self,
         chain: &mut impl Chain,
         history: &mut History,
-        (transaction, awaited_ids): (Option<Transaction>, Vec<TransactionId>),
+        submission: Submission,
         is_resolved: impl Fn(&Self, &History) -> Result<bool, StorageError>,
         report_progress: &mut impl FnMut(Progress),
     ) -> Result<WaitResult, PayError> {
@@ -266,10 +264,14 @@ impl Run<'_> {
         let mut is_finished = is_resolved(self, history)?;
         while !is_finished {
             if !std::mem::replace(&mut is_started, true) {
-                chain.start_settlement(history.next_sequence, transaction.clone(), &awaited_ids);
+                chain.start_settlement(history.next_sequence, submission.clone());
             }
             let Some(update) = chain.receive_update().await? else { return Ok(WaitResult::TimedOut) };
             update.warnings.into_iter().map(Progress::Warning).for_each(&mut *report_progress);
+            // After a pause of the process, an update can be an old one.
+            if chain.get_time_ms().abs_diff(history.update_time_ms) <= MAX_HISTORY_AGE_MS {
+                history.update_time_ms = chain.get_time_ms();
+            }
             history.next_sequence += update.receipts.len() as u64;
             if let Some(audit) = update.audit {
                 history.audit = audit;
@@ -323,13 +325,17 @@ impl Run<'_> {
             self.build_body(Compound { instructions, ..Compound::default() }, valid_until_ms)
         });
         let (id, valid_until_ms) = (body.compute_id(&journal.chain_id), body.valid_until_ms);
-        let awaited_ids = to_compound(&body).instructions[0].key.map(|key| journal.compute_first_receipt_id(key, 1));
+        let receipt_id = to_compound(&body).instructions[0].key.map(|key| journal.compute_first_receipt_id(key, 1));
         let is_resolved = |_: &Self, history: &History| {
             Ok(history.is_upgraded(journal)?
                 || history.audit.timestamp_ms > valid_until_ms
                 || journal.find_receipt(&id)?.is_some())
         };
-        let submission = (Some(self.sign_body(body)?), awaited_ids.into_iter().chain([id]).collect());
+        let submission = Submission {
+            transaction: Some(self.sign_body(body)?),
+            awaited_ids: receipt_id.into_iter().chain([id]).collect(),
+            has_successor: true,
+        };
         self.follow_receipts(chain, history, submission, is_resolved, report_progress).await?;
         self.resolve_attempts(history)?;
         self.update_decisions(Some(history))?;
