@@ -69,7 +69,7 @@ impl BatchState {
         let (mut state, mut part_index) = (Self { receipts, attempts, ..Self::default() }, 0);
         while run.is_named && part_index < state.part_count + MAX_ABSENT_PART_COUNT {
             let key_id = KeyId::derive(run.name.as_bytes(), part_index);
-            let prefix = key_id.compute_receipt_prefix(&journal.chain_id, &journal.sender);
+            let prefix = journal.compute_receipt_prefix(key_id);
             let receipts = journal.list_keyed_receipts(&prefix, u32::MAX)?;
             part_index += 1;
             // A key can execute again after its deadline.

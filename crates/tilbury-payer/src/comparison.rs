@@ -133,7 +133,7 @@ impl<'a> OtherPayments<'a> {
         for (batch, state) in batches {
             let key_ids =
                 (state.part_count..state.part_count + MAX_ABSENT_PART_COUNT).filter_map(|it| batch.derive_key_id(it));
-            own_prefixes.extend(key_ids.map(|id| id.compute_receipt_prefix(&journal.chain_id, &journal.sender)));
+            own_prefixes.extend(key_ids.map(|id| journal.compute_receipt_prefix(id)));
             own_prefixes.extend(state.receipts.iter().map(|receipt| KeyedReceiptId::from_id(&receipt.id).prefix));
         }
         let own_names: HashSet<_> = batches.iter().flat_map(|(batch, _)| batch.list_run_names()).collect();

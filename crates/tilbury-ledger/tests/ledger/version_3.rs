@@ -142,8 +142,8 @@ fn offline_transaction_of_a_shared_account_repeats_no_ordinary_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the salt of a plain account's ordinary transaction lasts 15 minutes")]
-fn known_issue_offline_transaction_cannot_repeat_an_ordinary_one() {
+fn salt_of_a_plain_account_does_not_outlast_an_offline_transaction() {
+    // A batch of version 4 has an idempotency key, which does.
     let code = repeat_ordinary_transfer(&mut TestChain::with_version_3_genesis());
-    assert_eq!(code, SALT_USED, "known issue: the salt of a plain account's ordinary transaction lasts 15 minutes");
+    assert_eq!(code, SUCCESS);
 }

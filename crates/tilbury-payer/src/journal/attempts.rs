@@ -102,7 +102,7 @@ impl Journal {
 
     /// Returns the ID of the first receipt of the sender's instruction with `key` and `leg_count` legs.
     pub(crate) fn compute_first_receipt_id(&self, key: IdempotencyKey, leg_count: usize) -> TransactionId {
-        let prefix = key.id.compute_receipt_prefix(&self.chain_id, &self.sender);
+        let prefix = self.compute_receipt_prefix(key.id);
         KeyedReceiptId { prefix, deadline_s: key.deadline_s, leg_count: leg_count as u16, leg_index: 0 }.to_id()
     }
 

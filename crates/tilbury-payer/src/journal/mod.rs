@@ -17,7 +17,7 @@ pub(crate) use records::{Attempt, RunRecord, StoredReceipt};
 use rusqlite::Connection;
 use tilbury_client::StorageError;
 use tilbury_client::database::{Database, begin_write, check_field};
-use tilbury_types::{Address, ChainId};
+use tilbury_types::{Address, ChainId, KeyId, ReceiptPrefix};
 
 use crate::migrations::{self, FORMAT};
 
@@ -95,6 +95,11 @@ impl Journal {
     fn check_owner(self, chain_id: &ChainId, sender: &Address) -> Result<Self, StorageError> {
         check_field("chain ID", &self.chain_id, chain_id)?;
         check_field("sender", &self.sender, sender).map(|()| self)
+    }
+
+    /// Returns what the IDs of the receipts of the sender's key `key_id` start with.
+    pub(crate) fn compute_receipt_prefix(&self, key_id: KeyId) -> ReceiptPrefix {
+        key_id.compute_receipt_prefix(&self.chain_id, &self.sender)
     }
 
     /// Runs `update` in one durable transaction, or in the open one. No other process writes between its statements.

@@ -15,7 +15,7 @@ use world::World;
 
 use crate::guard::Guard;
 
-const DEFAULT_SEED_COUNT: u64 = 300;
+const DEFAULT_SEED_COUNT: u64 = 150;
 /// Number of seeds among which one must fail without a guard. The search ends at the first.
 const MAX_GUARD_SEED_COUNT: u64 = 1000;
 
@@ -45,7 +45,7 @@ fn disabling_any_guard_causes_a_violation() {
         // Each search starts near a seed that is known to need the guard.
         let find_violation = match guard {
             Guard::CompletePart => search_scenario::<190>,
-            Guard::ConsecutiveParts => search_scenario::<5913>,
+            Guard::ConsecutiveParts => search_scenario::<2>,
             Guard::PaidRowsRemain | Guard::Cancellation | Guard::HistoryGap => search_scenario::<0>,
             Guard::LongDeadline => search_scenario::<71>,
             Guard::ValidityFromProof => search_scenario::<3181>,

@@ -26,7 +26,8 @@ fn check_condition(condition: bool, violation: &str) -> Verdict {
 pub(super) fn run_scenario(world: &mut World, seed: u64) -> Verdict {
     world.network.borrow_mut().has_faults = true;
     match seed % SCENARIO_PERIOD {
-        0..=2 => run_payroll(world),
+        0 | 1 => run_payroll(world),
+        2 => run_sparse_journal(world),
         3 | 4 => run_payroll_with_deadline(world),
         5 => run_refunds(world),
         6 => run_upgrade(world),
@@ -153,6 +154,22 @@ fn run_payroll_with_deadline(world: &mut World) -> Verdict {
     }
     world.config.deadline_s = get_deadline(world, 14 * DAY_MS);
     run_payroll(world)
+}
+
+/// A machine that waits for another batch stores only some parts of a file with a deadline, and then runs that file.
+fn run_sparse_journal(world: &mut World) -> Verdict {
+    let payments = [INVOICES; 2].concat();
+    world.config.deadline_s = Some(((world.network.borrow().time_ms + DAY_MS) / 1000) as u32);
+    world.start_payer(parse_name("january"), build_rows(&payments), None);
+    world.run_steps();
+    world.machine_index = 1;
+    for (name, rows) in
+        [("other", vec![Leg::Cancel { fee_asset: PAYMENT_ASSET }.into()]), ("january", build_rows(&payments))]
+    {
+        world.start_payer(parse_name(name), rows, None);
+        world.run_until_idle();
+    }
+    check_condition(contains_payments(&payments, &world.list_payments()), "a row is paid twice")
 }
 
 /// Clerks send and repeat up to three partial refunds of a payment of 100. The last digit of an amount is its number.

@@ -62,7 +62,7 @@ impl Run<'_> {
             )?;
         }
         let mut previous = None;
-        for parts in self.split_due_rows(fees.max_leg_count) {
+        for parts in self.split_due_rows(usize::MAX, fees.max_leg_count) {
             let rows: Vec<_> = parts.iter().flat_map(|part| self.list_part_rows(part)).collect();
             let is_refund = matches!(self.batches[parts[0].batch_index].batch.name, BatchName::Refund { .. });
             let compound = Compound {
@@ -92,8 +92,7 @@ impl Run<'_> {
     fn has_executed(&self, signed: &FileTransaction) -> Result<bool, StorageError> {
         let (journal, instruction) = (&self.sender.journal, signed.to_compound().instructions.swap_remove(0));
         let Some(key) = instruction.key else { return Ok(true) };
-        let mut receipts = journal
-            .list_keyed_receipts(&key.id.compute_receipt_prefix(&journal.chain_id, &journal.sender), u32::MAX)?;
+        let mut receipts = journal.list_keyed_receipts(&journal.compute_receipt_prefix(key.id), u32::MAX)?;
         receipts.retain(|receipt| KeyedReceiptId::from_id(&receipt.id).deadline_s == key.deadline_s);
         Ok(receipts.iter().rev().map(|receipt| receipt.leg.as_ref()).eq(instruction.legs.iter().map(Some)))
     }

@@ -28,9 +28,9 @@ pub(super) struct Part {
 }
 
 impl Run<'_> {
-    /// Divides the due rows into transactions of at most `max_leg_count` legs. Only refunds share a transaction, because
-    /// the ledger does not tell a later transaction that one of several instructions was refused.
-    pub(super) fn split_due_rows(&self, max_leg_count: usize) -> Vec<Vec<Part>> {
+    /// Divides the due rows into at most `max_count` transactions of `max_leg_count` legs. Only refunds share a
+    /// transaction, because the ledger does not tell a later transaction that one of several instructions was refused.
+    pub(super) fn split_due_rows(&self, max_count: usize, max_leg_count: usize) -> Vec<Vec<Part>> {
         let (mut transactions, mut leg_count, mut size, mut is_shared) = (Vec::<Vec<Part>>::new(), 0, 0, false);
         for (batch_index, active) in self.batches.iter().enumerate() {
             let (is_refund, mut part_index) =
@@ -40,6 +40,9 @@ impl Run<'_> {
                     borsh::object_length(&active.batch.rows[row_index].leg).expect("a leg's size fits in usize");
                 let is_full = leg_count >= max_leg_count || size + INSTRUCTION_SIZE + row_size > MAX_COMPOUND_SIZE;
                 if is_full || (position == 0 && !(is_refund && is_shared)) {
+                    if transactions.len() == max_count {
+                        return transactions;
+                    }
                     transactions.push(Vec::new());
                     (leg_count, size, is_shared) = (0, HEADER_SIZE, is_refund);
                 }
@@ -117,11 +120,17 @@ impl Run<'_> {
             let (active, id) = (&self.batches[batch_index], transaction_id.to_receipt_id(position));
             let legs: Vec<_> =
                 legs.into_iter().map(|leg| leg.get_transfer().cloned().map_or(leg, Leg::Transfer)).collect();
-            let mut due_rows = HashMap::<_, Vec<_>>::new();
-            for &index in active.decision.due_rows.iter().rev() {
-                due_rows.entry(encode(&active.batch.rows[index].leg)).or_default().push(index);
+            let mut open_counts = HashMap::<_, usize>::new();
+            legs.iter().for_each(|leg| *open_counts.entry(encode(leg)).or_default() += 1);
+            let take_leg = |index: &usize| {
+                let count = open_counts.get_mut(&encode(&active.batch.rows[*index].leg)).filter(|count| **count > 0);
+                count.map(|count| *count -= 1).is_some()
+            };
+            let row_indices: Vec<_> =
+                active.decision.due_rows.iter().copied().filter(take_leg).take(legs.len()).collect();
+            if row_indices.len() < legs.len() {
+                return None;
             }
-            let row_indices = legs.iter().map(|leg| due_rows.get_mut(&encode(leg))?.pop()).collect::<Option<_>>()?;
             let first_receipt_id = key.map_or(id, |key| journal.compute_first_receipt_id(key, legs.len()));
             position += legs.len();
             let attempt = Attempt {

@@ -3,9 +3,10 @@
 use tilbury_client::StorageError;
 use tilbury_types::PROTOCOL_VERSION_4;
 
-use super::Run;
+use super::{ActiveBatch, Run};
+use crate::batch::BatchState;
 use crate::chain::Chain;
-use crate::decision::{Policy, decide_rows};
+use crate::decision::{Decision, Policy, decide_rows};
 use crate::error::PayError;
 use crate::forks::check_stored_receipts;
 use crate::history::History;
@@ -132,18 +133,48 @@ impl Run<'_> {
         self.decide_from(journal.copy_unmigrated_content()?.as_ref().unwrap_or(journal), None)
     }
 
-    fn decide_from(&mut self, journal: &Journal, history: Option<&History>) -> Result<(), StorageError> {
-        let config = &self.sender.config;
-        if let (None, Some(history)) = (self.start_sequence, history) {
-            self.start_sequence = Some(history.find_unused_sequence(journal)?);
+    /// Updates the decision by deciding only the first due rows, if exactly those have executed with the key of `attempt`.
+    /// Returns whether they have. Deciding all rows after each part would take quadratic time.
+    pub(super) fn subtract_part(&mut self, attempt: &Attempt, history: &History) -> Result<bool, StorageError> {
+        let (journal, policy, row_count) = (&self.sender.journal, self.build_policy(Some(history)), attempt.legs.len());
+        let ActiveBatch { batch, state, decision, .. } = &mut self.batches[0];
+        let Some(key_id) = batch.derive_key_id(decision.part_index) else { return Ok(false) };
+        let mut receipts = journal.list_keyed_receipts(&journal.compute_receipt_prefix(key_id), u32::MAX)?;
+        receipts.reverse();
+        let is_complete = receipts.iter().map(|receipt| receipt.id).eq(attempt.iterate_legs().map(|(id, _)| id));
+        let rows: Vec<_> = decision.due_rows.iter().take(row_count).map(|index| batch.rows[*index].clone()).collect();
+        let part = BatchState { receipts, ..BatchState::default() };
+        let Decision { results, due_rows, .. } = decide_rows(&batch.name, &rows, &part, &policy);
+        if !is_complete
+            || rows.len() < row_count
+            || !due_rows.is_empty()
+            || state.attempts.iter().any(Attempt::is_pending)
+        {
+            return Ok(false);
         }
-        let policy = Policy {
+        decision.due_rows.drain(..row_count).zip(results).for_each(|(index, result)| decision.results[index] = result);
+        decision.part_index += 1;
+        state.part_count = decision.part_index;
+        state.receipts.extend(part.receipts);
+        Ok(true)
+    }
+
+    fn build_policy(&self, history: Option<&History>) -> Policy {
+        let config = &self.sender.config;
+        Policy {
             time_ms: history.map_or(0, |history| history.audit.timestamp_ms),
             start_sequence: self.start_sequence.unwrap_or(u64::MAX),
             history_end_sequence: history.filter(|_| self.reads_history).map_or(0, |history| history.next_sequence),
             is_failure_final: config.is_failure_final,
             deadline_s: config.deadline_s,
-        };
+        }
+    }
+
+    fn decide_from(&mut self, journal: &Journal, history: Option<&History>) -> Result<(), StorageError> {
+        if let (None, Some(history)) = (self.start_sequence, history) {
+            self.start_sequence = Some(history.find_unused_sequence(journal)?);
+        }
+        let policy = self.build_policy(history);
         let sent_count = self.file.map_or(0, |file| file.sent_rows.len());
         for active in &mut self.batches {
             active.state = active.batch.load_state(journal)?;

@@ -1,9 +1,12 @@
 //! The loop that sends one transaction after another, and follows the sender's receipts until each has a fate.
 
+use std::collections::HashSet;
+
 use tilbury_client::StorageError;
 use tilbury_types::{AssetId, Compound, Leg, MAX_LEG_COUNT, ResultCode, Transaction, TransactionBody};
 
-use super::Run;
+use super::parts::Part;
+use super::{Run, get_id_prefix};
 use crate::chain::{Chain, Submission};
 use crate::error::PayError;
 use crate::guard::Guard;
@@ -114,7 +117,7 @@ impl Run<'_> {
             return Ok(body.clone());
         }
         let (parts, valid_until_ms) =
-            (self.split_due_rows(max_leg_count).swap_remove(0), self.choose_expiry(chain, history)?);
+            (self.split_due_rows(1, max_leg_count).swap_remove(0), self.choose_expiry(chain, history)?);
         Ok(self.build_body(self.build_compound(&parts, valid_until_ms, history.audit.timestamp_ms), valid_until_ms))
     }
 
@@ -139,9 +142,8 @@ impl Run<'_> {
             if !self.has_sent() {
                 self.record_confirmations()?;
             }
-            let insert_attempt = |_, (part, attempt): &(super::parts::Part, _)| {
-                journal.insert_attempt(get_record(part.batch_index), attempt)
-            };
+            let insert_attempt =
+                |_, (part, attempt): &(Part, _)| journal.insert_attempt(get_record(part.batch_index), attempt);
             Ok::<_, PayError>(parts.iter().try_fold(false, insert_attempt)?)
         })?;
         let transaction = self.sign_body(body);
@@ -151,8 +153,7 @@ impl Run<'_> {
             })?;
         }
         let attempts: Vec<_> = parts.into_iter().map(|(_, attempt)| attempt).collect();
-        self.own_id_prefixes
-            .extend(attempts.iter().filter(|_| is_new).map(|it| super::get_id_prefix(&it.first_receipt_id)));
+        self.own_id_prefixes.extend(attempts.iter().filter(|_| is_new).map(|it| get_id_prefix(&it.first_receipt_id)));
         Ok((transaction?, attempts, is_new))
     }
 
@@ -238,8 +239,7 @@ impl Run<'_> {
         attempts: &[Attempt],
         report_progress: &mut impl FnMut(Progress),
     ) -> Result<WaitResult, PayError> {
-        let ids: std::collections::HashSet<_> =
-            attempts.iter().flat_map(|it| [it.id, it.get_last_receipt_id()]).collect();
+        let ids: HashSet<_> = attempts.iter().flat_map(|it| [it.id, it.get_last_receipt_id()]).collect();
         let is_resolved = |run: &Self, history: &History| {
             let is_open = |attempt: &Attempt| ids.contains(&attempt.id) && attempt.is_open(history.audit.timestamp_ms);
             Ok(!run.resolve_attempts(history)?.iter().any(is_open))
@@ -247,7 +247,9 @@ impl Run<'_> {
         let has_successor = self.count_due_rows() > attempts.iter().map(|attempt| attempt.legs.len()).sum();
         let submission = Submission { transaction, awaited_ids: ids.iter().copied().collect(), has_successor };
         let result = self.follow_receipts(chain, history, submission, is_resolved, report_progress).await?;
-        self.update_decisions(Some(history))?;
+        if !(has_successor && self.subtract_part(&attempts[0], history)?) {
+            self.update_decisions(Some(history))?;
+        }
         Ok(result)
     }
 
