@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use tilbury_client::StorageError;
-use tilbury_types::{KeyId, KeyedReceiptId, TransactionId};
+use tilbury_types::{KeyId, KeyedReceiptId, ResultCode, TransactionId};
 
 use crate::journal::{Attempt, Journal, RunRecord, StoredReceipt};
 use crate::migrations;
@@ -29,7 +29,7 @@ pub(crate) struct BatchState {
     pub(crate) attempts: Vec<Attempt>,
     /// The index after the last part that has receipts.
     pub(crate) part_count: u32,
-    /// A receipt of each deadline with which a part has executed.
+    /// A receipt of each deadline with which rows have executed.
     pub(crate) deadlines_s: BTreeMap<u32, TransactionId>,
     /// A receipt of a part whose other receipts are not all stored.
     pub(crate) incomplete_part: Option<TransactionId>,
@@ -80,7 +80,7 @@ impl BatchState {
                     state.detached_part = Some(part[0].clone());
                 }
                 state.part_count = part_index;
-                state.deadlines_s.insert(deadline_s, part[0].id);
+                state.deadlines_s.extend((part[0].code != ResultCode::CANCELLED).then_some((deadline_s, part[0].id)));
                 if part.len() != usize::from(leg_count) {
                     state.incomplete_part = Some(part[0].id);
                 } else if part_index == state.complete_part_count + 1 {

@@ -79,8 +79,12 @@ pub(super) trait Chain {
     /// Returns the receipt of any sender's transaction `id`.
     async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<Receipt, ClientError>;
 
-    /// Returns all receipts of an execution of the sender's key `key_id`. Their absence is only a claim.
-    async fn fetch_key_receipts(&mut self, key_id: &KeyId) -> Result<Option<Vec<FinalReceipt>>, ClientError>;
+    /// Returns all receipts of an execution of the key `key_id` of `owner`. Their absence is only a claim.
+    async fn fetch_key_receipts(
+        &mut self,
+        owner: &Address,
+        key_id: &KeyId,
+    ) -> Result<Option<Vec<FinalReceipt>>, ClientError>;
 
     /// Sends the transaction of `submission` until it has a receipt or has expired, and follows the sender's receipts
     /// from `first_sequence` on. It replaces the previous settlement, which every request ends too.

@@ -99,7 +99,7 @@ fn iterate_signer_journals(journal: &Journal) -> impl Iterator<Item = &Journal> 
     [journal].into_iter().chain(&journal.other_journals).filter(|it| has_same_stream(it, journal))
 }
 
-fn has_same_stream(journal: &Journal, other: &Journal) -> bool {
+pub(crate) fn has_same_stream(journal: &Journal, other: &Journal) -> bool {
     (journal.chain_id, journal.sender) == (other.chain_id, other.sender)
 }
 

@@ -36,7 +36,7 @@ pub(crate) struct Policy {
 pub(crate) enum Conflict {
     /// Receipts of this receipt's part, or of an earlier one, are not proven.
     IncompletePart(TransactionId),
-    /// This receipt's part has another deadline than the caller's.
+    /// This receipt's part has another deadline than the caller's, or can still execute after that.
     OtherDeadline(TransactionId),
     /// This receipt has cancelled the batch.
     Cancelled(TransactionId),
@@ -146,11 +146,14 @@ pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, po
     let has_due_payment = due_rows.iter().any(|index| !matches!(rows[*index].leg, Leg::Cancel { .. }));
     let cancellation = state.receipts.iter().find(|receipt| receipt.code == ResultCode::CANCELLED);
     let other_deadline = state.deadlines_s.iter().find(|(it, _)| policy.deadline_s.is_some_and(|own| own != **it));
+    let outlives_key =
+        |attempt: &&Attempt| policy.deadline_s.is_some_and(|it| attempt.valid_until_ms > u64::from(it) * 1000);
+    let longer_attempt = replaceable_attempts.into_iter().find(outlives_key).map(|attempt| attempt.first_receipt_id);
     let detached_part = state.detached_part.as_ref().filter(|it| it.sequence >= policy.history_end_sequence);
     let conflicts = [
         (Guard::ConsecutiveParts, detached_part.map(|receipt| Conflict::IncompletePart(receipt.id))),
         (Guard::CompletePart, state.incomplete_part.map(Conflict::IncompletePart)),
-        (Guard::SameDeadline, other_deadline.map(|(_, id)| Conflict::OtherDeadline(*id))),
+        (Guard::SameDeadline, other_deadline.map(|(_, id)| *id).or(longer_attempt).map(Conflict::OtherDeadline)),
         (Guard::Cancellation, cancellation.filter(|_| has_due_payment).map(|it| Conflict::Cancelled(it.id))),
         (
             Guard::PaidRowsRemain,

@@ -34,13 +34,20 @@ pub enum PayError {
         /// The first unpaid row.
         line_number: u64,
     },
-    /// The batch has executed this transaction with another deadline than the caller's.
+    /// The batch has sent this transaction with another deadline than the caller's.
     #[error(
-        "the batch has executed transaction {0} with another deadline. Pass the --deadline of its first run, or none to \
+        "the batch has sent transaction {0} with another deadline. Pass the --deadline of its first run, or none to \
          read the sender's history"
     )]
     #[strum(serialize = "conflict")]
     OtherDeadline(TransactionId),
+    /// This party of a joined transaction has used its key for this other transaction.
+    #[error(
+        "the joined transaction has not executed: account {0} has used its idempotency key for transaction {1}, so that \
+         account's batch is paid, failed or cancelled without the others"
+    )]
+    #[strum(serialize = "conflict")]
+    BrokenExchange(Address, TransactionId),
     /// This transaction has cancelled the batch.
     #[error("transaction {0} has cancelled the batch, so it pays no further row")]
     Cancelled(TransactionId),

@@ -117,9 +117,12 @@ impl Chain for GatewayChain {
         Ok(self.end_settlement().fetch_receipt(id).await?.0.get_receipts()[0].clone())
     }
 
-    async fn fetch_key_receipts(&mut self, key_id: &KeyId) -> Result<Option<Vec<FinalReceipt>>, ClientError> {
-        let sender = self.sender;
-        let receipts = self.end_settlement().fetch_key_receipts(&sender, key_id).await?;
+    async fn fetch_key_receipts(
+        &mut self,
+        owner: &Address,
+        key_id: &KeyId,
+    ) -> Result<Option<Vec<FinalReceipt>>, ClientError> {
+        let receipts = self.end_settlement().fetch_key_receipts(owner, key_id).await?;
         Ok(receipts.map(|receipts| receipts.get_pages().iter().flat_map(iterate_receipts).collect()))
     }
 

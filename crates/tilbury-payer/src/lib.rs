@@ -61,6 +61,7 @@ pub struct Payer {
     chain: GatewayChain,
     /// The latest run, until it is marked as reported.
     finished_run: Option<FinishedRun>,
+    partial_results: Option<Vec<RowResult>>,
 }
 
 impl Payer {
@@ -78,6 +79,7 @@ impl Payer {
             sender: Sender { assets, signer: signer.into(), journal, config, refusal: None },
             chain,
             finished_run: None,
+            partial_results: None,
         }
     }
 
@@ -98,6 +100,12 @@ impl Payer {
     /// Returns [`PayError::Storage`] if the journal is not writable.
     pub fn mark_reported(&mut self) -> Result<(), PayError> {
         Ok(self.finished_run.take().map_or(Ok(()), |run| run.mark_reported(&self.sender.journal))?)
+    }
+
+    /// Returns the result of each row if the latest run has paid rows, and ended with an error after it had sent some or
+    /// found the batch cancelled.
+    pub fn get_partial_results(&self) -> Option<&[RowResult]> {
+        self.partial_results.as_deref()
     }
 
     /// Returns the trusted state.
@@ -175,8 +183,9 @@ impl Payer {
         Ok(self.run_batch(&file.batch, &file.list_rows(), Some(file), report_progress).await?.0)
     }
 
-    /// Uses the next key of the batch `name`, after which no run and no signed file pays a further row of it. Returns the
+    /// Uses the next key of the batch `name`, after which no run pays a further row of it. Returns the
     /// cancellation's result, which is `cancelled` if it has executed, and the number of rows that the batch has paid.
+    /// After the batch's deadline, the result is [`RowResult::NOT_SENT`].
     /// The default `fee_asset` is the one of which the account has most base units.
     ///
     /// # Errors
@@ -203,7 +212,7 @@ impl Payer {
         file: Option<&TransactionFile>,
         mut report_progress: impl FnMut(Progress),
     ) -> Result<(Vec<RowResult>, usize), PayError> {
-        self.finished_run = None;
+        (self.finished_run, self.partial_results) = (None, None);
         let mut run = Run::start(&self.sender, batch_name, rows, file)?;
         let result = run.pay_rows(&mut self.chain, &mut report_progress).await;
         self.chain.end_settlement();
@@ -212,6 +221,8 @@ impl Payer {
         // An error is the whole result of a run none of whose rows is paid.
         let has_result = result.is_ok() || !results.iter().any(|row| row.fate.is_some_and(Fate::is_paid));
         let has_sent = run.has_sent();
+        let has_changed = has_sent || matches!(result, Err(PayError::Cancelled(_)));
+        self.partial_results = (!has_result && has_changed).then(|| results.clone());
         self.finished_run = run.finish().filter(|_| has_result && (result.is_ok() || has_sent));
         if !self.sender.config.defers_report || result.is_err() {
             self.mark_reported()?;

@@ -395,6 +395,14 @@ fn refund_rows_of_a_file_are_the_batches_of_single_refunds() {
 }
 
 #[test]
+fn cancellation_of_a_file_covers_its_refunds() {
+    let (mut world, original_id) = World::create_issuer();
+    let file = world.build_file(parse_name("returns"), build_refund(original_id, 30)).unwrap();
+    world.execute_rows(parse_name("returns"), vec![Leg::Cancel { fee_asset: PAYMENT_ASSET }.into()]).unwrap();
+    assert_eq!(describe_outcome(world.submit_file(&file)), "cancelled");
+}
+
+#[test]
 fn batch_of_release_0_3_continues_without_its_journal() {
     let mut world = World::new(0);
     build_rows(&INVOICES[..2]).iter().for_each(|row| world.execute_old_row("january", &row.leg));

@@ -84,10 +84,14 @@ impl Chain for Gateway {
         receipt.ok_or(ClientError::Unavailable(Vec::new()))
     }
 
-    async fn fetch_key_receipts(&mut self, key_id: &KeyId) -> Result<Option<Vec<FinalReceipt>>, ClientError> {
+    async fn fetch_key_receipts(
+        &mut self,
+        owner: &Address,
+        key_id: &KeyId,
+    ) -> Result<Option<Vec<FinalReceipt>>, ClientError> {
         let mut network = self.await_network().await;
         let (is_hidden, is_oldest) = (network.draw_fault(0.3), network.draw_fault(0.5));
-        let prefix = key_id.compute_receipt_prefix(&network.chain_id, &network.key.get_address());
+        let prefix = key_id.compute_receipt_prefix(&network.chain_id, owner);
         let mut receipts = network.receipts[network.pruned_count..].to_vec();
         receipts.retain(|it| KeyedReceiptId::from_id(&it.receipt.id).prefix == prefix && !is_hidden);
         let mut executions = receipts.chunk_by(|first, second| first.height == second.height);

@@ -1,6 +1,6 @@
 //! The checks that precede the first part of a run, and each further one.
 
-use tilbury_types::Leg;
+use tilbury_types::{Leg, ResultCode};
 
 use super::{ActiveBatch, Run};
 use crate::chain::Chain;
@@ -66,6 +66,7 @@ impl Run<'_> {
                 PayError::InsufficientBalance { .. }
                 | PayError::UnknownFee(_)
                 | PayError::HighFee { .. }
+                | PayError::BrokenExchange(..)
                 | PayError::DeadlinePassed,
             ) => {}
             result => return result,
@@ -97,6 +98,15 @@ impl Run<'_> {
         }
         if !self.has_due_rows() {
             return Ok(None);
+        }
+        // The cancellation of a file covers its refunds, which are other batches.
+        let cancellation =
+            self.batches[0].state.receipts.last().filter(|receipt| receipt.code == ResultCode::CANCELLED);
+        if let Some(receipt) = cancellation.filter(|_| self.batches.len() > 1) {
+            return Err(PayError::Cancelled(receipt.id));
+        }
+        if !self.is_checked {
+            self.check_other_parties(chain).await?;
         }
         self.sender.refusal.clone().map_or(Ok(()), |reason| Err(PayError::Refused(reason)))?;
         self.check_refunds()?;

@@ -1,6 +1,7 @@
 //! One run: read the batch's receipts, decide, send the next part, and repeat. It does no network I/O of its own.
 
 mod checks;
+mod exchange;
 mod offline;
 mod parts;
 mod reconciliation;
@@ -131,9 +132,10 @@ impl<'a> Run<'a> {
     ) -> Result<Self, PayError> {
         rows.iter().try_for_each(check_row_keys)?;
         let (Sender { journal, config, .. }, mut groups) = (sender, split_refunds(name, rows)?);
-        groups.retain(|(_, indices)| !indices.is_empty() || rows.is_empty());
-        let accepts_deadline = |name: &BatchName| matches!(name, BatchName::Explicit(_) | BatchName::Derived(_));
-        if config.deadline_s.is_some() && !groups.iter().all(|(name, _)| accepts_deadline(name)) {
+        let is_chosen = |name: &BatchName| matches!(name, BatchName::Explicit(_) | BatchName::Derived(_));
+        // A file with only refunds can be cancelled under its own name.
+        groups.retain(|(name, indices)| !indices.is_empty() || rows.is_empty() || is_chosen(name));
+        if config.deadline_s.is_some() && !groups.iter().all(|(name, _)| is_chosen(name)) {
             return Err(PayError::Refused("--deadline needs --batch or --file, and does not apply to a refund".into()));
         }
         let (mut batches, mut lock) = (Vec::new(), None);
@@ -189,7 +191,15 @@ impl<'a> Run<'a> {
     ) -> Result<(), PayError> {
         let result = match self.reconcile_batches(chain, true).await {
             Ok(mut history) => {
-                let result = self.send_parts(chain, &mut history, report_progress).await;
+                let result = match self.send_parts(chain, &mut history, report_progress).await {
+                    Ok(()) if self.file.is_some() => self.check_exchange_result(chain, &mut history).await,
+                    // No row can execute after the deadline, so nothing is left to cancel.
+                    Err(PayError::DeadlinePassed) if self.is_cancellation() => {
+                        self.batches[0].decision.results = vec![RowResult::NOT_SENT];
+                        Ok(())
+                    }
+                    result => result,
+                };
                 let updated = if result.is_err() { self.update_decisions(Some(&history)) } else { Ok(()) };
                 result.and(updated.and_then(|()| self.record_due_rows(&history)).map_err(PayError::from))
             }
@@ -235,6 +245,10 @@ impl<'a> Run<'a> {
     /// Returns whether the run has created a transaction for a row.
     pub(crate) fn has_sent(&self) -> bool {
         !self.own_id_prefixes.is_empty()
+    }
+
+    fn is_cancellation(&self) -> bool {
+        matches!(self.batches[0].batch.rows[..], [Row { leg: Leg::Cancel { .. }, .. }])
     }
 
     fn has_due_rows(&self) -> bool {

@@ -6,6 +6,7 @@ use tilbury_types::PROTOCOL_VERSION_4;
 use super::{ActiveBatch, Run};
 use crate::batch::BatchState;
 use crate::chain::Chain;
+use crate::comparison::has_same_stream;
 use crate::decision::{Decision, Policy, decide_rows};
 use crate::error::PayError;
 use crate::forks::check_stored_receipts;
@@ -76,7 +77,7 @@ impl Run<'_> {
         let (journal, active) = (&self.sender.journal, &self.batches[0]);
         let mut part_index = active.state.complete_part_count;
         while let Some(key_id) = active.batch.derive_key_id(part_index)
-            && let Some(receipts) = chain.fetch_key_receipts(&key_id).await?
+            && let Some(receipts) = chain.fetch_key_receipts(&journal.sender, &key_id).await?
         {
             journal.insert_receipts(&receipts)?;
             part_index += 1;
@@ -178,6 +179,13 @@ impl Run<'_> {
         let sent_count = self.file.map_or(0, |file| file.sent_rows.len());
         for active in &mut self.batches {
             active.state = active.batch.load_state(journal)?;
+            // The default journal of the other signers can have the next part in flight.
+            for other in journal.other_journals.iter().filter(|it| history.is_some() && has_same_stream(it, journal)) {
+                let is_next =
+                    |it: &Attempt| it.is_open(policy.time_ms) && it.part_index == Some(active.state.part_count);
+                let attempts = other.load_attempts(&active.batch.record.name)?.into_iter().filter(is_next);
+                active.state.attempts.extend(Vec::from_iter(attempts.map(|attempt| Attempt { body: None, ..attempt })));
+            }
             active.decision = decide_rows(&active.batch.name, &active.batch.rows, &active.state, &policy);
             active.decision.due_rows.retain(|index| active.row_indices[*index] >= sent_count);
         }

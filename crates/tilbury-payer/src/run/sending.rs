@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use tilbury_client::StorageError;
-use tilbury_types::{AssetId, Compound, Leg, MAX_LEG_COUNT, ResultCode, Transaction, TransactionBody};
+use tilbury_types::{AssetId, Compound, MAX_LEG_COUNT, ResultCode, Transaction, TransactionBody};
 
 use super::parts::Part;
 use super::{Run, get_id_prefix};
@@ -298,7 +298,7 @@ impl Run<'_> {
     pub(super) fn needs_upgrade(&self, history: &History) -> Result<bool, StorageError> {
         let (Sender { journal, config, .. }, batch) = (self.sender, &self.batches[0].batch);
         let is_exempt = matches!(batch.name, BatchName::Request(_))
-            || batch.rows.iter().all(|row| matches!(row.leg, Leg::Cancel { .. }))
+            || self.is_cancellation()
             || (self.file.is_some() && self.find_signed_upgrade().is_none())
             || !Guard::UpgradeFirst.is_enabled();
         Ok(self.reads_history && config.deadline_s.is_none() && !is_exempt && !history.is_upgraded(journal)?)
@@ -310,7 +310,11 @@ impl Run<'_> {
 
     /// Returns the asset in which the account pays for its upgrade: that of the first due row.
     pub(super) fn get_upgrade_asset(&self) -> AssetId {
-        let mut rows = self.batches.iter().flat_map(|active| active.list_due_rows()).chain(&self.batches[0].batch.rows);
+        let mut rows = self
+            .batches
+            .iter()
+            .flat_map(|active| active.list_due_rows())
+            .chain(self.batches.iter().flat_map(|active| &active.batch.rows));
         rows.next().expect("a run without rows needs no upgrade").leg.get_fee_asset()
     }
 

@@ -1,5 +1,7 @@
 //! `tilbury batch`: ends a batch.
 
+use std::path::Path;
+
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tilbury_payer::{Fate, Payer, RowResult};
@@ -24,7 +26,7 @@ pub(crate) struct Arguments {
 enum Command {
     /// Make sure that --batch pays no further row, from any machine or signed file, and count the rows that it has paid.
     ///
-    /// The name of a file that ran without --batch is its absolute path. Pass the batch's --deadline, if it has one.
+    /// The name of a file that ran without --batch is its path. Pass the batch's --deadline, if it has one.
     #[command(after_help = EXAMPLE)]
     Cancel {
         /// The asset in which the sender pays the fee. The default is the one of which it has most.
@@ -42,17 +44,24 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         (arguments.load_sender(output)?, arguments.batch.as_deref().context("--batch is required")?);
     let fee_asset = sender
         .parse_input(|_, assets| fee_asset.as_deref().map(|code| assets.require_asset(Some(code))).transpose())?;
-    let cancel_batch =
-        async |payer: &mut Payer| payer.cancel_batch(name, fee_asset, |it| print_progress(it, output)).await;
-    let ((result, paid_count), payer) = sender.run_payer((arguments.build_config(), false), cancel_batch)?;
-    let RowResult { id: Some(id), fate: Some(Fate::Executed { height, code: ResultCode::CANCELLED }), .. } = result
-    else {
-        return report_actions(payer, &[result], output);
-    };
-    report_run(payer, |_| {
-        output.print_result(
-            &json!({ "status": "cancelled", "id": id, "height": height, "paid_count": paid_count }),
-            format_args!("batch {name:?} is cancelled at height {height}, after it has paid {paid_count} rows"),
-        )
-    })
+    // A file's batch is named by its absolute path, but the relative one can have been a --batch name too.
+    let path = Path::new(name).canonicalize().ok().filter(|path| path.is_file() && path != Path::new(name));
+    for name in path.iter().map(|path| path.display().to_string()).chain([name.into()]) {
+        let cancel_batch =
+            async |payer: &mut Payer| payer.cancel_batch(&name, fee_asset, |it| print_progress(it, output)).await;
+        let ((result, paid_count), payer) = sender.run_payer((arguments.build_config(), false), cancel_batch)?;
+        let status = match result.fate.and_then(Fate::get_code) {
+            Some(ResultCode::CANCELLED) => "cancelled",
+            None if result == RowResult::NOT_SENT => "expired",
+            _ => return report_actions(payer, &[result], output),
+        };
+        let height = result.fate.map(Fate::get_height);
+        report_run(payer, |_| {
+            output.print_result(
+                &json!({ "status": status, "batch": name, "id": result.id, "height": height, "paid_count": paid_count }),
+                format_args!("batch {name:?} is {status}, after it has paid {paid_count} rows"),
+            )
+        })?;
+    }
+    Ok(())
 }

@@ -96,9 +96,10 @@ pub(super) fn check_result(kind: &str, result: RowResult) -> anyhow::Result<()> 
     let message = match (result.id, result.fate) {
         (_, Some(fate)) if fate.is_paid() => return Ok(()),
         (None, _) => "not sent: an earlier transaction of the batch has no proven fate yet".into(),
-        (Some(id), Some(Fate::Executed { height, code })) => {
-            format!("{kind} {id} is final at height {height}, and failed with {code}")
+        (Some(id), Some(Fate::Executed { code, .. })) if kind == "transfer" => {
+            format!("{kind} {id} failed with {code}")
         }
+        (Some(id), Some(Fate::Executed { height, code })) => format!("{kind} {id} failed at height {height}: {code}"),
         (Some(id), Some(Fate::NeverExecuted { .. })) => format!("{kind} {id} expired without executing"),
         (Some(id), None) => format!(
             "{kind} {id} has no proven fate, and may have executed; run the same command again, with a --gateway that \

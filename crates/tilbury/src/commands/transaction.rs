@@ -19,7 +19,7 @@ use super::output_file::{check_output_path, write_output_file};
 use super::payer_arguments::{PayerArguments, PayerSetup};
 use super::payer_outcome::report_actions;
 use super::staking::check_remaining_stake;
-use super::transfer::{ProgressDisplay, report_file};
+use super::transfer::{ProgressDisplay, report_file, write_partial_results};
 use crate::output::Output;
 
 /// Maximum size of a transaction file. A row has at most 400 bytes, or 1 kB in the first format.
@@ -220,14 +220,17 @@ fn submit_file(path: &Path, payer: &PayerArguments, allows_low_stake: bool, outp
         is_dry_run: false,
         refusal,
     };
-    let execute_file = async |payer: &mut Payer| {
-        let mut display = ProgressDisplay::new(rows.len(), output);
-        payer.execute_file(&file, |progress| display.show_progress(progress)).await
-    };
-    let (results, payer) = create_runtime()?.block_on(payer.run_payer(setup, output, execute_file))?;
     let to_payment =
         |row: &Row| Some(PaymentRow { line_number: row.line_number, transfer: row.leg.get_transfer()?.clone() });
-    let Some(payments) = rows.iter().map(to_payment).collect::<Option<Vec<_>>>().filter(|rows| rows.len() > 1) else {
+    let payments = rows.iter().map(to_payment).collect::<Option<Vec<_>>>().filter(|rows| rows.len() > 1);
+    let execute_file = async |payer: &mut Payer| {
+        let mut display = ProgressDisplay::new(rows.len(), output);
+        let result = payer.execute_file(&file, |progress| display.show_progress(progress)).await;
+        payments.iter().for_each(|rows| write_partial_results(payer, (&assets.records, rows), &results_path, output));
+        result
+    };
+    let (results, payer) = create_runtime()?.block_on(payer.run_payer(setup, output, execute_file))?;
+    let Some(payments) = payments else {
         return report_actions(payer, &results, output);
     };
     let mut entries: Vec<_> = payments.into_iter().zip(results).collect();

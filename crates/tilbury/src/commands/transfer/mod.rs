@@ -14,7 +14,7 @@ use tilbury_payer::{BatchName, Fate, Payer, PayerConfig, Row, RowResult};
 use tilbury_payment_file::{DecimalSeparator, PaymentRow, ReadOptions};
 use tilbury_types::{Address, Lane, Reference, ShortBytes, TransactionId, Transfer, encode};
 
-pub(super) use self::report::{ProgressDisplay, report_file};
+pub(super) use self::report::{ProgressDisplay, report_file, write_partial_results};
 use super::assets::AssetList;
 use super::client_arguments::{create_finality_parser, create_lane_parser, create_runtime};
 use super::file_arguments::FileArguments;
@@ -140,7 +140,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         .map(|file| arguments.results.clone().unwrap_or_else(|| file.with_extension("results.csv")));
     if arguments.dry_run {
         let results = check_rows(&sender, config, &batch_name, &rows)?;
-        return report::print_dry_run(&sender.assets.records, &rows, &results, output);
+        return report::print_dry_run(&sender.assets.records, &rows, &results, config.is_failure_final, output);
     }
     let unsigned_path = &arguments.sender.unsigned;
     for (option, path) in [("--results", &results_path), ("--proof", &arguments.proof), ("--unsigned", unsigned_path)] {
@@ -151,7 +151,11 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     }
     let pay_rows = async |payer: &mut Payer| {
         let mut display = ProgressDisplay::new(rows.len(), output);
-        payer.pay_rows(&batch_name, &rows, |progress| display.show_progress(progress)).await
+        let result = payer.pay_rows(&batch_name, &rows, |progress| display.show_progress(progress)).await;
+        results_path
+            .iter()
+            .for_each(|path| write_partial_results(payer, (&sender.assets.records, &rows), path, output));
+        result
     };
     let (results, payer) = sender.run_payer((config, false), pay_rows)?;
     if let Some(results_path) = results_path {

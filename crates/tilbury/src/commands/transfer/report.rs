@@ -10,7 +10,7 @@ use tilbury_api::{AmountView, ReferenceView};
 use tilbury_client::write_file_atomically;
 use tilbury_payer::{Fate, Payer, Progress, RowResult, format_results};
 use tilbury_payment_file::PaymentRow;
-use tilbury_types::{AssetRecord, Transfer};
+use tilbury_types::{AssetRecord, Reference, Transfer};
 
 use crate::commands::payer_arguments::print_progress;
 use crate::commands::payer_outcome::{OutcomeError, report_run};
@@ -70,6 +70,7 @@ pub(super) fn print_dry_run(
     assets: &[AssetRecord],
     rows: &[PaymentRow],
     results: &[RowResult],
+    is_failure_final: bool,
     output: Output,
 ) -> anyhow::Result<()> {
     let (mut paid_earlier_count, mut unknown_count) = (0, 0);
@@ -77,6 +78,7 @@ pub(super) fn print_dry_run(
         match result.get_status() {
             "paid" => paid_earlier_count += 1,
             "unknown" => unknown_count += 1,
+            "failed" if is_failure_final => output.print_warning(format_args!("line {} has failed", row.line_number)),
             _ => print_payment(assets, &row.transfer, output)?,
         }
     }
@@ -105,6 +107,20 @@ fn print_payment(assets: &[AssetRecord], transfer: &Transfer, output: Output) ->
     )
 }
 
+/// Writes the results of `rows` to `path` if the run of `payer` has ended with an error after some were paid.
+pub(in crate::commands) fn write_partial_results(
+    payer: &Payer,
+    (assets, rows): (&[AssetRecord], &[PaymentRow]),
+    path: &Path,
+    output: Output,
+) {
+    let Some(results) = payer.get_partial_results() else { return };
+    let paid_count = results.iter().filter(|result| result.fate.is_some_and(Fate::is_paid)).count();
+    let written = write_file_atomically(path, &format_results(assets, rows, results));
+    let note = written.map_or_else(|error| error.to_string(), |()| format!("see {}", path.display()));
+    output.print_warning(format_args!("{paid_count} of {} rows are paid; {note}", rows.len()));
+}
+
 /// Writes the `results` of the `rows` that `payer` has run, prints their counts, and fails unless every row is paid.
 pub(in crate::commands) fn report_file(
     payer: Payer,
@@ -125,6 +141,9 @@ pub(in crate::commands) fn report_file(
     });
     let earlier_note = match paid_earlier_count {
         0 => String::new(),
+        _ if rows.iter().any(|row| matches!(row.transfer.reference, Reference::Refund(_))) => {
+            format!(", {paid_earlier_count} of them by an earlier run (a further refund needs --refund-number)")
+        }
         _ => format!(", {paid_earlier_count} of them by an earlier run (--batch with a new name pays them again)"),
     };
     report_run(payer, |_| {

@@ -57,12 +57,16 @@ fn exit_codes_tell_refused_failed_and_unknown_apart() {
     );
     let late_payment = format!("--to TO --amount 5 --batch order-2 {}", format_deadline(-60));
     assert_eq!(sender.run_failing_transfer(&late_payment), json!([1, "deadline_passed"]));
+    let cancellation =
+        sender.format_command(&format!("batch cancel --key payer.key --batch order-2 {}", format_deadline(-60)));
+    assert_eq!(sender.workspace.run_command(&cancellation)[0]["status"], "expired");
 
     let (payment, proxy) =
         (format!("--to TO --amount 5 --batch order-3 {deadline}"), sender.start_proxy(ProxyFault::LostSubmissions));
     let command = sender.format_transfer_through(&proxy.url, &format!("{payment} --timeout-s 1"));
     let (exit_code, error) = sender.workspace.run_until_error(&command);
     assert_eq!(json!([exit_code, error["code"]]), json!([4, "unknown"]));
+    assert_eq!(sender.run_failing_transfer(&payment.replace(&deadline, &format_deadline(20))), json!([4, "conflict"]));
     assert_eq!(sender.run_transfer(&format!("{payment} --journal fifth"))["id"], sender.run_transfer(&payment)["id"]);
     assert_eq!(sender.fetch_balance(), "5.00");
 }
@@ -85,7 +89,9 @@ fn cancellation_revokes_a_signed_file_and_counts_the_paid_rows() {
         sender.workspace.run_until_error(&sender.format_command("transaction submit out.json")).1["code"],
         "cancelled"
     );
+    std::fs::remove_file(sender.workspace.get_path("payroll.results.csv")).unwrap();
     assert_eq!(sender.run_failing_transfer(file), json!([1, "cancelled"]));
+    assert!(String::from_utf8(sender.workspace.read_file("payroll.results.csv")).unwrap().contains(",a,paid,"));
     assert_eq!(sender.fetch_balance(), "1.00");
 }
 
@@ -116,7 +122,16 @@ fn joined_files_execute_together_or_not_at_all() {
     for journal in ["first", "second"] {
         workspace.run_command(&format!("{submit} --journal {journal}"));
     }
-    assert_eq!(sender.fetch_balance(), "60.00");
+    // A party that pays its order without the others makes the exchange impossible.
+    for (name, arguments) in [
+        ("quote-3", "--to TO --amount 90".into()),
+        ("quote-4", format!("--key recipient.key --to {} --amount 30", sender.address)),
+    ] {
+        sign_exchange(name, 30, &["payer", "recipient"]);
+        sender.run_transfer(&format!("{arguments} --batch {name}"));
+        assert!(workspace.run_failing_command(&submit).starts_with("the joined transaction has not executed"));
+    }
+    assert_eq!(sender.fetch_balance(), "120.00");
 }
 
 #[test]

@@ -106,6 +106,10 @@ fn key_file_does_not_repeat_a_pending_offline_row_under_any_name() {
     let (sender, payment) = (Sender::create(), "--to TO --amount 5 --batch");
     submit_lost_payment(&sender, "");
     sender.assert_refused(&format!("{payment} retry"), "stopped without a result");
+    // The key file's own transaction expires, but the signed one can still pay the row.
+    let proxy = sender.start_proxy(ProxyFault::LostSubmissions);
+    let command = sender.format_transfer_through(&proxy.url, &format!("{payment} january --validity-s 1"));
+    assert_eq!(sender.workspace.run_until_error(&command).1["code"], "unknown");
     sender.run_transfer(&format!("{payment} january"));
     let result = sender.workspace.run_command(&format!("transaction submit out.json {}", format_chain(&sender)));
     assert_eq!((&result[0]["is_from_earlier_run"], sender.fetch_balance()), (&true.into(), "5.00".into()));

@@ -1,0 +1,65 @@
+//! The checks of a joined transaction. The run knows only the batch of its first account.
+
+use tilbury_types::Compound;
+
+use super::Run;
+use crate::chain::Chain;
+use crate::error::PayError;
+use crate::history::History;
+use crate::transaction_file::FileTransaction;
+
+impl Run<'_> {
+    fn find_joined_transaction(&self) -> Option<(&FileTransaction, Compound)> {
+        let signed = self.file?.transactions.last()?;
+        let compound = signed.to_compound();
+        compound.instructions.iter().any(|instruction| instruction.owner.is_some()).then_some((signed, compound))
+    }
+
+    /// Refuses a joined transaction if a gateway proves that another party has used its key. That key can have had a
+    /// shorter deadline, after which the ledger would accept it again.
+    pub(super) async fn check_other_parties(&self, chain: &mut impl Chain) -> Result<(), PayError> {
+        for instruction in self.find_joined_transaction().into_iter().flat_map(|(_, compound)| compound.instructions) {
+            if let Some((owner, key)) = instruction.owner.zip(instruction.key)
+                && let Some(receipts) = chain.fetch_key_receipts(&owner, &key.id).await?
+            {
+                return Err(PayError::BrokenExchange(owner, receipts[0].receipt.id));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the batch's rows have executed in another transaction than the joined one.
+    pub(super) async fn check_exchange_result(
+        &mut self,
+        chain: &mut impl Chain,
+        history: &mut History,
+    ) -> Result<(), PayError> {
+        let journal = &self.sender.journal;
+        let executed_id =
+            self.list_results().iter().find(|it| it.fate.is_some_and(|fate| fate.is_paid())).and_then(|it| it.id);
+        let Some(((signed, compound), executed_id)) =
+            self.find_joined_transaction().zip(executed_id.filter(|_| !self.has_due_rows()))
+        else {
+            return Ok(());
+        };
+        // Only the joined transaction has the receipt of another account's fee.
+        let (id, leg_count) = (signed.body.compute_id(&journal.chain_id), compound.count_legs());
+        let position = compound.iterate_legs().position(|(it, _)| it.get_owner(&journal.sender) != journal.sender);
+        let last = compound.instructions.last().expect("a joined transaction has instructions");
+        let witness_id = match (position, last.key) {
+            (Some(position), _) => id.to_receipt_id(leg_count + position),
+            (None, Some(key)) => journal.compute_first_receipt_id(key, last.legs.len()),
+            (None, None) => id.to_receipt_id(leg_count - 1),
+        };
+        let find_height = |id| Ok::<_, PayError>(journal.find_receipt(id)?.map(|receipt| receipt.height));
+        if find_height(&witness_id)?.is_none() {
+            *history = History::fetch_audit(chain, true).await?;
+            self.read_receipts(chain, history).await?;
+        }
+        let is_refused = journal.find_receipt(&id)?.is_some_and(|receipt| receipt.code.is_refusal());
+        match find_height(&witness_id)? == find_height(&executed_id)? && !is_refused {
+            true => Ok(()),
+            false => Err(PayError::BrokenExchange(journal.sender, executed_id)),
+        }
+    }
+}
