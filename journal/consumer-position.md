@@ -23,6 +23,7 @@ With a read-only home directory, a bridge logged a warning and continued. A rest
 | A flag that runs without it | It would be copied into every container definition. A second volume is no more work. |
 | **Stop, and name the directory, the cause and `XDG_STATE_HOME`** | At the start, before any payment, and after any later commit whose marker fails. |
 
+The first version also stopped when the directory was deleted during a run. The consumer now creates it again, as a restart does.
 `invoice` still only warns. A cashier can be another user, its change is in the first marker, and the consumer's next commit writes it to the second.
 
 ## Reading an old format

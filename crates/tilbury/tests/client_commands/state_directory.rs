@@ -29,6 +29,15 @@ fn consumer_stops_while_its_state_directory_is_not_writable() {
     wait_until("the bridge has paid", || count_payouts() == 1);
     std::fs::rename(workspace.get_path("volume"), workspace.get_path("detached")).unwrap();
     sender.run_transfer("--to TO --amount 2 --partner-address A");
+    wait_until("the bridge has paid or exited", || count_payouts() == 2 || bridge.poll_success().is_some());
+    assert_eq!(count_payouts(), 2);
+
+    // The bridge can create the directory again between these two calls.
+    wait_until("a file has replaced the directory", || {
+        let path = workspace.get_path("volume");
+        std::fs::remove_dir_all(&path).and_then(|()| std::fs::write(&path, [])).is_ok()
+    });
+    sender.run_transfer("--to TO --amount 3 --partner-address A");
     wait_until("the bridge has failed", || bridge.poll_success() == Some(false));
-    assert_eq!(count_payouts(), 1);
+    assert_eq!(count_payouts(), 2);
 }

@@ -110,6 +110,8 @@ pub(crate) struct MarkerFiles {
     second_path: Option<PathBuf>,
     /// The start of the name of the second marker of every database with this lane and role.
     lane_prefix: String,
+    /// Only the consumer creates the directory of `second_path`. One that another user has created may not be writable for it.
+    owns_directory: bool,
 }
 
 impl MarkerFiles {
@@ -121,7 +123,7 @@ impl MarkerFiles {
         let name = hash_name(first_path.as_os_str().as_bytes());
         let directory = read_marker_directory(database)?.filter(|_| Guard::SecondMarker.is_enabled());
         let second_path = directory.map(|directory| directory.join(format!("{lane_prefix}-{name}.position")));
-        Ok(Self { lane_id, first_path, second_path, lane_prefix })
+        Ok(Self { lane_id, first_path, second_path, lane_prefix, owns_directory: false })
     }
 
     /// Returns the position of `database`, which must hold its write lock, with all markers of its lane.
@@ -186,7 +188,8 @@ impl MarkerFiles {
 
     /// Creates the directory of the second marker, and fails unless that marker is writable. [`Self::write_progress`] skips
     /// a marker that is current, so it would fail only after the commit of the next payment.
-    pub(crate) fn prepare_directory(&self) -> Result<(), StorageError> {
+    pub(crate) fn prepare_directory(&mut self) -> Result<(), StorageError> {
+        self.owns_directory = true;
         self.write_second_path(|path| {
             tilbury_files::create_directory(&path.with_file_name(""))?;
             match File::options().write(true).open(path) {
@@ -203,7 +206,12 @@ impl MarkerFiles {
         let start_sequence = self.compute_start_sequence(&transaction)?;
         self.write_marker(&self.first_path, &progress, start_sequence)
             .map_err(StorageError::from_io(&self.first_path))?;
-        self.write_second_path(|path| self.write_marker(path, &progress, start_sequence))
+        self.write_second_path(|path| {
+            if self.owns_directory && !path.exists() {
+                tilbury_files::create_directory(&path.with_file_name(""))?;
+            }
+            self.write_marker(path, &progress, start_sequence)
+        })
     }
 
     fn compute_start_sequence(&self, database: &Connection) -> rusqlite::Result<u64> {
