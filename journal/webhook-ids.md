@@ -26,7 +26,11 @@ Format 1 had no webhook, so its payments get receipt IDs. The `.webhook-ids` fil
 An original in format 3 with neither a position nor a record of IDs gets receipt IDs too. With numeric ones, two such tills both sent `1` to their first webhook.
 A copy can have lost those files, and keeps numeric IDs. The cost: a till whose webhook ran only under 0.2.0, and whose position was deleted, sends its stored payments with new IDs.
 
-One case is open. A backup in format 2 or 3 on a new machine, started with a `--first-sequence` below what its original processed, sends those payments with receipt IDs.
+Two cases are open. Format 2 has no record of IDs, so a till that never had a webhook equals one whose position file was deleted. Receipt IDs would make the second one's
+receiver act on every stored payment again. So both keep numeric IDs, which repeat across lanes, for the payments from before the upgrade.
+The test is `known_issue_first_webhook_of_format_2_gets_receipt_ids`.
+
+A backup in format 2 or 3 on a new machine, started with a `--first-sequence` below what its original processed, sends those payments with receipt IDs.
 Its original sent numeric IDs if it was never upgraded, and receipt IDs if it was, and the backup is the same in both histories. Numeric IDs for the whole life of an upgraded
 database would cover both, but would keep the collisions between lanes for every existing user. The body's `id` is equal in all versions, so a receiver can compare that.
 The test is `known_issue_backup_of_format_3_repeats_a_later_payment_with_its_numeric_id`.

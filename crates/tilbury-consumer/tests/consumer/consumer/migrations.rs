@@ -186,3 +186,18 @@ fn format_2_counts_as_a_copy_once_its_directory_is_overwritten() {
         assert_eq!(is_confirmed, Ok(is_original), "{script}");
     }
 }
+
+/// This till equals one whose webhook has delivered every payment, and whose position file was deleted.
+#[tokio::test]
+#[should_panic(expected = "known issue: the payments of format 2 have numeric IDs, which repeat across lanes")]
+async fn known_issue_first_webhook_of_format_2_gets_receipt_ids() {
+    let (directory, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
+    let path = copy_fixture("terminal-v2/till.db", directory.path());
+    bind_fixture(&path);
+    let expected_id = read_payment_records::<Terminal>(&path, 1, 1).unwrap()[0].payment.id.to_string();
+    let ids = receiver.deliver_payments(&path).await;
+    assert_eq!(
+        ids[0], expected_id,
+        "known issue: the payments of format 2 have numeric IDs, which repeat across lanes"
+    );
+}
