@@ -230,7 +230,9 @@ impl<'a> OtherPayments<'a> {
         let keys = rows.iter().flat_map(|row| list_match_keys(&row.leg));
         let indices: HashSet<_> =
             keys.filter_map(|key| self.find_unreported_payment(key, false)?.stopped_index).collect();
-        indices.into_iter().try_for_each(|index| self.journal.mark_reported(&self.stopped_names[index]))
+        iterate_signer_journals(self.journal).try_for_each(|journal| {
+            indices.iter().try_for_each(|index| journal.mark_reported(&self.stopped_names[*index]))
+        })
     }
 
     /// Refuses the `rows` of an unnamed run with the user's confirmation if they match a stopped run that had it too. The

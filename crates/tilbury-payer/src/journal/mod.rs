@@ -33,6 +33,8 @@ pub struct Journal {
     pub(crate) path: Option<PathBuf>,
     /// Journals of other chains or signers, with whose payments rows are compared too.
     pub(crate) other_journals: Vec<Self>,
+    /// Whether this is one of another's `other_journals`.
+    is_attached: bool,
 }
 
 fn insert_sender(database: &Connection, chain_id: &ChainId, sender: &Address) -> Result<(), StorageError> {
@@ -76,7 +78,7 @@ impl Journal {
     /// # Errors
     /// Returns [`StorageError`] if `path` is no journal.
     pub fn attach_journal(&mut self, path: &Path) -> Result<(), StorageError> {
-        self.other_journals.push(Self::open_existing(path)?);
+        self.other_journals.push(Self { is_attached: true, ..Self::open_existing(path)? });
         Ok(())
     }
 
@@ -89,7 +91,7 @@ impl Journal {
         database.set_prepared_statement_cache_capacity(64);
         let (chain_id, sender) = read_owner(&database)?;
         let path = path.map(|path| path.canonicalize().map_err(StorageError::from_io(path))).transpose()?;
-        Ok(Self { database, chain_id, sender, path, other_journals: Vec::new() })
+        Ok(Self { database, chain_id, sender, path, other_journals: Vec::new(), is_attached: false })
     }
 
     fn check_owner(self, chain_id: &ChainId, sender: &Address) -> Result<Self, StorageError> {
@@ -110,7 +112,10 @@ impl Journal {
         if !self.database.is_autocommit() {
             return update();
         }
-        let transaction = begin_write(&self.database).map_err(StorageError::from)?;
+        // Two processes that each held one journal's write lock and waited for the other's would deadlock.
+        let transaction =
+            if self.is_attached { self.database.unchecked_transaction() } else { begin_write(&self.database) };
+        let transaction = transaction.map_err(StorageError::from)?;
         let value = update()?;
         transaction.commit().map_err(StorageError::from)?;
         Ok(value)

@@ -413,6 +413,15 @@ fn batch_of_release_0_3_continues_without_its_journal() {
     assert_eq!(world.list_payments().len(), 73);
 }
 
+/// A run with a deadline reads no history, and an old receipt has no key. `docs/payments.md` states this limit.
+#[test]
+fn deadline_makes_a_batch_of_release_0_3_a_new_order_without_its_journal() {
+    let mut world = World::new(0);
+    world.execute_old_row("january", &Leg::Transfer(build_transfer(INVOICES[0])));
+    world.config.deadline_s = Some((world.network.borrow().time_ms / 1000) as u32 + 3600);
+    assert!(!world.pay_batch("january", &INVOICES[..1]).unwrap()[0].is_from_earlier_run);
+}
+
 #[test]
 fn token_needs_one_confirmation_for_the_months_after_those_of_an_old_key_file() {
     let mut world = World::new(0);

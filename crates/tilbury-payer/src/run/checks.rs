@@ -244,7 +244,7 @@ impl Run<'_> {
         if config.allows_repeats {
             let others = self.load_other_payments()?;
             self.iterate_due_batches().try_for_each(|(_, rows)| others.confirm_rows(&rows))?;
-            self.check_old_receipts(true)?;
+            journal.run_transaction(|| self.check_old_receipts(true))?;
         }
         config
             .pruned_deposits

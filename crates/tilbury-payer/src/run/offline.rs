@@ -37,7 +37,7 @@ impl Run<'_> {
             );
         }
         let Some(fees) = fees? else { return Ok(file) };
-        journal.run_transaction(|| self.record_confirmations())?;
+        self.record_confirmations()?;
         let time_ms = history.audit.timestamp_ms;
         let midnight_ms = (time_ms / DAY_MS + day_count.min(MAX_OFFLINE_DAY_COUNT)) * DAY_MS;
         let valid_until_ms = limit_expiry((&file.batch, config), midnight_ms, time_ms, time_ms)?;

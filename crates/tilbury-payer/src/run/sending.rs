@@ -134,19 +134,22 @@ impl Run<'_> {
         let parts =
             self.match_transaction(&body, first_sequence).expect("the selected transaction continues the batches");
         let get_record = |index: usize| &self.batches[index].batch.record;
+        let rows: Vec<_> =
+            parts.iter().map(|(part, _)| (&self.batches[part.batch_index], self.list_part_rows(part))).collect();
         let is_new = journal.run_transaction(|| {
             if Guard::AtomicComparison.is_enabled() {
-                let rows = parts.iter().map(|(part, _)| (&self.batches[part.batch_index], self.list_part_rows(part)));
-                self.compare_rows(&rows.collect::<Vec<_>>())?;
-            }
-            if !self.has_sent() {
-                self.record_confirmations()?;
+                self.compare_rows(&rows)?;
             }
             let insert_attempt =
                 |_, (part, attempt): &(Part, _)| journal.insert_attempt(get_record(part.batch_index), attempt);
             Ok::<_, PayError>(parts.iter().try_fold(false, insert_attempt)?)
         })?;
-        let transaction = self.sign_body(body);
+        if !self.has_sent() {
+            self.record_confirmations()?;
+        }
+        // No transaction spans two journals. Of two signers that each read the other's after their commit, one stops.
+        let comparison = if journal.other_journals.is_empty() { Ok(()) } else { self.compare_rows(&rows) };
+        let transaction = comparison.and_then(|()| self.sign_body(body));
         if transaction.is_err() && is_new {
             parts.iter().try_for_each(|(part, attempt)| {
                 journal.delete_attempt(&get_record(part.batch_index).name, &attempt.id)

@@ -103,6 +103,7 @@ impl PayerArguments {
             explicit_path: self.journal.clone(),
             key_journal_path: setup.journal_path.clone(),
             state_directory: find_state_directory(),
+            is_key_file: matches!(setup.signer, Signer::Key(_)),
         };
         let mut journal = match location.open_journal(&chain_id, &sender, setup.is_dry_run) {
             Err(_) if setup.config.deadline_s.is_some() && self.journal.is_none() => {

@@ -149,6 +149,25 @@ fn two_kinds_of_signer_with_a_row_in_flight_pay_it_once() {
     assert_eq!(sender.fetch_balance(), "5.00");
 }
 
+#[test]
+fn each_kind_of_signer_sees_the_pending_rows_of_the_other_in_any_journal() {
+    let sender = Sender::create();
+    submit_lost_payment(&sender, "--journal offline.journal");
+    sender.assert_refused("--to TO --amount 5 --batch retry", "stopped without a result");
+    for (amount, journal) in [(7, ""), (9, "--journal payroll.journal")] {
+        let payment = format!("--to {} --amount {amount}", sender.recipient);
+        sender.lose_transfer(&format!("{payment} {journal}"));
+        let build = format!(
+            "transfer {} --account {} --asset USD {payment} --unsigned new.json",
+            format_chain(&sender),
+            sender.address
+        );
+        assert_eq!(sender.workspace.run_until_error(&build).1["code"], "possible_repeat");
+    }
+    std::fs::remove_file(sender.workspace.get_path("offline.journal")).unwrap();
+    sender.run_transfer("--to TO --amount 5 --batch february");
+}
+
 /// Submits an offline payment of 5 USD as the batch `january`, with `arguments`, through a proxy that loses it.
 fn submit_lost_payment(sender: &Sender, arguments: &str) {
     sender.upgrade_account();
