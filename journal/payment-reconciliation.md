@@ -1,5 +1,7 @@
 # Paying once when the journal is lost, copied or old
 
+[Idempotency keys](payment-keys.md) have replaced this design. It explains what the migrations must continue.
+
 ## Problem
 
 In 904d789 a local file was the only defence against a second payment ([payment-reruns.md](payment-reruns.md)). Ordinary accidents

@@ -1,5 +1,7 @@
 # Rerunning a payment file without paying twice
 
+[Idempotency keys](payment-keys.md) have replaced this design. It explains what the migrations must continue.
+
 ## Problem
 
 A payer's process can die at any point of a 50,000-row file, and the user then runs it again, often after opening the file

@@ -1,4 +1,6 @@
-# A corrected copy with only new recipients is paid (open)
+# A corrected copy with only new recipients is paid
+
+**Since protocol version 4.** With [idempotency keys](../payment-keys.md), one matching row refuses a file without `--batch`, so the second department needs a name: `renamed_copy_is_refused_after_any_one_correction_and_an_unrelated_file_is_paid`. The rest of this page, with its tests, describes release 0.3.0.
 
 **Found by.** A model tester of the fixed payer.
 

@@ -1,5 +1,7 @@
 # A deposit repeated an offline deposit to another account
 
+**Since protocol version 4.** With [idempotency keys](../payment-keys.md), an offline deposit is one atomic transaction, which closes the open case: `deposit_mints_only_with_its_transfer_online_and_offline`, `deposit_is_refused_after_a_transfer_with_its_reference`. The rest of this page, with its tests, describes release 0.3.0.
+
 **Found by.** A model tester of the issuer's commands.
 
 **How it showed.** An offline `mint` and `transfer --reference WIRE-17` paid 5,000. `deposit --reference WIRE-17` with a corrected `--to` then minted and

@@ -1,5 +1,7 @@
 # A named mint executed again with another amount and signer
 
+**Since protocol version 4.** With [idempotency keys](../payment-keys.md), a receipt names its batch, and `submit` sends no named file of an earlier release: `mint_is_not_repeated_with_another_amount_and_other_mints_need_no_confirmation`. Only a mint before the account's first key needs one confirmation. The rest of this page, with its tests, describes release 0.3.0.
+
 **Found by.** A model tester of the operator's tools.
 
 **How it showed.** The key file minted 5,000 as `reserve-1`. After `set-signers`, that batch minted another 5,500.

@@ -1,4 +1,6 @@
-# An expired batch repeats its retry after the journal is lost (open)
+# An expired batch repeats its retry after the journal is lost
+
+**Since protocol version 4.** [Idempotency keys](../payment-keys.md) do not change this argument, so it is a stated limit: `batch_without_a_receipt_or_journal_is_a_new_order`. The rest of this page, with its tests, describes release 0.3.0.
 
 **Found by.** The payer's model.
 

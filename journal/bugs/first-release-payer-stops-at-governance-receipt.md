@@ -1,5 +1,7 @@
 # A payer of 0.1.0 cannot read past a governance receipt
 
+**Since protocol version 4.** The warning is gone with the journal's old format. Retiring that payer is an upgrade step. The rest of this page, with its tests, describes release 0.3.0.
+
 **Found by.** The project's own records.
 
 **How it showed.** After an account's first governance action, its 0.1.0 payer cannot decode the receipt.

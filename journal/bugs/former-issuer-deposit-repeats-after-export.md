@@ -1,4 +1,6 @@
-# A former issuer's deposit can be repeated after an export (open)
+# A former issuer's deposit can be repeated after an export
+
+**Since protocol version 4.** It is a stated limit. `deposit --former-journal` compares with the former issuer's journal: `deposit_in_the_journal_of_a_former_issuer_is_refused_after_an_export`. The rest of this page, with its tests, describes release 0.3.0.
 
 **Found by.** A model tester of the payer, by reading. The test confirms it.
 

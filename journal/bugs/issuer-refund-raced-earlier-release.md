@@ -1,5 +1,7 @@
 # An issuer's refund was paid twice beside version 0.2.0
 
+**Since protocol version 4.** With [idempotency keys](../payment-keys.md), the refunds and the redemption of a payment are one batch, the lock is gone, and the ledger stops old payers: `payment_is_either_refunded_or_redeemed_with_any_journal_and_release`. The rest of this page, with its tests, describes release 0.3.0.
+
 **Found by.** A model tester of the fixed payer.
 
 **How it showed.** Two machines with the issuer's key file refunded one payment at the same moment, one with 0.2.0. Both succeeded:

@@ -1,4 +1,6 @@
-# An offline transaction repeats an ordinary one (partly open)
+# An offline transaction repeats an ordinary one
+
+**Since protocol version 4.** With [idempotency keys](../payment-keys.md), one entry covers up to 16,384 rows and outlives every signed twin: `cancellation_or_an_online_run_revokes_a_signed_file_for_its_whole_validity`. The rest of this page, with its tests, describes release 0.3.0.
 
 - **Found by:** a model tester of the fixes.
 - **Symptom:** A row was signed twice, as an offline and as an ordinary transaction. The ordinary one executed. Sent through the raw

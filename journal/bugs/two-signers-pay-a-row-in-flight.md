@@ -1,4 +1,6 @@
-# A key file and another signer can pay one row at the same moment (open)
+# A key file and another signer can pay one row at the same moment
+
+**Since protocol version 4.** With [idempotency keys](../payment-keys.md), a key does not depend on the signer: `two_kinds_of_signer_with_a_row_in_flight_pay_it_once`. The rest of this page, with its tests, describes release 0.3.0.
 
 **Found by.** The payer's model.
 

@@ -1,5 +1,7 @@
 # An unpaid row of the old chain was paid twice on the new one
 
+**Since protocol version 4.** Chains are ordered by the time of their last receipt, which closes the open case: `due_row_of_a_former_chain_is_compared_only_with_later_payments`. The rest of this page, with its tests, describes release 0.3.0.
+
 **Found by.** A model tester of the payer.
 
 **How it showed.** A row of a named file failed. On the chain from the exported state, an equal single payment paid it. The file's rerun paid it

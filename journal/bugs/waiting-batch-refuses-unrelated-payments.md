@@ -1,4 +1,6 @@
-# A batch that once waited is refused for unrelated payments (open)
+# A batch that once waited is refused for unrelated payments
+
+**Since protocol version 4.** The journal stores the rows of a refused run, which separates the second pair: `old_refusal_stops_a_restored_row_but_no_new_one`. The first is a stated limit: `waiting_batch_repeats_no_later_payment_of_any_name_or_machine`. The rest of this page, with its tests, describes release 0.3.0.
 
 **Found by.** Model testers of the payer. Version 0.2.0 pays these batches, and also [the repetitions](waiting-batch-repeated-interim-payment.md).
 

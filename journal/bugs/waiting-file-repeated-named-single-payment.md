@@ -1,5 +1,7 @@
 # A waiting file repeated a single payment that had a name
 
+**Since protocol version 4.** The comparison has no exemption, so both open repetitions are refused, and so is a second waiting batch that matches the first: `waiting_file_repeats_no_row_of_another_named_file`, `offline_file_repeats_no_payment_since_its_build_on_any_machine`. The rest of this page, with its tests, describes release 0.3.0.
+
 **Found by.** A model reviewer of the payer, and then shown on a cluster.
 
 **How it showed.** A file was refused for funds. One row was paid with `transfer --to ... --batch urgent`, without its reference. The rerun paid
