@@ -103,7 +103,7 @@ impl Payer {
     }
 
     /// Returns the result of each row if the latest run has paid rows, and ended with an error after it had sent some or
-    /// found the batch cancelled.
+    /// found the batch cancelled or past its deadline.
     pub fn get_partial_results(&self) -> Option<&[RowResult]> {
         self.partial_results.as_deref()
     }
@@ -184,8 +184,7 @@ impl Payer {
     }
 
     /// Uses the next key of the batch `name`, after which no run pays a further row of it. Returns the
-    /// cancellation's result, which is `cancelled` if it has executed, and the number of rows that the batch has paid.
-    /// After the batch's deadline, the result is [`RowResult::NOT_SENT`].
+    /// cancellation's result, which is `cancelled` if it has executed, and the number of rows, other than refunds, that it has paid.
     /// The default `fee_asset` is the one of which the account has most base units.
     ///
     /// # Errors
@@ -198,9 +197,13 @@ impl Payer {
     ) -> Result<(RowResult, usize), PayError> {
         let balances = self.chain.fetch_audit(false).await?.record.balances;
         let default_asset = balances.into_iter().max_by_key(|(_, amount)| *amount).map_or(STAKING_ASSET, |it| it.0);
-        let row = Row::from(Leg::Cancel { fee_asset: fee_asset.unwrap_or(default_asset) });
-        let (results, paid_count) =
-            self.run_batch(&BatchName::Explicit(name.into()), &[row], None, report_progress).await?;
+        let rows = [Row::from(Leg::Cancel { fee_asset: fee_asset.unwrap_or(default_asset) })];
+        let (name, deadline_s) = (BatchName::Explicit(name.into()), self.sender.config.deadline_s);
+        // A cancellation cannot have a past deadline, and a signed file of the batch can have a later one.
+        self.set_deadline(deadline_s.filter(|it| u64::from(*it) * 1000 > self.chain.get_time_ms()));
+        let result = self.run_batch(&name, &rows, None, report_progress).await;
+        self.set_deadline(deadline_s);
+        let (results, paid_count) = result?;
         Ok((results[0], paid_count))
     }
 
@@ -221,7 +224,7 @@ impl Payer {
         // An error is the whole result of a run none of whose rows is paid.
         let has_result = result.is_ok() || !results.iter().any(|row| row.fate.is_some_and(Fate::is_paid));
         let has_sent = run.has_sent();
-        let has_changed = has_sent || matches!(result, Err(PayError::Cancelled(_)));
+        let has_changed = has_sent || matches!(result, Err(PayError::Cancelled(_) | PayError::DeadlinePassed));
         self.partial_results = (!has_result && has_changed).then(|| results.clone());
         self.finished_run = run.finish().filter(|_| has_result && (result.is_ok() || has_sent));
         if !self.sender.config.defers_report || result.is_err() {

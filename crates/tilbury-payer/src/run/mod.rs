@@ -193,11 +193,6 @@ impl<'a> Run<'a> {
             Ok(mut history) => {
                 let result = match self.send_parts(chain, &mut history, report_progress).await {
                     Ok(()) if self.file.is_some() => self.check_exchange_result(chain, &mut history).await,
-                    // No row can execute after the deadline, so nothing is left to cancel.
-                    Err(PayError::DeadlinePassed) if self.is_cancellation() => {
-                        self.batches[0].decision.results = vec![RowResult::NOT_SENT];
-                        Ok(())
-                    }
                     result => result,
                 };
                 let updated = if result.is_err() { self.update_decisions(Some(&history)) } else { Ok(()) };

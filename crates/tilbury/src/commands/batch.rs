@@ -4,14 +4,17 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tilbury_payer::{Fate, Payer, RowResult};
+use tilbury_payer::{Fate, Payer};
 use tilbury_types::ResultCode;
 
+use super::output_file::resolve_path;
 use super::payer_arguments::print_progress;
 use super::payer_outcome::{report_actions, report_run};
 use super::sender_arguments::SenderArguments;
 use crate::output::Output;
 
+/// What the name of a payment file ends with, so that it is recognized after its deletion.
+const FILE_EXTENSIONS: [&str; 4] = [".csv", ".tsv", ".txt", ".xlsx"];
 const EXAMPLE: &str = "Example:\n  tilbury batch cancel --batch 2027-01 --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key";
 
 /// Cancel the unpaid rows of a batch.
@@ -45,21 +48,20 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let fee_asset = sender
         .parse_input(|_, assets| fee_asset.as_deref().map(|code| assets.require_asset(Some(code))).transpose())?;
     // A file's batch is named by its absolute path, but the relative one can have been a --batch name too.
-    let path = Path::new(name).canonicalize().ok().filter(|path| path.is_file() && path != Path::new(name));
+    let is_file = Path::new(name).is_file() || FILE_EXTENSIONS.iter().any(|it| name.to_lowercase().ends_with(it));
+    let path = resolve_path(Path::new(name)).filter(|path| is_file && path != Path::new(name));
     for name in path.iter().map(|path| path.display().to_string()).chain([name.into()]) {
         let cancel_batch =
             async |payer: &mut Payer| payer.cancel_batch(&name, fee_asset, |it| print_progress(it, output)).await;
         let ((result, paid_count), payer) = sender.run_payer((arguments.build_config(), false), cancel_batch)?;
-        let status = match result.fate.and_then(Fate::get_code) {
-            Some(ResultCode::CANCELLED) => "cancelled",
-            None if result == RowResult::NOT_SENT => "expired",
-            _ => return report_actions(payer, &[result], output),
-        };
+        if result.fate.and_then(Fate::get_code) != Some(ResultCode::CANCELLED) {
+            return report_actions(payer, &[result], output);
+        }
         let height = result.fate.map(Fate::get_height);
         report_run(payer, |_| {
             output.print_result(
-                &json!({ "status": status, "batch": name, "id": result.id, "height": height, "paid_count": paid_count }),
-                format_args!("batch {name:?} is {status}, after it has paid {paid_count} rows"),
+                &json!({ "status": "cancelled", "batch": name, "id": result.id, "height": height, "paid_count": paid_count }),
+                format_args!("batch {name:?} is cancelled, after it has paid {paid_count} rows, not counting refunds"),
             )
         })?;
     }

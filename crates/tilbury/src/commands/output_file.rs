@@ -12,7 +12,7 @@ use tilbury_light::LightClient;
 const MAX_INSPECTED_SIZE: u64 = 1 << 20;
 
 /// Returns the file that `path` names, with links resolved. It need not exist.
-fn resolve_path(path: &Path) -> Option<PathBuf> {
+pub(super) fn resolve_path(path: &Path) -> Option<PathBuf> {
     let path = std::path::absolute(path).ok()?;
     path.canonicalize().ok().or_else(|| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)))
 }

@@ -59,7 +59,7 @@ fn exit_codes_tell_refused_failed_and_unknown_apart() {
     assert_eq!(sender.run_failing_transfer(&late_payment), json!([1, "deadline_passed"]));
     let cancellation =
         sender.format_command(&format!("batch cancel --key payer.key --batch order-2 {}", format_deadline(-60)));
-    assert_eq!(sender.workspace.run_command(&cancellation)[0]["status"], "expired");
+    assert_eq!(sender.workspace.run_command(&cancellation)[0]["status"], "cancelled");
 
     let (payment, proxy) =
         (format!("--to TO --amount 5 --batch order-3 {deadline}"), sender.start_proxy(ProxyFault::LostSubmissions));
@@ -93,6 +93,14 @@ fn cancellation_revokes_a_signed_file_and_counts_the_paid_rows() {
     assert_eq!(sender.run_failing_transfer(file), json!([1, "cancelled"]));
     assert!(String::from_utf8(sender.workspace.read_file("payroll.results.csv")).unwrap().contains(",a,paid,"));
     assert_eq!(sender.fetch_balance(), "1.00");
+}
+
+#[test]
+fn deleted_file_is_cancelled_by_its_relative_path() {
+    let sender = Sender::create();
+    sender.workspace.run_command(&sender.format_command("batch cancel --key payer.key --batch payroll.csv"));
+    sender.write_payroll("payroll.csv", &[("1.00", "a")]);
+    assert_eq!(sender.run_failing_transfer("--file payroll.csv"), json!([1, "cancelled"]));
 }
 
 #[test]
