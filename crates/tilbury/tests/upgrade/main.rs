@@ -71,6 +71,14 @@ fn wait_for_height(nodes: &mut [Node], indices: impl IntoIterator<Item = usize>,
     }
 }
 
+/// Starts the released binary on all nodes, and waits for new final blocks. A payer refuses a gateway without them.
+fn resume_released_chain(nodes: &mut [Node]) {
+    nodes.iter_mut().for_each(|node| node.start_process(Released));
+    wait_until("the released chain has resumed", || {
+        nodes.iter().all(|node| node.read_events(Released, "finalized").len() as u64 > MAX_FINALITY_LAG)
+    });
+}
+
 /// Stops the nodes in random order within a slot, and starts the current binary. Returns the last final height before.
 fn upgrade_nodes(nodes: &mut [Node], case: &Case, slot_duration_ms: u64, random: &mut StdRng) -> u64 {
     wait_until("the stop height is final", || nodes[GATEWAY_INDEX].read_finalized_height(Released) >= case.stop_height);
@@ -98,7 +106,7 @@ fn run_case(seed: u64, slot_duration_ms: u64) {
     println!("seed {seed}: {case:?}");
     let devnet = Devnet::start(Released, slot_duration_ms, 1);
     let mut nodes = devnet.take_nodes();
-    nodes.iter_mut().for_each(|node| node.start_process(Released));
+    resume_released_chain(&mut nodes);
     let (released_height, payment_count) = run_under_load(&devnet, || {
         let released_height = upgrade_nodes(&mut nodes, &case, slot_duration_ms, &mut random);
         wait_for_height(&mut nodes, 0..GATEWAY_INDEX + 2, released_height + MAX_WINDOW_LENGTH + EPOCH_LENGTH);

@@ -6,7 +6,7 @@ use crate::clients::run_under_load;
 use crate::cluster::Version::{Current, Released};
 use crate::cluster::{Devnet, EPOCH_LENGTH, Node, SEAT_COUNT, read_lines, wait_until};
 use crate::rolling::{Authority, upgrade_node};
-use crate::{DEFAULT_SLOT_DURATION_MS, checks, wait_for_height};
+use crate::{DEFAULT_SLOT_DURATION_MS, checks, resume_released_chain, wait_for_height};
 
 const STANDBY_COUNT: usize = 2;
 const GATEWAY_INDEX: usize = SEAT_COUNT + STANDBY_COUNT;
@@ -29,7 +29,7 @@ fn switch_waits_until_outdated_standbys_can_take_less_than_a_third_of_the_seats(
     let devnet = Devnet::start_with_standbys(Released, DEFAULT_SLOT_DURATION_MS, 1, STANDBY_COUNT);
     let authority = Authority::new(&devnet);
     let (released_version, mut nodes) = (authority.read_version(), devnet.take_nodes());
-    nodes.iter_mut().for_each(|node| node.start_process(Released));
+    resume_released_chain(&mut nodes);
     let (upgrade_height, payment_count) = run_under_load(&devnet, || {
         nodes[GATEWAY_INDEX..].iter_mut().for_each(upgrade_until_ready);
         let upgrade_height = nodes[GATEWAY_INDEX].read_finalized_height(Current);

@@ -5,7 +5,7 @@ use tilbury_types::LATEST_PROTOCOL_VERSION;
 use crate::clients::{Consumer, run_with_consumers};
 use crate::cluster::Version::{Current, Released};
 use crate::cluster::{Devnet, EPOCH_LENGTH, Node, wait_until};
-use crate::{DEFAULT_SLOT_DURATION_MS, GATEWAY_INDEX, checks, wait_for_height};
+use crate::{DEFAULT_SLOT_DURATION_MS, GATEWAY_INDEX, checks, resume_released_chain, wait_for_height};
 
 /// Replaces the released binary of `node`, and waits until the current one has finalized half an epoch.
 pub(crate) fn upgrade_node(node: &mut Node) {
@@ -49,7 +49,7 @@ fn chain_is_upgraded_one_node_at_a_time_and_switches_to_each_later_version_under
     let authority = Authority::new(&devnet);
     let (released_version, mut nodes) = (authority.read_version(), devnet.take_nodes());
     assert!(released_version < LATEST_PROTOCOL_VERSION);
-    nodes.iter_mut().for_each(|node| node.start_process(Released));
+    resume_released_chain(&mut nodes);
     let (upgrade_height, payment_count) = run_with_consumers(&devnet, &[Consumer::FirstTerminal], || {
         nodes.iter_mut().for_each(upgrade_node);
         assert_eq!(authority.read_version(), released_version);
