@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rayon::prelude::*;
 use tilbury_client::StorageError;
-use tilbury_types::{Address, Amount, GovernanceAction, Leg, StakingAction, Transfer, decode, encode};
+use tilbury_types::{Address, Amount, GovernanceAction, Leg, StakingAction, TransactionId, Transfer, decode, encode};
 
 use super::list_former_names;
 use super::salts::SaltSearch;
@@ -148,6 +148,14 @@ impl<'a> OldReceipts<'a> {
         Ok(change.filter(excludes_key).map_or(self.end_sequence, |receipt| receipt.sequence as i64 + 1))
     }
 
+    /// Returns whether another signer's journal has sent the receipt `id`, and not for the batch `name`.
+    fn belongs_to_other_batch(&self, name: &BatchName, id: &TransactionId) -> Result<bool, StorageError> {
+        let own_names: Vec<_> = name.to_key_name().into_iter().chain(list_former_names(name)).collect();
+        self.journal.other_journals.iter().try_fold(false, |is_found, journal| {
+            Ok(is_found || journal.find_receipt_run(id)?.is_some_and(|run| !own_names.contains(&run.name)))
+        })
+    }
+
     /// Refuses `rows` of the batch `name`, each a line number and a leg, if one matches a receipt whose salt the signer
     /// cannot test. `is_confirmed` accepts them instead, after which such a receipt stops only an equal row.
     pub(crate) fn check_rows(&self, name: &BatchName, rows: &[(u64, Leg)], is_confirmed: bool) -> Result<(), PayError> {
@@ -162,6 +170,9 @@ impl<'a> OldReceipts<'a> {
                 let source = "match_keys CROSS JOIN history USING (sequence) \
                               WHERE match_key = ? AND sequence < ? AND run_id IS NULL AND (? OR NOT is_confirmed)";
                 for StoredReceipt { id, .. } in self.journal.select_receipts(source, (key.0, end_sequence, is_equal))? {
+                    if self.belongs_to_other_batch(name, &id)? {
+                        continue;
+                    }
                     if !is_confirmed {
                         return Err(PayError::UnrecognizedReceipt { line_number, id });
                     }

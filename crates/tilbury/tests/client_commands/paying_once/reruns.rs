@@ -15,6 +15,8 @@ fn format_chain(sender: &Sender) -> String {
 fn batch_that_the_key_has_paid_needs_no_offline_signature() {
     let sender = Sender::create();
     sender.write_payroll("payroll.csv", &[("1.00", "a"), ("2.00", "b")]);
+    // This receipt has no key and matches a row, but the key file's journal attributes it.
+    sender.run_transfer("--to TO --amount 1");
     sender.run_transfer("--file payroll.csv --batch january");
     let build = format!(
         "transfer {} --account {} --asset USD --file payroll.csv --unsigned out.json --batch",
