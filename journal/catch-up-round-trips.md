@@ -52,9 +52,17 @@ With round trips of 70 ms in virtual time, ten terms of blocks took 1,650 ms in 
 
 All nodes shared 4 cores of a machine whose load average was 92 to 126 on 32 cores. The new node loaded its ledger for up to 2.3 s, and its ledger thread ran for
 1.8 to 2.3 s and waited for a core for 0.9 to 2.0 s. So these runs measure mostly the machine. Under similar conditions, `restart-validator` with 10 seats
-took 13.7 s with an early version of this design, and 4.7 s with the final one. The target of 4 s was not shown on that machine.
+took 13.7 s with an early version of this design, and 4.7 s with the final one.
 
-No catch-up exceeded its limit in 30,000 consecutive fresh seeds, or in about 19,000 others that were selected for pruning and long faults.
+| `benchmarks/scenarios/run-scenario restart-validator`, alternating on a separate 32-core AMD EPYC virtual machine | seconds |
+|---|---|
+| 0.3.0 | 7.9, 6.6, 12.9 |
+| 81c9008 | 5.5, 4.7, 4.9 |
+
+**The target of 4 s is missed.** The host was contended during the third pair. These runs were not traced. In the smaller ones, loading the ledger and executing
+the blocks took most of the time.
+
+No catch-up exceeded its limit in 42,000 fresh seeds, or in about 19,000 others that were selected for pruning and long faults.
 
 ## Options
 
