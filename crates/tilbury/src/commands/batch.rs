@@ -27,7 +27,7 @@ pub(crate) struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Make sure that --batch pays no further row, from any machine or signed file, and count the rows that it has paid.
+    /// Make sure that --batch pays no further row, from any machine or signed file, and count its paid non-refund rows.
     ///
     /// The name of a file that ran without --batch is its path. Pass the batch's --deadline, if it has one.
     #[command(after_help = EXAMPLE)]
@@ -60,7 +60,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         let height = result.fate.map(Fate::get_height);
         report_run(payer, |_| {
             output.print_result(
-                &json!({ "status": "cancelled", "batch": name, "id": result.id, "height": height, "paid_count": paid_count }),
+                &json!({ "status": "cancelled", "batch": name, "id": result.id, "height": height, "paid_non_refund_count": paid_count }),
                 format_args!("batch {name:?} is cancelled, after it has paid {paid_count} rows, not counting refunds"),
             )
         })?;

@@ -83,7 +83,9 @@ fn cancellation_revokes_a_signed_file_and_counts_the_paid_rows() {
     for journal in ["first", "second"] {
         let command =
             sender.format_command(&format!("batch cancel --key payer.key --batch january --journal {journal}"));
-        assert_eq!(sender.workspace.run_command(&command)[0]["paid_count"], 1);
+        let report = &sender.workspace.run_command(&command)[0];
+        // The `paid_count` of `transfer` includes refund rows, so this count must not have that name.
+        assert_eq!((report.get("paid_non_refund_count"), report.get("paid_count")), (Some(&json!(1)), None));
     }
     assert_eq!(
         sender.workspace.run_until_error(&sender.format_command("transaction submit out.json")).1["code"],
