@@ -11,8 +11,8 @@ use crate::migrations::SaltSearch;
 use crate::row::build_issuer_leg;
 use crate::{BatchName, Row, build_deposit_rows};
 
-const INVOICES: [Payment; 3] = [(2, 100, "INV-1"), (3, 200, "INV-2"), (4, 300, "INV-3")];
-const PAID: &str = "paid paid paid";
+pub(super) const INVOICES: [Payment; 3] = [(2, 100, "INV-1"), (3, 200, "INV-2"), (4, 300, "INV-3")];
+pub(super) const PAID: &str = "paid paid paid";
 const REPEAT: &str = "possible_repeat";
 /// Single payments, each with the result of [`INVOICES`] if it was due before them.
 const SINGLE_PAYMENTS: [(Payment, &str); 5] = [
@@ -24,7 +24,7 @@ const SINGLE_PAYMENTS: [(Payment, &str); 5] = [
 ];
 
 /// Returns the statuses of the rows, or the error's code.
-fn describe_outcome(outcome: Outcome) -> String {
+pub(super) fn describe_outcome(outcome: Outcome) -> String {
     outcome.map_or_else(
         |error| error.get_code().into(),
         |rows| Vec::from_iter(rows.iter().map(|it| it.get_status())).join(" "),
@@ -33,7 +33,7 @@ fn describe_outcome(outcome: Outcome) -> String {
 
 impl World {
     #[track_caller]
-    fn assert_payment(&mut self, name: &str, payments: &[Payment], expected: &str) {
+    pub(super) fn assert_payment(&mut self, name: &str, payments: &[Payment], expected: &str) {
         self.assert_rows(parse_name(name), build_rows(payments), expected);
     }
 
@@ -59,7 +59,7 @@ impl World {
     }
 
     /// Executes `leg` as the key file of release 0.3.0 does for the batch `batch_name`.
-    fn execute_old_row(&self, batch_name: &str, leg: &Leg) {
+    pub(super) fn execute_old_row(&self, batch_name: &str, leg: &Leg) {
         let (mut network, action) =
             (self.network.borrow_mut(), tilbury_types::decode(&tilbury_types::encode(leg)).unwrap());
         let (chain_id, key) = (&network.chain_id, &network.key);
@@ -73,7 +73,7 @@ impl World {
     }
 
     /// Returns a world whose account issues the asset, and has received a payment of 100 with the returned ID.
-    fn create_issuer() -> (Self, TransactionId) {
+    pub(super) fn create_issuer() -> (Self, TransactionId) {
         let world = Self::new(0);
         let mut network = world.network.borrow_mut();
         network.key = derive_authority_key();
@@ -104,7 +104,7 @@ fn build_redemption() -> Vec<Row> {
     vec![build_issuer_leg(PAYMENT_ASSET, GovernanceAction::Burn(PAYMENT_ASSET, Amount(100))).into()]
 }
 
-fn build_refund(id: TransactionId, amount: u64) -> Vec<Row> {
+pub(super) fn build_refund(id: TransactionId, amount: u64) -> Vec<Row> {
     vec![Leg::Transfer(Transfer { reference: Reference::Refund(id), ..build_transfer((1, amount, "")) }).into()]
 }
 
@@ -411,15 +411,6 @@ fn batch_of_release_0_3_continues_without_its_journal() {
     world.assert_payment("january", &[INVOICES[0], (7, 201, "X"), INVOICES[2]], "conflict");
     world.assert_payment("january", &INVOICES, PAID);
     assert_eq!(world.list_payments().len(), 73);
-}
-
-/// A run with a deadline reads no history, and an old receipt has no key. `docs/payments.md` states this limit.
-#[test]
-fn deadline_makes_a_batch_of_release_0_3_a_new_order_without_its_journal() {
-    let mut world = World::new(0);
-    world.execute_old_row("january", &Leg::Transfer(build_transfer(INVOICES[0])));
-    world.config.deadline_s = Some((world.network.borrow().time_ms / 1000) as u32 + 3600);
-    assert!(!world.pay_batch("january", &INVOICES[..1]).unwrap()[0].is_from_earlier_run);
 }
 
 #[test]

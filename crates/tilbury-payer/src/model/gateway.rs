@@ -38,7 +38,8 @@ impl Gateway {
 
 impl Chain for Gateway {
     fn get_time_ms(&self) -> u64 {
-        self.network.borrow().time_ms
+        let network = self.network.borrow();
+        network.time_ms - network.clock_lag_ms
     }
 
     async fn fetch_audit(&mut self, is_settled: bool) -> Result<Audit, ClientError> {
@@ -100,6 +101,10 @@ impl Chain for Gateway {
 
     fn start_settlement(&mut self, first_sequence: u64, Submission { transaction, .. }: Submission) {
         let is_restart = transaction.is_some() && transaction == self.transaction;
+        let delay_ms = self.network.borrow().signing_delay_ms;
+        if delay_ms > 0 && transaction.is_some() && !is_restart {
+            self.network.borrow_mut().append_block(delay_ms, Vec::new());
+        }
         (self.next_sequence, self.transaction) = (first_sequence, transaction);
         self.update_count = if is_restart { self.update_count } else { 0 };
     }

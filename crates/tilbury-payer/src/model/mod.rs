@@ -4,9 +4,12 @@
 //! `PAYER_SEED_COUNT=10000 cargo test -p tilbury-payer nothing_is_paid_twice` runs more seeds.
 
 mod cases;
+mod forks;
 mod gateway;
+mod known_issues;
 mod network;
 mod scenarios;
+mod timing;
 pub(crate) mod world;
 
 use rayon::prelude::*;

@@ -34,8 +34,12 @@ pub(crate) struct Network {
     pub(crate) chain_id: ChainId,
     /// The key of the account that pays.
     pub(crate) key: Ed25519SecretKey,
-    /// The time of the latest block, which every local clock shows too.
+    /// The time of the latest block.
     pub(crate) time_ms: u64,
+    /// The time by which every local clock is behind `time_ms`.
+    pub(super) clock_lag_ms: u64,
+    /// The time that passes between the choice of a transaction's expiry and its submission.
+    pub(super) signing_delay_ms: u64,
     pub(crate) in_flight: Vec<Transaction>,
     /// The account before each block.
     pub(crate) audits: Vec<Audit>,
@@ -59,6 +63,8 @@ impl Network {
             chain_id: genesis.compute_chain_id(),
             key: derive_account_key(0),
             time_ms: genesis.parameters.genesis_time_ms,
+            clock_lag_ms: 0,
+            signing_delay_ms: 0,
             in_flight,
             audits,
             receipts,

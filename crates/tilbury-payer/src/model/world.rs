@@ -171,7 +171,7 @@ impl World {
     }
 
     /// Runs or kills a process, or delivers a transaction.
-    fn run_step(&mut self) {
+    pub(super) fn run_step(&mut self) {
         if self.processes.is_empty() || self.draw_index(8) == 0 {
             return self.network.borrow_mut().deliver_transaction();
         }

@@ -1,0 +1,52 @@
+//! Runs with a slow signer, a lagging clock or a paused process.
+
+use std::collections::BTreeSet;
+
+use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_authority_key};
+use tilbury_types::{Action, Amount, AssetFees, GovernanceAction, GovernanceRequest, STAKING_ASSET};
+
+use super::cases::{INVOICES, PAID, describe_outcome};
+use super::network::DAY_MS;
+use super::world::{World, build_rows, parse_name};
+
+#[test]
+fn file_is_paid_by_a_signer_that_needs_many_validity_periods() {
+    let mut world = World::new(0);
+    world.network.borrow_mut().signing_delay_ms = world.config.validity.as_millis() as u64 / 2;
+    let payments = Vec::from_iter((1..=40).map(|amount| (2, amount, "")));
+    world.assert_payment("payroll.csv", &payments, &["paid"; 40].join(" "));
+    assert_eq!(world.list_payments().len(), payments.len());
+}
+
+#[test]
+fn file_is_paid_with_a_clock_that_is_behind_by_more_than_the_validity() {
+    let mut world = World::new(0);
+    world.network.borrow_mut().clock_lag_ms = 2 * world.config.validity.as_millis() as u64;
+    world.assert_payment("payroll.csv", &INVOICES, PAID);
+    assert_eq!(world.list_payments().len(), INVOICES.len());
+}
+
+#[test]
+fn fee_that_rose_during_a_pause_at_any_step_stops_the_run() {
+    let mut counts_at_refusal = BTreeSet::new();
+    for step_count in 0.. {
+        let mut world = World::new(0);
+        let slot = world.start_payer(parse_name("january"), build_rows(&INVOICES), None);
+        (0..step_count).for_each(|_| world.run_step());
+        if slot.borrow().is_some() {
+            break;
+        }
+        let payment_count = world.list_payments().len();
+        let fees = AssetFees { fee: Amount(1_000_000_000), account_price: Amount(0) };
+        let request =
+            GovernanceRequest { fee_asset: STAKING_ASSET, action: GovernanceAction::SetFees(PAYMENT_ASSET, fees) };
+        world.network.borrow_mut().execute_action(&derive_authority_key(), Action::Governance(request.into()));
+        world.network.borrow_mut().append_block(DAY_MS, Vec::new());
+        let status = describe_outcome(world.await_process(&slot));
+        assert_eq!(world.list_payments().len(), payment_count, "step_count {step_count}, status {status}");
+        if status == "high_fee" {
+            counts_at_refusal.insert(payment_count);
+        }
+    }
+    assert_eq!(counts_at_refusal, BTreeSet::from([0, 2]), "expected high_fee before each of the two parts");
+}
