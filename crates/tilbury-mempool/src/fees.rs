@@ -91,6 +91,11 @@ impl FinalView {
         entry.get_valid_until_ms() < self.get_time_ms() || self.state.is_executed(entry)
     }
 
+    /// Returns whether `weight` is above the block limit. An accepted transaction's can be, after `SetBlockLimit`.
+    pub(crate) fn exceeds_block_limit(&self, weight: usize) -> bool {
+        weight > self.state.get_block_limit() as usize
+    }
+
     /// Returns the index of the first transaction of `batch` from `start_index` on that is not settled, or the length.
     pub(crate) fn skip_settled(&self, batch: &Batch, start_index: usize) -> usize {
         start_index + batch.get_entries()[start_index..].iter().take_while(|entry| self.is_settled(entry)).count()

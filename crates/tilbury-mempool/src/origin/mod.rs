@@ -256,7 +256,10 @@ impl Origin {
         }
         self.unsettled.repeat_batches(environment, pool, &mut self.accepted);
         let (limit, now_us) = (compute_total_limit(environment, capacity), environment.time.monotonic_us);
-        let funded = self.accepted.take_funded(environment.get_view());
+        let view = environment.get_view();
+        let oversized = self.queue.take_oversized(view.state.get_block_limit() as usize);
+        let mut funded = self.accepted.renew_reservations(view, &oversized);
+        funded.extend(self.accepted.take_funded(view));
         funded.into_iter().for_each(|entry| self.queue.push_entry(entry, limit, now_us));
         self.invalidate_backlog();
     }

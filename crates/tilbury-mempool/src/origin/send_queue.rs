@@ -51,6 +51,24 @@ impl EntryQueue {
         self.weight -= taken_count;
         entries
     }
+
+    /// Moves the transactions whose weight exceeds `max_weight` to `oversized`, and returns their total weight.
+    fn extract_oversized(&mut self, max_weight: usize, oversized: &mut Vec<BatchEntry>) -> usize {
+        // Each weight is at least 1, so a queue of plain transfers needs no scan.
+        if self.weight - self.entries.len() < max_weight {
+            return 0;
+        }
+        let previous_weight = self.weight;
+        self.entries.retain(|entry| {
+            let is_oversized = entry.get_weight() > max_weight;
+            if is_oversized {
+                self.weight -= entry.get_weight();
+                oversized.push(entry.clone());
+            }
+            !is_oversized
+        });
+        previous_weight - self.weight
+    }
 }
 
 /// Accepted transactions, in the order in which they enter batches.
@@ -94,6 +112,17 @@ impl SendQueue {
             self.delayed_count += entry.get_weight();
             self.delayed.entry(sender).or_default().push_entry(entry);
         }
+    }
+
+    /// Removes the transactions whose weight exceeds `max_weight`, without taking tokens.
+    pub(super) fn take_oversized(&mut self, max_weight: usize) -> Vec<BatchEntry> {
+        let mut oversized = Vec::new();
+        self.ready.extract_oversized(max_weight, &mut oversized);
+        self.delayed.retain(|_, queue| {
+            self.delayed_count -= queue.extract_oversized(max_weight, &mut oversized);
+            !queue.entries.is_empty()
+        });
+        oversized
     }
 
     /// Removes the transactions that the rate limits allow at `now_us`.

@@ -145,6 +145,7 @@ impl UnsettledBatches {
     /// Sends again what is unsettled and funded of the batches that no block names although later blocks are final.
     ///
     /// Large batches above the rate limit go to a relay. That costs two messages unless the batch is really lost.
+    /// A transaction above the block limit moves to the waiting list without that delay.
     pub(super) fn repeat_batches(
         &mut self,
         environment: &mut Environment,
@@ -157,7 +158,8 @@ impl UnsettledBatches {
         self.batches.retain(|unsettled| {
             let entries = &unsettled.batch.get_entries()[unsettled.settled_count..];
             let may_broadcast = self.repeat_bucket.count_available(REPEAT_LIMIT, now_us) > 0;
-            let is_due = unsettled.sent_us + repeat_delay_us < environment.final_arrival_us
+            let is_overdue = unsettled.sent_us + repeat_delay_us < environment.final_arrival_us;
+            let is_due = (is_overdue || view.exceeds_block_limit(unsettled.batch.get_weight()))
                 && !pool.is_pinned(&unsettled.batch.get_digest())
                 && (may_broadcast || unsettled.get_weight() >= MIN_RELAYED_COUNT);
             if is_due {

@@ -172,7 +172,8 @@ impl BatchPool {
         }
     }
 
-    /// Drops the pending batches that `view` shows to be settled, and queues the fee checks that may now differ.
+    /// Drops the pending batches that `view` shows to be settled or above the block limit, and queues the fee checks that
+    /// may now differ.
     pub(crate) fn settle_batches(&mut self, view: &FinalView, now_us: u64) {
         self.recent_ids.iter_mut().for_each(RecentIds::start_generation);
         let digests: Vec<Hash> = self.queues.iter().flat_map(|queue| queue.pending.values().copied()).collect();
@@ -187,6 +188,7 @@ impl BatchPool {
                         pending.fee_status = FeeStatus::Unchecked;
                     }
                     pending.settled_count == batch.get_entries().len()
+                        || view.exceeds_block_limit(batch.get_weight())
                         || pending.failed_check_count >= MAX_FAILED_CHECK_COUNT
                         || pending.arrival_us + MAX_VALIDITY_MS * 1000 < now_us
                 });

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key};
+use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key, derive_authority_key};
 use tilbury_mempool::{MempoolEffect, MempoolInput, SubmissionId, SubmitError};
 use tilbury_types::*;
 
@@ -158,4 +158,46 @@ fn transaction_above_the_proposal_limit_is_proposed_once_it_is_the_oldest_and_ex
     assert_eq!(list_weights(&mut node), [1, 1]);
     node.import_block(&[first]);
     assert_eq!(list_weights(&mut node), [MAX_LEG_COUNT, 1]);
+}
+
+fn sign_block_limit(limit: u32) -> BatchEntry {
+    let request = GovernanceRequest { fee_asset: STAKING_ASSET, action: GovernanceAction::SetBlockLimit(limit) };
+    let (chain_id, action) = (GENESIS.0.compute_chain_id(), Action::Governance(Box::new(request)));
+    BatchEntry::new(&chain_id, Transaction::sign(&chain_id, &derive_authority_key(), 0, 200_000, action)).unwrap()
+}
+
+fn set_block_limit(node: &mut Node, limit: u32) {
+    import_entry(node, &sign_block_limit(limit));
+    assert_eq!(node.ledger.get_finalized_state().get_block_limit(), limit);
+}
+
+#[test]
+fn transaction_above_a_lowered_block_limit_excludes_no_other_from_a_proposal() {
+    let mut node = Node::start_with_genesis(&GENESIS, true);
+    let batches = [(1, 2049), (2, 2048)].map(|(index, leg_count)| to_batch(&[sign_legs(index, leg_count)]));
+    batches.iter().for_each(|batch| node.receive_batch(4, batch));
+    assert_eq!(node.select_batches().len(), 2);
+    set_block_limit(&mut node, 2048);
+    assert_eq!(Vec::from_iter(node.select_batches().iter().map(|batch| batch.get_weight())), [2048]);
+}
+
+#[test]
+fn transactions_above_a_lowered_block_limit_leave_the_backlog_until_the_limit_is_raised() {
+    let mut node = Node::start_with_genesis(&GENESIS, false);
+    let compound = Compound::new(None, vec![build_leg(PAYMENT_ASSET, 1); 3000]);
+    let oversized = [0, 1, 2].map(|salt| sign_compound(1, salt, compound.clone()));
+    let limit_change = to_batch(&[sign_block_limit(2048)]);
+    node.extend_head(&[limit_change]);
+    assert!(node.submit_entries(&oversized).iter().all(Result::is_ok));
+    assert_eq!(node.count_sent_transactions(), 1, "the sender's rate limit must delay the other transactions");
+    node.finalize_head();
+    let transfer = sign_legs(2, 1);
+    assert_eq!(submit_entry(&mut node, &transfer), Ok(()));
+    node.advance_time(3 * SLOT_MS);
+    let sent_entries = node.take_sent_entries();
+    assert_eq!([&transfer, &oversized[1], &oversized[2]].map(|it| sent_entries.contains(it)), [true, false, false]);
+    set_block_limit(&mut node, 20_000);
+    node.advance_time(2 * SLOT_MS);
+    let sent_entries = node.take_sent_entries();
+    assert_eq!(oversized.map(|entry| sent_entries.contains(&entry)), [true; 3]);
 }
