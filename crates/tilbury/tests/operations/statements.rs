@@ -16,7 +16,9 @@ fn staking_action_and_pruned_receipt_leave_the_opening_balance_unknown() {
     network.run_staking_command(validator, "bond --amount 1");
     workspace.run_command(&format!("statement {chain} {} --output owner.json", validator.show_key("owner.key")));
     let statement: Value = serde_json::from_slice(&workspace.read_file("owner.json")).unwrap();
-    let (entry, asset) = (&statement["entries"][0], &statement["summary"]["assets"][0]);
+    // Rewards can precede the bond.
+    let mut entries = statement["entries"].as_array().unwrap().iter().filter(|entry| entry["kind"] != "incoming");
+    let (entry, asset) = (entries.next().unwrap(), &statement["summary"]["assets"][0]);
     let fields = json!([entry["kind"], entry["amount"], asset["opening_balance"], asset["status"]]);
     assert_eq!(fields, json!(["staking", null, null, "difference"]));
     assert_eq!(asset["closing_balance"], asset["current_balance"]);
