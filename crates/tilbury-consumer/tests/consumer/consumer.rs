@@ -52,13 +52,16 @@ pub(crate) async fn process_until_audit<H: PaymentHandler>(
     consumer: &mut Consumer<H>,
 ) -> Result<Vec<PaymentRecord>, ClientError> {
     let mut all_records = Vec::new();
-    loop {
-        let (event, records) = limit_time(consumer.process_event()).await?;
-        all_records.extend(records);
-        if matches!(event.kind, EventKind::Audited(_)) {
-            return Ok(all_records);
+    limit_time(async {
+        loop {
+            let (event, records) = consumer.process_event().await?;
+            all_records.extend(records);
+            if matches!(event.kind, EventKind::Audited(_)) {
+                return Ok(all_records);
+            }
         }
-    }
+    })
+    .await
 }
 
 pub(crate) fn list_outcomes(records: &[PaymentRecord]) -> Vec<(u64, &str)> {
