@@ -63,7 +63,7 @@ took 13.7 s with an early version of this design, and 4.7 s with the final one.
 the blocks took most of the time.
 
 No node exceeded the 6 s for becoming active in 42,000 fresh seeds, or in about 19,000 others that were selected for pruning and long faults.
-One of them, seed 1307021, still fails: a node stays at one height for over 1,464 ms, during a survey that includes a false source. Its cause is not traced.
+One of them, seed 1307021, exceeded the stall limit, because [a withheld offer delayed its survey](bugs/withheld-offer-delayed-sampled-blocks.md).
 
 ## Options
 

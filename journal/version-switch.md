@@ -29,7 +29,8 @@ less than a third, although each bonds one more unit to be elected. An outdated 
 it with the highest would make three small standbys block a chain with one large seat. Counting its owner's balance would block every test network.
 
 It also trusted the ending set's signals. In seeds 1008691 and 1017991, a jailed seat signalled a version that it lacked, and the ending set then had no
-quorum for the next term's first block. A proposer now checks that set's handshakes too.
+quorum for the next term's first block. A proposer now checks that set's handshakes too. Seeds 1304780 and 1307367 stopped with the same error in a
+sweep whose binary lacked that check. All four seeds pass with it, and fail when only that check is reverted.
 
 **What remains.** Stakes can change after a seat has signalled. If outdated candidates bond far more, or upgraded ones leave, and too few seats
 propose again before the switch, the chain still halts until those nodes are upgraded. With the reference parameters, 22 seats propose after the election, and

@@ -116,10 +116,11 @@ impl Survey {
             }
         }
         self.candidates.iter_mut().for_each(|candidate| candidate.refresh_inventory(session));
-        if !self.is_complete() && !session.wait_until(self.start_us + HEDGE_DELAY_US) {
+        let planner = Planner::new(session);
+        let is_decided = self.is_complete() || (!are_blocks_stalled && self.is_block_plan_optimal(session, &planner));
+        if !is_decided && !session.wait_until(self.start_us + HEDGE_DELAY_US) {
             return None;
         }
-        let planner = Planner::new(session);
         let Some(plan) = self.find_best_plan(session, &planner, are_blocks_stalled) else {
             // A peer has no plan while it sends the samples of a refreshed inventory.
             let is_sampling = self.candidates.iter().any(|it| it.inventory.is_some() && !it.has_answered())
@@ -132,6 +133,19 @@ impl Survey {
         };
         session.is_beyond_trust = false;
         self.is_settled(session, &planner, &plan).then_some(Some(plan))
+    }
+
+    /// Returns whether the best plan is a seated peer's blocks, and every outstanding sample is for a costlier snapshot.
+    /// Such a sample cannot change the choice, and the peers may prune the blocks during a wait for it.
+    fn is_block_plan_optimal(&self, session: &Session, planner: &Planner) -> bool {
+        let claims_costlier_snapshot = |candidate: &Candidate| {
+            let plan = candidate.inventory.as_ref().and_then(|it| planner.find_claimed_plan(candidate.peer, it));
+            plan.is_some_and(|plan| plan.cost_us > 0 && !planner.is_resumed_by(&plan))
+        };
+        self.candidates.iter().filter(|candidate| candidate.is_awaited).all(claims_costlier_snapshot)
+            && self
+                .find_best_plan(session, planner, false)
+                .is_some_and(|plan| plan.snapshot_height.is_none() && session.requests.ranking.is_seated(&plan.peer))
     }
 
     /// Returns whether the wait for a better plan than `plan` is over.

@@ -104,6 +104,26 @@ fn gateway_finds_the_only_holder_among_false_claimants() {
 }
 
 #[test]
+fn withheld_offer_of_a_costlier_snapshot_does_not_delay_sampled_blocks() {
+    let (node, chain) = build_chains(&[45]);
+    for replay_block_count in REPLAY_BLOCK_COUNTS {
+        let measure_catch_up_ms = |withholds_offer: bool| {
+            let pruned = chain.prune_blocks(45);
+            let mut cluster = build_cluster(&node, &[&pruned, &chain, &pruned], replay_block_count, false);
+            cluster.seat_peers(0..2);
+            if withholds_offer {
+                set_false_claims(&mut cluster.peers[2], build_inventory(4, 45, &[4]), None);
+            }
+            catch_up_with(&mut cluster, &chain);
+            assert_eq!(cluster.imported_block_count, 45);
+            cluster.get_elapsed_ms()
+        };
+        let [baseline_ms, duration_ms] = [false, true].map(measure_catch_up_ms);
+        assert!(duration_ms < baseline_ms + 100, "{duration_ms} ms with a withheld offer, {baseline_ms} ms without");
+    }
+}
+
+#[test]
 fn snapshot_replaces_blocks_whose_holders_send_only_headers() {
     let (node, chain) = build_chains(&[45]);
     for replay_block_count in REPLAY_BLOCK_COUNTS {
