@@ -60,3 +60,13 @@ The target of 2,500 ms was not reached. Most seconds meet it. The tail is the fi
 need 0.7 s where the median is 0.08 s. First-touch page faults are the suspect for both, but that is not established. Not tried:
 touching the memory at start, executing batches before the slot starts, and gateways that take receipts from a validator
 instead of executing. The cause of the unresolved transfers under refusals was not found either.
+
+## `reference` with protocol version 4 and leases
+
+Alternately on one 32-core machine, with unkeyed transfers. No run violated a promise. The host withheld CPU time in the first four, so only the last pair compares.
+
+| pair | e9de842: p99 in ms; seconds withheld | b22a8fe: p99 in ms; seconds withheld |
+|---|---|---|
+| 1 | infinite, with 5,285 refused as `overloaded`; 542 | infinite, with 2,584 refused; 387 |
+| 2 | 2,202; 21 | 2,509; 76 |
+| 3 | 1,954; 1 | 2,008; 1 |

@@ -14,7 +14,8 @@ tests took 248 s for 78 s of CPU time.
 | Test data on tmpfs | Not tried. It would take fsync out of the tests. |
 | **One stream of tests with deadlines, and all computation beside it at nice 19** | 712 s in a fresh clone, with the system packages installed, beside three other builds at first. |
 
-The library tests run together, and then the three cluster executables in turn: 34, 62 and 125 s. `scripts/run-tests` took 284 s inside that run. Clippy has its own profile,
+In that run the library tests ran together, and then the three cluster executables in turn: 34, 62 and 125 s. `scripts/run-tests` took 284 s. In the next run a network test
+that orders messages by a delay of 50 ms failed beside about 30 other executables, so the libraries with sockets now run in turn too. Clippy has its own profile,
 and so its own lock. The three releases share one target directory, so their dependencies compile once.
 
 The run is now bound by CPU time: the simulation ended after 699 s, and the programs after 702 s. The next gain is in the builds of the releases (380 s at low priority)
