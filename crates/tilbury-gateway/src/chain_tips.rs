@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tilbury_api::{ErrorCode, FinalityMode};
-use tilbury_types::{FinalityProof, Header, HeaderProof, Height, encode};
+use tilbury_types::{BlockId, FinalityProof, Header, HeaderProof, Height, encode};
 use tokio::sync::watch;
 
 use crate::failure::{Failure, Result};
-use crate::recent_blocks::IndexedBlock;
+use crate::recent_blocks::{IndexedBlock, RecentBlocks};
 
 /// Maximum time for which a request waits for a height that the client or the node has already seen.
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -49,7 +48,8 @@ pub(crate) struct ChainTips {
     /// The highest block that the node has skipped by loading a snapshot. No subscriber got its receipts.
     pub(crate) skipped_height: AtomicU64,
     /// The executed blocks that are not final.
-    pub(crate) pending_blocks: Mutex<Vec<Arc<IndexedBlock>>>,
+    pub(crate) pending_blocks: watch::Sender<Vec<Arc<IndexedBlock>>>,
+    pub(crate) recent_blocks: RecentBlocks,
 }
 
 impl ChainTips {
@@ -62,7 +62,8 @@ impl ChainTips {
             readable_height: watch::Sender::new(Height(0)),
             stored_height: watch::Sender::new(Height(0)),
             skipped_height: AtomicU64::new(0),
-            pending_blocks: Mutex::default(),
+            pending_blocks: watch::Sender::default(),
+            recent_blocks: RecentBlocks::default(),
         }
     }
 
@@ -104,6 +105,16 @@ impl ChainTips {
             let message = format!("height {height} is above finalized height {}", self.get_finalized_height());
             Failure::new(ErrorCode::NotFinal, message)
         })
+    }
+
+    /// Waits until the history tree of the header at `anchor_height` is known. A client can be slightly ahead.
+    pub(crate) async fn wait_for_anchor(&self, anchor_height: Height) -> Result<()> {
+        let parent_height = anchor_height.previous().unwrap_or_default();
+        self.wait_for_tip(FinalityMode::DirectChild, parent_height).await.map(drop)
+    }
+
+    pub(crate) fn find_pending_block(&self, id: BlockId) -> Option<Arc<IndexedBlock>> {
+        self.pending_blocks.borrow().iter().find(|block| block.executed.get_id() == id).cloned()
     }
 
     /// Returns the finalized tip once `progress`, which is `readable_height` or `stored_height`, has reached it.

@@ -76,6 +76,35 @@ impl GatewayConfig {
         }
     }
 
+    pub(crate) fn to_server_config(&self) -> ServerConfig {
+        let Self {
+            listen_address,
+            max_connections,
+            max_requests_per_second,
+            max_buffered_bytes,
+            worker_thread_count,
+            ..
+        } = *self;
+        ServerConfig {
+            listen_address,
+            max_connections,
+            max_requests_per_second,
+            max_buffered_bytes,
+            worker_thread_count,
+        }
+    }
+}
+
+/// The settings of the API server, which gateways and edges share. [`GatewayConfig`] describes them.
+pub(crate) struct ServerConfig {
+    pub(crate) listen_address: SocketAddr,
+    pub(crate) max_connections: NonZeroUsize,
+    pub(crate) max_requests_per_second: NonZeroU32,
+    pub(crate) max_buffered_bytes: NonZeroUsize,
+    pub(crate) worker_thread_count: Option<NonZeroUsize>,
+}
+
+impl ServerConfig {
     pub(crate) fn get_worker_thread_count(&self) -> usize {
         let core_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         self.worker_thread_count.unwrap_or(core_count.min(MAX_DEFAULT_WORKER_THREAD_COUNT)).get()

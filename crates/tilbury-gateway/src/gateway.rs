@@ -12,15 +12,17 @@ use tilbury_client::{GatewayConfigError, GatewayPool};
 use tilbury_node::{ChainEvent, GatewayRole};
 use tilbury_storage::{IoContext, StorageError};
 use tilbury_types::{Genesis, Height, encode};
-use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::background_runtime::BackgroundRuntime;
 use crate::chain_tips::{ChainTips, Tip};
 use crate::checkpoint_store::CheckpointStore;
-use crate::http::GatewayState;
 use crate::limits::Limits;
+use crate::node_backend::NodeBackend;
+use crate::node_events::consume_events;
 use crate::prover::{ProofCaches, Prover, check_heights};
 use crate::push::{Dispatcher, SubscriberRegistry};
+use crate::read_queues::ReadQueues;
 use crate::receipts::archive::ReceiptArchive;
 use crate::receipts::disk_budget::measure_log_budget;
 use crate::receipts::fork_check::ForkCheck;
@@ -31,6 +33,7 @@ use crate::receipts::migrations::migrate_receipts;
 use crate::receipts::store::ReceiptStore;
 use crate::receipts::store_identity::{check_chain, record_chain};
 use crate::receipts::writer::{WRITER_QUEUE_CAPACITY, run_writer};
+use crate::service::ApiService;
 use crate::{ChainNode, GatewayConfig, http};
 
 /// Maximum number of queued chain events.
@@ -84,18 +87,7 @@ pub struct Gateway {
     /// The results of the receipt writer and of the importer.
     thread_results: mpsc::Receiver<Result<(), GatewayError>>,
     result_sender: Option<mpsc::Sender<Result<(), GatewayError>>>,
-    server: Option<ServerRuntime>,
-}
-
-/// A runtime that can be dropped inside another one. Dropping it closes all client connections.
-struct ServerRuntime(Option<Runtime>);
-
-impl Drop for ServerRuntime {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
+    server: Option<BackgroundRuntime>,
 }
 
 fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>, GatewayError> {
@@ -121,8 +113,9 @@ impl Gateway {
         let is_used = check_chain(&receipt_directory, &genesis)?;
         let next_receipt_height =
             store.get_last_block().map(|(height, _)| height.next()).or(is_used.then_some(Height(1)));
+        let tips = Arc::new(ChainTips::new(genesis.build_header()));
         let receipts = Arc::new(ReceiptArchive {
-            recent: Default::default(),
+            recent: tips.recent_blocks.clone(),
             executed: store.get_source().clone(),
             imported: Default::default(),
             max_size: retention.max_total_size,
@@ -134,7 +127,6 @@ impl Gateway {
             genesis.compute_chain_id(),
             config.checkpoint_operators.clone(),
         )?);
-        let tips = Arc::new(ChainTips::new(genesis.build_header()));
         let subscribers = Arc::new(SubscriberRegistry::default());
         let parameters = genesis.parameters;
 
@@ -150,10 +142,10 @@ impl Gateway {
 
         let (events, event_receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let is_stopping = Arc::new(AtomicBool::new(false));
-        let dispatcher = Dispatcher::new(parameters, tips.clone(), receipts.clone(), subscribers.clone(), commands)
-            .map_err(GatewayError::Thread)?;
+        let dispatcher =
+            Dispatcher::new(parameters, tips.clone(), subscribers.clone()).map_err(GatewayError::Thread)?;
         let stop_flag = is_stopping.clone();
-        spawn_thread("gateway-push", move || dispatcher.run(event_receiver, &stop_flag))?;
+        spawn_thread("gateway-push", move || consume_events(event_receiver, dispatcher, &commands, &stop_flag))?;
         Ok(Self {
             config,
             genesis,
@@ -212,36 +204,31 @@ impl Gateway {
         }
         crate::telemetry::describe_metrics();
         self.start_importer(&*node)?;
-        let (parameters, limits) =
-            (self.genesis.parameters, Arc::new(Limits::new(&self.config).map_err(GatewayError::Thread)?));
+        let (parameters, config) = (self.genesis.parameters, self.config.to_server_config());
+        let thread_count = config.get_worker_thread_count();
+        let queues = Arc::new(ReadQueues::start(thread_count).map_err(GatewayError::Thread)?);
         let prover = Prover {
-            parameters,
             node,
             tips: self.tips.clone(),
             receipts: self.receipts.clone(),
             fork_check: self.fork_check.clone(),
-            limits: limits.clone(),
+            queues: queues.clone(),
             caches: ProofCaches::new(parameters),
         };
-        let state = Arc::new(GatewayState {
+        let (chain_id, limits) = (self.genesis.compute_chain_id(), Arc::new(Limits::new(&config)));
+        let backend = Arc::new(NodeBackend {
             genesis: self.genesis.clone(),
-            chain_id: self.genesis.compute_chain_id(),
+            chain_id,
             prover: Arc::new(prover),
-            subscribers: self.subscribers.clone(),
             checkpoints: self.checkpoints.clone(),
-            limits,
+            limits: limits.clone(),
+            queues,
         });
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(self.config.get_worker_thread_count())
-            .thread_name("gateway-http")
-            .enable_all()
-            .build()
-            .map_err(GatewayError::Thread)?;
-        let handle = runtime.handle().clone();
-        self.server = Some(ServerRuntime(Some(runtime)));
-        let _runtime_context = handle.enter();
-        let address = self.config.listen_address;
-        let address = http::start_server(address, state).map_err(|error| GatewayError::Listen(address, error))?;
+        let (genesis, tips, subscribers) = (self.genesis.clone(), self.tips.clone(), self.subscribers.clone());
+        let service = ApiService { genesis, chain_id, tips, subscribers, limits, backend };
+        let runtime = BackgroundRuntime::start("gateway-http", thread_count).map_err(GatewayError::Thread)?;
+        let address = http::start_server(self.server.insert(runtime), &config, service)
+            .map_err(|error| GatewayError::Listen(config.listen_address, error))?;
         self.is_listening.store(true, Ordering::Relaxed);
         Ok(address)
     }

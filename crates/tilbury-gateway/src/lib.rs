@@ -13,6 +13,8 @@
 
 #![forbid(unsafe_code)]
 
+mod backend;
+mod background_runtime;
 mod buffer_pool;
 mod chain_node;
 mod chain_tips;
@@ -23,11 +25,16 @@ mod gateway;
 mod http;
 mod limits;
 mod metered_stream;
+mod node_backend;
+mod node_events;
 mod prover;
 mod push;
 mod read_queue;
+mod read_queues;
+mod receipt_block;
 mod receipts;
 mod recent_blocks;
+mod service;
 mod telemetry;
 mod websocket;
 

@@ -7,10 +7,9 @@ use governor::{DefaultKeyedRateLimiter, Quota};
 use tilbury_api::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::GatewayConfig;
 use crate::buffer_pool::BufferPool;
+use crate::config::ServerConfig;
 use crate::failure::{Failure, Result};
-use crate::read_queue::ReadQueue;
 
 /// File descriptors that clients cannot use, so that the node can always open its files and peer connections.
 const RESERVED_FILE_COUNT: usize = 1024;
@@ -57,40 +56,28 @@ pub(crate) struct Limits {
     pub(crate) read_buffers: Arc<BufferPool>,
     /// WebSocket messages that the socket has not taken yet.
     pub(crate) write_buffers: Arc<BufferPool>,
-    /// Reads of receipts and blocks, and catch-up planning.
-    pub(crate) bulk_reads: ReadQueue,
-    /// Look-ups of transaction states. No payment waits for them, so their threads have a low priority.
-    pub(crate) lookup_reads: ReadQueue,
-    /// The small reads that a push can wait for. They never queue behind `bulk_reads`.
-    pub(crate) header_reads: ReadQueue,
-    /// Exports of receipts and writes of checkpoints, on one low-priority thread.
-    pub(crate) background_jobs: ReadQueue,
     request_rates: DefaultKeyedRateLimiter<IpAddr>,
     max_requests_per_second: u32,
 }
 
 impl Limits {
-    pub(crate) fn new(config: &GatewayConfig) -> std::io::Result<Self> {
+    pub(crate) fn new(config: &ServerConfig) -> Self {
         let file_limit = rlimit::Resource::NOFILE.get_soft().map_or(usize::MAX, |limit| limit as usize);
         let available_file_count = file_limit - RESERVED_FILE_COUNT.min(file_limit / 2);
         let connection_limit = config.max_connections.get().min(available_file_count).min(u32::MAX as usize);
         tracing::info!(connection_limit, file_limit, "client connection limit");
         let subscription_limit = connection_limit - connection_limit / REQUEST_CONNECTION_DIVISOR;
-        let (thread_count, pool_size) = (config.get_worker_thread_count(), config.max_buffered_bytes.get());
-        Ok(Self {
+        let pool_size = config.max_buffered_bytes.get();
+        Self {
             connections: Capacity::new("connections", connection_limit),
             subscriptions: Capacity::new("subscriptions", subscription_limit),
             submission_streams: Capacity::new("submission streams", MAX_SUBMISSION_STREAM_COUNT),
             request_buffers: BufferPool::new("request bodies", pool_size),
             read_buffers: BufferPool::new("responses and look-ups", pool_size),
             write_buffers: BufferPool::new("unsent messages", pool_size),
-            bulk_reads: ReadQueue::start("gateway-read", thread_count, || {})?,
-            lookup_reads: ReadQueue::start("gateway-lookup", thread_count, tilbury_node::lower_thread_priority)?,
-            header_reads: ReadQueue::start("gateway-header", 1, || {})?,
-            background_jobs: ReadQueue::start("gateway-export", 1, tilbury_node::lower_thread_priority)?,
             request_rates: DefaultKeyedRateLimiter::keyed(Quota::per_second(config.max_requests_per_second)),
             max_requests_per_second: config.max_requests_per_second.get(),
-        })
+        }
     }
 
     /// Counts one request or message of `client`.

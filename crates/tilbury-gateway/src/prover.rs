@@ -16,8 +16,8 @@ use tilbury_types::{
 use crate::chain_node::ChainNode;
 use crate::chain_tips::{ChainTips, Tip};
 use crate::failure::{Failure, Result};
-use crate::limits::Limits;
 use crate::read_queue::ReadQueue;
+use crate::read_queues::ReadQueues;
 use crate::receipts::archive::{ArchiveReader, ReceiptArchive};
 use crate::receipts::fork_check::ForkCheck;
 use crate::receipts::store::BlockReceiptProofs;
@@ -155,12 +155,11 @@ pub(crate) fn check_stream_position(stream: &ReceiptStream, from_sequence: u64) 
 
 /// Answers questions about the final chain.
 pub(crate) struct Prover {
-    pub(crate) parameters: ChainParameters,
     pub(crate) node: Arc<dyn ChainNode>,
     pub(crate) tips: Arc<ChainTips>,
     pub(crate) receipts: Arc<ReceiptArchive>,
     pub(crate) fork_check: Arc<ForkCheck>,
-    pub(crate) limits: Arc<Limits>,
+    pub(crate) queues: Arc<ReadQueues>,
     pub(crate) caches: ProofCaches,
 }
 
@@ -220,19 +219,13 @@ impl Prover {
         self.node.get_stores().history.clone()
     }
 
-    /// Waits until the history tree of the header at `anchor_height` is known. A client can be slightly ahead.
-    pub(crate) async fn wait_for_anchor(&self, anchor_height: Height) -> Result<()> {
-        let parent_height = anchor_height.previous().unwrap_or_default();
-        self.tips.wait_for_tip(FinalityMode::DirectChild, parent_height).await.map(drop)
-    }
-
     /// Proves the finalized header at `height` against the header at `anchor_height`, which is not lower.
     pub(crate) async fn prove_ancestry(&self, height: Height, anchor_height: Height) -> Result<Arc<AncestryProof>> {
         let read_proof = async {
-            self.wait_for_anchor(anchor_height).await?;
+            self.tips.wait_for_anchor(anchor_height).await?;
             let history = self.get_history();
             let read = move || build_ancestry_proof(&history, height, anchor_height).map(Arc::new);
-            self.limits.header_reads.run_read(read).await
+            self.queues.header_reads.run_read(read).await
         };
         self.caches.ancestry_proofs.get_or_insert_async(&(height, anchor_height), read_proof).await
     }
@@ -244,13 +237,13 @@ impl Prover {
             None if term == Term(0) => Err(Failure::new(ErrorCode::NotFound, "genesis defines the set of term 0")),
             None => Err(report_missing_election(&terms.0, term)),
         };
-        self.caches.handoffs.get_or_insert_async(&term, self.limits.header_reads.run_read(read)).await
+        self.caches.handoffs.get_or_insert_async(&term, self.queues.header_reads.run_read(read)).await
     }
 
     pub(crate) async fn read_validator_set(&self, term: Term) -> Result<Arc<ValidatorSet>> {
         let terms = ArchivedTerms(self.node.get_stores().terms.clone());
         let read = move || terms.read_validator_set(term)?.ok_or_else(|| report_missing_election(&terms.0, term));
-        self.limits.bulk_reads.run_read(read).await
+        self.queues.bulk_reads.run_read(read).await
     }
 
     /// Returns the next page for a client whose newest set is that of `known_term`.
@@ -259,7 +252,7 @@ impl Prover {
         let key = (known_term, tip.header.height);
         let (planner, terms) = (self.caches.planner.clone(), ArchivedTerms(self.node.get_stores().terms.clone()));
         let plan = move || Ok(Arc::new(planner.lock().plan_page(&terms, known_term, tip.get_proof()?)?));
-        self.caches.pages.get_or_insert_async(&key, self.limits.bulk_reads.run_read(plan)).await
+        self.caches.pages.get_or_insert_async(&key, self.queues.bulk_reads.run_read(plan)).await
     }
 
     /// Calls `read` on a thread of `queue` with the receipts up to the finalized tip, and that tip.
@@ -311,7 +304,7 @@ impl Prover {
             let is_last = !is_next_counted && receipt_count < MAX_PAGE_RECEIPT_COUNT;
             encode_page(StreamPage { blocks, tip, is_last }).map(Some)
         };
-        self.read_receipts(&self.limits.bulk_reads, read)
+        self.read_receipts(&self.queues.bulk_reads, read)
             .await?
             .ok_or_else(|| self.report_pruned_receipt(from_sequence))
     }
@@ -347,10 +340,10 @@ impl Prover {
         let start_search = move |reader: &mut ArchiveReader, _| {
             Ok(StreamSearch::start(reader, stream, last_sequence, &missing_ranges)?)
         };
-        let mut search = self.read_receipts(&self.limits.lookup_reads, start_search).await?;
+        let mut search = self.read_receipts(&self.queues.lookup_reads, start_search).await?;
         while !search.is_complete() {
             let run_step = move |reader: &mut ArchiveReader, _| Ok(search.run_step(reader).map(|()| search)?);
-            search = self.read_receipts(&self.limits.lookup_reads, run_step).await?;
+            search = self.read_receipts(&self.queues.lookup_reads, run_step).await?;
         }
         Ok(search.range)
     }

@@ -9,9 +9,9 @@ use std::sync::{Arc, OnceLock};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::Mutex;
 use tilbury_api::ReceiptStream;
-use tilbury_ledger::ExecutedBlock;
 use tilbury_types::{Height, Receipt, ReceiptProof};
 
+use crate::receipt_block::ReceiptBlock;
 use crate::receipts::selector::ReceiptSelector;
 use crate::receipts::store::BlockReceiptProofs;
 
@@ -20,7 +20,7 @@ const CACHED_BLOCK_COUNT: usize = 8;
 
 /// An executed block with indexes of its receipts. The first reader builds each one, so that no push waits for it.
 pub(crate) struct IndexedBlock {
-    pub(crate) executed: Arc<ExecutedBlock>,
+    pub(crate) executed: Arc<dyn ReceiptBlock>,
     hasher: DefaultHashBuilder,
     /// The index of each receipt, by the hash of each of its selectors.
     selectors: OnceLock<HashTable<u32>>,
@@ -30,13 +30,13 @@ pub(crate) struct IndexedBlock {
 }
 
 impl IndexedBlock {
-    pub(crate) fn new(executed: Arc<ExecutedBlock>) -> Arc<Self> {
+    pub(crate) fn new(executed: Arc<dyn ReceiptBlock>) -> Arc<Self> {
         let (hasher, selectors, streams, is_stored) = Default::default();
         Arc::new(Self { executed, hasher, selectors, streams, is_stored })
     }
 
     pub(crate) fn get_height(&self) -> Height {
-        self.executed.id.height
+        self.executed.get_id().height
     }
 
     /// Records that readers of the receipt store find this block.
@@ -49,15 +49,15 @@ impl IndexedBlock {
     }
 
     pub(crate) fn get_receipt(&self, index: u32) -> &Receipt {
-        &self.executed.receipts[index as usize]
+        &self.executed.get_receipts()[index as usize]
     }
 
     /// Returns the index of the receipt of `selector`.
     pub(crate) fn find_receipt(&self, selector: ReceiptSelector) -> Option<u32> {
         let table = self.selectors.get_or_init(|| {
-            let mut entries = Vec::with_capacity(self.executed.receipts.len());
-            for (index, id) in (0..).zip(self.executed.receipts.iterate_ids()) {
-                entries.extend(ReceiptSelector::iterate_matching(&id).map(|it| (self.hasher.hash_one(it), index)));
+            let mut entries = Vec::with_capacity(self.executed.get_receipts().len());
+            for (index, Receipt { id, .. }) in (0..).zip(self.executed.get_receipts()) {
+                entries.extend(ReceiptSelector::iterate_matching(id).map(|it| (self.hasher.hash_one(it), index)));
             }
             let mut table = HashTable::with_capacity(entries.len());
             for (hash, index) in entries {
@@ -71,8 +71,8 @@ impl IndexedBlock {
     /// Returns the indices of the receipts of `stream` in `sequences`, or none if the block lacks the first.
     pub(crate) fn find_stream(&self, stream: &ReceiptStream, sequences: RangeInclusive<u64>) -> Vec<u32> {
         let entries = self.streams.get_or_init(|| {
-            let mut entries = Vec::with_capacity(2 * self.executed.receipts.len());
-            for (index, receipt) in (0..).zip(&self.executed.receipts) {
+            let mut entries = Vec::with_capacity(2 * self.executed.get_receipts().len());
+            for (index, receipt) in (0..).zip(self.executed.get_receipts()) {
                 entries.extend(ReceiptStream::list_positions(receipt).map(|it| (self.hasher.hash_one(it.0), index)));
             }
             entries.sort_unstable();
@@ -88,18 +88,19 @@ impl IndexedBlock {
 
     pub(crate) fn prove_receipts(&self, indices: &[u32]) -> BlockReceiptProofs {
         let prove_receipt = |&index| {
-            let path = self.executed.receipt_tree.build_path(u64::from(index));
+            let path = self.executed.get_tree().build_path(u64::from(index));
             ReceiptProof { receipt: self.get_receipt(index).clone(), index, path }
         };
         let (receipt_count, receipts) =
-            (self.executed.receipts.len() as u32, indices.iter().map(prove_receipt).collect());
+            (self.executed.get_receipts().len() as u32, indices.iter().map(prove_receipt).collect());
         BlockReceiptProofs { height: self.get_height(), receipt_count, receipts }
     }
 }
 
 /// The final blocks that wait for the receipt writer, whose queue bounds their number, and the newest stored ones.
-#[derive(Default)]
-pub(crate) struct RecentBlocks(Mutex<VecDeque<Arc<IndexedBlock>>>);
+/// Clones share them.
+#[derive(Clone, Default)]
+pub(crate) struct RecentBlocks(Arc<Mutex<VecDeque<Arc<IndexedBlock>>>>);
 
 impl RecentBlocks {
     pub(crate) fn add_block(&self, block: Arc<IndexedBlock>) {

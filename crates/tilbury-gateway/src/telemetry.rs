@@ -1,11 +1,9 @@
 //! The descriptions of the gateway's metrics, and the gauges that are sampled. `docs/gateway.md` lists them.
 
 use metrics::{describe_counter, describe_gauge, describe_histogram, gauge};
-use tilbury_types::Address;
 
-use crate::checkpoint_store::CheckpointStore;
-use crate::limits::Limits;
-use crate::prover::Prover;
+use crate::node_backend::NodeBackend;
+use crate::service::ApiService;
 
 /// Registers the help texts. The node must have installed its recorder.
 pub(crate) fn describe_metrics() {
@@ -42,21 +40,21 @@ pub(crate) fn describe_metrics() {
     }
 }
 
-pub(crate) fn sample_gauges(
-    prover: &Prover,
-    limits: &Limits,
-    checkpoints: &CheckpointStore,
-    genesis_authority: Address,
-) {
+/// Sets the gauges of the service and of its backend.
+pub(crate) fn sample_gauges(ApiService { limits, backend, .. }: &ApiService) {
     gauge!("tilbury_gateway_connections").set(limits.connections.get_used_count() as f64);
     gauge!("tilbury_gateway_subscriptions").set(limits.subscriptions.get_used_count() as f64);
-    let delay_ms = prover.node.get_progress().delivery_delay_ms.unwrap_or(0);
+    let delay_ms = backend.get_delivery_delay_ms().unwrap_or(0);
     gauge!("tilbury_gateway_delivery_delay_seconds").set(f64::from(delay_ms) / 1000.0);
     let pools = [&limits.request_buffers, &limits.read_buffers, &limits.write_buffers];
     gauge!("tilbury_gateway_buffered_bytes").set(pools.iter().map(|pool| pool.get_used_size() as f64).sum::<f64>());
+    backend.sample_gauges();
+}
+
+pub(crate) fn sample_store_gauges(NodeBackend { genesis, prover, checkpoints, .. }: &NodeBackend) {
     gauge!("tilbury_gateway_first_receipt_height").set(prover.get_first_receipt_height().0 as f64);
-    let parameters = &prover.parameters;
-    for (operator, slot) in checkpoints.list_start_slots(&*prover.node, genesis_authority) {
+    let parameters = &genesis.parameters;
+    for (operator, slot) in checkpoints.list_start_slots(&*prover.node, genesis.authority) {
         let age_ms =
             slot.map_or(0, |slot| tilbury_node::get_time_ms().saturating_sub(parameters.get_slot_start_ms(slot)));
         gauge!("tilbury_gateway_checkpoint_age_ratio", "operator" => operator.to_string())

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::response::IntoResponse;
 use serde_json::Value;
 use tilbury_api::{
@@ -14,57 +14,31 @@ use tilbury_types::{Address, Amount, Genesis, Height, STAKING_ASSET, Seat, Term}
 
 use super::request::Path;
 use super::response::{Binary, BinaryBody, CACHEABLE};
-use super::state::{GatewayState, SharedState};
 use crate::failure::{Failure, Result};
+use crate::node_backend::{NodeBackend, NodeState};
 use crate::prover::read_header;
+use crate::service::SharedService;
 
 /// RFC 7493, section 2.2.
 const MAX_EXACT_JSON_INTEGER: u64 = (1 << 53) - 1;
 
 /// Returns the gateway's state. It answers while the gateway is syncing, too.
 #[utoipa::path(get, path = paths::STATUS, tag = "chain", responses((status = 200, description = "The state", body = Status)))]
-pub(super) async fn get_status(State(state): SharedState) -> Json<Status> {
-    let parameters = &state.genesis.parameters;
-    let (progress, tip) = (state.prover.node.get_progress(), state.prover.tips.get_finalized_tip());
-    // Blocks are executed before the finality that they record is stored and served, so the lag is the node's own.
-    let lag = progress.head_height.0.saturating_sub(progress.finalized_height.0);
-    let max_head_height = progress.head_height.min(Height(tip.header.height.0 + lag));
-    let finalized = (tip.header.height, tip.header.slot);
-    let pending_blocks = state.prover.tips.pending_blocks.lock().clone();
-    let heads = pending_blocks.iter().map(|block| (block.executed.header.height, block.executed.header.slot));
-    let (head_height, head_slot) = heads.filter(|(height, _)| *height <= max_head_height).fold(finalized, Ord::max);
-    let missing_receipt_ranges = state.prover.list_missing_ranges();
-    Json(Status {
-        chain_id: state.chain_id,
-        network_name: state.genesis.network_name.clone(),
-        is_caught_up: state.prover.check_caught_up().is_ok(),
-        is_ready: state.check_ready().is_ok(),
-        head_height,
-        head_timestamp_ms: parameters.get_slot_start_ms(head_slot),
-        justified_height: progress.justified_height.clamp(tip.header.height, head_height),
-        finalized_height: tip.header.height,
-        finalized_hash: tip.header.compute_hash(),
-        finalized_timestamp_ms: parameters.get_slot_start_ms(tip.header.slot),
-        finality_latency_ms: tip.latency_ms,
-        term: parameters.get_open_term(tip.header.height),
-        first_receipt_height: missing_receipt_ranges.last().map_or(Height(1), |range| range.last_height.next()),
-        missing_receipt_ranges,
-        delivery_delay_ms: progress.delivery_delay_ms,
-        subscriber_count: state.limits.subscriptions.get_used_count(),
-    })
+pub(super) async fn get_status(State(service): SharedService) -> Json<Status> {
+    Json(service.build_status())
 }
 
 /// Succeeds while the gateway accepts submissions. It is the health check for a load balancer.
 #[utoipa::path(get, path = paths::READINESS, tag = "chain",
     responses((status = 200, description = "The gateway is ready", body = String)))]
-pub(super) async fn check_readiness(State(state): SharedState) -> Result<&'static str> {
-    state.check_ready().map(|()| "ready\n")
+pub(super) async fn check_readiness(State(service): SharedService) -> Result<&'static str> {
+    service.backend.check_ready().map(|()| "ready\n")
 }
 
 /// Returns the genesis document. Compare its hash with a chain ID from a source that you trust.
 #[utoipa::path(get, path = paths::GENESIS, tag = "chain", responses((status = 200, description = "The genesis document", body = Object)))]
-pub(super) async fn get_genesis(State(state): SharedState) -> Json<Value> {
-    let mut document = serde_json::to_value(&*state.genesis).expect("a genesis document has only string keys");
+pub(super) async fn get_genesis(State(service): SharedService) -> Json<Value> {
+    let mut document = serde_json::to_value(&*service.genesis).expect("a genesis document has only string keys");
     quote_large_integers(&mut document);
     Json(document)
 }
@@ -81,7 +55,7 @@ fn quote_large_integers(value: &mut Value) {
 
 /// Returns the current and the elected validator set, and the candidates.
 #[utoipa::path(get, path = paths::VALIDATORS, tag = "chain", responses((status = 200, description = "The sets and the candidates", body = ValidatorsView)))]
-pub(super) async fn get_validators(State(state): SharedState) -> Result<Json<ValidatorsView>> {
+pub(super) async fn get_validators(Extension(state): NodeState) -> Result<Json<ValidatorsView>> {
     let view = state.prover.node.get_staking_view();
     let view = view.ok_or_else(|| Failure::new(ErrorCode::NotCaughtUp, "gateway has not loaded the state yet"))?;
     let Genesis { parameters, assets, .. } = &*state.genesis;
@@ -113,21 +87,27 @@ pub(super) async fn get_validators(State(state): SharedState) -> Result<Json<Val
 
 /// Returns the connection, clock, votes and problems of each seat, as this gateway observes them.
 #[utoipa::path(get, path = paths::SEATS, tag = "chain", responses((status = 200, description = "The seats", body = Vec<SeatHealth>)))]
-pub(super) async fn get_seats(State(state): SharedState) -> Json<Vec<SeatHealth>> {
+pub(super) async fn get_seats(Extension(state): NodeState) -> Json<Vec<SeatHealth>> {
     Json(state.prover.node.list_seat_health())
 }
 
 /// Returns the validator set of a term, which a trusted header's `validator_set_hash` or `elected_set_hash` names.
 #[utoipa::path(get, path = paths::VALIDATOR_SET, tag = "chain", params(("term" = u64, Path)),
     responses((status = 200, description = "Borsh `ValidatorSet`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn get_validator_set(State(state): SharedState, Path(term): Path<Term>) -> Result<impl IntoResponse> {
+pub(super) async fn get_validator_set(
+    Extension(state): NodeState,
+    Path(term): Path<Term>,
+) -> Result<impl IntoResponse> {
     Ok((CACHEABLE, Binary::encode(&*state.prover.read_validator_set(term).await?)))
 }
 
 /// Returns an account's balances and counters. An account that does not exist has none.
 #[utoipa::path(get, path = paths::ACCOUNT, tag = "chain", params(("address" = String, Path)),
     responses((status = 200, description = "The account", body = AccountView)))]
-pub(super) async fn get_account(State(state): SharedState, Path(address): Path<Address>) -> Result<Json<AccountView>> {
+pub(super) async fn get_account(
+    Extension(state): NodeState,
+    Path(address): Path<Address>,
+) -> Result<Json<AccountView>> {
     let (proof, path) = state.prover.node.prove_account(address).await?;
     let record = path.get_record(&address).cloned().unwrap_or_default();
     let assets = state.prover.node.list_assets();
@@ -142,7 +122,7 @@ pub(super) async fn get_account(State(state): SharedState, Path(address): Path<A
     }))
 }
 
-fn check_final(state: &Arc<GatewayState>, height: Height) -> Result<()> {
+fn check_final(state: &Arc<NodeBackend>, height: Height) -> Result<()> {
     let finalized_height = state.prover.tips.get_finalized_height();
     if height <= finalized_height {
         return Ok(());
@@ -153,10 +133,10 @@ fn check_final(state: &Arc<GatewayState>, height: Height) -> Result<()> {
 /// Returns a finalized block's summary. Headers are never pruned.
 #[utoipa::path(get, path = paths::BLOCK, tag = "chain", params(("height" = u64, Path)),
     responses((status = 200, description = "The block", body = BlockView)))]
-pub(super) async fn get_block(State(state): SharedState, Path(height): Path<Height>) -> Result<impl IntoResponse> {
+pub(super) async fn get_block(Extension(state): NodeState, Path(height): Path<Height>) -> Result<impl IntoResponse> {
     check_final(&state, height)?;
     let (history, parameters) = (state.prover.get_history(), &state.genesis.parameters);
-    let header = state.limits.bulk_reads.run_read(move || read_header(&history, height)).await?;
+    let header = state.queues.bulk_reads.run_read(move || read_header(&history, height)).await?;
     Ok((
         CACHEABLE,
         Json(BlockView {
@@ -175,7 +155,7 @@ pub(super) async fn get_block(State(state): SharedState, Path(height): Path<Heig
 #[utoipa::path(get, path = paths::BLOCK_CONTENTS, tag = "chain", params(("height" = u64, Path)),
     responses((status = 200, description = "Borsh `BlockContents`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_block_contents(
-    State(state): SharedState,
+    Extension(state): NodeState,
     Path(height): Path<Height>,
 ) -> Result<impl IntoResponse> {
     check_final(&state, height)?;
@@ -192,5 +172,5 @@ pub(super) async fn get_block_contents(
         };
         Ok(Binary::encode(&BlockContents { block, batches }))
     };
-    Ok((CACHEABLE, state.limits.bulk_reads.run_read(read_contents).await?))
+    Ok((CACHEABLE, state.queues.bulk_reads.run_read(read_contents).await?))
 }

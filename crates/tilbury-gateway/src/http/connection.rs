@@ -1,22 +1,14 @@
-//! A client's connection, and the closing of idle ones when the gateway is at its limit.
+//! The closing of idle connections when the server is at its limit.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::sync::Notify;
 
 /// Time for which a connection keeps its permit without a request, so that new ones cannot displace each other.
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
-
-/// A client's connection. It counts against the connection limit while any clone exists.
-#[derive(Clone)]
-pub(super) struct Connection {
-    pub(super) client_address: IpAddr,
-    pub(super) _permit: Arc<OwnedSemaphorePermit>,
-}
 
 /// The HTTP connections that wait for a request or for its body, by the start of the wait and their number.
 #[derive(Default)]

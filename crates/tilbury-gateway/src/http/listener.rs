@@ -15,10 +15,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
 
-use super::connection::{Connection, IdleConnections, IdleTracker};
+use super::admission::Client;
+use super::connection::{IdleConnections, IdleTracker};
 use super::router::build_router;
-use super::state::GatewayState;
+use crate::background_runtime::BackgroundRuntime;
+use crate::config::ServerConfig;
 use crate::failure::{Failure, Result};
+use crate::service::ApiService;
 
 /// Number of connections that wait for `accept`. The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -32,8 +35,14 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Starts to serve `state` at `address` on the current runtime, and returns the bound address.
-pub(crate) fn start_server(address: SocketAddr, state: Arc<GatewayState>) -> io::Result<SocketAddr> {
+/// Starts to serve `service` on `runtime`, and returns the bound address.
+pub(crate) fn start_server(
+    runtime: &BackgroundRuntime,
+    config: &ServerConfig,
+    service: ApiService,
+) -> io::Result<SocketAddr> {
+    let _runtime_context = runtime.get_handle().enter();
+    let (address, service) = (config.listen_address, Arc::new(service));
     let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     #[cfg(target_os = "linux")]
@@ -47,21 +56,21 @@ pub(crate) fn start_server(address: SocketAddr, state: Arc<GatewayState>) -> io:
     socket.bind(address)?;
     let listener = socket.listen(LISTEN_BACKLOG)?;
     let bound_address = listener.local_addr()?;
-    tokio::spawn(run_maintenance(state.clone()));
-    tokio::spawn(accept_connections(listener, state));
+    tokio::spawn(run_maintenance(service.clone()));
+    tokio::spawn(accept_connections(listener, service));
     Ok(bound_address)
 }
 
-async fn run_maintenance(state: Arc<GatewayState>) {
+async fn run_maintenance(service: Arc<ApiService>) {
     loop {
-        state.limits.prune_request_rates();
-        crate::telemetry::sample_gauges(&state.prover, &state.limits, &state.checkpoints, state.genesis.authority);
+        service.limits.prune_request_rates();
+        crate::telemetry::sample_gauges(&service);
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;
     }
 }
 
-async fn accept_connections(listener: TcpListener, state: Arc<GatewayState>) {
-    let router = build_router(state.clone());
+async fn accept_connections(listener: TcpListener, service: Arc<ApiService>) {
+    let router = build_router(service.clone());
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSAL_COUNT));
     let idle_connections = Arc::new(IdleConnections::default());
     for number in 0.. {
@@ -77,11 +86,11 @@ async fn accept_connections(listener: TcpListener, state: Arc<GatewayState>) {
             idle_connections.close_oldest();
             continue;
         }
-        match reserve_connection(&state, &idle_connections).await {
+        match reserve_connection(&service, &idle_connections).await {
             Ok(permit) => {
-                let connection = Connection { client_address: peer_address.ip(), _permit: Arc::new(permit) };
+                let client = Client::new(peer_address.ip(), permit);
                 let tracker = Arc::new(IdleTracker::new(idle_connections.clone(), number));
-                tokio::spawn(serve_connection(stream, connection, tracker, router.clone()));
+                tokio::spawn(serve_connection(stream, client, tracker, router.clone()));
             }
             Err(failure) => {
                 let permit = refusal_permits.clone().acquire_owned().await;
@@ -95,22 +104,22 @@ async fn accept_connections(listener: TcpListener, state: Arc<GatewayState>) {
 }
 
 /// At the limit, a new connection replaces the one that has been idle longest, so leaked ones exclude no client.
-async fn reserve_connection(state: &GatewayState, idle_connections: &IdleConnections) -> Result<OwnedSemaphorePermit> {
-    match state.limits.connections.reserve(1) {
+async fn reserve_connection(service: &ApiService, idle_connections: &IdleConnections) -> Result<OwnedSemaphorePermit> {
+    match service.limits.connections.reserve(1) {
         Err(failure) if idle_connections.close_oldest() => {
-            tokio::time::timeout(REFUSAL_TIMEOUT, state.limits.connections.wait_for_unit()).await.map_err(|_| failure)
+            tokio::time::timeout(REFUSAL_TIMEOUT, service.limits.connections.wait_for_unit()).await.map_err(|_| failure)
         }
         result => result,
     }
 }
 
-async fn serve_connection(stream: TcpStream, connection: Connection, tracker: Arc<IdleTracker>, router: Router) {
+async fn serve_connection(stream: TcpStream, client: Client, tracker: Arc<IdleTracker>, router: Router) {
     if stream.set_nodelay(true).is_err() {
         return;
     }
     let close_request = tracker.close_request.clone();
     let service = hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
-        request.extensions_mut().insert(connection.clone());
+        request.extensions_mut().insert(client.clone());
         request.extensions_mut().insert(tracker.clone());
         tracker.set_idle(false);
         let tracker = tracker.clone();

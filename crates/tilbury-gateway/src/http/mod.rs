@@ -1,5 +1,6 @@
 //! The HTTP server: its listener, routes and handlers.
 
+mod admission;
 mod chain;
 mod connection;
 mod governance;
@@ -10,12 +11,11 @@ mod request;
 mod response;
 mod retention;
 mod router;
-mod state;
 mod status_page;
 mod submission;
 mod subscription;
 mod transactions;
 mod upgrade;
 
+pub(crate) use self::admission::Client;
 pub(crate) use self::listener::start_server;
-pub(crate) use self::state::GatewayState;

@@ -1,6 +1,6 @@
 //! The proof endpoints.
 
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::response::IntoResponse;
 use tilbury_api::{
     AnchorQuery, CatchUpQuery, ErrorCode, FinalityQuery, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
@@ -9,16 +9,17 @@ use tilbury_types::{AccountProof, Address, HeaderProof, Height, Proof, ReceiptPr
 
 use super::request::{Path, Query};
 use super::response::{Binary, BinaryBody, CACHEABLE};
-use super::state::{GatewayState, SharedState};
 use crate::failure::{Failure, Result};
+use crate::node_backend::{NodeBackend, NodeState};
 use crate::prover::{StreamPage, build_finality_proof, build_payment_proof, check_stream_position};
 use crate::receipts::selector::ReceiptSelector;
+use crate::service::SharedService;
 
 /// Proves that a block is final.
 #[utoipa::path(get, path = paths::FINALITY_PROOF, tag = "proofs", params(FinalityQuery),
     responses((status = 200, description = "Borsh `Proof::Finality`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_finality_proof(
-    State(state): SharedState,
+    Extension(state): NodeState,
     Query(query): Query<FinalityQuery>,
 ) -> Result<Binary> {
     let (tip, history) = (state.prover.tips.get_finalized_tip(), state.prover.get_history());
@@ -37,7 +38,7 @@ pub(super) async fn get_finality_proof(
                     .filter(|it| accepts_any_term || it.get_signer_term(&parameters) == term)
                     .unwrap_or(tip_proof))
             };
-            state.limits.bulk_reads.run_read(read_proof).await?
+            state.queues.bulk_reads.run_read(read_proof).await?
         }
     };
     Ok(Binary::encode(&Proof::Finality(proof)))
@@ -47,11 +48,11 @@ pub(super) async fn get_finality_proof(
 #[utoipa::path(get, path = paths::ANCESTRY_PROOF, tag = "proofs", params(("height" = u64, Path), AnchorQuery),
     responses((status = 200, description = "Borsh `AncestryProof`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_ancestry_proof(
-    State(state): SharedState,
+    State(service): SharedService,
     Path(height): Path<Height>,
     Query(query): Query<AnchorQuery>,
 ) -> Result<Binary> {
-    let finalized_height = state.prover.tips.get_finalized_tip().header.height;
+    let finalized_height = service.tips.get_finalized_tip().header.height;
     let anchor_height = query.anchor_height.unwrap_or(finalized_height);
     if height > finalized_height {
         return Err(Failure::new(
@@ -65,30 +66,36 @@ pub(super) async fn get_ancestry_proof(
             format!("height {height} is above anchor_height {anchor_height}"),
         ));
     }
-    Ok(Binary::encode(&*state.prover.prove_ancestry(height, anchor_height).await?))
+    Ok(Binary::encode(&*service.backend.prove_ancestry(height, anchor_height).await?))
 }
 
 /// Proves the validator set of a term with the signatures of the previous set.
 #[utoipa::path(get, path = paths::HANDOFF_PROOF, tag = "proofs", params(("term" = u64, Path)),
     responses((status = 200, description = "Borsh `Proof::Handoff`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn get_handoff_proof(State(state): SharedState, Path(term): Path<Term>) -> Result<impl IntoResponse> {
-    Ok((CACHEABLE, Binary::encode(&Proof::Handoff((*state.prover.prove_handoff(term).await?).clone()))))
+pub(super) async fn get_handoff_proof(
+    State(service): SharedService,
+    Path(term): Path<Term>,
+) -> Result<impl IntoResponse> {
+    Ok((CACHEABLE, Binary::encode(&Proof::Handoff((*service.backend.prove_handoff(term).await?).clone()))))
 }
 
 /// Returns the next steps from a client's validator set to the finalized head. Repeat until a page has a head.
 #[utoipa::path(get, path = paths::CATCH_UP, tag = "proofs", params(CatchUpQuery),
     responses((status = 200, description = "Borsh `CatchUpPage`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn get_catch_up_page(State(state): SharedState, Query(query): Query<CatchUpQuery>) -> Result<Binary> {
+pub(super) async fn get_catch_up_page(
+    State(service): SharedService,
+    Query(query): Query<CatchUpQuery>,
+) -> Result<Binary> {
     // The head of the page must not be signed by a set that a slightly more recent client has dropped.
-    state.prover.wait_for_anchor(query.height).await?;
-    Ok(Binary::encode(&*state.prover.plan_catch_up_page(query.term).await?))
+    service.tips.wait_for_anchor(query.height).await?;
+    Ok(Binary::encode(&*service.backend.plan_catch_up_page(query.term).await?))
 }
 
 /// Proves the receipt of a transaction, whether it succeeded or failed.
 #[utoipa::path(get, path = paths::PAYMENT_PROOF, tag = "proofs", params(("id" = String, Path), AnchorQuery),
     responses((status = 200, description = "Borsh `Proof::Payment`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_payment_proof(
-    State(state): SharedState,
+    Extension(state): NodeState,
     Path(id): Path<TransactionId>,
     Query(AnchorQuery { anchor_height }): Query<AnchorQuery>,
 ) -> Result<Binary> {
@@ -99,7 +106,7 @@ pub(super) async fn get_payment_proof(
 #[utoipa::path(get, path = paths::KEY_PROOF, tag = "proofs", params(("prefix" = String, Path), AnchorQuery),
     responses((status = 200, description = "Borsh `Proof::Payment`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_key_proof(
-    State(state): SharedState,
+    Extension(state): NodeState,
     Path(prefix): Path<ReceiptPrefix>,
     Query(AnchorQuery { anchor_height }): Query<AnchorQuery>,
 ) -> Result<Binary> {
@@ -107,13 +114,13 @@ pub(super) async fn get_key_proof(
 }
 
 async fn prove_receipt(
-    state: &GatewayState,
+    state: &NodeBackend,
     selector: ReceiptSelector,
     anchor_height: Option<Height>,
 ) -> Result<Binary> {
-    state.prover.wait_for_anchor(anchor_height.unwrap_or_default()).await?;
+    state.prover.tips.wait_for_anchor(anchor_height.unwrap_or_default()).await?;
     let (history, first_height) = (state.prover.get_history(), state.prover.get_first_receipt_height());
-    let proof = state.prover.read_receipts(&state.limits.bulk_reads, move |reader, tip| {
+    let proof = state.prover.read_receipts(&state.queues.bulk_reads, move |reader, tip| {
         match reader.prove_receipt(selector)? {
             Some(block) => build_payment_proof(&history, &tip, anchor_height, block),
             None => {
@@ -129,7 +136,7 @@ async fn prove_receipt(
 #[utoipa::path(get, path = paths::RECEIPT_PROOFS, tag = "proofs", params(ReceiptsQuery),
     responses((status = 200, description = "Borsh `ReceiptPage`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_receipt_proofs(
-    State(state): SharedState,
+    Extension(state): NodeState,
     Query(query): Query<ReceiptsQuery>,
 ) -> Result<Binary> {
     let ReceiptsQuery { address, lane, from_sequence, to_sequence, anchor_height } = query;
@@ -139,7 +146,7 @@ pub(super) async fn get_receipt_proofs(
         let message = format!("to_sequence {to_sequence} is below from_sequence {from_sequence}");
         return Err(Failure::new(ErrorCode::MalformedRequest, message));
     }
-    state.prover.wait_for_anchor(anchor_height.unwrap_or_default()).await?;
+    state.prover.tips.wait_for_anchor(anchor_height.unwrap_or_default()).await?;
     let history = state.prover.get_history();
     let encode_page = move |StreamPage { blocks, tip, .. }| {
         let proofs = blocks.into_iter().map(|block| build_payment_proof(&history, &tip, anchor_height, block));
@@ -151,10 +158,10 @@ pub(super) async fn get_receipt_proofs(
 /// Proves an account's record, or its absence, against the latest finalized header.
 #[utoipa::path(get, path = paths::ACCOUNT_PROOF, tag = "proofs", params(("address" = String, Path)),
     responses((status = 200, description = "Borsh `Proof::Account`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn get_account_proof(State(state): SharedState, Path(address): Path<Address>) -> Result<Binary> {
-    let (proof, path) = state.prover.node.prove_account(address).await?;
+pub(super) async fn get_account_proof(State(service): SharedService, Path(address): Path<Address>) -> Result<Binary> {
+    let (proof, path) = service.prove_account(address).await?;
     // Later requests must find every receipt that the record counts.
-    state.prover.wait_for_anchor(proof.get_proven_header().height.next()).await?;
+    service.tips.wait_for_anchor(proof.get_proven_header().height.next()).await?;
     let header = HeaderProof::Finality((*proof).clone());
     Ok(Binary::encode(&Proof::Account(AccountProof { header, address, path })))
 }

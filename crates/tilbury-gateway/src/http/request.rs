@@ -10,9 +10,9 @@ use serde::de::DeserializeOwned;
 use tilbury_api::{ErrorCode, MAX_REQUEST_BODY_SIZE};
 
 use super::connection::IdleTracker;
-use super::state::GatewayState;
 use crate::buffer_pool::Reservation;
 use crate::failure::{Failure, Result};
+use crate::service::ApiService;
 
 /// Maximum time for which a client may send nothing of a request body.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,8 +23,8 @@ pub(super) struct Path<T>(pub(super) T);
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
     type Rejection = Failure;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
-        Ok(Self(axum::extract::Path::from_request_parts(parts, state).await?.0))
+    async fn from_request_parts(parts: &mut Parts, service: &S) -> Result<Self> {
+        Ok(Self(axum::extract::Path::from_request_parts(parts, service).await?.0))
     }
 }
 
@@ -51,21 +51,21 @@ impl BufferedBody {
     }
 }
 
-impl FromRequest<Arc<GatewayState>> for BufferedBody {
+impl FromRequest<Arc<ApiService>> for BufferedBody {
     type Rejection = Failure;
 
-    async fn from_request(request: Request, state: &Arc<GatewayState>) -> Result<Self> {
+    async fn from_request(request: Request, service: &Arc<ApiService>) -> Result<Self> {
         // The client decides how long an upload takes, so a new connection can replace this one meanwhile.
         let tracker = request.extensions().get::<Arc<IdleTracker>>().cloned().expect("the listener adds the tracker");
         tracker.set_idle(true);
-        read_body(request, state).await.inspect(|_| tracker.set_idle(false))
+        read_body(request, service).await.inspect(|_| tracker.set_idle(false))
     }
 }
 
 /// Counts bytes as they arrive. Counting the declared size would let idle connections evict other bodies.
-async fn read_body(request: Request, state: &GatewayState) -> Result<BufferedBody> {
+async fn read_body(request: Request, service: &ApiService) -> Result<BufferedBody> {
     let mut chunks = request.into_body().into_data_stream();
-    let (mut buffer, mut size) = (state.limits.request_buffers.insert_buffer(Vec::new())?, 0);
+    let (mut buffer, mut size) = (service.limits.request_buffers.insert_buffer(Vec::new())?, 0);
     loop {
         let chunk = tokio::select! {
             biased;

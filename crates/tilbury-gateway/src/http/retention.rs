@@ -1,21 +1,21 @@
 //! What lets clients and gateways continue on an old chain: retained ranges, exported receipts and checkpoints.
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::Extension;
 use tilbury_api::{ExportQuery, ReceiptStream, StreamQuery, StreamRange, paths};
 use tilbury_types::Address;
 
 use super::request::{BufferedBody, Path, Query};
 use super::response::{Binary, BinaryBody};
-use super::state::SharedState;
 use crate::failure::Result;
+use crate::node_backend::NodeState;
 use crate::prover::check_stream_position;
 
 /// Returns the sequence number from which the gateway has every receipt of a stream.
 #[utoipa::path(get, path = paths::STREAM_RANGE, tag = "proofs", params(StreamQuery),
     responses((status = 200, description = "The range", body = StreamRange)))]
 pub(super) async fn get_stream_range(
-    State(state): SharedState,
+    Extension(state): NodeState,
     Query(StreamQuery { address, lane }): Query<StreamQuery>,
 ) -> Result<Json<StreamRange>> {
     let stream = ReceiptStream::new(address, lane);
@@ -26,15 +26,15 @@ pub(super) async fn get_stream_range(
 /// Returns the receipts of consecutive blocks, for a gateway that lacks them.
 #[utoipa::path(get, path = paths::RECEIPT_EXPORT, tag = "chain", params(ExportQuery),
     responses((status = 200, description = "Borsh `Vec<ExportedBlock>`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn export_receipts(State(state): SharedState, Query(query): Query<ExportQuery>) -> Result<Binary> {
+pub(super) async fn export_receipts(Extension(state): NodeState, Query(query): Query<ExportQuery>) -> Result<Binary> {
     let receipts = state.prover.receipts.clone();
-    state.limits.background_jobs.run_read(move || Ok(Binary::encode(&receipts.export_page(query)?))).await
+    state.queues.background_jobs.run_read(move || Ok(Binary::encode(&receipts.export_page(query)?))).await
 }
 
 /// Returns the newest checkpoint file that an operator has published on this gateway.
 #[utoipa::path(get, path = paths::CHECKPOINT, tag = "checkpoints", params(("operator" = String, Path)),
     responses((status = 200, description = "A checkpoint file", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn get_checkpoint(State(state): SharedState, Path(operator): Path<Address>) -> Result<Binary> {
+pub(super) async fn get_checkpoint(Extension(state): NodeState, Path(operator): Path<Address>) -> Result<Binary> {
     Ok(Binary(state.checkpoints.get_file(&*state.prover.node, &operator)?.to_bytes()))
 }
 
@@ -43,7 +43,7 @@ pub(super) async fn get_checkpoint(State(state): SharedState, Path(operator): Pa
     request_body(description = "A checkpoint file", content = BinaryBody, content_type = "application/octet-stream"),
     responses((status = 200, description = "The gateway has stored this checkpoint or a newer one")))]
 pub(super) async fn publish_checkpoint(
-    State(state): SharedState,
+    Extension(state): NodeState,
     Path(operator): Path<Address>,
     body: BufferedBody,
 ) -> Result<()> {
@@ -52,5 +52,5 @@ pub(super) async fn publish_checkpoint(
     // The write can wait behind exports, and must not hold the memory of submissions meanwhile.
     drop(body);
     let publish_file = move || checkpoints.publish_file(&*node, &operator, file);
-    state.limits.background_jobs.run_read(publish_file).await
+    state.queues.background_jobs.run_read(publish_file).await
 }

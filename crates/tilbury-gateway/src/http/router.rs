@@ -1,23 +1,22 @@
 //! The routes of the API, and the steps that precede and follow every handler.
 
 use std::sync::Arc;
-use std::time::Instant;
 
+use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderValue, Method, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Extension, Router};
 use tilbury_api::{ErrorCode, paths};
 use tower_http::cors::CorsLayer;
 use tower_http::set_header::SetResponseHeaderLayer;
 
-use super::connection::Connection;
-use super::response::{NO_STORE, buffer_response};
-use super::state::{GatewayState, SharedState};
+use super::admission::admit_request;
+use super::response::NO_STORE;
 use super::{chain, governance, openapi, proofs, retention, status_page, submission, subscription, transactions};
 use crate::failure::{Failure, Result};
+use crate::service::{ApiService, SharedService};
 
 /// The routes whose handler parses the query, and refuses unknown parameters itself.
 const QUERY_PATHS: [&str; 9] = [
@@ -32,12 +31,35 @@ const QUERY_PATHS: [&str; 9] = [
     paths::SUBSCRIPTION,
 ];
 
-pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
+/// Returns the routes that gateways and edges answer with the same handlers.
+fn build_shared_routes(service: &Arc<ApiService>) -> Router<Arc<ApiService>> {
     let submission_routes = Router::new()
         .route(paths::TRANSACTIONS, post(submission::submit_transactions))
         .route(paths::SUBMISSION_STREAM, get(submission::open_submission_stream))
+        .route_layer(middleware::from_fn_with_state(service.clone(), require_ready));
+    let chain_routes = Router::new()
+        .route(paths::ANCESTRY_PROOF, get(proofs::get_ancestry_proof))
+        .route(paths::ACCOUNT_PROOF, get(proofs::get_account_proof))
+        .route(paths::SUBSCRIPTION, get(subscription::open_subscription))
+        .route_layer(middleware::from_fn_with_state(service.clone(), require_caught_up));
+    Router::new()
+        .route(paths::STATUS, get(chain::get_status))
+        .route(paths::GENESIS, get(chain::get_genesis))
+        .route(paths::OPENAPI, get(openapi::get_document))
+        // A set change is valid at any age, and a client checks the timestamp of a page's head.
+        .route(paths::HANDOFF_PROOF, get(proofs::get_handoff_proof))
+        .route(paths::CATCH_UP, get(proofs::get_catch_up_page))
+        .merge(submission_routes)
+        .merge(chain_routes)
+}
+
+/// Returns the routes whose handlers take a [`crate::node_backend::NodeState`]. An edge forwards their requests.
+fn build_node_routes(service: &Arc<ApiService>) -> Router<Arc<ApiService>> {
+    let backend_layer = middleware::from_fn_with_state(service.clone(), call_backend);
+    let submission_routes = Router::new()
         .route(paths::EVIDENCE, post(submission::submit_evidence))
-        .route_layer(middleware::from_fn_with_state(state.clone(), require_ready));
+        .route_layer(backend_layer.clone())
+        .route_layer(middleware::from_fn_with_state(service.clone(), require_ready));
     let chain_routes = Router::new()
         .route(paths::VALIDATORS, get(chain::get_validators))
         .route(paths::ACCOUNT, get(chain::get_account))
@@ -49,63 +71,43 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::TRANSACTION, get(transactions::get_transaction))
         .route(paths::TRANSACTION_LOOKUP, post(transactions::look_up_transactions))
         .route(paths::FINALITY_PROOF, get(proofs::get_finality_proof))
-        .route(paths::ANCESTRY_PROOF, get(proofs::get_ancestry_proof))
         .route(paths::PAYMENT_PROOF, get(proofs::get_payment_proof))
         .route(paths::KEY_PROOF, get(proofs::get_key_proof))
         .route(paths::RECEIPT_PROOFS, get(proofs::get_receipt_proofs))
-        .route(paths::ACCOUNT_PROOF, get(proofs::get_account_proof))
         .route(paths::STREAM_RANGE, get(retention::get_stream_range))
-        .route(paths::SUBSCRIPTION, get(subscription::open_subscription))
-        .route_layer(middleware::from_fn_with_state(state.clone(), require_caught_up));
-    let readiness_route = (get(chain::check_readiness).options(chain::check_readiness).fallback(refuse_method))
-        .layer(SetResponseHeaderLayer::overriding(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*")));
+        .route_layer(backend_layer.clone())
+        .route_layer(middleware::from_fn_with_state(service.clone(), require_caught_up));
     Router::new()
-        .route(paths::STATUS, get(chain::get_status))
         .route(paths::SEATS, get(chain::get_seats))
-        .route(paths::GENESIS, get(chain::get_genesis))
-        .route(paths::OPENAPI, get(openapi::get_document))
-        // A set change is valid at any age, and a client checks the timestamp of a page's head.
-        .route(paths::HANDOFF_PROOF, get(proofs::get_handoff_proof))
         .route(paths::VALIDATOR_SET, get(chain::get_validator_set))
-        .route(paths::CATCH_UP, get(proofs::get_catch_up_page))
         .route(paths::RECEIPT_EXPORT, get(retention::export_receipts))
         .route(paths::CHECKPOINT, get(retention::get_checkpoint).post(retention::publish_checkpoint))
+        .route_layer(backend_layer)
         .merge(submission_routes)
         .merge(chain_routes)
+}
+
+pub(super) fn build_router(service: Arc<ApiService>) -> Router {
+    let readiness_route = (get(chain::check_readiness).options(chain::check_readiness).fallback(refuse_method))
+        .layer(SetResponseHeaderLayer::overriding(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*")));
+    build_shared_routes(&service)
+        .merge(build_node_routes(&service))
         .route_layer(middleware::from_fn(refuse_unknown_query))
         .merge(status_page::build_routes())
         .fallback(async |uri: Uri| Failure::new(ErrorCode::NotFound, format!("no such path: {}", uri.path())))
         .method_not_allowed_fallback(refuse_method)
-        .layer(middleware::from_fn_with_state(state.clone(), admit_request))
+        .layer(middleware::from_fn_with_state(service.clone(), admit_request))
         // The API is public and uses no credentials, so any web page may call it.
         .layer(CorsLayer::permissive())
         // No layer above may answer a health check. CORS accepts every OPTIONS request, which is HAProxy's default check,
         // and a balancer shares its rate limit with its clients.
         .route(paths::READINESS, readiness_route)
         .layer(SetResponseHeaderLayer::if_not_present(header::CACHE_CONTROL, NO_STORE))
-        .with_state(state)
+        .with_state(service)
 }
 
 async fn refuse_method(method: Method, uri: Uri) -> Failure {
     Failure::new(ErrorCode::MalformedRequest, format!("{} does not support {method}", uri.path()))
-}
-
-/// Applies the client's rate limit, measures the request, and counts a large response against the shared limit.
-async fn admit_request(
-    State(state): SharedState,
-    Extension(connection): Extension<Connection>,
-    path: Option<MatchedPath>,
-    request: Request,
-    next: Next,
-) -> Result<Response> {
-    state.limits.check_request_rate(connection.client_address)?;
-    let start_time = Instant::now();
-    let response = next.run(request).await;
-    if let Some(path) = path {
-        metrics::histogram!("tilbury_gateway_request_seconds", "path" => path.as_str().to_owned())
-            .record(start_time.elapsed());
-    }
-    buffer_response(response, &state.limits.read_buffers).await
 }
 
 /// Refuses a query on a route whose handler reads none.
@@ -121,12 +123,16 @@ async fn refuse_unknown_query(path: MatchedPath, request: Request, next: Next) -
     Ok(next.run(request).await)
 }
 
-async fn require_caught_up(State(state): SharedState, request: Request, next: Next) -> Result<Response> {
-    state.prover.check_caught_up()?;
+async fn call_backend(State(service): SharedService, request: Request, next: Next) -> Result<Response> {
+    service.backend.clone().serve_node_request(request, next).await
+}
+
+async fn require_caught_up(State(service): SharedService, request: Request, next: Next) -> Result<Response> {
+    service.backend.check_caught_up()?;
     Ok(next.run(request).await)
 }
 
-async fn require_ready(State(state): SharedState, request: Request, next: Next) -> Result<Response> {
-    state.check_ready()?;
+async fn require_ready(State(service): SharedService, request: Request, next: Next) -> Result<Response> {
+    service.backend.check_ready()?;
     Ok(next.run(request).await)
 }

@@ -20,48 +20,45 @@ use tilbury_types::{
 };
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
-use super::connection::Connection;
+use super::admission::Client;
 use super::request::{BufferedBody, check_item_count};
 use super::response::{Binary, BinaryBody};
-use super::state::{GatewayState, SharedState};
 use super::upgrade::upgrade_connection;
 use crate::failure::{Failure, Result};
+use crate::node_backend::NodeState;
+use crate::service::{ApiService, SharedService};
 use crate::websocket::{Closure, Frames, ReadLimits, Socket};
 
 /// Time without a message after which a submission stream is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const READ_BUFFER_SIZE: usize = 16 << 10;
 
-/// Passes `transactions` to the node, and returns the refused ones.
-async fn submit_to_node(state: &GatewayState, transactions: Vec<Transaction>) -> Vec<Refusal> {
-    let results = state.prover.node.submit(transactions).await;
-    let submitted_count = results.len();
-    let to_refusal = |(index, result): (u32, std::result::Result<_, _>)| {
-        Some(Refusal { index, error: Failure::from(result.err()?).0 })
-    };
-    let refusals: Vec<_> = (0..).zip(results).filter_map(to_refusal).collect();
+/// Passes `transactions` to the backend, and returns the refused ones.
+async fn submit_to_backend(service: &ApiService, transactions: Vec<Transaction>) -> Result<Vec<Refusal>> {
+    let submitted_count = transactions.len();
+    let refusals = service.backend.submit_transactions(transactions).await?;
     metrics::counter!("tilbury_gateway_accepted_transactions_total")
         .increment((submitted_count - refusals.len()) as u64);
     metrics::counter!("tilbury_gateway_refused_transactions_total").increment(refusals.len() as u64);
-    refusals
+    Ok(refusals)
 }
 
 /// Submits the encoded `Vec<Transaction>` in `bytes`.
-async fn submit_binary(state: &GatewayState, bytes: &[u8]) -> Result<Vec<Refusal>> {
+async fn submit_binary(service: &ApiService, bytes: &[u8]) -> Result<Vec<Refusal>> {
     let count = bytes.first_chunk().map_or(0, |prefix| u32::from_le_bytes(*prefix));
     check_item_count("transactions", count as usize, MAX_SUBMIT_TRANSACTION_COUNT)?;
-    Ok(submit_to_node(state, decode(bytes)?).await)
+    submit_to_backend(service, decode(bytes)?).await
 }
 
-async fn submit_json(state: &GatewayState, bytes: &[u8]) -> Result<SubmitResponse> {
+async fn submit_json(service: &ApiService, bytes: &[u8]) -> Result<SubmitResponse> {
     let request: SubmitRequest = serde_json::from_slice(bytes)?;
     check_item_count("transactions", request.transactions.len(), MAX_SUBMIT_TRANSACTION_COUNT)?;
     let (mut results, mut transactions, mut result_indices) = (Vec::new(), Vec::new(), Vec::new());
     for text in &request.transactions {
         results.push(match decode_hex_transaction(text) {
             Ok(transaction) => {
-                let id = transaction.body.compute_id(&state.chain_id);
-                let receipt_id = compute_keyed_receipt_id(&state.chain_id, &transaction.body);
+                let id = transaction.body.compute_id(&service.chain_id);
+                let receipt_id = compute_keyed_receipt_id(&service.chain_id, &transaction.body);
                 transactions.push(transaction);
                 result_indices.push(results.len());
                 SubmitResult { id: Some(id), receipt_id, is_accepted: true, error: None }
@@ -69,7 +66,7 @@ async fn submit_json(state: &GatewayState, bytes: &[u8]) -> Result<SubmitRespons
             Err(error) => SubmitResult { id: None, receipt_id: None, is_accepted: false, error: Some(error) },
         });
     }
-    for Refusal { index, error } in submit_to_node(state, transactions).await {
+    for Refusal { index, error } in submit_to_backend(service, transactions).await? {
         let result = &mut results[result_indices[index as usize]];
         (result.is_accepted, result.error) = (false, Some(error));
     }
@@ -98,18 +95,18 @@ fn decode_hex_transaction(text: &str) -> std::result::Result<Transaction, ApiErr
     responses((status = 200, description = "JSON, or Borsh `Vec<Refusal>` for a binary request",
         content((SubmitResponse = "application/json"), (BinaryBody = "application/octet-stream")))))]
 pub(super) async fn submit_transactions(
-    State(state): SharedState,
+    State(service): SharedService,
     headers: HeaderMap,
     body: BufferedBody,
 ) -> Result<Response> {
     let media_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()?.split(';').next());
     let mut response = if media_type.is_some_and(|media_type| media_type.trim().eq_ignore_ascii_case(BINARY_MEDIA_TYPE))
     {
-        Binary::encode(&submit_binary(&state, body.get_bytes()).await?).into_response()
+        Binary::encode(&submit_binary(&service, body.get_bytes()).await?).into_response()
     } else {
-        Json(submit_json(&state, body.get_bytes()).await?).into_response()
+        Json(submit_json(&service, body.get_bytes()).await?).into_response()
     };
-    if let Some(delay_ms) = state.prover.node.get_progress().delivery_delay_ms {
+    if let Some(delay_ms) = service.backend.get_delivery_delay_ms() {
         response.headers_mut().insert(DELIVERY_DELAY_HEADER, delay_ms.into());
     }
     Ok(response)
@@ -119,7 +116,7 @@ pub(super) async fn submit_transactions(
 #[utoipa::path(post, path = paths::EVIDENCE, tag = "transactions",
     request_body(description = "Borsh `Evidence`", content = BinaryBody, content_type = "application/octet-stream"),
     responses((status = 200, description = "The gateway passed the evidence to its peers")))]
-pub(super) async fn submit_evidence(State(state): SharedState, body: BufferedBody) -> Result<()> {
+pub(super) async fn submit_evidence(Extension(state): NodeState, body: BufferedBody) -> Result<()> {
     let evidence = decode(body.get_bytes())?;
     let statements = match &evidence {
         Evidence::Conflict(pair) => &pair[..],
@@ -134,24 +131,24 @@ pub(super) async fn submit_evidence(State(state): SharedState, body: BufferedBod
 #[utoipa::path(get, path = paths::SUBMISSION_STREAM, tag = "transactions",
     responses((status = 101, description = "The WebSocket is open")))]
 pub(super) async fn open_submission_stream(
-    State(state): SharedState,
-    Extension(connection): Extension<Connection>,
+    State(service): SharedService,
+    Extension(client): Extension<Client>,
     request: Request,
 ) -> Result<Response> {
-    let permit = state.limits.submission_streams.reserve(1)?;
+    let permit = service.limits.submission_streams.reserve(1)?;
     let reports_delay = request.uri().path_and_query().is_some_and(|it| *it == paths::SUBMISSION_STREAM_WITH_DELAY);
     let limits = ReadLimits { buffer_size: READ_BUFFER_SIZE, max_message_size: MAX_SUBMIT_MESSAGE_SIZE };
-    Ok(upgrade_connection(request, limits, state.limits.write_buffers.clone(), async move |mut socket| {
-        socket.count_read_buffer(state.limits.request_buffers.clone(), READ_BUFFER_SIZE);
-        let Err(closure) = serve_submission_stream(&state, &connection, reports_delay, &mut socket).await;
+    Ok(upgrade_connection(request, limits, service.limits.write_buffers.clone(), async move |mut socket| {
+        socket.count_read_buffer(service.limits.request_buffers.clone(), READ_BUFFER_SIZE);
+        let Err(closure) = serve_submission_stream(&service, &client, reports_delay, &mut socket).await;
         socket.close_connection(closure).await;
         drop(permit);
     }))
 }
 
 async fn serve_submission_stream(
-    state: &Arc<GatewayState>,
-    connection: &Connection,
+    service: &Arc<ApiService>,
+    client: &Client,
     reports_delay: bool,
     socket: &mut Socket,
 ) -> std::result::Result<std::convert::Infallible, Closure> {
@@ -165,14 +162,14 @@ async fn serve_submission_stream(
             Some(reply) = replies.next() => {
                 let reply = reply.map_err(|_| ErrorCode::Internal)?;
                 is_ready &= !matches!(reply.result, Err(ApiError { code: ErrorCode::NotCaughtUp, .. }));
-                let delay_ms = state.prover.node.get_progress().delivery_delay_ms.filter(|_| reports_delay);
+                let delay_ms = service.backend.get_delivery_delay_ms().filter(|_| reports_delay);
                 let suffix = delay_ms.as_ref().map(encode).unwrap_or_default();
                 socket.send_frames(Frames::from_parts(&[&encode(&reply), &suffix])).await?;
             }
             message = tokio::time::timeout(IDLE_TIMEOUT, socket.receive_message()), if can_read => {
                 if let Some(message) = message.map_err(|_| Closure::ByGateway(CloseCode::Normal))?? {
                     // A task per message lets one connection's messages be decoded and verified on several cores.
-                    replies.push(tokio::spawn(answer_message(state.clone(), connection.clone(), message.into_data())));
+                    replies.push(tokio::spawn(answer_message(service.clone(), client.clone(), message.into_data())));
                 }
             }
             else => return Err(ErrorCode::NotCaughtUp.into()),
@@ -181,14 +178,14 @@ async fn serve_submission_stream(
 }
 
 /// Answers the encoded `SubmitMessage` in `bytes`.
-async fn answer_message(state: Arc<GatewayState>, connection: Connection, bytes: Bytes) -> SubmitReply {
+async fn answer_message(service: Arc<ApiService>, client: Client, bytes: Bytes) -> SubmitReply {
     let (request_id, transactions) =
         bytes.split_first_chunk().map_or((0, &[][..]), |(prefix, rest)| (u64::from_le_bytes(*prefix), rest));
     let result = async {
-        state.limits.check_request_rate(connection.client_address)?;
-        state.check_ready()?;
-        let _reservation = state.limits.request_buffers.reserve_bytes(bytes.len())?;
-        submit_binary(&state, transactions).await
+        client.admit_message(&service)?;
+        service.backend.check_ready()?;
+        let _reservation = service.limits.request_buffers.reserve_bytes(bytes.len())?;
+        submit_binary(&service, transactions).await
     };
     SubmitReply { request_id, result: result.await.map_err(Failure::record_refusal) }
 }

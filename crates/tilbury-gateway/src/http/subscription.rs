@@ -10,13 +10,13 @@ use tilbury_api::{
     CHAIN_ID_HEADER, DEFAULT_HEARTBEAT_MS, ErrorCode, MAX_HEARTBEAT_MS, MIN_HEARTBEAT_MS, SubscriptionQuery, paths,
 };
 
-use super::connection::Connection;
+use super::admission::Client;
 use super::request::Query;
-use super::state::SharedState;
 use super::upgrade::upgrade_connection;
 use crate::failure::{Failure, Result};
 use crate::prover::check_stream_position;
-use crate::push::run_subscription;
+use crate::push::{ClientState, Session, run_subscription};
+use crate::service::SharedService;
 use crate::websocket::ReadLimits;
 
 /// Size of a subscriber's read buffer and largest message. It fits a WebSocket control frame.
@@ -26,8 +26,8 @@ const MAX_CLIENT_MESSAGE_SIZE: usize = 128;
 #[utoipa::path(get, path = paths::SUBSCRIPTION, tag = "proofs", params(SubscriptionQuery),
     responses((status = 101, description = "The WebSocket is open")))]
 pub(super) async fn open_subscription(
-    State(state): SharedState,
-    Extension(connection): Extension<Connection>,
+    State(service): SharedService,
+    Extension(client): Extension<Client>,
     Query(query): Query<SubscriptionQuery>,
     request: Request,
 ) -> Result<Response> {
@@ -37,13 +37,13 @@ pub(super) async fn open_subscription(
         let message = format!("heartbeat_ms is {heartbeat_ms}, expected {MIN_HEARTBEAT_MS} to {MAX_HEARTBEAT_MS}");
         return Err(Failure::new(ErrorCode::MalformedRequest, message));
     }
-    let permit = state.limits.subscriptions.reserve(1)?;
+    let permit = service.limits.subscriptions.reserve(1)?;
     let limits = ReadLimits { buffer_size: MAX_CLIENT_MESSAGE_SIZE, max_message_size: MAX_CLIENT_MESSAGE_SIZE };
-    let headers = [(CHAIN_ID_HEADER, state.chain_id.to_string())];
-    let response = upgrade_connection(request, limits, state.limits.write_buffers.clone(), move |socket| {
-        let (address, interval) = (connection.client_address, Duration::from_millis(heartbeat_ms));
-        run_subscription(state.prover.clone(), &state.subscribers, socket, address, query, interval)
-            .map(move |()| drop((permit, connection)))
+    let headers = [(CHAIN_ID_HEADER, service.chain_id.to_string())];
+    let response = upgrade_connection(request, limits, service.limits.write_buffers.clone(), move |socket| {
+        let state = ClientState { known_term: query.term, height: query.height };
+        let session = Session::new(service, client, socket, state, query.finality, Duration::from_millis(heartbeat_ms));
+        run_subscription(session, query.get_stream(), query.from_sequence).map(move |()| drop(permit))
     });
     Ok((headers, response).into_response())
 }

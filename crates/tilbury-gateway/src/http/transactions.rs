@@ -1,7 +1,7 @@
 //! Look-ups of transactions by ID.
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::Extension;
 use tilbury_api::{
     ErrorCode, LookupRequest, MAX_LOOKUP_ID_COUNT, ReceiptView, TransactionState, TransactionStatus, paths,
 };
@@ -9,8 +9,8 @@ use tilbury_types::{Height, Receipt, TransactionId, decode};
 
 use super::request::{BufferedBody, Path, check_item_count};
 use super::response::{Binary, BinaryBody};
-use super::state::{GatewayState, SharedState};
 use crate::failure::{Failure, Result};
+use crate::node_backend::{NodeBackend, NodeState};
 use crate::prover::read_header;
 use crate::receipts::selector::ReceiptSelector;
 
@@ -23,10 +23,10 @@ enum Outcome {
     Final(Height, Box<Receipt>),
 }
 
-async fn find_transactions(state: &GatewayState, ids: Vec<TransactionId>, from_height: Height) -> Result<Vec<Outcome>> {
+async fn find_transactions(state: &NodeBackend, ids: Vec<TransactionId>, from_height: Height) -> Result<Vec<Outcome>> {
     // A block leaves this list only after it is final, so reading the list first cannot miss it.
-    let pending_blocks = state.prover.tips.pending_blocks.lock().clone();
-    let outcomes = state.prover.read_receipts(&state.limits.lookup_reads, move |reader, _| {
+    let pending_blocks = state.prover.tips.pending_blocks.borrow().clone();
+    let outcomes = state.prover.read_receipts(&state.queues.lookup_reads, move |reader, _| {
         let find_outcome = |id| {
             Ok(match reader.find_receipt(id, from_height)? {
                 // This answer has no proof, so the client could not detect a receipt of another fork.
@@ -52,7 +52,7 @@ async fn find_transactions(state: &GatewayState, ids: Vec<TransactionId>, from_h
 #[utoipa::path(get, path = paths::TRANSACTION, tag = "transactions", params(("id" = String, Path)),
     responses((status = 200, description = "The transaction's state", body = TransactionStatus)))]
 pub(super) async fn get_transaction(
-    State(state): SharedState,
+    Extension(state): NodeState,
     Path(id): Path<TransactionId>,
 ) -> Result<Json<TransactionStatus>> {
     Ok(Json(match find_transactions(&state, vec![id], Height(0)).await?.remove(0) {
@@ -60,7 +60,7 @@ pub(super) async fn get_transaction(
         Outcome::Pending => TransactionStatus::Pending,
         Outcome::Final(height, receipt) => {
             let history = state.prover.get_history();
-            let header = state.limits.bulk_reads.run_read(move || read_header(&history, height)).await?;
+            let header = state.queues.bulk_reads.run_read(move || read_header(&history, height)).await?;
             let timestamp_ms = state.genesis.parameters.get_slot_start_ms(header.slot);
             let receipt = Box::new(ReceiptView::new(&state.prover.node.list_assets(), &receipt));
             TransactionStatus::Final { height, timestamp_ms, receipt }
@@ -72,7 +72,7 @@ pub(super) async fn get_transaction(
 #[utoipa::path(post, path = paths::TRANSACTION_LOOKUP, tag = "transactions",
     request_body(description = "Borsh `LookupRequest`", content = BinaryBody, content_type = "application/octet-stream"),
     responses((status = 200, description = "Borsh `Vec<TransactionState>`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn look_up_transactions(State(state): SharedState, body: BufferedBody) -> Result<Binary> {
+pub(super) async fn look_up_transactions(Extension(state): NodeState, body: BufferedBody) -> Result<Binary> {
     let LookupRequest { from_height, ids } = decode(body.get_bytes())?;
     check_item_count("IDs", ids.len(), MAX_LOOKUP_ID_COUNT)?;
     // Look-ups wait for low-priority threads, and must not hold the memory of submissions meanwhile.

@@ -5,11 +5,11 @@ use tilbury_types::{ChainParameters, FinalityProof, HandoffProof, Height, Term};
 
 /// The trusted state of a client that has verified every message so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct ClientState {
+pub(crate) struct ClientState {
     /// The highest term whose set it holds.
-    pub(super) known_term: Term,
+    pub(crate) known_term: Term,
     /// The height of its finalized header, to which ancestry proofs refer.
-    pub(super) height: Height,
+    pub(crate) height: Height,
 }
 
 impl ClientState {

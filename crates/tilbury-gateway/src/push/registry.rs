@@ -7,9 +7,10 @@ use std::time::Instant;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tilbury_api::{FinalityMode, MAX_MESSAGE_RECEIPT_COUNT, ReceiptStream};
-use tilbury_ledger::ExecutedBlock;
 use tilbury_types::{Header, Height, encode_into};
 use tokio::sync::mpsc;
+
+use crate::receipt_block::ReceiptBlock;
 
 /// Maximum number of blocks that wait for one subscriber.
 const SUBSCRIBER_QUEUE_CAPACITY: usize = 8;
@@ -29,7 +30,7 @@ pub(super) struct Delivery {
 
 /// The deliveries of one block.
 pub(super) struct PreparedBlock {
-    executed: Arc<ExecutedBlock>,
+    executed: Arc<dyn ReceiptBlock>,
     /// The streams up to this generation have been matched against the block.
     generation: u64,
     /// Each delivery with its stream and the generation of that stream's entry.
@@ -37,7 +38,7 @@ pub(super) struct PreparedBlock {
 }
 
 impl PreparedBlock {
-    pub(super) fn new(executed: Arc<ExecutedBlock>) -> Self {
+    pub(super) fn new(executed: Arc<dyn ReceiptBlock>) -> Self {
         Self { executed, generation: 0, deliveries: Vec::new() }
     }
 }
@@ -113,7 +114,7 @@ impl SubscriberRegistry {
             return;
         }
         block.generation = *new_generations.end();
-        let receipts = &block.executed.receipts;
+        let receipts = block.executed.get_receipts();
         // Sorting groups the matches by stream, in the order of the block.
         let mut matches: Vec<(u64, u32, ReceiptStream, u64)> = Vec::new();
         for (first_index, chunk) in (0..).step_by(MATCH_CHUNK_SIZE).zip(receipts.chunks(MATCH_CHUNK_SIZE)) {
@@ -128,7 +129,7 @@ impl SubscriberRegistry {
             }
         }
         matches.sort_unstable_by_key(|(generation, index, ..)| (*generation, *index));
-        let header = Arc::new(block.executed.header.clone());
+        let header = Arc::new(block.executed.get_header().clone());
         // The first transfers of a block have waited longest, so pushing them first keeps the fan-out time out of the
         // highest latencies.
         let mut groups: Vec<_> = matches.chunk_by(|first, second| first.0 == second.0).collect();
@@ -136,7 +137,7 @@ impl SubscriberRegistry {
         for group in groups {
             let (generation, _, stream, first_sequence) = group[0];
             let encoded_parts = (group.chunks(MAX_MESSAGE_RECEIPT_COUNT))
-                .map(|part| encode_part(&block.executed, part.iter().map(|(_, index, ..)| *index)))
+                .map(|part| encode_part(&*block.executed, part.iter().map(|(_, index, ..)| *index)))
                 .collect();
             let last_sequence = first_sequence + group.len() as u64 - 1;
             let delivery = Delivery { header: header.clone(), first_sequence, last_sequence, encoded_parts };
@@ -146,7 +147,7 @@ impl SubscriberRegistry {
 
     /// Queues the deliveries of `block`, whose proof of the kind `mode` arrived at `proof_time`.
     pub(super) fn publish_block(&self, block: &mut PreparedBlock, mode: FinalityMode, proof_time: Instant) {
-        let (height, prepared_count) = (block.executed.header.height, block.deliveries.len());
+        let (height, prepared_count) = (block.executed.get_id().height, block.deliveries.len());
         self.queue_deliveries(&block.deliveries, height, mode, proof_time);
         // Streams that were subscribed after the block's execution come second, so that they delay no other.
         self.prepare_deliveries(block);
@@ -177,12 +178,12 @@ impl SubscriberRegistry {
 }
 
 /// Encodes `receipt_count` and `receipts` of the `PaymentProof` for the receipts of `block` at `indices`.
-fn encode_part(block: &ExecutedBlock, indices: impl ExactSizeIterator<Item = u32>) -> Vec<u8> {
+fn encode_part(block: &dyn ReceiptBlock, indices: impl ExactSizeIterator<Item = u32>) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(indices.len() * ESTIMATED_RECEIPT_PROOF_SIZE);
-    encode_into(&(block.receipts.len() as u32, indices.len() as u32), &mut bytes);
+    let (receipts, tree) = (block.get_receipts(), block.get_tree());
+    encode_into(&(receipts.len() as u32, indices.len() as u32), &mut bytes);
     for index in indices {
-        block.receipts.encode_receipt(index as usize, &mut bytes);
-        encode_into(&(index, block.receipt_tree.build_path(index.into())), &mut bytes);
+        encode_into(&(&receipts[index as usize], index, tree.build_path(index.into())), &mut bytes);
     }
     bytes
 }

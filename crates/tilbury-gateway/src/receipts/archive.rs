@@ -238,7 +238,7 @@ mod tests {
         let count_receipts = |page: &Vec<BlockReceiptProofs>| Vec::from_iter(page.iter().map(|it| it.receipts.len()));
         assert_eq!(expected.1.each_ref().map(count_receipts), [[1, 2, 2, 1], [1, 2, 2, 2]]);
         for block in &blocks {
-            let (receipts, tree) = (&block.executed.receipts, &block.executed.receipt_tree);
+            let (receipts, tree) = (block.executed.get_receipts(), block.executed.get_tree());
             store.append_block(BlockReceipts { height: block.get_height(), timestamp_ms: 0, receipts, tree }).unwrap();
             block.mark_stored();
             archive.recent.prune_blocks();

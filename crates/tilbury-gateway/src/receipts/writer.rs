@@ -39,12 +39,12 @@ pub(crate) fn run_writer(
         match command {
             WriterCommand::Append(indexed) => {
                 let (start_time, block) = (Instant::now(), &indexed.executed);
-                fork_check.prepare_append(&store, *last_id.insert(block.id))?;
+                fork_check.prepare_append(&store, *last_id.insert(block.get_id()))?;
                 store.append_block(BlockReceipts {
-                    height: block.header.height,
-                    timestamp_ms: parameters.get_slot_start_ms(block.header.slot),
-                    receipts: &block.receipts,
-                    tree: &block.receipt_tree,
+                    height: block.get_header().height,
+                    timestamp_ms: parameters.get_slot_start_ms(block.get_header().slot),
+                    receipts: block.get_receipts(),
+                    tree: block.get_tree(),
                 })?;
                 indexed.mark_stored();
                 archive.recent.prune_blocks();

@@ -1,0 +1,155 @@
+//! The [`Backend`] of a gateway: its own node and stores.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::Response;
+use tilbury_api::{ErrorCode, ReceiptStream, Refusal, Status};
+use tilbury_light::CatchUpPage;
+use tilbury_node::SubmitError;
+use tilbury_storage::HistoryStore;
+use tilbury_types::state::StatePath;
+use tilbury_types::{Address, AncestryProof, ChainId, FinalityProof, Genesis, HandoffProof, Height, Term, Transaction};
+
+use crate::backend::{Backend, BacklogPage};
+use crate::checkpoint_store::CheckpointStore;
+use crate::failure::{Failure, Result};
+use crate::limits::Limits;
+use crate::prover::{Prover, StreamPage, build_payment_proof};
+use crate::read_queues::ReadQueues;
+
+pub(crate) struct NodeBackend {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) chain_id: ChainId,
+    pub(crate) prover: Arc<Prover>,
+    pub(crate) checkpoints: Arc<CheckpointStore>,
+    pub(crate) limits: Arc<Limits>,
+    pub(crate) queues: Arc<ReadQueues>,
+}
+
+/// The extractor of a handler that needs a node. An edge forwards its requests instead.
+pub(crate) type NodeState = axum::Extension<Arc<NodeBackend>>;
+
+#[async_trait]
+impl Backend for NodeBackend {
+    fn check_caught_up(&self) -> Result<()> {
+        self.prover.check_caught_up()
+    }
+
+    fn check_ready(&self) -> Result<()> {
+        self.prover.check_caught_up()?;
+        if self.prover.node.get_progress().is_seat_reachable {
+            return Ok(());
+        }
+        Err(Failure::new(ErrorCode::NotCaughtUp, "gateway reaches no seated validator"))
+    }
+
+    fn build_status(&self) -> Status {
+        let parameters = &self.genesis.parameters;
+        let (progress, tip) = (self.prover.node.get_progress(), self.prover.tips.get_finalized_tip());
+        // Blocks are executed before the finality that they record is stored and served, so the lag is the node's own.
+        let lag = progress.head_height.0.saturating_sub(progress.finalized_height.0);
+        let max_head_height = progress.head_height.min(Height(tip.header.height.0 + lag));
+        let finalized = (tip.header.height, tip.header.slot);
+        let pending_blocks = self.prover.tips.pending_blocks.borrow().clone();
+        let heads = pending_blocks.iter().map(|block| (block.get_height(), block.executed.get_header().slot));
+        let (head_height, head_slot) = heads.filter(|(height, _)| *height <= max_head_height).fold(finalized, Ord::max);
+        let missing_receipt_ranges = self.prover.list_missing_ranges();
+        Status {
+            chain_id: self.chain_id,
+            network_name: self.genesis.network_name.clone(),
+            is_caught_up: self.prover.check_caught_up().is_ok(),
+            is_ready: self.check_ready().is_ok(),
+            head_height,
+            head_timestamp_ms: parameters.get_slot_start_ms(head_slot),
+            justified_height: progress.justified_height.clamp(tip.header.height, head_height),
+            finalized_height: tip.header.height,
+            finalized_hash: tip.header.compute_hash(),
+            finalized_timestamp_ms: parameters.get_slot_start_ms(tip.header.slot),
+            finality_latency_ms: tip.latency_ms,
+            term: parameters.get_open_term(tip.header.height),
+            first_receipt_height: missing_receipt_ranges.last().map_or(Height(1), |range| range.last_height.next()),
+            missing_receipt_ranges,
+            delivery_delay_ms: progress.delivery_delay_ms,
+            subscriber_count: 0,
+        }
+    }
+
+    fn get_delivery_delay_ms(&self) -> Option<u32> {
+        self.prover.node.get_progress().delivery_delay_ms
+    }
+
+    fn can_replay_block(&self, height: Height) -> bool {
+        self.prover.node.get_proven_state().is_some_and(|(state, _)| state.get_header().height > height)
+    }
+
+    fn report_pruned_receipt(&self, sequence: u64) -> Failure {
+        self.prover.report_pruned_receipt(sequence)
+    }
+
+    fn sample_gauges(&self) {
+        crate::telemetry::sample_store_gauges(self);
+    }
+
+    async fn prove_handoff(&self, term: Term) -> Result<Arc<HandoffProof>> {
+        self.prover.prove_handoff(term).await
+    }
+
+    async fn plan_catch_up_page(&self, known_term: Term) -> Result<Arc<CatchUpPage>> {
+        self.prover.plan_catch_up_page(known_term).await
+    }
+
+    async fn prove_ancestry(&self, height: Height, anchor_height: Height) -> Result<Arc<AncestryProof>> {
+        self.prover.prove_ancestry(height, anchor_height).await
+    }
+
+    async fn prove_accounts(&self, addresses: Vec<Address>) -> Result<(Arc<FinalityProof>, Vec<StatePath>)> {
+        let (node, is_single) = (self.prover.node.clone(), addresses.len() == 1);
+        let build_paths = move || {
+            let (state, proof) = node.get_proven_state().ok_or(SubmitError::NotCaughtUp)?;
+            let paths = addresses.iter().map(|address| Some(state.prove_account(address)?.1));
+            Ok(proof.zip(paths.collect()).ok_or(SubmitError::NotCaughtUp)?)
+        };
+        // One path costs less than the wake-up of a thread.
+        if is_single { build_paths() } else { self.queues.state_reads.run_read(build_paths).await }
+    }
+
+    async fn read_backlog_page(
+        &self,
+        stream: ReceiptStream,
+        from_sequence: u64,
+        anchor_height: Height,
+    ) -> Result<BacklogPage> {
+        let history = self.prover.get_history();
+        let prove_page = move |page| prove_backlog_page(&history, anchor_height, page);
+        self.prover.read_stream_page(stream, from_sequence, u64::MAX, prove_page).await
+    }
+
+    async fn submit_transactions(&self, transactions: Vec<Transaction>) -> Result<Vec<Refusal>> {
+        let to_refusal = |(index, result): (u32, std::result::Result<_, _>)| {
+            Some(Refusal { index, error: Failure::from(result.err()?).0 })
+        };
+        Ok((0..).zip(self.prover.node.submit(transactions).await).filter_map(to_refusal).collect())
+    }
+
+    async fn serve_node_request(self: Arc<Self>, mut request: Request, handler: Next) -> Result<Response> {
+        request.extensions_mut().insert(self);
+        Ok(handler.run(request).await)
+    }
+}
+
+/// Completes the blocks of `page` that have an ancestry proof to the header at `anchor_height`.
+fn prove_backlog_page(history: &HistoryStore, anchor_height: Height, page: StreamPage) -> Result<BacklogPage> {
+    let StreamPage { blocks, tip, is_last } = page;
+    let (finalized_height, mut proofs, mut unproven_height) = (tip.header.height, Vec::new(), None);
+    for block in blocks {
+        if block.height > anchor_height || anchor_height > finalized_height.next() {
+            unproven_height = Some(block.height);
+        } else {
+            proofs.push(build_payment_proof(history, &tip, Some(anchor_height), block)?);
+        }
+    }
+    Ok(BacklogPage { proofs, unproven_height, finalized_height, is_last })
+}

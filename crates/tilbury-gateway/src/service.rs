@@ -1,0 +1,37 @@
+//! The state of the API, which gateways and edges share.
+
+use std::sync::Arc;
+
+use tilbury_api::Status;
+use tilbury_types::state::StatePath;
+use tilbury_types::{Address, ChainId, FinalityProof, Genesis};
+
+use crate::backend::Backend;
+use crate::chain_tips::ChainTips;
+use crate::failure::Result;
+use crate::limits::Limits;
+use crate::push::SubscriberRegistry;
+
+pub(crate) struct ApiService {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) chain_id: ChainId,
+    pub(crate) tips: Arc<ChainTips>,
+    pub(crate) subscribers: Arc<SubscriberRegistry>,
+    pub(crate) limits: Arc<Limits>,
+    pub(crate) backend: Arc<dyn Backend>,
+}
+
+/// The extractor of a handler that needs no node.
+pub(crate) type SharedService = axum::extract::State<Arc<ApiService>>;
+
+impl ApiService {
+    pub(crate) fn build_status(&self) -> Status {
+        Status { subscriber_count: self.limits.subscriptions.get_used_count(), ..self.backend.build_status() }
+    }
+
+    /// As [`Backend::prove_accounts`], for one `address`.
+    pub(crate) async fn prove_account(&self, address: Address) -> Result<(Arc<FinalityProof>, StatePath)> {
+        let (proof, mut paths) = self.backend.prove_accounts(vec![address]).await?;
+        Ok((proof, paths.pop().expect("a backend returns one path per address")))
+    }
+}
