@@ -21,10 +21,10 @@ use rand::{RngExt, SeedableRng};
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_keyless_address};
 use tilbury_ledger::{InitialState, Ledger};
 use tilbury_types::{
-    Action, Amount, Attestation, Authorization, Batch, BatchEntry, BlockId, BlockTemplate, BlsSignature, ChainId,
-    Compound, Ed25519Signature, Genesis, IdempotencyKey, KeyId, LATEST_PROTOCOL_VERSION, Lane, Leg, MAX_LEG_COUNT,
-    QuorumSignature, Reference, SeatIndex, ShortBytes, SignerBitmap, Slot, Transaction, TransactionBody, Transfer,
-    Vote, allow_vector_hashing,
+    Action, Address, Allocation, Amount, Attestation, Authorization, Batch, BatchEntry, BlockId, BlockTemplate,
+    BlsSignature, ChainId, Compound, Ed25519Signature, Genesis, IdempotencyKey, KeyId, LATEST_PROTOCOL_VERSION, Lane,
+    Leg, MAX_LEG_COUNT, QuorumSignature, Reference, STAKING_ASSET, SeatIndex, ShortBytes, SignerBitmap, Slot,
+    Transaction, TransactionBody, Transfer, Vote, allow_vector_hashing,
 };
 
 #[global_allocator]
@@ -38,9 +38,15 @@ struct Arguments {
     /// Number of accounts.
     #[arg(long, default_value_t = 10_000_000)]
     accounts: usize,
+    /// Gives every fifth account a second asset.
+    #[arg(long)]
+    second_asset: bool,
     /// Number of transfers per block.
     #[arg(long, default_value_t = 2250)]
     transfers: usize,
+    /// Number of a block's transfers that create their recipient.
+    #[arg(long, default_value_t = 0)]
+    new_accounts: u32,
     /// Number of blocks.
     #[arg(long, default_value_t = 40)]
     blocks: u64,
@@ -121,7 +127,10 @@ fn generate_batches(
     };
     let generate_transfer = |random_source: &mut StdRng| {
         anyhow::Ok(Transfer {
-            recipient: derive_keyless_address(arguments.accounts - draw_rank(random_source)),
+            recipient: match random_source.random_ratio(arguments.new_accounts, arguments.transfers as u32) {
+                true => Address(random_source.random()),
+                false => derive_keyless_address(arguments.accounts - draw_rank(random_source)),
+            },
             lane: Lane(0),
             asset: PAYMENT_ASSET,
             amount: Amount(random_source.random_range(1..10_000)),
@@ -205,7 +214,11 @@ fn main() -> Result<()> {
     builder.parameters.genesis_time_ms = 1000 * arguments.start_time_s;
     allow_vector_hashing(!arguments.scalar);
     builder.keyless_account_count = arguments.accounts;
-    let (mut genesis, allocations) = builder.build();
+    let (mut genesis, mut allocations) = builder.build();
+    for index in (0..arguments.accounts).step_by(5).filter(|_| arguments.second_asset) {
+        allocations.push(Allocation { asset: STAKING_ASSET, amount: Amount(1), ..allocations[index] });
+        genesis.assets[usize::from(STAKING_ASSET.0)].supply.0 += 1;
+    }
     let mut file = tempfile::tempfile()?;
     let initial_state = InitialState { allocations, carried: None };
     genesis.allocations_hash = initial_state.compute_hash();

@@ -2,25 +2,30 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{
-    Allocation, Amount, AssetId, Domain, Genesis, GenesisError, Hasher, LagState, ProtocolRules, STAKING_ASSET,
+    Allocation, Amount, AssetId, Domain, Genesis, GenesisError, Hasher, LagState, ProtocolRules, STAKING_ASSET, encode,
 };
 
+use crate::account::Account;
 use crate::allocations::find_first_version;
 use crate::chain::Chain;
 use crate::governance::Governance;
+use crate::parallel::map_tasks;
 use crate::staking::Staking;
-use crate::state::accounts::AccountStore;
+use crate::state::accounts::{AccountStore, SHARD_COUNT, compute_path_prefixes};
 use crate::state::key_table::KeyTable;
 use crate::state::replay::ReplayWindow;
 use crate::state::{State, StateCache};
 use crate::{AllocationsError, CarriedState, LedgerError};
 
-/// Number of allocations that are committed together.
-const ALLOCATION_CHUNK_LENGTH: usize = 1 << 18;
-/// Maximum number of accounts for which memory is reserved before the hash of the allocations is verified.
-const MAX_RESERVED_ACCOUNT_COUNT: u32 = 1 << 25;
+/// Number of allocations that one task assigns to shards.
+const ALLOCATION_GROUP_LENGTH: usize = 1 << 14;
+/// Number of such tasks that run together.
+const GROUP_COUNT: usize = 32;
+/// Maximum number of allocations for which address space is reserved before their hash is verified.
+const MAX_RESERVED_ALLOCATION_COUNT: u32 = 1 << 27;
 
 /// Builds the genesis state from the `allocation_count` items of `allocations`.
 pub(crate) fn build_genesis_state(
@@ -68,21 +73,24 @@ fn load_allocations(
     allocation_count: u32,
     mut allocations: impl Iterator<Item = Result<Allocation, AllocationsError>>,
 ) -> Result<(AccountStore, u16), LedgerError> {
-    let mut store = AccountStore::with_capacity(allocation_count.min(MAX_RESERVED_ACCOUNT_COUNT) as usize);
+    let mean_length = allocation_count.min(MAX_RESERVED_ALLOCATION_COUNT) as usize / SHARD_COUNT;
+    let create_list = |_| Mutex::new(Vec::with_capacity(mean_length + 6 * mean_length.isqrt()));
+    let mut shards = Vec::from_iter((0..SHARD_COUNT).map(create_list));
     let mut totals = vec![0u128; genesis.assets.len()];
     totals[usize::from(STAKING_ASSET.0)] = genesis.validators.iter().map(|seat| u128::from(seat.stake.0)).sum();
-    let (mut hasher, mut credit_result) = (Hasher::new(Domain::Allocations), Ok(()));
+    let mut hasher = Hasher::new(Domain::Allocations);
     hasher.update_value(&allocation_count);
     loop {
-        let chunk = allocations.by_ref().take(ALLOCATION_CHUNK_LENGTH).collect::<Result<Vec<_>, _>>()?;
+        let chunk = allocations.by_ref().take(GROUP_COUNT * ALLOCATION_GROUP_LENGTH).collect::<Result<Vec<_>, _>>()?;
         if chunk.is_empty() {
             break;
         }
-        for allocation @ Allocation { asset, amount, .. } in &chunk {
-            hasher.update_value(allocation);
+        // The encoding of a slice starts with its length.
+        chunk.chunks(1024).for_each(|group| hasher.update(&encode(group)[size_of::<u32>()..]));
+        for Allocation { asset, amount, .. } in &chunk {
             *totals.get_mut(usize::from(asset.0)).ok_or(LedgerError::UnknownAsset(*asset))? += u128::from(amount.0);
         }
-        credit_result = credit_result.and_then(|()| credit_allocations(&mut store, &chunk));
+        distribute_allocations(&chunk, &mut shards);
     }
     let (expected, actual) = (genesis.allocations_hash, hasher.finalize());
     let version = find_first_version(genesis, &actual, carried)
@@ -92,20 +100,28 @@ fn load_allocations(
             return Err(LedgerError::SupplyMismatch { asset, supply: record.supply, total });
         }
     }
-    credit_result.map(|()| (store, version))
+    let read_shard = |index: usize| Ok(std::mem::take(&mut *shards[index].lock()));
+    Ok((AccountStore::from_merged_shards(allocation_count as usize, read_shard, merge_allocations)?, version))
 }
 
-fn credit_allocations(store: &mut AccountStore, allocations: &[Allocation]) -> Result<(), LedgerError> {
-    let mut accounts = store.create_working_set();
-    let indices = accounts.load_accounts(&allocations.iter().map(|allocation| allocation.address).collect::<Vec<_>>());
-    for (&Allocation { address, asset, amount }, index) in
-        allocations.iter().zip(indices).filter(|it| it.0.amount.0 > 0)
-    {
-        if accounts[index].get_account().get_balance(asset).0 > 0 {
-            return Err(LedgerError::DuplicateAllocation(address, asset));
-        }
-        accounts[index].modify_account().credit(asset, amount);
+/// Appends each non-zero item of `allocations` to the list of its shard.
+fn distribute_allocations(allocations: &[Allocation], shards: &mut [Mutex<Vec<Account>>]) {
+    let prefixes = map_tasks(allocations.chunks(ALLOCATION_GROUP_LENGTH), allocations.len(), |group| {
+        compute_path_prefixes(group.iter().map(|allocation| allocation.address))
+    });
+    for (allocation, prefix) in allocations.iter().zip(prefixes.iter().flatten()).filter(|it| it.0.amount.0 > 0) {
+        let mut account = Account::new(allocation.address);
+        account.credit(allocation.asset, allocation.amount);
+        shards[prefix.get_shard_index()].get_mut().push(account);
     }
-    store.commit_changes(accounts);
+}
+
+fn merge_allocations(account: &mut Account, later: Account) -> Result<(), LedgerError> {
+    for (asset, amount) in later.to_record().balances {
+        if account.get_balance(asset).0 > 0 {
+            return Err(LedgerError::DuplicateAllocation(account.address, asset));
+        }
+        account.credit(asset, amount);
+    }
     Ok(())
 }

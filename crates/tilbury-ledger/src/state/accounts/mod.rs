@@ -10,6 +10,7 @@ mod shard;
 #[cfg(test)]
 mod tests;
 mod tree_reader;
+mod tree_update;
 mod version;
 mod working_set;
 
@@ -18,12 +19,12 @@ use std::sync::Arc;
 
 use tilbury_types::Hash;
 
-pub(crate) use self::path::PathPrefix;
-use self::path::SHARD_COUNT;
+pub(crate) use self::path::{PathPrefix, SHARD_COUNT, compute_path_prefixes};
 use self::shard::{Shard, ShardVersion};
 pub(crate) use self::version::AccountsVersion;
 use self::working_set::WorkingShard;
 pub(crate) use self::working_set::{AccountIndex, AddressGroup, WorkingSet};
+use crate::account::Account;
 use crate::parallel::map_tasks;
 use crate::state::tree::TreeDigest;
 
@@ -60,6 +61,36 @@ impl AccountStore {
         let subtrees = [TreeDigest { leaf_count: 0, root: Hash::ZERO }; 2 * SHARD_COUNT];
         let version = AccountsVersion { store, shards: [ShardVersion::default(); SHARD_COUNT], subtrees };
         Self { versions: [Arc::new(version)].into() }
+    }
+
+    /// Builds a store from about `account_count` accounts. `read_shard` runs in parallel, and returns those of one shard
+    /// in any order. An account replaces an earlier one with the same address.
+    #[cfg_attr(not(test), expect(dead_code, reason = "snapshot chunks will be loaded with it"))]
+    pub(crate) fn from_shards<E: Send>(
+        account_count: usize,
+        read_shard: impl Fn(usize) -> Result<Vec<Account>, E> + Sync,
+    ) -> Result<Self, E> {
+        Self::from_merged_shards(account_count, read_shard, |earlier, later| {
+            *earlier = later;
+            Ok(())
+        })
+    }
+
+    /// As [`Self::from_shards`], but `merge_accounts` combines an account with a later one of the same address.
+    pub(crate) fn from_merged_shards<E: Send>(
+        account_count: usize,
+        read_shard: impl Fn(usize) -> Result<Vec<Account>, E> + Sync,
+        merge_accounts: impl Fn(&mut Account, Account) -> Result<(), E> + Sync,
+    ) -> Result<Self, E> {
+        let mut store = Self::with_capacity(0);
+        let version = Arc::make_mut(&mut store.versions[0]);
+        let results = map_tasks(version.store.iter().enumerate(), account_count, |(index, shard)| {
+            Ok((index, shard.load_accounts(index, read_shard(index)?, &merge_accounts)?))
+        });
+        let mut shards = results.into_iter().collect::<Result<Vec<_>, E>>()?;
+        shards.retain(|(_, (shard, _))| shard.rows.row_count > 0);
+        version.update_shards(shards);
+        Ok(store)
     }
 
     pub(crate) fn get_newest(&self) -> &Arc<AccountsVersion> {

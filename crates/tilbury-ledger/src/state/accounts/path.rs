@@ -1,13 +1,17 @@
 //! The first bits of an account's path, which select its shard and its slot in hash tables.
 
-use tilbury_types::state::compute_account_path;
+use tilbury_types::state::{compute_account_path, is_right_branch};
 use tilbury_types::{Address, Domain, Hash, hash_fixed_messages};
 
 use crate::state::index_table::hash_words;
 
 /// Number of path bits that select a shard.
 pub(super) const SHARD_DEPTH: usize = 8;
-pub(super) const SHARD_COUNT: usize = 1 << SHARD_DEPTH;
+pub(crate) const SHARD_COUNT: usize = 1 << SHARD_DEPTH;
+/// The depth at which the path bits of a [`LeafKey`] end.
+const KEY_DEPTH: usize = SHARD_DEPTH + 32;
+/// Number of paths that are computed together.
+const PATH_GROUP_LENGTH: usize = 1024;
 
 /// The first 64 bits of a path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,7 +28,7 @@ impl PathPrefix {
     }
 
     #[inline]
-    pub(super) fn get_shard_index(self) -> usize {
+    pub(crate) fn get_shard_index(self) -> usize {
         (self.0 >> (64 - SHARD_DEPTH)) as usize
     }
 
@@ -35,16 +39,62 @@ impl PathPrefix {
     }
 
     #[inline]
+    pub(super) fn to_leaf_key(self, leaf: u32) -> LeafKey {
+        LeafKey::new((self.0 >> (64 - KEY_DEPTH)) as u32, leaf)
+    }
+
+    #[inline]
     pub(super) fn compute_table_hash(self) -> u64 {
         hash_words(self.0, self.0.swap_bytes())
     }
 }
 
-/// Returns [`compute_account_path`] of each of `addresses`.
-pub(super) fn compute_paths(addresses: impl Iterator<Item = Address>) -> Vec<Hash> {
-    hash_fixed_messages::<33>(Domain::AccountPath, addresses.map(|address| address.0))
+pub(crate) fn compute_path_prefixes(mut addresses: impl ExactSizeIterator<Item = Address>) -> Vec<PathPrefix> {
+    let mut prefixes = Vec::with_capacity(addresses.len());
+    while addresses.len() > 0 {
+        let group = addresses.by_ref().take(PATH_GROUP_LENGTH).map(|address| address.0);
+        prefixes.extend(hash_fixed_messages::<33>(Domain::AccountPath, group).iter().map(PathPrefix::from_path));
+    }
+    prefixes
 }
 
-pub(super) fn compute_path_prefixes(addresses: impl Iterator<Item = Address>) -> Vec<PathPrefix> {
-    compute_paths(addresses).iter().map(PathPrefix::from_path).collect()
+/// The 32 path bits that follow those of the shard, above the index of their leaf.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LeafKey(u64);
+
+impl LeafKey {
+    #[inline]
+    pub(super) fn new(path_bits: u32, leaf: u32) -> Self {
+        Self(u64::from(path_bits) << 32 | u64::from(leaf))
+    }
+
+    #[inline]
+    pub(super) fn get_path_bits(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    #[inline]
+    pub(super) fn get_leaf(self) -> u32 {
+        self.0 as u32
+    }
+}
+
+/// Sorts `keys` by path, and then by leaf index. It merges the runs that are already sorted.
+pub(super) fn sort_keys(keys: &mut [LeafKey], compute_path: impl Fn(u32) -> Hash) {
+    keys.sort();
+    for ties in keys.chunk_by_mut(|first, second| first.get_path_bits() == second.get_path_bits()) {
+        if ties.len() > 1 {
+            ties.sort_by_cached_key(|key| compute_path(key.get_leaf()));
+        }
+    }
+}
+
+/// Returns how many of the sorted `keys`, which are in one subtree at `depth`, are in its left half.
+#[inline]
+pub(super) fn count_left_keys(keys: &[LeafKey], depth: usize, compute_path: impl Fn(u32) -> Hash) -> usize {
+    if depth < KEY_DEPTH {
+        keys.partition_point(|key| key.0 << (depth - SHARD_DEPTH) >> 63 == 0)
+    } else {
+        keys.partition_point(|key| !is_right_branch(&compute_path(key.get_leaf()), depth))
+    }
 }

@@ -7,6 +7,7 @@ use tilbury_types::Address;
 use super::drop_oldest;
 use super::path::{PathPrefix, compute_path_prefixes};
 use crate::account::{Account, Record};
+use crate::parallel::warm_cache;
 use crate::state::index_table::IndexTable;
 
 /// An account in one cache line. It keeps its index until the block that created it is reverted.
@@ -87,15 +88,46 @@ impl Rows {
         &self.rows[row_index as usize].account
     }
 
-    /// Returns the account of `row_index` as it was in `version`, which has that row and whose undo entries are retained.
-    pub(super) fn read_account(&self, row_index: u32, version: RowsVersion) -> Account {
+    /// Returns the record of `row_index` as it was in `version`, which has that row and whose undo entries are retained.
+    #[inline]
+    pub(super) fn get_record(&self, row_index: u32, version: RowsVersion) -> &Record {
         let row = &self.rows[row_index as usize];
         let (mut record, mut position) = (&row.account.record, row.undo_position);
         while position > version.undo_position {
             let entry = &self.undo_log[(position - 1 - self.dropped_count) as usize];
             (record, position) = (&entry.record, entry.undo_position);
         }
-        Account { address: row.account.address, record: record.clone() }
+        record
+    }
+
+    /// As [`Self::get_record`], with the address.
+    #[inline]
+    pub(super) fn read_account(&self, row_index: u32, version: RowsVersion) -> Account {
+        Account { address: self.get_newest(row_index).address, record: self.get_record(row_index, version).clone() }
+    }
+
+    /// Appends [`Self::read_account`] of each of `row_indices` to `accounts`.
+    pub(super) fn copy_accounts(
+        &self,
+        row_indices: impl Iterator<Item = u32> + Clone,
+        version: RowsVersion,
+        accounts: &mut Vec<Account>,
+    ) {
+        warm_cache(row_indices.clone().map(|row_index| self.load_row(row_index)));
+        accounts.extend(row_indices.map(|row_index| self.read_account(row_index, version)));
+    }
+
+    /// Iterates over the replacements between `older` and `newer`. An item has the index of its row if it is the first
+    /// replacement of a row of `older`.
+    pub(super) fn iterate_replaced_rows(
+        &self,
+        older: RowsVersion,
+        newer: RowsVersion,
+    ) -> impl Iterator<Item = Option<u32>> {
+        let [start, end] = [older, newer].map(|version| (version.undo_position - self.dropped_count) as usize);
+        self.undo_log.range(start..end).map(move |entry| {
+            (entry.undo_position <= older.undo_position && entry.row_index < older.row_count).then_some(entry.row_index)
+        })
     }
 
     pub(super) fn get_capacity(&self) -> usize {
@@ -130,20 +162,16 @@ impl Rows {
         });
     }
 
-    /// Restores `version`, and returns the remaining rows that changed.
-    pub(super) fn revert_to(&mut self, version: RowsVersion) -> Vec<u32> {
-        let mut changed_rows = Vec::new();
+    pub(super) fn revert_to(&mut self, version: RowsVersion) {
         for entry in self.undo_log.drain((version.undo_position - self.dropped_count) as usize..).rev() {
             let row = &mut self.rows[entry.row_index as usize];
             (row.account.record, row.undo_position) = (entry.record, entry.undo_position);
-            changed_rows.extend(Some(entry.row_index).filter(|index| *index < version.row_count));
         }
         let prefixes =
             compute_path_prefixes(self.rows.drain(version.row_count as usize..).map(|row| row.account.address));
         for (offset, prefix) in prefixes.into_iter().enumerate().rev() {
             self.row_indices.pop_index(version.row_count + offset as u32, prefix.compute_table_hash());
         }
-        changed_rows
     }
 
     /// Drops the undo entries that only versions before `oldest` need.

@@ -5,17 +5,20 @@
 
 use parking_lot::{Mutex, RwLock};
 use tilbury_types::state::compute_account_path;
-use tilbury_types::{Domain, Hash, MessageList, encode_into};
+use tilbury_types::{Address, Domain, Hash, MessageList};
 
 use super::compute_margin;
 use super::hash_tree::{HashTree, TreeVersion};
-use super::path::compute_paths;
+use super::path::{LeafKey, compute_path_prefixes, sort_keys};
 use super::rows::{Rows, RowsVersion};
 use super::tree_reader::TreeReader;
+use super::tree_update::LeafSource;
 use super::working_set::{NEW_ROW, WorkingShard};
-use crate::account::Account;
+use crate::account::{Account, encode_leaf};
 use crate::parallel::warm_cache;
-use crate::state::tree::Leaf;
+
+/// Number of rows that are copied under one lock, or loaded into the tree together. They stay in the second-level cache.
+const ROW_GROUP_LENGTH: usize = 1024;
 
 /// The content of a [`Shard`] at one time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,14 +41,32 @@ impl Clone for Shard {
     }
 }
 
-fn hash_leaves<'a>(accounts: impl Iterator<Item = &'a Account>) -> Vec<Hash> {
-    let mut messages = MessageList::with_capacity(accounts.size_hint().1.unwrap_or(0));
-    accounts.for_each(|account| messages.push_message(Domain::AccountLeaf, |bytes| encode_into(account, bytes)));
-    messages.compute_hashes()
+/// The leaves of one version of `rows`.
+struct RowSource<'a> {
+    rows: &'a Rows,
+    version: RowsVersion,
 }
 
-fn compute_row_path(rows: &Rows, row_index: u32) -> Hash {
-    compute_account_path(&rows.get_newest(row_index).address)
+impl LeafSource for RowSource<'_> {
+    fn compute_path(&self, leaf: u32) -> Hash {
+        compute_account_path(&self.rows.get_newest(leaf).address)
+    }
+
+    fn hash_leaves(&self, keys: &[LeafKey]) -> Vec<Hash> {
+        let (Self { rows, version }, leaves) = (self, keys.iter().map(|key| key.get_leaf()));
+        warm_cache(leaves.clone().map(|leaf| rows.load_row(leaf)));
+        warm_cache(leaves.clone().map(|leaf| rows.get_newest(leaf).record.load_heap_byte()));
+        let mut messages = MessageList::with_capacity(keys.len());
+        for leaf in leaves {
+            let (address, record) = (&rows.get_newest(leaf).address, rows.get_record(leaf, *version));
+            messages.push_message(Domain::AccountLeaf, |bytes| encode_leaf(address, record, bytes));
+        }
+        messages.compute_hashes()
+    }
+}
+
+fn take_account(accounts: &mut [Account], key: LeafKey) -> Account {
+    std::mem::replace(&mut accounts[key.get_leaf() as usize], Account::new(Address([0; 32])))
 }
 
 impl Shard {
@@ -60,15 +81,50 @@ impl Shard {
         *self.rows.write() = Rows::default();
     }
 
+    /// Fills this empty shard with `accounts`, and returns its version with its hash. `merge_accounts` combines an
+    /// account with a later one of the same address.
+    pub(super) fn load_accounts<E>(
+        &self,
+        shard_index: usize,
+        mut accounts: Vec<Account>,
+        merge_accounts: impl Fn(&mut Account, Account) -> Result<(), E>,
+    ) -> Result<(ShardVersion, Hash), E> {
+        let prefixes = compute_path_prefixes(accounts.iter().map(|account| account.address));
+        let mut order = Vec::from_iter(prefixes.iter().zip(0..).map(|(prefix, index)| prefix.to_leaf_key(index)));
+        sort_keys(&mut order, |index| compute_account_path(&accounts[index as usize].address));
+        let mut result = Ok(());
+        order.dedup_by(|later, earlier| {
+            let get_address = |key: &LeafKey| &accounts[key.get_leaf() as usize].address;
+            let is_equal =
+                later.get_path_bits() == earlier.get_path_bits() && get_address(later) == get_address(earlier);
+            if is_equal && result.is_ok() {
+                let later_account = take_account(&mut accounts, *later);
+                result = merge_accounts(&mut accounts[earlier.get_leaf() as usize], later_account);
+            }
+            is_equal
+        });
+        result?;
+
+        self.set_capacity(order.len() + compute_margin(shard_index, order.len()) / 8);
+        let (mut tree, mut rows, mut hash) = (self.tree.lock(), self.rows.write(), Hash::ZERO);
+        for keys in order.chunks_mut(ROW_GROUP_LENGTH) {
+            for key in keys.iter_mut() {
+                let prefix = prefixes[key.get_leaf() as usize];
+                *key = prefix.to_leaf_key(rows.push_row(take_account(&mut accounts, *key), prefix));
+            }
+            let source = RowSource { rows: &rows, version: rows.get_version() };
+            hash = tree.update_leaves(keys, source.version.row_count, &source);
+        }
+        Ok((ShardVersion { rows: rows.get_version(), tree: tree.get_version() }, hash))
+    }
+
     /// Stores the modified accounts of `changes`, and returns the new version with its hash.
     ///
     /// Versions before `oldest` become unreadable.
     pub(super) fn commit_changes(&self, changes: WorkingShard, oldest: ShardVersion) -> (ShardVersion, Hash) {
         let iterate_modified = || changes.accounts.iter().filter(|working| working.is_modified);
-        let leaf_hashes = hash_leaves(iterate_modified().map(|working| &working.account));
-        let new_accounts = iterate_modified().filter(|working| working.row_index == NEW_ROW);
-        let new_paths = compute_paths(new_accounts.map(|working| working.account.address));
-        let row_count = self.rows.read().get_version().row_count as usize + new_paths.len();
+        let new_count = iterate_modified().filter(|working| working.row_index == NEW_ROW).count();
+        let row_count = self.rows.read().get_version().row_count as usize + new_count;
         if row_count > self.rows.read().get_capacity() {
             self.set_capacity(row_count + compute_margin(changes.shard_index, row_count));
         }
@@ -76,58 +132,66 @@ impl Shard {
         let (mut tree, mut rows) = (self.tree.lock(), self.rows.write());
         rows.release_before(oldest.rows);
         warm_cache(iterate_modified().map(|working| rows.load_row(working.row_index)));
-        let mut row_indices = Vec::with_capacity(leaf_hashes.len());
+        let mut keys = Vec::with_capacity(changes.accounts.len());
         for (working, prefix) in changes.accounts.into_iter().zip(changes.prefixes).filter(|it| it.0.is_modified) {
-            row_indices.push(if working.row_index == NEW_ROW {
+            keys.push(prefix.to_leaf_key(if working.row_index == NEW_ROW {
                 rows.push_row(working.account, prefix)
             } else {
                 rows.replace_record(working.row_index, working.account.record);
                 working.row_index
-            });
+            }));
         }
         let rows = parking_lot::RwLockWriteGuard::downgrade(rows);
 
+        let source = RowSource { rows: &rows, version: rows.get_version() };
+        sort_keys(&mut keys, |leaf| source.compute_path(leaf));
         tree.release_before(oldest.tree);
-        let mut update = tree.start_update(|row_index| compute_row_path(&rows, row_index));
-        update.insert_leaves(&new_paths);
-        let hash = update.finish_update(&row_indices, &leaf_hashes);
-        (ShardVersion { rows: rows.get_version(), tree: tree.get_version() }, hash)
+        let hash = tree.update_leaves(&keys, source.version.row_count, &source);
+        (ShardVersion { rows: source.version, tree: tree.get_version() }, hash)
     }
 
     /// Restores `version`, and returns its hash.
     pub(super) fn revert_to(&self, version: ShardVersion) -> Hash {
-        let mut tree = self.tree.lock();
-        let row_indices = self.rows.write().revert_to(version.rows);
-        let rows = self.rows.read();
-        let leaf_hashes = hash_leaves(row_indices.iter().map(|row_index| rows.get_newest(*row_index)));
-        let update = tree.start_revert(version.tree, |row_index| compute_row_path(&rows, row_index));
-        update.finish_update(&row_indices, &leaf_hashes)
+        let (mut tree, rows) = (self.tree.lock(), self.rows.read());
+        let changed_rows = Vec::from_iter(rows.iterate_replaced_rows(version.rows, rows.get_version()).flatten());
+        let hash = tree.revert_to(version.tree, &changed_rows, &RowSource { rows: &rows, version: version.rows });
+        drop(rows);
+        self.rows.write().revert_to(version.rows);
+        hash
+    }
+
+    /// Calls `read_tree` with `version`, which has an account.
+    fn read_version<T>(&self, version: ShardVersion, read_tree: impl FnOnce(TreeReader<'_, RowSource<'_>>) -> T) -> T {
+        let (tree, rows) = (self.tree.lock(), self.rows.read());
+        let source = &RowSource { rows: &rows, version: version.rows };
+        read_tree(TreeReader { tree: &tree, version: version.tree, source })
     }
 
     /// As [`TreeReader::follow_path`], in `version`, which has an account.
     pub(super) fn follow_path(&self, version: ShardVersion, path: &Hash, siblings: &mut Vec<Hash>) -> Option<Account> {
-        let (tree, rows) = (self.tree.lock(), self.rows.read());
-        let reader = TreeReader {
-            tree: &tree,
-            version: version.tree,
-            get_path: &|row_index| compute_row_path(&rows, row_index),
-            hash_leaf: &|row_index| rows.read_account(row_index, version.rows).compute_hash(),
-        };
-        reader.follow_path(path, siblings).map(|row_index| rows.read_account(row_index, version.rows))
+        self.read_version(version, |reader| {
+            reader.follow_path(path, siblings).map(|row_index| reader.source.rows.read_account(row_index, version.rows))
+        })
+    }
+
+    /// As [`TreeReader::compute_subtree_hash`], in `version`, which has an account.
+    pub(super) fn compute_subtree_hash(&self, version: ShardVersion, path: &Hash, depth: usize) -> Hash {
+        self.read_version(version, |reader| reader.compute_subtree_hash(path, depth))
     }
 
     /// Returns the accounts of `version` in ascending order of path.
     pub(super) fn list_accounts(&self, version: ShardVersion) -> Vec<Account> {
-        /// Number of rows that are copied under one lock.
-        const COPY_LENGTH: u32 = 1024;
-        let mut accounts = Vec::with_capacity(version.rows.row_count as usize);
-        for first_index in (0..version.rows.row_count).step_by(COPY_LENGTH as usize) {
-            let (rows, end_index) = (self.rows.read(), version.rows.row_count.min(first_index + COPY_LENGTH));
-            accounts.extend((first_index..end_index).map(|row_index| rows.read_account(row_index, version.rows)));
+        let row_count = version.rows.row_count;
+        let mut keys = Vec::with_capacity(row_count as usize);
+        for first_index in (0..row_count).step_by(ROW_GROUP_LENGTH) {
+            let tree = self.tree.lock();
+            keys.extend((first_index..row_count).take(ROW_GROUP_LENGTH).map(|leaf| tree.get_leaf_key(leaf)));
         }
-        let paths = compute_paths(accounts.iter().map(|account| account.address));
-        let mut order: Vec<_> = paths.iter().map(|path| path.0.as_chunks().0).zip(&accounts).collect();
-        order.sort_unstable_by_key(|(words, _)| [0, 1].map(|index| u128::from_be_bytes(words[index])));
-        order.into_iter().map(|(_, account)| account.clone()).collect()
+        sort_keys(&mut keys, |leaf| compute_account_path(&self.rows.read().get_newest(leaf).address));
+        let mut accounts = Vec::with_capacity(keys.len());
+        for group in keys.chunks(ROW_GROUP_LENGTH) {
+            self.rows.read().copy_accounts(group.iter().map(|key| key.get_leaf()), version.rows, &mut accounts);
+        }
+        accounts
     }
 }

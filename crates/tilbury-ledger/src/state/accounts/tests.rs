@@ -5,8 +5,9 @@ use rand::{RngExt, SeedableRng};
 use tilbury_types::{Address, Amount, AssetId};
 
 use super::hash_tree::{HashTree, TreeVersion};
-use super::path::SHARD_DEPTH;
+use super::path::{LeafKey, SHARD_DEPTH, sort_keys};
 use super::tree_reader::TreeReader;
+use super::tree_update::LeafSource;
 use super::*;
 use crate::state::tree::Leaf;
 use crate::state::tree::tests::{TestLeaf, build_reference_proof, compute_reference_hash, generate_path};
@@ -20,15 +21,22 @@ fn sort_leaves(leaves: &[TestLeaf]) -> Vec<TestLeaf> {
     sorted
 }
 
-fn hash_changed_leaves(leaves: &[TestLeaf], earlier: &[TestLeaf]) -> (Vec<u32>, Vec<Hash>) {
-    let changed = (0..).zip(leaves).filter(|(index, leaf)| earlier.get(*index as usize) != Some(leaf));
-    changed.map(|(index, leaf)| (index, leaf.compute_hash())).unzip()
+impl LeafSource for Vec<TestLeaf> {
+    fn compute_path(&self, leaf: u32) -> Hash {
+        self[leaf as usize].path
+    }
+
+    fn hash_leaves(&self, keys: &[LeafKey]) -> Vec<Hash> {
+        keys.iter().map(|key| self[key.get_leaf() as usize].compute_hash()).collect()
+    }
+}
+
+fn list_changed_leaves(leaves: &[TestLeaf], earlier: &[TestLeaf]) -> Vec<u32> {
+    (0..leaves.len()).filter(|index| earlier.get(*index) != leaves.get(*index)).map(|index| index as u32).collect()
 }
 
 fn assert_proves(tree: &HashTree, (version, leaves): &Model, path: &Hash) {
-    let get_path = &|index| leaves[index as usize].path;
-    let reader =
-        TreeReader { tree, version: *version, get_path, hash_leaf: &|index| leaves[index as usize].compute_hash() };
+    let reader = TreeReader { tree, version: *version, source: leaves };
     let mut siblings = vec![Hash::ZERO; SHARD_DEPTH];
     let leaf = reader.follow_path(path, &mut siblings).map(|index| &leaves[index as usize]);
     siblings.truncate(if leaves.len() == 1 { 0 } else { usize::MAX });
@@ -47,8 +55,8 @@ fn tree_matches_reference_in_all_versions_after_updates_and_reverts() {
             let hash = if random.random_ratio(1, 4) {
                 models.truncate(random.random_range(1..=models.len()));
                 let (version, leaves) = &models[models.len() - 1];
-                let (indices, hashes) = hash_changed_leaves(leaves, &newest);
-                tree.start_revert(*version, |index| leaves[index as usize].path).finish_update(&indices, &hashes)
+                let source = [&leaves[..], &newest[leaves.len()..]].concat();
+                tree.revert_to(*version, &list_changed_leaves(leaves, &newest), &source)
             } else {
                 let mut leaves = newest.clone();
                 leaves.iter_mut().for_each(|leaf| leaf.value += u64::from(random.random_ratio(1, 8)));
@@ -56,10 +64,10 @@ fn tree_matches_reference_in_all_versions_after_updates_and_reverts() {
                 let paths: std::collections::BTreeSet<_> =
                     paths.filter(|path| newest.iter().all(|it| it.path != *path)).collect();
                 leaves.extend(paths.iter().map(|path| TestLeaf { path: *path, value: 0 }));
-                let mut update = tree.start_update(|index| leaves[index as usize].path);
-                update.insert_leaves(&Vec::from_iter(paths));
-                let (indices, hashes) = hash_changed_leaves(&leaves, &newest);
-                let hash = update.finish_update(&indices, &hashes);
+                let to_key = |leaf| PathPrefix::from_path(&leaves.compute_path(leaf)).to_leaf_key(leaf);
+                let mut keys = Vec::from_iter(list_changed_leaves(&leaves, &newest).into_iter().map(to_key));
+                sort_keys(&mut keys, |leaf| leaves.compute_path(leaf));
+                let hash = tree.update_leaves(&keys, leaves.len() as u32, &leaves);
                 models.push((tree.get_version(), leaves));
                 hash
             };
@@ -94,4 +102,29 @@ fn undo_entries_last_exactly_as_long_as_a_reader_needs_them() {
     drop(first);
     commit_credit(&mut store);
     assert_eq!(count_entries(&store), 1);
+}
+
+#[test]
+fn loaded_store_equals_one_that_blocks_have_built() {
+    let (mut built, mut shards) = (AccountStore::with_capacity(0), vec![Vec::new(); SHARD_COUNT]);
+    // The second block changes accounts of the first, so `shards` has both of their records.
+    for indices in [0..9000, 6000..12_000] {
+        let mut accounts = built.create_working_set();
+        for address in indices.map(crate::fixture::derive_keyless_address) {
+            accounts.credit(address, AssetId(u16::from(address.0[0]) % built.versions.len() as u16), Amount(1));
+            let account = accounts.load_account(&address).get_account().clone();
+            shards[PathPrefix::from_address(&address).get_shard_index()].push(account);
+        }
+        built.commit_changes(accounts);
+    }
+    let loaded = AccountStore::from_shards(12_000, |index| Ok::<_, ()>(shards[index].clone())).unwrap();
+    let (built, loaded) = (built.get_newest(), loaded.get_newest());
+    assert_eq!(loaded.get_digest(), built.get_digest());
+    assert!(built.iterate_accounts().map(|account| Account::compute_path(&account.address)).is_sorted());
+    for account in built.iterate_accounts().step_by(100) {
+        let (siblings, prefix) = (built.prove_account(&account.address).1, PathPrefix::from_address(&account.address));
+        let get_sibling =
+            |depth| loaded.get_subtree_hash(depth, (prefix.get_upper_bits() >> (32 - depth) ^ 1) as usize);
+        assert_eq!(Vec::from_iter((1..=siblings.len()).map(get_sibling)), siblings);
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tilbury_types::state::{compute_account_path, hash_account_node, is_right_branch};
 use tilbury_types::{Address, Hash};
 
-use super::path::{PathPrefix, SHARD_COUNT};
+use super::path::{PathPrefix, SHARD_COUNT, SHARD_DEPTH};
 use super::shard::{Shard, ShardVersion};
 use crate::account::Account;
 use crate::state::tree::TreeDigest;
@@ -77,9 +77,27 @@ impl AccountsVersion {
         (account, siblings)
     }
 
+    /// Returns the hash of the subtree whose paths start with the `depth` bits of `index`. `depth` is at most 32.
+    #[cfg_attr(not(test), expect(dead_code, reason = "snapshot chunks will list these hashes"))]
+    pub(crate) fn get_subtree_hash(&self, depth: usize, index: usize) -> Hash {
+        if depth <= SHARD_DEPTH {
+            return self.subtrees[(1 << depth) + index].root;
+        }
+        let (shard_index, mut path) = (index >> (depth - SHARD_DEPTH), Hash::ZERO);
+        path.0[..8].copy_from_slice(&((index as u64) << (64 - depth)).to_be_bytes());
+        match self.shards[shard_index] {
+            version if version.rows.row_count == 0 => Hash::ZERO,
+            version => self.store[shard_index].compute_subtree_hash(version, &path, depth),
+        }
+    }
+
+    /// Returns the accounts whose paths start with the byte `shard_index`, in ascending order of path.
+    pub(crate) fn list_shard_accounts(&self, shard_index: usize) -> Vec<Account> {
+        self.store[shard_index].list_accounts(self.shards[shard_index])
+    }
+
     /// Iterates over the accounts in ascending order of path. It copies one shard at a time.
     pub(crate) fn iterate_accounts(&self) -> impl Iterator<Item = Account> {
-        let shards = self.store.iter().zip(self.shards).filter(|(_, version)| version.rows.row_count > 0);
-        shards.flat_map(|(shard, version)| shard.list_accounts(version))
+        (0..SHARD_COUNT).flat_map(|shard_index| self.list_shard_accounts(shard_index))
     }
 }

@@ -131,6 +131,8 @@ impl WorkingShard {
                 working.row_index = rows.guess_row(*prefix).unwrap_or(NEW_ROW);
             }
             warm_cache(accounts.iter().map(|working| rows.load_row(working.row_index)));
+            let found = accounts.iter().filter(|working| working.row_index != NEW_ROW);
+            warm_cache(found.map(|working| rows.get_newest(working.row_index).record.load_heap_byte()));
             for (working, prefix) in accounts.iter_mut().zip(prefixes).filter(|it| it.0.row_index != NEW_ROW) {
                 if rows.get_newest(working.row_index).address != working.account.address {
                     working.row_index = rows.find_row(&working.account.address, *prefix).unwrap_or(NEW_ROW);

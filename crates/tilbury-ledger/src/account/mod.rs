@@ -1,12 +1,15 @@
 //! The in-memory form of an account.
 
+mod encoded_record;
+
 use std::io::{self, Read, Write};
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 use tilbury_types::state::{StateLeaf, compute_account_path};
-use tilbury_types::{AccountRecord, Address, Amount, AssetId, Domain, Hash, Lane, hash_value};
+use tilbury_types::{AccountRecord, Address, Amount, AssetId, Domain, Hash, Lane, encode, hash_value};
 
+use self::encoded_record::{EncodedRecord, List};
 use crate::state::tree::Leaf;
 
 /// The kind tag of [`StateLeaf::Account`].
@@ -23,7 +26,38 @@ pub(crate) struct Account {
 #[derive(Clone, Debug)]
 pub(crate) enum Record {
     Compact(CompactRecord),
-    Shared(Arc<AccountRecord>),
+    Encoded(EncodedRecord),
+}
+
+impl Record {
+    /// Reads the record's allocation if it has one, for [`crate::parallel::warm_cache`].
+    #[inline]
+    pub(crate) fn load_heap_byte(&self) -> u64 {
+        let bytes = match self {
+            Self::Compact(_) => &[0],
+            Self::Encoded(record) => record.as_bytes(),
+        };
+        bytes[0].into()
+    }
+}
+
+impl BorshSerialize for Record {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Compact(compact) => {
+                let (balance, lane) = (compact.get_balance_entry(), compact.get_lane_entry());
+                (u64::from(compact.outgoing_sequence), balance.as_slice(), lane.as_slice()).serialize(writer)
+            }
+            Self::Encoded(record) => writer.write_all(record.as_bytes()),
+        }
+    }
+}
+
+/// Appends the encoding of the account with `address` and `record` to `bytes`.
+#[inline]
+pub(crate) fn encode_leaf(address: &Address, record: &Record, bytes: &mut Vec<u8>) {
+    tilbury_types::encode_into(&(ACCOUNT_LEAF_TAG, address, record), bytes);
 }
 
 /// A record with at most one asset and one lane, which needs no allocation. A zero value means "no entry".
@@ -39,19 +73,22 @@ pub(crate) struct CompactRecord {
 }
 
 impl CompactRecord {
-    fn from_record(record: &AccountRecord) -> Option<Self> {
-        let mut compact = Self { outgoing_sequence: record.outgoing_sequence.try_into().ok()?, ..Self::default() };
-        match record.balances[..] {
-            [] => {}
-            [(asset, Amount(balance @ 1..))] => (compact.asset, compact.balance) = (asset, balance),
-            _ => return None,
-        }
-        match record.incoming_sequences[..] {
-            [] => {}
-            [(lane, sequence @ 1..)] => (compact.lane, compact.incoming_sequence) = (lane, sequence.try_into().ok()?),
-            _ => return None,
-        }
-        Some(compact)
+    #[inline]
+    fn from_fields(outgoing_sequence: u64, balances: &[(u16, u64)], lanes: &[(u16, u64)]) -> Option<Self> {
+        let find_only_entry = |entries: &[(u16, u64)]| match *entries {
+            [] => Some((0, 0)),
+            [entry @ (_, 1..)] => Some(entry),
+            _ => None,
+        };
+        let ((asset, balance), (lane, incoming_sequence)) = (find_only_entry(balances)?, find_only_entry(lanes)?);
+        Some(Self {
+            asset: AssetId(asset),
+            balance,
+            lane: Lane(lane),
+            incoming_sequence: incoming_sequence.try_into().ok()?,
+            outgoing_sequence: outgoing_sequence.try_into().ok()?,
+            _niche: false,
+        })
     }
 
     fn get_balance_entry(&self) -> Option<(AssetId, Amount)> {
@@ -76,7 +113,7 @@ impl Account {
                 balances: compact.get_balance_entry().into_iter().collect(),
                 incoming_sequences: compact.get_lane_entry().into_iter().collect(),
             },
-            Record::Shared(record) => (**record).clone(),
+            Record::Encoded(record) => record.to_record(),
         }
     }
 
@@ -88,7 +125,7 @@ impl Account {
     pub(crate) fn get_balance(&self, asset: AssetId) -> Amount {
         match &self.record {
             Record::Compact(compact) => Amount(if compact.asset == asset { compact.balance } else { 0 }),
-            Record::Shared(record) => record.get_balance(asset),
+            Record::Encoded(record) => Amount(record.get_value(List::Balances, asset.0)),
         }
     }
 
@@ -111,15 +148,7 @@ impl Account {
             Record::Compact(compact) if compact.asset == asset || compact.balance == 0 => {
                 (compact.asset, compact.balance) = (asset, balance.0);
             }
-            _ => {
-                let balances = &mut self.expand_record().balances;
-                match (balances.binary_search_by_key(&asset, |entry| entry.0), balance) {
-                    (Ok(index), Amount(0)) => drop(balances.remove(index)),
-                    (Ok(index), _) => balances[index].1 = balance,
-                    (Err(_), Amount(0)) => {}
-                    (Err(index), _) => balances.insert(index, (asset, balance)),
-                }
-            }
+            _ => self.expand_record().set_value(List::Balances, asset.0, balance.0),
         }
     }
 
@@ -131,11 +160,7 @@ impl Account {
                 compact.outgoing_sequence += 1;
                 compact.outgoing_sequence.into()
             }
-            _ => {
-                let record = self.expand_record();
-                record.outgoing_sequence += 1;
-                record.outgoing_sequence
-            }
+            _ => self.expand_record().increment_outgoing_sequence(),
         }
     }
 
@@ -151,46 +176,53 @@ impl Account {
                 compact.incoming_sequence.into()
             }
             _ => {
-                let sequences = &mut self.expand_record().incoming_sequences;
-                let index = sequences.binary_search_by_key(&lane, |entry| entry.0).unwrap_or_else(|index| {
-                    sequences.insert(index, (lane, 0));
-                    index
-                });
-                sequences[index].1 += 1;
-                sequences[index].1
+                let record = self.expand_record();
+                let sequence = record.get_value(List::Lanes, lane.0) + 1;
+                record.set_value(List::Lanes, lane.0, sequence);
+                sequence
             }
         }
     }
 
-    /// Converts the record to its general form, which no other version of the account shares.
-    fn expand_record(&mut self) -> &mut AccountRecord {
+    /// Converts the record to its general form.
+    fn expand_record(&mut self) -> &mut EncodedRecord {
         if matches!(self.record, Record::Compact(_)) {
-            self.record = Record::Shared(Arc::new(self.to_record()));
+            self.record = Record::Encoded(EncodedRecord::from_bytes(&encode(&self.record)));
         }
-        let Record::Shared(record) = &mut self.record else { unreachable!("the record was converted above") };
-        Arc::make_mut(record)
+        let Record::Encoded(record) = &mut self.record else { unreachable!("the record was converted above") };
+        record
     }
 }
 
 impl BorshSerialize for Account {
+    #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (ACCOUNT_LEAF_TAG, &self.address).serialize(writer)?;
-        match &self.record {
-            Record::Compact(compact) => {
-                let (balance, lane) = (compact.get_balance_entry(), compact.get_lane_entry());
-                (u64::from(compact.outgoing_sequence), balance.as_slice(), lane.as_slice()).serialize(writer)
-            }
-            Record::Shared(record) => record.serialize(writer),
-        }
+        (ACCOUNT_LEAF_TAG, &self.address, &self.record).serialize(writer)
     }
 }
 
+/// Reads the balances or the lanes of an [`AccountRecord`]. A short list needs no allocation.
+#[inline]
+fn read_entries(reader: &mut impl Read, entries: &mut SmallVec<[(u16, u64); 4]>) -> io::Result<()> {
+    for _ in 0..u32::deserialize_reader(reader)? {
+        entries.push(BorshDeserialize::deserialize_reader(reader)?);
+    }
+    Ok(())
+}
+
 impl BorshDeserialize for Account {
+    #[inline]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let StateLeaf::Account { address, record } = StateLeaf::deserialize_reader(reader)?;
-        let record = match CompactRecord::from_record(&record) {
+        let (tag, address, outgoing_sequence): (u8, Address, u64) = BorshDeserialize::deserialize_reader(reader)?;
+        if tag != ACCOUNT_LEAF_TAG {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("unknown kind tag {tag} of a state leaf")));
+        }
+        let (mut balances, mut lanes) = (SmallVec::new(), SmallVec::new());
+        read_entries(reader, &mut balances)?;
+        read_entries(reader, &mut lanes)?;
+        let record = match CompactRecord::from_fields(outgoing_sequence, &balances, &lanes) {
             Some(compact) => Record::Compact(compact),
-            None => Record::Shared(Arc::new(record)),
+            None => Record::Encoded(EncodedRecord::from_bytes(&encode(&(outgoing_sequence, &*balances, &*lanes)))),
         };
         Ok(Self { address, record })
     }
