@@ -1,27 +1,45 @@
 //! The reference of a benchmark transfer, which tells its recipient the intended send time.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{Reference, ShortBytes};
 
-/// What a recipient needs to know to record a payment. Its text is `t` or `b`, then `at_us` in decimal.
+/// A group of transfers that the report counts separately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum TransferClass {
+    /// A terminal or the bridge verifies the transfer.
+    Regular,
+    /// As `Regular`, from the sender of `--burst-transfers`.
+    Burst,
+    /// The recipient has no terminal, so only the payer learns the outcome.
+    WithoutTerminal,
+}
+
+/// The first character of a label of each class.
+const CLASS_PREFIXES: [(TransferClass, char); 3] =
+    [(TransferClass::Regular, 't'), (TransferClass::Burst, 'b'), (TransferClass::WithoutTerminal, 'w')];
+
+/// What a recipient needs to know to record a payment. Its text is the class's prefix, then `at_us` in decimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct TransferLabel {
-    /// Whether the sender is the one of `--burst-transfers`.
-    pub(crate) is_burst: bool,
+    pub(crate) class: TransferClass,
     /// The intended send time, from the start of the measurement.
     pub(crate) at_us: u64,
 }
 
 impl TransferLabel {
-    pub(crate) fn to_reference(self, is_for_bridge: bool) -> Reference {
-        let text = format!("{}{}", if self.is_burst { 'b' } else { 't' }, self.at_us);
-        let bytes = ShortBytes::new(text.as_bytes()).expect("a label has at most 21 bytes");
+    /// Returns the label as a reference. `invoice_number` distinguishes two invoices with the same time and amount.
+    pub(crate) fn to_reference(self, is_for_bridge: bool, invoice_number: Option<u64>) -> Reference {
+        let suffix = invoice_number.map(|number| format!("-{number:x}")).unwrap_or_default();
+        let text = format!("{}{}{suffix}", CLASS_PREFIXES[self.class as usize].1, self.at_us);
+        let bytes = ShortBytes::new(text.as_bytes()).expect("a label of a run of 7 days has at most 26 bytes");
         if is_for_bridge { Reference::PartnerAddress(bytes) } else { Reference::Invoice(bytes) }
     }
 
     /// Returns the label in `reference`, or `None` if no load shard wrote it.
     pub(crate) fn from_reference(reference: &Reference) -> Option<Self> {
         let (Reference::Invoice(bytes) | Reference::PartnerAddress(bytes)) = reference else { return None };
-        let (class @ (b'b' | b't'), digits) = bytes.as_slice().split_first()? else { return None };
-        Some(Self { is_burst: *class == b'b', at_us: str::from_utf8(digits).ok()?.parse().ok()? })
+        let text = str::from_utf8(bytes.as_slice()).ok()?.split('-').next()?;
+        let parse_label = |(class, prefix)| Some(Self { class, at_us: text.strip_prefix(prefix)?.parse().ok()? });
+        CLASS_PREFIXES.into_iter().find_map(parse_label)
     }
 }

@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::clock::{get_time_us, sleep_until};
-use crate::cluster::get_own_cpu_ms;
+use crate::cluster::{CoreLayout, CoreSet, get_own_cpu_ms};
 use crate::files::{create_directory, read_binary, write_binary};
 use crate::histogram::DurationHistogram;
 use crate::history::HistoryWriter;
@@ -69,8 +69,14 @@ impl Part {
     }
 
     /// Returns the command that runs this part.
-    pub(crate) fn build_command(&self, executable: &Path, options: &PartOptions) -> Command {
-        let mut command = Command::new(executable);
+    pub(crate) fn build_command(&self, executable: &Path, options: &PartOptions, core_layout: &CoreLayout) -> Command {
+        let cores = match self {
+            // This part divides the same cores again for its children.
+            Self::Nodes { .. } => &CoreSet::default(),
+            Self::Load(_) => &core_layout.shared,
+            Self::Fleet(_) => &core_layout.fleet,
+        };
+        let mut command = cores.build_command(executable);
         command.arg("bench");
         match self {
             Self::Nodes { host, directory, log_directory } => {

@@ -11,13 +11,16 @@ use serde::Serialize;
 use tilbury_types::{Address, BlockId, Domain, Hash, Height, Seat, Slot, TransactionId, Transfer, hash_value};
 
 use crate::histogram::DurationHistogram;
-use crate::label::TransferLabel;
+use crate::label::{TransferClass, TransferLabel};
 use crate::plan::ProcessName;
 
 /// Maximum number of violations of one promise in a list.
 const MAX_VIOLATION_COUNT: usize = 20;
 /// The extension of result files.
 pub(crate) const RESULT_EXTENSION: &str = "result";
+
+/// The interval to which the send times of [`LoadResult::inclusion_counts`] are rounded down.
+pub(crate) const INCLUSION_RESOLUTION_US: u64 = 5_000;
 
 /// A promise that a run checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
@@ -66,17 +69,16 @@ impl Violations {
     }
 }
 
-/// The transfers of one sender class whose intended send time is in one second of the measurement.
+/// The transfers of one class whose intended send time is in one second of the measurement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct WindowKey {
-    /// Whether the sender is the one of `--burst-transfers`.
-    pub(crate) is_burst: bool,
+    pub(crate) class: TransferClass,
     pub(crate) second: u64,
 }
 
 impl From<TransferLabel> for WindowKey {
     fn from(label: TransferLabel) -> Self {
-        Self { is_burst: label.is_burst, second: label.at_us / 1_000_000 }
+        Self { class: label.class, second: label.at_us / 1_000_000 }
     }
 }
 
@@ -124,8 +126,26 @@ pub(crate) struct LoadResult {
     pub(crate) timeout_resubmission_count: u64,
     /// From the intended send time to the submission to the SDK.
     pub(crate) send_lateness: DurationHistogram,
+    /// The number of successful transfers without a terminal, by the height of their block and their send time.
+    pub(crate) inclusion_counts: BTreeMap<(Height, u64), u64>,
+    /// From the start of a status query to its verified answer.
+    pub(crate) status_query_time: DurationHistogram,
+    pub(crate) failed_status_query_count: u64,
     pub(crate) cpu_cores: f64,
     pub(crate) violations: Violations,
+}
+
+impl LoadResult {
+    /// Adds the transfers of `other` with their outcomes.
+    pub(crate) fn merge_outcomes(&mut self, other: &Self) {
+        other.windows.iter().for_each(|(key, window)| self.windows.entry(*key).or_default().merge_from(window));
+        for (cause, count) in &other.rejection_counts {
+            *self.rejection_counts.entry(cause.clone()).or_default() += count;
+        }
+        other.inclusion_counts.iter().for_each(|(key, count)| *self.inclusion_counts.entry(*key).or_default() += count);
+        self.send_lateness.merge_from(&other.send_lateness);
+        self.violations.merge_from(&other.violations);
+    }
 }
 
 /// What the recipients verified of one window.

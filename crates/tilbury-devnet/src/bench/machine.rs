@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 
-use crate::cluster::ProcessGroup;
+use crate::cluster::{CoreLayout, ProcessGroup};
 use crate::files::write_binary;
 use crate::part::{Part, PartContext, PartOptions};
 use crate::plan::Plan;
@@ -63,9 +63,9 @@ pub fn run_machine(
         parts.push(Part::Nodes { host: host.clone(), directory, log_directory });
     }
     ensure!(!parts.is_empty(), "the plan has no part on the host {host:?}");
-    let group = ProcessGroup::create()?;
+    let (core_layout, group) = (CoreLayout::create(&plan, &host)?, ProcessGroup::create()?);
     let spawn_part = |part: &Part| {
-        part.build_command(executable, options)
+        part.build_command(executable, options, &core_layout)
             .stdout(std::process::Stdio::null())
             .process_group(group.get_id())
             .spawn()

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::machine::{run_machine, run_part};
 use crate::clock::get_time_ms;
-use crate::cluster::{PortLease, ProcessGroup, ProcessHandle, TemporaryDirectory, write_genesis_files};
+use crate::cluster::{CoreLayout, PortLease, ProcessGroup, ProcessHandle, TemporaryDirectory, write_genesis_files};
 use crate::files::{create_directory, create_empty_directory};
 use crate::histogram::Quantiles;
 use crate::part::{PROGRESS_INTERVAL, Part, PartOptions, PartProgress, listen_for_stop_signals};
@@ -156,7 +156,8 @@ impl Run<'_> {
     fn start_part(&mut self, part: Part) -> Result<()> {
         let (plan, output_directory) = (self.get_plan_file(), self.get_output_directory());
         let options = PartOptions { plan, output_directory, history_directory: self.config.history_directory.clone() };
-        let command = part.build_command(&self.config.executable, &options);
+        let command =
+            part.build_command(&self.config.executable, &options, &CoreLayout::create(&self.plan, LOCAL_HOST)?);
         create_directory(&self.directory.join(part.get_name()))?;
         self.get_handle(&part).spawn_process(command, self.group.get_id())?;
         self.parts.push(part);

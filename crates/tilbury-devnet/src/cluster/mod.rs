@@ -1,6 +1,7 @@
 //! The processes of a cluster on this machine.
 
 mod admin;
+mod cores;
 mod elections;
 mod node_files;
 mod past_chain;
@@ -20,6 +21,7 @@ use rayon::prelude::*;
 use sysinfo::Signal;
 
 pub(crate) use self::admin::{AdminClient, build_http_client};
+pub(crate) use self::cores::{CoreLayout, CoreSet};
 pub(crate) use self::elections::drive_elections;
 pub(crate) use self::node_files::{ALLOCATIONS_FILE_NAME, GENESIS_FILE_NAME, write_genesis_files, write_key_file};
 pub use self::ports::PortLease;
@@ -44,6 +46,7 @@ pub(crate) struct Cluster {
     /// The process group that new processes join, or 0 if each gets its own.
     pub(crate) group_id: i32,
     pub(crate) is_traced: bool,
+    pub(crate) core_layout: CoreLayout,
 }
 
 impl Cluster {
@@ -57,6 +60,7 @@ impl Cluster {
             arguments: BTreeMap::new(),
             group_id: 0,
             is_traced: false,
+            core_layout: CoreLayout::default(),
         };
         for node in plan.nodes.iter().filter(|node| node.host == host) {
             let config_file = cluster.get_config_file(node.name);
@@ -102,7 +106,7 @@ impl Cluster {
     }
 
     fn build_command(&self, name: ProcessName) -> Command {
-        let mut command = Command::new(&self.executable);
+        let mut command = self.core_layout.get_cores(name).build_command(&self.executable);
         command.args(&self.arguments[&name]);
         // A terminal or bridge keeps a marker there.
         command.env("XDG_STATE_HOME", std::path::absolute(self.directory.join("state")).unwrap_or_default());

@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 
 use anyhow::Result;
 
-use crate::load::plan_transfers;
+use crate::load::plan_transactions;
 use crate::plan::Plan;
 
 /// Time from the opening of an invoice to the payer's submission.
@@ -31,10 +31,11 @@ impl Sales {
     pub(super) fn plan_sales(plan: &Plan, accounts: impl Iterator<Item = u32>) -> Result<HashMap<u32, Self>> {
         let mut times_us: HashMap<_, _> = accounts.map(|account| (account, Vec::new())).collect();
         for shard_index in 0..plan.load_shard_count {
-            for transfer in plan_transfers(plan, shard_index)? {
-                let is_paid = transfer.expected_code.is_none_or(|code| code == tilbury_types::ResultCode::SUCCESS);
-                if let Some(times_us) = times_us.get_mut(&transfer.recipient).filter(|_| is_paid) {
-                    times_us.push(transfer.label.at_us);
+            let transactions = plan_transactions(plan, shard_index)?;
+            for (at_us, leg) in transactions.flat_map(|it| it.legs.into_iter().map(move |leg| (it.at_us, leg))) {
+                let is_paid = leg.expected_code.is_none_or(|code| code == tilbury_types::ResultCode::SUCCESS);
+                if let Some(times_us) = times_us.get_mut(&leg.recipient).filter(|_| is_paid) {
+                    times_us.push(at_us);
                 }
             }
         }

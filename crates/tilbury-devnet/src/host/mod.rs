@@ -20,7 +20,7 @@ use self::observer::ChainObserver;
 use self::trace_summary::summarize_trace;
 use crate::clock::{get_time_us, sleep_until};
 use crate::cluster::{
-    ALLOCATIONS_FILE_NAME, AdminClient, ChainView, Cluster, GENESIS_FILE_NAME, ProcessGroup, ProcessSample,
+    ALLOCATIONS_FILE_NAME, AdminClient, ChainView, Cluster, CoreLayout, GENESIS_FILE_NAME, ProcessGroup, ProcessSample,
     drive_elections, watch_chain,
 };
 use crate::faults::{FAULT_LOG_SUFFIX, FaultInjector};
@@ -99,6 +99,7 @@ fn build_cluster(
     cluster.log_directory = std::path::absolute(log_directory)?;
     cluster.group_id = group.get_id();
     cluster.is_traced = true;
+    cluster.core_layout = CoreLayout::create(plan, host_name)?;
     if plan.cluster.get_lead_host() == host_name {
         for name in plan.list_consumers() {
             cluster.add_process(name, build_consumer_arguments(plan, &cluster, name));

@@ -1,131 +1,156 @@
-//! Signing of planned transfers ahead of their send time.
-
-use std::collections::HashMap;
-use std::sync::mpsc::SyncSender;
+//! Signing of planned transactions ahead of their send time.
 
 use rayon::prelude::*;
-use tilbury_ledger::fixture::PAYMENT_ASSET;
 use tilbury_types::{
     Action, Address, Amount, Authorization, ChainId, Compound, IdempotencyKey, KeyId, KeyedReceiptId, Lane, Leg,
     Transaction, TransactionBody, TransactionId, Transfer,
 };
 
 use super::bulk_signer::sign_messages;
-use super::schedule::PlannedTransfer;
+use super::key_cache::KeyCache;
+use super::receipts::ExpectedReceipt;
+use super::schedule::{KeyLifetime, LegKind, PlannedTransaction};
 use crate::accounts::AccountKey;
 use crate::plan::{BRIDGE_ACCOUNT, Plan};
 use crate::results::compute_fingerprint;
 
-/// Number of transfers that are signed in parallel and queued together.
-pub(super) const CHUNK_LENGTH: usize = 1024;
-/// Time from a transfer's intended send time to its `valid_until_ms`.
-const VALIDITY_MS: u64 = 120_000;
-/// Time from `valid_until_ms` to the deadline of a transfer's idempotency key.
-const KEY_LIFETIME_S: u32 = 86_400;
-/// Number of the most popular senders whose keys are derived only once. A derivation costs as much as six signatures.
-const CACHED_KEY_COUNT: u32 = 1 << 16;
-/// Number of transfers that one thread signs together.
+/// Number of legs that are signed in parallel and queued together.
+pub(super) const CHUNK_LEG_COUNT: usize = 1024;
+/// Time from a transaction's intended send time to its `valid_until_ms`.
+pub(super) const VALIDITY_MS: u64 = 120_000;
+/// Time from `valid_until_ms` to the deadline of a long idempotency key.
+const LONG_KEY_LIFETIME_S: u32 = 86_400;
+/// Time from the expiry of an expired invoice to `valid_until_ms`.
+const EXPIRED_INVOICE_AGE_S: u32 = 3600;
+/// Number of transactions that one thread signs together.
 const GROUP_LENGTH: usize = 256;
 
-/// A planned transfer with its signed transaction.
-pub(super) struct SignedTransfer {
-    pub(super) planned: PlannedTransfer,
+/// A planned transaction with its signature.
+pub(super) struct SignedTransaction {
+    pub(super) planned: PlannedTransaction,
     /// Unique among all shards. It is the transaction's salt.
     pub(super) tag: u64,
     pub(super) transaction: Transaction,
     /// Another transaction with the same idempotency key, which the planned retries send.
     pub(super) retry_transaction: Option<Box<Transaction>>,
-    /// The ID of its receipt.
-    pub(super) id: TransactionId,
-    pub(super) fingerprint: u64,
+    pub(super) key_id: Option<KeyId>,
+    /// One for each leg.
+    pub(super) receipts: Vec<ExpectedReceipt>,
 }
 
-/// The keys and addresses that most transfers need.
-pub(super) struct KeyCache {
-    sender_keys: Vec<AccountKey>,
-    recipients: HashMap<u32, Address>,
+pub(super) struct Signer {
+    key_cache: KeyCache,
+    chain_id: ChainId,
 }
 
-impl KeyCache {
+impl Signer {
     pub(super) fn new(plan: &Plan) -> Self {
-        let senders = (0..CACHED_KEY_COUNT.min(plan.cluster.options.accounts)).into_par_iter();
-        let terminal_accounts =
-            (0..plan.workload.terminals).into_par_iter().map(|index| plan.get_terminal_account(index));
-        let derive_entry = |account: u32| (account, AccountKey::derive(account).address);
-        Self {
-            sender_keys: senders.map(AccountKey::derive).collect(),
-            recipients: terminal_accounts.chain([BRIDGE_ACCOUNT]).map(derive_entry).collect(),
-        }
+        Self { key_cache: KeyCache::new(plan), chain_id: plan.cluster.genesis.compute_chain_id() }
     }
 
-    /// Signs `transfers` into `output` until either ends. The capacity of `output` limits how far ahead it runs.
-    pub(super) fn sign_transfers(
+    /// Signs the tagged `transactions` of a measurement that starts at `start_time_ms`, one chunk per iteration.
+    pub(super) fn sign_chunks(
         &self,
-        plan: &Plan,
         start_time_ms: u64,
-        transfers: impl Iterator<Item = (u64, PlannedTransfer)>,
-        output: &SyncSender<Vec<SignedTransfer>>,
-    ) {
-        let chain_id = plan.cluster.genesis.compute_chain_id();
-        let mut transfers = transfers.peekable();
-        while transfers.peek().is_some() {
-            let chunk: Vec<_> = transfers.by_ref().take(CHUNK_LENGTH).collect();
-            let groups = chunk.into_par_iter().chunks(GROUP_LENGTH);
-            let signed = groups
-                .flat_map_iter(|group| self.sign_group(&chain_id, plan.workload.keyed_percent, start_time_ms, group));
-            if output.send(signed.collect()).is_err() {
-                return;
+        mut transactions: impl Iterator<Item = (u64, PlannedTransaction)>,
+    ) -> impl Iterator<Item = Vec<SignedTransaction>> {
+        std::iter::from_fn(move || {
+            let (mut chunk, mut leg_count) = (Vec::new(), 0);
+            while leg_count < CHUNK_LEG_COUNT
+                && let Some((tag, planned)) = transactions.next()
+            {
+                leg_count += planned.legs.len();
+                chunk.push((tag, planned));
             }
-        }
+            let groups = chunk.into_par_iter().chunks(GROUP_LENGTH);
+            (leg_count > 0).then(|| groups.flat_map_iter(|group| self.sign_group(start_time_ms, group)).collect())
+        })
     }
 
-    fn sign_group(
+    /// Signs the tagged transactions of `group` on this thread.
+    pub(super) fn sign_group(
         &self,
-        chain_id: &ChainId,
-        keyed_percent: u64,
         start_time_ms: u64,
-        group: Vec<(u64, PlannedTransfer)>,
-    ) -> Vec<SignedTransfer> {
-        let build_transfer = |(tag, planned): (u64, PlannedTransfer)| {
-            let cached_key = self.sender_keys.get(planned.sender as usize).copied();
-            let key = cached_key.unwrap_or_else(|| AccountKey::derive(planned.sender));
-            let transfer = Transfer {
-                recipient: self.recipients[&planned.recipient],
-                lane: Lane(0),
-                asset: PAYMENT_ASSET,
-                amount: Amount(planned.amount),
-                reference: planned.label.to_reference(planned.recipient == BRIDGE_ACCOUNT),
-            };
-            let valid_until_ms = start_time_ms + planned.label.at_us / 1000 + VALIDITY_MS;
-            // The factor spreads the keyed transfers over the tags of every shard.
-            let idempotency_key = (tag * 37 % 100 < keyed_percent).then(|| IdempotencyKey {
+        group: Vec<(u64, PlannedTransaction)>,
+    ) -> Vec<SignedTransaction> {
+        let chain_id = &self.chain_id;
+        let accounts = group
+            .iter()
+            .flat_map(|(_, planned)| [planned.sender].into_iter().chain(planned.legs.iter().map(|leg| leg.recipient)));
+        let mut keys = self.key_cache.derive_keys(&Vec::from_iter(accounts)).into_iter();
+        let build_body = |(tag, planned): (u64, PlannedTransaction)| {
+            let key = keys.next().expect("each sender has a key");
+            let valid_until_ms = start_time_ms + planned.at_us / 1000 + VALIDITY_MS;
+            let expiry_s = (valid_until_ms / 1000) as u32;
+            let legs = build_legs(&planned, tag, expiry_s, keys.by_ref().map(|key| key.address));
+            let idempotency_key = planned.key_lifetime.map(|lifetime| IdempotencyKey {
                 id: KeyId((u128::from(start_time_ms) << 64 | u128::from(tag)).to_le_bytes()),
-                deadline_s: (valid_until_ms / 1000) as u32 + KEY_LIFETIME_S,
+                deadline_s: expiry_s + if lifetime == KeyLifetime::Long { LONG_KEY_LIFETIME_S } else { 0 },
             });
-            let action = match idempotency_key {
-                Some(_) => Compound::new(idempotency_key, vec![Leg::Transfer(transfer.clone())]).into(),
-                None => Action::Transfer(transfer.clone()),
+            let action = match (idempotency_key, legs.as_slice()) {
+                (None, [Leg::Transfer(transfer)]) => Action::Transfer(transfer.clone()),
+                _ => Compound::new(idempotency_key, legs.clone()).into(),
             };
             let body = TransactionBody::new(chain_id, key.address, tag, valid_until_ms, action);
             let transaction_id = body.compute_id(chain_id);
-            let id = idempotency_key.map_or(transaction_id, |IdempotencyKey { id, deadline_s }| {
+            let keyed_id = idempotency_key.map(|IdempotencyKey { id, deadline_s }| {
                 let prefix = id.compute_receipt_prefix(chain_id, &key.address);
-                KeyedReceiptId { prefix, deadline_s, leg_count: 1, leg_index: 0 }.to_id()
+                KeyedReceiptId { prefix, deadline_s, leg_count: legs.len() as u16, leg_index: 0 }
             });
-            let is_signed_again = idempotency_key.is_some() && !planned.retry_times_us.is_empty();
-            let retry_transaction = is_signed_again.then(|| sign_with_other_salt(chain_id, key, &body).into());
-            let fingerprint = compute_fingerprint(&id, &key.address, &transfer);
-            ((key, transaction_id.to_message()), (planned, body, retry_transaction, id, fingerprint))
+            let receipts = list_receipts(&planned, &key.address, &legs, |leg_index| match keyed_id {
+                Some(keyed_id) => KeyedReceiptId { leg_index: leg_index as u16, ..keyed_id }.to_id(),
+                None => transaction_id.to_receipt_id(leg_index),
+            });
+            ((key, transaction_id.to_message()), (planned, body, idempotency_key.map(|it| it.id), receipts))
         };
-        let (messages, transfers): (Vec<_>, Vec<_>) = group.into_iter().map(build_transfer).unzip();
-        let signed = transfers.into_iter().zip(sign_messages(&messages)).map(
-            |((planned, body, retry_transaction, id, fingerprint), signature)| {
+        let (messages, bodies): (Vec<_>, Vec<_>) = group.into_iter().map(build_body).unzip();
+        let signed = bodies.into_iter().zip(sign_messages(&messages)).zip(&messages).map(
+            |(((planned, body, key_id, receipts), signature), (key, _))| {
+                let is_signed_again = key_id.is_some() && !planned.retry_times_us.is_empty();
+                let retry_transaction = is_signed_again.then(|| sign_with_other_salt(chain_id, *key, &body).into());
                 let transaction = Transaction { body, authorization: Authorization::Ed25519(signature) };
-                SignedTransfer { planned, tag: transaction.body.salt, transaction, retry_transaction, id, fingerprint }
+                let tag = transaction.body.salt;
+                SignedTransaction { planned, tag, transaction, retry_transaction, key_id, receipts }
             },
         );
         signed.collect()
     }
+}
+
+fn build_legs(
+    planned: &PlannedTransaction,
+    tag: u64,
+    expiry_s: u32,
+    recipients: impl Iterator<Item = Address>,
+) -> Vec<Leg> {
+    let legs = (0..).zip(&planned.legs).zip(recipients).map(|((leg_index, leg), recipient)| {
+        // Only invoices of the same microsecond need different numbers, and their tags are close to each other.
+        let invoice_number = (leg.kind != LegKind::Transfer).then_some(leg_index << 32 | u64::from(tag as u32));
+        let reference = planned.get_label(leg).to_reference(leg.recipient == BRIDGE_ACCOUNT, invoice_number);
+        let transfer = Transfer { recipient, lane: Lane(0), asset: leg.asset, amount: Amount(leg.amount), reference };
+        match leg.kind {
+            LegKind::Transfer => Leg::Transfer(transfer),
+            LegKind::Invoice => Leg::PayInvoice { transfer, expiry_s },
+            LegKind::ExpiredInvoice => {
+                Leg::PayInvoice { transfer, expiry_s: expiry_s.saturating_sub(EXPIRED_INVOICE_AGE_S) }
+            }
+        }
+    });
+    legs.collect()
+}
+
+fn list_receipts(
+    planned: &PlannedTransaction,
+    sender: &Address,
+    legs: &[Leg],
+    compute_id: impl Fn(usize) -> TransactionId,
+) -> Vec<ExpectedReceipt> {
+    let transfers = legs.iter().filter_map(Leg::get_transfer);
+    let receipts = planned.legs.iter().zip(transfers).zip((0..).map(compute_id)).map(|((leg, transfer), id)| {
+        let fingerprint = compute_fingerprint(&id, sender, transfer);
+        ExpectedReceipt { id, label: planned.get_label(leg), code: leg.expected_code, fingerprint }
+    });
+    receipts.collect()
 }
 
 fn sign_with_other_salt(chain_id: &ChainId, key: AccountKey, body: &TransactionBody) -> Transaction {

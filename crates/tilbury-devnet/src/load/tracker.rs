@@ -3,25 +3,23 @@
 //! These answers are not proofs. The report compares them with what the recipients verified.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use tilbury_api::{LookupRequest, Status, TransactionState, paths};
+use tilbury_api::{LookupRequest, Status, TransactionState};
 use tilbury_client::{Gateway, GatewayPool, limit_response_time};
-use tilbury_types::{ChainId, Height, ResultCode, TransactionId, encode};
+use tilbury_types::{ChainId, Height};
 
 use super::payers::Payers;
-use super::signing::SignedTransfer;
+use super::receipts::{LOOKUP_INTERVAL, LOOKUP_TIMEOUT, look_up_receipts};
+use super::signing::SignedTransaction;
 use crate::clock::get_time_us;
 use crate::history::{HistoryRecord, HistoryWriter};
+use crate::label::TransferClass;
 use crate::plan::Plan;
-use crate::results::{LoadResult, Promise, SentWindow};
+use crate::results::{LoadResult, SentWindow};
 
-const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Number of IDs in one request. A saturated gateway must answer it within `LOOKUP_TIMEOUT`, or its work is lost.
 const LOOKUP_ID_COUNT: usize = 2048;
 /// A transfer is looked up once the chain has finalized a block this many slots after its submission or last look-up.
@@ -31,7 +29,7 @@ const LOSS_TIMEOUT_US: u64 = 8_000_000;
 
 /// A transfer without an outcome.
 struct OpenTransfer {
-    transfer: Arc<SignedTransfer>,
+    transfer: Arc<SignedTransaction>,
     /// The transfer is in no block below this height.
     from_height: Height,
     submitted_us: u64,
@@ -50,12 +48,16 @@ struct State {
     lookup_queues: [BinaryHeap<Reverse<(u64, u64)>>; 2],
     /// The transfers that count as refused. A refusal is no proof, so they are kept for a last look-up.
     refused_transfers: BTreeMap<u64, OpenTransfer>,
+    /// The final transactions whose payer has yet to ask for a proof.
+    status_queries: VecDeque<Arc<SignedTransaction>>,
+    /// Number of status queries that are queued or running.
+    open_query_count: usize,
     finalized_height: Height,
     result: LoadResult,
 }
 
-/// The tag, the ID and the `from_height` of a transfer.
-type Lookup = (u64, TransactionId, Height);
+/// A transfer and its `from_height`.
+type Lookup = (Arc<SignedTransaction>, Height);
 
 impl State {
     /// Queues the next look-up of the transfer `tag`, if it is still open.
@@ -77,16 +79,17 @@ impl State {
     ///
     /// Refused transfers come last. An absent ID costs a gateway the most, and only a look-up reveals a failure receipt.
     fn take_due_lookups(&mut self, finalized_us: u64) -> Vec<Lookup> {
-        let mut lookups = Vec::new();
+        let (mut lookups, mut id_count) = (Vec::new(), 0);
         for queue_index in 0..self.lookup_queues.len() {
-            while lookups.len() < LOOKUP_ID_COUNT
+            while id_count < LOOKUP_ID_COUNT
                 && let Some(&Reverse((lookup_us, tag))) = self.lookup_queues[queue_index].peek()
                 && lookup_us <= finalized_us
             {
                 self.lookup_queues[queue_index].pop();
                 let open_transfer = &self.open_transfers[&tag];
                 if open_transfer.lookup_us <= finalized_us && usize::from(open_transfer.is_refused()) <= queue_index {
-                    lookups.push((tag, open_transfer.transfer.id, open_transfer.from_height));
+                    id_count += open_transfer.transfer.receipts.len();
+                    lookups.push((open_transfer.transfer.clone(), open_transfer.from_height));
                 } else {
                     self.queue_lookup(tag);
                 }
@@ -118,11 +121,11 @@ impl Tracker {
     }
 
     /// Records the first submission of `transfer`, whose intended send time was `intended_us`.
-    pub(super) fn record_submission(&self, transfer: Arc<SignedTransfer>, intended_us: u64) {
+    pub(super) fn record_submission(&self, transfer: Arc<SignedTransaction>, intended_us: u64) {
         let mut state = self.state.lock();
         let now_us = get_time_us();
         state.result.send_lateness.record_interval(intended_us, now_us);
-        state.result.windows.entry(transfer.planned.label.into()).or_default().submitted_count += 1;
+        transfer.receipts.iter().for_each(|receipt| receipt.count_submission(&mut state.result));
         let (tag, from_height, lookup_us) = (transfer.tag, state.finalized_height, now_us + self.lookup_delay_us);
         let refusals = (0, String::new());
         let open_transfer =
@@ -144,7 +147,7 @@ impl Tracker {
     pub(super) fn record_refusal(&self, tag: u64, was_accepted: bool, cause: String) {
         let mut state = self.state.lock();
         let Some(open_transfer) = state.open_transfers.get_mut(&tag) else { return };
-        let (time_us, id) = (get_time_us(), open_transfer.transfer.id);
+        let (time_us, id) = (get_time_us(), open_transfer.transfer.receipts[0].id);
         self.history.append_record(&HistoryRecord::Refused { time_us, id, was_accepted, cause: &cause });
         // An attempt that timed out may have reached a gateway, so a refused transfer is still looked up.
         if !was_accepted {
@@ -152,16 +155,29 @@ impl Tracker {
         }
     }
 
-    /// Returns the sum of all windows.
+    /// Returns the sum of the windows whose transfers a recipient verifies.
     pub(super) fn get_totals(&self) -> SentWindow {
         let state = self.state.lock();
         let mut totals = SentWindow { refused_count: state.refused_transfers.len() as u64, ..SentWindow::default() };
-        state.result.windows.values().for_each(|window| totals.merge_from(window));
+        let windows = state.result.windows.iter().filter(|(key, _)| key.class != TransferClass::WithoutTerminal);
+        windows.for_each(|(_, window)| totals.merge_from(window));
         totals
     }
 
     pub(super) fn has_open_transfers(&self) -> bool {
-        !self.state.lock().open_transfers.is_empty()
+        let state = self.state.lock();
+        !state.open_transfers.is_empty() || state.open_query_count > 0
+    }
+
+    /// Returns the next transaction whose proof is due. The caller must then call [`Self::finish_status_query`].
+    pub(super) fn take_status_query(&self) -> Option<Arc<SignedTransaction>> {
+        self.state.lock().status_queries.pop_front()
+    }
+
+    pub(super) fn finish_status_query(&self, record_outcome: impl FnOnce(&mut LoadResult)) {
+        let mut state = self.state.lock();
+        state.open_query_count -= 1;
+        record_outcome(&mut state.result);
     }
 
     /// Looks up the refused transfers again. A gateway may have accepted an attempt that timed out, and held it in a backlog.
@@ -174,7 +190,9 @@ impl Tracker {
 
     /// Returns the result. An open transfer whose every attempt was refused counts as refused.
     pub(super) fn take_result(&self) -> LoadResult {
-        let State { open_transfers, mut refused_transfers, mut result, .. } = std::mem::take(&mut *self.state.lock());
+        let State { open_transfers, mut refused_transfers, mut result, open_query_count, .. } =
+            std::mem::take(&mut *self.state.lock());
+        result.failed_status_query_count += open_query_count as u64;
         refused_transfers.extend(open_transfers.into_iter().filter(|(_, it)| it.is_refused()));
         refused_transfers.values().for_each(|it| it.count_refusal(&mut result));
         result
@@ -211,13 +229,13 @@ impl Tracker {
             return false;
         }
         let states = look_up_transfers(gateway, &lookups).await;
-        let is_answered = states.is_ok();
+        let is_answered = states.is_some();
         // A gateway that lacks receipts has not searched their blocks.
         let has_all_blocks = lookups.iter().all(|(.., from_height)| status.first_receipt_height <= from_height.next());
         let searched_height = if has_all_blocks { status.finalized_height } else { Height(0) };
         let lost_transfers = self.apply_states(states.unwrap_or_default(), searched_height, finalized_us);
         let mut state = self.state.lock();
-        lookups.iter().for_each(|(tag, ..)| state.queue_lookup(*tag));
+        lookups.iter().for_each(|(transfer, _)| state.queue_lookup(transfer.tag));
         drop(state);
         for (transfer, attempt_index) in lost_transfers {
             payers.submit_transfer(&transfer, attempt_index);
@@ -229,21 +247,29 @@ impl Tracker {
     /// transfers to resubmit with their attempt index.
     fn apply_states(
         &self,
-        states: Vec<(u64, TransactionState)>,
+        states: Vec<(u64, Vec<TransactionState>)>,
         height: Height,
         finalized_us: u64,
-    ) -> Vec<(Arc<SignedTransfer>, usize)> {
+    ) -> Vec<(Arc<SignedTransaction>, usize)> {
         let mut lost_transfers = Vec::new();
-        let State { open_transfers, refused_transfers, result, .. } = &mut *self.state.lock();
-        for (tag, transaction_state) in states {
+        let State { open_transfers, refused_transfers, status_queries, open_query_count, result, .. } =
+            &mut *self.state.lock();
+        for (tag, transaction_states) in states {
             let Some(open_transfer) = open_transfers.get_mut(&tag) else { continue };
             let is_lost = open_transfer.submitted_us + LOSS_TIMEOUT_US <= finalized_us;
             let is_expired = open_transfer.transfer.transaction.body.valid_until_ms * 1000 < finalized_us;
-            match transaction_state {
-                TransactionState::Final { height, code } => {
-                    let (time_us, id) = (get_time_us(), open_transfer.transfer.id);
-                    self.history.append_record(&HistoryRecord::ReportedFinal { time_us, id, height, code });
-                    open_transfer.count_receipt(code, result);
+            match transaction_states[0] {
+                TransactionState::Final { .. } => {
+                    for (receipt, state) in open_transfer.transfer.receipts.iter().zip(transaction_states) {
+                        let TransactionState::Final { height, code } = state else { continue };
+                        let (time_us, id) = (get_time_us(), receipt.id);
+                        self.history.append_record(&HistoryRecord::ReportedFinal { time_us, id, height, code });
+                        receipt.count_outcome(height, code, result);
+                    }
+                    if open_transfer.transfer.planned.has_status_query {
+                        status_queries.push_back(open_transfer.transfer.clone());
+                        *open_query_count += 1;
+                    }
                 }
                 TransactionState::Unknown if is_lost && open_transfer.is_refused() => {
                     refused_transfers.extend(open_transfers.remove_entry(&tag));
@@ -255,7 +281,7 @@ impl Tracker {
                     open_transfer.from_height = open_transfer.from_height.max(height.next());
                     open_transfer.lookup_us =
                         finalized_us + (self.lookup_delay_us << u8::from(open_transfer.is_refused()));
-                    if is_lost && transaction_state == TransactionState::Unknown {
+                    if is_lost && transaction_states[0] == TransactionState::Unknown {
                         lost_transfers.push((open_transfer.transfer.clone(), open_transfer.attempt_count));
                         open_transfer.attempt_count += 1;
                         open_transfer.submitted_us = get_time_us();
@@ -270,13 +296,12 @@ impl Tracker {
     }
 }
 
-async fn look_up_transfers(gateway: &Gateway, transfers: &[Lookup]) -> Result<Vec<(u64, TransactionState)>> {
-    let from_height = transfers.iter().map(|transfer| transfer.2).min().unwrap_or_default();
-    let body = encode(&LookupRequest { from_height, ids: transfers.iter().map(|transfer| transfer.1).collect() });
-    let states: Vec<TransactionState> =
-        limit_response_time(LOOKUP_TIMEOUT, gateway.post_binary(paths::TRANSACTION_LOOKUP, body)).await?;
-    ensure!(states.len() == transfers.len(), "{gateway} answered {} of {} IDs", states.len(), transfers.len());
-    Ok(transfers.iter().map(|transfer| transfer.0).zip(states).collect())
+/// Returns the tag of each of `lookups` with the state of each of its receipts.
+async fn look_up_transfers(gateway: &Gateway, lookups: &[Lookup]) -> Option<Vec<(u64, Vec<TransactionState>)>> {
+    let from_height = lookups.iter().map(|(_, from_height)| *from_height).min()?;
+    let ids = lookups.iter().flat_map(|(transfer, _)| &transfer.receipts).map(|receipt| receipt.id).collect();
+    let mut states = look_up_receipts(gateway, &LookupRequest { from_height, ids }).await.ok()?.into_iter();
+    Some(lookups.iter().map(|(it, _)| (it.tag, states.by_ref().take(it.receipts.len()).collect())).collect())
 }
 
 impl OpenTransfer {
@@ -285,44 +310,29 @@ impl OpenTransfer {
     }
 
     fn count_refusal(&self, result: &mut LoadResult) {
-        result.windows.entry(self.transfer.planned.label.into()).or_default().refused_count += 1;
-        *result.rejection_counts.entry(self.refusals.1.clone()).or_default() += 1;
-    }
-
-    fn count_receipt(&self, code: ResultCode, result: &mut LoadResult) {
-        let SignedTransfer { planned, id, fingerprint, .. } = &*self.transfer;
-        let window = result.windows.entry(planned.label.into()).or_default();
-        if code == ResultCode::SUCCESS {
-            window.succeeded_count += 1;
-            window.fingerprint_sum = window.fingerprint_sum.wrapping_add(*fingerprint);
-        } else {
-            window.failed_count += 1;
-            *result.rejection_counts.entry(code.to_string()).or_default() += 1;
-        }
-        if let Some(expected_code) = planned.expected_code.filter(|expected_code| *expected_code != code) {
-            let message = format!("transfer {id} has the result {code}, expected {expected_code}");
-            result.violations.add_violation(Promise::WrongAnswer, message);
-        }
+        self.transfer.receipts.iter().for_each(|receipt| receipt.count_refusal(&self.refusals.1, result));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tilbury_types::ResultCode;
+
     use super::*;
-    use crate::load::schedule::plan_transfers;
-    use crate::load::signing::KeyCache;
+    use crate::load::schedule::plan_transactions;
+    use crate::load::signing::Signer;
     use crate::plan::build_test_plan;
 
     fn list_due_tags(tracker: &Tracker, finalized_us: u64) -> Vec<u64> {
-        tracker.state.lock().take_due_lookups(finalized_us).into_iter().map(|(tag, ..)| tag).collect()
+        tracker.state.lock().take_due_lookups(finalized_us).into_iter().map(|(transfer, _)| transfer.tag).collect()
     }
 
     /// Returns a tracker with the transfers 0 to 2, of which the first was refused.
     fn build_tracker() -> Tracker {
-        let (plan, (sender, chunks)) = (build_test_plan(&[]), std::sync::mpsc::sync_channel(1));
-        KeyCache::new(&plan).sign_transfers(&plan, 0, (0..3).zip(plan_transfers(&plan, 0).unwrap()), &sender);
+        let plan = build_test_plan(&[]);
+        let transfers = Signer::new(&plan).sign_group(0, (0..3).zip(plan_transactions(&plan, 0).unwrap()).collect());
         let tracker = Tracker::new(&plan, HistoryWriter::default());
-        chunks.recv().unwrap().into_iter().for_each(|transfer| tracker.record_submission(Arc::new(transfer), 0));
+        transfers.into_iter().for_each(|transfer| tracker.record_submission(Arc::new(transfer), 0));
         tracker.record_refusal(0, false, "overloaded".into());
         tracker
     }
@@ -332,10 +342,10 @@ mod tests {
         let final_state = TransactionState::Final { height: Height(2), code: ResultCode::SUCCESS };
         for (last_state, expected_counts) in [(final_state, (1, 0)), (TransactionState::Unknown, (0, 1))] {
             let (tracker, finalized_us) = (build_tracker(), get_time_us() + LOSS_TIMEOUT_US);
-            tracker.apply_states(vec![(0, TransactionState::Unknown)], Height(1), finalized_us);
+            tracker.apply_states(vec![(0, vec![TransactionState::Unknown])], Height(1), finalized_us);
             assert_eq!(tracker.get_totals().refused_count, 1);
             tracker.reopen_refused_transfers();
-            tracker.apply_states(vec![(0, last_state)], Height(2), finalized_us);
+            tracker.apply_states(vec![(0, vec![last_state])], Height(2), finalized_us);
             let window = tracker.take_result().windows.into_values().next().unwrap();
             assert_eq!((window.succeeded_count, window.refused_count), expected_counts);
         }
@@ -344,7 +354,7 @@ mod tests {
     #[test]
     fn retry_reopens_a_refused_transfer() {
         let (tracker, finalized_us) = (build_tracker(), get_time_us() + 2 * LOSS_TIMEOUT_US);
-        tracker.apply_states(vec![(0, TransactionState::Unknown)], Height(1), finalized_us);
+        tracker.apply_states(vec![(0, vec![TransactionState::Unknown])], Height(1), finalized_us);
         assert_eq!(tracker.get_totals().refused_count, 1);
         tracker.record_retry(0);
         assert_eq!((tracker.get_totals().refused_count, tracker.get_totals().count_open()), (0, 3));

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use tilbury_history::{Churn, HistoryOptions};
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, SEATED_STAKE, derive_network_key};
 use tilbury_types::{
-    Allocation, Amount, BlsPublicKey, ChainParameters, Endpoint, Genesis, NetworkKey, Stake, compute_allocations_hash,
-    to_version_2_allocations_hash, to_version_3_allocations_hash, to_version_4_allocations_hash,
+    Allocation, Amount, AssetId, AssetRecord, BlsPublicKey, ChainParameters, Endpoint, Genesis, NetworkKey, Stake,
+    compute_allocations_hash, to_version_2_allocations_hash, to_version_3_allocations_hash,
+    to_version_4_allocations_hash,
 };
 
 use super::{ClusterOptions, ProcessName, Regions, StakeDistribution};
@@ -20,8 +21,17 @@ const PORTS_PER_NODE: usize = 3;
 /// Bound of the payment asset's supply when `initial_balance` is not set.
 pub(crate) const MAX_DEFAULT_SUPPLY: u64 = u64::MAX / 4;
 const MAX_DEFAULT_BALANCE: u64 = 1_000_000_000_000;
+/// The payment assets after the first.
+pub(super) const FURTHER_ASSET_CODES: [&str; 7] = ["EUR", "INR", "BRL", "GBP", "SGD", "MXN", "KES"];
+/// Number of accounts that hold every payment asset.
+pub(crate) const MULTI_ASSET_ACCOUNT_COUNT: u32 = 1 << 16;
 
 impl ClusterOptions {
+    /// Returns the number of payment assets.
+    pub(crate) fn get_asset_count(&self) -> u16 {
+        self.assets.unwrap_or(1)
+    }
+
     /// Returns the number of validator processes, with or without a seat.
     pub(crate) fn get_validator_count(&self) -> usize {
         usize::from(self.validators) + usize::from(self.standby)
@@ -99,8 +109,16 @@ impl ClusterOptions {
             let to_allocation = |address| Allocation { address, asset: PAYMENT_ASSET, amount: Amount(balance) };
             allocations.extend(derive_unseeded_addresses(seeded_count..self.accounts).into_iter().map(to_allocation));
             genesis.assets[usize::from(PAYMENT_ASSET.0)].supply = Amount(balance * u64::from(self.accounts));
-            genesis.allocations_hash = compute_allocations_hash(&allocations);
         }
+        let holder_count = self.accounts.min(MULTI_ASSET_ACCOUNT_COUNT);
+        for code in &FURTHER_ASSET_CODES[..usize::from(self.get_asset_count()) - 1] {
+            let (asset, supply) = (AssetId(genesis.assets.len() as u16), Amount(balance * u64::from(holder_count)));
+            let first_asset = genesis.assets[usize::from(PAYMENT_ASSET.0)].clone();
+            genesis.assets.push(AssetRecord { code: (*code).into(), supply, ..first_asset });
+            let holdings = allocations[..holder_count as usize].iter().map(|it| Allocation { asset, ..*it });
+            allocations.extend(Vec::from_iter(holdings));
+        }
+        genesis.allocations_hash = compute_allocations_hash(&allocations);
         Ok((genesis, allocations))
     }
 }

@@ -137,6 +137,9 @@ pub(crate) struct Fault {
     pub(crate) action: FaultAction,
     #[serde(default)]
     pub(crate) nodes: Vec<FaultTarget>,
+    /// The name of a region, whose validators and gateways join `nodes` when the file is read.
+    #[serde(skip_serializing)]
+    pub(crate) region: Option<String>,
     pub(crate) delay_ms: Option<u64>,
     pub(crate) offset_ms: Option<i32>,
     pub(crate) mbit_per_second: Option<f64>,
@@ -154,12 +157,23 @@ impl Fault {
             at_height: None,
             action,
             nodes,
+            region: None,
             delay_ms,
             offset_ms,
             mbit_per_second,
             core_count,
             duration_ms: None,
         }
+    }
+
+    fn expand_region(&mut self, plan: &Plan) -> Result<()> {
+        let (Some(region), regions) = (self.region.take(), &plan.cluster.regions) else { return Ok(()) };
+        let region_index =
+            regions.find_region(&region).with_context(|| format!("--network has no region {region:?}"))?;
+        let names = plan.cluster.nodes.iter().map(|node| node.name);
+        let names = names.filter(|name| name.get_index() % regions.get_count() == region_index);
+        self.nodes.extend(names.map(FaultTarget::Process));
+        Ok(())
     }
 
     fn validate_value(&self) -> Result<()> {
@@ -214,9 +228,10 @@ impl Fault {
 
 /// Reads the fault file `path` for the cluster of `plan`.
 pub(crate) fn read_fault_file(path: &Path, plan: &Plan) -> Result<Vec<Fault>> {
-    let faults: Vec<Fault> = read_json(path)?;
-    for (index, fault) in faults.iter().enumerate() {
-        fault.validate(plan).with_context(|| format!("{}: fault at index {index}", path.display()))?;
+    let mut faults: Vec<Fault> = read_json(path)?;
+    for (index, fault) in faults.iter_mut().enumerate() {
+        let outcome = fault.expand_region(plan).and_then(|()| fault.validate(plan));
+        outcome.with_context(|| format!("{}: fault at index {index}", path.display()))?;
     }
     Ok(faults)
 }
@@ -244,6 +259,7 @@ mod tests {
         for (fault, expected_message) in [
             (r#"{"action": "heal"}"#, "exactly one of at_ms and at_height is required"),
             (r#"{"at_ms": 1, "action": "kill"}"#, "nodes is empty"),
+            (r#"{"at_ms": 1, "action": "kill", "region": "mars"}"#, "--network has no region \"mars\""),
             (r#"{"at_ms": 1, "action": "delay_votes"}"#, "delay_votes requires delay_ms"),
             (r#"{"at_ms": 1, "action": "limit_cpu", "nodes": ["seat-0"]}"#, "limit_cpu requires core_count"),
             (r#"{"at_ms": 1, "action": "limit_cpu", "nodes": ["seat-0"], "core_count": 0}"#, "the limit of limit_cpu"),

@@ -8,15 +8,19 @@ mod random_faults;
 mod rate_schedule;
 mod regions;
 mod replay_file;
+mod traffic_mix;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tilbury_types::{Allocation, Hash};
 
-pub(crate) use self::cluster_plan::{ClusterPlan, LOCAL_HOST, MAX_DEFAULT_SUPPLY, NodePlan, Placement};
+pub(crate) use self::cluster_plan::{
+    ClusterPlan, LOCAL_HOST, MAX_DEFAULT_SUPPLY, MULTI_ASSET_ACCOUNT_COUNT, NodePlan, Placement,
+};
 pub use self::fault::FaultAction;
 use self::fault::read_fault_file;
 pub(crate) use self::fault::{Fault, FaultTarget};
@@ -26,6 +30,8 @@ use self::random_faults::generate_faults;
 pub use self::rate_schedule::RateStep;
 use self::regions::Regions;
 pub(crate) use self::replay_file::{compute_replay_hash, read_replay_file};
+pub use self::traffic_mix::TrafficMix;
+pub(crate) use self::traffic_mix::{SigningTime, TrafficShares};
 use crate::files::{FORMAT_VERSION, read_versioned_json, write_json};
 
 /// The account whose lane 0 the bridge consumes.
@@ -33,6 +39,7 @@ pub(crate) const BRIDGE_ACCOUNT: u32 = 0;
 const DEFAULT_DURATION_S: u64 = 510;
 /// A process may be limited to 20,000 open files, and a terminal with an open invoice has two connections.
 const MAX_SHARD_TERMINAL_COUNT: u32 = 9_000;
+const NATIONAL_ASSET_COUNT: u16 = 3;
 const MAX_SHARD_RATE: u32 = 40_000;
 
 /// The description of one run.
@@ -86,7 +93,9 @@ impl Plan {
         }
         workload.check_rate_schedule(duration_ms / 1000)?;
         workload.terminal_processes = workload.terminal_processes.min(workload.terminals);
-        let rate_shard_count = workload.get_peak_rate().div_ceil(MAX_SHARD_RATE).max(1);
+        options.assets = options.assets.or((workload.mix == TrafficMix::National).then_some(NATIONAL_ASSET_COUNT));
+        let live_rate = workload.select_rate(workload.get_peak_rate(), SigningTime::Live);
+        let rate_shard_count = live_rate.div_ceil(MAX_SHARD_RATE).max(1);
         let connection_count = workload.terminals.saturating_add(workload.reconnect_terminals);
         let default_fleet_shard_count = connection_count.div_ceil(MAX_SHARD_TERMINAL_COUNT).max(rate_shard_count);
         let (cluster, allocations) = ClusterPlan::create(options, placement, workload.get_peak_rate())?;
@@ -186,6 +195,12 @@ impl Plan {
     pub(crate) fn get_terminal_account(&self, terminal_index: u32) -> u32 {
         let replay_account = self.replay_recipients.as_ref().and_then(|accounts| accounts.get(terminal_index as usize));
         replay_account.copied().unwrap_or(terminal_index + 1)
+    }
+
+    /// Returns the accounts of the genesis that no generated terminal has.
+    pub(crate) fn list_accounts_without_terminal(&self) -> Range<u32> {
+        self.get_terminal_account(self.workload.terminals + self.workload.reconnect_terminals)
+            ..self.cluster.options.accounts
     }
 
     /// Returns the bridge and the terminals that run as processes.

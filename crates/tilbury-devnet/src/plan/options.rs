@@ -6,7 +6,9 @@ use clap::{Args, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
 use tilbury_api::FinalityMode;
 
+use super::cluster_plan::FURTHER_ASSET_CODES;
 use super::rate_schedule::{MAX_RATE, RateStep};
+use super::traffic_mix::TrafficMix;
 
 /// Maximum of `--vote-delay-ms`, and of the `delay_ms` of a fault.
 pub(super) const MAX_VOTE_DELAY_MS: u64 = 60_000;
@@ -60,6 +62,10 @@ pub struct ClusterOptions {
     /// Number of funded accounts.
     #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(u32).range(2..=100_000_000))]
     pub accounts: u32,
+    /// Number of payment assets. All accounts hold the first, and 65,536 accounts the others [default: 1, or 3 with
+    /// --mix national].
+    #[arg(long, value_parser = value_parser!(u16).range(1..=FURTHER_ASSET_CODES.len() as i64 + 1))]
+    pub assets: Option<u16>,
     /// Balance of each account, in base units. It also sets the fee to 0 [default: enough for any run, with a fee of 1].
     #[arg(long)]
     pub initial_balance: Option<u64>,
@@ -113,10 +119,30 @@ pub struct WorkloadOptions {
     /// Replay the rows at_ms,from,to,amount,memo instead of generating transfers.
     #[arg(long, value_name = "FILE.csv")]
     pub transfers: Option<PathBuf>,
-    /// Percentage of the transfers that have an idempotency key, which lasts a day. Their retries are signed again.
-    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(0..=100))]
+    /// The kinds of payment. Each leg of a transaction counts as one transfer.
+    #[arg(long, value_enum, default_value_t, conflicts_with = "transfers")]
     #[serde(default)]
-    pub keyed_percent: u64,
+    pub mix: TrafficMix,
+    /// Percentage of the transactions that have an idempotency key. Their retries are signed again [default: 0, or 90
+    /// with --mix national].
+    #[arg(long, value_parser = value_parser!(u8).range(0..=100), conflicts_with = "transfers")]
+    pub keyed_percent: Option<u8>,
+    /// Percentage of the transfers that are legs of custodians' transactions [default: 0, or 20 with --mix national].
+    #[arg(long, value_parser = value_parser!(u8).range(0..=100), conflicts_with = "transfers")]
+    pub custodial_percent: Option<u8>,
+    /// Percentage of the transfers whose recipient has no terminal. They are reported separately [default: 0, or 30
+    /// with --mix national].
+    #[arg(long, value_parser = value_parser!(u8).range(0..=100), conflicts_with = "transfers")]
+    pub no_terminal_percent: Option<u8>,
+    /// Send only this many transfers per second through the SDK. The rest of the rate is signed before the measurement,
+    /// takes about 270 bytes of memory per transfer, and pays recipients without a terminal.
+    #[arg(long, value_name = "RATE", conflicts_with = "transfers")]
+    pub presign_above: Option<u32>,
+    /// Let the SDK retry an `overloaded` refusal until the transfer expires, as it does for users. An overload then
+    /// raises the offered rate. --mix national implies this.
+    #[arg(long)]
+    #[serde(default)]
+    pub retry_overloaded: bool,
     /// The proofs of finality that terminals and the bridge accept.
     #[arg(long, value_name = "direct-child|commit", default_value_t)]
     pub finality: FinalityMode,
@@ -149,6 +175,15 @@ pub struct WorkloadOptions {
     /// Number of fleet processes [default: one per 9,000 terminals or 40,000 transfers per second].
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub fleet_shards: Option<u32>,
+    /// Pin each validator to this many cores of its own. The processes without such a flag share the remaining cores.
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    pub validator_cores: Option<u16>,
+    /// Pin each gateway to this many cores of its own.
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    pub gateway_cores: Option<u16>,
+    /// Reserve this many cores for the fleet processes together.
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    pub fleet_cores: Option<u16>,
 }
 
 /// The machines and the times of a run whose parts are started one by one.

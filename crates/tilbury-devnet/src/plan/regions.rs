@@ -46,6 +46,10 @@ impl Regions {
         self.regions.len()
     }
 
+    pub(crate) fn find_region(&self, name: &str) -> Option<usize> {
+        self.regions.iter().position(|region| region == name)
+    }
+
     /// Returns the number of regions among which the machines are divided. It is 1 if delays are injected.
     pub(crate) fn get_external_count(&self) -> usize {
         if self.is_external { self.get_count() } else { 1 }
@@ -60,14 +64,21 @@ impl Regions {
         self.round_trip_ms[from_index % self.get_count()][to_index % self.get_count()] / 2.0
     }
 
+    /// Returns the indices of `gateway_count` gateways in ascending order of their delay from client `client_index`.
+    pub(crate) fn sort_gateways(&self, client_index: usize, gateway_count: usize) -> Vec<usize> {
+        let get_delay_ms = |gateway: &usize| self.get_delay_ms(client_index, *gateway);
+        let mut gateways: Vec<usize> = (0..gateway_count).collect();
+        gateways.sort_by(|first, second| get_delay_ms(first).total_cmp(&get_delay_ms(second)));
+        gateways
+    }
+
     /// Returns the indices of `gateway_count` gateways in the order in which client `client_index` tries them.
     ///
     /// The first is a nearest one. The order of the others rotates between clients, so that the clients of a failed
     /// gateway do not all move to one gateway and exhaust its file descriptors.
     pub(crate) fn rank_gateways(&self, client_index: usize, gateway_count: usize) -> Vec<usize> {
         let get_delay_ms = |gateway: &usize| self.get_delay_ms(client_index, *gateway);
-        let mut gateways: Vec<usize> = (0..gateway_count).collect();
-        gateways.sort_by(|first, second| get_delay_ms(first).total_cmp(&get_delay_ms(second)));
+        let mut gateways = self.sort_gateways(client_index, gateway_count);
         let nearest_count = gateways.partition_point(|gateway| get_delay_ms(gateway) == get_delay_ms(&gateways[0]));
         let index_in_region = client_index / self.get_count();
         gateways[..nearest_count].rotate_left(index_in_region % nearest_count);

@@ -6,6 +6,7 @@ mod liveness;
 #[cfg(test)]
 mod liveness_tests;
 mod measurements;
+mod payers;
 mod phases;
 mod plot;
 mod safety;
@@ -22,6 +23,7 @@ use serde::Serialize;
 pub use self::chain::{HandoffFigures, QuorumLossFigures, RestartFigures};
 pub use self::faults::FaultFigures;
 use self::measurements::Measurements;
+pub use self::payers::{StatusQueryFigures, WithoutTerminalFigures};
 pub use self::phases::PhaseFigures;
 pub use self::stages::Stages;
 use self::stages::merge_quantiles;
@@ -29,6 +31,7 @@ use self::transfers::TransferWindows;
 pub use self::transfers::{TransferFigures, WindowFigures};
 use crate::files::{FORMAT_VERSION, write_json};
 use crate::histogram::{DurationHistogram, Quantiles};
+use crate::label::TransferClass;
 use crate::plan::{ClusterOptions, Plan, WorkloadOptions};
 use crate::results::{SentWindow, Violation};
 
@@ -44,7 +47,7 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// Conditions that weaken the measurement, such as a saturated load generator or fleet.
     pub warnings: Vec<String>,
-    /// The transfers of all senders except that of `--burst-transfers`.
+    /// The transfers to terminals and the bridge, except those of `--burst-transfers`.
     #[serde(flatten)]
     pub transfers: TransferFigures,
     /// `verified_count` divided by the length of the measurement.
@@ -87,6 +90,10 @@ pub struct Report {
     pub harness: HarnessFigures,
     /// The transfers of `--burst-transfers`.
     pub burst: Option<TransferFigures>,
+    /// The transfers whose recipient has no terminal.
+    pub without_terminal: Option<WithoutTerminalFigures>,
+    /// The payers' requests for proofs.
+    pub status_queries: Option<StatusQueryFigures>,
     /// From `--reconnect-at-ms` until each terminal of `--reconnect-terminals` was current.
     pub reconnect_ms: Option<Quantiles>,
     /// The phases of `--rate-schedule`.
@@ -139,7 +146,7 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
     let liveness = liveness::check_liveness(&plan.cluster, measurements);
     liveness::describe_violations(&plan.cluster, measurements, &liveness, &mut violations);
     windows.check_payments(&mut violations);
-    let (transfers, verified_latency_ms) = windows.compute_figures(|key| !key.is_burst);
+    let (transfers, verified_latency_ms) = windows.compute_figures(|key| key.class == TransferClass::Regular);
     let (slot_fill_ratio, late_attestation_ratio) = chain::compute_block_ratios(measurements);
     let (validator_cpu_cores, validator_rss_bytes) = compute_median_usage(measurements, "validator");
     let (gateway_cpu_cores, gateway_rss_bytes) = compute_median_usage(measurements, "gateway");
@@ -180,7 +187,10 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
         signed_statement_count: measurements.nodes.values().map(|summary| summary.signed_count).sum(),
         stages_ms: stages::compute_stages(measurements, plan.workload.finality),
         harness: compute_harness_figures(measurements),
-        burst: (plan.workload.burst_transfers > 0).then(|| windows.compute_figures(|key| key.is_burst).0),
+        burst: (plan.workload.burst_transfers > 0)
+            .then(|| windows.compute_figures(|key| key.class == TransferClass::Burst).0),
+        without_terminal: payers::describe_transfers_without_terminal(plan, measurements),
+        status_queries: payers::describe_status_queries(measurements),
         reconnect_ms: compute_reconnect_time(plan, measurements),
         phases: phases::list_phases(plan, &windows),
         faults: faults::list_faults(measurements, &windows),

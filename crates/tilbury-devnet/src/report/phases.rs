@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use super::transfers::{TransferFigures, TransferWindows};
 use crate::histogram::{INFINITE_MS, Quantiles};
+use crate::label::TransferClass;
 use crate::plan::Plan;
 
 /// Number of consecutive recovered seconds that end a recovery. Every such interval of the workload has a burst.
@@ -42,7 +43,7 @@ pub(super) fn list_phases(plan: &Plan, windows: &TransferWindows) -> Vec<PhaseFi
     };
     let describe_phase = |(seconds, rate): (Range<u64>, u32)| {
         let (transfers, verified_latency_ms) =
-            windows.compute_figures(|key| !key.is_burst && seconds.contains(&key.second));
+            windows.compute_figures(|key| key.class == TransferClass::Regular && seconds.contains(&key.second));
         let is_decrease = rate < workload.get_rate_at(seconds.start.saturating_sub(1));
         PhaseFigures {
             at_ms: seconds.start * 1000,

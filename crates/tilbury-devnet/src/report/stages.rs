@@ -48,7 +48,7 @@ fn index_first_times(records: impl Iterator<Item = (u64, Height)>) -> BTreeMap<H
     times_us
 }
 
-fn index_final_times(summary: &NodeSummary, finality: FinalityMode) -> BTreeMap<Height, u64> {
+pub(super) fn index_final_times(summary: &NodeSummary, finality: FinalityMode) -> BTreeMap<Height, u64> {
     let commits = summary.committed.iter().map(|(time_us, block)| (*time_us, block.height));
     let commits = commits.filter(|_| finality == FinalityMode::Commit);
     index_first_times(summary.finalized.iter().map(|record| (record.time_us, record.block.height)).chain(commits))

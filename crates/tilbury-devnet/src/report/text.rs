@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{FaultFigures, PhaseFigures, Report, TransferFigures};
+use super::{FaultFigures, PhaseFigures, Report, TransferFigures, WithoutTerminalFigures};
 use crate::histogram::{INFINITE_MS, Quantiles};
 
 /// Further warnings and faults are only in the JSON report.
@@ -26,6 +26,17 @@ impl fmt::Display for TransferFigures {
         write!(
             formatter,
             "{submitted_count} submitted, {verified_count} verified, {rejected_count} rejected, {unresolved_count} unresolved"
+        )
+    }
+}
+
+impl fmt::Display for WithoutTerminalFigures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { submitted_count, paid_count, rejected_count, unresolved_count, paid_per_second, finality_ms } = self;
+        write!(
+            formatter,
+            "{submitted_count} submitted, {paid_count} paid, {rejected_count} rejected, {unresolved_count} unresolved \
+             ({paid_per_second:.0} paid/s); final at a gateway: {finality_ms}"
         )
     }
 }
@@ -85,6 +96,7 @@ impl Report {
             ("  -> verified", stages.received_to_verified.to_string()),
             ("transfers", format!("{transfers} ({:.0} verified/s)", self.verified_per_second)),
         ];
+        rows.extend(self.without_terminal.iter().map(|figures| ("  without terminal", figures.to_string())));
         rows.extend(self.rejection_counts.iter().map(|(cause, count)| ("  rejected", format!("{count} {cause}"))));
         rows.extend(self.phases.iter().map(|phase| ("  phase", phase.to_string())));
         let (fill_percent, late_percent) = (self.slot_fill_ratio * 100.0, self.late_attestation_ratio * 100.0);
@@ -96,6 +108,9 @@ impl Report {
             ("per gateway", format!("{:.3} cores, {} MiB", self.gateway_cpu_cores, self.gateway_rss_bytes / MIB)),
         ]);
         rows.extend(self.burst.iter().map(|burst| ("burst", format!("{burst}; {}", burst.latency_ms))));
+        rows.extend(self.status_queries.iter().map(|it| {
+            ("status queries", format!("{} verified, {} failed; {}", it.verified_count, it.failed_count, it.latency_ms))
+        }));
         rows.extend(self.reconnect_ms.map(|reconnect_ms| ("reconnection", reconnect_ms.to_string())));
         rows.extend(self.faults.iter().take(MAX_LISTED_COUNT).map(|fault| ("fault", fault.to_string())));
         rows.extend(self.list_recovery_rows());

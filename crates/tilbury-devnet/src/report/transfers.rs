@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::measurements::Measurements;
 use crate::histogram::{DurationHistogram, Quantiles};
+use crate::label::TransferClass;
 use crate::results::{Promise, SentWindow, VerifiedWindow, Violations, WindowKey};
 
 /// The fate of a group of transfers. `submitted_count` is the sum of the next three counts.
@@ -52,7 +53,8 @@ impl TransferWindows {
 
     /// Checks that the recipients verified no payment twice, and none that the payers did not send as it arrived.
     pub(super) fn check_payments(&self, violations: &mut Violations) {
-        for (WindowKey { second, .. }, (sent, verified)) in &self.0 {
+        for (WindowKey { class, second }, (sent, verified)) in &self.0 {
+            let sent = if *class == TransferClass::WithoutTerminal { &SentWindow::default() } else { sent };
             let payable_count = sent.submitted_count - sent.failed_count - sent.refused_count;
             let verified_count = verified.latency.get_count();
             if verified_count > payable_count {
@@ -91,13 +93,14 @@ impl TransferWindows {
 
     /// Returns the figures of the regular senders for each second.
     pub(super) fn list_seconds(&self) -> Vec<WindowFigures> {
-        let seconds: BTreeSet<u64> = self.0.keys().filter(|key| !key.is_burst).map(|key| key.second).collect();
+        let seconds: BTreeSet<u64> =
+            self.0.keys().filter(|key| key.class == TransferClass::Regular).map(|key| key.second).collect();
         seconds.into_iter().map(|second| self.compute_window(second..second + 1)).collect()
     }
 
     /// Returns the figures of the regular senders for the range `seconds`.
     pub(super) fn compute_window(&self, seconds: Range<u64>) -> WindowFigures {
-        let is_included = |key: &WindowKey| !key.is_burst && seconds.contains(&key.second);
+        let is_included = |key: &WindowKey| key.class == TransferClass::Regular && seconds.contains(&key.second);
         WindowFigures { at_ms: seconds.start * 1000, transfers: self.compute_figures(is_included).0 }
     }
 }
@@ -118,7 +121,7 @@ mod tests {
         };
         let mut verified = VerifiedWindow { fingerprint_sum: verified_fingerprints.iter().sum(), ..Default::default() };
         verified.latency.record_intervals(0, 100_000, verified_fingerprints.len() as u64);
-        TransferWindows([(WindowKey { is_burst: false, second: 0 }, (sent, verified))].into())
+        TransferWindows([(WindowKey { class: TransferClass::Regular, second: 0 }, (sent, verified))].into())
     }
 
     fn list_violations(verified_fingerprints: &[u64]) -> Vec<Promise> {

@@ -26,6 +26,21 @@ fn verifies_every_transfer_across_handoffs() {
 }
 
 #[test]
+fn national_mix_and_presigned_load_get_the_expected_answers() {
+    let report = Workspace::create().run_json_command(&format!(
+        "bench {SMALL_CLUSTER} --terminals 20 --mix national --rate 1500 --presign-above 500 --duration-s 6 --seed 1"
+    ));
+    assert_eq!([&report["unresolved_count"], &report["without_terminal"]["unresolved_count"]], [0, 0]);
+    let causes = Vec::from_iter(report["rejection_counts"].as_object().unwrap().keys());
+    assert_eq!(causes, ["insufficient_funds", "invalid_expiry"]);
+    assert!((1900..2300).contains(&report["verified_count"].as_u64().unwrap()), "{}", report["verified_count"]);
+    assert!((6500..7200).contains(&report["without_terminal"]["paid_count"].as_u64().unwrap()));
+    assert!(report["without_terminal"]["finality_ms"]["max"].as_f64().unwrap() < f64::MAX);
+    assert_ne!(report["status_queries"]["verified_count"], 0);
+    assert_eq!(report["status_queries"]["failed_count"], 0);
+}
+
+#[test]
 fn replays_retries_and_overdrafts_from_file() {
     let workspace = Workspace::create();
     let rows = [
