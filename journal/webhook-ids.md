@@ -24,16 +24,19 @@ It knows the database's format, which the old code did not: format 2 always has 
 Format 1 had no webhook, so its payments get receipt IDs. The `.webhook-ids` files are left alone, because a restored backup in format 3 needs them.
 
 An original in format 3 with neither a position nor a record of IDs gets receipt IDs too. With numeric ones, two such tills both sent `1` to their first webhook.
-A copy can have lost those files, and keeps numeric IDs. The cost: a till whose webhook ran only under 0.2.0, and whose position was deleted, sends its stored payments with new IDs.
+The cost: a till whose webhook ran only under 0.2.0, and whose position was deleted, sends its stored payments with new IDs.
 
-Two cases are open. Format 2 has no record of IDs, so a till that never had a webhook equals one whose position file was deleted. Receipt IDs would make the second one's
-receiver act on every stored payment again. So both keep numeric IDs, which repeat across lanes, for the payments from before the upgrade.
-The test is `known_issue_first_webhook_of_format_2_gets_receipt_ids`.
+Three databases look the same after two histories that need different IDs:
 
-A backup in format 2 or 3 on a new machine, started with a `--first-sequence` below what its original processed, sends those payments with receipt IDs.
-Its original sent numeric IDs if it was never upgraded, and receipt IDs if it was, and the backup is the same in both histories. Numeric IDs for the whole life of an upgraded
-database would cover both, but would keep the collisions between lanes for every existing user. The body's `id` is equal in all versions, so a receiver can compare that.
-The test is `known_issue_backup_of_format_3_repeats_a_later_payment_with_its_numeric_id`.
+| database | numeric IDs are right if | receipt IDs are right if |
+|---|---|---|
+| format 2 without a position file | the file was deleted | it never had a webhook, and another lane shares the URL |
+| a copy without the webhook's files | the copy lost them | the original had none |
+| an old backup that processes later payments again | its original was never upgraded | it was |
+
+The first implementation guessed, and each guess was a known issue. Numeric IDs for the whole life of an upgraded database would cover the last row, but keep the collisions
+between lanes for every existing user. Only the receiver knows, so the webhook now stops at the first such payment and asks for `--webhook-numeric-until`. Payments of blocks after the
+conversion are never in doubt, so a till that was moved while it was current needs no flag.
 
 ## The position
 

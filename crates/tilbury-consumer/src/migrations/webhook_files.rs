@@ -1,13 +1,14 @@
 //! The webhook's files of formats 2 and 3.
 //!
 //! Their ID of a payment was its sequence number, plus an offset for each chain in format 3. A delivery can be repeated after
-//! the upgrade, so every payment that those releases can have delivered keeps that ID.
+//! the upgrade, so every payment that those releases can have delivered keeps that ID. If the files do not show which those
+//! are, the user must.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
-use tilbury_client::StorageError;
+use tilbury_client::{StorageError, get_unix_time_ms};
 
 use crate::LaneId;
 use crate::consumer::{is_bound_to_file, read_first_unprocessed_sequence, read_lane_id, read_marker_directory};
@@ -47,19 +48,25 @@ pub(super) fn import_files(database: &Connection, path: &Path, previous_version:
         let sequence: u64 = number.parse().map_err(io::Error::other)?;
         Ok(if stored_name == lane_name && sequence <= first_unprocessed { sequence } else { 1 })
     })?;
-    let id_offset = match previous_version {
-        1 => None,
-        2 => Some(0),
-        _ => match read_offset_record(database, path, &format!("{chain_id}.{address}.{lane}.webhook-ids"))? {
-            Some(OffsetRecord { id_offset: None }) if next_sequence.is_none() => None,
-            // A webhook would have left its files beside the original. A copy can have lost them.
-            None if next_sequence.is_none() && is_bound_to_file(database, path)? => None,
-            record => record.and_then(|record| record.id_offset).or(Some(0)),
-        },
+    let record = match previous_version {
+        1 => return Ok(()),
+        2 => None,
+        _ => read_offset_record(database, path, &format!("{chain_id}.{address}.{lane}.webhook-ids"))?,
     };
-    let update = "UPDATE webhook SET next_sequence = ?1, numeric_id_offset = coalesce(?2, 0), \
-                  numeric_id_end_sequence = iif(?2 IS NULL, 0, (SELECT next_sequence FROM consumer))";
-    Ok(database.execute(update, [next_sequence, id_offset]).map(drop)?)
+    let id_offset = record.as_ref().and_then(|record| record.id_offset);
+    let has_webhook = next_sequence.is_some() || id_offset.is_some();
+    let unknown_id_end_ms = if !is_bound_to_file(database, path)? && (has_webhook || record.is_none()) {
+        // The original can have delivered later payments with either release, and a copy can lack the webhook's files.
+        get_unix_time_ms()
+    } else if previous_version == 2 && !has_webhook {
+        // Format 2 does not show whether a webhook's position was deleted.
+        database.query_row("SELECT coalesce(max(timestamp_ms) + 1, 1) FROM payments", [], |row| row.get(0))?
+    } else {
+        0
+    };
+    let update = "UPDATE webhook SET next_sequence = ?, numeric_id_offset = coalesce(?, 0), unknown_id_end_ms = ?, \
+                  numeric_id_end_sequence = iif(?, (SELECT next_sequence FROM consumer), 0)";
+    Ok(database.execute(update, (next_sequence, id_offset, unknown_id_end_ms, has_webhook)).map(drop)?)
 }
 
 /// Reads the two copies of `file_name`. They are not deleted, because the lane's backups in format 3 need them too.

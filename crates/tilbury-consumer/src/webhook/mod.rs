@@ -5,6 +5,7 @@
 //!
 //! An ID is that of the payment's receipt. All its 32 bytes are needed: an idempotency key can be used again after its deadline,
 //! and only the deadline then differs. The payments below `numeric_id_end_sequence` keep the IDs of an earlier release.
+//! Any other whose block precedes `unknown_id_end_ms` can have been delivered with either ID, and stops the webhook.
 
 use std::path::Path;
 use std::time::Duration;
@@ -41,6 +42,12 @@ pub enum WebhookError {
     /// The secret is invalid.
     #[error("the webhook's secret must be at least {MIN_SECRET_SIZE} bytes in Base64, optionally after whsec_")]
     Secret,
+    /// The payment with this sequence number needs [`Webhook::set_last_numeric_sequence`].
+    #[error(
+        "this database does not show whether version 0.2.0 or 0.3.0 has delivered payment #{0} with a numeric webhook-id. \
+         Pass --webhook-numeric-until with the highest `sequence` that the receiver got with such an ID, or with 0 if it got none"
+    )]
+    UnknownId(u64),
     /// The database failed.
     #[error(transparent)]
     Storage(#[from] StorageError),
@@ -57,6 +64,7 @@ pub struct Webhook {
     stored_sequence: Option<u64>,
     numeric_id_end_sequence: u64,
     numeric_id_offset: u64,
+    unknown_id_end_ms: u64,
 }
 
 /// Returns the first payment of `database` that may not have been delivered, or `None` if it has no webhook.
@@ -88,8 +96,8 @@ impl Webhook {
             let _lock = try_lock_file(database_path)?;
             upgrade_database(&database, database_path)?;
         }
-        let query = "SELECT next_sequence, numeric_id_end_sequence, numeric_id_offset FROM webhook";
-        let (stored_sequence, numeric_id_end_sequence, numeric_id_offset): (Option<u64>, _, _) =
+        let query = "SELECT next_sequence, numeric_id_end_sequence, numeric_id_offset, unknown_id_end_ms FROM webhook";
+        let (stored_sequence, numeric_id_end_sequence, numeric_id_offset, unknown_id_end_ms): (Option<u64>, _, _, _) =
             database.query_row(query, [], |row| row.try_into()).map_err(StorageError::from)?;
         let signer = Hmac::<Sha256>::new_from_slice(&key).expect("HMAC takes a key of any size");
         // A redirect would turn the request into a GET, whose success says nothing about the payment.
@@ -103,6 +111,7 @@ impl Webhook {
             stored_sequence,
             numeric_id_end_sequence,
             numeric_id_offset,
+            unknown_id_end_ms,
         };
         // From now on, pruning waits for the deliveries.
         webhook.store_position()?;
@@ -118,6 +127,21 @@ impl Webhook {
         let (database, _lock) = (open_any_database(database_path)?, try_lock_file(database_path)?);
         upgrade_database(&database, database_path)?;
         Ok(database.execute_batch("UPDATE webhook SET next_sequence = NULL")?)
+    }
+
+    /// Stores that the payments up to `sequence` have the numeric IDs of an earlier release, and later ones do not. It
+    /// changes no ID that the database knows.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if the database is not writable.
+    pub fn set_last_numeric_sequence(&mut self, sequence: u64) -> Result<(), StorageError> {
+        if self.unknown_id_end_ms > 0 {
+            let end_sequence = self.numeric_id_end_sequence.max(sequence.saturating_add(1));
+            let update = "UPDATE webhook SET numeric_id_end_sequence = ?, unknown_id_end_ms = 0";
+            self.database.execute(update, [end_sequence])?;
+            (self.numeric_id_end_sequence, self.unknown_id_end_ms) = (end_sequence, 0);
+        }
+        Ok(())
     }
 
     fn store_position(&mut self) -> Result<(), StorageError> {
@@ -141,10 +165,13 @@ impl Webhook {
         Ok(records.map(|(record, _)| PaymentRecord::new(record.payment, record.outcome)).collect())
     }
 
-    fn format_id(&self, payment: &Payment) -> String {
-        match payment.sequence < self.numeric_id_end_sequence {
-            true => (self.numeric_id_offset + payment.sequence).to_string(),
-            false => payment.id.to_string(),
+    fn format_id(&self, payment: &Payment) -> Result<String, WebhookError> {
+        if payment.sequence < self.numeric_id_end_sequence {
+            Ok((self.numeric_id_offset + payment.sequence).to_string())
+        } else if payment.timestamp_ms.unwrap_or(0) < self.unknown_id_end_ms {
+            Err(WebhookError::UnknownId(payment.sequence))
+        } else {
+            Ok(payment.id.to_string())
         }
     }
 
@@ -164,7 +191,7 @@ impl Webhook {
     /// each until the endpoint answers with a 2xx status, and passes each failure to `report_warning`.
     ///
     /// # Errors
-    /// Returns [`WebhookError::Storage`] if the database fails.
+    /// Returns [`WebhookError::Storage`] if the database fails, and [`WebhookError::UnknownId`].
     pub async fn deliver_records<H: PaymentHandler>(
         &mut self,
         format_body: impl Fn(&PaymentRecord) -> String,
@@ -193,7 +220,7 @@ impl Webhook {
             }
             for record in records {
                 let (sequence, id, body) =
-                    (record.payment.sequence, self.format_id(&record.payment), prepare_body(record).await);
+                    (record.payment.sequence, self.format_id(&record.payment)?, prepare_body(record).await);
                 let mut delays = ExponentialBuilder::new()
                     .with_min_delay(MIN_RETRY_DELAY)
                     .with_max_delay(MAX_RETRY_DELAY)

@@ -18,6 +18,9 @@ pub(super) struct WebhookArguments {
     /// The private file with the Base64 secret that signs those requests, such as from `openssl rand -base64 32`.
     #[arg(long, value_name = "FILE", requires = "webhook")]
     webhook_secret: Option<PathBuf>,
+    /// The last payment that version 0.2.0 or 0.3.0 has delivered, or 0. An error asks for it if the database cannot tell.
+    #[arg(long, value_name = "SEQUENCE", requires = "webhook")]
+    webhook_numeric_until: Option<u64>,
 }
 
 impl WebhookArguments {
@@ -26,7 +29,9 @@ impl WebhookArguments {
             return Ok(None);
         };
         let secret = tilbury_keys::read_secret_file(path).context("cannot read --webhook-secret")?;
-        Ok(Some(Webhook::open(database_path, url, &secret)?))
+        let mut webhook = Webhook::open(database_path, url, &secret)?;
+        self.webhook_numeric_until.map_or(Ok(()), |sequence| webhook.set_last_numeric_sequence(sequence))?;
+        Ok(Some(webhook))
     }
 }
 

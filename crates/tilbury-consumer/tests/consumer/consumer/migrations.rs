@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use tilbury_client::{PositionError, StorageError};
 use tilbury_consumer::rusqlite::Connection;
 use tilbury_consumer::{
-    Checkout, ConsumerDatabase, ConsumerSetup, InvoiceStatus, Terminal, read_light_client, read_payment_records,
+    Checkout, ConsumerDatabase, ConsumerSetup, InvoiceStatus, Terminal, Webhook, WebhookError, read_light_client,
+    read_payment_records,
 };
 use tilbury_types::{Amount, Lane};
 
@@ -144,30 +145,53 @@ fn bind_fixture(path: &Path) {
 }
 
 #[tokio::test]
-async fn format_3_without_webhook_files_gets_receipt_ids_unless_it_is_a_copy() {
-    for is_original in [true, false] {
+async fn original_in_format_3_without_webhook_files_gets_receipt_ids() {
+    let (directory, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
+    let path = copy_fixture("terminal-v3/till.db", directory.path());
+    bind_fixture(&path);
+    let expected_id = read_payment_records::<Terminal>(&path, 1, 1).unwrap()[0].payment.id.to_string();
+    assert_eq!(receiver.deliver_with_confirmation(&path, Some(9)).await.unwrap()[0], expected_id);
+}
+
+/// Checks that the till from `create_till` delivers payment `sequence` only after a confirmation, which decides its ID.
+async fn assert_id_needs_confirmation(sequence: u64, create_till: impl Fn(&Path) -> PathBuf) {
+    for last_numeric_sequence in [0, sequence] {
         let (directory, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
-        let path = copy_fixture("terminal-v3/till.db", directory.path());
-        let mut expected_id = "2".to_owned();
-        if is_original {
-            bind_fixture(&path);
-            expected_id = read_payment_records::<Terminal>(&path, 1, 1).unwrap()[0].payment.id.to_string();
-        }
-        assert_eq!(receiver.deliver_payments(&path).await[0], expected_id);
+        let path = create_till(directory.path());
+        let error = receiver.deliver_with_confirmation(&path, None).await.unwrap_err();
+        assert!(matches!(error, WebhookError::UnknownId(it) if it == sequence), "{error}");
+        let receipt_id = read_payment_records::<Terminal>(&path, sequence, 1).unwrap()[0].payment.id;
+        let expected_id = if last_numeric_sequence == 0 { receipt_id.to_string() } else { sequence.to_string() };
+        assert_eq!(
+            receiver.deliver_with_confirmation(&path, Some(last_numeric_sequence)).await.unwrap()[0],
+            expected_id
+        );
+        Webhook::reset_position(&path).unwrap();
+        assert!(receiver.deliver_payments(&path).await.contains(&expected_id));
     }
+}
+
+#[tokio::test]
+async fn copy_without_webhook_files_asks_for_its_ids() {
+    let create_till = |directory: &Path| {
+        let path = copy_fixture("terminal-v3/till.db", directory);
+        Connection::open(&path).unwrap().execute_batch("UPDATE payments SET timestamp_ms = 1").unwrap();
+        path
+    };
+    assert_id_needs_confirmation(2, create_till).await;
 }
 
 /// The backup cannot tell whether its original delivered payment 3 before or after an upgrade.
 #[tokio::test]
-#[should_panic(expected = "known issue: a payment that follows a backup in format 3 loses its numeric ID")]
-async fn known_issue_backup_of_format_3_repeats_a_later_payment_with_its_numeric_id() {
-    let (directory, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
-    let (path, _) = copy_till("terminal-v3", directory.path());
-    // The conversion precedes payment 3, whose row stands for the payment that the backup processes again.
-    Connection::open(&path).unwrap().execute_batch("UPDATE consumer SET next_sequence = 3").unwrap();
-    let ids = receiver.deliver_payments(&path).await;
-    assert_eq!(ids.len(), 1);
-    assert_eq!(ids, ["3"], "known issue: a payment that follows a backup in format 3 loses its numeric ID");
+async fn backup_in_format_3_asks_for_the_id_of_a_later_payment() {
+    let create_till = |directory: &Path| {
+        let (path, _) = copy_till("terminal-v3", directory);
+        // The conversion precedes payment 3, whose row stands for the payment that the backup processes again.
+        let script = "UPDATE consumer SET next_sequence = 3; UPDATE payments SET timestamp_ms = 1";
+        Connection::open(&path).unwrap().execute_batch(script).unwrap();
+        path
+    };
+    assert_id_needs_confirmation(3, create_till).await;
 }
 
 #[test]
@@ -189,15 +213,11 @@ fn format_2_counts_as_a_copy_once_its_directory_is_overwritten() {
 
 /// This till equals one whose webhook has delivered every payment, and whose position file was deleted.
 #[tokio::test]
-#[should_panic(expected = "known issue: the payments of format 2 have numeric IDs, which repeat across lanes")]
-async fn known_issue_first_webhook_of_format_2_gets_receipt_ids() {
-    let (directory, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
-    let path = copy_fixture("terminal-v2/till.db", directory.path());
-    bind_fixture(&path);
-    let expected_id = read_payment_records::<Terminal>(&path, 1, 1).unwrap()[0].payment.id.to_string();
-    let ids = receiver.deliver_payments(&path).await;
-    assert_eq!(
-        ids[0], expected_id,
-        "known issue: the payments of format 2 have numeric IDs, which repeat across lanes"
-    );
+async fn first_webhook_of_format_2_asks_for_its_ids() {
+    let create_till = |directory: &Path| {
+        let path = copy_fixture("terminal-v2/till.db", directory);
+        bind_fixture(&path);
+        path
+    };
+    assert_id_needs_confirmation(1, create_till).await;
 }

@@ -91,9 +91,18 @@ impl IdReceiver {
 
     /// Runs the webhook of the till at `path`, and returns the IDs that have arrived since the previous completed call.
     pub(super) async fn deliver_payments(&self, path: &Path) -> Vec<String> {
-        let mut webhook = Webhook::open(path, &self.url, &"A".repeat(32)).unwrap();
-        webhook.deliver_records::<Terminal>(|_| String::new(), drop).await.unwrap();
-        std::mem::take(&mut self.ids.lock().unwrap())
+        self.deliver_with_confirmation(path, None).await.unwrap()
+    }
+
+    pub(super) async fn deliver_with_confirmation(
+        &self,
+        path: &Path,
+        last_numeric_sequence: Option<u64>,
+    ) -> Result<Vec<String>, tilbury_consumer::WebhookError> {
+        let mut webhook = Webhook::open(path, &self.url, &"A".repeat(32))?;
+        last_numeric_sequence.map_or(Ok(()), |sequence| webhook.set_last_numeric_sequence(sequence))?;
+        webhook.deliver_records::<Terminal>(|_| String::new(), drop).await?;
+        Ok(std::mem::take(&mut self.ids.lock().unwrap()))
     }
 }
 
