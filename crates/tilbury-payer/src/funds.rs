@@ -127,26 +127,59 @@ impl Fees {
             costs.entry(row.leg.get_fee_asset()).or_default().fees += u128::from(self.find_asset(row)?.1);
         }
         for (asset, cost) in costs {
-            let (AssetRecord { code, decimals, fee, .. }, index) =
-                (&self.assets[usize::from(asset.0)], usize::from(asset.0));
-            let price = self.account_prices[index].0;
-            let later_legs = later_receipts.iter().map(|receipt| receipt.leg.as_ref());
-            let debits = later_legs.filter(|leg| leg.is_none_or(|leg| leg.get_fee_asset() == asset));
-            let balance = (debits.flat_map(|leg| [leg.map_or(0, |leg| get_debit(leg).0), fee.0, price]))
-                .fold(record.get_balance(asset).0, u64::saturating_sub);
-            let (mut total, price) = (cost.fees + cost.debits.saturating_sub(cost.mints), u128::from(price));
+            let balance = self.estimate_balance(asset, record, later_receipts);
+            let mut total = cost.fees + cost.debits.saturating_sub(cost.mints);
+            let price = u128::from(self.account_prices[usize::from(asset.0)].0);
             // Recipients are requested only while the result depends on whether they have accounts.
             let mut recipients = Vec::from_iter(cost.recipients);
             while (total..total + price * recipients.len() as u128).contains(&balance.into()) {
                 let addresses = recipients.split_off(recipients.len().saturating_sub(ACCOUNT_REQUEST_COUNT));
                 total += price * chain.count_new_accounts(&addresses).await? as u128;
             }
-            let shortfall = total.saturating_sub(balance.into()).try_into().unwrap_or(u64::MAX);
-            if shortfall > 0 {
-                let [balance, shortfall] = [balance, shortfall].map(|units| format_amount(Amount(units), *decimals));
-                return Err(PayError::InsufficientBalance { asset_code: code.clone(), balance, shortfall });
-            }
+            self.check_shortfall(asset, balance, total)?;
         }
         Ok(())
+    }
+
+    /// Returns the number of the first of `rows` whose fees `account` can pay. Fails if that is none of them, or not
+    /// all unless `is_divisible`. The other parameters are as in [`Self::check_balances`].
+    pub(crate) fn count_payable_rows(
+        &self,
+        (account, record, later_receipts): (&Address, &AccountRecord, &[StoredReceipt]),
+        rows: &[&Row],
+        is_divisible: bool,
+    ) -> Result<usize, PayError> {
+        let mut totals = BTreeMap::new();
+        for (index, row) in rows.iter().enumerate().filter(|(_, row)| !self.is_free(account, row)) {
+            let (asset, fee) = (row.leg.get_fee_asset(), self.find_asset(row)?.0.fee);
+            let (balance, total) =
+                totals.entry(asset).or_insert_with(|| (self.estimate_balance(asset, record, later_receipts), 0));
+            *total += u128::from(fee.0);
+            match self.check_shortfall(asset, *balance, *total) {
+                Err(_) if is_divisible && index > 0 => return Ok(index),
+                result => result?,
+            }
+        }
+        Ok(rows.len())
+    }
+
+    /// Returns the lowest balance in `asset` that `later_receipts` can have left of that in `record`.
+    fn estimate_balance(&self, asset: AssetId, record: &AccountRecord, later_receipts: &[StoredReceipt]) -> u64 {
+        let (fee, price) = (self.assets[usize::from(asset.0)].fee.0, self.account_prices[usize::from(asset.0)].0);
+        let later_legs = later_receipts.iter().map(|receipt| receipt.leg.as_ref());
+        let debits = later_legs.filter(|leg| leg.is_none_or(|leg| leg.get_fee_asset() == asset));
+        (debits.flat_map(|leg| [leg.map_or(0, |leg| get_debit(leg).0), fee, price]))
+            .fold(record.get_balance(asset).0, u64::saturating_sub)
+    }
+
+    /// Fails if `total` exceeds `balance`.
+    fn check_shortfall(&self, asset: AssetId, balance: u64, total: u128) -> Result<(), PayError> {
+        let AssetRecord { code, decimals, .. } = &self.assets[usize::from(asset.0)];
+        let shortfall = total.saturating_sub(balance.into()).try_into().unwrap_or(u64::MAX);
+        if shortfall == 0 {
+            return Ok(());
+        }
+        let [balance, shortfall] = [balance, shortfall].map(|units| format_amount(Amount(units), *decimals));
+        Err(PayError::InsufficientBalance { asset_code: code.clone(), balance, shortfall })
     }
 }

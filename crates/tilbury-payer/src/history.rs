@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use tilbury_client::StorageError;
+use tilbury_types::KeyedReceiptId;
 
 use crate::chain::{Audit, Chain, ReceiptPage};
 use crate::error::PayError;
@@ -10,6 +11,8 @@ use crate::journal::Journal;
 
 /// Number of fetched receipts after which they are committed, so that an interrupted run resumes.
 const MAX_UNCOMMITTED_RECEIPT_COUNT: usize = 65_536;
+/// Ratio of the lengths of consecutive requests in the search for an account's first key.
+const PAGE_GROWTH_FACTOR: u64 = 8;
 
 /// The state of the chain with which a journal is reconciled.
 pub(crate) struct History {
@@ -48,6 +51,39 @@ impl History {
         let next_sequence = missing_ranges.first().map_or(counter + 1, |range| *range.start());
         self.next_sequence = fetch_range(chain, journal, next_sequence, None, &mut pruned_ranges).await?;
         Ok(pruned_ranges)
+    }
+
+    /// Stores the retained receipts before the account's first key. An earlier release can have sent them for any batch.
+    pub(crate) async fn fetch_old_receipts(&self, chain: &mut impl Chain, journal: &Journal) -> Result<(), PayError> {
+        let (counter, mut next_sequence, mut page_length) = (self.audit.record.outgoing_sequence, 1, 1u64);
+        loop {
+            let upgrade_sequence = journal.find_upgrade_sequence()?;
+            let last_sequence = upgrade_sequence.map_or(counter, |sequence| counter.min(sequence - 1));
+            let Some(range) = journal.list_missing_ranges(next_sequence..=last_sequence)?.into_iter().next() else {
+                if upgrade_sequence.is_none_or(|sequence| sequence > counter + 1) {
+                    fetch_range(chain, journal, counter + 1, None, &mut Vec::new()).await?;
+                }
+                return Ok(());
+            };
+            // Most accounts start with a key, so the first pages are short.
+            let page_end = (*range.end()).min(range.start().saturating_add(page_length - 1));
+            next_sequence = match chain.fetch_receipts(*range.start(), Some(page_end)).await? {
+                ReceiptPage::Pruned { first_retained_sequence } => first_retained_sequence.max(range.start() + 1),
+                ReceiptPage::Receipts(page) => {
+                    journal.insert_receipts(&page)?;
+                    let last = &page.last().ok_or(PayError::WithheldReceipt(*range.start()))?.receipt;
+                    // If it is a leg of an instruction with a key, the last two legs prove that.
+                    let KeyedReceiptId { leg_count, leg_index, .. } = KeyedReceiptId::from_id(&last.id);
+                    let end_sequence = last.outgoing_sequence + u64::from(leg_count.saturating_sub(leg_index));
+                    if (last.outgoing_sequence + 2..=counter + 1).contains(&end_sequence) {
+                        let last_legs = end_sequence - 2..=end_sequence - 1;
+                        fetch_missing_receipts(chain, journal, last_legs, &mut Vec::new()).await?;
+                    }
+                    page_length = page_length.saturating_mul(PAGE_GROWTH_FACTOR);
+                    last.outgoing_sequence + 1
+                }
+            };
+        }
     }
 
     /// Stores every receipt that `journal` lacks, and sets [`Self::gap`]. With `accepts_gap`, the journal keeps the

@@ -8,6 +8,7 @@ mod forks;
 mod gateway;
 mod known_issues;
 mod network;
+mod options;
 mod scenarios;
 mod timing;
 pub(crate) mod world;

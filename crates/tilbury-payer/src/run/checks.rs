@@ -91,6 +91,9 @@ impl Run<'_> {
         self.batches.iter().try_for_each(|active| active.check_conflict(self.sender))?;
         if self.has_due_rows() && !self.is_checked {
             self.fetch_originals(chain).await?;
+            if self.sender.config.deadline_s.is_some() {
+                history.fetch_old_receipts(chain, &self.sender.journal).await?;
+            }
             if self.attribute_old_receipts()? {
                 self.update_decisions(Some(history))?;
                 self.batches.iter().try_for_each(|active| active.check_conflict(self.sender))?;
@@ -118,9 +121,12 @@ impl Run<'_> {
             history.check_gap()?;
         }
         self.choose_expiry(chain, history)?;
-        let fees = Fees::fetch(chain, self.sender).await?;
+        let mut fees = Fees::fetch(chain, self.sender).await?;
         if checks_funds {
             self.check_funds(chain, history, &fees).await?;
+            if !self.sender.config.is_balance_checked {
+                fees.max_leg_count = self.count_payable_rows(history, &fees)?;
+            }
         }
         self.is_checked = true;
         Ok(Some(fees))
@@ -166,7 +172,7 @@ impl Run<'_> {
     /// Returns whether the salts of an earlier release attribute further receipts to a batch.
     fn attribute_old_receipts(&self) -> Result<bool, PayError> {
         let (Sender { journal, signer, .. }, mut has_changed) = (self.sender, false);
-        for journal in [journal].into_iter().chain(&journal.other_journals).filter(|_| self.reads_history) {
+        for journal in [journal].into_iter().chain(&journal.other_journals).filter(|_| self.is_named()) {
             let Some(receipts) = OldReceipts::find(journal, signer)? else { continue };
             for (active, _) in self.iterate_due_batches().filter(|(active, _)| active.batch.record.is_named) {
                 let legs = active.list_former_legs(&Vec::from_iter(&active.batch.rows));
@@ -205,9 +211,8 @@ impl Run<'_> {
     }
 
     fn check_old_receipts(&self, is_confirmed: bool) -> Result<(), PayError> {
-        let Sender { journal, signer, config, .. } = self.sender;
-        if config.deadline_s.is_none()
-            && self.reads_history
+        let Sender { journal, signer, .. } = self.sender;
+        if self.is_named()
             && let Some(receipts) = OldReceipts::find(journal, signer)?
         {
             for (active, rows) in self.iterate_due_batches().filter(|(active, _)| active.batch.record.is_named) {
@@ -250,6 +255,17 @@ impl Run<'_> {
             .pruned_deposits
             .filter(|_| config.accepts_history_gap)
             .map_or(Ok(()), |it| it.check_issuers(journal, true))
+    }
+
+    /// Returns the number of rows of the next transaction whose fees the balance covers. The ledger skips a longer one,
+    /// which then expires without a receipt.
+    fn count_payable_rows(&self, history: &History, fees: &Fees) -> Result<usize, PayError> {
+        let (journal, record) = (&self.sender.journal, &history.audit.record);
+        let parts = self.split_due_rows(1, fees.max_leg_count).swap_remove(0);
+        let rows: Vec<_> = parts.iter().flat_map(|part| self.list_part_rows(part)).collect();
+        let is_divisible = self.file.is_none() && !matches!(self.batches[0].batch.name, BatchName::Deposit(_));
+        let later_receipts = journal.list_receipts_after(record.outgoing_sequence)?;
+        fees.count_payable_rows((&journal.sender, record, &later_receipts), &rows, is_divisible)
     }
 
     /// Checks the fees of the due rows before each part, and the balances before the first.

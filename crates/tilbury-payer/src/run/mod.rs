@@ -242,6 +242,10 @@ impl<'a> Run<'a> {
         !self.own_id_prefixes.is_empty()
     }
 
+    fn is_named(&self) -> bool {
+        self.batches.iter().any(|active| active.batch.record.is_named)
+    }
+
     fn is_cancellation(&self) -> bool {
         matches!(self.batches[0].batch.rows[..], [Row { leg: Leg::Cancel { .. }, .. }])
     }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tilbury_payer::{Fate, Payer};
+use tilbury_payer::{Fate, Payer, RowResult};
 use tilbury_types::ResultCode;
 
 use super::output_file::resolve_path;
@@ -50,20 +50,29 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     // A file's batch is named by its absolute path, but the relative one can have been a --batch name too.
     let is_file = Path::new(name).is_file() || FILE_EXTENSIONS.iter().any(|it| name.to_lowercase().ends_with(it));
     let path = resolve_path(Path::new(name)).filter(|path| is_file && path != Path::new(name));
-    for name in path.iter().map(|path| path.display().to_string()).chain([name.into()]) {
-        let cancel_batch =
-            async |payer: &mut Payer| payer.cancel_batch(&name, fee_asset, |it| print_progress(it, output)).await;
-        let ((result, paid_count), payer) = sender.run_payer((arguments.build_config(), false), cancel_batch)?;
-        if result.fate.and_then(Fate::get_code) != Some(ResultCode::CANCELLED) {
-            return report_actions(payer, &[result], output);
+    let names: Vec<_> = path.iter().map(|path| path.display().to_string()).chain([name.into()]).collect();
+    let is_cancelled = |result: &RowResult| result.fate.and_then(Fate::get_code) == Some(ResultCode::CANCELLED);
+    let cancel_batches = async |payer: &mut Payer| {
+        let (mut result, mut paid_count) = (RowResult::NOT_SENT, 0);
+        for name in &names {
+            payer.mark_reported()?;
+            let (batch_result, count) = payer.cancel_batch(name, fee_asset, |it| print_progress(it, output)).await?;
+            (result, paid_count) = (batch_result, paid_count + count);
+            if !is_cancelled(&result) {
+                break;
+            }
         }
-        let height = result.fate.map(Fate::get_height);
-        report_run(payer, |_| {
-            output.print_result(
-                &json!({ "status": "cancelled", "batch": name, "id": result.id, "height": height, "paid_non_refund_count": paid_count }),
-                format_args!("batch {name:?} is cancelled, after it has paid {paid_count} rows, not counting refunds"),
-            )
-        })?;
+        Ok((result, paid_count))
+    };
+    let ((result, paid_count), payer) = sender.run_payer((arguments.build_config(), false), cancel_batches)?;
+    if !is_cancelled(&result) {
+        return report_actions(payer, &[result], output);
     }
-    Ok(())
+    let height = result.fate.map(Fate::get_height);
+    report_run(payer, |_| {
+        output.print_result(
+            &json!({ "status": "cancelled", "batch": name, "id": result.id, "height": height, "paid_non_refund_count": paid_count }),
+            format_args!("batch {name:?} is cancelled, after it has paid {paid_count} rows, not counting refunds"),
+        )
+    })
 }

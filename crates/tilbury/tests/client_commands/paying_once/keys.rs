@@ -106,6 +106,16 @@ fn deleted_file_is_cancelled_by_its_relative_path() {
 }
 
 #[test]
+fn cancellation_of_a_relative_path_has_one_result() {
+    let sender = Sender::create();
+    sender.write_payroll("payroll.csv", &[("1.00", "a")]);
+    sender.run_transfer("--file payroll.csv");
+    let reports =
+        sender.workspace.run_command(&sender.format_command("batch cancel --key payer.key --batch payroll.csv"));
+    assert_eq!(Vec::from_iter(reports.iter().map(|report| &report["paid_non_refund_count"])), [1]);
+}
+
+#[test]
 fn joined_files_execute_together_or_not_at_all() {
     let sender = Sender::create();
     let workspace = &sender.workspace;

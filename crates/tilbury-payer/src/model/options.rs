@@ -1,0 +1,56 @@
+//! Options that spare a run some work do not make it repeat a payment, or hide a cause.
+
+use tilbury_ledger::fixture::PAYMENT_ASSET;
+use tilbury_types::Leg;
+
+use super::cases::INVOICES;
+use super::world::{World, build_transfer, get_address};
+
+#[test]
+fn deadline_continues_a_batch_of_release_0_3_without_its_journal() {
+    for has_used_key in [false, true] {
+        let mut world = World::new(0);
+        (1..20).for_each(|amount| world.execute_old_row("december", &Leg::Transfer(build_transfer((4, amount, "")))));
+        world.execute_old_row("january", &Leg::Transfer(build_transfer(INVOICES[0])));
+        world.config.deadline_s = Some((world.network.borrow().time_ms / 1000) as u32 + 3600);
+        if has_used_key {
+            world.assert_payment("order", &[(4, 100, "")], "paid");
+            world.replace_journal(None);
+        }
+        let payment_count = world.list_payments().len();
+        world.has_token = true;
+        world.assert_payment("january", &INVOICES[..2], "possible_repeat");
+        world.replace_journal(None);
+        world.has_token = false;
+        world.pay_batch("january", &INVOICES[..2]).unwrap();
+        assert_eq!(world.list_payments()[payment_count..], [build_transfer(INVOICES[1])]);
+    }
+}
+
+#[test]
+fn deadline_reads_three_receipts_of_an_account_that_started_with_a_key() {
+    let mut world = World::new(0);
+    world.config.deadline_s = Some((world.network.borrow().time_ms / 1000) as u32 + 3600);
+    world.config.max_part_length = 50;
+    world.pay_batch("payroll", &Vec::from_iter((1..=100).map(|amount| (1, amount, "")))).unwrap();
+    world.network.borrow_mut().append_block(0, Vec::new());
+    world.replace_journal(None);
+    world.assert_payment("order", &INVOICES[..1], "paid");
+    let receipts = world.copy_journal().list_receipts_after(0).unwrap();
+    assert_eq!(Vec::from_iter(receipts.iter().map(|receipt| receipt.sequence)), [1, 49, 50, 101]);
+}
+
+#[test]
+fn unpayable_fees_are_reported_without_the_balance_check() {
+    for fee_count in [0, 1] {
+        let mut world = World::new(0);
+        let get_account = |world: &World| world.network.borrow().ledger.get_account(&get_address(0)).unwrap();
+        world.assert_payment("first", &[(1, 5, "")], "paid");
+        let amount = get_account(&world).get_balance(PAYMENT_ASSET).0 - 1 - fee_count;
+        world.assert_payment("withdrawal", &[(1, amount, "")], "paid");
+        let receipt_count = world.network.borrow().receipts.len();
+        world.config.is_balance_checked = false;
+        world.assert_payment("january", &INVOICES[..2], "insufficient_funds");
+        assert_eq!(world.network.borrow().receipts.len(), receipt_count + fee_count as usize);
+    }
+}
