@@ -48,9 +48,9 @@ pub fn hash_fixed_messages<const LENGTH: usize>(
     let mut hashes = Vec::with_capacity(inputs.size_hint().0);
     let mut group = arrayvec::ArrayVec::<[u8; LENGTH], FIXED_GROUP_LENGTH>::new();
     inputs.for_each(|input| {
-        let mut message = [domain as u8; LENGTH];
-        message[1..].copy_from_slice(input.as_ref());
-        group.push(message);
+        // Building the message on the stack and copying it would stall store forwarding.
+        group.push([domain as u8; LENGTH]);
+        group.last_mut().expect("a message was added")[1..].copy_from_slice(input.as_ref());
         if group.is_full() {
             hash_messages(&group, &mut hashes);
             group.clear();

@@ -14,6 +14,8 @@ use crate::state::tree::Leaf;
 
 /// The kind tag of [`StateLeaf::Account`].
 const ACCOUNT_LEAF_TAG: u8 = 0;
+/// The encoded size of a record with one asset and one lane.
+const MAX_COMPACT_SIZE: usize = 36;
 
 /// An account. It encodes as its [`StateLeaf`].
 #[derive(Clone, Debug)]
@@ -46,8 +48,9 @@ impl BorshSerialize for Record {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             Self::Compact(compact) => {
-                let (balance, lane) = (compact.get_balance_entry(), compact.get_lane_entry());
-                (u64::from(compact.outgoing_sequence), balance.as_slice(), lane.as_slice()).serialize(writer)
+                let mut buffer = [0; MAX_COMPACT_SIZE];
+                let size = compact.encode_into(&mut buffer);
+                writer.write_all(&buffer[..size])
             }
             Self::Encoded(record) => writer.write_all(record.as_bytes()),
         }
@@ -57,7 +60,17 @@ impl BorshSerialize for Record {
 /// Appends the encoding of the account with `address` and `record` to `bytes`.
 #[inline]
 pub(crate) fn encode_leaf(address: &Address, record: &Record, bytes: &mut Vec<u8>) {
-    tilbury_types::encode_into(&(ACCOUNT_LEAF_TAG, address, record), bytes);
+    bytes.push(ACCOUNT_LEAF_TAG);
+    bytes.extend_from_slice(&address.0);
+    match record {
+        Record::Compact(compact) => {
+            let start = bytes.len();
+            bytes.extend_from_slice(&[0; MAX_COMPACT_SIZE]);
+            let size = compact.encode_into(bytes.last_chunk_mut().expect("the buffer was added"));
+            bytes.truncate(start + size);
+        }
+        Record::Encoded(record) => bytes.extend_from_slice(record.as_bytes()),
+    }
 }
 
 /// A record with at most one asset and one lane, which needs no allocation. A zero value means "no entry".
@@ -88,6 +101,19 @@ impl CompactRecord {
             incoming_sequence: incoming_sequence.try_into().ok()?,
             outgoing_sequence: outgoing_sequence.try_into().ok()?,
             _niche: false,
+        })
+    }
+
+    /// Writes the encoding of the [`AccountRecord`] to the start of `buffer`, and returns its size. It has no branch.
+    #[inline]
+    fn encode_into(&self, buffer: &mut [u8; MAX_COMPACT_SIZE]) -> usize {
+        buffer[..8].copy_from_slice(&u64::from(self.outgoing_sequence).to_le_bytes());
+        let entries = [(self.asset.0, self.balance), (self.lane.0, self.incoming_sequence.into())];
+        entries.into_iter().fold(8, |offset, (key, value)| {
+            buffer[offset..][..4].copy_from_slice(&u32::from(value > 0).to_le_bytes());
+            buffer[offset + 4..][..2].copy_from_slice(&key.to_le_bytes());
+            buffer[offset + 6..][..8].copy_from_slice(&value.to_le_bytes());
+            offset + 4 + 10 * usize::from(value > 0)
         })
     }
 

@@ -1,6 +1,6 @@
 //! The hashes of one shard of the account tree, updated in place.
 //!
-//! A subtree with more than [`MAX_BUCKET_LENGTH`] leaves is a *node*: one cache line with the hashes of both halves, which
+//! A subtree with more than `max_bucket_length` leaves is a *node*: one cache line with the hashes of both halves, which
 //! is also the input of its own hash. A smaller subtree is a *bucket*: a linked list of leaves in ascending order of path.
 //! The hashes inside a bucket are not stored, so an update or a proof computes them again.
 
@@ -11,8 +11,10 @@ use tilbury_types::Hash;
 use super::drop_oldest;
 use super::path::LeafKey;
 
-/// It trades memory for hashing: see `journal/account-memory.md`.
+/// Longer buckets trade hashing for memory: see `journal/account-memory.md`.
 pub(super) const MAX_BUCKET_LENGTH: usize = 3;
+/// Below this capacity, which is that of 50 million accounts, the buckets of a shard are shorter by one leaf.
+const LONG_BUCKET_CAPACITY: usize = if cfg!(test) { 40 } else { 200_000 };
 /// The depth above which the undo log keeps replaced hashes. A proof for an earlier version recomputes deeper ones.
 pub(super) const LOGGED_DEPTH: usize = 14;
 
@@ -80,6 +82,7 @@ pub(super) struct HashTree {
     pub(super) pairs: Vec<HashPair>,
     pub(super) nodes: Vec<NodeLink>,
     pub(super) leaves: Vec<LeafLink>,
+    capacity: usize,
     pub(super) update_number: u32,
     /// The hashes that updates replaced in nodes above [`LOGGED_DEPTH`].
     undo_log: VecDeque<(u32, [Hash; 2])>,
@@ -148,9 +151,14 @@ impl HashTree {
         entries.find(|entry| entry.0 == node).map(|entry| entry.1)
     }
 
-    /// Reserves memory for `capacity` leaves in all. Random paths need one node per `MAX_BUCKET_LENGTH * ln(2)` leaves.
+    pub(super) fn get_max_bucket_length(&self) -> usize {
+        MAX_BUCKET_LENGTH - usize::from(self.capacity < LONG_BUCKET_CAPACITY)
+    }
+
+    /// Reserves memory for `capacity` leaves in all. Random paths need one node per `max_bucket_length * ln(2)` leaves.
     pub(super) fn set_capacity(&mut self, capacity: usize) {
-        let added_node_count = (capacity * 3 / (2 * MAX_BUCKET_LENGTH)).saturating_sub(self.nodes.len());
+        self.capacity = capacity;
+        let added_node_count = (capacity * 3 / (2 * self.get_max_bucket_length())).saturating_sub(self.nodes.len());
         self.pairs.reserve_exact(added_node_count);
         self.nodes.reserve_exact(added_node_count);
         self.leaves.reserve_exact(capacity - self.leaves.len());

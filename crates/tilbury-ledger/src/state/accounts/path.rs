@@ -92,8 +92,9 @@ pub(super) fn sort_keys(keys: &mut [LeafKey], compute_path: impl Fn(u32) -> Hash
 /// Returns how many of the sorted `keys`, which are in one subtree at `depth`, are in its left half.
 #[inline]
 pub(super) fn count_left_keys(keys: &[LeafKey], depth: usize, compute_path: impl Fn(u32) -> Hash) -> usize {
+    let is_left = |key: &LeafKey| key.0 << (depth - SHARD_DEPTH) >> 63 == 0;
     if depth < KEY_DEPTH {
-        keys.partition_point(|key| key.0 << (depth - SHARD_DEPTH) >> 63 == 0)
+        keys.partition_point(is_left)
     } else {
         keys.partition_point(|key| !is_right_branch(&compute_path(key.get_leaf()), depth))
     }

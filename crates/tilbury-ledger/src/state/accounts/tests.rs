@@ -48,7 +48,7 @@ fn tree_matches_reference_in_all_versions_after_updates_and_reverts() {
     for seed in 0..40 {
         let random = &mut StdRng::seed_from_u64(seed);
         let prefix_lengths = [&[1][..], &[1, 2], &[2, 3], &[1, 2, 4, 30]][seed as usize % 4];
-        let mut tree = HashTree::default();
+        let (mut tree, mut max_leaf_count) = (HashTree::default(), 0);
         let mut models: Vec<Model> = vec![(tree.get_version(), Vec::new())];
         for _ in 0..20 {
             let newest = models[models.len() - 1].1.clone();
@@ -67,6 +67,8 @@ fn tree_matches_reference_in_all_versions_after_updates_and_reverts() {
                 let to_key = |leaf| PathPrefix::from_path(&leaves.compute_path(leaf)).to_leaf_key(leaf);
                 let mut keys = Vec::from_iter(list_changed_leaves(&leaves, &newest).into_iter().map(to_key));
                 sort_keys(&mut keys, |leaf| leaves.compute_path(leaf));
+                max_leaf_count = leaves.len().max(max_leaf_count);
+                tree.set_capacity(max_leaf_count);
                 let hash = tree.update_leaves(&keys, leaves.len() as u32, &leaves);
                 models.push((tree.get_version(), leaves));
                 hash

@@ -62,6 +62,7 @@ struct TreeUpdate<'a, S> {
     /// The version whose nodes and leaves stay. An update inserts the later leaves, and a revert removes them.
     base: TreeVersion,
     is_revert: bool,
+    max_bucket_length: usize,
     /// The halves of the subtrees inside buckets.
     inner_pairs: Vec<[Hash; 2]>,
     /// By depth below the shard: the left slot of each stale subtree, and the slot that receives its hash.
@@ -71,7 +72,9 @@ struct TreeUpdate<'a, S> {
 impl<'a, S: LeafSource> TreeUpdate<'a, S> {
     fn new(tree: &'a mut HashTree, source: &'a S, base: TreeVersion, is_revert: bool) -> Self {
         tree.update_number += 1;
-        Self { tree, source, base, is_revert, inner_pairs: Vec::new(), stale_subtrees: Vec::new() }
+        // A revert creates no node.
+        let max_bucket_length = if is_revert { MAX_BUCKET_LENGTH } else { tree.get_max_bucket_length() };
+        Self { tree, source, base, is_revert, max_bucket_length, inner_pairs: Vec::new(), stale_subtrees: Vec::new() }
     }
 
     fn apply_changes(mut self, changed_keys: &[LeafKey]) -> Hash {
@@ -152,18 +155,23 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
     }
 
     /// Makes `keys`, whose leaves have `hashes`, the content of `slot`.
+    #[inline(always)]
     fn build_subtree(&mut self, slot: Slot, depth: usize, keys: &[LeafKey], hashes: &[Hash]) {
-        if slot & INNER_FLAG == 0 && keys.len() <= MAX_BUCKET_LENGTH {
+        if slot & INNER_FLAG == 0 && keys.len() <= self.max_bucket_length {
             let bucket = keys.iter().rev().fold(Child::EMPTY, |next, key| {
                 self.tree.leaves[key.get_leaf() as usize] = LeafLink { path_bits: key.get_path_bits(), next };
                 Child::from_leaf(key.get_leaf())
             });
             self.tree.set_child(slot, bucket);
         }
-        if keys.len() <= 1 {
-            return self.store_hash(slot, *hashes.first().unwrap_or(&Hash::ZERO));
+        match hashes {
+            [] | [_] => self.store_hash(slot, *hashes.first().unwrap_or(&Hash::ZERO)),
+            _ => self.split_subtree(slot, depth, keys, hashes),
         }
-        let left_slot = if keys.len() > MAX_BUCKET_LENGTH {
+    }
+
+    fn split_subtree(&mut self, slot: Slot, depth: usize, keys: &[LeafKey], hashes: &[Hash]) {
+        let left_slot = if keys.len() > self.max_bucket_length {
             let node = self.tree.push_node();
             self.tree.set_child(slot, Child::from_node(node));
             2 * node
