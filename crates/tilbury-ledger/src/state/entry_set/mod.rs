@@ -6,6 +6,7 @@
 //! The sets along a branch share pages and shards, and each knows the lengths of its own lists. So a reader on another thread
 //! needs no lock. Only one child of a set may exist at a time: [`EntrySet::revert_child`] must precede the next one.
 
+mod bulk_index;
 mod list;
 mod shard;
 #[cfg(test)]
@@ -20,7 +21,7 @@ use tilbury_types::Hash;
 pub(crate) use self::list::EntryList;
 use self::shard::{Shard, Slot};
 use super::index_table::hash_words;
-use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
+use crate::parallel::warm_cache;
 
 /// Mean number of entries per shard above which one is split. The largest shard has about twice as many.
 const SHARD_LENGTH: usize = if cfg!(test) { 1 << 8 } else { 1 << 15 };
@@ -82,22 +83,19 @@ impl Default for EntrySet {
     }
 }
 
-impl EntrySet {
-    /// Indexes `lists`, which get the IDs from 0. Verify them first: repeated entries collide, which takes quadratic time.
-    pub(crate) fn from_lists(lists: Vec<EntryList>) -> Self {
-        let mut set = Self::default();
-        set.reserve_entries(lists.iter().map(|list| list.get_length() as usize).sum());
-        for (list_id, list) in (0..).zip(lists) {
-            set.lists.insert(list_id, list.clone());
-            for start in (0..list.get_length()).step_by(WARM_GROUP_LENGTH) {
-                let indices = (start..list.get_length()).take(WARM_GROUP_LENGTH);
-                set.warm_slots(indices.clone().map(|index| list.get_entry(index)));
-                indices.for_each(|index| set.index_entry(list.get_entry(index), list_id, index));
-            }
-        }
-        set
-    }
+#[inline]
+fn select_shard(hash: u64, shard_count: usize) -> usize {
+    let mask = shard_count.next_power_of_two() - 1;
+    let index = hash as usize & mask;
+    std::hint::select_unpredictable(index < shard_count, index, index & (mask >> 1))
+}
 
+/// Shards fill at the same rate. Margins from 1/16 to 9/16 keep them from becoming full in the same block.
+fn add_margin(shard_index: usize, slot_count: usize) -> usize {
+    slot_count + slot_count * (32 + (shard_index * 159 + 255) % 256) / 512
+}
+
+impl EntrySet {
     /// Returns the set to which a child block adds its entries.
     pub(crate) fn create_child(&self) -> Self {
         let shards = self.shards.iter().cloned().map(|mut shard| {
@@ -137,9 +135,7 @@ impl EntrySet {
 
     #[inline]
     fn get_shard_index(&self, hash: u64) -> usize {
-        let mask = self.shards.len().next_power_of_two() - 1;
-        let index = hash as usize & mask;
-        std::hint::select_unpredictable(index < self.shards.len(), index, index & (mask >> 1))
+        select_shard(hash, self.shards.len())
     }
 
     /// Reads the first memory that finding `entry` needs, for [`warm_cache`].
@@ -257,9 +253,7 @@ impl EntrySet {
         let half_count = shard_count.next_power_of_two() / 2;
         let divisor = if shard_index | half_count < shard_count { shard_count.next_power_of_two() } else { half_count };
         let reserved_count = self.reserved_count.saturating_sub(self.entry_count) / divisor;
-        // Shards fill at the same rate. Margins from 1/16 to 9/16 keep them from becoming full in the same block.
-        let expected_count = slots.len() + reserved_count;
-        Shard::new(expected_count + expected_count * (32 + (shard_index * 159 + 255) % 256) / 512, slots)
+        Shard::new(add_margin(shard_index, slots.len() + reserved_count), slots)
     }
 
     #[cold]

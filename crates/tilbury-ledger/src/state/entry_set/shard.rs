@@ -93,6 +93,21 @@ impl Shard {
         position as u32
     }
 
+    /// Stores `slot` at `position` of an empty shard, for [`Self::insert_staged_slots`].
+    #[inline]
+    pub(super) fn stage_slot(&self, position: u32, slot: Slot) {
+        self.slots[position as usize].store(slot.0, Relaxed);
+    }
+
+    /// Moves the staged slots, which are the first `slot_count`, to the positions of their hashes.
+    pub(super) fn insert_staged_slots(&mut self, slot_count: u32) {
+        let staged_slots = Vec::from_iter(self.slots[..slot_count as usize].iter().map(|it| Slot(it.load(Relaxed))));
+        (0..slot_count).for_each(|position| self.clear_slot(position));
+        for slot in staged_slots {
+            self.insert_slot(slot);
+        }
+    }
+
     /// Clears the slot at `position`, which a clone has added. All later ones must be cleared before the next insertion.
     pub(super) fn clear_slot(&self, position: u32) {
         self.slots[position as usize].store(0, Relaxed);

@@ -1,0 +1,66 @@
+//! Builds the index of stored lists in parallel.
+//!
+//! Inserting the entries in turn would miss the cache once per entry. So the slots are first partitioned into the memory
+//! of their shards, and then each shard orders its own, inside the second-level cache.
+
+use std::ops::Range;
+
+use super::shard::{Shard, Slot};
+use super::{EntryList, EntrySet, ListId, SHARD_LENGTH, add_margin, select_shard};
+use crate::parallel::map_tasks;
+
+/// Number of entries that one task partitions.
+const TASK_LENGTH: u32 = 32 * SHARD_LENGTH as u32;
+
+struct ListPart<'a> {
+    list_id: ListId,
+    list: &'a EntryList,
+    indices: Range<u32>,
+}
+
+impl ListPart<'_> {
+    /// Iterates over the shard index and the slot of each entry.
+    fn iterate_slots(&self, shard_count: usize) -> impl Iterator<Item = (usize, Slot)> {
+        self.indices.clone().map(move |index| {
+            let hash = self.list.get_entry(index).compute_index_hash();
+            (select_shard(hash, shard_count), Slot::new(hash, self.list_id, index))
+        })
+    }
+}
+
+fn split_list((list_id, list): (ListId, &EntryList)) -> impl Iterator<Item = ListPart<'_>> {
+    let (starts, length) = ((0..list.get_length()).step_by(TASK_LENGTH as usize), list.get_length());
+    starts.map(move |start| ListPart { list_id, list, indices: start..length.min(start.saturating_add(TASK_LENGTH)) })
+}
+
+impl EntrySet {
+    /// Indexes `lists`, which get the IDs from 0. Verify them first: repeated entries collide, which takes quadratic time.
+    pub(crate) fn from_lists(lists: Vec<EntryList>) -> Self {
+        let entry_count: usize = lists.iter().map(|list| list.get_length() as usize).sum();
+        let shard_count = entry_count.div_ceil(SHARD_LENGTH).max(1);
+        let parts = Vec::from_iter((0..).zip(&lists).flat_map(split_list));
+        // By part and shard: the number of slots, which then becomes the position of the first.
+        let mut positions = map_tasks(&parts, entry_count, |part| {
+            let mut slot_counts = vec![0u32; shard_count];
+            part.iterate_slots(shard_count).for_each(|(shard_index, _)| slot_counts[shard_index] += 1);
+            slot_counts
+        });
+        let mut used_counts = vec![0u32; shard_count];
+        for slot_counts in &mut positions {
+            for (count, used_count) in slot_counts.iter_mut().zip(&mut used_counts) {
+                *used_count += std::mem::replace(count, *used_count);
+            }
+        }
+        let mut shards = map_tasks(used_counts.iter().enumerate(), entry_count, |(shard_index, used_count)| {
+            Shard::new(add_margin(shard_index, *used_count as usize), &[])
+        });
+        map_tasks(parts.iter().zip(positions), entry_count, |(part, mut positions)| {
+            for (shard_index, slot) in part.iterate_slots(shard_count) {
+                shards[shard_index].stage_slot(positions[shard_index], slot);
+                positions[shard_index] += 1;
+            }
+        });
+        map_tasks(shards.iter_mut().zip(used_counts), entry_count, |(shard, count)| shard.insert_staged_slots(count));
+        Self { lists: (0..).zip(lists).collect(), shards, entry_count, ..Self::default() }
+    }
+}
