@@ -1,11 +1,12 @@
 //! Whether every set that an election can produce has a quorum for a scheduled protocol version.
 //!
 //! Up to version 3, the signals of the ending set alone switch the version, and they outlast an election. So a proposer
-//! must not signal while any later set could be unable to finalize. This is no rule of block validity.
+//! must not signal while any later set could be unable to finalize. Stakes can change until the election, so it also
+//! defers the signal that completes a quorum until the next set is known. Neither is a rule of block validity.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tilbury_types::{BlsPublicKey, Stake, ValidatorSet, compute_weight_cap, is_quorum};
+use tilbury_types::{BlockTemplate, BlsPublicKey, Stake, ValidatorSet, compute_weight_cap, is_quorum};
 
 use super::records::Candidate;
 use super::{Staking, is_electable};
@@ -22,6 +23,22 @@ impl Staking {
     fn is_recently_ready(&self, candidate: &Candidate) -> bool {
         let last_ready_term = candidate.get_vote_key().and_then(|key| self.get_key_record(&key).last_ready_term);
         !candidate.is_jailed && last_ready_term.is_some_and(|term| term.next() >= self.open_term.term)
+    }
+
+    /// Returns whether the block of `template` must omit its signal, although no key blocks it.
+    pub(crate) fn must_defer_signal(&self, governance: &Governance, template: &BlockTemplate) -> bool {
+        let schedule = governance.state.schedule.filter(|_| !governance.get_rules().counts_next_set_signals);
+        let Some(schedule) = schedule else { return false };
+        let (set, open_term) = (&self.validator_set, self.open_term.term);
+        let signalling_seats = governance.signalling_keys.iter().filter_map(|vote_key| set.find_seat(vote_key));
+        let seats = BTreeSet::from_iter(signalling_seats.chain([template.proposer]));
+        if set.is_quorum(set.sum_stake(seats)) {
+            return self.elected_term == open_term || self.elected_term < schedule.term;
+        }
+        // Otherwise the seats that have deferred might never propose after an election. One of them now replaces this
+        // signal. The hash keeps that exchange from having the period of the proposers' order.
+        template.parent.height.next() == self.chain.parameters.get_last_height(open_term)
+            && template.parent.hash.0[0].is_multiple_of(2)
     }
 
     /// See [`crate::Ledger::list_keys_blocking_signal`].

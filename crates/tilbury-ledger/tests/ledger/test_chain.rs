@@ -3,6 +3,7 @@
 //! The default chain has 6 seats, 3 standby candidates, 12-block epochs and one-second slots. Election `e` runs in
 //! block `12e - 1`, and the root of term `e` is block `12e + 2`.
 
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use tilbury_ledger::fixture::{
@@ -88,6 +89,8 @@ pub(crate) struct TestChain {
     pub(crate) has_attestations: bool,
     /// The version of the next block.
     pub(crate) protocol_version: u16,
+    /// If set, only the proposers with these keys signal, by the rules that a node follows.
+    pub(crate) upgraded_keys: Option<Range<usize>>,
     salt: u64,
 }
 
@@ -138,6 +141,7 @@ impl TestChain {
             proposer_count: usize::MAX,
             has_attestations: true,
             protocol_version: PROTOCOL_VERSION_1,
+            upgraded_keys: None,
             salt: 0,
             genesis,
             allocations,
@@ -325,10 +329,21 @@ impl TestChain {
         BlockTemplate { protocol_version: self.protocol_version, parent, slot, source: parent, proposer, attestations }
     }
 
+    fn build_block(&mut self, operations: Vec<Operation>, batches: &[Arc<Batch>]) -> (Block, Arc<ExecutedBlock>) {
+        let template = self.build_template();
+        let Some(upgraded_keys) = self.upgraded_keys.clone() else {
+            return self.ledger.build_block(template, operations, batches).unwrap();
+        };
+        let versions = upgraded_keys.map(|index| (get_vote_key(index), u16::MAX)).collect();
+        let proposer_key = self.ledger.get_staking_view().validator_set[usize::from(template.proposer.0)].vote_key;
+        let may_signal = self.ledger.list_keys_blocking_signal(&template.parent.hash, &versions).is_empty()
+            && versions.contains_key(&proposer_key);
+        self.ledger.build_proposal(template, operations, batches, may_signal).unwrap()
+    }
+
     pub(crate) fn add_block(&mut self, transactions: &[Transaction], operations: &[Operation]) -> Arc<ExecutedBlock> {
         let batches = self.build_batches(transactions);
-        let (mut block, executed) =
-            self.ledger.build_block(self.build_template(), operations.to_vec(), &batches).unwrap();
+        let (mut block, executed) = self.build_block(operations.to_vec(), &batches);
         let leaves = executed.receipts.iter().map(Receipt::compute_leaf).collect();
         assert_eq!(
             executed.receipt_tree,

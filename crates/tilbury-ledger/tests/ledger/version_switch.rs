@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tilbury_types::GovernanceAction::{RemoveCandidate, ScheduleVersion};
 use tilbury_types::StakingAction::{Bond, Unbond};
-use tilbury_types::{GovernanceAction, ResultCode, Stake, Term, VersionSchedule};
+use tilbury_types::{GovernanceAction, ResultCode, SeatIndex, Stake, Term, VersionSchedule};
 
 use crate::test_chain::{TestChain, describe_network, get_owner, get_vote_key};
 
@@ -80,5 +80,45 @@ fn from_version_4_the_switch_waits_for_the_signals_of_the_next_set() {
         }
         let first_height = (1..=39).find(|height| chain.get_header(*height).protocol_version == 5);
         assert_eq!(first_height, Some(expected_height), "from version {version}");
+    }
+}
+
+/// Two outdated seats of ten bond enough for over a third of the next set, in the block of the election.
+#[test]
+fn bond_of_outdated_seats_after_the_signals_prevents_the_switch() {
+    for first_slot in 1..=10 {
+        let mut chain = TestChain::from_version_2_builder(&describe_network(10, 0));
+        (chain.upgraded_keys, chain.next_slot) = (Some(0..8), first_slot);
+        execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: 4, term: Term(2) }));
+        chain.advance_to(22);
+        let bonds = [8, 9].map(|index| chain.sign_staking(index, Bond(Stake(9_000_000))));
+        chain.add_block(&bonds, &chain.sign_due_checkpoints());
+        chain.advance_to(27);
+        let next_set = chain.get_set(2);
+        assert!(!next_set.is_quorum(next_set.sum_stake((0..8).map(SeatIndex))));
+        assert_eq!(chain.get_header(27).protocol_version, 2, "first_slot {first_slot}");
+
+        chain.upgraded_keys = Some(0..10);
+        wait_for_switch(&mut chain);
+    }
+}
+
+/// Adds terms until version 4 is in effect, and returns their number.
+fn wait_for_switch(chain: &mut TestChain) -> usize {
+    let has_switched = |_: &usize| {
+        chain.advance_to(chain.get_height() + chain.genesis.parameters.epoch_length);
+        chain.get_governance().protocol_version == 4
+    };
+    (1..=40).find(has_switched).expect("the switch takes at most 40 terms")
+}
+
+/// With 6 or 12 seats, the same three seats propose after every election.
+#[test]
+fn smallest_upgraded_quorum_switches_whichever_seats_propose_after_the_election() {
+    for (seat_count, first_slot) in [6, 7, 12].into_iter().flat_map(|count| [1, 2, 4].map(|slot| (count, slot))) {
+        let mut chain = TestChain::from_version_2_builder(&describe_network(seat_count, 0));
+        (chain.upgraded_keys, chain.next_slot) = (Some(0..usize::from(seat_count) * 2 / 3 + 1), first_slot);
+        execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: 4, term: Term(1) }));
+        println!("{seat_count} seats, first_slot {first_slot}: {} terms", wait_for_switch(&mut chain));
     }
 }
