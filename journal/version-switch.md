@@ -32,9 +32,29 @@ It also trusted the ending set's signals. In seeds 1008691 and 1017991, a jailed
 quorum for the next term's first block. A proposer now checks that set's handshakes too. Seeds 1304780 and 1307367 stopped with the same error in a
 sweep whose binary lacked that check. All four seeds pass with it, and fail when only that check is reverted.
 
-**What remains.** Stakes can change after a seat has signalled. If outdated candidates bond far more, or upgraded ones leave, and too few seats
-propose again before the switch, the chain still halts until those nodes are upgraded. With the reference parameters, 22 seats propose after the election, and
-15 withdrawals suffice. A seat that lies in its handshake is down after the switch, like an outdated one. An offline candidate delays the switch like an old one, so each proposer logs the blocking keys.
+## Stakes that change after a signal
+
+That rule reads the stakes at the time of the signal. In a test with 10 seats, the 8 upgraded ones signalled, and the other two bonded nine times
+their stake in the block of the election. The chain switched to a set of which they held more than a third. Only the three seats that propose after
+that election could withdraw, and two of them were the outdated ones.
+
+| option | result |
+|---|---|
+| Omit such a bond, or the newcomer's checkpoint signature | An outdated proposer includes it. |
+| Refuse to ack the term's last block | No valid block can replace it: one block withdraws one signal. The chain halts a block earlier. |
+| Count each outdated owner's balance as stake | Anyone can send it more. |
+| Each seat predicts whether it proposes after the election, and then defers | A backup proposer mispredicts its turns, and with a bare quorum each wrong withdrawal costs a term. Not built. |
+| **Signal up to just below a quorum, and give the last signal after the election** | chosen |
+
+The first table rejected "signal only after the election" because that window holds no quorum. It needs to hold only one signal. Every seat that has
+deferred completes the quorum alone, whatever the stakes, and its block already names the next set.
+
+If `epoch_length` is a multiple of the seat count, the same seats propose after every election, and none of them may have deferred. So the last block of a
+term without a quorum withdraws its signal if its parent's hash is even. A deferred seat replaces that signal, and the last proposer is then the one
+that defers. With the smallest upgraded quorum of 6, 7 or 12 seats and a window of 3 blocks, the switch took 2 to 4 terms.
+
+**What remains.** A Byzantine seat can give the last signal early, or lie in its handshake. The chain then halts if outdated and Byzantine validators
+also gain a third of the next set, until the outdated ones are upgraded. An offline candidate delays the switch like an old one, so each proposer logs the blocking keys.
 
 ## From version 4
 

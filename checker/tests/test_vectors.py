@@ -23,6 +23,7 @@ ENCODINGS, PROOFS, CHAIN, CHAIN_2, CHAIN_3, CHAIN_4 = (
     json.loads((VECTOR_DIRECTORY / f"{name}.json").read_text())
     for name in ("encodings", "proofs", "chain", *(f"chain-version-{n}" for n in (2, 3, 4)))
 )
+CHAIN_SETTINGS = json.loads((VECTOR_DIRECTORY / "chain-settings.json").read_text())
 CHAIN_ID = bytes.fromhex(ENCODINGS["chain_id"])
 VOTE_KEY = bytes.fromhex(ENCODINGS["vote_key"]["public_key"])
 GENESIS = decode_genesis(bytes.fromhex(CHAIN["genesis_encoding"]))
@@ -60,7 +61,9 @@ def test_merkle_tree_has_expected_root(case: dict[str, Any]) -> None:
         assert root.hex() == case["root"]
 
 
-@pytest.mark.parametrize("chain", [CHAIN, CHAIN_2, CHAIN_3, CHAIN_4], ids=["1", "2", "3", "4"])
+@pytest.mark.parametrize(
+    "chain", [CHAIN, CHAIN_2, CHAIN_3, CHAIN_4, CHAIN_SETTINGS], ids=[*"1234", "settings"]
+)
 def test_chain_replays_to_expected_receipts_and_state(chain: dict[str, Any]) -> None:
     genesis = decode_genesis(bytes.fromhex(chain["genesis_encoding"]))
     assert genesis.chain_id.hex() == chain["chain_id"]

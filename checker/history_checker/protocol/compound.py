@@ -7,6 +7,7 @@ from typing import NamedTuple
 from .actions import STAKING_ASSET, StakingAction, Transfer, read_action, read_valid_transfer
 from .encoding import Domain, Reader, compute_hash, require
 from .governance_actions import GovernanceKind, GovernanceRequest
+from .settings import Configure, read_configure_leg
 
 MAX_LEG_COUNT = 16_384
 MAX_PARTY_COUNT = 8
@@ -29,7 +30,7 @@ class SetKeyQuota(NamedTuple):
     quota: int | None
 
 
-Leg = Transfer | StakingAction | GovernanceRequest | PayInvoice | Cancel | SetKeyQuota
+Leg = Transfer | StakingAction | GovernanceRequest | PayInvoice | Cancel | SetKeyQuota | Configure
 
 
 class IdempotencyKey(NamedTuple):
@@ -82,11 +83,11 @@ def get_fee_asset(leg: Leg) -> int:
 def _is_combinable(leg: Leg) -> bool:
     if isinstance(leg, GovernanceRequest):
         return leg.kind in (GovernanceKind.MINT, GovernanceKind.BURN)
-    return not isinstance(leg, StakingAction | SetKeyQuota)
+    return not isinstance(leg, StakingAction | SetKeyQuota | Configure)
 
 
 def _read_leg(reader: Reader) -> Leg:
-    match tag := reader.read_tag(6):
+    match tag := reader.read_tag(7):
         case 3:
             return PayInvoice(read_valid_transfer(reader), reader.read_u32())
         case 4:
@@ -94,6 +95,8 @@ def _read_leg(reader: Reader) -> Leg:
         case 5:
             fee_asset, asset = reader.read_u16(), reader.read_u16()
             return SetKeyQuota(fee_asset, asset, reader.read_option(Reader.read_u32))
+        case 6:
+            return read_configure_leg(reader)
     return read_action(reader, tag)
 
 

@@ -20,12 +20,18 @@ from .governance import execute_request
 from .governance_actions import GovernanceKind, GovernanceRequest
 from .governance_state import MAX_AMOUNT
 from .key_table import INVOICE_CODES, KEY_CODES, EntryRequest, KeyTable
+from .settings import Configure
 from .staking import StakingExecutor
 from .staking_state import StakingState
 from .transactions import Receipt, ResultCode, Transaction
 from .transfers import LegResult, charge_fee, execute_transfer
 
-COMPLETED_CODES = (ResultCode.SUCCESS, ResultCode.CANCELLED, ResultCode.QUOTA_SET)
+COMPLETED_CODES = (
+    ResultCode.SUCCESS,
+    ResultCode.CANCELLED,
+    ResultCode.QUOTA_SET,
+    ResultCode.CONFIGURED,
+)
 
 
 @dataclass
@@ -65,7 +71,7 @@ class CompoundExecution:
 
     def _is_free(self, leg: Leg, payer: bytes) -> bool:
         is_issuer = self._governance.assets[get_fee_asset(leg)].issuer == payer
-        return is_issuer and isinstance(leg, GovernanceRequest | Cancel | SetKeyQuota)
+        return is_issuer and isinstance(leg, GovernanceRequest | Cancel | SetKeyQuota | Configure)
 
     def _is_frozen(self, leg: Leg, address: bytes) -> bool:
         frozen_assets = self._governance.get_controls(address).frozen_assets
@@ -176,9 +182,18 @@ class CompoundExecution:
             code = context.staking_executor.execute_action(owner, leg)
         elif isinstance(leg, GovernanceRequest):
             code = execute_request(context.staking, self._accounts, owner, leg)
+        elif isinstance(leg, Configure):
+            code = self._apply_setting(owner, leg)
         else:
             code = context.keys.set_quota(owner, leg.asset, leg.quota)
         return LegResult(code)
+
+    def _apply_setting(self, owner: bytes, leg: Configure) -> ResultCode:
+        if owner != self._governance.authority:
+            return ResultCode.NOT_AUTHORITY
+        staking = self._context.staking
+        is_applied = staking.settings.apply_setting(leg.setting, staking.elected_term)
+        return ResultCode.CONFIGURED if is_applied else ResultCode.INVALID_SETTING
 
     def _pay_invoice(
         self, owner: bytes, leg: PayInvoice, invoices: dict[bytes, EntryRequest]
@@ -213,7 +228,7 @@ class CompoundExecution:
                     receipt._replace(id=receipt_id, sender=sender, code=ResultCode.SPONSORED)
                 )
                 receipt = receipt._replace(fee=0)
-            if not isinstance(leg, Cancel | SetKeyQuota):
+            if not isinstance(leg, Cancel | SetKeyQuota | Configure):
                 receipt = receipt.with_detail(leg.transfer if isinstance(leg, PayInvoice) else leg)
             receipts.append(receipt._replace(incoming_sequence=sequence))
         return [

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 
 from .staking_state import Candidate, StakingState
-from .validator_set import Seat, ValidatorSet
+from .validator_set import MAX_SEAT_COUNT, Seat, ValidatorSet
 
 MIN_CAPPED_SEAT_COUNT = 4
 CHECKPOINT_DUTY_TERM_COUNT = 144
@@ -41,19 +41,38 @@ def list_contenders(state: StakingState) -> list[Candidate]:
         for candidate in state.candidates.values()
         if candidate.vote_key
         and not candidate.is_jailed
-        and candidate.stake >= state.parameters.minimum_stake
+        and candidate.stake >= state.settings.limits.minimum_stake
     ]
 
 
-def _rank_contenders(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> list[Candidate]:
+def _compute_turnover_limit(state: StakingState) -> int:
+    """Return how many vote keys an election can add, and how many it can unseat."""
+    if state.governance.protocol_version < 4:
+        return MAX_SEAT_COUNT
+    return max(1, len(state.validator_set.seats) // 3)
+
+
+def _list_staying(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> list[Candidate]:
+    """Return the contenders that neither a removal nor the minimum stake excludes, by rank."""
+    limits, seat_count = state.settings.limits, len(state.validator_set.seats)
+    least_stake = 1 if state.governance.protocol_version >= 4 else limits.minimum_stake
     ranking = sorted(
-        list_contenders(state),
+        (c for c in state.candidates.values() if not c.is_jailed and c.stake >= least_stake),
         key=lambda candidate: (-candidate.stake, candidate.owner),
     )
-    removed = [c.owner for c in ranking if state.governance.get_controls(c.owner).is_removed]
-    leaver_count = min(state.parameters.max_swap_count, len(state.validator_set.seats) // 3)
-    staying = [owner for owner in removed if owner in seats_by_owner][leaver_count:]
-    ranking = [c for c in ranking if c.owner not in removed or c.owner in staying]
+    low = {c.owner for c in ranking if c.stake < limits.minimum_stake}
+    removed = {c.owner for c in ranking if state.governance.get_controls(c.owner).is_removed} - low
+    seated = [c.owner for c in ranking if c.owner in seats_by_owner]
+    leavers = [o for o in seated if o in removed][: min(limits.max_swap_count, seat_count // 3)]
+    leavers += [owner for owner in seated if owner in low]
+    departed_count = seat_count - len(seated)
+    del leavers[max(0, _compute_turnover_limit(state) - departed_count) :]
+    excluded = (low | removed).difference(seated).union(leavers)
+    return [candidate for candidate in ranking if candidate.owner not in excluded]
+
+
+def _rank_contenders(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> list[Candidate]:
+    ranking = _list_staying(state, seats_by_owner)
     if not _has_enough_proposers(state):
         return ranking
     allowance = state.validator_set.total_stake // 3
@@ -71,16 +90,23 @@ def _rank_contenders(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> 
 def _select_seats(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> dict[bytes, Seat]:
     """Return the new seat of each selected owner, in the order of selection."""
     selected: dict[bytes, Seat] = {}
-    swap_count = 0
-    for candidate in _rank_contenders(state, seats_by_owner):
-        if len(selected) == state.parameters.seat_count:
+    ranking, limits = _rank_contenders(state, seats_by_owner), state.settings.limits
+    turnover_limit = _compute_turnover_limit(state)
+    incumbent_count = sum(candidate.owner in seats_by_owner for candidate in ranking)
+    kept_count = min(incumbent_count, max(0, len(state.validator_set.seats) - turnover_limit))
+    seat_count = max(limits.seat_count, kept_count)
+    swap_count = rotation_count = 0
+    for candidate in ranking:
+        if len(selected) == seat_count:
             break
         seat = seats_by_owner.get(candidate.owner)
         if (
             state.is_ready(candidate.vote_key)
             and (seat is None or seat.vote_key != candidate.vote_key)
-            and swap_count < state.parameters.max_swap_count
+            and swap_count < min(limits.max_swap_count, turnover_limit, seat_count - kept_count)
+            and (seat is None or rotation_count < incumbent_count - kept_count)
         ):
+            rotation_count += seat is not None
             swap_count += 1
             selected[candidate.owner] = Seat(candidate.vote_key, candidate.stake)
         elif seat is not None:
@@ -124,6 +150,7 @@ def _elect_set(state: StakingState) -> ValidatorSet:
 
 
 def run_election(state: StakingState) -> None:
+    state.settings.start_election(state.elected_term + 1)
     state.elected_set = _elect_set(state)
     state.elected_term += 1
     for seat in state.elected_set.seats:

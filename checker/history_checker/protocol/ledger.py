@@ -70,7 +70,7 @@ class Ledger:
             return summary, b""
         summary += self._lag.encode() + self.governance.encode_summary()
         if self.governance.protocol_version >= 4:
-            summary += self._keys.encode_summary()
+            summary += self._keys.encode_summary() + self.staking.settings.encode()
         return summary, self.governance.encode()
 
     def verify_state_root(self, child: Header) -> None:

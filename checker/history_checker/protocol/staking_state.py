@@ -15,6 +15,7 @@ from .encoding import (
 from .genesis import Genesis
 from .governance_state import GovernanceState
 from .merkle import SparseTree
+from .settings import ElectionLimits, Settings
 from .statements import Checkpoint
 from .validator_set import ValidatorSet
 
@@ -100,7 +101,9 @@ class StakingState:
     """`timestamp_ms` is the timestamp of the block in execution."""
 
     def __init__(self, genesis: Genesis, governance: GovernanceState) -> None:
-        self.parameters = genesis.parameters
+        self.parameters = parameters = genesis.parameters
+        limits = (parameters.seat_count, parameters.max_swap_count, parameters.minimum_stake)
+        self.settings = Settings(ElectionLimits(*limits))
         self.timestamp_ms = 0
         self.governance = governance
         self.candidates: dict[bytes, Candidate] = {}

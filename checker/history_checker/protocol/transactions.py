@@ -14,6 +14,7 @@ from .governance_actions import (
     read_governance_request,
     require_signer_list,
 )
+from .settings import Configure, GatewayListing
 from .signatures import verify_ed25519
 
 COMPOUND_TAG = 3
@@ -62,6 +63,8 @@ class ResultCode(IntEnum):
     QUOTA_SET = 35
     INVALID_QUOTA = 36
     UPGRADE_REQUIRED = 37
+    CONFIGURED = 38
+    INVALID_SETTING = 39
 
 
 def _list_named_keys(leg: Leg) -> list[bytes]:
@@ -72,6 +75,8 @@ def _list_named_keys(leg: Leg) -> list[bytes]:
         return [leg.address] if leg.kind in roles else list(leg.keys)
     if isinstance(leg, StakingAction) and (leg.endpoint or leg.owner):
         return [leg.endpoint.network_key if leg.endpoint else leg.owner]
+    if isinstance(leg, Configure) and isinstance(leg.setting, GatewayListing):
+        return [leg.setting.network_key] if leg.setting.is_listed else []
     return []
 
 

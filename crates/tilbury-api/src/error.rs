@@ -115,6 +115,7 @@ impl From<TransactionError> for ApiError {
             | TransactionError::InvalidKeyList(_)
             | TransactionError::InvalidThreshold { .. }
             | TransactionError::InvalidBlockLimit(_)
+            | TransactionError::InvalidElectionLimits(_)
             | TransactionError::InvalidAssetDefinition
             | TransactionError::InvalidCompound(_)
             | TransactionError::Skipped(_)

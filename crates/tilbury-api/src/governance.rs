@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tilbury_types::{
     Action, Address, Amount, AssetFees, AssetId, AssetRecord, Compound, Endpoint, GovernanceAction, GovernanceState,
-    Height, Instruction, Leg, STAKING_ASSET, SignerSet, StakingAction, Term, Transfer,
+    Height, Instruction, Leg, STAKING_ASSET, ScheduledLimits, Setting, SignerSet, StakingAction, Term, Transfer,
 };
 use utoipa::ToSchema;
 
@@ -120,10 +120,24 @@ pub fn describe_leg(assets: &[AssetRecord], leg: &Leg) -> String {
             format!("{}, for a request that expires at Unix time {expiry_s}", describe_transfer(assets, transfer))
         }
         Leg::Cancel { .. } => "cancel the idempotency key".into(),
+        Leg::Configure { setting, .. } => describe_setting(assets, *setting),
         Leg::SetKeyQuota { asset, quota, .. } => {
             let quota = quota.map_or("an equal share".into(), |quota| format!("{quota} entries"));
             format!("set the key quota of {} to {quota}", AmountView::new(assets, *asset, Amount(0)).asset)
         }
+    }
+}
+
+fn describe_setting(assets: &[AssetRecord], setting: Setting) -> String {
+    match setting {
+        Setting::ScheduleLimits(ScheduledLimits { term, limits }) => format!(
+            "elect {} seats from term {term}, with at most {} swaps and a minimum stake of {}",
+            limits.seat_count,
+            limits.max_swap_count,
+            describe_amount(assets, STAKING_ASSET, Amount(limits.minimum_stake.0))
+        ),
+        Setting::ListGateway(network_key) => format!("list the gateway with network key {network_key}"),
+        Setting::UnlistGateway(network_key) => format!("unlist the gateway with network key {network_key}"),
     }
 }
 

@@ -265,6 +265,27 @@ pub struct ValidatorsView {
     pub next_rotation_height: Height,
     /// The registered candidates.
     pub candidates: Vec<CandidateView>,
+    /// The limits of the election of `elected_term`, and then any that the authority has scheduled.
+    #[serde(default)]
+    pub limits: Vec<LimitsView>,
+    /// The network keys of the gateways that the authority lists.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub listed_gateways: Vec<NetworkKey>,
+}
+
+/// The parameters of the elections from one term on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LimitsView {
+    /// That term.
+    #[schema(value_type = u64)]
+    pub term: Term,
+    /// The size towards which elections move the set.
+    pub seat_count: u16,
+    /// Maximum number of new vote keys per election.
+    pub max_swap_count: u16,
+    /// The lowest electable stake, as an exact decimal amount of the staking asset.
+    pub minimum_stake: String,
 }
 
 /// A seat of a validator set.

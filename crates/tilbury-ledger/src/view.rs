@@ -1,7 +1,9 @@
 //! The staking state in the form that nodes and APIs read.
 
 use serde::{Deserialize, Serialize};
-use tilbury_types::{Address, BlsPublicKey, Endpoint, Seat, SeatIndex, Stake, Term};
+use tilbury_types::{
+    Address, BlsPublicKey, ElectionLimits, Endpoint, NetworkKey, ScheduledLimits, Seat, SeatIndex, Stake, Term,
+};
 
 /// The staking state after a block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +20,12 @@ pub struct StakingView {
     pub candidates: Vec<CandidateView>,
     /// The owners that are admitted but not registered, in ascending order.
     pub admitted_owners: Vec<Address>,
+    /// The limits of the latest election.
+    pub limits: ElectionLimits,
+    /// The limits that replace them at a later election.
+    pub scheduled_limits: Option<ScheduledLimits>,
+    /// The network keys of the gateways that the authority lists, in ascending order.
+    pub listed_gateways: Vec<NetworkKey>,
 }
 
 /// A registered candidate.

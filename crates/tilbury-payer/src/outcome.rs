@@ -22,7 +22,7 @@ pub enum Fate {
 impl Fate {
     /// Returns whether the recipient has received the amount, or another action has taken effect.
     pub fn is_paid(self) -> bool {
-        matches!(self.get_code(), Some(ResultCode::SUCCESS | ResultCode::QUOTA_SET))
+        matches!(self.get_code(), Some(ResultCode::SUCCESS | ResultCode::QUOTA_SET | ResultCode::CONFIGURED))
     }
 
     /// Returns the height of the block that proves the fate.

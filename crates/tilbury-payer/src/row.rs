@@ -94,7 +94,7 @@ pub(crate) fn get_refunded_id(leg: &Leg) -> Option<TransactionId> {
 
 /// Returns whether the receipt of `leg` omits its arguments.
 pub(crate) fn has_opaque_receipt(leg: &Leg) -> bool {
-    matches!(leg, Leg::Staking(_) | Leg::SetKeyQuota { .. })
+    matches!(leg, Leg::Staking(_) | Leg::SetKeyQuota { .. } | Leg::Configure { .. })
 }
 
 /// Returns `leg` as the object of a sentence.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use tilbury_types::{
     Action, Address, Amount, Authorization, BatchEntry, ChainId, Compound, Ed25519Signature, IdempotencyKey,
-    Instruction, KeyId, Leg, MAX_BATCH_TRANSACTION_COUNT, STAKING_ASSET, Transaction, TransactionBody, fixtures,
-    to_single_use_salt,
+    Instruction, KeyId, Leg, MAX_BATCH_TRANSACTION_COUNT, STAKING_ASSET, ScheduledLimits, Setting, Transaction,
+    TransactionBody, fixtures, to_single_use_salt,
 };
 
 use crate::Random;
@@ -157,13 +157,23 @@ impl KeyedPayers {
         self.schedule_entry(0, Route::Gateway, entry);
     }
 
+    /// The authority changes the limits of elections.
+    pub(crate) fn schedule_limits(&mut self, schedule: ScheduledLimits) {
+        let leg = Leg::Configure { fee_asset: STAKING_ASSET, setting: Setting::ScheduleLimits(schedule) };
+        self.schedule_authority_leg(1, Route::Gateway, leg);
+    }
+
+    fn schedule_authority_leg(&mut self, delay_slots: u64, route: Route, leg: Leg) {
+        let entry =
+            self.sign_compound(&[fixtures::derive_authority_key().get_address()], Compound::new(None, vec![leg]));
+        self.schedule_entry(delay_slots, route, entry);
+    }
+
     /// The authority sets a quota that is about full, and then clears it.
     fn schedule_quota_change(&mut self) {
         for (delay_slots, quota) in [(0, Some(self.random.random_range(0..10))), (3, None)] {
             let leg = Leg::SetKeyQuota { fee_asset: STAKING_ASSET, asset: STAKING_ASSET, quota };
-            let entry =
-                self.sign_compound(&[fixtures::derive_authority_key().get_address()], Compound::new(None, vec![leg]));
-            self.schedule_entry(delay_slots, Route::Gossip, entry);
+            self.schedule_authority_leg(delay_slots, Route::Gossip, leg);
         }
     }
 }

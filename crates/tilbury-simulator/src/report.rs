@@ -148,6 +148,8 @@ define_report! {
     indirect_root_count,
     /// Seats that changed their key in those handoffs.
     swap_count,
+    /// Handoffs to a set of another size.
+    resize_count,
     /// Faults that started.
     fault_count,
     /// Syncs that nodes started.

@@ -218,6 +218,9 @@ impl<'a> Workload<'a> {
             entries.push(build_staking_entry(*newcomer, StakingAction::Bond));
             std::mem::swap(leaver, newcomer);
         }
+        for schedule in self.scenario.limit_schedules.iter().filter(|schedule| schedule.term == next_term) {
+            self.keyed_payers.schedule_limits(*schedule);
+        }
         // The governor replaces the authority's key, and cancels every schedule.
         let may_schedule = next_term == Term(1) && !self.scenario.clients.has_governance;
         if let Some(term) = self.scenario.version_3_term.filter(|_| may_schedule) {

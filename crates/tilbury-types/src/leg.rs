@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Action, Address, Amount, AssetId, Compound, GovernanceAction, GovernanceRequest, Lane, ReceiptDetail, Reference,
-    STAKING_ASSET, StakingAction, TransactionError, Transfer,
+    STAKING_ASSET, Setting, StakingAction, TransactionError, Transfer,
 };
 
 /// One action of an [`crate::Instruction`]. The first three variants encode as those of [`Action`] do.
@@ -41,6 +41,13 @@ pub enum Leg {
         /// The number of entries, or `None` for an equal share of those that no asset has been assigned.
         quota: Option<u32>,
     },
+    /// The authority changes a setting of the chain. It must be its transaction's only leg.
+    Configure {
+        /// The asset of the fee.
+        fee_asset: AssetId,
+        /// The change.
+        setting: Setting,
+    },
 }
 
 impl Leg {
@@ -50,7 +57,9 @@ impl Leg {
             Self::Transfer(transfer) | Self::PayInvoice { transfer, .. } => transfer.asset,
             Self::Staking(_) => STAKING_ASSET,
             Self::Governance(request) => request.fee_asset,
-            Self::Cancel { fee_asset } | Self::SetKeyQuota { fee_asset, .. } => *fee_asset,
+            Self::Cancel { fee_asset } | Self::SetKeyQuota { fee_asset, .. } | Self::Configure { fee_asset, .. } => {
+                *fee_asset
+            }
         }
     }
 
@@ -69,7 +78,7 @@ impl Leg {
             Self::Governance(request) => {
                 matches!(request.action, GovernanceAction::Mint(..) | GovernanceAction::Burn(..))
             }
-            Self::Staking(_) | Self::SetKeyQuota { .. } => false,
+            Self::Staking(_) | Self::SetKeyQuota { .. } | Self::Configure { .. } => false,
         }
     }
 
@@ -81,7 +90,7 @@ impl Leg {
             }
             Self::Staking(_) => ReceiptDetail::Staking,
             Self::Governance(request) => ReceiptDetail::Governance(request.clone()),
-            Self::Cancel { .. } | Self::SetKeyQuota { .. } => self.to_fee_detail(owner),
+            Self::Cancel { .. } | Self::SetKeyQuota { .. } | Self::Configure { .. } => self.to_fee_detail(owner),
         }
     }
 
@@ -97,6 +106,7 @@ impl Leg {
             Self::Transfer(transfer) | Self::PayInvoice { transfer, .. } => transfer.check_structure(),
             Self::Staking(action) => action.check_structure(),
             Self::Governance(request) => request.action.check_structure(),
+            Self::Configure { setting, .. } => setting.check_structure(),
             Self::Cancel { .. } | Self::SetKeyQuota { .. } => Ok(()),
         }
     }
@@ -106,6 +116,7 @@ impl Leg {
             Self::Transfer(transfer) | Self::PayInvoice { transfer, .. } => transfer.check_keys(),
             Self::Staking(action) => action.check_keys(),
             Self::Governance(request) => request.action.check_keys(),
+            Self::Configure { setting, .. } => setting.check_keys(),
             Self::Cancel { .. } | Self::SetKeyQuota { .. } => Ok(()),
         }
     }

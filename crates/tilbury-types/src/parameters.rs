@@ -30,9 +30,9 @@ pub struct ChainParameters {
     pub epoch_length: u64,
     /// Number of blocks from the first block of an epoch to the root of its term.
     pub switch_delay: u64,
-    /// Maximum size of a validator set.
+    /// The initial [`crate::ElectionLimits::seat_count`].
     pub seat_count: u16,
-    /// Maximum number of new vote keys per election.
+    /// The initial [`crate::ElectionLimits::max_swap_count`].
     pub max_swap_count: u16,
     /// Time for which stake stays slashable after its last term.
     #[serde(deserialize_with = "crate::json_integer::deserialize_integer")]
@@ -40,7 +40,7 @@ pub struct ChainParameters {
     /// Maximum age of a light client's trusted state.
     #[serde(deserialize_with = "crate::json_integer::deserialize_integer")]
     pub trusting_period_ms: u64,
-    /// Minimum bonded stake of an electable candidate.
+    /// The initial [`crate::ElectionLimits::minimum_stake`].
     #[serde(deserialize_with = "crate::json_integer::deserialize_integer")]
     pub minimum_stake: Stake,
     /// The initial block limit. Read the current one from the ledger: the authority can change it.

@@ -33,6 +33,8 @@ pub struct ProtocolRules {
     pub delays_fee_rises: bool,
     /// A scheduled version also needs the signals of a quorum of the set that must run it.
     pub counts_next_set_signals: bool,
+    /// An election adds and unseats at most a third of the seats, apart from those that are jailed or without stake.
+    pub limits_turnover: bool,
     /// Blocks can hold [`crate::Compound`] transactions, and the state has a table of idempotency keys.
     pub has_compound_transactions: bool,
     /// Each reward has a receipt, as a payment from [`crate::REWARD_ADDRESS`].
@@ -52,6 +54,7 @@ impl ProtocolRules {
             has_long_lived_salts: version >= PROTOCOL_VERSION_3,
             delays_fee_rises: version >= PROTOCOL_VERSION_3,
             counts_next_set_signals: version >= PROTOCOL_VERSION_4,
+            limits_turnover: version >= PROTOCOL_VERSION_4,
             has_compound_transactions: version >= PROTOCOL_VERSION_4,
             has_reward_receipts: version >= PROTOCOL_VERSION_4,
         }

@@ -118,6 +118,10 @@ define_result_codes! {
     INVALID_QUOTA = 36, "invalid_quota";
     /// The transaction has a single-use salt, but its sender has used an idempotency key.
     UPGRADE_REQUIRED = 37, "upgrade_required";
+    /// The authority's setting was stored.
+    CONFIGURED = 38, "configured";
+    /// The term of the limits is already elected, the list of gateways is full, or it lacks the gateway to remove.
+    INVALID_SETTING = 39, "invalid_setting";
 }
 
 impl ResultCode {

@@ -1,8 +1,9 @@
 //! The reasons for which a transaction is refused or skipped.
 
 use crate::{
-    Address, Amount, AssetId, CompoundError, Lane, MAX_BLOCK_LIMIT, MAX_ENDPOINT_ADDRESS_LENGTH, MAX_LANE_COUNT,
-    MAX_OFFLINE_VALIDITY_MS, MAX_SIGNER_COUNT, MAX_VALIDITY_MS, MIN_BLOCK_LIMIT, TransactionId,
+    Address, Amount, AssetId, CompoundError, ElectionLimits, Lane, MAX_BLOCK_LIMIT, MAX_ENDPOINT_ADDRESS_LENGTH,
+    MAX_LANE_COUNT, MAX_OFFLINE_VALIDITY_MS, MAX_SEAT_COUNT, MAX_SIGNER_COUNT, MAX_VALIDITY_MS, MIN_BLOCK_LIMIT,
+    TransactionId,
 };
 
 /// A transaction is invalid.
@@ -61,6 +62,13 @@ pub enum TransactionError {
     /// The block limit is out of range.
     #[error("block limit is {0}, but must be from {MIN_BLOCK_LIMIT} to {MAX_BLOCK_LIMIT}")]
     InvalidBlockLimit(u32),
+    /// The limits of elections are out of range.
+    #[error(
+        "seat_count is {}, max_swap_count {} and minimum_stake {}, but they must be from 1 to {MAX_SEAT_COUNT}, at most a \
+         third of seat_count, and positive",
+        .0.seat_count, .0.max_swap_count, .0.minimum_stake
+    )]
+    InvalidElectionLimits(ElectionLimits),
     /// A new asset's code or precision is invalid.
     #[error("an asset must have a code of 1 to 12 uppercase letters or digits, and at most 18 decimals")]
     InvalidAssetDefinition,

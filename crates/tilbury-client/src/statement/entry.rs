@@ -65,6 +65,7 @@ impl<'a> StatementEntry<'a> {
             ResultCode::SPONSORED => EntryKind::Sponsored,
             ResultCode::CANCELLED => EntryKind::Cancelled,
             ResultCode::QUOTA_SET | ResultCode::INVALID_QUOTA => EntryKind::Governance,
+            ResultCode::CONFIGURED | ResultCode::INVALID_SETTING => EntryKind::Governance,
             code if code.is_refusal() => EntryKind::Refused,
             _ => kind,
         };

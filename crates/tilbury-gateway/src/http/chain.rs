@@ -7,10 +7,10 @@ use axum::extract::{Extension, State};
 use axum::response::IntoResponse;
 use serde_json::Value;
 use tilbury_api::{
-    AccountView, AmountView, BlockContents, BlockView, CandidateView, ErrorCode, LaneView, SeatHealth, SeatView,
-    Status, ValidatorsView, format_amount, paths,
+    AccountView, AmountView, BlockContents, BlockView, CandidateView, ErrorCode, LaneView, LimitsView, SeatHealth,
+    SeatView, Status, ValidatorsView, format_amount, paths,
 };
-use tilbury_types::{Address, Amount, Genesis, Height, STAKING_ASSET, Seat, Term};
+use tilbury_types::{Address, Amount, Genesis, Height, STAKING_ASSET, ScheduledLimits, Seat, Term};
 
 use super::request::Path;
 use super::response::{Binary, BinaryBody, CACHEABLE};
@@ -73,6 +73,13 @@ pub(super) async fn get_validators(Extension(state): NodeState) -> Result<Json<V
         seat: candidate.seat,
         elected_seat: candidate.elected_seat,
     });
+    let schedules = [ScheduledLimits { term: view.elected_term, limits: view.limits }].into_iter();
+    let limits = schedules.chain(view.scheduled_limits).map(|ScheduledLimits { term, limits }| LimitsView {
+        term,
+        seat_count: limits.seat_count,
+        max_swap_count: limits.max_swap_count,
+        minimum_stake: format_stake(limits.minimum_stake.0),
+    });
     Ok(Json(ValidatorsView {
         height: state.prover.tips.get_finalized_height(),
         term: view.term,
@@ -82,6 +89,8 @@ pub(super) async fn get_validators(Extension(state): NodeState) -> Result<Json<V
         next_election_height: parameters.get_election_height(view.elected_term.next()),
         next_rotation_height: parameters.get_last_height(view.term).next(),
         candidates: candidates.collect(),
+        limits: limits.collect(),
+        listed_gateways: view.listed_gateways.clone(),
     }))
 }
 

@@ -156,6 +156,7 @@ impl Executor<'_> {
             Leg::Staking(action) => self.execute_staking(owner, action).map(|()| (ResultCode::SUCCESS, 0))?,
             Leg::Governance(request) => self.execute_governance(owner, request).map(|()| (ResultCode::SUCCESS, 0))?,
             Leg::Cancel { .. } => (ResultCode::CANCELLED, 0),
+            Leg::Configure { setting, .. } => (self.staking.apply_setting(&self.governance, address, *setting)?, 0),
             Leg::SetKeyQuota { asset, quota, .. } => {
                 self.governance.set_key_quota(address, *asset, *quota).map(|()| (ResultCode::QUOTA_SET, 0))?
             }

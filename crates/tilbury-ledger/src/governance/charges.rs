@@ -41,7 +41,9 @@ impl FeeTerms {
         match leg {
             Leg::Transfer(_) | Leg::PayInvoice { .. } | Leg::Staking(_) => terms,
             Leg::Governance(request) => Self::for_governance(request),
-            Leg::Cancel { .. } | Leg::SetKeyQuota { .. } => Self { is_governance: true, ..terms },
+            Leg::Cancel { .. } | Leg::SetKeyQuota { .. } | Leg::Configure { .. } => {
+                Self { is_governance: true, ..terms }
+            }
         }
     }
 

@@ -18,7 +18,8 @@ pub(super) struct Incumbent {
     pub(super) has_proposed: bool,
 }
 
-/// A candidate that is not jailed and has bonded the minimum stake, seated or not.
+/// A candidate that is not jailed and has bonded the minimum stake, seated or not. From version 4, any stake
+/// suffices for the owner of a seat.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Contender {
     pub(super) owner: Address,
@@ -31,6 +32,7 @@ pub(super) struct Contender {
     pub(super) is_withholding: bool,
     /// Whether the authority has removed the candidate.
     pub(super) is_removed: bool,
+    pub(super) is_below_minimum: bool,
 }
 
 /// The inputs of an election.
@@ -73,19 +75,38 @@ impl Election {
         let mut ranking: Vec<Ranked> =
             self.contenders.iter().map(|contender| (*contender, find_seat(contender.owner))).collect();
         ranking.sort_unstable_by_key(|(contender, _)| (Reverse(contender.stake), contender.owner));
-        self.drop_removed(&mut ranking);
+        self.drop_leavers(&mut ranking);
         let demoted_owners = self.find_demoted_owners(&ranking);
         ranking.sort_by_key(|(contender, _)| demoted_owners.contains(&contender.owner));
         ranking
     }
 
-    /// Drops the removed newcomers, and as many removed incumbents from the top as one election may replace.
-    fn drop_removed(&self, ranking: &mut Vec<Ranked>) {
-        let mut allowance = self.max_swap_count.min(self.incumbents.len() / 3);
+    /// Returns the number of vote keys that an election can add, and the number that it can unseat.
+    fn compute_turnover_limit(&self) -> usize {
+        if self.rules.limits_turnover { (self.incumbents.len() / 3).max(1) } else { usize::MAX }
+    }
+
+    /// Returns how many of the incumbents in `ranking` must keep their seats and keys, and how many need not.
+    fn divide_incumbents(&self, ranking: &[Ranked]) -> (usize, usize) {
+        let incumbent_count = ranking.iter().filter(|(_, index)| index.is_some()).count();
+        let kept_count = self.incumbents.len().saturating_sub(self.compute_turnover_limit()).min(incumbent_count);
+        (kept_count, incumbent_count - kept_count)
+    }
+
+    /// Drops those that are removed or below the minimum stake: every newcomer, and as many incumbents from the top as
+    /// one election may unseat.
+    fn drop_leavers(&self, ranking: &mut Vec<Ranked>) {
+        let (_, mut allowance) = self.divide_incumbents(ranking);
+        let mut removal_allowance = self.max_swap_count.min(self.incumbents.len() / 3);
         ranking.retain(|(contender, index)| {
-            let is_leaving = contender.is_removed && index.is_some() && allowance > 0;
+            if index.is_none() {
+                return !contender.is_removed && !contender.is_below_minimum;
+            }
+            let is_leaving =
+                allowance > 0 && (contender.is_below_minimum || contender.is_removed && removal_allowance > 0);
             allowance -= usize::from(is_leaving);
-            !contender.is_removed || (index.is_some() && !is_leaving)
+            removal_allowance -= usize::from(is_leaving && !contender.is_below_minimum);
+            !is_leaving
         });
     }
 
@@ -119,15 +140,19 @@ impl Election {
     /// Selects from the top of `ranking` within the swap limit. Newcomers take the vacated seats in order.
     fn fill_seats(&self, ranking: &[Ranked]) -> Vec<Member> {
         let (mut seats, mut newcomers) = (vec![None; self.incumbents.len()], Vec::new());
+        let (kept_count, mut rotation_allowance) = self.divide_incumbents(ranking);
+        let seat_count = self.seat_count.max(kept_count);
+        let max_swap_count = self.max_swap_count.min(self.compute_turnover_limit()).min(seat_count - kept_count);
         let (mut member_count, mut swap_count) = (0, 0);
         for (Contender { vote_key, stake, is_ready, .. }, index) in ranking.iter().copied() {
-            if member_count == self.seat_count {
+            if member_count == seat_count {
                 break;
             }
             let incumbent = index.map(|index| &self.incumbents[index]);
-            let has_new_key = incumbent.is_none_or(|incumbent| incumbent.seat.vote_key != vote_key);
-            let member = if has_new_key && is_ready && swap_count < self.max_swap_count {
+            let can_swap = incumbent.is_none_or(|it| it.seat.vote_key != vote_key && rotation_allowance > 0);
+            let member = if can_swap && is_ready && swap_count < max_swap_count {
                 swap_count += 1;
+                rotation_allowance -= usize::from(incumbent.is_some());
                 Member { seat: Seat { vote_key, stake }, is_ready }
             } else if let Some(incumbent) = incumbent {
                 Member { seat: Seat { stake, ..incumbent.seat }, is_ready: incumbent.is_ready }

@@ -8,6 +8,7 @@ mod checkpoint_duty;
 mod election;
 mod operations;
 mod records;
+mod settings;
 mod summary;
 mod terms;
 mod version_support;
@@ -23,6 +24,7 @@ use tilbury_types::{
 pub(crate) use self::actions::ActionContext;
 pub use self::operations::OperationRejection;
 use self::records::{Candidate, FenceNonceRecord, NetworkKeyRecord, Table, TermRecord, VoteKeyRecord};
+pub(crate) use self::settings::Settings;
 pub(crate) use self::summary::StakingSummary;
 use self::terms::OpenTerm;
 use crate::chain::Chain;
@@ -35,6 +37,7 @@ pub(crate) struct Staking {
     chain: Arc<Chain>,
     /// The rules in effect. Staking reads only those of version 2, to which the state commits through its lag state.
     pub(crate) rules: ProtocolRules,
+    pub(crate) settings: Arc<Settings>,
     /// The term of the block's child.
     open_term: OpenTerm,
     /// The term of the latest election.
@@ -59,6 +62,7 @@ impl Staking {
     pub(crate) fn from_genesis(chain: Arc<Chain>, genesis: &Genesis, header: &Header) -> Result<Self, GenesisError> {
         let validator_set = Arc::new(genesis.build_validator_set()?);
         let mut staking = Self {
+            settings: Settings::from_genesis(&chain.parameters),
             chain,
             rules: header.get_rules(),
             open_term: OpenTerm::new(Term(0), header, &validator_set),
@@ -116,7 +120,7 @@ impl Staking {
     }
 
     fn store_candidate(&mut self, candidate: Candidate) {
-        let is_electable = is_electable(&self.chain, &candidate);
+        let is_electable = self.settings.is_electable(&candidate);
         if is_electable != self.electable_owners.contains(&candidate.owner) {
             let owners = Arc::make_mut(&mut self.electable_owners);
             if is_electable {
@@ -199,11 +203,9 @@ impl Staking {
             elected_set: self.elected_set.get_seats().to_vec(),
             candidates,
             admitted_owners,
+            limits: self.settings.limits,
+            scheduled_limits: self.settings.scheduled_limits,
+            listed_gateways: self.settings.listed_gateways.iter().copied().collect(),
         }
     }
-}
-
-/// Only a registered candidate can bond, and `minimum_stake` is positive, so an electable candidate is registered.
-fn is_electable(chain: &Chain, candidate: &Candidate) -> bool {
-    !candidate.is_jailed && candidate.stake >= chain.parameters.minimum_stake
 }

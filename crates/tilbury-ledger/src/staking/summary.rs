@@ -9,7 +9,7 @@ use tilbury_types::{Hash, ProtocolRules, Term, ValidatorSet};
 use super::checkpoint_duty::find_duty_keys;
 use super::records::{Candidate, Table};
 use super::terms::OpenTerm;
-use super::{Staking, is_electable};
+use super::{Settings, Staking};
 use crate::chain::Chain;
 use crate::state::snapshot_sections::{SnapshotError, check_section, read_tree, read_value, write_tree};
 use crate::state::tree::TreeDigest;
@@ -63,17 +63,19 @@ impl Staking {
         chain: Arc<Chain>,
         summary: StakingSummary,
         rules: ProtocolRules,
+        settings: Option<Arc<Settings>>,
         reader: &mut impl Read,
     ) -> Result<Self, SnapshotError> {
         let previous_set = summary.previous_set_hash.map(|hash| read_set(hash, reader)).transpose()?;
         let validator_set = read_set(summary.validator_set_hash, reader)?;
         let elected_set = read_set(summary.elected_set_hash, reader)?;
         let candidates: Table<Candidate> = read_tree("candidates", summary.candidates, reader)?;
-        let electable_candidates = candidates.iter().filter(|candidate| is_electable(&chain, candidate));
+        let settings = settings.unwrap_or_else(|| Settings::from_genesis(&chain.parameters));
         let vote_keys = read_tree("vote keys", summary.vote_keys, reader)?;
         Ok(Self {
             duty_keys: find_duty_keys(&vote_keys, summary.open_term.term),
-            electable_owners: Arc::new(electable_candidates.map(|candidate| candidate.owner).collect()),
+            electable_owners: settings.find_electable_owners(&candidates),
+            settings,
             chain,
             rules,
             open_term: summary.open_term,

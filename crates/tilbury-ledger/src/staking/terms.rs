@@ -1,5 +1,6 @@
 //! The steps that end a block: participation, the election, fee distribution and the switch to the next term.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -111,6 +112,7 @@ impl Staking {
     }
 
     fn run_election(&mut self, governance: &Governance, time_ms: u64) {
+        self.apply_scheduled_limits();
         if let Some(seats) = self.build_election(governance, time_ms).elect_seats() {
             let set = self.validator_set.with_seats(seats);
             self.elected_set =
@@ -122,12 +124,18 @@ impl Staking {
 
     fn build_election(&self, governance: &Governance, time_ms: u64) -> Election {
         let withholding_owners = self.find_withholding_owners(time_ms);
-        let contenders = self.electable_owners.iter().map(|owner| {
+        let mut owners = BTreeSet::clone(&self.electable_owners);
+        if self.rules.limits_turnover {
+            let seated_candidates = self.get_owners(&self.validator_set).into_iter().map(|it| self.get_candidate(&it));
+            owners.extend(seated_candidates.filter(|it| !it.is_jailed && it.stake.0 > 0).map(|it| it.owner));
+        }
+        let contenders = owners.iter().map(|owner| {
             let candidate = self.get_candidate(owner);
             let vote_key = candidate.get_vote_key().expect("an electable candidate is registered");
             let (is_ready, is_removed) = (self.is_ready(&vote_key), governance.is_removed(owner));
             let is_withholding = withholding_owners.contains(owner);
-            Contender { owner: *owner, stake: candidate.stake, vote_key, is_ready, is_withholding, is_removed }
+            let (stake, is_below_minimum) = (candidate.stake, !self.settings.is_electable(candidate));
+            Contender { owner: *owner, stake, vote_key, is_ready, is_withholding, is_removed, is_below_minimum }
         });
         let incumbents = self.validator_set.get_seats().iter().zip(&self.open_term.has_proposed);
         let incumbents = incumbents.map(|(seat, has_proposed)| {
@@ -136,8 +144,8 @@ impl Staking {
             Incumbent { owner: record.owner, seat: *seat, is_ready, is_slashed: record.is_slashed, has_proposed }
         });
         Election {
-            seat_count: self.chain.parameters.seat_count.into(),
-            max_swap_count: self.chain.parameters.max_swap_count.into(),
+            seat_count: self.settings.limits.seat_count.into(),
+            max_swap_count: self.settings.limits.max_swap_count.into(),
             rules: self.rules,
             incumbents: incumbents.collect(),
             contenders: contenders.collect(),

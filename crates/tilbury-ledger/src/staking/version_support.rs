@@ -8,15 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tilbury_types::{BlockTemplate, BlsPublicKey, Stake, ValidatorSet, compute_weight_cap, is_quorum};
 
+use super::Staking;
 use super::records::Candidate;
-use super::{Staking, is_electable};
 use crate::governance::Governance;
 
 impl Staking {
     /// Returns whether the registered `vote_key` is the latest key of an electable candidate.
     pub(super) fn is_key_electable(&self, vote_key: &BlsPublicKey) -> bool {
         let candidate = self.get_candidate(&self.get_key_record(vote_key).owner);
-        is_electable(&self.chain, candidate) && candidate.get_vote_key() == Some(*vote_key)
+        self.settings.is_electable(candidate) && candidate.get_vote_key() == Some(*vote_key)
     }
 
     /// Returns whether a bond would suffice to elect `candidate`, because its key has signed a recent checkpoint.
@@ -63,7 +63,7 @@ impl Staking {
             let seated_key = seated_keys.get(&candidate.owner).copied();
             let unseated_key = candidate.get_vote_key().filter(|key| Some(*key) != seated_key);
             let (is_contender, is_removed) =
-                (is_electable(&self.chain, candidate), governance.is_removed(&candidate.owner));
+                (self.settings.is_electable(candidate), governance.is_removed(&candidate.owner));
             if !seated_key.iter().chain(&unseated_key).any(is_outdated) {
                 upgraded_stakes.extend((is_contender && !is_removed).then_some(candidate.stake));
             } else if (is_contender || self.is_recently_ready(candidate)) && (seated_key.is_some() || !is_removed) {
@@ -79,7 +79,7 @@ impl Staking {
             set.is_quorum(Stake(upgraded_seats.map(|seat| seat.stake.0).sum()))
         };
         let is_safe = known_sets.iter().all(|set| has_upgraded_quorum(set))
-            && has_quorum_in_every_set(self.chain.parameters.seat_count.into(), &outdated_stakes, upgraded_stakes);
+            && has_quorum_in_every_set(self.settings.limits.seat_count.into(), &outdated_stakes, upgraded_stakes);
         if is_safe { Vec::new() } else { outdated_keys.into_iter().collect() }
     }
 }

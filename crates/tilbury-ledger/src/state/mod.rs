@@ -25,7 +25,7 @@ use tilbury_types::{
 use crate::StakingView;
 use crate::chain::Chain;
 use crate::governance::{FeeCaps, Governance, KeyQuotas};
-use crate::staking::{Staking, StakingSummary};
+use crate::staking::{Settings, Staking, StakingSummary};
 use crate::state::accounts::AccountsVersion;
 use crate::state::key_table::KeyTable;
 use crate::state::replay::{BucketDigest, ReplayWindow};
@@ -60,6 +60,7 @@ pub(crate) struct Version2Summary {
 pub(crate) struct KeySummary {
     pub(crate) quotas: KeyQuotas,
     pub(crate) table_hash: Hash,
+    pub(crate) settings: Arc<Settings>,
 }
 
 impl SystemSummary {
@@ -140,6 +141,7 @@ impl State {
             keys: self.governance.get_rules().has_compound_transactions.then(|| KeySummary {
                 quotas: self.governance.key_quotas.clone(),
                 table_hash: self.keys.compute_hash(),
+                settings: Arc::clone(&self.staking.settings),
             }),
         })
     }

@@ -134,8 +134,14 @@ pub(crate) fn read_snapshot(
     check_section("summary", hash_state_root(&accounts_root, &system_hash) == trusted.state_root)?;
     check_section("chain ID", summary.chain_id == chain.id)?;
     let version = extension.as_ref().map_or(PROTOCOL_VERSION_1, |extension| extension.governance.protocol_version);
-    let staking =
-        Staking::read_snapshot(Arc::clone(&chain), summary.staking, ProtocolRules::for_version(version), reader)?;
+    let settings = extension.as_ref().and_then(|extension| Some(Arc::clone(&extension.keys.as_ref()?.settings)));
+    let staking = Staking::read_snapshot(
+        Arc::clone(&chain),
+        summary.staking,
+        ProtocolRules::for_version(version),
+        settings,
+        reader,
+    )?;
     let governance = match extension {
         Some(Version2Summary { controls, signalling_keys, governance, fee_caps, keys, .. }) => Governance {
             state: governance,

@@ -8,6 +8,7 @@ mod governance;
 mod governance_properties;
 mod operations;
 mod properties;
+mod settings;
 mod snapshot;
 mod staking;
 mod test_chain;

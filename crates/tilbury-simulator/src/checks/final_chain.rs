@@ -12,6 +12,7 @@ use tilbury_types::{
 use super::balances::check_balances;
 use super::block_store::BlockStore;
 use super::compound_rules::CompoundRules;
+use super::turnover::check_turnover;
 use super::violation::{CheckResult, Violation};
 use crate::Report;
 use crate::keys::{IndexedSet, get_vote_key, sign_statement};
@@ -117,6 +118,9 @@ impl FinalChain {
                 let time_s = self.store.parameters.get_slot_start_ms(stored.block.header.slot) / 1000;
                 self.compound_rules.check_block(stored, time_s)?;
                 check_balances([&parent_state, &state], &stored.receipts)?;
+                if id.height.next().0.is_multiple_of(self.store.parameters.epoch_length) {
+                    check_turnover(&state.get_staking_view())?;
+                }
             }
             self.blocks.push(id);
         }
@@ -170,6 +174,9 @@ impl FinalChain {
         report.version_3_block_count = headers.filter(|header| header.protocol_version == 3).count() as u64;
         report.handoff_count = self.store.parameters.get_open_term(tip.height).0;
         report.swap_count = (1..=report.handoff_count).map(count_swaps).sum();
+        let count_seats = |term| self.get_set(Term(term)).validators.len();
+        report.resize_count =
+            (1..=report.handoff_count).filter(|term| count_seats(*term) != count_seats(term - 1)).count() as u64;
         report.jailed_count = self.get_staking_view().candidates.iter().filter(|it| it.is_jailed).count() as u64;
     }
 }

@@ -13,6 +13,7 @@ mod liveness;
 mod offers;
 mod proposals;
 mod statements;
+mod turnover;
 mod violation;
 
 use std::sync::Arc;

@@ -62,6 +62,9 @@ pub enum Violation {
     /// The balances and stakes after a final block do not sum to the supply.
     #[error("the supply changed at height {0}")]
     SupplyChanged(Height),
+    /// An election has added or unseated over a third of the seats.
+    #[error("the election of term {0} has changed over a third of the seats")]
+    ExcessiveTurnover(tilbury_types::Term),
     /// The receipts of a final block do not explain the change of an account's balance.
     #[error("the receipts of height {1} do not explain the balance of {0}")]
     UnexplainedBalance(Address, Height),

@@ -12,7 +12,7 @@ use std::ops::Range;
 pub use clients::*;
 pub use fault::*;
 pub use named::NamedScenario;
-use tilbury_types::{ChainParameters, Slot, Stake, Term};
+use tilbury_types::{ChainParameters, ScheduledLimits, Slot, Stake, Term};
 pub use timing::Timing;
 
 /// Unix time of slot 0 in every scenario.
@@ -35,6 +35,8 @@ pub struct Scenario {
     pub stakes: Vec<Stake>,
     /// Number of seats that staking transactions swap at each election.
     pub swap_count: usize,
+    /// The limits that the authority schedules, each as soon as the election before its term is final.
+    pub limit_schedules: Vec<ScheduledLimits>,
     /// The validators that never give up their seats by unbonding.
     pub permanent_validators: Vec<usize>,
     /// The Byzantine validators.
@@ -124,6 +126,7 @@ impl Scenario {
             parameters: ChainParameters { epoch_length: 12, switch_delay: 3, ..parameters },
             stakes: vec![BASE_STAKE; seat_count + seat_count / 3],
             swap_count: seat_count / 3,
+            limit_schedules: Vec::new(),
             permanent_validators: Vec::new(),
             byzantine_validators: Vec::new(),
             false_sources: Vec::new(),

@@ -4,6 +4,7 @@ mod byzantine;
 mod catch_up;
 mod compound_transactions;
 mod data_path;
+mod election_limits;
 mod failure_cases;
 mod false_sources;
 mod late_votes;

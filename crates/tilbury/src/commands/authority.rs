@@ -5,17 +5,18 @@ use tilbury_api::{ControlsView, paths};
 use tilbury_client::{QueryConfig, fetch_claim};
 use tilbury_payment_file::parse_typed_amount;
 use tilbury_types::{
-    Address, Amount, AssetFees, AssetId, AssetRecord, Genesis, GovernanceAction, GovernanceRequest, Leg, STAKING_ASSET,
-    Term, VersionSchedule,
+    Address, Amount, AssetFees, AssetId, AssetRecord, Genesis, GovernanceAction, GovernanceRequest, Leg, NetworkKey,
+    STAKING_ASSET, Setting, Term, VersionSchedule,
 };
 
 use super::assets::AssetList;
 use super::client_arguments::create_runtime;
+use super::election_limits::{LimitsArguments, find_next_limits};
 use super::sender_arguments::SenderArguments;
 use super::staking::fetch_validators;
 use crate::output::Output;
 
-/// As the authority, add an asset, remove a candidate, or change the chain's limits, version or authority.
+/// As the authority, add an asset, remove a candidate, list a gateway, or change the chain's limits, version or authority.
 ///
 /// Each action waits for its verified final receipt, and can be run again after an interruption.
 #[derive(clap::Args)]
@@ -43,6 +44,15 @@ pub(super) struct FeeArguments {
     /// The surcharge of a transaction that creates an account, sets signers or is signed offline.
     #[arg(long, value_name = "AMOUNT")]
     account_price: String,
+}
+
+#[derive(clap::Args)]
+struct GatewayListArguments {
+    /// The node's public network key, which `tilbury key show` prints.
+    #[arg(long, value_name = "HEX")]
+    network_key: NetworkKey,
+    #[command(flatten)]
+    request: RequestArguments,
 }
 
 #[derive(clap::Subcommand)]
@@ -97,6 +107,20 @@ enum Command {
         #[command(flatten)]
         request: RequestArguments,
     },
+    /// Set the number of seats, the swap limit and the minimum stake from a term on. It replaces limits that are still scheduled.
+    #[command(after_help = format_example("set-election-limits --term 90000 --seat-count 60 --minimum-stake 1000"))]
+    SetElectionLimits {
+        #[command(flatten)]
+        limits: LimitsArguments,
+        #[command(flatten)]
+        request: RequestArguments,
+    },
+    /// Make every validator admit a gateway, or another node without a vote key, as a peer.
+    #[command(after_help = format_example("list-gateway --network-key 3f9a..."))]
+    ListGateway(GatewayListArguments),
+    /// Remove a gateway from that list. Validators that do not list it themselves disconnect it.
+    #[command(after_help = format_example("unlist-gateway --network-key 3f9a..."))]
+    UnlistGateway(GatewayListArguments),
     /// Schedule a protocol version, which takes effect once a quorum runs it. The version in effect cancels the schedule.
     #[command(after_help = format_example("schedule-version --protocol-version 3 --term 90000"))]
     ScheduleVersion {
@@ -141,14 +165,23 @@ impl RequestArguments {
         build_request(self.select_fee_asset(assets)?, action)
     }
 
+    fn build_setting(&self, assets: &AssetList, setting: Setting) -> anyhow::Result<Leg> {
+        setting.check_structure()?;
+        Ok(Leg::Configure { fee_asset: self.select_fee_asset(assets)?, setting })
+    }
+
+    fn execute_setting(&self, setting: Setting, output: Output) -> anyhow::Result<()> {
+        self.sender.execute_action(output, |_, assets, _| self.build_setting(assets, setting))
+    }
+
     fn select_fee_asset(&self, assets: &AssetList) -> anyhow::Result<AssetId> {
         self.fee_asset.as_deref().map_or(Ok(STAKING_ASSET), |code| assets.require_asset(Some(code)))
     }
 
     /// Refuses to remove `owner` if it would keep its seat. An election unseats at most a third of the set.
     fn check_removal(&self, genesis: &Genesis, owner: Address) -> anyhow::Result<()> {
-        let (view, max_swap_count) =
-            (fetch_validators(&self.sender.payer.chain.gateways)?, genesis.parameters.max_swap_count);
+        let view = fetch_validators(&self.sender.payer.chain.gateways)?;
+        let max_swap_count = find_next_limits(genesis, &view)?.max_swap_count;
         // The seats of the candidates that are already removed can go first.
         let (pool, runtime, mut seat_count) = (self.sender.payer.chain.gateways.create_pool()?, create_runtime()?, 0);
         for candidate in view.candidates.iter().filter(|it| it.elected_seat.is_some()) {
@@ -203,6 +236,21 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
                 let (fee_asset, asset) = (request.select_fee_asset(assets)?, assets.require_asset(Some(&asset))?);
                 Ok(Leg::SetKeyQuota { fee_asset, asset, quota })
             });
+        }
+        Command::SetElectionLimits { limits, request } => {
+            return request.sender.execute_checked_action(
+                output,
+                |genesis, assets, _| {
+                    request.build_setting(assets, Setting::ScheduleLimits(limits.build_schedule(genesis)?))
+                },
+                |genesis, _| limits.check_schedule(genesis, &fetch_validators(&request.sender.payer.chain.gateways)?),
+            );
+        }
+        Command::ListGateway(GatewayListArguments { network_key, request }) => {
+            return request.execute_setting(Setting::ListGateway(network_key), output);
+        }
+        Command::UnlistGateway(GatewayListArguments { network_key, request }) => {
+            return request.execute_setting(Setting::UnlistGateway(network_key), output);
         }
         Command::ScheduleVersion { protocol_version: version, term, request } => {
             (request, GovernanceAction::ScheduleVersion(VersionSchedule { version, term: Term(term) }))

@@ -19,6 +19,7 @@ mod consumer_events;
 mod demo;
 #[cfg(feature = "test-tools")]
 mod devnet;
+mod election_limits;
 mod file_arguments;
 mod genesis;
 mod governance;

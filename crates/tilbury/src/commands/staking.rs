@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use tilbury_api::{ValidatorsView, format_amount, parse_amount, paths};
+use tilbury_api::{LimitsView, ValidatorsView, format_amount, parse_amount, paths};
 use tilbury_client::QueryConfig;
 use tilbury_types::{Address, Amount, Genesis, Hash, Leg, ProvenVoteKey, Registration, Stake, StakingAction};
 
 use super::client_arguments::{GatewayArguments, create_runtime};
+use super::election_limits::find_next_limits;
 use super::operator_arguments::{EndpointArguments, parse_stake};
 use super::sender_arguments::SenderArguments;
 use crate::output::Output;
@@ -168,7 +169,8 @@ pub(super) fn check_remaining_stake(
     owner: &Address,
     stake: Stake,
 ) -> anyhow::Result<()> {
-    let (view, asset, minimum) = (fetch_validators(gateways)?, &genesis.assets[0], genesis.parameters.minimum_stake.0);
+    let (view, asset) = (fetch_validators(gateways)?, &genesis.assets[0]);
+    let minimum = find_next_limits(genesis, &view)?.minimum_stake.0;
     let Some(candidate) = view.candidates.iter().find(|candidate| candidate.owner == *owner) else { return Ok(()) };
     let bonded = parse_amount(&candidate.bonded_stake, asset.decimals)?.0;
     let remaining = bonded.saturating_sub(stake.0);
@@ -185,6 +187,12 @@ pub(super) fn check_remaining_stake(
 fn print_candidates(gateways: &GatewayArguments, output: Output) -> anyhow::Result<()> {
     let view = fetch_validators(gateways)?;
     let mut text = format!("term {}, next election at height {}", view.term, view.next_election_height);
+    for LimitsView { term, seat_count, max_swap_count, minimum_stake } in &view.limits {
+        let minimum = minimum_stake.escape_debug();
+        text +=
+            &format!("\nlimits of term {term}: {seat_count} seats, {max_swap_count} swaps, minimum stake {minimum}");
+    }
+    text.extend(view.listed_gateways.iter().map(|network_key| format!("\nlisted gateway {network_key}")));
     for candidate in &view.candidates {
         let flags = [
             (candidate.seat.is_some(), " seated"),

@@ -145,18 +145,19 @@ pub(crate) struct Devnet {
 impl Devnet {
     /// Starts five validators and two gateways of `version`.
     pub(crate) fn start(version: Version, slot_duration_ms: u64, swap_count: usize) -> Self {
-        Self::start_with_standbys(version, slot_duration_ms, swap_count, 1)
+        Self::start_with_standbys(version, slot_duration_ms, swap_count, SEAT_COUNT, 1)
     }
 
     pub(crate) fn start_with_standbys(
         version: Version,
         slot_duration_ms: u64,
         swap_count: usize,
+        seat_count: usize,
         standby_count: usize,
     ) -> Self {
         let devnet = Self { directory: tempfile::tempdir().unwrap(), version };
         let arguments = format!(
-            "devnet up --dir net --validators {SEAT_COUNT} --standby {standby_count} --gateways 2 \
+            "devnet up --dir net --validators {seat_count} --standby {standby_count} --gateways 2 \
              --slot-ms {slot_duration_ms} --epoch-length {EPOCH_LENGTH} --switch-delay {SWITCH_DELAY} \
              --snapshot-interval 24 --swaps {swap_count}"
         );

@@ -13,6 +13,7 @@ mod fencing;
 mod outdated_standbys;
 mod payers;
 mod rolling;
+mod seat_count;
 #[path = "../client_commands/webhook_receiver.rs"]
 mod webhook_receiver;
 

@@ -26,7 +26,7 @@ fn has_logged(node: &Node, file_name: &str, text: &str) -> bool {
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
 fn switch_waits_until_outdated_standbys_can_take_less_than_a_third_of_the_seats() {
-    let devnet = Devnet::start_with_standbys(Released, DEFAULT_SLOT_DURATION_MS, 1, STANDBY_COUNT);
+    let devnet = Devnet::start_with_standbys(Released, DEFAULT_SLOT_DURATION_MS, 1, SEAT_COUNT, STANDBY_COUNT);
     let authority = Authority::new(&devnet);
     let (released_version, mut nodes) = (authority.read_version(), devnet.take_nodes());
     resume_released_chain(&mut nodes);

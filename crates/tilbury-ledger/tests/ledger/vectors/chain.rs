@@ -150,6 +150,7 @@ pub(super) fn build_vectors(chain: &TestChain) -> Value {
             }
             if format_version == 4 {
                 summary_bytes.extend(encode(&<(Vec<(u16, u32)>, u32, Hash)>::deserialize(reader).unwrap()));
+                summary_bytes.extend(encode(&<([u8; 12], Option<[u8; 20]>, Vec<Hash>)>::deserialize(reader).unwrap()));
             }
             let summary_hash = hash_bytes(Domain::SystemState, &[&summary_bytes]);
             summary_bytes.extend(encode(&governance));

@@ -4,6 +4,7 @@
 
 mod chain;
 mod compound_chain;
+mod configured_chain;
 mod encodings;
 mod governed_chain;
 mod proofs;
@@ -72,4 +73,9 @@ fn version_4_vectors_are_unchanged() {
 #[test]
 fn seeded_chains_have_the_headers_and_snapshots_of_the_first_release() {
     assert_matches_file("seeded-chains.json", &seeded_chains::build_vectors());
+}
+
+#[test]
+fn settings_vectors_are_unchanged() {
+    assert_matches_file("chain-settings.json", &chain::build_vectors(&configured_chain::run_scenario()));
 }
