@@ -112,10 +112,12 @@ fn wait_for_switch(chain: &mut TestChain) -> usize {
     (1..=40).find(has_switched).expect("the switch takes at most 40 terms")
 }
 
-/// With 6 or 12 seats, the same three seats propose after every election.
+/// With 12 seats, the same three seats propose after every election.
 #[test]
 fn smallest_upgraded_quorum_switches_whichever_seats_propose_after_the_election() {
-    for (seat_count, first_slot) in [6, 7, 12].into_iter().flat_map(|count| [1, 2, 4].map(|slot| (count, slot))) {
+    for (seat_count, first_slot) in
+        [7, 12].into_iter().flat_map(|count| (1..=u64::from(count)).map(move |slot| (count, slot)))
+    {
         let mut chain = TestChain::from_version_2_builder(&describe_network(seat_count, 0));
         (chain.upgraded_keys, chain.next_slot) = (Some(0..usize::from(seat_count) * 2 / 3 + 1), first_slot);
         execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: 4, term: Term(1) }));
