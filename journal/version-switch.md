@@ -54,7 +54,7 @@ term without a quorum withdraws its signal if its parent's hash is even. A defer
 that defers. With the smallest upgraded quorum of 6, 7 or 12 seats and a window of 3 blocks, the switch took 2 to 4 terms.
 
 **What remains.** A Byzantine seat can give the last signal early, or lie in its handshake. The chain then halts if outdated and Byzantine validators
-also gain a third of the next set, until the outdated ones are upgraded. An offline candidate delays the switch like an old one, so each proposer logs the blocking keys.
+also gain a third of the next set, until the outdated ones are upgraded. The switch also waits while only outdated seats propose after the election, which is impossible with the reference parameters: 23 seats do, and at most 14 are outdated. An offline candidate delays the switch like an old one, so each proposer logs the blocking keys.
 
 ## From version 4
 

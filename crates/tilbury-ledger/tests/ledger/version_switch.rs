@@ -112,15 +112,14 @@ fn wait_for_switch(chain: &mut TestChain) -> usize {
     (1..=40).find(has_switched).expect("the switch takes at most 40 terms")
 }
 
-/// With 12 seats, the same three seats propose after every election.
+/// With 12 seats, the first three propose after every election. The height of the schedule selects the seat that defers.
 #[test]
-fn smallest_upgraded_quorum_switches_whichever_seats_propose_after_the_election() {
-    for (seat_count, first_slot) in
-        [7, 12].into_iter().flat_map(|count| (1..=u64::from(count)).map(move |slot| (count, slot)))
-    {
+fn smallest_upgraded_quorum_switches_whichever_seat_defers_its_signal() {
+    for (seat_count, height) in [7, 12].into_iter().flat_map(|count| [0, 3, 5, 7].map(|height| (count, height))) {
         let mut chain = TestChain::from_version_2_builder(&describe_network(seat_count, 0));
-        (chain.upgraded_keys, chain.next_slot) = (Some(0..usize::from(seat_count) * 2 / 3 + 1), first_slot);
+        chain.upgraded_keys = Some(0..usize::from(seat_count) * 2 / 3 + 1);
+        chain.advance_to(height);
         execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: 4, term: Term(1) }));
-        println!("{seat_count} seats, first_slot {first_slot}: {} terms", wait_for_switch(&mut chain));
+        println!("{seat_count} seats, height {height}: {} terms", wait_for_switch(&mut chain));
     }
 }
