@@ -16,6 +16,10 @@ pub const MAX_LOOKUP_ID_COUNT: usize = 8192;
 pub const MAX_PAGE_RECEIPT_COUNT: usize = 256;
 /// Maximum number of receipts in a [`crate::ServerMessage::Payment`].
 pub const MAX_MESSAGE_RECEIPT_COUNT: usize = 64;
+/// Maximum number of additions or removals in a [`crate::MultiplexedRequest`].
+pub const MAX_STREAM_CHANGE_COUNT: usize = 4096;
+/// Maximum number of accounts in an [`crate::AccountsProof`]. Its size is at most [`MAX_RESPONSE_BODY_SIZE`].
+pub const MAX_PROVEN_ACCOUNT_COUNT: usize = 256;
 /// Maximum number of blocks plus receipts in one page of [`crate::ExportedBlock`]s.
 pub const MAX_EXPORT_ITEM_COUNT: usize = 4096;
 /// Upper bound of the size of a [`crate::ServerMessage`] and of a [`crate::SubmitReply`].

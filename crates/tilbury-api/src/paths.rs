@@ -30,6 +30,8 @@ pub const TRANSACTIONS: &str = "/v1/transactions";
 pub const TRANSACTION: &str = "/v1/transactions/{id}";
 /// `POST`: a binary [`crate::LookupRequest`] yields a binary `Vec<`[`crate::TransactionState`]`>`.
 pub const TRANSACTION_LOOKUP: &str = "/v1/transaction-lookup";
+/// `POST`: a binary `Vec<`[`tilbury_types::ReceiptPrefix`]`>` yields a binary `Vec<`[`crate::TransactionState`]`>`.
+pub const KEY_LOOKUP: &str = "/v1/key-lookup";
 /// `POST`: a binary [`tilbury_types::Evidence`] yields an empty response.
 pub const EVIDENCE: &str = "/v1/evidence";
 /// WebSocket: each binary [`crate::SubmitMessage`] is answered by a binary [`crate::SubmitReply`].
@@ -38,6 +40,8 @@ pub const SUBMISSION_STREAM: &str = "/v1/submit";
 pub const SUBMISSION_STREAM_WITH_DELAY: &str = "/v1/submit?delivery_delay";
 /// WebSocket with a [`crate::SubscriptionQuery`]: binary [`crate::ServerMessage`]s and [`crate::ClientMessage`]s.
 pub const SUBSCRIPTION: &str = "/v1/subscribe";
+/// WebSocket with a [`crate::MultiplexedQuery`], on which [`crate::MultiplexedRequest`]s select any number of streams.
+pub const MULTIPLEXED_SUBSCRIPTION: &str = "/v1/streams";
 
 /// `GET` with a [`crate::FinalityQuery`]: binary `Proof::Finality`.
 pub const FINALITY_PROOF: &str = "/v1/proofs/finality";
@@ -56,6 +60,8 @@ pub const KEY_PROOF: &str = "/v1/proofs/key/{prefix}";
 pub const RECEIPT_PROOFS: &str = "/v1/proofs/receipts";
 /// `GET`: binary `Proof::Account` at the latest finalized header.
 pub const ACCOUNT_PROOF: &str = "/v1/proofs/account/{address}";
+/// `POST`: a binary [`crate::AccountsRequest`] yields a binary [`crate::AccountsProof`].
+pub const ACCOUNT_PROOFS: &str = "/v1/proofs/accounts";
 /// `GET`: binary `Proof::Governance` at the latest finalized header.
 pub const GOVERNANCE_PROOF: &str = "/v1/proofs/governance";
 

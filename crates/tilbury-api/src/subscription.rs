@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tilbury_types::{AccountProof, Address, FinalityProof, HandoffProof, Height, Lane, PaymentProof, Term};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, ReceiptStream};
+use crate::{ApiError, MultiplexedQuery, ReceiptStream};
 
 /// The header with the chain ID in the answer to a subscription's handshake.
 pub const CHAIN_ID_HEADER: &str = "tilbury-chain-id";
@@ -77,16 +77,22 @@ impl SubscriptionQuery {
         ReceiptStream::new(self.address, self.lane)
     }
 
+    /// Returns the parameters that do not select the stream.
+    pub fn to_multiplexed_query(&self) -> MultiplexedQuery {
+        MultiplexedQuery {
+            term: self.term,
+            height: self.height,
+            finality: self.finality,
+            heartbeat_ms: self.heartbeat_ms,
+        }
+    }
+
     /// Returns the path and query string of the WebSocket URL.
     pub fn to_path_and_query(&self) -> String {
-        let Self { address, lane, from_sequence, term, height, finality, heartbeat_ms } = self;
+        let Self { address, lane, from_sequence, .. } = self;
         let lane = lane.map(|lane| format!("&lane={lane}")).unwrap_or_default();
-        let heartbeat = heartbeat_ms.map(|interval_ms| format!("&heartbeat_ms={interval_ms}")).unwrap_or_default();
-        format!(
-            "{}?address={address}{lane}&from_sequence={from_sequence}&term={term}&height={height}\
-             &finality={finality}{heartbeat}",
-            crate::paths::SUBSCRIPTION
-        )
+        let parameters = self.to_multiplexed_query().format_parameters();
+        format!("{}?address={address}{lane}&from_sequence={from_sequence}&{parameters}", crate::paths::SUBSCRIPTION)
     }
 }
 

@@ -3,6 +3,7 @@
 //! | job | type |
 //! |---|---|
 //! | receive the verified payments of a lane, in order | [`Subscription`] |
+//! | the same for many accounts on one connection | [`MultiplexedSubscription`] |
 //! | submit signed transactions at a high rate | [`Submitter`] |
 //! | catch up, and prove an account or a receipt | [`QueryClient`] |
 //! | list an account's proven payments, fees and balances | [`statement::fetch_statement`] |
@@ -38,7 +39,11 @@ pub use query::{CatchUpStatistics, KeyReceipts, QueryClient, QueryConfig, Receip
 pub use reference::{ReferenceTextError, parse_reference_text};
 pub use storage::{StateFile, StateStore, read_small_file, write_file_atomically};
 pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};
-pub use subscription::{Event, EventKind, Subscription, SubscriptionConfig, to_finality_rule};
+pub use subscription::{
+    Event, EventKind, MultiplexedConfig, MultiplexedEvent, MultiplexedSubscription, StreamReceipts, Subscription,
+    SubscriptionConfig, to_finality_rule,
+};
+pub use tilbury_api::{StreamSelector, StreamStart};
 use tilbury_types::{AssetId, AssetRecord};
 
 /// Returns the asset in `assets` whose code is `code` in any letter case.

@@ -16,6 +16,7 @@ const HEIGHT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The highest block that one kind of certificate proves.
 pub(crate) struct Tip {
+    pub(crate) id: BlockId,
     pub(crate) header: Header,
     /// Absent for the genesis block.
     proof: Option<Arc<FinalityProof>>,
@@ -28,7 +29,8 @@ pub(crate) struct Tip {
 impl Tip {
     pub(crate) fn new(proof: Arc<FinalityProof>, latency_ms: u64) -> Self {
         let encoded_header_proof = encode(&HeaderProof::Finality((*proof).clone()));
-        Self { header: proof.get_proven_header().clone(), proof: Some(proof), encoded_header_proof, latency_ms }
+        let header = proof.get_proven_header().clone();
+        Self { id: header.compute_id(), header, proof: Some(proof), encoded_header_proof, latency_ms }
     }
 
     pub(crate) fn get_proof(&self) -> Result<&Arc<FinalityProof>> {
@@ -54,8 +56,13 @@ pub(crate) struct ChainTips {
 
 impl ChainTips {
     pub(crate) fn new(genesis_header: Header) -> Self {
-        let tip =
-            Arc::new(Tip { header: genesis_header, proof: None, encoded_header_proof: Vec::new(), latency_ms: 0 });
+        let tip = Arc::new(Tip {
+            id: genesis_header.compute_id(),
+            header: genesis_header,
+            proof: None,
+            encoded_header_proof: Vec::new(),
+            latency_ms: 0,
+        });
         Self {
             finalized: watch::Sender::new(tip.clone()),
             committed: watch::Sender::new(tip),
@@ -111,6 +118,24 @@ impl ChainTips {
     pub(crate) async fn wait_for_anchor(&self, anchor_height: Height) -> Result<()> {
         let parent_height = anchor_height.previous().unwrap_or_default();
         self.wait_for_tip(FinalityMode::DirectChild, parent_height).await.map(drop)
+    }
+
+    pub(crate) fn watch_tip(&self, mode: FinalityMode) -> watch::Receiver<Arc<Tip>> {
+        self.get_channel(mode).subscribe()
+    }
+
+    /// Returns the height of the tip of `mode`, and the consecutive blocks in memory that end with it.
+    pub(crate) fn list_proven_blocks(&self, mode: FinalityMode) -> (Height, Vec<Arc<IndexedBlock>>) {
+        let id = self.get_channel(mode).borrow().id;
+        // A block becomes recent before it ceases to be pending, so this order cannot miss it.
+        let mut blocks = Vec::from_iter(self.find_pending_block(id));
+        for block in self.recent_blocks.list_blocks(id.height).into_iter().rev() {
+            if block.get_height().0 + blocks.len() as u64 == id.height.0 {
+                blocks.push(block);
+            }
+        }
+        blocks.reverse();
+        (id.height, blocks)
     }
 
     pub(crate) fn find_pending_block(&self, id: BlockId) -> Option<Arc<IndexedBlock>> {

@@ -16,6 +16,10 @@ const RESERVED_FILE_COUNT: usize = 1024;
 /// Subscriptions leave one connection in this many to other requests.
 const REQUEST_CONNECTION_DIVISOR: usize = 32;
 const MAX_SUBMISSION_STREAM_COUNT: usize = 1024;
+/// Each one can scan every block.
+const MAX_MULTIPLEXED_SUBSCRIPTION_COUNT: usize = 128;
+/// See [`tilbury_api::StreamTable::get_entry_count`]. An entry takes about 100 bytes.
+const MAX_STREAM_ENTRY_COUNT: usize = 1 << 22;
 
 /// A counted resource whose exhaustion is a refusal.
 pub(crate) struct Capacity {
@@ -36,6 +40,14 @@ impl Capacity {
         })
     }
 
+    /// Makes `permit` hold `count` units.
+    pub(crate) fn resize_reservation(&self, permit: &mut Option<OwnedSemaphorePermit>, count: usize) -> Result<()> {
+        let mut resized = self.reserve(count.saturating_sub(permit.as_ref().map_or(0, |held| held.num_permits())))?;
+        permit.take().into_iter().for_each(|held| resized.merge(held));
+        *permit = resized.split(count);
+        Ok(())
+    }
+
     /// Waits for one unit.
     pub(crate) async fn wait_for_unit(&self) -> OwnedSemaphorePermit {
         self.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
@@ -50,6 +62,8 @@ pub(crate) struct Limits {
     pub(crate) connections: Capacity,
     pub(crate) subscriptions: Capacity,
     pub(crate) submission_streams: Capacity,
+    pub(crate) multiplexed_subscriptions: Capacity,
+    pub(crate) stream_entries: Capacity,
     /// Request bodies, and submissions until they are answered.
     pub(crate) request_buffers: Arc<BufferPool>,
     /// Large responses and waiting look-ups. They are separate because a request of a few bytes can fill megabytes.
@@ -72,6 +86,8 @@ impl Limits {
             connections: Capacity::new("connections", connection_limit),
             subscriptions: Capacity::new("subscriptions", subscription_limit),
             submission_streams: Capacity::new("submission streams", MAX_SUBMISSION_STREAM_COUNT),
+            multiplexed_subscriptions: Capacity::new("multiplexed subscriptions", MAX_MULTIPLEXED_SUBSCRIPTION_COUNT),
+            stream_entries: Capacity::new("multiplexed accounts and streams", MAX_STREAM_ENTRY_COUNT),
             request_buffers: BufferPool::new("request bodies", pool_size),
             read_buffers: BufferPool::new("responses and look-ups", pool_size),
             write_buffers: BufferPool::new("unsent messages", pool_size),
@@ -92,4 +108,15 @@ impl Limits {
     pub(crate) fn prune_request_rates(&self) {
         self.request_rates.retain_recent();
     }
+}
+
+/// Refuses a list of `count` items above `limit`.
+pub(crate) fn check_item_count(item_name: &str, count: usize, limit: usize) -> Result<()> {
+    if count <= limit {
+        return Ok(());
+    }
+    Err(Failure::new(
+        ErrorCode::RequestTooLarge,
+        format!("request has {count} {item_name}, above the limit of {limit}"),
+    ))
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::Mutex;
 use tilbury_api::ReceiptStream;
-use tilbury_types::{Height, Receipt, ReceiptProof};
+use tilbury_types::{Address, Height, Receipt, ReceiptProof};
 
 use crate::receipt_block::ReceiptBlock;
 use crate::receipts::selector::ReceiptSelector;
@@ -17,6 +17,8 @@ use crate::receipts::store::BlockReceiptProofs;
 
 /// Number of final blocks that stay in memory although they are stored. Payers look up their transfers within them.
 const CACHED_BLOCK_COUNT: usize = 8;
+/// The bits of a stream's hash that hold its lane plus one, or zero for an outgoing stream.
+const LANE_MASK: u64 = (1 << 17) - 1;
 
 /// An executed block with indexes of its receipts. The first reader builds each one, so that no push waits for it.
 pub(crate) struct IndexedBlock {
@@ -26,13 +28,14 @@ pub(crate) struct IndexedBlock {
     selectors: OnceLock<HashTable<u32>>,
     /// The hash of each stream with the index of each of its receipts, in ascending order.
     streams: OnceLock<Vec<(u64, u32)>>,
+    stream_index_build: tokio::sync::OnceCell<()>,
     is_stored: AtomicBool,
 }
 
 impl IndexedBlock {
     pub(crate) fn new(executed: Arc<dyn ReceiptBlock>) -> Arc<Self> {
-        let (hasher, selectors, streams, is_stored) = Default::default();
-        Arc::new(Self { executed, hasher, selectors, streams, is_stored })
+        let (hasher, selectors, streams, stream_index_build, is_stored) = Default::default();
+        Arc::new(Self { executed, hasher, selectors, streams, stream_index_build, is_stored })
     }
 
     pub(crate) fn get_height(&self) -> Height {
@@ -68,17 +71,48 @@ impl IndexedBlock {
         table.find(self.hasher.hash_one(selector), |index| selector.matches_id(&self.get_receipt(*index).id)).copied()
     }
 
-    /// Returns the indices of the receipts of `stream` in `sequences`, or none if the block lacks the first.
-    pub(crate) fn find_stream(&self, stream: &ReceiptStream, sequences: RangeInclusive<u64>) -> Vec<u32> {
-        let entries = self.streams.get_or_init(|| {
+    /// Returns the hash of `stream`. The streams of one account differ only in the bits of [`LANE_MASK`].
+    fn hash_stream(&self, stream: &ReceiptStream) -> u64 {
+        self.hasher.hash_one(stream.get_address()) & !LANE_MASK
+            | stream.get_lane().map_or(0, |lane| u64::from(lane.0) + 1)
+    }
+
+    fn get_stream_index(&self) -> &[(u64, u32)] {
+        self.streams.get_or_init(|| {
             let mut entries = Vec::with_capacity(2 * self.executed.get_receipts().len());
             for (index, receipt) in (0..).zip(self.executed.get_receipts()) {
-                entries.extend(ReceiptStream::list_positions(receipt).map(|it| (self.hasher.hash_one(it.0), index)));
+                entries.extend(ReceiptStream::list_positions(receipt).map(|it| (self.hash_stream(&it.0), index)));
             }
             entries.sort_unstable();
             entries
-        });
-        let hash = self.hasher.hash_one(stream);
+        })
+    }
+
+    /// Builds the index of streams on another thread, so that a later search does not block the runtime.
+    pub(crate) async fn wait_for_stream_index(self: &Arc<Self>) {
+        let build_index = async || {
+            let block = self.clone();
+            // It fails only while the runtime shuts down.
+            let _ = tokio::task::spawn_blocking(move || block.get_stream_index().len()).await;
+        };
+        self.stream_index_build.get_or_init(build_index).await;
+    }
+
+    /// Returns ascending indices that include those of the receipts in the streams of `addresses`.
+    pub(crate) fn find_accounts(&self, addresses: impl Iterator<Item = Address>) -> Vec<u32> {
+        let (entries, mut indices) = (self.get_stream_index(), Vec::new());
+        for hash in addresses.map(|address| self.hash_stream(&ReceiptStream::Outgoing { address })) {
+            let later_entries = entries[entries.partition_point(|it| it.0 < hash)..].iter();
+            indices.extend(later_entries.take_while(|it| it.0 & !LANE_MASK == hash).map(|it| it.1));
+        }
+        indices.sort_unstable();
+        indices.dedup();
+        indices
+    }
+
+    /// Returns the indices of the receipts of `stream` in `sequences`, or none if the block lacks the first.
+    pub(crate) fn find_stream(&self, stream: &ReceiptStream, sequences: RangeInclusive<u64>) -> Vec<u32> {
+        let (entries, hash) = (self.get_stream_index(), self.hash_stream(stream));
         let candidates = entries[entries.partition_point(|it| it.0 < hash)..].iter().take_while(|it| it.0 == hash);
         let receipts =
             candidates.filter_map(|(_, index)| Some((stream.get_sequence(self.get_receipt(*index))?, *index)));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tilbury_api::Status;
+use tilbury_api::{FinalityMode, Status};
 use tilbury_types::state::StatePath;
 use tilbury_types::{Address, ChainId, FinalityProof, Genesis};
 
@@ -29,9 +29,16 @@ impl ApiService {
         Status { subscriber_count: self.limits.subscriptions.get_used_count(), ..self.backend.build_status() }
     }
 
-    /// As [`Backend::prove_accounts`], for one `address`.
+    /// As [`Backend::prove_accounts`]. Later requests find every receipt that the records count.
+    pub(crate) async fn prove_accounts(&self, addresses: Vec<Address>) -> Result<(Arc<FinalityProof>, Vec<StatePath>)> {
+        let (proof, paths) = self.backend.prove_accounts(addresses).await?;
+        self.tips.wait_for_tip(FinalityMode::DirectChild, proof.get_proven_header().height).await?;
+        Ok((proof, paths))
+    }
+
+    /// As [`Self::prove_accounts`], for one `address`.
     pub(crate) async fn prove_account(&self, address: Address) -> Result<(Arc<FinalityProof>, StatePath)> {
-        let (proof, mut paths) = self.backend.prove_accounts(vec![address]).await?;
+        let (proof, mut paths) = self.prove_accounts(vec![address]).await?;
         Ok((proof, paths.pop().expect("a backend returns one path per address")))
     }
 }

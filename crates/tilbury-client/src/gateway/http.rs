@@ -12,7 +12,7 @@ use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
     ApiError, BINARY_MEDIA_TYPE, CHAIN_ID_HEADER, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE,
-    MAX_SERVER_MESSAGE_SIZE, ReceiptPage, ReceiptStream, Status, paths,
+    ReceiptPage, ReceiptStream, Status, paths,
 };
 use tilbury_light::MAX_PAGE_SIZE;
 use tilbury_types::{ChainId, Height, Term, decode, encode};
@@ -27,9 +27,6 @@ use super::throttle::Throttle;
 use crate::GatewayError;
 use crate::query::format_receipts_path;
 
-/// Size of a WebSocket's read buffer. It holds a typical payment proof, and is small because a process can have
-/// thousands of subscriptions.
-const READ_BUFFER_SIZE: usize = 4096;
 const MAX_REDIRECT_COUNT: usize = 10;
 const MAX_PAGE_LENGTH: u64 = tilbury_api::MAX_PAGE_RECEIPT_COUNT as u64;
 
@@ -38,6 +35,13 @@ pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
 pub(crate) type WebSocket = WebSocketStream<Box<dyn ByteStream>>;
+
+/// The sizes of a WebSocket's buffers, which bounds the client's messages, and of the server's largest message.
+#[derive(Clone, Copy)]
+pub(crate) struct SocketLimits {
+    pub(crate) buffer_size: usize,
+    pub(crate) max_message_size: usize,
+}
 
 /// How connections to a gateway are made.
 #[derive(Clone)]
@@ -281,6 +285,7 @@ impl Gateway {
         &self,
         path_and_query: &str,
         chain_id: ChainId,
+        limits: SocketLimits,
     ) -> Result<Option<WebSocket>, GatewayError> {
         self.throttle.check_request()?;
         let start_time = Instant::now();
@@ -303,12 +308,23 @@ impl Gateway {
         check_handshake(&response, &key)?;
         check_chain_id(parse_header(&response, CHAIN_ID_HEADER), chain_id)?;
         record_min_time(&self.min_handshake_time_us, start_time);
-        let config = (WebSocketConfig::default().read_buffer_size(READ_BUFFER_SIZE).write_buffer_size(0))
-            .max_write_buffer_size(READ_BUFFER_SIZE)
-            .max_message_size(Some(MAX_SERVER_MESSAGE_SIZE))
-            .max_frame_size(Some(MAX_SERVER_MESSAGE_SIZE));
+        let config = (WebSocketConfig::default().read_buffer_size(limits.buffer_size).write_buffer_size(0))
+            .max_write_buffer_size(limits.buffer_size)
+            .max_message_size(Some(limits.max_message_size))
+            .max_frame_size(Some(limits.max_message_size));
         let stream = self.link.wrap_stream(response.upgrade().await?);
         Ok(Some(WebSocketStream::from_raw_socket(stream, Role::Client, Some(config)).await))
+    }
+
+    /// As [`Gateway::open_websocket`], for a client that cannot poll instead.
+    pub(crate) async fn require_websocket(
+        &self,
+        path_and_query: &str,
+        chain_id: ChainId,
+        limits: SocketLimits,
+    ) -> Result<WebSocket, GatewayError> {
+        let websocket = self.open_websocket(path_and_query, chain_id, limits).await?;
+        websocket.ok_or_else(|| GatewayError::Transport("the upgrade to a WebSocket was not accepted".into()))
     }
 
     fn build_request(&self, method: Method, path_and_query: &str) -> RequestBuilder {

@@ -14,7 +14,7 @@ pub(crate) mod tls;
 
 pub(crate) use backends::Retained;
 pub use http::{Gateway, limit_response_time};
-pub(crate) use http::{WebSocket, encode_submission};
+pub(crate) use http::{SocketLimits, WebSocket, encode_submission};
 pub use http_client::create_http_client_builder;
 pub use pool::GatewayPool;
 pub use resolver::ProbingResolver;

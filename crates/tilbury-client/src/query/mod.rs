@@ -1,5 +1,6 @@
 //! Verified requests with gateway failover: catch-up, accounts, receipts, checkpoint files and cross-checks.
 
+mod accounts;
 mod checkpoint;
 mod claim;
 mod cross_check;
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use accounts::check_account_paths;
 pub(crate) use checkpoint::can_start_from_checkpoint;
 pub use claim::fetch_claim;
 pub use cross_check::MAX_CROSS_CHECK_COUNT;

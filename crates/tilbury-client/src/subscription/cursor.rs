@@ -40,6 +40,22 @@ pub(super) fn get_position(light_client: &LightClient) -> (Height, Term) {
     (light_client.get_finalized_height(), light_client.get_known_term())
 }
 
+/// Verifies `message`, which must not be about a stream.
+pub(super) fn verify_chain_message(light_client: &mut LightClient, message: ServerMessage) -> Result<(), Failure> {
+    let now_ms = get_unix_time_ms();
+    match message {
+        ServerMessage::Heartbeat { .. } => {}
+        ServerMessage::Payment(_) | ServerMessage::Account(_) => {
+            return Err(GatewayError::Malformed("the proof was not requested".into()).into());
+        }
+        ServerMessage::Error(error) => return Err(GatewayError::Refused(error).into()),
+        ServerMessage::Handoff(proof) => _ = light_client.verify_handoff(&proof, now_ms)?,
+        ServerMessage::Finality(proof) => _ = light_client.verify_finality(&proof, now_ms)?,
+        ServerMessage::CatchUp(bytes) => _ = light_client.verify_page(&CatchUpPage::from_bytes(&bytes)?, now_ms)?,
+    }
+    Ok(())
+}
+
 impl Cursor {
     pub fn new(light_client: LightClient, stream: ReceiptStream, next_sequence: u64) -> Self {
         Self { light_client, stream, next_sequence, deferred_proof: None }
@@ -107,10 +123,7 @@ impl Cursor {
                 }
                 return Ok(AcceptedMessage::Account(account));
             }
-            ServerMessage::Error(error) => return Err(GatewayError::Refused(error).into()),
-            ServerMessage::Handoff(proof) => _ = light_client.verify_handoff(&proof, now_ms)?,
-            ServerMessage::Finality(proof) => _ = light_client.verify_finality(&proof, now_ms)?,
-            ServerMessage::CatchUp(bytes) => _ = light_client.verify_page(&CatchUpPage::from_bytes(&bytes)?, now_ms)?,
+            message => verify_chain_message(light_client, message)?,
         }
         Ok(AcceptedMessage::Header { has_advanced: get_position(light_client) != previous_position })
     }

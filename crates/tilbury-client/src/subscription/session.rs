@@ -4,7 +4,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use tilbury_api::{MAX_HEARTBEAT_MS, MIN_HEARTBEAT_MS, ServerMessage, SubscriptionQuery};
+use tilbury_api::{ServerMessage, SubscriptionQuery};
 use tilbury_light::VerifiedAccount;
 use tilbury_types::{ChainParameters, Height, decode, encode};
 use tokio::time::Instant;
@@ -15,15 +15,15 @@ use super::cursor::{AcceptedMessage, Cursor, get_position};
 use super::event::{Event, EventKind};
 use super::polling::PollingConnection;
 use super::stall::StallMonitor;
-use super::websocket::{WebSocketConnection, open_websocket};
+use super::websocket::{WebSocketConnection, open_websocket, to_heartbeat_ms};
 use crate::error::Failure;
 use crate::gateway::{GatewayPool, GatewaySelector, check_age, limit_response_time};
 use crate::{GatewayError, get_unix_time_ms};
 
 /// Number of messages without an event after which a session lets other tasks run.
-const MAX_MESSAGE_COUNT_PER_POLL: usize = 32;
+pub(super) const MAX_MESSAGE_COUNT_PER_POLL: usize = 32;
 /// Upper bound of the size of a message per receipt.
-const MAX_RECEIPT_PROOF_SIZE: usize = 4096;
+pub(super) const MAX_RECEIPT_PROOF_SIZE: usize = 4096;
 /// Longest time from the end of a stall to the audit that proves it. All clients see that end at the same time.
 const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(10);
 
@@ -60,8 +60,7 @@ impl Session {
         cursor: &Cursor,
         config: SubscriptionConfig,
     ) -> impl Future<Output = Result<Self, GatewayError>> + use<> {
-        let heartbeat_ms =
-            (config.silence_timeout.as_millis() as u64 * 2 / 3).clamp(MIN_HEARTBEAT_MS, MAX_HEARTBEAT_MS);
+        let heartbeat_ms = to_heartbeat_ms(config.silence_timeout);
         let query = SubscriptionQuery {
             address: cursor.stream.get_address(),
             lane: cursor.stream.get_lane(),

@@ -21,7 +21,7 @@ use crate::query::{QueryClient, ReceiptsResult, can_start_from_checkpoint};
 use crate::{ClientError, GatewayError, get_unix_time_ms};
 
 /// The events that plain requests have yielded, and the client that verified them.
-type Recovered = (Box<QueryClient>, Result<Vec<EventKind>, Failure>);
+pub(super) type Recovered = (Box<QueryClient>, Result<Vec<EventKind>, Failure>);
 
 enum State {
     Disconnected,
@@ -209,7 +209,7 @@ impl Source {
     }
 }
 
-async fn start_from_checkpoint(mut client: Box<QueryClient>) -> Recovered {
+pub(super) async fn start_from_checkpoint(mut client: Box<QueryClient>) -> Recovered {
     let result = client.import_checkpoint().await.map(|()| vec![EventKind::Advanced]);
     // A gateway that has not answered can have a usable file.
     let is_temporary = |error: &&GatewayError| !error.is_missing_item() && **error != GatewayError::HttpStatus(404);
@@ -222,7 +222,7 @@ async fn start_from_checkpoint(mut client: Box<QueryClient>) -> Recovered {
 }
 
 /// Returns the receipts from `next_sequence` on if any gateway has them, and otherwise their gap.
-async fn pass_gap(mut client: Box<QueryClient>, stream: ReceiptStream, next_sequence: u64) -> Recovered {
+pub(super) async fn pass_gap(mut client: Box<QueryClient>, stream: ReceiptStream, next_sequence: u64) -> Recovered {
     let result = match client.fetch_receipts(stream, next_sequence, None).await {
         Ok(ReceiptsResult::Page(page)) => Ok(page.into_iter().map(EventKind::Receipts).collect()),
         Ok(ReceiptsResult::Pruned { first_retained_sequence }) => {

@@ -1,12 +1,13 @@
 //! The WebSocket of one subscription, with detection of a silent gateway.
 
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use tilbury_api::ClientMessage;
+use tilbury_api::{ClientMessage, MAX_HEARTBEAT_MS, MAX_SERVER_MESSAGE_SIZE, MIN_HEARTBEAT_MS};
 use tilbury_types::{ChainId, encode};
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::Message;
@@ -14,10 +15,17 @@ use tokio_tungstenite::tungstenite::protocol::CloseFrame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
 use crate::GatewayError;
-use crate::gateway::{Gateway, WebSocket};
+use crate::gateway::{Gateway, SocketLimits, WebSocket};
 
 /// Time after which an attempt that follows an outage is joined by a new one.
 const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
+/// The buffer holds a typical payment proof, and is small because a process can have thousands of subscriptions.
+const SOCKET_LIMITS: SocketLimits = SocketLimits { buffer_size: 4096, max_message_size: MAX_SERVER_MESSAGE_SIZE };
+
+/// Returns the `heartbeat_ms` of a connection that counts as dead after `silence_timeout`.
+pub(super) fn to_heartbeat_ms(silence_timeout: Duration) -> u64 {
+    (silence_timeout.as_millis() as u64 * 2 / 3).clamp(MIN_HEARTBEAT_MS, MAX_HEARTBEAT_MS)
+}
 
 /// Opens a WebSocket. After an outage, the timeout is long because the link may be slow. But if the gateway's machine
 /// was off, the kernel repeats the first attempt's SYN ever more rarely, so `is_redialed` races it with new attempts.
@@ -30,13 +38,13 @@ pub(super) async fn open_websocket(
     let redial = async {
         sleep(REDIAL_INTERVAL).await;
         loop {
-            if let Ok(result) = timeout(REDIAL_INTERVAL, gateway.open_websocket(path, chain_id)).await {
+            if let Ok(result) = timeout(REDIAL_INTERVAL, gateway.open_websocket(path, chain_id, SOCKET_LIMITS)).await {
                 return result;
             }
         }
     };
     tokio::select! {
-        result = gateway.open_websocket(path, chain_id) => result,
+        result = gateway.open_websocket(path, chain_id, SOCKET_LIMITS) => result,
         result = redial, if is_redialed => result,
     }
 }
@@ -47,7 +55,7 @@ pub(super) struct WebSocketConnection {
     timer: Pin<Box<Sleep>>,
     silence_timeout: Duration,
     silence_deadline: Instant,
-    is_audit_queued: bool,
+    queued_messages: VecDeque<Vec<u8>>,
     is_flush_pending: bool,
     close_code: CloseCode,
 }
@@ -61,7 +69,7 @@ impl WebSocketConnection {
             timer: Box::pin(sleep_until(silence_deadline)),
             silence_timeout,
             silence_deadline,
-            is_audit_queued: false,
+            queued_messages: VecDeque::new(),
             is_flush_pending: false,
             close_code: CloseCode::Normal,
         }
@@ -74,16 +82,25 @@ impl WebSocketConnection {
 
     /// Makes [`Self::poll_message`] send an audit request.
     pub(super) fn request_audit(&mut self) {
-        self.is_audit_queued = true;
+        self.queue_message(encode(&ClientMessage::Audit));
+    }
+
+    /// Makes [`Self::poll_message`] send the binary `message`.
+    pub(super) fn queue_message(&mut self, message: Vec<u8>) {
+        self.queued_messages.push_back(message);
     }
 
     /// Polls for the next binary message.
     pub(super) fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes, GatewayError>> {
-        if self.is_audit_queued && self.websocket.poll_ready_unpin(context)?.is_ready() {
-            self.websocket.start_send_unpin(Message::binary(encode(&ClientMessage::Audit)))?;
-            (self.is_audit_queued, self.is_flush_pending) = (false, true);
+        // The write buffer holds one message.
+        while !self.is_flush_pending || self.websocket.poll_flush_unpin(context)?.is_ready() {
+            self.is_flush_pending = !self.queued_messages.is_empty();
+            if !self.is_flush_pending || self.websocket.poll_ready_unpin(context)?.is_pending() {
+                break;
+            }
+            self.websocket
+                .start_send_unpin(Message::binary(self.queued_messages.pop_front().expect("the queue is not empty")))?;
         }
-        self.is_flush_pending = self.is_flush_pending && self.websocket.poll_flush_unpin(context)?.is_pending();
         // Reading comes first: after a stall of this process, a waiting message shows that the gateway is alive.
         match self.websocket.poll_next_unpin(context)? {
             Poll::Pending => {}

@@ -3,13 +3,15 @@
 use axum::extract::{Extension, State};
 use axum::response::IntoResponse;
 use tilbury_api::{
-    AnchorQuery, CatchUpQuery, ErrorCode, FinalityQuery, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
+    AccountsProof, AccountsRequest, AnchorQuery, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery,
+    MAX_PROVEN_ACCOUNT_COUNT, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
 };
-use tilbury_types::{AccountProof, Address, HeaderProof, Height, Proof, ReceiptPrefix, Term, TransactionId};
+use tilbury_types::{AccountProof, Address, HeaderProof, Height, Proof, ReceiptPrefix, Term, TransactionId, decode};
 
-use super::request::{Path, Query};
+use super::request::{BufferedBody, Path, Query};
 use super::response::{Binary, BinaryBody, CACHEABLE};
 use crate::failure::{Failure, Result};
+use crate::limits::check_item_count;
 use crate::node_backend::{NodeBackend, NodeState};
 use crate::prover::{StreamPage, build_finality_proof, build_payment_proof, check_stream_position};
 use crate::receipts::selector::ReceiptSelector;
@@ -160,8 +162,19 @@ pub(super) async fn get_receipt_proofs(
     responses((status = 200, description = "Borsh `Proof::Account`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_account_proof(State(service): SharedService, Path(address): Path<Address>) -> Result<Binary> {
     let (proof, path) = service.prove_account(address).await?;
-    // Later requests must find every receipt that the record counts.
-    service.tips.wait_for_anchor(proof.get_proven_header().height.next()).await?;
     let header = HeaderProof::Finality((*proof).clone());
     Ok(Binary::encode(&Proof::Account(AccountProof { header, address, path })))
+}
+
+/// Proves the records of up to 256 accounts against the latest finalized header.
+#[utoipa::path(post, path = paths::ACCOUNT_PROOFS, tag = "proofs",
+    request_body(description = "Borsh `AccountsRequest`", content = BinaryBody, content_type = "application/octet-stream"),
+    responses((status = 200, description = "Borsh `AccountsProof`", body = BinaryBody, content_type = "application/octet-stream")))]
+pub(super) async fn prove_accounts(State(service): SharedService, body: BufferedBody) -> Result<Binary> {
+    let AccountsRequest { min_height, addresses } = decode(body.get_bytes())?;
+    check_item_count("accounts", addresses.len(), MAX_PROVEN_ACCOUNT_COUNT)?;
+    let _reservation = body.into_read_reservation(&service.limits)?;
+    service.tips.wait_for_tip(FinalityMode::DirectChild, min_height).await?;
+    let (proof, paths) = service.prove_accounts(addresses).await?;
+    Ok(Binary::encode(&AccountsProof { header: HeaderProof::Finality((*proof).clone()), paths }))
 }

@@ -12,6 +12,7 @@ use tilbury_api::{ErrorCode, MAX_REQUEST_BODY_SIZE};
 use super::connection::IdleTracker;
 use crate::buffer_pool::Reservation;
 use crate::failure::{Failure, Result};
+use crate::limits::Limits;
 use crate::service::ApiService;
 
 /// Maximum time for which a client may send nothing of a request body.
@@ -48,6 +49,11 @@ pub(super) struct BufferedBody {
 impl BufferedBody {
     pub(super) fn get_bytes(&self) -> &[u8] {
         &self.bytes
+    }
+
+    /// Frees the body, and counts its decoded form as a read. A read can wait, and must not hold the memory of submissions.
+    pub(super) fn into_read_reservation(self, limits: &Limits) -> Result<Reservation> {
+        limits.read_buffers.reserve_bytes(self.bytes.len())
     }
 }
 
@@ -90,15 +96,4 @@ async fn read_body(request: Request, service: &ApiService) -> Result<BufferedBod
     }
     let (bytes, reservation) = buffer.take_bytes()?;
     Ok(BufferedBody { bytes, _reservation: reservation })
-}
-
-/// Refuses a list of `count` items above `limit`.
-pub(super) fn check_item_count(item_name: &str, count: usize, limit: usize) -> Result<()> {
-    if count <= limit {
-        return Ok(());
-    }
-    Err(Failure::new(
-        ErrorCode::RequestTooLarge,
-        format!("request has {count} {item_name}, above the limit of {limit}"),
-    ))
 }

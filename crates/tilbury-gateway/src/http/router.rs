@@ -19,11 +19,12 @@ use crate::failure::{Failure, Result};
 use crate::service::{ApiService, SharedService};
 
 /// The routes whose handler parses the query, and refuses unknown parameters itself.
-const QUERY_PATHS: [&str; 9] = [
+const QUERY_PATHS: &[&str] = &[
     paths::ANCESTRY_PROOF,
     paths::CATCH_UP,
     paths::FINALITY_PROOF,
     paths::KEY_PROOF,
+    paths::MULTIPLEXED_SUBSCRIPTION,
     paths::PAYMENT_PROOF,
     paths::RECEIPT_EXPORT,
     paths::RECEIPT_PROOFS,
@@ -40,6 +41,8 @@ fn build_shared_routes(service: &Arc<ApiService>) -> Router<Arc<ApiService>> {
     let chain_routes = Router::new()
         .route(paths::ANCESTRY_PROOF, get(proofs::get_ancestry_proof))
         .route(paths::ACCOUNT_PROOF, get(proofs::get_account_proof))
+        .route(paths::ACCOUNT_PROOFS, post(proofs::prove_accounts))
+        .route(paths::MULTIPLEXED_SUBSCRIPTION, get(subscription::open_multiplexed_subscription))
         .route(paths::SUBSCRIPTION, get(subscription::open_subscription))
         .route_layer(middleware::from_fn_with_state(service.clone(), require_caught_up));
     Router::new()
@@ -70,6 +73,7 @@ fn build_node_routes(service: &Arc<ApiService>) -> Router<Arc<ApiService>> {
         .route(paths::BLOCK_CONTENTS, get(chain::get_block_contents))
         .route(paths::TRANSACTION, get(transactions::get_transaction))
         .route(paths::TRANSACTION_LOOKUP, post(transactions::look_up_transactions))
+        .route(paths::KEY_LOOKUP, post(transactions::look_up_keys))
         .route(paths::FINALITY_PROOF, get(proofs::get_finality_proof))
         .route(paths::PAYMENT_PROOF, get(proofs::get_payment_proof))
         .route(paths::KEY_PROOF, get(proofs::get_key_proof))

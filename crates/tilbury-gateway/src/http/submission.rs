@@ -21,10 +21,11 @@ use tilbury_types::{
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
 use super::admission::Client;
-use super::request::{BufferedBody, check_item_count};
+use super::request::BufferedBody;
 use super::response::{Binary, BinaryBody};
 use super::upgrade::upgrade_connection;
 use crate::failure::{Failure, Result};
+use crate::limits::check_item_count;
 use crate::node_backend::NodeState;
 use crate::service::{ApiService, SharedService};
 use crate::websocket::{Closure, Frames, ReadLimits, Socket};

@@ -1,5 +1,6 @@
 //! The handshake of a subscription.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -7,7 +8,8 @@ use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
 use tilbury_api::{
-    CHAIN_ID_HEADER, DEFAULT_HEARTBEAT_MS, ErrorCode, MAX_HEARTBEAT_MS, MIN_HEARTBEAT_MS, SubscriptionQuery, paths,
+    CHAIN_ID_HEADER, DEFAULT_HEARTBEAT_MS, ErrorCode, MAX_HEARTBEAT_MS, MAX_STREAM_CHANGE_COUNT, MIN_HEARTBEAT_MS,
+    MultiplexedQuery, SubscriptionQuery, paths,
 };
 
 use super::admission::Client;
@@ -15,12 +17,14 @@ use super::request::Query;
 use super::upgrade::upgrade_connection;
 use crate::failure::{Failure, Result};
 use crate::prover::check_stream_position;
-use crate::push::{ClientState, Session, run_subscription};
-use crate::service::SharedService;
+use crate::push::{ClientState, Session, run_multiplexed_subscription, run_subscription};
+use crate::service::{ApiService, SharedService};
 use crate::websocket::ReadLimits;
 
 /// Size of a subscriber's read buffer and largest message. It fits a WebSocket control frame.
 const MAX_CLIENT_MESSAGE_SIZE: usize = 128;
+/// An encoded [`tilbury_api::StreamStart`] has at most 44 bytes.
+const MAX_MULTIPLEXED_REQUEST_SIZE: usize = 5 + 44 * MAX_STREAM_CHANGE_COUNT;
 
 /// Opens a WebSocket that carries the proofs of a lane's payments, or of a sender's receipts, as binary `ServerMessage`s.
 #[utoipa::path(get, path = paths::SUBSCRIPTION, tag = "proofs", params(SubscriptionQuery),
@@ -32,18 +36,48 @@ pub(super) async fn open_subscription(
     request: Request,
 ) -> Result<Response> {
     check_stream_position(&query.get_stream(), query.from_sequence)?;
+    let limits = ReadLimits { buffer_size: MAX_CLIENT_MESSAGE_SIZE, max_message_size: MAX_CLIENT_MESSAGE_SIZE };
+    open_session(service, client, query.to_multiplexed_query(), request, limits, move |session| {
+        run_subscription(session, query.get_stream(), query.from_sequence)
+    })
+}
+
+/// Opens a WebSocket on which binary `MultiplexedRequest`s add, remove and audit any number of streams.
+#[utoipa::path(get, path = paths::MULTIPLEXED_SUBSCRIPTION, tag = "proofs", params(MultiplexedQuery),
+    responses((status = 101, description = "The WebSocket is open")))]
+pub(super) async fn open_multiplexed_subscription(
+    State(service): SharedService,
+    Extension(client): Extension<Client>,
+    Query(query): Query<MultiplexedQuery>,
+    request: Request,
+) -> Result<Response> {
+    let permit = service.limits.multiplexed_subscriptions.reserve(1)?;
+    let limits = ReadLimits { buffer_size: 16 << 10, max_message_size: MAX_MULTIPLEXED_REQUEST_SIZE };
+    open_session(service, client, query, request, limits, |session| {
+        run_multiplexed_subscription(session).map(move |()| drop(permit))
+    })
+}
+
+/// Answers the handshake in `request`, and then runs `serve_session` as a task.
+fn open_session<F: Future<Output = ()> + Send + 'static>(
+    service: Arc<ApiService>,
+    client: Client,
+    query: MultiplexedQuery,
+    request: Request,
+    limits: ReadLimits,
+    serve_session: impl FnOnce(Session) -> F + Send + 'static,
+) -> Result<Response> {
     let heartbeat_ms = query.heartbeat_ms.unwrap_or(DEFAULT_HEARTBEAT_MS);
     if !(MIN_HEARTBEAT_MS..=MAX_HEARTBEAT_MS).contains(&heartbeat_ms) {
         let message = format!("heartbeat_ms is {heartbeat_ms}, expected {MIN_HEARTBEAT_MS} to {MAX_HEARTBEAT_MS}");
         return Err(Failure::new(ErrorCode::MalformedRequest, message));
     }
     let permit = service.limits.subscriptions.reserve(1)?;
-    let limits = ReadLimits { buffer_size: MAX_CLIENT_MESSAGE_SIZE, max_message_size: MAX_CLIENT_MESSAGE_SIZE };
     let headers = [(CHAIN_ID_HEADER, service.chain_id.to_string())];
     let response = upgrade_connection(request, limits, service.limits.write_buffers.clone(), move |socket| {
         let state = ClientState { known_term: query.term, height: query.height };
         let session = Session::new(service, client, socket, state, query.finality, Duration::from_millis(heartbeat_ms));
-        run_subscription(session, query.get_stream(), query.from_sequence).map(move |()| drop(permit))
+        serve_session(session).map(move |()| drop(permit))
     });
     Ok((headers, response).into_response())
 }

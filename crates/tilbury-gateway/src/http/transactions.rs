@@ -5,11 +5,12 @@ use axum::extract::Extension;
 use tilbury_api::{
     ErrorCode, LookupRequest, MAX_LOOKUP_ID_COUNT, ReceiptView, TransactionState, TransactionStatus, paths,
 };
-use tilbury_types::{Height, Receipt, TransactionId, decode};
+use tilbury_types::{Height, Receipt, ReceiptPrefix, TransactionId, decode};
 
-use super::request::{BufferedBody, Path, check_item_count};
+use super::request::{BufferedBody, Path};
 use super::response::{Binary, BinaryBody};
 use crate::failure::{Failure, Result};
+use crate::limits::check_item_count;
 use crate::node_backend::{NodeBackend, NodeState};
 use crate::prover::read_header;
 use crate::receipts::selector::ReceiptSelector;
@@ -23,12 +24,22 @@ enum Outcome {
     Final(Height, Box<Receipt>),
 }
 
-async fn find_transactions(state: &NodeBackend, ids: Vec<TransactionId>, from_height: Height) -> Result<Vec<Outcome>> {
+async fn find_transactions(
+    state: &NodeBackend,
+    selectors: Vec<ReceiptSelector>,
+    from_height: Height,
+) -> Result<Vec<Outcome>> {
     // A block leaves this list only after it is final, so reading the list first cannot miss it.
     let pending_blocks = state.prover.tips.pending_blocks.borrow().clone();
     let outcomes = state.prover.read_receipts(&state.queues.lookup_reads, move |reader, _| {
-        let find_outcome = |id| {
-            Ok(match reader.find_receipt(id, from_height)? {
+        let find_outcome = |selector| {
+            let found = match selector {
+                ReceiptSelector::Id(id) => reader.find_receipt(&id, from_height)?,
+                ReceiptSelector::Key(_) => {
+                    reader.prove_receipt(selector)?.map(|mut block| (block.height, block.receipts.remove(0).receipt))
+                }
+            };
+            Ok(match found {
                 // This answer has no proof, so the client could not detect a receipt of another fork.
                 Some((height, _)) if height <= reader.unconfirmed_height => {
                     let message =
@@ -36,13 +47,11 @@ async fn find_transactions(state: &NodeBackend, ids: Vec<TransactionId>, from_he
                     return Err(Failure::new(ErrorCode::Pruned, message));
                 }
                 Some((height, receipt)) => Outcome::Final(height, Box::new(receipt)),
-                None if pending_blocks.iter().any(|block| block.find_receipt(ReceiptSelector::from(id)).is_some()) => {
-                    Outcome::Pending
-                }
+                None if pending_blocks.iter().any(|block| block.find_receipt(selector).is_some()) => Outcome::Pending,
                 None => Outcome::Unknown,
             })
         };
-        ids.iter().map(find_outcome).collect()
+        selectors.into_iter().map(find_outcome).collect()
     });
     outcomes.await
 }
@@ -55,7 +64,7 @@ pub(super) async fn get_transaction(
     Extension(state): NodeState,
     Path(id): Path<TransactionId>,
 ) -> Result<Json<TransactionStatus>> {
-    Ok(Json(match find_transactions(&state, vec![id], Height(0)).await?.remove(0) {
+    Ok(Json(match find_transactions(&state, vec![ReceiptSelector::Id(id)], Height(0)).await?.remove(0) {
         Outcome::Unknown => TransactionStatus::Unknown,
         Outcome::Pending => TransactionStatus::Pending,
         Outcome::Final(height, receipt) => {
@@ -74,13 +83,30 @@ pub(super) async fn get_transaction(
     responses((status = 200, description = "Borsh `Vec<TransactionState>`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn look_up_transactions(Extension(state): NodeState, body: BufferedBody) -> Result<Binary> {
     let LookupRequest { from_height, ids } = decode(body.get_bytes())?;
-    check_item_count("IDs", ids.len(), MAX_LOOKUP_ID_COUNT)?;
-    // Look-ups wait for low-priority threads, and must not hold the memory of submissions meanwhile.
-    let _reservation = state.limits.read_buffers.reserve_bytes(body.get_bytes().len())?;
-    drop(body);
-    let mut states = Vec::with_capacity(ids.len());
-    for chunk in ids.chunks(LOOKUP_CHUNK_SIZE) {
-        let outcomes = find_transactions(&state, chunk.to_vec(), from_height).await?;
+    look_up_states(&state, body, ids.into_iter().map(ReceiptSelector::Id).collect(), from_height).await
+}
+
+/// Returns the state of the first receipt of each of up to 8,192 idempotency keys, from this gateway's own store.
+#[utoipa::path(post, path = paths::KEY_LOOKUP, tag = "transactions",
+    request_body(description = "Borsh `Vec<ReceiptPrefix>`", content = BinaryBody, content_type = "application/octet-stream"),
+    responses((status = 200, description = "Borsh `Vec<TransactionState>`", body = BinaryBody, content_type = "application/octet-stream")))]
+pub(super) async fn look_up_keys(Extension(state): NodeState, body: BufferedBody) -> Result<Binary> {
+    let prefixes: Vec<ReceiptPrefix> = decode(body.get_bytes())?;
+    look_up_states(&state, body, prefixes.into_iter().map(ReceiptSelector::Key).collect(), Height(0)).await
+}
+
+/// Answers the look-up of `selectors`, which were decoded from `body`.
+async fn look_up_states(
+    state: &NodeBackend,
+    body: BufferedBody,
+    selectors: Vec<ReceiptSelector>,
+    from_height: Height,
+) -> Result<Binary> {
+    check_item_count("IDs", selectors.len(), MAX_LOOKUP_ID_COUNT)?;
+    let _reservation = body.into_read_reservation(&state.limits)?;
+    let mut states = Vec::with_capacity(selectors.len());
+    for chunk in selectors.chunks(LOOKUP_CHUNK_SIZE) {
+        let outcomes = find_transactions(state, chunk.to_vec(), from_height).await?;
         states.extend(outcomes.into_iter().map(|outcome| match outcome {
             Outcome::Unknown => TransactionState::Unknown,
             Outcome::Pending => TransactionState::Pending,

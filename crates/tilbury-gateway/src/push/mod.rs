@@ -6,12 +6,14 @@
 
 mod client_state;
 mod dispatcher;
+mod multiplexed;
 mod registry;
 mod session;
 mod subscription;
 
 pub(crate) use client_state::ClientState;
 pub(crate) use dispatcher::Dispatcher;
+pub(crate) use multiplexed::run_multiplexed_subscription;
 pub(crate) use registry::SubscriberRegistry;
 pub(crate) use session::Session;
 pub(crate) use subscription::run_subscription;

@@ -178,7 +178,7 @@ impl SubscriberRegistry {
 }
 
 /// Encodes `receipt_count` and `receipts` of the `PaymentProof` for the receipts of `block` at `indices`.
-fn encode_part(block: &dyn ReceiptBlock, indices: impl ExactSizeIterator<Item = u32>) -> Vec<u8> {
+pub(super) fn encode_part(block: &dyn ReceiptBlock, indices: impl ExactSizeIterator<Item = u32>) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(indices.len() * ESTIMATED_RECEIPT_PROOF_SIZE);
     let (receipts, tree) = (block.get_receipts(), block.get_tree());
     encode_into(&(receipts.len() as u32, indices.len() as u32), &mut bytes);

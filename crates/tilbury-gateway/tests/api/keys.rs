@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tilbury_api::{SubmitRequest, SubmitResponse, TransactionStatus, paths};
+use tilbury_api::{SubmitRequest, SubmitResponse, TransactionState, TransactionStatus, paths};
 use tilbury_client::{
     ClientError, GatewayError, GatewayPool, QueryClient, QueryConfig, Submitter, SubmitterConfig, get_unix_time_ms,
 };
@@ -78,6 +78,13 @@ async fn latest_execution_of_a_key_is_found_in_recent_blocks_in_the_memory_index
         assert_eq!(fetch_key("payroll").await, Some((start_s + 3600, (1..=600).collect())));
         assert_eq!(fetch_key("reused").await, Some((start_s + 600, vec![1])));
         assert_eq!(fetch_key("unused").await, None);
+        let to_prefix = |name: &str| {
+            KeyId::derive(name.as_bytes(), 0).compute_receipt_prefix(&chain.genesis.compute_chain_id(), &get_address(0))
+        };
+        let request = chain.build_binary_post(paths::KEY_LOOKUP, encode(&["reused", "unused"].map(to_prefix).to_vec()));
+        let expected =
+            vec![TransactionState::Final { height: Height(6), code: ResultCode::SUCCESS }, TransactionState::Unknown];
+        assert_eq!(send_request(request).await.unwrap(), encode(&expected));
         chain.restart_gateway().await;
         chain.repeat_finalizations().await;
     }

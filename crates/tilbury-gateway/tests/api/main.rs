@@ -6,6 +6,8 @@ mod checkpoints;
 mod forks;
 mod keys;
 mod load_balancers;
+mod lying_proxy;
+mod multiplexing;
 mod proofs;
 mod retention;
 mod scripted_chain;

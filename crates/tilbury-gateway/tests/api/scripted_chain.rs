@@ -146,6 +146,14 @@ impl ScriptedChain {
         Self::start_with_genesis(config, |_| {})
     }
 
+    /// Starts a chain whose blocks are an hour old, so that clients can verify them with the real clock.
+    pub(crate) fn start_recent() -> Self {
+        let genesis_time_ms = tilbury_client::get_unix_time_ms() - NOW_MS;
+        Self::start_with_genesis(GatewayConfig::default(), |genesis| {
+            genesis.parameters.genesis_time_ms = genesis_time_ms
+        })
+    }
+
     pub(crate) fn start_with_genesis(config: GatewayConfig, change_genesis: impl FnOnce(&mut Genesis)) -> Self {
         let mut builder = GenesisBuilder::new(SEAT_COUNT, CANDIDATE_COUNT - usize::from(SEAT_COUNT), 4);
         (builder.parameters.epoch_length, builder.parameters.switch_delay) = (EPOCH_LENGTH, 2);

@@ -1,0 +1,103 @@
+//! One connection of a multiplexed subscription, and the check that its gateway is current.
+
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use itertools::Itertools;
+use tilbury_api::{MAX_RESPONSE_BODY_SIZE, MAX_STREAM_CHANGE_COUNT, MultiplexedQuery, MultiplexedRequest};
+use tilbury_light::{LightClient, VerifiedHeader};
+use tilbury_types::{ChainParameters, encode};
+
+use super::MultiplexedConfig;
+use crate::gateway::{GatewaySelector, SocketLimits, check_age, limit_response_time};
+use crate::subscription::audit::AuditSchedule;
+use crate::subscription::stall::StallMonitor;
+use crate::subscription::websocket::{WebSocketConnection, to_heartbeat_ms};
+use crate::{GatewayError, get_unix_time_ms};
+
+const SOCKET_LIMITS: SocketLimits = SocketLimits { buffer_size: 256 << 10, max_message_size: MAX_RESPONSE_BODY_SIZE };
+
+pub(super) struct Connection {
+    pub(super) socket: WebSocketConnection,
+    pub(super) audits: AuditSchedule,
+    pub(super) start_time_ms: u64,
+    response_timeout: Duration,
+    stall_monitor: Option<StallMonitor>,
+    /// The gateway that was ahead when this one failed as stale.
+    pub(super) successor_index: Option<usize>,
+}
+
+impl Connection {
+    /// Returns a future that connects to the next gateway of `selector`.
+    pub(super) fn open(
+        selector: &mut GatewaySelector,
+        light_client: &LightClient,
+        config: MultiplexedConfig,
+    ) -> impl Future<Output = Result<Self, GatewayError>> + use<> {
+        let query = MultiplexedQuery {
+            term: light_client.get_known_term(),
+            height: light_client.get_finalized_height(),
+            finality: config.finality,
+            heartbeat_ms: Some(to_heartbeat_ms(config.silence_timeout)),
+        };
+        let [response_timeout, silence_timeout] =
+            [config.response_timeout, config.silence_timeout].map(|timeout| selector.scale_timeout(timeout));
+        let (attempt, chain_id) = (selector.start_attempt(), *light_client.get_chain_id());
+        async move {
+            let (gateway, path) = (attempt.await, query.to_path_and_query());
+            let websocket =
+                limit_response_time(response_timeout, gateway.require_websocket(&path, chain_id, SOCKET_LIMITS))
+                    .await?;
+            let mut audits = AuditSchedule::new(None);
+            audits.request_audit(Duration::ZERO);
+            let socket = WebSocketConnection::new(websocket, response_timeout, silence_timeout);
+            let start_time_ms = get_unix_time_ms();
+            Ok(Self { socket, audits, start_time_ms, response_timeout, stall_monitor: None, successor_index: None })
+        }
+    }
+
+    /// Queues as many results of `build_request` as `changes` need.
+    pub(super) fn send_changes<T>(
+        &mut self,
+        changes: impl IntoIterator<Item = T>,
+        build_request: fn(Vec<T>) -> MultiplexedRequest,
+    ) {
+        for chunk in &changes.into_iter().chunks(MAX_STREAM_CHANGE_COUNT) {
+            self.socket.queue_message(encode(&build_request(chunk.collect())));
+        }
+    }
+
+    /// Is ready when an audit is due. Fails if the answer to the previous one is overdue.
+    pub(super) fn poll_audit(
+        &mut self,
+        context: &mut Context<'_>,
+        parameters: &ChainParameters,
+    ) -> Poll<Result<(), GatewayError>> {
+        while self.stall_monitor.as_mut().is_some_and(|monitor| monitor.poll_leader(context).is_ready()) {
+            self.audits.request_audit(Duration::from_millis(parameters.slot_duration_ms));
+        }
+        self.audits.poll_due(context, self.response_timeout)
+    }
+
+    /// Fails if the audited `block` is stale and another gateway is ahead. Returns the error if a stall has begun.
+    pub(super) fn check_progress(
+        &mut self,
+        block: &VerifiedHeader,
+        parameters: &ChainParameters,
+        selector: &GatewaySelector,
+        max_staleness: Duration,
+    ) -> Result<Option<GatewayError>, GatewayError> {
+        let age_ms = get_unix_time_ms().saturating_sub(block.get_timestamp_ms());
+        let Err(error) = check_age(parameters, age_ms, max_staleness) else {
+            self.stall_monitor = None;
+            return Ok(None);
+        };
+        let Some(monitor) = &mut self.stall_monitor else {
+            let (pool, index) = (selector.get_pool().clone(), selector.get_gateway_index());
+            self.stall_monitor = Some(StallMonitor::new(pool, index, block.get_height(), self.response_timeout));
+            return Ok(Some(error));
+        };
+        self.successor_index = monitor.record_stale_audit(block.get_height());
+        if self.successor_index.is_some() { Err(error) } else { Ok(None) }
+    }
+}

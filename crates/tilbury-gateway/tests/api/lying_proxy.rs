@@ -1,0 +1,106 @@
+//! A proxy that changes, repeats, drops or holds the answers of a real server.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::extract::ws::rejection::WebSocketUpgradeRejection;
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use futures_util::{SinkExt, StreamExt};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tokio_tungstenite::tungstenite;
+
+/// Gets a request's path and an answer, and returns what replaces it. An HTTP request without a replacement hangs.
+type EditAnswer = dyn Fn(&str, Vec<u8>) -> Vec<Vec<u8>> + Send + Sync;
+
+struct ProxyState {
+    server_address: String,
+    edit_answer: Box<EditAnswer>,
+    is_paused: watch::Sender<bool>,
+    http: reqwest::Client,
+}
+
+/// Dropping it closes all of its connections, as the death of a process does.
+pub(crate) struct LyingProxy {
+    pub(crate) address: String,
+    state: Arc<ProxyState>,
+    runtime: Option<Runtime>,
+}
+
+impl LyingProxy {
+    pub(crate) fn start(
+        server_address: &str,
+        edit_answer: impl Fn(&str, Vec<u8>) -> Vec<Vec<u8>> + Send + Sync + 'static,
+    ) -> Self {
+        let state = Arc::new(ProxyState {
+            server_address: server_address.into(),
+            edit_answer: Box::new(edit_answer),
+            is_paused: watch::Sender::new(false),
+            http: reqwest::Client::builder().no_proxy().build().unwrap(),
+        });
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let router = axum::Router::new().fallback(relay_request).with_state(state.clone());
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        runtime.spawn(async { axum::serve(tokio::net::TcpListener::from_std(listener).unwrap(), router).await });
+        Self { address, state, runtime: Some(runtime) }
+    }
+
+    /// Holds all answers while `is_paused`.
+    pub(crate) fn set_paused(&self, is_paused: bool) {
+        self.state.is_paused.send_replace(is_paused);
+    }
+}
+
+impl Drop for LyingProxy {
+    fn drop(&mut self) {
+        self.runtime.take().unwrap().shutdown_background();
+    }
+}
+
+impl ProxyState {
+    async fn replace_answer(&self, uri: &Uri, answer: Bytes) -> Vec<Vec<u8>> {
+        drop(self.is_paused.subscribe().wait_for(|is_paused| !is_paused).await);
+        (self.edit_answer)(uri.path(), answer.into())
+    }
+}
+
+async fn relay_request(
+    State(state): State<Arc<ProxyState>>,
+    (method, uri, headers): (Method, Uri, HeaderMap),
+    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+    body: Bytes,
+) -> Result<Response, StatusCode> {
+    if let Ok(upgrade) = upgrade {
+        return Ok(upgrade.on_upgrade(async move |socket| _ = relay_messages(&state, &uri, socket).await));
+    }
+    let request = state.http.request(method, format!("http://{}{uri}", state.server_address));
+    let response = request.headers(headers).body(body).send().await.map_err(|_| StatusCode::BAD_GATEWAY)?;
+    let (status, answer) = (response.status(), response.bytes().await.map_err(|_| StatusCode::BAD_GATEWAY)?);
+    if !status.is_success() {
+        return Ok((status, answer).into_response());
+    }
+    match state.replace_answer(&uri, answer).await.pop() {
+        Some(answer) => Ok(answer.into_response()),
+        None => std::future::pending().await,
+    }
+}
+
+async fn relay_messages(state: &ProxyState, uri: &Uri, mut client: WebSocket) -> Option<()> {
+    let (mut server, _) = tokio_tungstenite::connect_async(format!("ws://{}{uri}", state.server_address)).await.ok()?;
+    loop {
+        tokio::select! {
+            message = client.recv() => server.send(tungstenite::Message::binary(message?.ok()?.into_data())).await.ok()?,
+            message = server.next() => {
+                let message = message?.ok().filter(tungstenite::Message::is_binary)?;
+                for answer in state.replace_answer(uri, message.into_data()).await {
+                    client.send(Message::binary(answer)).await.ok()?;
+                }
+            }
+        }
+    }
+}
