@@ -19,9 +19,15 @@ from history_checker.protocol.statements import read_statement
 from history_checker.protocol.transactions import read_transaction, verify_authorization
 
 VECTOR_DIRECTORY = Path(__file__).parents[2] / "test-vectors"
-ENCODINGS, PROOFS, CHAIN, CHAIN_2, CHAIN_3, CHAIN_4 = (
+ENCODINGS, PROOFS, CHAIN, CHAIN_2, CHAIN_3, CHAIN_4, HOLDS = (
     json.loads((VECTOR_DIRECTORY / f"{name}.json").read_text())
-    for name in ("encodings", "proofs", "chain", *(f"chain-version-{n}" for n in (2, 3, 4)))
+    for name in (
+        "encodings",
+        "proofs",
+        "chain",
+        *(f"chain-version-{n}" for n in (2, 3, 4)),
+        "chain-holds",
+    )
 )
 CHAIN_SETTINGS = json.loads((VECTOR_DIRECTORY / "chain-settings.json").read_text())
 CHAIN_ID = bytes.fromhex(ENCODINGS["chain_id"])
@@ -62,7 +68,9 @@ def test_merkle_tree_has_expected_root(case: dict[str, Any]) -> None:
 
 
 @pytest.mark.parametrize(
-    "chain", [CHAIN, CHAIN_2, CHAIN_3, CHAIN_4, CHAIN_SETTINGS], ids=[*"1234", "settings"]
+    "chain",
+    [CHAIN, CHAIN_2, CHAIN_3, CHAIN_4, CHAIN_SETTINGS, HOLDS],
+    ids=[*"1234", "settings", "holds"],
 )
 def test_chain_replays_to_expected_receipts_and_state(chain: dict[str, Any]) -> None:
     genesis = decode_genesis(bytes.fromhex(chain["genesis_encoding"]))

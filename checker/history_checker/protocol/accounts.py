@@ -1,6 +1,7 @@
 """Balances, sequence numbers and the account tree."""
 
 import struct
+from collections import Counter
 from copy import deepcopy
 
 from .encoding import Domain, compute_hash, encode_list, encode_u64
@@ -9,7 +10,7 @@ from .merkle import SparseTree
 _ENTRY_LAYOUT = struct.Struct("<HQ")
 
 
-def _encode_entries(entries: dict[int, int]) -> bytes:
+def encode_entries(entries: dict[int, int]) -> bytes:
     return encode_list(_ENTRY_LAYOUT.pack(*entry) for entry in sorted(entries.items()) if entry[1])
 
 
@@ -24,8 +25,8 @@ class Account:
     def encode(self) -> bytes:
         return (
             encode_u64(self.outgoing_sequence)
-            + _encode_entries(self.balances)
-            + _encode_entries(self.incoming_sequences)
+            + encode_entries(self.balances)
+            + encode_entries(self.incoming_sequences)
         )
 
 
@@ -34,6 +35,8 @@ class Accounts:
         self._accounts: dict[bytes, Account] = {}
         self._changed_addresses: set[bytes] = set()
         self._tree = SparseTree()
+        # The sums of the open holds, by holder and asset.
+        self.held_amounts: Counter[tuple[bytes, int]] = Counter()
 
     def __len__(self) -> int:
         return len(self._accounts)
@@ -44,6 +47,9 @@ class Accounts:
     def get_balance(self, address: bytes, asset: int) -> int:
         account = self._accounts.get(address)
         return 0 if account is None else account.balances.get(asset, 0)
+
+    def get_available_balance(self, address: bytes, asset: int) -> int:
+        return self.get_balance(address, asset) - self.held_amounts[address, asset]
 
     def sum_balances(self, asset: int) -> int:
         return sum(account.balances.get(asset, 0) for account in self._accounts.values())

@@ -42,6 +42,13 @@ class Transfer(NamedTuple):
     reference: bytes
     encoding: bytes
 
+    def encode_reference(self) -> bytes:
+        return self.encoding[_TRANSFER_PREFIX.size :]
+
+    def with_amount(self, amount: int) -> "Transfer":
+        encoding = _TRANSFER_PREFIX.pack(*self[:3], amount) + self.encode_reference()
+        return self._replace(amount=amount, encoding=encoding)
+
 
 class Endpoint(NamedTuple):
     network_key: bytes
@@ -66,9 +73,12 @@ class StakingAction(NamedTuple):
 Action = Transfer | StakingAction | GovernanceRequest
 
 
-def build_transfer(recipient: bytes, lane: int, asset: int, amount: int) -> Transfer:
-    """Return a transfer without a reference."""
-    return read_transfer(Reader(_TRANSFER_PREFIX.pack(recipient, lane, asset, amount) + b"\0"))
+def build_transfer(
+    recipient: bytes, lane: int, asset: int, amount: int, invoice: bytes = b""
+) -> Transfer:
+    """Return a transfer with the reference `invoice`, or without a reference if that is empty."""
+    reference = bytes([1, len(invoice)]) + invoice if invoice else b"\0"
+    return read_transfer(Reader(_TRANSFER_PREFIX.pack(recipient, lane, asset, amount) + reference))
 
 
 def read_transfer(reader: Reader) -> Transfer:

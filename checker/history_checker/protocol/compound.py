@@ -7,12 +7,13 @@ from typing import NamedTuple
 from .actions import STAKING_ASSET, StakingAction, Transfer, read_action, read_valid_transfer
 from .encoding import Domain, Reader, compute_hash, require
 from .governance_actions import GovernanceKind, GovernanceRequest
+from .hold_legs import HoldingLeg, read_holding_leg
 from .settings import Configure, read_configure_leg
 
 MAX_LEG_COUNT = 16_384
 MAX_PARTY_COUNT = 8
 MAX_COMPOUND_SIZE = 1_300_000
-ATOMIC_FLAG, OFFLINE_FLAG, PREVIOUS_FLAG, MAX_FEES_FLAG = 1, 2, 4, 8
+ATOMIC_FLAG, OFFLINE_FLAG, PREVIOUS_FLAG, MAX_FEES_FLAG, UNLESS_KEY_FLAG = 1, 2, 4, 8, 16
 
 
 class PayInvoice(NamedTuple):
@@ -30,7 +31,16 @@ class SetKeyQuota(NamedTuple):
     quota: int | None
 
 
-Leg = Transfer | StakingAction | GovernanceRequest | PayInvoice | Cancel | SetKeyQuota | Configure
+Leg = (
+    Transfer
+    | StakingAction
+    | GovernanceRequest
+    | PayInvoice
+    | Cancel
+    | SetKeyQuota
+    | Configure
+    | HoldingLeg
+)
 
 
 class IdempotencyKey(NamedTuple):
@@ -58,6 +68,8 @@ class Compound(NamedTuple):
     is_offline: bool
     previous: bytes | None
     max_fees: dict[int, int]
+    # The digest of the sender's `unless_key`.
+    unless_digest: bytes | None
     instructions: list[Instruction]
 
     def list_legs(self) -> list[Leg]:
@@ -82,12 +94,17 @@ def get_fee_asset(leg: Leg) -> int:
 
 def _is_combinable(leg: Leg) -> bool:
     if isinstance(leg, GovernanceRequest):
-        return leg.kind in (GovernanceKind.MINT, GovernanceKind.BURN)
+        return leg.kind in (
+            GovernanceKind.MINT,
+            GovernanceKind.BURN,
+            GovernanceKind.FREEZE,
+            GovernanceKind.UNFREEZE,
+        )
     return not isinstance(leg, StakingAction | SetKeyQuota | Configure)
 
 
 def _read_leg(reader: Reader) -> Leg:
-    match tag := reader.read_tag(7):
+    match tag := reader.read_tag(12):
         case 3:
             return PayInvoice(read_valid_transfer(reader), reader.read_u32())
         case 4:
@@ -97,14 +114,19 @@ def _read_leg(reader: Reader) -> Leg:
             return SetKeyQuota(fee_asset, asset, reader.read_option(Reader.read_u32))
         case 6:
             return read_configure_leg(reader)
+        case 7 | 8 | 9 | 10 | 11:
+            return read_holding_leg(reader, tag)
     return read_action(reader, tag)
+
+
+def _read_key_digest(reader: Reader, owner: bytes) -> bytes:
+    return compute_hash(Domain.KEY_ENTRY, owner + reader.read_fixed(16))
 
 
 def _read_instruction(reader: Reader, sender: bytes) -> Instruction:
     owner, key = reader.read_option(Reader.read_hash) or sender, None
     if reader.read_tag(2):
-        digest = compute_hash(Domain.KEY_ENTRY, owner + reader.read_fixed(16))
-        key = IdempotencyKey(digest, reader.read_u32())
+        key = IdempotencyKey(_read_key_digest(reader, owner), reader.read_u32())
     legs = [_read_leg(reader) for _ in range(reader.read_u16())]
     require(bool(legs), "an instruction has no legs")
     has_cancel = any(isinstance(leg, Cancel) for leg in legs)
@@ -114,15 +136,18 @@ def _read_instruction(reader: Reader, sender: bytes) -> Instruction:
 
 def read_compound(reader: Reader, sender: bytes) -> Compound:
     """Read a `Compound`, which must be well-formed for a transaction of `sender`."""
-    start, flags, max_fees = reader.offset, reader.read_tag(16), []
+    start, flags, max_fees = reader.offset, reader.read_tag(32), []
     previous = reader.read_hash() if flags & PREVIOUS_FLAG else None
     if flags & MAX_FEES_FLAG:
         max_fees = [(reader.read_u16(), reader.read_u64()) for _ in range(reader.read_u16())]
         is_ascending = all(first[0] < second[0] for first, second in pairwise(max_fees))
         require(bool(max_fees) and is_ascending, "max_fees is empty or not ascending")
+    unless_digest = _read_key_digest(reader, sender) if flags & UNLESS_KEY_FLAG else None
     instructions = [_read_instruction(reader, sender) for _ in range(reader.read_u16())]
     is_atomic, is_offline = bool(flags & ATOMIC_FLAG), bool(flags & OFFLINE_FLAG)
-    compound = Compound(is_atomic, is_offline, previous, dict(max_fees), instructions)
+    compound = Compound(
+        is_atomic, is_offline, previous, dict(max_fees), unless_digest, instructions
+    )
     legs, size = compound.list_legs(), reader.offset - start
     require(1 <= len(legs) <= MAX_LEG_COUNT, f"the transaction has {len(legs)} legs")
     require(size <= MAX_COMPOUND_SIZE, f"the instructions have {size} bytes")

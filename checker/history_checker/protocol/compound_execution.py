@@ -1,6 +1,7 @@
 """The execution of one authorized compound transaction: fees, keys, legs and receipts."""
 
 from collections import Counter
+from copy import deepcopy
 from dataclasses import dataclass
 
 from .accounts import Accounts
@@ -19,7 +20,17 @@ from .encoding import Domain, compute_hash, encode_u32
 from .governance import execute_request
 from .governance_actions import GovernanceKind, GovernanceRequest
 from .governance_state import MAX_AMOUNT
-from .key_table import INVOICE_CODES, KEY_CODES, EntryRequest, KeyTable
+from .hold_legs import (
+    Capture,
+    Hold,
+    HoldingLeg,
+    Release,
+    SetAdmission,
+    SetRestriction,
+    build_receipt_detail,
+)
+from .holdings import Holdings
+from .key_table import HOLD_CODES, INVOICE_CODES, KEY_CODES, EntryRequest, KeyTable
 from .settings import Configure
 from .staking import StakingExecutor
 from .staking_state import StakingState
@@ -31,6 +42,11 @@ COMPLETED_CODES = (
     ResultCode.CANCELLED,
     ResultCode.QUOTA_SET,
     ResultCode.CONFIGURED,
+    ResultCode.HELD,
+    ResultCode.CAPTURED,
+    ResultCode.RELEASED,
+    ResultCode.ADMISSION_SET,
+    ResultCode.RESTRICTION_SET,
 )
 
 
@@ -41,6 +57,7 @@ class BlockContext:
     staking: StakingState
     staking_executor: StakingExecutor
     keys: KeyTable
+    holdings: Holdings
 
 
 @dataclass
@@ -71,7 +88,10 @@ class CompoundExecution:
 
     def _is_free(self, leg: Leg, payer: bytes) -> bool:
         is_issuer = self._governance.assets[get_fee_asset(leg)].issuer == payer
-        return is_issuer and isinstance(leg, GovernanceRequest | Cancel | SetKeyQuota | Configure)
+        return is_issuer and isinstance(
+            leg,
+            GovernanceRequest | Cancel | SetKeyQuota | Configure | SetAdmission | SetRestriction,
+        )
 
     def _is_frozen(self, leg: Leg, address: bytes) -> bool:
         frozen_assets = self._governance.get_controls(address).frozen_assets
@@ -90,6 +110,8 @@ class CompoundExecution:
             asset = get_fee_asset(record.leg)
             if asset >= len(self._governance.assets) or self._is_frozen(record.leg, sender):
                 return False
+            if not self._governance.is_admitted(sender, asset):
+                return False
             is_new_owner = record.owner not in parties and record.owner not in self._accounts
             parties.add(record.owner)
             fee, price = self._governance.get_charged_fees(asset)
@@ -97,7 +119,10 @@ class CompoundExecution:
                 record.fee = fee + price * ((has_price and index == 0) + is_new_owner)
             self._fee_totals[asset] += record.fee
         for asset, total in self._fee_totals.items():
-            if total > self._accounts.get_balance(sender, asset) or self._get_allowance(asset) < 0:
+            if (
+                total > self._accounts.get_available_balance(sender, asset)
+                or self._get_allowance(asset) < 0
+            ):
                 return False
         for asset, total in self._fee_totals.items():
             charge_fee(self._accounts, self._governance, sender, asset, total)
@@ -147,12 +172,20 @@ class CompoundExecution:
         return True
 
     def _run_atomically(self) -> None:
-        governance = self._governance
-        saved_accounts = self._accounts.copy_accounts(self._item.list_ed25519_keys())
+        governance, holdings = self._governance, self._context.holdings
+        captured_ids = {leg.hold_id for leg in self._item.list_legs() if isinstance(leg, Capture)}
+        holders = [holdings.holds[hold_id][0] for hold_id in captured_ids & holdings.holds.keys()]
+        saved_accounts = self._accounts.copy_accounts(self._item.list_ed25519_keys() + holders)
+        saved_holds = holdings.holds.copy(), self._accounts.held_amounts.copy()
+        controls = deepcopy(
+            (governance.controls, governance.restricted_assets, governance.admissions)
+        )
         saved_pools, saved_assets = list(governance.fee_pools), list(governance.assets)
         if not self._run_legs(self._records):
             self._accounts.restore_accounts(saved_accounts)
             governance.fee_pools[:], governance.assets[:] = saved_pools, saved_assets
+            governance.controls, governance.restricted_assets, governance.admissions = controls
+            (holdings.holds, self._accounts.held_amounts), holdings.events = saved_holds, []
             for record in self._records:
                 if record.result.code in COMPLETED_CODES:
                     record.result = LegResult(ResultCode.ABORTED)
@@ -161,19 +194,29 @@ class CompoundExecution:
         """Return false at the first failure. Otherwise, add the paid invoices to the table."""
         invoices: dict[bytes, EntryRequest] = {}
         for record in records:
-            record.result = self._run_leg(record.owner, record.leg, invoices)
+            record.result = self._run_leg(record, invoices)
             if record.result.code not in COMPLETED_CODES:
                 return False
         for request in invoices.values():
             self._context.keys.add_entry(request)
         return True
 
-    def _run_leg(self, owner: bytes, leg: Leg, invoices: dict[bytes, EntryRequest]) -> LegResult:
-        context = self._context
+    def _run_leg(self, record: _LegRecord, invoices: dict[bytes, EntryRequest]) -> LegResult:
+        context, owner, leg = self._context, record.owner, record.leg
         if isinstance(leg, Cancel):
             return LegResult(ResultCode.CANCELLED)
+        if isinstance(leg, Release):
+            return LegResult(context.holdings.end_hold(owner, leg))
         if self._is_frozen(leg, owner):
             return LegResult(ResultCode.OWNER_FROZEN)
+        if not self._governance.is_admitted(owner, get_fee_asset(leg)):
+            return LegResult(ResultCode.OWNER_NOT_ADMITTED)
+        return self._run_permitted_leg(record, leg, invoices)
+
+    def _run_permitted_leg(
+        self, record: _LegRecord, leg: Leg, invoices: dict[bytes, EntryRequest]
+    ) -> LegResult:
+        context, owner = self._context, record.owner
         if isinstance(leg, Transfer):
             return self._run_transfer(owner, leg)
         if isinstance(leg, PayInvoice):
@@ -184,7 +227,13 @@ class CompoundExecution:
             code = execute_request(context.staking, self._accounts, owner, leg)
         elif isinstance(leg, Configure):
             code = self._apply_setting(owner, leg)
-        else:
+        elif isinstance(leg, Hold):
+            code = self._place_hold(record, leg, invoices)
+        elif isinstance(leg, Capture):
+            code = context.holdings.end_hold(owner, leg)
+        elif isinstance(leg, SetAdmission | SetRestriction):
+            code = context.holdings.set_flag(owner, leg)
+        elif isinstance(leg, SetKeyQuota):
             code = context.keys.set_quota(owner, leg.asset, leg.quota)
         return LegResult(code)
 
@@ -194,6 +243,20 @@ class CompoundExecution:
         staking = self._context.staking
         is_applied = staking.settings.apply_setting(leg.setting, staking.elected_term)
         return ResultCode.CONFIGURED if is_applied else ResultCode.INVALID_SETTING
+
+    def _place_hold(
+        self, record: _LegRecord, hold: Hold, requests: dict[bytes, EntryRequest]
+    ) -> ResultCode:
+        keys = self._context.keys
+        if hold.request_expiry_s is not None:
+            request = EntryRequest(
+                hold.compute_request_digest(), hold.fee_asset, hold.request_expiry_s
+            )
+            if code := keys.check_request(request, requests, HOLD_CODES):
+                return code
+            requests[request.digest] = request
+        quota = keys.get_quota(hold.fee_asset)
+        return self._context.holdings.place_hold(record.owner, hold, record.receipt_id, quota)
 
     def _pay_invoice(
         self, owner: bytes, leg: PayInvoice, invoices: dict[bytes, EntryRequest]
@@ -228,10 +291,12 @@ class CompoundExecution:
                     receipt._replace(id=receipt_id, sender=sender, code=ResultCode.SPONSORED)
                 )
                 receipt = receipt._replace(fee=0)
-            if not isinstance(leg, Cancel | SetKeyQuota | Configure):
+            if isinstance(leg, HoldingLeg):
+                receipt = receipt.with_detail(build_receipt_detail(leg, record.owner))
+            elif not isinstance(leg, Cancel | SetKeyQuota | Configure):
                 receipt = receipt.with_detail(leg.transfer if isinstance(leg, PayInvoice) else leg)
             receipts.append(receipt._replace(incoming_sequence=sequence))
         return [
             receipt._replace(outgoing_sequence=self._accounts.take_sequence(receipt.sender))
             for receipt in receipts + sponsored
-        ]
+        ] + self._context.holdings.take_receipts()

@@ -57,6 +57,10 @@ class Domain(IntEnum):
     VERSION_4_ALLOCATIONS = 40
     REWARD_ID = 41
     COMPLETION = 42
+    HOLD_ID = 48
+    HOLD_REQUEST = 49
+    HOLD_REFERENCE = 50
+    HOLDINGS_SUMMARY = 51
 
 
 def compute_hash(domain: Domain, message: bytes) -> bytes:

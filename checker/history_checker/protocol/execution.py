@@ -68,7 +68,7 @@ class TransactionExecutor:
     def _compute_fee(self, item: Transaction, action: Action) -> int | None:
         """Return `None` if the sender cannot or may not pay it."""
         state, asset = self._governance, get_fee_asset(action)
-        if asset >= len(state.assets):
+        if asset >= len(state.assets) or not state.is_admitted(item.sender, asset):
             return None
         if isinstance(action, GovernanceRequest) and state.assets[asset].issuer == item.sender:
             return 0
@@ -80,7 +80,7 @@ class TransactionExecutor:
         fee = min(fee + has_price * price, MAX_AMOUNT)
         is_frozen = asset in state.get_controls(item.sender).frozen_assets
         is_above_maximum = item.max_fee is not None and fee > item.max_fee
-        is_funded = fee <= self._accounts.get_balance(item.sender, asset)
+        is_funded = fee <= self._accounts.get_available_balance(item.sender, asset)
         return fee if is_funded and not (is_frozen or is_above_maximum) else None
 
     def execute_transaction(self, item: Transaction, context: BlockContext) -> list[Receipt]:
@@ -100,7 +100,8 @@ class TransactionExecutor:
         if isinstance(action, Compound):
             is_due = action.previous is None or _compute_completion_entry(action.previous) in bucket
             execution = CompoundExecution(context, item, action)
-            if not (is_due and execution.charge_fees()):
+            is_revoked = action.unless_digest is not None and action.unless_digest in context.keys
+            if is_revoked or not (is_due and execution.charge_fees()):
                 return []
             receipts = execution.run_instructions()
             if action.is_offline and not execution.has_refusal:

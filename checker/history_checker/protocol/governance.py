@@ -74,7 +74,7 @@ def _execute_as_issuer(
                 return ResultCode.ZERO_AMOUNT
             if asset.supply + change > MAX_AMOUNT:
                 return ResultCode.SUPPLY_OVERFLOW
-            if accounts.get_balance(asset.issuer, index) + change < 0:
+            if accounts.get_available_balance(asset.issuer, index) + change < 0:
                 return ResultCode.INSUFFICIENT_FUNDS
             accounts.add_balance(asset.issuer, index, change)
             state.assets[index] = asset._replace(supply=asset.supply + change)

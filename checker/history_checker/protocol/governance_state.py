@@ -59,7 +59,9 @@ class GovernanceState:
         # By asset, the highest fee and account price that are charged, and until when.
         self._fee_caps: dict[int, tuple[int, int, int]] = {}
         self.signalling_keys: set[bytes] = set()
-        self._controls: dict[bytes, AccountControls] = {}
+        self.restricted_assets: set[int] = set()
+        self.admissions: set[tuple[int, bytes]] = set()
+        self.controls: dict[bytes, AccountControls] = {}
         self._tree = SparseTree()
 
     def get_charged_fees(self, asset: int) -> tuple[int, int]:
@@ -83,12 +85,19 @@ class GovernanceState:
             if timestamp_ms <= end_ms + stall_ms
         }
 
+    def is_admitted(self, address: bytes, asset: int) -> bool:
+        return (
+            asset not in self.restricted_assets
+            or (asset, address) in self.admissions
+            or self.assets[asset].issuer == address
+        )
+
     def get_controls(self, address: bytes) -> AccountControls:
-        return self._controls.get(address, _NO_CONTROLS)
+        return self.controls.get(address, _NO_CONTROLS)
 
     def open_controls(self, address: bytes) -> AccountControls:
         """Return the record of `address` for modification, and create it if it is absent."""
-        return self._controls.setdefault(address, AccountControls())
+        return self.controls.setdefault(address, AccountControls())
 
     def get_signal(self) -> bytes | None:
         """Return the `extension_hash` with which a proposer supports the scheduled version."""
@@ -120,7 +129,7 @@ class GovernanceState:
             compute_hash(Domain.ACCOUNT_PATH, address): compute_hash(
                 Domain.RECORD_LEAF, CONTROLS_TABLE.to_bytes() + address + record.encode_value()
             )
-            for address, record in self._controls.items()
+            for address, record in self.controls.items()
         }
         digest = encode_u64(len(leaves)) + self._tree.update_leaves(leaves)
         caps = [

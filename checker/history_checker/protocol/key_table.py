@@ -23,6 +23,7 @@ INVOICE_CODES = (
     ResultCode.INVOICE_PAID,
     ResultCode.INVOICE_QUOTA_EXCEEDED,
 )
+HOLD_CODES = (ResultCode.INVALID_EXPIRY, ResultCode.HOLD_EXISTS, ResultCode.HOLD_QUOTA_EXCEEDED)
 
 
 class EntryRequest(NamedTuple):
@@ -52,6 +53,9 @@ class KeyTable:
         self._counts: Counter[tuple[int, bool]] = Counter()
         self._assigned_quotas: dict[int, int] = {}
 
+    def __contains__(self, digest: bytes) -> bool:
+        return digest[:ENTRY_LENGTH] in self._entries
+
     def start_block(self, timestamp_ms: int) -> None:
         self._timestamp_ms = timestamp_ms
         for second, is_long in [key for key in self._buckets if key[0] < timestamp_ms // 1000]:
@@ -65,7 +69,7 @@ class KeyTable:
     def _is_long(self, request: EntryRequest) -> bool:
         return self._get_lifetime_ms(request) > MAX_SHORT_LIFETIME_MS
 
-    def _get_quota(self, asset: int) -> int:
+    def get_quota(self, asset: int) -> int:
         assigned = self._assigned_quotas
         if asset in assigned:
             return assigned[asset]
@@ -78,9 +82,9 @@ class KeyTable:
         """Check `request` after the accepted ones in `pending`, which maps their digests."""
         if not 0 <= request.deadline_s - self._timestamp_ms // 1000 <= MAX_LIFETIME_S:
             return codes[0]
-        if request.digest[:ENTRY_LENGTH] in self._entries or request.digest in pending:
+        if request.digest in self or request.digest in pending:
             return codes[1]
-        asset, quota = request.asset, self._get_quota(request.asset)
+        asset, quota = request.asset, self.get_quota(request.asset)
         new_count = 1 + sum(other.asset == asset for other in pending.values())
         long_count = self._counts[asset, True] + new_count
         is_distant = self._get_lifetime_ms(request) > MAX_FULL_QUOTA_LIFETIME_MS

@@ -10,6 +10,7 @@ from .encoding import ZERO, Domain, compute_hash, encode_list, encode_u64, requi
 from .execution import TransactionExecutor
 from .genesis import Genesis, decode_allocations
 from .governance_state import GovernanceState
+from .holdings import Holdings
 from .key_table import KeyTable
 from .lag_rule import LagState
 from .merkle import AppendOnlyTree
@@ -43,6 +44,7 @@ class Ledger:
         self.applied_operation_count = 0
         self._fee_pools = self.governance.fee_pools
         self._keys = KeyTable(self.governance)
+        self._holdings = Holdings(self.accounts, self.governance)
         self._executor = TransactionExecutor(self.staking, self.accounts)
         self._history = AppendOnlyTree([compute_hash(Domain.HISTORY_LEAF, genesis.header.hash)])
         self._lag = LagState(0, is_active=version >= 2)
@@ -51,6 +53,7 @@ class Ledger:
         self.verify_supply()
 
     def verify_supply(self) -> None:
+        self._holdings.verify_coverage()
         stake = sum(candidate.get_total_stake() for candidate in self.staking.candidates.values())
         for index, asset in enumerate(self.governance.assets):
             total = self.accounts.sum_balances(index) + self._fee_pools[index]
@@ -71,12 +74,16 @@ class Ledger:
         summary += self._lag.encode() + self.governance.encode_summary()
         if self.governance.protocol_version >= 4:
             summary += self._keys.encode_summary() + self.staking.settings.encode()
+            summary += self._holdings.encode_digest()
         return summary, self.governance.encode()
 
     def verify_state_root(self, child: Header) -> None:
         """Compare the current state with the `state_root` of the next header, `child`."""
         summary, governance = self.encode_system_state()
         system_hash = compute_hash(Domain.SYSTEM_STATE, summary)
+        if self.governance.protocol_version >= 4:
+            holdings_root = self._holdings.encode_digest()[8:]
+            system_hash = compute_hash(Domain.HOLDINGS_SUMMARY, system_hash + holdings_root)
         if governance:
             system_hash = compute_hash(Domain.GOVERNED_SYSTEM_STATE, system_hash + governance)
         root = compute_hash(Domain.STATE_ROOT, self.accounts.compute_root() + system_hash)
@@ -171,8 +178,10 @@ class Ledger:
         executor = StakingExecutor(self.genesis, staking, self.accounts)
         self.applied_operation_count += sum(map(executor.apply_operation, block.operations))
         self._keys.start_block(timestamp_ms)
-        context = BlockContext(self.genesis.chain_id, self.accounts, staking, executor, self._keys)
-        receipts = []
+        context = BlockContext(
+            self.genesis.chain_id, self.accounts, staking, executor, self._keys, self._holdings
+        )
+        receipts = self._holdings.start_block(timestamp_ms)
         for item in transactions:
             receipts += self._executor.execute_transaction(item, context)
 

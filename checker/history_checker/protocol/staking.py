@@ -85,7 +85,7 @@ class StakingExecutor:
     def _bond_stake(self, candidate: Candidate, amount: int) -> ResultCode:
         if amount == 0:
             return ResultCode.ZERO_AMOUNT
-        if self._accounts.get_balance(candidate.owner, STAKING_ASSET) < amount:
+        if self._accounts.get_available_balance(candidate.owner, STAKING_ASSET) < amount:
             return ResultCode.INSUFFICIENT_FUNDS
         self._accounts.add_balance(candidate.owner, STAKING_ASSET, -amount)
         candidate.stake += amount

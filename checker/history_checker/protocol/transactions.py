@@ -14,6 +14,7 @@ from .governance_actions import (
     read_governance_request,
     require_signer_list,
 )
+from .hold_legs import Hold
 from .settings import Configure, GatewayListing
 from .signatures import verify_ed25519
 
@@ -65,10 +66,27 @@ class ResultCode(IntEnum):
     UPGRADE_REQUIRED = 37
     CONFIGURED = 38
     INVALID_SETTING = 39
+    HELD = 48
+    CAPTURED = 49
+    RELEASED = 50
+    HOLD_TERMS = 51
+    HOLD_RELEASED = 52
+    HOLD_EXPIRED = 53
+    HOLD_EXISTS = 54
+    HOLD_QUOTA_EXCEEDED = 55
+    UNKNOWN_HOLD = 56
+    WRONG_PREIMAGE = 57
+    AMOUNT_ABOVE_HOLD = 58
+    HOLDER_FROZEN = 59
+    HOLDER_NOT_ADMITTED = 60
+    OWNER_NOT_ADMITTED = 61
+    RECIPIENT_NOT_ADMITTED = 62
+    ADMISSION_SET = 63
+    RESTRICTION_SET = 64
 
 
 def _list_named_keys(leg: Leg) -> list[bytes]:
-    if isinstance(leg, Transfer | PayInvoice):
+    if isinstance(leg, Transfer | PayInvoice | Hold):
         return [leg.recipient if isinstance(leg, Transfer) else leg.transfer.recipient]
     if isinstance(leg, GovernanceRequest):
         roles = (GovernanceKind.SET_AUTHORITY, GovernanceKind.ADD_ASSET, GovernanceKind.SET_ISSUER)

@@ -112,6 +112,7 @@ pub fn describe_action(assets: &[AssetRecord], action: &Action) -> String {
 
 /// As [`describe_action`], for one leg of a compound transaction.
 pub fn describe_leg(assets: &[AssetRecord], leg: &Leg) -> String {
+    let get_code = || AmountView::new(assets, leg.get_fee_asset(), Amount(0)).asset;
     match leg {
         Leg::Transfer(transfer) => describe_transfer(assets, transfer),
         Leg::Staking(action) => describe_staking(assets, action),
@@ -125,6 +126,20 @@ pub fn describe_leg(assets: &[AssetRecord], leg: &Leg) -> String {
             let quota = quota.map_or("an equal share".into(), |quota| format!("{quota} entries"));
             format!("set the key quota of {} to {quota}", AmountView::new(assets, *asset, Amount(0)).asset)
         }
+        Leg::Hold(hold) => {
+            let lock = hold.hash_lock.map(|lock| format!(", under hash lock {lock}")).unwrap_or_default();
+            let request = hold.request_expiry_s.map(|it| format!(", for a request that expires at Unix time {it}"));
+            let (transfer, request) = (describe_transfer(assets, &hold.transfer), request.unwrap_or_default());
+            format!("hold until Unix time {}{lock}{request}: {transfer}", hold.expiry_s)
+        }
+        Leg::Capture(capture) => {
+            format!("capture {} of hold {}", describe_amount(assets, capture.asset, capture.amount), capture.hold_id)
+        }
+        Leg::Release { hold_id, .. } => format!("release hold {hold_id}"),
+        Leg::SetRestriction { is_restricted: true, .. } => format!("restrict {} to admitted holders", get_code()),
+        Leg::SetRestriction { .. } => format!("remove the restriction of {}", get_code()),
+        Leg::SetAdmission { holder, is_admitted: true, .. } => format!("admit {holder} as a holder of {}", get_code()),
+        Leg::SetAdmission { holder, .. } => format!("revoke the admission of {holder} to {}", get_code()),
     }
 }
 
@@ -142,10 +157,11 @@ fn describe_setting(assets: &[AssetRecord], setting: Setting) -> String {
 }
 
 fn describe_compound(assets: &[AssetRecord], compound: &Compound) -> String {
-    let Compound { is_atomic, is_offline, previous, max_fees, instructions } = compound;
+    let Compound { is_atomic, is_offline, previous, unless_key, max_fees, instructions } = compound;
     let mut clauses = Vec::from_iter(is_atomic.then(|| "atomic".to_string()));
     clauses.extend(is_offline.then(|| "offline".to_string()));
     clauses.extend(previous.map(|id| format!("after transaction {id}")));
+    clauses.extend(unless_key.map(|id| format!("unless key {id} is used")));
     clauses.extend(max_fees.iter().map(|(asset, fee)| format!("fees up to {}", describe_amount(assets, *asset, *fee))));
     for Instruction { owner, key, legs } in instructions {
         let owner = owner.map_or("the sender".into(), |owner| owner.to_string());

@@ -13,6 +13,7 @@ use tilbury_types::{
 
 use crate::AccountControls;
 use crate::governance::KeyQuotas;
+use crate::holdings::HoldingRecord;
 use crate::state::key_table::CarriedKeys;
 
 const ALLOCATIONS_FORMAT_VERSION: u16 = 1;
@@ -52,15 +53,16 @@ pub struct CarriedState {
     pub key_state: CarriedKeyState,
 }
 
-/// The key table and its quotas. They keep a payment from executing on both chains.
+/// The key table and its quotas, which keep a payment from executing on both chains, and the holdings table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CarriedKeyState {
     pub(crate) quotas: KeyQuotas,
     pub(crate) keys: CarriedKeys,
+    pub(crate) holdings: Vec<HoldingRecord>,
 }
 
 impl CarriedState {
-    /// Returns `key_state`, unless it has no key and no assigned quota.
+    /// Returns `key_state`, unless it is empty.
     pub fn get_key_state(&self) -> Option<&CarriedKeyState> {
         Some(&self.key_state).filter(|state| **state != CarriedKeyState::default())
     }

@@ -50,6 +50,9 @@ pub enum LedgerError {
     /// The carried key table is inconsistent.
     #[error("the key table of the allocations file has too many buckets, or buckets that differ from their digests")]
     MalformedKeyTable,
+    /// The holdings table of an exported state is invalid.
+    #[error("the carried holds and admissions repeat a hold, name an unknown asset or are malformed")]
+    MalformedHoldings,
     /// The allocations and stakes do not sum to an asset's supply.
     #[error("supply of asset {asset} is {supply}, but its allocations and stakes sum to {total}")]
     SupplyMismatch {

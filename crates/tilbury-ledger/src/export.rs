@@ -54,7 +54,11 @@ impl ExportedState {
             .iter()
             .map(|it| AccountControls { is_removed: false, ..AccountControls::clone(it) });
         let controls = controls.filter(|controls| *controls != AccountControls::new(controls.address)).collect();
-        let key_state = CarriedKeyState { quotas: state.governance.key_quotas.clone(), keys: state.keys.export_keys() };
+        let key_state = CarriedKeyState {
+            quotas: state.governance.key_quotas.clone(),
+            keys: state.keys.export_keys(),
+            holdings: state.governance.holdings.export_records(),
+        };
         let carried = Some(CarriedState { account_prices: governance.account_prices.clone(), controls, key_state });
         Self {
             chain_id: state.chain.id,

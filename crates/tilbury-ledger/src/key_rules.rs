@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{
-    Address, AssetId, Domain, Hash, Instruction, MAX_KEY_LIFETIME_S, ResultCode, TransactionId, Transfer, hash_value,
+    Address, AssetId, Compound, Domain, Hash, Instruction, KeyId, MAX_KEY_LIFETIME_S, ResultCode, SkipReason,
+    TransactionId, Transfer, hash_value,
 };
 
 use crate::error::check_condition;
@@ -85,6 +86,11 @@ pub(crate) const INVOICE_CODES: RejectionCodes = RejectionCodes {
     duplicate: ResultCode::INVOICE_PAID,
     quota_exceeded: ResultCode::INVOICE_QUOTA_EXCEEDED,
 };
+pub(crate) const HOLD_REQUEST_CODES: RejectionCodes = RejectionCodes {
+    invalid_deadline: ResultCode::INVALID_EXPIRY,
+    duplicate: ResultCode::HOLD_EXISTS,
+    quota_exceeded: ResultCode::HOLD_QUOTA_EXCEEDED,
+};
 
 /// The key table of a state, or that of a block during its execution.
 pub(crate) trait KeyLookup {
@@ -158,6 +164,13 @@ impl<T: KeyLookup> KeyChecker<'_, T> {
         let quota = self.governance.get_key_quota(request.asset).into();
         let has_capacity = self.keys.can_hold(request, self.time_ms, quota, staged_count + 1);
         check_condition(has_capacity || mutation::is_enabled(Mutation::SkipKeyQuota), codes.quota_exceeded)
+    }
+
+    /// Checks that `sender` has not used the `unless_key` of `compound`.
+    pub(crate) fn check_revocation(&self, compound: &Compound, sender: &Address) -> Result<(), SkipReason> {
+        let is_used =
+            |id: &KeyId| self.keys.contains_entry(&KeyEntry::from_hash(&id.compute_digest(sender)), self.time_ms);
+        compound.unless_key.filter(is_used).map_or(Ok(()), |id| Err(SkipReason::Revoked(id)))
     }
 
     /// Adds `request` to `staged` if [`Self::check_request`] accepts it.

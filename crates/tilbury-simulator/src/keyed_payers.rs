@@ -1,12 +1,12 @@
-//! Payers whose compound transactions compete for the same idempotency keys and invoices, through different gateways.
+//! Payers whose compound transactions compete for the same idempotency keys, invoices and holds, through different gateways.
 
 use std::collections::BTreeMap;
 
 use rand::RngExt;
 use tilbury_types::{
-    Action, Address, Amount, Authorization, BatchEntry, ChainId, Compound, Ed25519Signature, IdempotencyKey,
-    Instruction, KeyId, Leg, MAX_BATCH_TRANSACTION_COUNT, STAKING_ASSET, ScheduledLimits, Setting, Transaction,
-    TransactionBody, fixtures, to_single_use_salt,
+    Action, Address, Amount, Authorization, BatchEntry, Capture, ChainId, Compound, Ed25519Signature, Hold,
+    IdempotencyKey, Instruction, KeyId, Leg, MAX_BATCH_TRANSACTION_COUNT, STAKING_ASSET, ScheduledLimits, Setting,
+    ShortBytes, Transaction, TransactionBody, compute_hash_lock, fixtures, to_single_use_salt,
 };
 
 use crate::Random;
@@ -49,6 +49,12 @@ impl KeyedPayers {
             11..14 => self.schedule_offline_parts(),
             14 => self.schedule_salted_transfer(),
             _ => self.schedule_quota_change(),
+        }
+        match self.random.random_range(0..16) {
+            0..3 => self.schedule_holds(),
+            3 => self.schedule_restriction(),
+            4 => self.schedule_revocation(),
+            _ => {}
         }
         self.scheduled_entries.remove(&self.slot_count).unwrap_or_default()
     }
@@ -148,6 +154,62 @@ impl KeyedPayers {
                 self.schedule_entry(1 + 3 * attempt_index, Route::Gateway, entry.clone());
             }
         }
+    }
+
+    /// Two holds of one account, which can exceed its balance together. Captures, releases and the expiry compete for each.
+    fn schedule_holds(&mut self) {
+        let (holder, is_large) = (draw_account(&mut self.random), self.random.random_ratio(1, 3));
+        for _ in 0..2 {
+            let (mut transfer, expiry_s) =
+                (draw_payment(&mut self.random), (self.now_ms / 1000) as u32 + self.random.random_range(2..12));
+            let (recipient, asset, amount) = (transfer.recipient, transfer.asset, transfer.amount);
+            transfer.amount.0 += if is_large { fixtures::INITIAL_BALANCE.0 * 2 / 3 } else { 0 };
+            let hold =
+                Hold { transfer, expiry_s, hash_lock: Some(compute_hash_lock(&[1])), request_expiry_s: Some(expiry_s) };
+            let hold_id = hold.compute_requested_id().expect("the hold has a request");
+            let [wrong_capture, capture] = [[0], [1]].map(|bytes| {
+                Leg::Capture(Capture {
+                    hold_id,
+                    asset,
+                    amount,
+                    preimage: ShortBytes::new(&bytes).expect("it has one byte"),
+                })
+            });
+            let release = Leg::Release { hold_id, asset };
+            self.schedule_compound(holder, Compound::new(None, vec![hold.into(), release.clone()]));
+            let atomic_legs = [vec![capture.clone()], self.draw_legs()].concat();
+            self.schedule_compound(recipient, Compound { is_atomic: true, ..Compound::new(None, atomic_legs) });
+            let last_leg = if self.random.random() { capture } else { release };
+            self.schedule_compound(recipient, Compound::new(None, vec![wrong_capture, last_leg]));
+        }
+    }
+
+    /// The issuer restricts its asset for the duration of one transaction, in which an admitted holder pays.
+    fn schedule_restriction(&mut self) {
+        let (asset, holder) = (STAKING_ASSET, draw_account(&mut self.random));
+        let [start, end] = [true, false].map(|is_set| {
+            let legs = vec![
+                Leg::SetRestriction { asset, is_restricted: is_set },
+                Leg::SetAdmission { asset, holder, is_admitted: is_set },
+            ];
+            Instruction { owner: None, key: None, legs }
+        });
+        let instructions = vec![start, Instruction { owner: Some(holder), key: None, legs: self.draw_legs() }, end];
+        self.schedule_compound(
+            fixtures::derive_authority_key().get_address(),
+            Compound { instructions, ..Compound::default() },
+        );
+    }
+
+    /// An offline transaction competes with the cancellation that revokes it.
+    fn schedule_revocation(&mut self) {
+        let (sender, key) = (draw_account(&mut self.random), self.draw_key());
+        let payment = Compound::new(None, vec![Leg::Transfer(draw_payment(&mut self.random))]);
+        let (unless_key, max_fees) = (Some(key.id), vec![(STAKING_ASSET, Amount(1000))]);
+        let entry = self.sign_compound(&[sender], Compound { is_offline: true, unless_key, max_fees, ..payment });
+        // A revoked transaction gets no receipt, so no gateway's client could settle it.
+        self.schedule_entry(MAX_DELAY_SLOTS / 2, Route::Gossip, entry);
+        self.schedule_compound(sender, Compound::new(Some(key), vec![Leg::Cancel { fee_asset: STAKING_ASSET }]));
     }
 
     /// A payer that predates idempotency keys.

@@ -122,6 +122,12 @@ define_report! {
     quota_refusal_count,
     /// Transactions with the result `upgrade_required`.
     upgrade_refusal_count,
+    /// Legs with the result `captured`.
+    captured_hold_count,
+    /// Holds that ended with `hold_expired`.
+    expired_hold_count,
+    /// Legs with the result `recipient_not_admitted`.
+    unadmitted_count,
     /// Transactions that executed after their `previous`.
     linked_count,
     /// Transfers that a gateway refused as overload, and that their payers gave up.

@@ -9,7 +9,9 @@ use borsh::io::{self, ErrorKind, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::transaction::check_key;
-use crate::{Action, Address, Amount, AssetId, IdempotencyKey, Leg, MAX_SIGNER_COUNT, TransactionError, TransactionId};
+use crate::{
+    Action, Address, Amount, AssetId, IdempotencyKey, KeyId, Leg, MAX_SIGNER_COUNT, TransactionError, TransactionId,
+};
 
 /// Maximum number of legs of a transaction.
 pub const MAX_LEG_COUNT: usize = 16_384;
@@ -24,6 +26,7 @@ const ATOMIC_FLAG: u8 = 1;
 pub(crate) const OFFLINE_FLAG: u8 = 2;
 const PREVIOUS_FLAG: u8 = 4;
 const MAX_FEES_FLAG: u8 = 8;
+const UNLESS_KEY_FLAG: u8 = 16;
 
 /// The legs of one owner that share an idempotency key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +55,8 @@ pub struct Compound {
     pub is_offline: bool,
     /// An offline transaction with the same `valid_until_ms`. This one is skipped until that has run without a refusal.
     pub previous: Option<TransactionId>,
+    /// A key of the sender that revokes this offline transaction: it is skipped while the key table has that key.
+    pub unless_key: Option<KeyId>,
     /// The highest total fee in each listed asset, in ascending order of asset. An offline transaction lists all its assets.
     pub max_fees: Vec<(AssetId, Amount)>,
     /// At least one instruction, in execution order.
@@ -74,7 +79,9 @@ pub enum CompoundError {
     #[error("instructions have {0} bytes, above the limit of {MAX_COMPOUND_SIZE}")]
     TooLarge(usize),
     /// A leg for which [`Leg::is_combinable`] is false is not alone.
-    #[error("a staking or governance action other than a mint or burn must be its transaction's only leg")]
+    #[error(
+        "a staking or governance action other than a mint, burn, freeze or unfreeze must be its transaction's only leg"
+    )]
     UncombinableLeg,
     /// A [`Leg::Cancel`] is misplaced.
     #[error("a cancellation must be the only leg of an instruction with an idempotency key")]
@@ -91,6 +98,9 @@ pub enum CompoundError {
     /// `previous` is set without `is_offline`.
     #[error("previous is set, but is_offline is false")]
     PreviousWithoutOffline,
+    /// `unless_key` is set without `is_offline`.
+    #[error("unless_key is set, but is_offline is false")]
+    UnlessKeyWithoutOffline,
     /// The body has the field of the older offline encoding.
     #[error("offline_max_fee is set, but a compound transaction uses is_offline and max_fees")]
     OfflineMaxFee,
@@ -137,6 +147,7 @@ impl Compound {
         check_condition(self.instructions.iter().all(|it| !it.legs.is_empty()), CompoundError::EmptyInstruction)?;
         check_condition(self.list_parties(sender).len() <= MAX_PARTY_COUNT, CompoundError::TooManyParties)?;
         check_condition(self.is_offline || self.previous.is_none(), CompoundError::PreviousWithoutOffline)?;
+        check_condition(self.is_offline || self.unless_key.is_none(), CompoundError::UnlessKeyWithoutOffline)?;
         check_condition(self.max_fees.len() <= leg_count, CompoundError::TooManyMaxFees(self.max_fees.len()))?;
         let is_ascending = self.max_fees.is_sorted_by(|first, second| first.0 < second.0);
         check_condition(is_ascending, CompoundError::UnorderedMaxFees)?;
@@ -165,6 +176,7 @@ impl Compound {
             + u8::from(self.is_offline) * OFFLINE_FLAG
             + u8::from(self.previous.is_some()) * PREVIOUS_FLAG
             + u8::from(!self.max_fees.is_empty()) * MAX_FEES_FLAG
+            + u8::from(self.unless_key.is_some()) * UNLESS_KEY_FLAG
     }
 }
 
@@ -201,6 +213,7 @@ impl BorshSerialize for Compound {
         if !self.max_fees.is_empty() {
             write_list(&self.max_fees, writer)?;
         }
+        self.unless_key.map_or(Ok(()), |key_id| key_id.serialize(writer))?;
         write_list(&self.instructions, writer)
     }
 }
@@ -212,6 +225,7 @@ impl BorshDeserialize for Compound {
         let previous = has_flag(PREVIOUS_FLAG).then(|| TransactionId::deserialize_reader(reader)).transpose()?;
         let max_fees =
             if has_flag(MAX_FEES_FLAG) { read_list(reader, BorshDeserialize::deserialize_reader)? } else { Vec::new() };
+        let unless_key = has_flag(UNLESS_KEY_FLAG).then(|| KeyId::deserialize_reader(reader)).transpose()?;
         // A decoded leg can be 60 times as large as its encoding, so the limit applies before the allocation.
         let mut leg_count = 0;
         let mut read_leg = |reader: &mut R| {
@@ -226,7 +240,7 @@ impl BorshDeserialize for Compound {
             Ok(Instruction { owner, key, legs: read_list(reader, &mut read_leg)? })
         })?;
         let (is_atomic, is_offline) = (has_flag(ATOMIC_FLAG), has_flag(OFFLINE_FLAG));
-        let compound = Self { is_atomic, is_offline, previous, max_fees, instructions };
+        let compound = Self { is_atomic, is_offline, previous, unless_key, max_fees, instructions };
         if compound.compute_flags() != flags {
             return Err(io::Error::new(ErrorKind::InvalidData, "flags have an unknown bit or announce empty max_fees"));
         }

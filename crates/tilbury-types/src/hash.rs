@@ -117,6 +117,14 @@ pub enum Domain {
     RewardId = 41,
     /// The ID of an offline compound transaction that has run without a refusal.
     Completion = 42,
+    /// The receipt ID from which a hold's ID is derived.
+    HoldId = 48,
+    /// A requested hold.
+    HoldRequest = 49,
+    /// The reference of a hold, in its terms receipt.
+    HoldReference = 50,
+    /// The `summary_hash` of a version 4 state.
+    HoldingsSummary = 51,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

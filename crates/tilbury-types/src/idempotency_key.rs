@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Address, ChainId, Domain, Hash, TransactionId, hash_bytes};
+use crate::hash::Hash;
+use crate::{Address, ChainId, Domain, TransactionId, hash_bytes};
 
 /// Maximum distance from a block's timestamp to the deadline of a key, or the expiry of an invoice, that it accepts.
 pub const MAX_KEY_LIFETIME_S: u32 = 15 * 24 * 60 * 60;

@@ -5,8 +5,8 @@ use alloc::boxed::Box;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Action, Address, Amount, AssetId, Compound, GovernanceAction, GovernanceRequest, Lane, ReceiptDetail, Reference,
-    STAKING_ASSET, Setting, StakingAction, TransactionError, Transfer,
+    Action, Address, Amount, AssetId, Capture, Compound, GovernanceAction, GovernanceRequest, Hold, HoldId, Lane,
+    ReceiptDetail, Reference, STAKING_ASSET, Setting, ShortBytes, StakingAction, TransactionError, Transfer,
 };
 
 /// One action of an [`crate::Instruction`]. The first three variants encode as those of [`Action`] do.
@@ -16,7 +16,7 @@ pub enum Leg {
     Transfer(Transfer),
     /// A staking action. It must be its transaction's only leg.
     Staking(StakingAction),
-    /// A governance action. Any but `Mint` and `Burn` must be its transaction's only leg.
+    /// A governance action. Any but `Mint`, `Burn`, `Freeze` and `Unfreeze` must be its transaction's only leg.
     Governance(Box<GovernanceRequest>),
     /// A payment that succeeds at most once, whichever account makes it.
     PayInvoice {
@@ -48,6 +48,33 @@ pub enum Leg {
         /// The change.
         setting: Setting,
     },
+    /// Reserves a part of the owner's balance for a recipient.
+    Hold(Box<Hold>),
+    /// The recipient of a hold ends it, and is paid up to its amount.
+    Capture(Capture),
+    /// The recipient of a hold ends it without a payment.
+    Release {
+        /// The hold.
+        hold_id: HoldId,
+        /// The asset of the hold, and of the fee.
+        asset: AssetId,
+    },
+    /// The issuer sets whether only admitted holders can send and receive its asset.
+    SetRestriction {
+        /// The asset, which is also that of the fee.
+        asset: AssetId,
+        /// The new value.
+        is_restricted: bool,
+    },
+    /// The issuer admits a holder of its asset, or revokes the admission.
+    SetAdmission {
+        /// The asset, which is also that of the fee.
+        asset: AssetId,
+        /// The holder, which needs no account.
+        holder: Address,
+        /// The new value.
+        is_admitted: bool,
+    },
 }
 
 impl Leg {
@@ -60,6 +87,11 @@ impl Leg {
             Self::Cancel { fee_asset } | Self::SetKeyQuota { fee_asset, .. } | Self::Configure { fee_asset, .. } => {
                 *fee_asset
             }
+            Self::Hold(hold) => hold.transfer.asset,
+            Self::Capture(Capture { asset, .. })
+            | Self::Release { asset, .. }
+            | Self::SetRestriction { asset, .. }
+            | Self::SetAdmission { asset, .. } => *asset,
         }
     }
 
@@ -75,8 +107,11 @@ impl Leg {
     pub fn is_combinable(&self) -> bool {
         match self {
             Self::Transfer(_) | Self::PayInvoice { .. } | Self::Cancel { .. } => true,
+            Self::Hold(_) | Self::Capture(_) | Self::Release { .. } => true,
+            Self::SetRestriction { .. } | Self::SetAdmission { .. } => true,
             Self::Governance(request) => {
-                matches!(request.action, GovernanceAction::Mint(..) | GovernanceAction::Burn(..))
+                use GovernanceAction::{Burn, Freeze, Mint, Unfreeze};
+                matches!(request.action, Mint(..) | Burn(..) | Freeze(..) | Unfreeze(..))
             }
             Self::Staking(_) | Self::SetKeyQuota { .. } | Self::Configure { .. } => false,
         }
@@ -91,13 +126,26 @@ impl Leg {
             Self::Staking(_) => ReceiptDetail::Staking,
             Self::Governance(request) => ReceiptDetail::Governance(request.clone()),
             Self::Cancel { .. } | Self::SetKeyQuota { .. } | Self::Configure { .. } => self.to_fee_detail(owner),
+            Self::Hold(hold) => ReceiptDetail::Transfer { transfer: hold.transfer.clone(), incoming_sequence },
+            Self::Capture(capture) => self.build_detail(owner, capture.amount, capture.hold_id.to_reference()),
+            Self::Release { hold_id, .. } => self.build_detail(owner, Amount(0), hold_id.to_reference()),
+            Self::SetRestriction { is_restricted, .. } => {
+                self.build_detail(owner, Amount(0), to_label(if *is_restricted { "restrict" } else { "unrestrict" }))
+            }
+            Self::SetAdmission { holder, is_admitted, .. } => {
+                self.build_detail(holder, Amount(0), to_label(if *is_admitted { "admit" } else { "revoke" }))
+            }
         }
     }
 
     /// Returns the detail of a receipt that records only the fee of this leg of `owner`: a transfer of zero to `owner`.
     pub fn to_fee_detail(&self, owner: &Address) -> ReceiptDetail {
-        let (recipient, asset) = (*owner, self.get_fee_asset());
-        let transfer = Transfer { recipient, lane: Lane(0), asset, amount: Amount(0), reference: Reference::None };
+        self.build_detail(owner, Amount(0), Reference::None)
+    }
+
+    fn build_detail(&self, recipient: &Address, amount: Amount, reference: Reference) -> ReceiptDetail {
+        let transfer =
+            Transfer { recipient: *recipient, lane: Lane(0), asset: self.get_fee_asset(), amount, reference };
         ReceiptDetail::Transfer { transfer, incoming_sequence: 0 }
     }
 
@@ -107,7 +155,8 @@ impl Leg {
             Self::Staking(action) => action.check_structure(),
             Self::Governance(request) => request.action.check_structure(),
             Self::Configure { setting, .. } => setting.check_structure(),
-            Self::Cancel { .. } | Self::SetKeyQuota { .. } => Ok(()),
+            Self::Hold(hold) => hold.transfer.check_structure(),
+            _ => Ok(()),
         }
     }
 
@@ -117,8 +166,20 @@ impl Leg {
             Self::Staking(action) => action.check_keys(),
             Self::Governance(request) => request.action.check_keys(),
             Self::Configure { setting, .. } => setting.check_keys(),
-            Self::Cancel { .. } | Self::SetKeyQuota { .. } => Ok(()),
+            Self::Hold(hold) => hold.transfer.check_keys(),
+            _ => Ok(()),
         }
+    }
+}
+
+/// Returns the reference by which a receipt shows the value that its leg sets.
+fn to_label(text: &str) -> Reference {
+    Reference::Invoice(ShortBytes::new(text.as_bytes()).expect("a label is short"))
+}
+
+impl From<Hold> for Leg {
+    fn from(hold: Hold) -> Self {
+        Self::Hold(Box::new(hold))
     }
 }
 

@@ -63,6 +63,12 @@ pub enum Mutation {
     IgnoreOwnerSignatures,
     /// A single-use salt executes after its account's first idempotency key.
     AllowSaltAfterKey,
+    /// A holder can spend the amounts of its open holds.
+    SpendHeldAmounts,
+    /// Any account can capture or release a hold.
+    IgnoreHoldRecipient,
+    /// A captured hold stays open.
+    KeepCapturedHold,
 }
 
 /// Returns whether `mutation` is enabled on the current thread.

@@ -122,9 +122,49 @@ define_result_codes! {
     CONFIGURED = 38, "configured";
     /// The term of the limits is already elected, the list of gateways is full, or it lacks the gateway to remove.
     INVALID_SETTING = 39, "invalid_setting";
+    /// The hold was placed.
+    HELD = 48, "held";
+    /// The hold was captured. Its end receipt is the payment.
+    CAPTURED = 49, "captured";
+    /// The hold was released.
+    RELEASED = 50, "released";
+    /// The terms receipt of a hold.
+    HOLD_TERMS = 51, "hold_terms";
+    /// The end receipt of a hold that its recipient has released.
+    HOLD_RELEASED = 52, "hold_released";
+    /// The end receipt of a hold that has expired.
+    HOLD_EXPIRED = 53, "hold_expired";
+    /// An earlier leg has placed the requested hold.
+    HOLD_EXISTS = 54, "hold_exists";
+    /// The asset has no capacity for the hold, or for its request.
+    HOLD_QUOTA_EXCEEDED = 55, "hold_quota_exceeded";
+    /// No unexpired hold with this ID and asset has the leg's owner as its recipient.
+    UNKNOWN_HOLD = 56, "unknown_hold";
+    /// The hash of the preimage is not the hold's hash lock.
+    WRONG_PREIMAGE = 57, "wrong_preimage";
+    /// The captured amount exceeds that of the hold.
+    AMOUNT_ABOVE_HOLD = 58, "amount_above_hold";
+    /// The issuer has frozen the account of the hold's holder in the asset.
+    HOLDER_FROZEN = 59, "holder_frozen";
+    /// The asset is restricted, and the hold's holder is not admitted.
+    HOLDER_NOT_ADMITTED = 60, "holder_not_admitted";
+    /// The asset is restricted, and the leg's owner is not admitted.
+    OWNER_NOT_ADMITTED = 61, "owner_not_admitted";
+    /// The asset is restricted, and the recipient is not admitted.
+    RECIPIENT_NOT_ADMITTED = 62, "recipient_not_admitted";
+    /// The holder was admitted, or its admission was revoked.
+    ADMISSION_SET = 63, "admission_set";
+    /// The asset was restricted, or its restriction was removed.
+    RESTRICTION_SET = 64, "restriction_set";
 }
 
 impl ResultCode {
+    /// Returns whether the leg has taken effect. A leg that pays nobody has another code than `SUCCESS` for that.
+    pub fn is_effective(self) -> bool {
+        let setting_codes = [Self::QUOTA_SET, Self::CONFIGURED, Self::ADMISSION_SET, Self::RESTRICTION_SET];
+        matches!(self, Self::SUCCESS | Self::HELD | Self::CAPTURED | Self::RELEASED) || setting_codes.contains(&self)
+    }
+
     /// Returns whether the leg's instruction was refused: its fees are paid, no leg has run, and it has not used its key.
     pub fn is_refusal(self) -> bool {
         matches!(self, Self::KEY_USED | Self::INVALID_DEADLINE | Self::QUOTA_EXCEEDED | Self::OTHER_INSTRUCTION_REFUSED)

@@ -1,7 +1,7 @@
 //! The reasons for which a transaction is refused or skipped.
 
 use crate::{
-    Address, Amount, AssetId, CompoundError, ElectionLimits, Lane, MAX_BLOCK_LIMIT, MAX_ENDPOINT_ADDRESS_LENGTH,
+    Address, Amount, AssetId, CompoundError, ElectionLimits, KeyId, Lane, MAX_BLOCK_LIMIT, MAX_ENDPOINT_ADDRESS_LENGTH,
     MAX_LANE_COUNT, MAX_OFFLINE_VALIDITY_MS, MAX_SEAT_COUNT, MAX_SIGNER_COUNT, MAX_VALIDITY_MS, MIN_BLOCK_LIMIT,
     TransactionId,
 };
@@ -102,6 +102,9 @@ pub enum SkipReason {
     /// The transaction that [`crate::Compound::previous`] names has not executed, or had a refusal.
     #[error("previous transaction {0} has not executed, or was refused")]
     PreviousNotExecuted(TransactionId),
+    /// The sender has used the key that [`crate::Compound::unless_key`] names.
+    #[error("the sender has used key {0}, which revokes the transaction")]
+    Revoked(KeyId),
     /// An owner other than the sender has not authorized the transaction.
     #[error("the signatures do not reach the threshold of the account of owner {0}")]
     OwnerNotAuthorized(Address),
@@ -122,6 +125,9 @@ pub enum SkipReason {
     /// The issuer has frozen the sender's holding of the fee asset.
     #[error("the sender's account is frozen in asset {0}")]
     SenderFrozen(AssetId),
+    /// The fee asset is restricted, and its issuer has not admitted the sender.
+    #[error("asset {0} is restricted, and its issuer has not admitted the sender's account")]
+    SenderNotAdmitted(AssetId),
     /// The fee exceeds the signed maximum.
     #[error("fee {fee} is above max_fee {max_fee}")]
     FeeAboveMaximum {

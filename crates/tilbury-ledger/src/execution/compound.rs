@@ -4,13 +4,15 @@
 
 use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{
-    Address, Amount, Compound, Instruction, KeyedReceiptId, Leg, Receipt, ReceiptPrefix, ResultCode, Transfer,
+    Address, Amount, Compound, Instruction, KeyedReceiptId, Leg, Receipt, ReceiptPrefix, ResultCode, TransactionId,
+    Transfer,
 };
 
+use super::holds::HoldEvent;
 use super::preparation::{PreparedCompound, PreparedEntry};
 use super::transactions::Executor;
 use crate::error::check_condition;
-use crate::governance::{CompoundFees, FeeTerms};
+use crate::governance::{CompoundFees, FeeTerms, Governance};
 use crate::key_rules::{EntryRequest, INVOICE_CODES, StagedEntries, to_completion_key};
 use crate::receipts::get_entry;
 use crate::state::accounts::AccountIndex;
@@ -26,6 +28,9 @@ struct Execution<'a> {
     fees: CompoundFees,
     /// The result code and the incoming sequence number of each leg so far.
     results: Vec<(ResultCode, u64)>,
+    /// The receipt ID of each leg of the groups that have started.
+    receipt_ids: Vec<TransactionId>,
+    hold_events: Vec<HoldEvent>,
 }
 
 impl Execution<'_> {
@@ -45,11 +50,16 @@ impl Executor<'_> {
         indices: &[AccountIndex],
     ) {
         let Some(mut execution) = self.charge_fees(entry, prepared, indices) else { return };
+        let id = get_entry(self.batches, entry.position).get_id();
         let Compound { instructions, is_atomic, is_offline, .. } = execution.compound;
         let is_atomic = *is_atomic && !mutation::is_enabled(Mutation::IgnoreAtomicFlag);
         let (group_length, mut has_refusal) = (if is_atomic { instructions.len() } else { 1 }, false);
         for (group, requests) in instructions.chunks(group_length).zip(prepared.key_requests.chunks(group_length)) {
-            if let Err(codes) = self.get_key_checker().check_instructions(requests) {
+            let result = self.get_key_checker().check_instructions(requests);
+            for (instruction, request) in group.iter().zip(requests) {
+                self.add_receipt_ids(&mut execution.receipt_ids, id, instruction, request.filter(|_| result.is_ok()));
+            }
+            if let Err(codes) = result {
                 let results = group.iter().zip(codes).flat_map(|(it, code)| it.legs.iter().map(move |_| (code, 0)));
                 execution.results.extend(results);
                 has_refusal = true;
@@ -65,10 +75,28 @@ impl Executor<'_> {
         }
         self.replay.insert(&entry.replay_key);
         if *is_offline && !has_refusal {
-            self.replay.insert(&to_completion_key(&entry.replay_key, get_entry(self.batches, entry.position).get_id()));
+            self.replay.insert(&to_completion_key(&entry.replay_key, id));
         }
         execution.fees.totals.iter().for_each(|(asset, total)| self.fee_pools[usize::from(asset.0)].0 += total.0);
-        self.add_receipts(entry, &execution, &prepared.key_requests);
+        self.add_receipts(entry, &execution);
+        execution.hold_events.into_iter().for_each(|event| self.add_hold_receipt(event));
+    }
+
+    /// Appends the receipt IDs of `instruction` of the transaction `id`. `used_key` is its key, unless that is refused.
+    fn add_receipt_ids(
+        &self,
+        receipt_ids: &mut Vec<TransactionId>,
+        id: &TransactionId,
+        instruction: &Instruction,
+        used_key: Option<EntryRequest>,
+    ) {
+        let used_key = used_key.map(|it| (ReceiptPrefix::from_digest(&self.chain_id, &it.digest), it.deadline_s));
+        let leg_count = instruction.legs.len() as u16;
+        for leg_index in 0..leg_count {
+            let to_keyed_id =
+                |(prefix, deadline_s)| KeyedReceiptId { prefix, deadline_s, leg_count, leg_index }.to_id();
+            receipt_ids.push(used_key.map_or_else(|| id.to_receipt_id(receipt_ids.len()), to_keyed_id));
+        }
     }
 
     /// Debits the fees and creates the accounts of the parties, or returns `None` if the transaction is skipped.
@@ -83,6 +111,7 @@ impl Executor<'_> {
         if previous.is_some_and(|id| !self.replay.contains(&to_completion_key(&entry.replay_key, &id))) {
             return None;
         }
+        self.get_key_checker().check_revocation(compound, &parties[0]).ok()?;
         let (party_indices, recipient_indices) = indices.split_at(parties.len());
         let new_parties = parties.iter().zip(party_indices).filter(|(_, index)| self.accounts[**index].is_new());
         let (sender, new_parties) =
@@ -97,7 +126,8 @@ impl Executor<'_> {
             sender.debit(*asset, *total).expect("compute_compound_fees has checked the balance");
         }
         let results = Vec::with_capacity(recipient_indices.len());
-        Some(Execution { compound, parties, party_indices, recipient_indices, fees, results })
+        let (receipt_ids, hold_events) = (Vec::with_capacity(recipient_indices.len()), Vec::new());
+        Some(Execution { compound, parties, party_indices, recipient_indices, fees, results, receipt_ids, hold_events })
     }
 
     /// Executes the legs of `instruction`, each of which succeeds or fails alone.
@@ -114,11 +144,19 @@ impl Executor<'_> {
 
     /// Executes all legs of the transaction, or reverts them at the first failure.
     ///
-    /// A leg that can have others beside it changes only accounts, supplies and invoices.
+    /// A leg that can have others beside it changes only accounts, supplies, freezes, holdings and invoices.
     fn execute_atomically(&mut self, execution: &mut Execution) {
         let indices = execution.party_indices.iter().chain(execution.recipient_indices);
         let saved_accounts = Vec::from_iter(indices.map(|index| (*index, self.accounts[*index].clone())));
-        let (saved_state, saved_fees) = (self.governance.state.clone(), execution.fees.clone());
+        let Governance { state, controls, holdings, .. } = &self.governance;
+        let saved_state = (state.clone(), controls.clone(), holdings.clone(), execution.fees.clone());
+        // The holder of a hold that this transaction places is a party.
+        let captured_holds = execution.compound.iterate_legs().filter_map(|(_, leg)| match leg {
+            Leg::Capture(capture) => holdings.get_hold(capture.hold_id),
+            _ => None,
+        });
+        let saved_holders =
+            Vec::from_iter(captured_holds.map(|it| (it.holder, self.accounts.load_account(&it.holder).clone())));
         let (compound, mut invoices) = (execution.compound, StagedEntries::default());
         let result = compound.iterate_legs().try_for_each(|(instruction, leg)| {
             self.execute_next_leg(execution, execution.get_owner_index(instruction), leg, &mut invoices)
@@ -126,8 +164,11 @@ impl Executor<'_> {
         let Err(code) = result else { return invoices.commit_entries(&mut self.keys) };
         if !mutation::is_enabled(Mutation::KeepAbortedPayments) {
             saved_accounts.into_iter().for_each(|(index, account)| self.accounts[index] = account);
+            saved_holders.into_iter().for_each(|(holder, account)| *self.accounts.load_account(&holder) = account);
         }
-        (self.governance.state, execution.fees) = (saved_state, saved_fees);
+        let Governance { state, controls, holdings, .. } = &mut self.governance;
+        (*state, *controls, *holdings, execution.fees) = saved_state;
+        execution.hold_events.clear();
         let failed_position = execution.results.len();
         execution.results = vec![(ResultCode::ABORTED, 0); execution.recipient_indices.len()];
         execution.results[failed_position].0 = code;
@@ -144,8 +185,11 @@ impl Executor<'_> {
         let working = &self.accounts[owner];
         let address = &working.get_account().address;
         let is_frozen = working.is_controlled && self.governance.is_stopped_by_freeze(FeeTerms::from_leg(leg), address);
-        // A freeze does not stop a cancellation, which has already used its key.
-        check_condition(!is_frozen || matches!(leg, Leg::Cancel { .. }), ResultCode::OWNER_FROZEN)?;
+        // A cancellation has already used its key, and a release only frees another account's funds.
+        if !matches!(leg, Leg::Cancel { .. } | Leg::Release { .. }) {
+            check_condition(!is_frozen, ResultCode::OWNER_FROZEN)?;
+            check_condition(self.governance.is_admitted(address, leg.get_fee_asset()), ResultCode::OWNER_NOT_ADMITTED)?;
+        }
         let result = match leg {
             Leg::Transfer(transfer) => (ResultCode::SUCCESS, self.execute_payment(execution, owner, transfer)?),
             Leg::PayInvoice { transfer, expiry_s } => {
@@ -159,6 +203,29 @@ impl Executor<'_> {
             Leg::Configure { setting, .. } => (self.staking.apply_setting(&self.governance, address, *setting)?, 0),
             Leg::SetKeyQuota { asset, quota, .. } => {
                 self.governance.set_key_quota(address, *asset, *quota).map(|()| (ResultCode::QUOTA_SET, 0))?
+            }
+            Leg::Hold(hold) => {
+                let receipt_id = &execution.receipt_ids[execution.results.len()];
+                execution.hold_events.push(self.place_hold(owner, hold, receipt_id, invoices)?);
+                (ResultCode::HELD, 0)
+            }
+            Leg::Capture(capture) => {
+                execution.hold_events.push(self.capture_hold(owner, capture)?);
+                (ResultCode::CAPTURED, 0)
+            }
+            Leg::Release { hold_id, asset } => {
+                execution.hold_events.push(self.release_hold(owner, *hold_id, *asset)?);
+                (ResultCode::RELEASED, 0)
+            }
+            Leg::SetRestriction { asset, is_restricted } => {
+                check_condition(self.governance.is_issuer(*asset, address), ResultCode::NOT_ISSUER)?;
+                self.governance.holdings.set_restriction(*asset, *is_restricted);
+                (ResultCode::RESTRICTION_SET, 0)
+            }
+            Leg::SetAdmission { asset, holder, is_admitted } => {
+                check_condition(self.governance.is_issuer(*asset, address), ResultCode::NOT_ISSUER)?;
+                self.governance.holdings.set_admission(*asset, *holder, *is_admitted);
+                (ResultCode::ADMISSION_SET, 0)
             }
         };
         execution.results.push(result);
@@ -182,30 +249,22 @@ impl Executor<'_> {
     }
 
     /// Adds the receipt of each leg, and then the sender's receipt for each leg of another owner.
-    fn add_receipts(&mut self, entry: &PreparedEntry, execution: &Execution, key_requests: &[Option<EntryRequest>]) {
+    fn add_receipts(&mut self, entry: &PreparedEntry, execution: &Execution) {
         let (id, sender) = (get_entry(self.batches, entry.position).get_id(), execution.parties[0]);
-        let (mut position, mut sponsored_legs) = (0, Vec::new());
-        for (instruction, request) in execution.compound.instructions.iter().zip(key_requests) {
-            let (owner, leg_count) = (instruction.get_owner(&sender), instruction.legs.len() as u16);
+        let mut sponsored_legs = Vec::new();
+        for (position, (instruction, leg)) in execution.compound.iterate_legs().enumerate() {
+            let (owner, (code, incoming_sequence)) = (instruction.get_owner(&sender), execution.results[position]);
             let account = self.accounts[execution.get_owner_index(instruction)].modify_account();
-            let used_key = request.filter(|_| !execution.results[position].0.is_refusal());
-            let used_key = used_key.map(|it| (ReceiptPrefix::from_digest(&self.chain_id, &it.digest), it.deadline_s));
-            for (leg_index, leg) in (0..).zip(&instruction.legs) {
-                let (code, incoming_sequence) = execution.results[position];
-                let to_keyed_id =
-                    |(prefix, deadline_s)| KeyedReceiptId { prefix, deadline_s, leg_count, leg_index }.to_id();
-                let receipt = Receipt {
-                    id: used_key.map_or_else(|| id.to_receipt_id(position), to_keyed_id),
-                    sender: owner,
-                    outgoing_sequence: account.increment_outgoing_sequence(),
-                    fee: if owner == sender { execution.fees.leg_fees[position] } else { Amount(0) },
-                    code,
-                    detail: leg.to_receipt_detail(&owner, incoming_sequence),
-                };
-                self.receipts.push_receipt(&receipt, (position == 0).then_some(entry.position));
-                sponsored_legs.extend((owner != sender).then_some((position, owner, leg)));
-                position += 1;
-            }
+            let receipt = Receipt {
+                id: execution.receipt_ids[position],
+                sender: owner,
+                outgoing_sequence: account.increment_outgoing_sequence(),
+                fee: if owner == sender { execution.fees.leg_fees[position] } else { Amount(0) },
+                code,
+                detail: leg.to_receipt_detail(&owner, incoming_sequence),
+            };
+            self.receipts.push_receipt(&receipt, (position == 0).then_some(entry.position));
+            sponsored_legs.extend((owner != sender).then_some((position, owner, leg)));
         }
         let account = self.accounts[execution.party_indices[0]].modify_account();
         for (position, owner, leg) in sponsored_legs {

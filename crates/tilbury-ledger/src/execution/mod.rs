@@ -1,6 +1,7 @@
 //! Execution of one block: operations, then transactions, then the staking steps that end a block.
 
 mod compound;
+mod holds;
 mod preparation;
 mod rewards;
 mod transactions;
@@ -87,7 +88,9 @@ pub(crate) fn execute_block(
     executor.governance.record_signal(proposer_key, header.extension_hash != Hash::ZERO);
     let applied_operations = body.operations.iter().filter(|operation| executor.apply_operation(operation));
     let applied_operations = applied_operations.cloned().collect();
+    executor.expire_holds();
     executor.execute_runs(&runs);
+    executor.governance.holdings.commit_changes();
     let compound_count = runs.iter().map(|run| run.compounds.len()).sum();
     map_tasks(runs, compound_count, drop);
     let rewards = executor.staking.settle_block(header, attestations, &mut executor.fee_pools, &executor.governance);

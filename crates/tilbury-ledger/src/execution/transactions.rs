@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{
-    Action, Address, Amount, Batch, ChainId, GovernanceRequest, PlainTransfer, ReceiptPrefix, ResultCode,
+    Action, Address, Amount, AssetId, Batch, ChainId, GovernanceRequest, PlainTransfer, ReceiptPrefix, ResultCode,
     StakingAction, Transaction, TransactionBody,
 };
 
@@ -106,7 +106,7 @@ impl Executor<'_> {
             return;
         }
         let outcome = match entry.action {
-            // No decoded field is needed: the sender's own key has signed, and it has no signer set and no freeze.
+            // No decoded field is needed: the sender's own key has signed, and it has no signer set, freeze or hold.
             PreparedAction::PlainTransfer(transfer) if !self.accounts[parties[0]].is_controlled => {
                 let terms = FeeTerms::for_transfer(transfer.asset);
                 self.charge_and_run(entry, parties[0], terms, |it, fee| {
@@ -195,8 +195,9 @@ impl Executor<'_> {
         terms: FeeTerms,
         run_action: impl FnOnce(&mut Self, &mut Amount) -> Result<u64, ResultCode>,
     ) -> Option<Outcome> {
-        let sender = &mut self.accounts[sender];
-        let mut fee = self.governance.compute_fee(terms, sender.get_account(), sender.is_new()).ok()?;
+        let (balance, sender) = (self.get_available_balance(sender, terms.asset), &mut self.accounts[sender]);
+        let mut fee =
+            self.governance.compute_fee(terms, &sender.get_account().address, balance, sender.is_new()).ok()?;
         let account = sender.modify_account();
         account.debit(terms.asset, fee).expect("compute_fee has checked the balance");
         let outgoing_sequence = account.increment_outgoing_sequence();
@@ -240,10 +241,12 @@ impl Executor<'_> {
         let working = &self.accounts[recipient];
         let is_frozen = working.is_controlled && self.governance.is_frozen(&working.get_account().address, asset);
         check_condition(!is_frozen, ResultCode::RECIPIENT_FROZEN)?;
+        let is_admitted = self.governance.is_admitted(&working.get_account().address, asset);
+        check_condition(is_admitted, ResultCode::RECIPIENT_NOT_ADMITTED)?;
         let price = if working.is_new() { self.governance.get_account_price(asset) } else { Amount(0) };
         check_condition(fee.0.saturating_add(price.0) <= terms.max_fee.0, ResultCode::FEE_ABOVE_MAXIMUM)?;
-        self.accounts[sender].modify_account().debit(asset, amount).ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
-        if price.0 > 0 && self.accounts[fee_payer].modify_account().debit(asset, price).is_none() {
+        self.debit_account(sender, asset, amount)?;
+        if price.0 > 0 && self.debit_account(fee_payer, asset, price).is_err() {
             self.accounts[sender].modify_account().credit(asset, amount);
             return Err(ResultCode::INSUFFICIENT_FUNDS);
         }
@@ -251,6 +254,22 @@ impl Executor<'_> {
         let recipient = self.accounts[recipient].modify_account();
         recipient.credit(asset, amount);
         Ok(recipient.increment_incoming_sequence(lane))
+    }
+
+    /// Returns the balance of `owner` in `asset` that no hold reserves.
+    #[inline]
+    pub(super) fn get_available_balance(&self, owner: AccountIndex, asset: AssetId) -> Amount {
+        let working = &self.accounts[owner];
+        match working.is_controlled && !mutation::is_enabled(Mutation::SpendHeldAmounts) {
+            true => self.governance.holdings.get_available_balance(working.get_account(), asset),
+            false => working.get_account().get_balance(asset),
+        }
+    }
+
+    #[inline]
+    fn debit_account(&mut self, owner: AccountIndex, asset: AssetId, amount: Amount) -> Result<(), ResultCode> {
+        check_condition(amount <= self.get_available_balance(owner, asset), ResultCode::INSUFFICIENT_FUNDS)?;
+        self.accounts[owner].modify_account().debit(asset, amount).ok_or(ResultCode::INSUFFICIENT_FUNDS)
     }
 
     fn execute_action(

@@ -55,7 +55,7 @@ impl Governance {
             }
             GovernanceAction::Burn(asset, amount) => {
                 check_condition(amount.0 > 0, ResultCode::ZERO_AMOUNT)?;
-                sender.debit(asset, amount).ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
+                self.holdings.debit_available(sender, asset, amount).ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
                 self.modify_asset(asset).supply.0 -= amount.0;
             }
             GovernanceAction::Freeze(asset, address) => self.update_controls(address, |controls| {
@@ -92,7 +92,7 @@ impl Governance {
         }
     }
 
-    pub(super) fn is_issuer(&self, asset: AssetId, address: &Address) -> bool {
+    pub(crate) fn is_issuer(&self, asset: AssetId, address: &Address) -> bool {
         self.state.assets.get(usize::from(asset.0)).is_some_and(|record| record.issuer == *address)
     }
 

@@ -6,7 +6,6 @@ use tilbury_types::{
 };
 
 use super::Governance;
-use crate::account::Account;
 
 /// The properties of a transaction that determine its fee.
 #[derive(Clone, Copy, Debug)]
@@ -40,10 +39,13 @@ impl FeeTerms {
         let terms = Self::for_transfer(leg.get_fee_asset());
         match leg {
             Leg::Transfer(_) | Leg::PayInvoice { .. } | Leg::Staking(_) => terms,
+            Leg::Hold(_) | Leg::Capture(_) | Leg::Release { .. } => terms,
             Leg::Governance(request) => Self::for_governance(request),
-            Leg::Cancel { .. } | Leg::SetKeyQuota { .. } | Leg::Configure { .. } => {
-                Self { is_governance: true, ..terms }
-            }
+            Leg::Cancel { .. }
+            | Leg::SetKeyQuota { .. }
+            | Leg::Configure { .. }
+            | Leg::SetRestriction { .. }
+            | Leg::SetAdmission { .. } => Self { is_governance: true, ..terms },
         }
     }
 
@@ -59,13 +61,12 @@ impl FeeTerms {
         terms
     }
 
-    /// Returns `fee` if it is within the maximum and the balance of `sender`.
+    /// Returns `fee` if it is within the maximum and the sender's available `balance`.
     #[inline]
-    pub(super) fn check_fee(self, fee: Amount, sender: &Account) -> Result<Amount, SkipReason> {
+    pub(super) fn check_fee(self, fee: Amount, balance: Amount) -> Result<Amount, SkipReason> {
         if fee > self.max_fee {
             return Err(SkipReason::FeeAboveMaximum { fee, max_fee: self.max_fee });
         }
-        let balance = sender.get_balance(self.asset);
         if balance < fee { Err(SkipReason::BalanceBelowFee { balance, fee }) } else { Ok(fee) }
     }
 }
@@ -109,25 +110,38 @@ impl Governance {
         terms.is_governance && self.is_issuer(terms.asset, sender)
     }
 
-    /// Returns the fee that `sender` pays before its action runs. `is_new_account` is whether it does not exist yet.
+    /// Returns the fee that `sender`, with the available `balance`, pays before its action runs.
     #[inline]
     pub(crate) fn compute_fee(
         &self,
         terms: FeeTerms,
-        sender: &Account,
+        sender: &Address,
+        balance: Amount,
         is_new_account: bool,
     ) -> Result<Amount, SkipReason> {
         let fees = self.get_charged_fees(terms.asset).ok_or(SkipReason::UnknownAsset(terms.asset))?;
-        if self.is_free(terms, &sender.address) {
+        if self.is_free(terms, sender) {
             return Ok(Amount(0));
         }
+        self.check_admission(sender, terms.asset)?;
         let surcharge = if terms.has_surcharge || is_new_account { fees.account_price.0 } else { 0 };
-        terms.check_fee(Amount(fees.fee.0.saturating_add(surcharge)), sender)
+        terms.check_fee(Amount(fees.fee.0.saturating_add(surcharge)), balance)
     }
 
     /// Returns the account price of `asset`, which exists.
     pub(crate) fn get_account_price(&self, asset: AssetId) -> Amount {
         self.get_charged_fees(asset).expect("the fee of this asset was charged").account_price
+    }
+
+    /// Returns whether no restriction of `asset` excludes `address`. The issuer needs no admission.
+    #[inline]
+    pub(crate) fn is_admitted(&self, address: &Address, asset: AssetId) -> bool {
+        !self.holdings.lacks_admission(address, asset) || self.is_issuer(asset, address)
+    }
+
+    #[inline]
+    pub(super) fn check_admission(&self, sender: &Address, asset: AssetId) -> Result<(), SkipReason> {
+        self.is_admitted(sender, asset).then_some(()).ok_or(SkipReason::SenderNotAdmitted(asset))
     }
 
     pub(crate) fn is_frozen(&self, address: &Address, asset: AssetId) -> bool {

@@ -55,7 +55,9 @@ impl Governance {
             fees.leg_fees.push(Amount(fee));
         }
         for (&asset, &fee) in &fees.totals {
-            FeeTerms::for_compound(compound, asset).check_fee(fee, sender)?;
+            self.check_admission(&sender.address, asset)?;
+            FeeTerms::for_compound(compound, asset)
+                .check_fee(fee, self.holdings.get_available_balance(sender, asset))?;
         }
         Ok(fees)
     }

@@ -17,6 +17,7 @@ pub(crate) use self::charges::FeeTerms;
 pub(crate) use self::compound_charges::CompoundFees;
 pub(crate) use self::fee_caps::FeeCaps;
 pub(crate) use self::key_quotas::KeyQuotas;
+use crate::holdings::Holdings;
 use crate::state::accounts::PathPrefix;
 use crate::state::tree::Tree;
 use crate::{AccountControls, CarriedState, LedgerError};
@@ -33,6 +34,7 @@ pub(crate) struct Governance {
     pub(crate) signalling_keys: Vec<BlsPublicKey>,
     pub(crate) fee_caps: FeeCaps,
     pub(crate) key_quotas: KeyQuotas,
+    pub(crate) holdings: Holdings,
 }
 
 impl Governance {
@@ -58,6 +60,7 @@ impl Governance {
             signalling_keys: Vec::new(),
             fee_caps: FeeCaps::new(),
             key_quotas: KeyQuotas::default(),
+            holdings: Holdings::default(),
         }
     }
 
@@ -67,6 +70,8 @@ impl Governance {
         }
         self.modify_state().account_prices.clone_from(&carried.account_prices);
         self.key_quotas.clone_from(&carried.key_state.quotas);
+        let holdings = Holdings::from_carried(&carried.key_state.holdings, self.state.assets.len());
+        self.holdings = holdings.ok_or(LedgerError::MalformedHoldings)?;
         carried.controls.iter().for_each(|controls| self.controls.insert(Arc::new(controls.clone())));
         Ok(())
     }
@@ -80,10 +85,10 @@ impl Governance {
         self.controls.get(address).map(Arc::as_ref)
     }
 
-    /// Returns whether `address`, whose path starts with `prefix`, has a record.
+    /// Returns whether `address`, whose path starts with `prefix`, has a record or an open hold.
     #[inline]
     pub(crate) fn has_controls(&self, address: &Address, prefix: PathPrefix) -> bool {
-        self.controls.find(address, prefix.get_upper_bits()).is_some()
+        self.controls.find(address, prefix.get_upper_bits()).is_some() || self.holdings.is_holder(address, prefix)
     }
 
     pub(crate) fn is_removed(&self, owner: &Address) -> bool {

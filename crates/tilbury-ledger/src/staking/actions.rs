@@ -57,7 +57,10 @@ impl Staking {
             (_, None) => return Err(ResultCode::NOT_REGISTERED),
             (StakingAction::Bond(stake), Some(_)) => {
                 check_condition(stake.0 > 0, ResultCode::ZERO_AMOUNT)?;
-                sender.debit(STAKING_ASSET, Amount(stake.0)).ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
+                governance
+                    .holdings
+                    .debit_available(sender, STAKING_ASSET, Amount(stake.0))
+                    .ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
                 candidate.stake.0 += stake.0;
             }
             (StakingAction::Unbond(stake), Some(_)) => self.unbond(&mut candidate, *stake)?,

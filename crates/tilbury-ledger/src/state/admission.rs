@@ -11,7 +11,7 @@ use crate::key_rules::{EntryRequest, KEY_CODES, KeyChecker, to_completion_key};
 
 impl FinalizedState {
     /// Returns the fee in [`BatchEntry::get_fee_asset`] that a child of the finalized block would charge for `entry`,
-    /// without the prices of new recipients, and the sender's balance in that asset. It checks no signature, expiry or
+    /// without the prices of new recipients, and the sender's available balance. It checks no signature, expiry or
     /// earlier execution.
     ///
     /// # Errors
@@ -35,7 +35,8 @@ impl FinalizedState {
         };
         let (account, empty_account) = (self.state.accounts.find_account(&address, prefix), Account::new(address));
         let sender = account.as_ref().unwrap_or(&empty_account);
-        Ok((governance.compute_fee(terms, sender, account.is_none())?, sender.get_balance(terms.asset)))
+        let balance = governance.holdings.get_available_balance(sender, terms.asset);
+        Ok((governance.compute_fee(terms, &address, balance, account.is_none())?, balance))
     }
 
     /// As [`Self::quote_fee`], with the asset, the fee and the balance for every asset of the transaction.
@@ -107,6 +108,10 @@ impl FinalizedState {
         if let Some(previous) = compound.previous.filter(|id| !has_run(id)) {
             return Err(SkipReason::PreviousNotExecuted(previous));
         }
-        Ok(fees.totals.into_iter().map(|(asset, fee)| (asset, fee, sender.get_balance(asset))).collect())
+        let (state, governance) = (&self.state, &self.state.governance);
+        KeyChecker { keys: &state.keys, governance, time_ms: state.get_time_ms() }
+            .check_revocation(compound, &parties[0])?;
+        let get_balance = |asset| governance.holdings.get_available_balance(&sender, asset);
+        Ok(fees.totals.into_iter().map(|(asset, fee)| (asset, fee, get_balance(asset))).collect())
     }
 }

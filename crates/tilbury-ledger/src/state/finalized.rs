@@ -6,7 +6,7 @@ use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::StatePath;
 use tilbury_types::{
     AccountRecord, Address, Amount, BatchEntry, BlsPublicKey, Endpoint, FinalityProof, FinalizedTip, GovernancePath,
-    GovernanceState, Header, LagState, Operation, STAKING_ASSET, ValidatorSet,
+    GovernanceState, Header, HoldingKey, HoldingPath, LagState, Operation, STAKING_ASSET, ValidatorSet,
 };
 
 use crate::account::Account;
@@ -132,6 +132,13 @@ impl FinalizedState {
             governance: GovernanceState::clone(&extension.governance),
         };
         Some((header.clone(), path))
+    }
+
+    /// Returns the path of `key` to the `summary_hash` of [`Self::prove_governance`], or `None` before protocol version 4.
+    pub fn prove_holding(&self, key: &HoldingKey) -> Option<HoldingPath> {
+        let state = &self.provable.as_deref()?.state;
+        let extension = state.build_version_2_summary().filter(|extension| extension.keys.is_some())?;
+        Some(state.governance.holdings.prove_record(key, state.build_summary().compute_inner_hash(&extension)))
     }
 
     /// Returns the staking state after the finalized block.

@@ -19,7 +19,7 @@ use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::hash_state_root;
 use tilbury_types::{
     Amount, BlockId, BlsPublicKey, ChainId, Domain, GovernanceState, Hash, Header, LagState, PROTOCOL_VERSION_1,
-    hash_value,
+    hash_holdings_summary, hash_value,
 };
 
 use crate::StakingView;
@@ -61,11 +61,18 @@ pub(crate) struct KeySummary {
     pub(crate) quotas: KeyQuotas,
     pub(crate) table_hash: Hash,
     pub(crate) settings: Arc<Settings>,
+    pub(crate) holdings: TreeDigest,
 }
 
 impl SystemSummary {
     /// Returns the hash of both summaries without the governance state.
     pub(crate) fn compute_summary_hash(&self, extension: &Version2Summary) -> Hash {
+        let inner_hash = self.compute_inner_hash(extension);
+        extension.keys.as_ref().map_or(inner_hash, |keys| hash_holdings_summary(&inner_hash, &keys.holdings.root))
+    }
+
+    /// Returns the part of the summary hash that a proof of the holdings table does not open.
+    pub(crate) fn compute_inner_hash(&self, extension: &Version2Summary) -> Hash {
         let summaries = (self, extension.lag_state, extension.controls, &extension.signalling_keys);
         match &extension.keys {
             None if extension.fee_caps.is_empty() => hash_value(Domain::SystemState, &summaries),
@@ -142,6 +149,7 @@ impl State {
                 quotas: self.governance.key_quotas.clone(),
                 table_hash: self.keys.compute_hash(),
                 settings: Arc::clone(&self.staking.settings),
+                holdings: self.governance.holdings.get_tree().get_digest(),
             }),
         })
     }

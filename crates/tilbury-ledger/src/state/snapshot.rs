@@ -14,6 +14,7 @@ use tilbury_types::{Genesis, Hash, Header, PROTOCOL_VERSION_1, ProtocolRules};
 use crate::account::Account;
 use crate::chain::Chain;
 use crate::governance::Governance;
+use crate::holdings::Holdings;
 use crate::staking::Staking;
 use crate::state::accounts::AccountStore;
 use crate::state::finalized::ProvableState;
@@ -80,6 +81,7 @@ impl Snapshot {
         keys.map_or(Ok(()), |keys| keys.serialize(writer))?;
         state.staking.write_snapshot(writer)?;
         write_tree(&state.governance.controls, writer)?;
+        write_tree(state.governance.holdings.get_tree(), writer)?;
         let (accounts, account_count) = (state.accounts.iterate_accounts(), state.accounts.get_digest().leaf_count);
         write_leaves(
             accounts,
@@ -146,6 +148,10 @@ pub(crate) fn read_snapshot(
         Some(Version2Summary { controls, signalling_keys, governance, fee_caps, keys, .. }) => Governance {
             state: governance,
             controls: read_tree("account controls", controls, reader)?,
+            holdings: match &keys {
+                Some(keys) => Holdings::from_tree(read_tree("holdings", keys.holdings, reader)?),
+                None => Holdings::default(),
+            },
             signalling_keys,
             fee_caps,
             key_quotas: keys.map(|keys| keys.quotas).unwrap_or_default(),

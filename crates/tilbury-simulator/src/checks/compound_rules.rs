@@ -2,11 +2,14 @@
 
 use std::collections::{HashMap, HashSet};
 
+use tilbury_ledger::FinalizedState;
 use tilbury_types::{
-    Action, Address, BatchEntry, Compound, KeyId, Leg, Receipt, ResultCode, TransactionId, encode, is_single_use_salt,
+    Action, Address, BatchEntry, Compound, HoldId, KeyId, Leg, Receipt, ResultCode, TransactionId, encode,
+    is_single_use_salt,
 };
 
 use super::block_store::StoredBlock;
+use super::holds::OpenHolds;
 use super::violation::{CheckResult, Violation};
 use crate::Report;
 
@@ -23,6 +26,7 @@ pub(super) struct CompoundRules {
     quota: Option<u32>,
     code_counts: HashMap<ResultCode, u64>,
     linked_count: u64,
+    open_holds: OpenHolds,
 }
 
 fn require_condition(is_met: bool, violation: Violation) -> CheckResult {
@@ -30,11 +34,12 @@ fn require_condition(is_met: bool, violation: Violation) -> CheckResult {
 }
 
 impl CompoundRules {
-    /// Checks the next final `block`, whose timestamp is in the second `time_s`.
-    pub(super) fn check_block(&mut self, block: &StoredBlock, time_s: u64) -> CheckResult {
+    /// Checks the next final `block`, whose timestamp is in the second `time_s`, and the `state` after it.
+    pub(super) fn check_block(&mut self, block: &StoredBlock, time_s: u64, state: &FinalizedState) -> CheckResult {
         let (mut entries, mut receipts) = (block.batches.iter().flat_map(|it| it.get_entries()), &block.receipts[..]);
         for id in &block.transaction_ids {
             let entry = entries.find(|entry| entry.get_id() == id).expect("transactions execute in block order");
+            receipts = &receipts[receipts.iter().take_while(|it| HoldId::from_receipt_id(&it.id).is_some()).count()..];
             let compound = entry.is_compound().then(|| entry.to_transaction().body.action);
             let receipt_count = if let Some(Action::Compound(compound)) = compound {
                 self.check_compound(entry, &compound, &receipts[..compound.count_legs()], time_s)?;
@@ -50,7 +55,7 @@ impl CompoundRules {
             receipts = &receipts[receipt_count..];
         }
         block.receipts.iter().for_each(|receipt| *self.code_counts.entry(receipt.code).or_default() += 1);
-        Ok(())
+        self.open_holds.check_block(&block.receipts, state)
     }
 
     /// Checks a transaction with the `receipts` of its legs.
@@ -64,12 +69,14 @@ impl CompoundRules {
         let id = *entry.get_id();
         let count_receipts =
             |is_counted: fn(ResultCode) -> bool| receipts.iter().filter(|it| is_counted(it.code)).count();
-        let counts @ [refused_count, _] =
-            [|code: ResultCode| code.is_refusal(), |code| code == ResultCode::SUCCESS].map(count_receipts);
+        let counts @ [refused_count, _] = [ResultCode::is_refusal, ResultCode::is_effective].map(count_receipts);
         let is_uniform = counts.iter().all(|count| [0, receipts.len()].contains(count));
         require_condition(!compound.is_atomic || is_uniform, Violation::PartlyAtomic(id))?;
         let is_in_order = compound.previous.is_none_or(|previous| self.completed_ids.contains(&previous));
         require_condition(is_in_order, Violation::ExecutedOutOfOrder(id))?;
+        let revocation_deadline_s =
+            compound.unless_key.and_then(|key| self.key_deadlines_s.get(&(entry.get_sender(), key)));
+        require_condition(revocation_deadline_s.is_none_or(|it| *it < time_s), Violation::ExecutedAfterRevocation(id))?;
         self.linked_count += u64::from(compound.previous.is_some());
         self.completed_ids.extend((refused_count == 0).then_some(id));
 
@@ -107,6 +114,9 @@ impl CompoundRules {
         (report.used_key_count, report.linked_count) = (self.key_deadlines_s.len() as u64, self.linked_count);
         report.repeated_key_count = get_count(ResultCode::KEY_USED);
         report.repeated_invoice_count = get_count(ResultCode::INVOICE_PAID);
+        report.captured_hold_count = get_count(ResultCode::CAPTURED);
+        report.expired_hold_count = get_count(ResultCode::HOLD_EXPIRED);
+        report.unadmitted_count = get_count(ResultCode::RECIPIENT_NOT_ADMITTED);
         report.aborted_count = get_count(ResultCode::ABORTED);
         report.quota_refusal_count = get_count(ResultCode::QUOTA_EXCEEDED);
         report.upgrade_refusal_count = get_count(ResultCode::UPGRADE_REQUIRED);

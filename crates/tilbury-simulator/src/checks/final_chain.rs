@@ -116,7 +116,7 @@ impl FinalChain {
             }
             if stored.block.header.get_rules().has_compound_transactions {
                 let time_s = self.store.parameters.get_slot_start_ms(stored.block.header.slot) / 1000;
-                self.compound_rules.check_block(stored, time_s)?;
+                self.compound_rules.check_block(stored, time_s, &state)?;
                 check_balances([&parent_state, &state], &stored.receipts)?;
                 if id.height.next().0.is_multiple_of(self.store.parameters.epoch_length) {
                     check_turnover(&state.get_staking_view())?;

@@ -7,6 +7,7 @@ mod checkpoints;
 mod compound_rules;
 mod durability;
 mod final_chain;
+mod holds;
 mod honest_clock;
 mod light_clients;
 mod liveness;

@@ -1,6 +1,6 @@
 //! The ways in which a run can fail.
 
-use tilbury_types::{Address, BlockId, Height, Statement, TransactionId};
+use tilbury_types::{Address, BlockId, Height, HoldId, Statement, TransactionId};
 
 use crate::format::{format_block, format_statement};
 
@@ -77,6 +77,18 @@ pub enum Violation {
     /// An invoice was paid twice, or after its expiry.
     #[error("transaction {0} paid an invoice that is paid or expired")]
     InvoicePaidAgain(TransactionId),
+    /// A hold has a second end receipt.
+    #[error("hold {0} ended although it was not open")]
+    HoldEndedAgain(HoldId),
+    /// A hold ended early without a leg of its recipient, or paid more than its amount.
+    #[error("hold {0} was ended by another account than its recipient, or above its amount")]
+    UnauthorizedHoldEnd(HoldId),
+    /// The open holds of an account exceed its balance.
+    #[error("the balance of the holder of {0} is below its open holds")]
+    UncoveredHold(HoldId),
+    /// A transaction executed while its `unless_key` was used.
+    #[error("transaction {0} executed although a key had revoked it")]
+    ExecutedAfterRevocation(TransactionId),
     /// Only some legs of an atomic transaction succeeded, or only some were refused.
     #[error("the atomic transaction {0} executed in part")]
     PartlyAtomic(TransactionId),

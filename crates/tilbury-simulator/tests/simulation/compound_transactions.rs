@@ -20,6 +20,9 @@ fn keeps_every_promise_while_compound_transactions_compete() {
         report.linked_count,
         report.quota_refusal_count,
         report.upgrade_refusal_count,
+        report.captured_hold_count,
+        report.expired_hold_count,
+        report.unadmitted_count,
     ] {
         assert!(count >= 10, "{report}");
     }
@@ -71,6 +74,23 @@ mod mutations {
         assert_detected(Mutation::IgnoreOwnerSignatures, |violation| {
             matches!(violation, Violation::UnsignedInstruction(..))
         });
+    }
+
+    #[test]
+    fn detects_spent_hold() {
+        assert_detected(Mutation::SpendHeldAmounts, |violation| matches!(violation, Violation::UncoveredHold(..)));
+    }
+
+    #[test]
+    fn detects_release_by_another_account() {
+        assert_detected(Mutation::IgnoreHoldRecipient, |violation| {
+            matches!(violation, Violation::UnauthorizedHoldEnd(..))
+        });
+    }
+
+    #[test]
+    fn detects_hold_that_ends_twice() {
+        assert_detected(Mutation::KeepCapturedHold, |violation| matches!(violation, Violation::HoldEndedAgain(..)));
     }
 
     #[test]

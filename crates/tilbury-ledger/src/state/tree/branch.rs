@@ -8,6 +8,7 @@ use std::sync::Arc;
 use tilbury_types::Hash;
 use tilbury_types::state::hash_account_node;
 
+use super::bucket::{self, MAX_BUCKET_LENGTH};
 use super::{Leaf, Located, Node, UpdatedNode};
 
 /// Number of binary levels in a branch.
@@ -35,7 +36,7 @@ impl<L> Branch<L> {
 }
 
 impl<L: Leaf> Branch<L> {
-    /// Returns a copy of this branch at `depth` with `changes` applied.
+    /// Returns a copy of this branch at `depth` with `changes` applied, or a bucket if removals have left it short.
     pub(super) fn update(&self, depth: usize, changes: &[Located<L>]) -> UpdatedNode<L> {
         let mut copy = Arc::new(Self { children: Self::EMPTY.children, hashes: self.hashes });
         let branch = Arc::get_mut(&mut copy).expect("a new branch is not shared");
@@ -52,8 +53,19 @@ impl<L: Leaf> Branch<L> {
         for index in (0..CHILD_COUNT).filter(|index| changed_mask >> (CHILD_COUNT + index) & 1 == 0) {
             branch.children[index] = self.children[index].clone();
         }
+        if inserted_count < 0 && branch.is_short() {
+            let entries = branch.children.iter().flat_map(Node::get_entries);
+            let leaves = Vec::from_iter(entries.map(|entry| entry.located.clone()));
+            return UpdatedNode { inserted_count, ..bucket::build_subtree(&leaves, depth, 0) };
+        }
         let hash = branch.update_hashes(changed_mask);
         UpdatedNode { node: Node::Branch(copy), hash, inserted_count }
+    }
+
+    /// Returns whether the leaves would fill at most half of a bucket. So every branch has at least two.
+    fn is_short(&self) -> bool {
+        !self.children.iter().any(|child| matches!(child, Node::Branch(_)))
+            && self.children.iter().map(|child| child.get_entries().len()).sum::<usize>() <= MAX_BUCKET_LENGTH / 2
     }
 
     /// Refreshes the hashes above the positions in `changed_mask`, and returns the top hash.
@@ -64,7 +76,7 @@ impl<L: Leaf> Branch<L> {
             if changed_mask >> left & 0b11 != 0 {
                 changed_mask |= 1 << position;
                 self.hashes[position] = match (leaf_counts[left], leaf_counts[right]) {
-                    (1, 0) => self.hashes[left],
+                    (0 | 1, 0) => self.hashes[left],
                     (0, 1) => self.hashes[right],
                     _ => hash_account_node(&self.hashes[left], &self.hashes[right]),
                 };

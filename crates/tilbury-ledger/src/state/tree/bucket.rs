@@ -27,7 +27,9 @@ pub(super) fn find<L: Leaf>(entries: &[Entry<L>], key: &L::Key, path_prefix: u32
 
 /// Applies `changes` to the bucket `entries` at `depth`. A bucket that becomes too long turns into a branch.
 pub(super) fn update<L: Leaf>(entries: &[Entry<L>], depth: usize, changes: &[Located<L>]) -> UpdatedNode<L> {
-    let find_change = |change: &Located<L>| find(entries, change.leaf.get_key(), change.path_prefix);
+    let find_change = |change: &Located<L>| {
+        find(entries, change.leaf.get_key(), change.path_prefix).filter(|_| !change.leaf.is_removal())
+    };
     if let Some(changed_mask) = changes.iter().try_fold(0, |mask, change| Some(mask | 1 << find_change(change)?)) {
         let mut changes = changes.iter();
         let copy_entry = |(index, entry): (usize, &Entry<L>)| {
@@ -36,19 +38,23 @@ pub(super) fn update<L: Leaf>(entries: &[Entry<L>], depth: usize, changes: &[Loc
         };
         return build(entries.iter().enumerate().map(copy_entry).collect(), changed_mask, depth, 0);
     }
-    if entries.is_empty() {
+    if entries.is_empty() && !changes.iter().any(|change| change.leaf.is_removal()) {
         return build_subtree(changes, depth, 0);
     }
     // The stable sort keeps each change before the leaf that it replaces.
     let mut leaves: Vec<_> = changes.iter().chain(entries.iter().map(|entry| &entry.located)).cloned().collect();
     leaves.sort_by(Located::compare_paths);
     leaves.dedup_by(|second, first| first.leaf.get_key() == second.leaf.get_key());
+    leaves.retain(|located| !located.leaf.is_removal());
     build_subtree(&leaves, depth, entries.len())
 }
 
 /// Builds the subtree of `leaves` at `depth`, which replaces one of `replaced_count` leaves.
-fn build_subtree<L: Leaf>(leaves: &[Located<L>], depth: usize, replaced_count: usize) -> UpdatedNode<L> {
-    let inserted_count = (leaves.len() - replaced_count) as u64;
+pub(super) fn build_subtree<L: Leaf>(leaves: &[Located<L>], depth: usize, replaced_count: usize) -> UpdatedNode<L> {
+    let inserted_count = leaves.len() as i64 - replaced_count as i64;
+    if leaves.is_empty() {
+        return UpdatedNode { node: Node::Empty, hash: Hash::ZERO, inserted_count };
+    }
     if leaves.len() > MAX_BUCKET_LENGTH {
         return UpdatedNode { inserted_count, ..Branch::EMPTY.update(depth, leaves) };
     }
@@ -60,7 +66,7 @@ fn build<L: Leaf>(
     mut entries: Arc<[Entry<L>]>,
     changed_mask: u32,
     depth: usize,
-    inserted_count: u64,
+    inserted_count: i64,
 ) -> UpdatedNode<L> {
     let hash = update_hashes(Arc::get_mut(&mut entries).expect("a new bucket is not shared"), changed_mask, depth);
     UpdatedNode { node: Node::Bucket(entries), hash, inserted_count }

@@ -18,6 +18,11 @@ pub(crate) trait Leaf: Clone + Send + Sync + 'static {
     fn compute_path(key: &Self::Key) -> Hash;
 
     fn compute_hash(&self) -> Hash;
+
+    /// Returns whether this value, as a change, removes the leaf with its key.
+    fn is_removal(&self) -> bool {
+        false
+    }
 }
 
 /// A leaf with the first bits of its path.

@@ -2,7 +2,6 @@
 //!
 //! The hashes are those of the binary tree of [`tilbury_types::state`]. In memory, a branch holds four binary levels
 //! and a bucket holds a subtree of at most [`bucket::MAX_BUCKET_LENGTH`] leaves. Both cache their inner hashes.
-//! Leaves are never removed.
 
 mod branch;
 mod bucket;
@@ -31,7 +30,8 @@ enum Node<L> {
 struct UpdatedNode<L> {
     node: Node<L>,
     hash: Hash,
-    inserted_count: u64,
+    /// The number of inserted leaves minus that of removed ones.
+    inserted_count: i64,
 }
 
 impl<L: Leaf> Node<L> {
@@ -109,14 +109,17 @@ impl<L: Leaf> Tree<L> {
         self.update_sorted(&[Located::new(leaf)]);
     }
 
-    /// Inserts or replaces `changes`, which are in strictly ascending order of path.
+    /// Inserts, replaces or removes `changes`, which are in strictly ascending order of path.
     pub(crate) fn update_sorted(&mut self, changes: &[Located<L>]) {
         if changes.is_empty() {
             return;
         }
         let updated = self.top.update(0, changes);
         self.top = updated.node;
-        self.digest = TreeDigest { leaf_count: self.digest.leaf_count + updated.inserted_count, root: updated.hash };
+        self.digest = TreeDigest {
+            leaf_count: self.digest.leaf_count.wrapping_add_signed(updated.inserted_count),
+            root: updated.hash,
+        };
     }
 
     /// Returns the content of the first subtree on the path of `key` with at most one leaf, and the siblings above it.

@@ -30,6 +30,10 @@ impl Leaf for TestLeaf {
     fn compute_hash(&self) -> Hash {
         hash_value(Domain::AccountLeaf, &(self.path, self.value))
     }
+
+    fn is_removal(&self) -> bool {
+        self.value == 0
+    }
 }
 
 fn split_leaves(leaves: &[TestLeaf], depth: usize) -> (&[TestLeaf], &[TestLeaf]) {
@@ -114,5 +118,26 @@ fn matches_reference_for_uniform_paths() {
 fn matches_reference_for_long_common_prefixes() {
     for seed in 0..10 {
         check_random_updates(seed, &[0, 1, 3, 4, 5, 31], 2 + 9 * seed as usize, 12);
+    }
+}
+
+#[test]
+fn matches_reference_while_removals_empty_the_tree() {
+    for (seed, prefix_lengths) in (0..8).zip([&[0][..], &[0, 1, 4, 31]].into_iter().cycle()) {
+        let random_source = &mut StdRng::seed_from_u64(seed);
+        let (mut tree, mut model) = (Tree::default(), BTreeMap::<Hash, TestLeaf>::new());
+        for insertion_count in [1500, 100, 10, 10].into_iter().chain([0; 30]) {
+            let mut changes =
+                BTreeMap::from_iter(model.keys().filter(|_| random_source.random_ratio(1, 3)).map(|path| (*path, 0)));
+            // Half of these remove an absent leaf.
+            changes.extend((0..insertion_count).map(|index| (generate_path(random_source, prefix_lengths), index % 2)));
+            let leaves = changes.iter().map(|(&path, &value)| TestLeaf { path, value });
+            tree.update_sorted(&Vec::from_iter(leaves.clone().map(Located::new)));
+            model.extend(leaves.map(|leaf| (leaf.path, leaf)));
+            model.retain(|_, leaf| !leaf.is_removal());
+            let probed_paths = Vec::from_iter(changes.keys().take(2).chain(model.keys().take(2)).copied());
+            assert_matches_reference(&tree, &model, &probed_paths);
+        }
+        assert_eq!(tree.get_digest().leaf_count, 0);
     }
 }

@@ -151,8 +151,13 @@ pub(super) fn build_vectors(chain: &TestChain) -> Value {
             if format_version == 4 {
                 summary_bytes.extend(encode(&<(Vec<(u16, u32)>, u32, Hash)>::deserialize(reader).unwrap()));
                 summary_bytes.extend(encode(&<([u8; 12], Option<[u8; 20]>, Vec<Hash>)>::deserialize(reader).unwrap()));
+                summary_bytes.extend(encode(&<(u64, Hash)>::deserialize(reader).unwrap()));
             }
-            let summary_hash = hash_bytes(Domain::SystemState, &[&summary_bytes]);
+            let mut summary_hash = hash_bytes(Domain::SystemState, &[&summary_bytes]);
+            if format_version == 4 {
+                let holdings_root = summary_bytes.last_chunk::<32>().unwrap();
+                summary_hash = hash_bytes(Domain::HoldingsSummary, &[&summary_hash.0, holdings_root]);
+            }
             summary_bytes.extend(encode(&governance));
             hash_value(Domain::GovernedSystemState, &(summary_hash, governance))
         };

@@ -1,15 +1,17 @@
-//! `chain-version-4.json` and `compound-transactions.json`.
+//! `chain-version-4.json`, `chain-holds.json` and `compound-transactions.json`.
 
 use serde_json::{Value, json};
 use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_owner_key};
 use tilbury_types::{
-    Amount, Compound, GovernanceAction, IdempotencyKey, KeyId, KeyedReceiptId, Leg, SignerSet, Stake, StakingAction,
-    TransactionId, to_single_use_salt,
+    Amount, Compound, GovernanceAction, Hold, IdempotencyKey, KeyId, KeyedReceiptId, Leg, SignerSet, Stake,
+    StakingAction, TransactionId, compute_hash_lock, to_single_use_salt,
 };
 
 use super::encodings::{CHAIN_ID, build_transaction_vector};
 use crate::governance::{EURO, add_asset};
 use crate::test_chain::{TestChain, describe_network, get_address};
+use crate::version_4::admissions::{build_admission, build_restriction};
+use crate::version_4::holds::{build_capture, build_hold, build_release};
 use crate::version_4::keys::sign_part;
 use crate::version_4::migration::execute_salted_transfer;
 use crate::version_4::*;
@@ -60,10 +62,27 @@ pub(super) fn run_scenario() -> TestChain {
     chain.execute_legs(2, build_key(1, 120), &[CANCEL]);
     chain.execute_legs(2, None, &[build_invoice(0, 1, 120)]);
     chain.advance_to(27);
-
-    let codes = Vec::from_iter(chain.blocks.iter().flat_map(|stored| &stored.executed.receipts).map(|it| it.code.0));
-    assert!((24..=37).all(|code| codes.contains(&code)), "a result code of version 4 is missing from {codes:?}");
+    assert_codes(&chain, 24..=37);
     chain
+}
+
+pub(super) fn run_hold_scenario() -> TestChain {
+    let mut chain = hold_properties::create_chain();
+    let (unless_key, max_fees) = (Some(KeyId([7; 16])), vec![(PAYMENT_ASSET, Amount(110))]);
+    let revocable =
+        Compound { is_offline: true, unless_key, max_fees, ..Compound::new(None, vec![build_payment(1, 1)]) };
+    let compounds = [revocable.clone(), Compound::new(build_key(7, 60), vec![CANCEL]), revocable];
+    let transactions = compounds.map(|compound| chain.sign_compound(&[0], compound));
+    assert_eq!(chain.execute_transactions(&transactions).len(), 2);
+    hold_properties::run_random_holds(&mut chain, 134, 16, 20);
+    chain.advance_to(21);
+    assert_codes(&chain, 48..=64);
+    chain
+}
+
+fn assert_codes(chain: &TestChain, mut expected_codes: impl Iterator<Item = u16>) {
+    let codes = Vec::from_iter(chain.blocks.iter().flat_map(|stored| &stored.executed.receipts).map(|it| it.code.0));
+    assert_eq!(expected_codes.find(|code| !codes.contains(code)), None, "the scenario lacks a result code");
 }
 
 pub(super) fn build_encoding_vectors() -> Value {
@@ -76,6 +95,19 @@ pub(super) fn build_encoding_vectors() -> Value {
         build_instruction(0, None, vec![build_payment(1, 1), build_invoice(2, 2, deadline_s)]),
     ];
     let quota = Leg::SetKeyQuota { fee_asset: PAYMENT_ASSET, asset: EURO, quota: Some(1000) };
+    let hold = Hold {
+        hash_lock: Some(compute_hash_lock(b"code")),
+        request_expiry_s: Some(7),
+        ..build_hold(1, 90, deadline_s)
+    };
+    let hold_id = hold.compute_requested_id().unwrap();
+    let hold_legs = vec![hold.into(), build_capture(hold_id, 61, b"code"), build_release(hold_id)];
+    let revocable = Compound {
+        is_offline: true,
+        unless_key: Some(id),
+        max_fees: max_fees.clone(),
+        ..Compound::new(None, hold_legs)
+    };
     let compounds = [
         ("keyed transfer of 2500 of asset 1", plain.clone()),
         ("the same offline, after another transaction", Compound { is_offline: true, previous, max_fees, ..plain }),
@@ -84,6 +116,8 @@ pub(super) fn build_encoding_vectors() -> Value {
             join_instructions(true, instructions),
         ),
         ("key quota of 1000 for asset 2", Compound::new(None, vec![quota])),
+        ("offline, unless the key is used: a requested hold, its capture and its release", revocable),
+        ("restriction and admission", Compound::new(None, vec![build_restriction(true), build_admission(1, true)])),
     ];
     json!({
         "key": {

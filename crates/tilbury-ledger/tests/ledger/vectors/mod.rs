@@ -67,6 +67,7 @@ fn version_3_chain_vectors_are_unchanged() {
 #[test]
 fn version_4_vectors_are_unchanged() {
     assert_matches_file("chain-version-4.json", &chain::build_vectors(&compound_chain::run_scenario()));
+    assert_matches_file("chain-holds.json", &chain::build_vectors(&compound_chain::run_hold_scenario()));
     assert_matches_file("compound-transactions.json", &compound_chain::build_encoding_vectors());
 }
 

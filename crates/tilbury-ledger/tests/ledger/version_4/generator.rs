@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use tilbury_types::{Address, Amount, Authorization, Ed25519Signature, Lane, Reference, TransactionBody, Transfer};
+use tilbury_types::{
+    Address, Amount, Authorization, Capture, Ed25519Signature, Hold, HoldId, Lane, Reference, ShortBytes,
+    TransactionBody, Transfer, compute_hash_lock,
+};
 
 use super::*;
 use crate::governance::EURO;
@@ -64,6 +67,59 @@ impl Generator<'_> {
             let max_fees = BTreeMap::from_iter(compound.iterate_legs().map(|(_, leg)| (leg.get_fee_asset(), max_fee)));
             (compound.is_offline, compound.max_fees) = (true, Vec::from_iter(max_fees));
         }
+        self.sign_compound(compound, expiry_ms)
+    }
+
+    /// Returns a transaction that can place holds, end some of `holds`, and change the controls of [`EURO`].
+    pub(crate) fn generate_hold_transaction(&mut self, holds: &[(HoldId, Transfer)]) -> Transaction {
+        let instructions = Vec::from_iter((0..self.choose_item(&[1, 1, 2, 3])).map(|_| {
+            let (owner, leg) = match (self.random.random_range(0..8), holds.choose(self.random)) {
+                (0, _) => return self.generate_instruction(),
+                (1, _) => (Some(self.addresses[0]), self.generate_issuer_leg()),
+                (2..5, Some((id, held))) => (Some(held.recipient), self.generate_end(*id, held)),
+                _ => (None, self.generate_hold().into()),
+            };
+            let key =
+                build_key(self.random.random(), self.choose_deadline()).filter(|_| self.random.random_ratio(1, 5));
+            Instruction { owner: owner.filter(|_| self.random.random_ratio(7, 8)), key, legs: vec![leg] }
+        }));
+        let compound = join_instructions(self.random.random_ratio(1, 3), instructions);
+        self.sign_compound(compound, self.chain.get_next_time_ms())
+    }
+
+    fn generate_hold(&mut self) -> Hold {
+        let (recipient, asset) = (self.choose_item(self.addresses), self.choose_item(&[PAYMENT_ASSET, EURO, EURO]));
+        let amount = Amount(self.choose_item(&[0, 90, 90, 90, 90, 400, 40_000]));
+        let transfer = Transfer { recipient, lane: Lane(0), asset, amount, reference: Reference::None };
+        if self.random.random_ratio(1, 5) {
+            return Hold { transfer, expiry_s: 20 * DAY_S, hash_lock: None, request_expiry_s: Some(2 * DAY_S) };
+        }
+        let hash_lock = self.random.random_ratio(1, 3).then(|| compute_hash_lock(&[1]));
+        Hold { transfer, expiry_s: self.choose_deadline(), hash_lock, request_expiry_s: None }
+    }
+
+    fn generate_end(&mut self, hold_id: HoldId, held: &Transfer) -> Leg {
+        let asset = self.choose_item(&[held.asset, held.asset, held.asset, EURO]);
+        let amount = Amount(self.choose_item(&[0, 61, 61, held.amount.0, held.amount.0 + 1]));
+        let preimage = ShortBytes::new(&[self.choose_item(&[0, 1, 1])]).unwrap();
+        match self.random.random_ratio(1, 5) {
+            true => Leg::Release { hold_id, asset },
+            false => Leg::Capture(Capture { hold_id, asset, amount, preimage }),
+        }
+    }
+
+    fn generate_issuer_leg(&mut self) -> Leg {
+        let holder = self.choose_item(self.addresses);
+        match self.random.random_range(0..8) {
+            0 => build_governance_leg(EURO, GovernanceAction::Freeze(EURO, holder)),
+            1..4 => build_governance_leg(EURO, GovernanceAction::Unfreeze(EURO, holder)),
+            4..6 => Leg::SetRestriction { asset: EURO, is_restricted: self.random.random() },
+            _ => Leg::SetAdmission { asset: EURO, holder, is_admitted: self.random.random() },
+        }
+    }
+
+    /// Chooses a sender. The signature of another party can be missing.
+    fn sign_compound(&mut self, compound: Compound, expiry_ms: u64) -> Transaction {
         let sender = self.choose_item(self.addresses);
         let authorization = match compound.list_parties(&sender) {
             parties if parties.len() == 1 || self.random.random_ratio(1, 20) => {

@@ -164,3 +164,19 @@ fn finalized_state_reports_a_refusal_only_of_all_instructions() {
         );
     }
 }
+
+#[test]
+fn used_key_of_the_sender_revokes_an_offline_transaction() {
+    let mut chain = TestChain::with_version_4_genesis();
+    let [first, second] = [1, 2].map(|amount| {
+        let (unless_key, max_fees) = (Some(KeyId([7; 16])), vec![(PAYMENT_ASSET, Amount(110))]);
+        let compound = Compound::new(None, vec![build_payment(1, amount)]);
+        [chain.sign_compound(&[0], Compound { is_offline: true, unless_key, max_fees, ..compound })]
+    });
+    chain.execute_legs(1, build_key(7, 100), &[CANCEL]);
+    assert_eq!(chain.execute_transactions(&first), [ResultCode::SUCCESS]);
+    chain.execute_legs(0, build_key(7, 100), &[CANCEL]);
+    assert_eq!(chain.execute_transactions(&second), []);
+    let quote = chain.ledger.get_finalized_state().quote_fee(&chain.to_entry(&second[0]));
+    assert_eq!(quote, Err(SkipReason::Revoked(KeyId([7; 16]))));
+}

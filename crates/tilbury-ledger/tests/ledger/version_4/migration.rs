@@ -59,30 +59,35 @@ fn first_key_ends_the_single_use_salts_of_its_owner_for_ever() {
     assert_eq!(chain.execute_transactions(&[keyed]), [Code::SUCCESS]);
 }
 
+/// Returns a chain that starts at second 5,000 from the export of `chain`, and that export.
+pub(super) fn start_exported_chain(chain: &TestChain) -> (TestChain, InitialState) {
+    let (exported, mut file) = (chain.ledger.get_finalized_state().export_state(), Vec::new());
+    exported.initial_state.write_to(&mut file).unwrap();
+    assert_eq!(InitialState::read_from(&file[..]).as_ref(), Ok(&exported.initial_state));
+
+    let allocations_hash = exported.initial_state.compute_hash();
+    let mut genesis = Genesis { assets: exported.assets, allocations_hash, ..chain.genesis.clone() };
+    genesis.assets[0].supply.0 += genesis.validators.iter().map(|validator| validator.stake.0).sum::<u64>();
+    genesis.parameters.genesis_time_ms = 5_000_000;
+    let mut chain = TestChain::with_version_4_genesis();
+    chain.ledger = Ledger::from_genesis_file(&genesis, &file[..]).unwrap();
+    (chain.chain_id, chain.genesis) = (genesis.compute_chain_id(), genesis);
+    (chain, exported.initial_state)
+}
+
 #[test]
 fn exported_state_keeps_keys_invoices_quotas_and_upgraded_accounts() {
     let mut chain = TestChain::with_version_4_genesis();
     chain.set_key_quota(PAYMENT_ASSET, Some(2));
     let old_id =
         chain.execute_compound(&[0], Compound::new(build_key(1, DAY_S), vec![build_invoice(3, 5, DAY_S)]))[0].id;
-    let (exported, mut file) = (chain.ledger.get_finalized_state().export_state(), Vec::new());
-    exported.initial_state.write_to(&mut file).unwrap();
-    assert_eq!(InitialState::read_from(&file[..]).as_ref(), Ok(&exported.initial_state));
-
-    let allocations_hash = exported.initial_state.compute_hash();
-    let mut genesis = Genesis { assets: exported.assets, allocations_hash, ..chain.genesis };
-    genesis.assets[0].supply.0 += genesis.validators.iter().map(|validator| validator.stake.0).sum::<u64>();
-    genesis.parameters.genesis_time_ms = 5_000_000;
-    let mut chain = TestChain::with_version_4_genesis();
-    chain.ledger = Ledger::from_genesis_file(&genesis, &file[..]).unwrap();
-    (chain.chain_id, chain.genesis) = (genesis.compute_chain_id(), genesis);
+    let (mut chain, mut without_keys) = start_exported_chain(&chain);
     assert_eq!(chain.execute_legs(0, build_key(1, DAY_S), &[CANCEL]), [Code::KEY_USED]);
     assert_eq!(chain.execute_legs(0, build_key(2, DAY_S), &[CANCEL]), [Code::QUOTA_EXCEEDED]);
     assert_eq!(chain.execute_legs(1, None, &[build_invoice(3, 5, DAY_S)]), [Code::INVOICE_PAID]);
     assert_eq!(execute_salted_transfer(&mut chain, 0, to_single_use_salt(1)), Code::UPGRADE_REQUIRED);
     assert!(!old_id.0.starts_with(&KeyId([1; 16]).compute_receipt_prefix(&chain.chain_id, &get_address(0)).0));
 
-    let mut without_keys = exported.initial_state;
     without_keys.carried.as_mut().unwrap().key_state = Default::default();
     let result = Ledger::from_initial_state(&chain.genesis, &without_keys);
     assert!(matches!(result, Err(LedgerError::AllocationsHashMismatch { .. })));

@@ -1,8 +1,11 @@
 //! The rules that protocol version 4 adds.
 
+pub(crate) mod admissions;
 mod atomicity;
 mod fees;
 pub(crate) mod generator;
+pub(crate) mod hold_properties;
+pub(crate) mod holds;
 pub(crate) mod keys;
 pub(crate) mod migration;
 mod model;

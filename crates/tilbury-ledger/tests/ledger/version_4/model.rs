@@ -242,7 +242,7 @@ fn read_accounts(chain: &TestChain, addresses: &[Address]) -> BTreeMap<Address, 
 }
 
 /// Accounts 0 to 3 hold both assets. Account 0 issues [`EURO`], and account 3 is frozen in it.
-fn create_chain() -> TestChain {
+pub(super) fn create_chain() -> TestChain {
     let mut builder = describe_network(6, 3);
     builder.account_balance = Amount(50_000);
     let mut chain = TestChain::from_version_4_builder(&builder);
@@ -303,10 +303,13 @@ fn check_seed(mut chain: TestChain, seed: u64) -> BTreeSet<u16> {
 }
 
 /// `LEDGER_MODEL_SEED_COUNT` sets the number of seeds.
+pub(super) fn get_seed_count() -> u64 {
+    std::env::var("LEDGER_MODEL_SEED_COUNT").map_or(12, |text| text.parse().unwrap())
+}
+
 #[test]
 fn random_compound_transactions_have_the_receipts_and_balances_of_the_model() {
-    let seed_count = std::env::var("LEDGER_MODEL_SEED_COUNT").map_or(12, |text| text.parse().unwrap());
     let chain = create_chain();
-    let codes = BTreeSet::from_iter((0..seed_count).flat_map(|seed| check_seed(chain.clone(), seed)));
+    let codes = BTreeSet::from_iter((0..get_seed_count()).flat_map(|seed| check_seed(chain.clone(), seed)));
     assert_eq!(codes, [0, 1, 2, 17, 19, 20].into_iter().chain(24..=34).collect());
 }
