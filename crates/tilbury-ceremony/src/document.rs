@@ -1,17 +1,15 @@
 //! The ceremony file: everything in a genesis document except the validators.
 
-use std::collections::BTreeMap;
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use serde::Deserialize;
 use tilbury_api::parse_amount;
 use tilbury_ledger::{ExportedState, InitialState};
-use tilbury_payment_file::{Layout, PaymentFileError, ReadOptions, SkipCause, Uninterpreted, read_unconfirmed_file};
-use tilbury_types::{Address, Allocation, Amount, AssetRecord, ChainParameters, DEFAULT_BLOCK_LIMIT, Stake};
+use tilbury_types::{Address, Amount, AssetRecord, ChainParameters, DEFAULT_BLOCK_LIMIT, Stake};
 use toml::value::{Datetime, Offset};
 
+use crate::balances_file::read_balances;
 use crate::exported_file::read_exported_state;
 
 #[derive(Deserialize)]
@@ -129,39 +127,17 @@ impl CeremonyDocument {
 }
 
 impl Balances<'_> {
-    /// Returns the initial balances, ordered by address and asset so that the order of the rows has no effect.
-    pub(crate) fn read_initial_state(self, assets: &[AssetRecord]) -> Result<InitialState> {
-        let (file_path, path) = match self {
-            Self::File(path) => (path, path.display()),
-            Self::Exported(state) => return Ok(state),
-        };
-        let read_rows = || {
-            let file =
-                read_unconfirmed_file(File::open(file_path)?, assets, ReadOptions::default(), &Layout::default())?;
-            // The control total is each asset's supply, which every participant inspects. It excuses no skipped balance.
-            let can_hold_balance = |part: &&Uninterpreted| {
-                matches!(part, Uninterpreted::Column { .. } | Uninterpreted::Row { cause: SkipCause::NoRecipient, .. })
-            };
-            match file.get_uninterpreted().iter().find(can_hold_balance) {
-                Some(part) => Err(PaymentFileError::MissingTotal(part.clone())),
-                None => Ok(file.skip_confirmation()),
+    pub(crate) fn read_initial_state(
+        self,
+        assets: &[AssetRecord],
+        report_progress: impl Fn(f64),
+    ) -> Result<InitialState> {
+        Ok(match self {
+            Self::File(path) => {
+                InitialState { allocations: read_balances(path, assets, report_progress)?, carried: None }
             }
-        };
-        let mut allocations = BTreeMap::new();
-        // The reader's errors name options of `tilbury transfer`.
-        let format_error = |message: String| {
-            let advice =
-                if message.contains(" --") { "\nA ceremony has no such option, so edit the file." } else { "" };
-            format!("{path}: {message}{advice}")
-        };
-        for row in read_rows().map_err(|error| format_error(error.to_string()))?.rows {
-            let allocation =
-                Allocation { address: row.transfer.recipient, asset: row.transfer.asset, amount: row.transfer.amount };
-            if allocations.insert((allocation.address, allocation.asset), allocation).is_some() {
-                return Err(format!("{path}: line {} repeats an account and asset", row.line_number).into());
-            }
-        }
-        Ok(InitialState { allocations: allocations.into_values().collect(), carried: None })
+            Self::Exported(state) => state,
+        })
     }
 }
 

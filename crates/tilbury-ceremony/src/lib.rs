@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod balances_file;
 mod document;
 mod exported_file;
 
@@ -18,7 +19,7 @@ use tilbury_types::{
 };
 
 use crate::document::CeremonyDocument;
-pub use crate::exported_file::encode_exported_state;
+pub use crate::exported_file::write_exported_state;
 
 /// A ceremony cannot produce a working chain.
 #[derive(Debug, thiserror::Error)]
@@ -84,11 +85,12 @@ pub struct Ceremony {
 }
 
 impl Ceremony {
-    /// Reads the TOML ceremony file `path` and the balances file that it names.
+    /// Reads the TOML ceremony file `path` and the balances file that it names. `report_progress` receives the
+    /// fraction of the balances that is read.
     ///
     /// # Errors
     /// Returns [`CeremonyError::InvalidFile`] if either is invalid, or the parameters cannot work.
-    pub fn read_file(path: &Path) -> Result<Self, CeremonyError> {
+    pub fn read_file(path: &Path, report_progress: impl Fn(f64)) -> Result<Self, CeremonyError> {
         let read_ceremony = || -> Result<Self, Box<dyn std::error::Error>> {
             let document = CeremonyDocument::read_file(path)?;
             let (authority, assets, balances) = document.read_accounts()?;
@@ -106,7 +108,7 @@ impl Ceremony {
             };
             parameters.validate()?;
             draft.validate_assets()?;
-            let initial_state = balances.read_initial_state(&draft.assets)?;
+            let initial_state = balances.read_initial_state(&draft.assets, report_progress)?;
             check_account_keys(&draft, &initial_state)?;
             draft.allocations_hash = initial_state.compute_hash();
             draft.ceremony_id = compute_ceremony_id(&draft);

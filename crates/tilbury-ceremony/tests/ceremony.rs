@@ -1,6 +1,6 @@
 //! The ceremony from its files to a verified genesis document.
 
-use tilbury_ceremony::{Ceremony, CeremonyError, encode_exported_state, verify_genesis};
+use tilbury_ceremony::{Ceremony, CeremonyError, verify_genesis, write_exported_state};
 use tilbury_ledger::fixture::GenesisBuilder;
 use tilbury_ledger::{AccountControls, Ledger};
 use tilbury_types::fixtures::{derive_account_key, derive_network_key, derive_owner_key, derive_vote_key};
@@ -8,7 +8,13 @@ use tilbury_types::{Address, Amount, Endpoint, GenesisError, GenesisValidator, H
 
 fn read_ceremony(parameters: &str, balance_rows: &[(usize, &str)]) -> Result<Ceremony, CeremonyError> {
     let directory = tempfile::tempdir().unwrap();
-    let get_address = |index| derive_account_key(index).get_address();
+    let get_address = |index| {
+        if index < 100 {
+            derive_account_key(index).get_address()
+        } else {
+            tilbury_ledger::fixture::derive_keyless_address(index)
+        }
+    };
     let rows: String =
         balance_rows.iter().map(|(index, amount)| format!("{},{amount},USD\n", get_address(*index))).collect();
     std::fs::write(directory.path().join("balances.csv"), format!("recipient,amount,asset\n{rows}")).unwrap();
@@ -19,7 +25,7 @@ fn read_ceremony(parameters: &str, balance_rows: &[(usize, &str)]) -> Result<Cer
         get_address(0)
     );
     std::fs::write(directory.path().join("ceremony.toml"), document).unwrap();
-    Ceremony::read_file(&directory.path().join("ceremony.toml"))
+    Ceremony::read_file(&directory.path().join("ceremony.toml"), drop)
 }
 
 fn sign_registration(ceremony_id: &Hash, index: usize) -> GenesisValidator {
@@ -111,11 +117,17 @@ fn rejects_an_owner_key_that_the_exported_state_has_replaced() {
         AccountControls { address: genesis.validators[0].owner, signers, frozen_assets: Vec::new(), is_removed: false };
     state.initial_state.carried.as_mut().unwrap().controls.push(controls);
     let directory = tempfile::tempdir().unwrap();
-    std::fs::write(directory.path().join("state.bin"), encode_exported_state(&state)).unwrap();
+    write_exported_state(&state, std::fs::File::create(directory.path().join("state.bin")).unwrap()).unwrap();
     let document = "network_name = 'test'\ngenesis_time = 2027-03-01T12:00:00Z\nexported_state_file = 'state.bin'";
     std::fs::write(directory.path().join("ceremony.toml"), document).unwrap();
-    let ceremony = Ceremony::read_file(&directory.path().join("ceremony.toml")).unwrap();
+    let ceremony = Ceremony::read_file(&directory.path().join("ceremony.toml"), drop).unwrap();
     let results =
         [0, 1].map(|index| ceremony.assemble_genesis(vec![sign_registration(&ceremony.draft.ceremony_id, index)]));
     assert!(matches!(results, [Err(CeremonyError::ReplacedOwnerKey(_)), Ok(_)]), "{results:?}");
+}
+
+#[test]
+fn balances_file_can_exceed_the_row_limit_of_a_payment_file() {
+    let rows = Vec::from_iter((0..=tilbury_payment_file::MAX_ROW_COUNT).map(|index| (index, "1")));
+    assert_eq!(read_ceremony("", &rows).unwrap().initial_state.allocations.len(), rows.len());
 }

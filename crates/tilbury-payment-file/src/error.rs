@@ -111,6 +111,12 @@ pub(super) fn quote_cell(cell: &str) -> String {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RowProblems(pub Vec<(u64, RowProblem)>);
 
+impl RowProblems {
+    pub(crate) fn into_result(self) -> Result<(), PaymentFileError> {
+        if self.0.is_empty() { Ok(()) } else { Err(PaymentFileError::InvalidRows(self)) }
+    }
+}
+
 impl fmt::Display for RowProblems {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|(line_number, problem)| write!(formatter, "\n  line {line_number}: {problem}"))
@@ -126,6 +132,9 @@ pub enum PaymentFileError {
     /// The CSV reader failed.
     #[error(transparent)]
     Csv(#[from] csv::Error),
+    /// The row on this line exceeds [`MAX_FILE_SIZE`].
+    #[error("the row on line {0} does not end within {MAX_FILE_SIZE} bytes; close its quotation mark")]
+    RowTooLong(u64),
     /// The file is a ZIP archive, but no workbook.
     #[error("the file is not a readable .xlsx workbook: {0}")]
     Workbook(#[from] calamine::XlsxError),

@@ -15,11 +15,14 @@ mod error;
 mod hidden_rows;
 mod number_format;
 mod row_parser;
+mod sections;
+mod stream;
 mod table;
 mod totals;
 mod unused_columns;
 mod workbook;
 
+use std::borrow::Cow;
 use std::io::Read;
 
 pub use amount::{AmountCellError, DecimalSeparator, parse_typed_amount};
@@ -27,6 +30,7 @@ pub use column::Column;
 pub use confirmation::{SkipCause, UnconfirmedFile, Uninterpreted};
 pub use error::{MAX_FILE_SIZE, MAX_ROW_COUNT, PaymentFileError, RowProblem, RowProblems};
 use row_parser::parse_rows;
+pub use stream::stream_payment_file;
 use table::Table;
 use tilbury_types::{AssetId, AssetRecord, Transfer};
 use unused_columns::check_unused_columns;
@@ -104,7 +108,7 @@ pub fn read_unconfirmed_file(
     } else if let Some(name) = &layout.sheet_name {
         return Err(PaymentFileError::MissingSheet { name: name.clone(), sheet_names: Vec::new() });
     } else {
-        text = encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n").replace('\r', "\n");
+        text = normalize_line_ends(&encoding_rs::UTF_8.decode(&bytes).0).into_owned();
         // The CSV reader would skip a repeated byte order mark without counting it as a cell's text.
         Table::from_text(text.trim_start_matches('\u{feff}'), assets, layout)?
     };
@@ -119,4 +123,8 @@ pub fn read_unconfirmed_file(
     let ignored_columns = table.iterate_unused_columns().map(|(_, name)| name.to_owned());
     let ignored_columns = ignored_columns.filter(|name| !name.is_empty()).collect();
     Ok(UnconfirmedFile { file: PaymentFile { rows, ignored_columns }, uninterpreted })
+}
+
+fn normalize_line_ends(text: &str) -> Cow<'_, str> {
+    if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n").into() } else { text.into() }
 }

@@ -11,7 +11,7 @@ use crate::column::strip_column_name;
 use crate::currency::{check_markers, list_name_markers};
 use crate::error::quote_cell;
 use crate::table::{AmountSplit, Row, RowKind, Table, contains_address};
-use crate::totals::Totals;
+use crate::totals::{Total, Totals};
 use crate::workbook::CellType;
 use crate::{
     AmountCellError, Column, DecimalSeparator, MAX_ROW_COUNT, PaymentFileError, PaymentRow, ReadOptions, RowProblem,
@@ -24,17 +24,85 @@ pub(super) fn parse_rows(
     assets: &[AssetRecord],
     options: ReadOptions,
 ) -> Result<(Vec<PaymentRow>, Vec<Uninterpreted>), PaymentFileError> {
-    let (mut parser, mut rows) = (RowParser::new(table, assets, options)?, Vec::new());
+    let (conventions, mut totals) = (Conventions::detect(table, assets, options)?, Totals::default());
+    if conventions.row_count > MAX_ROW_COUNT {
+        return Err(PaymentFileError::TooLarge);
+    }
+    let parsed = parse_section(table, assets, options, conventions)?;
+    totals.add_rows(&parsed.rows, parsed.totals);
+    totals.check_totals(assets).map(|()| (parsed.rows, parsed.skipped_rows))
+}
+
+/// The rows of a table whose totals are not checked yet.
+pub(super) struct ParsedSection {
+    pub(super) rows: Vec<PaymentRow>,
+    pub(super) totals: Vec<Total>,
+    pub(super) skipped_rows: Vec<Uninterpreted>,
+}
+
+/// Parses `table`, which is all or a part of a file with `conventions`.
+pub(super) fn parse_section(
+    table: &Table,
+    assets: &[AssetRecord],
+    options: ReadOptions,
+    conventions: Conventions,
+) -> Result<ParsedSection, PaymentFileError> {
+    let (mut parser, mut rows) = (RowParser::new(table, assets, options), Vec::new());
+    parser.is_next_column_filled = conventions.is_next_column_filled && !conventions.has_short_row;
+    let separator = conventions.separator.filter(|_| !conventions.has_both_separators);
+    parser.options.decimal_separator = options.decimal_separator.or(separator);
     table.visit_rows(|kind, row| {
         let line_number = row.line_number;
         rows.extend(parser.parse_row(kind, row).map(|transfer| PaymentRow { line_number, transfer }));
         Ok(())
     })?;
-    let problems = if parser.problems.is_empty() { parser.totals.list_problems(assets) } else { parser.problems };
-    if problems.is_empty() {
-        Ok((rows, parser.skipped_rows))
-    } else {
-        Err(PaymentFileError::InvalidRows(RowProblems(problems)))
+    RowProblems(parser.problems).into_result()?;
+    Ok(ParsedSection { rows, totals: parser.totals, skipped_rows: parser.skipped_rows })
+}
+
+/// What the rows of a file have in common.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Conventions {
+    row_count: usize,
+    separator: Option<DecimalSeparator>,
+    has_both_separators: bool,
+    has_short_row: bool,
+    is_next_column_filled: bool,
+}
+
+impl Conventions {
+    pub(super) fn detect(
+        table: &Table,
+        assets: &[AssetRecord],
+        options: ReadOptions,
+    ) -> Result<Self, PaymentFileError> {
+        let (parser, mut conventions) = (RowParser::new(table, assets, options), Self::default());
+        table.visit_rows(|kind, row| {
+            conventions.row_count += usize::from(matches!(kind, RowKind::Payment | RowKind::Total | RowKind::Text));
+            if kind == RowKind::Payment {
+                conventions.has_short_row |= !row.has_all_cells();
+                conventions.is_next_column_filled |= row.detect_amount_split(assets) == Some(AmountSplit::Impossible);
+                if let (Ok(asset), Some(cell)) = (parser.parse_asset(row), row.get_cell(Column::Amount))
+                    && row.get_cell_type(Column::Amount).is_none()
+                {
+                    conventions.add_separator(amount::detect_separator(cell, &assets[usize::from(asset.0)]));
+                }
+            }
+            Ok(())
+        })?;
+        Ok(conventions)
+    }
+
+    fn add_separator(&mut self, separator: Option<DecimalSeparator>) {
+        self.has_both_separators |= separator.is_some_and(|it| *self.separator.get_or_insert(it) != it);
+    }
+
+    pub(super) fn merge_from(&mut self, other: Self) {
+        self.add_separator(other.separator);
+        self.row_count += other.row_count;
+        self.has_both_separators |= other.has_both_separators;
+        self.has_short_row |= other.has_short_row;
+        self.is_next_column_filled |= other.is_next_column_filled;
     }
 }
 
@@ -46,46 +114,19 @@ struct RowParser<'a> {
     /// Whether the file shows that its author fills the column after the amount, and omits no cell. A split amount
     /// then makes its row too long.
     is_next_column_filled: bool,
-    totals: Totals,
+    totals: Vec<Total>,
     problems: Vec<(u64, RowProblem)>,
     skipped_rows: Vec<Uninterpreted>,
 }
 
 impl<'a> RowParser<'a> {
-    /// Creates a parser with the conventions that the rows of `table` have in common.
-    fn new(table: &Table, assets: &'a [AssetRecord], options: ReadOptions) -> Result<Self, PaymentFileError> {
-        let (totals, problems) = Default::default();
+    fn new(table: &Table, assets: &'a [AssetRecord], options: ReadOptions) -> Self {
+        let (totals, problems, skipped_rows) = Default::default();
         let markers = list_name_markers(table.get_amount_name(), assets);
         let header_labels = Vec::from_iter(markers.iter().map(|marker| strip_column_name(marker).to_owned()));
         let header_asset = header_labels.iter().find_map(|label| find_asset(assets, label));
         let options = ReadOptions { default_asset: options.default_asset.or(header_asset), ..options };
-        let mut parser = Self {
-            assets,
-            options,
-            header_labels,
-            skipped_rows: Vec::new(),
-            is_next_column_filled: false,
-            totals,
-            problems,
-        };
-        let (mut separator, mut is_consistent, mut has_all_cells, mut row_count) = (None, true, true, 0);
-        table.visit_rows(|kind, row| {
-            row_count += usize::from(matches!(kind, RowKind::Payment | RowKind::Total | RowKind::Text));
-            if kind == RowKind::Payment {
-                has_all_cells &= row.has_all_cells();
-                parser.is_next_column_filled |= row.detect_amount_split(assets) == Some(AmountSplit::Impossible);
-                if let (Ok(asset), Some(cell)) = (parser.parse_asset(row), row.get_cell(Column::Amount))
-                    && row.get_cell_type(Column::Amount).is_none()
-                    && let Some(detected) = amount::detect_separator(cell, &assets[usize::from(asset.0)])
-                {
-                    is_consistent &= *separator.get_or_insert(detected) == detected;
-                }
-            }
-            if row_count > MAX_ROW_COUNT { Err(PaymentFileError::TooLarge) } else { Ok(()) }
-        })?;
-        parser.is_next_column_filled &= has_all_cells;
-        parser.options.decimal_separator = options.decimal_separator.or(separator.filter(|_| is_consistent));
-        Ok(parser)
+        Self { assets, options, header_labels, skipped_rows, is_next_column_filled: false, totals, problems }
     }
 
     /// Returns the row's payment if it is one, and records all of its problems.
@@ -156,13 +197,14 @@ impl<'a> RowParser<'a> {
         match row.get_cell(Column::Amount) {
             Some(cell) => {
                 let is_grand_total = row.iterate_cells().any(|cell| cell.to_lowercase().starts_with("grand total"));
-                self.totals.add_total(
-                    row.line_number,
+                self.totals.push(Total {
+                    line_number: row.line_number,
                     asset,
-                    (cell, get_format_labels(row)),
-                    self.get_separator(row),
+                    amount_cell: cell.into(),
+                    format_labels: get_format_labels(row).into(),
+                    separator: self.get_separator(row),
                     is_grand_total,
-                );
+                });
             }
             None if row.iterate_cells().any(|cell| cell.contains(char::is_numeric)) => {
                 return Err(RowProblem::MissingCell("the amount of the total"));
@@ -180,7 +222,6 @@ impl<'a> RowParser<'a> {
         let amount = asset.and_then(|asset| self.record_problem(row, self.parse_amount(row, asset)));
         let lane = self.record_problem(row, parse_cell(row, Column::Lane, "lane", parse_lane).unwrap_or(Ok(Lane(0))));
         let reference = self.record_problem(row, parse_reference(row));
-        self.totals.add_payment(asset?, amount?);
         Some(Transfer { recipient: recipient?, lane: lane?, asset: asset?, amount: amount?, reference: reference? })
     }
 

@@ -8,6 +8,7 @@ use super::cell::is_formula_error;
 use super::column::{Column, is_note_name, match_header};
 use super::currency::iterate_markers;
 use super::error::{MAX_TITLE_ROW_COUNT, PaymentFileError, RowProblem};
+use super::sections::Section;
 use super::workbook::{CellType, SheetRow};
 
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
@@ -38,6 +39,8 @@ pub(super) struct Table<'a> {
     content: Content<'a>,
     /// The byte offset of the header in a text, or its index in a sheet.
     header_position: usize,
+    /// The number of lines of the file before `content`.
+    line_offset: u64,
     header: StringRecord,
     columns: Vec<Option<Column>>,
 }
@@ -73,7 +76,7 @@ pub(super) enum AmountSplit {
     Likely,
 }
 
-fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
+pub(super) fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
     ReaderBuilder::new().has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes())
 }
 
@@ -112,6 +115,23 @@ impl<'a> Table<'a> {
         Self::check_header(Self::find_header(Content::Sheet(rows), records, assets, layout))
     }
 
+    /// Returns the delimiter of a text file.
+    pub(super) fn get_delimiter(&self) -> u8 {
+        let Content::Text { delimiter, .. } = self.content else { unreachable!("a sheet is not read in sections") };
+        delimiter
+    }
+
+    /// Returns the table of one `section` of this table's file.
+    pub(super) fn with_section<'b>(&self, Section { text, line_offset }: &'b Section) -> Table<'b> {
+        Table {
+            content: Content::Text { text, delimiter: self.get_delimiter() },
+            header_position: if *line_offset == 0 { self.header_position } else { 0 },
+            line_offset: *line_offset,
+            header: self.header.clone(),
+            columns: self.columns.clone(),
+        }
+    }
+
     fn check_header(table: Option<Self>) -> Result<Self, PaymentFileError> {
         let table = table.ok_or(PaymentFileError::MissingHeader)?;
         for (index, column) in table.columns.iter().enumerate().filter(|(_, column)| column.is_some()) {
@@ -131,7 +151,7 @@ impl<'a> Table<'a> {
     ) -> Option<Self> {
         records.take(MAX_TITLE_ROW_COUNT + 1).find_map(|(header_position, header)| {
             let columns = match_header(&Vec::from_iter(header.iter().map(str::trim)), assets, layout)?;
-            Some(Self { content, header_position, header, columns })
+            Some(Self { content, header_position, line_offset: 0, header, columns })
         })
     }
 
@@ -172,8 +192,9 @@ impl<'a> Table<'a> {
             // The position precedes the empty lines that the reader skipped.
             let following_text = &text[get_offset(&record)..];
             let source = following_text.trim_start_matches('\n');
-            let line_number =
-                record.position().map_or(0, csv::Position::line) + (following_text.len() - source.len()) as u64;
+            let line_number = self.line_offset
+                + record.position().map_or(0, csv::Position::line)
+                + (following_text.len() - source.len()) as u64;
             let row =
                 Row { line_number, source: RowSource::Text { text: source, delimiter }, record: &record, table: self };
             visit_row(self.classify_row(get_offset(&record), &row), &row)?;

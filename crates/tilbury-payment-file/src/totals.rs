@@ -7,18 +7,18 @@ use tilbury_types::{Amount, AssetId, AssetRecord};
 
 use super::amount::{DecimalSeparator, parse_amount_cell, remove_float_error};
 use super::currency::check_markers;
-use super::error::RowProblem;
+use super::{PaymentFileError, PaymentRow, RowProblem, RowProblems};
 
 type Sums = BTreeMap<AssetId, u128>;
 
-struct Total {
-    line_number: u64,
-    asset: Option<AssetId>,
-    amount_cell: String,
-    format_labels: Vec<String>,
-    separator: Option<DecimalSeparator>,
-    /// The sums of the payments since the previous totals.
-    section_sums: Sums,
+/// A row that states a total.
+pub(super) struct Total {
+    pub(super) line_number: u64,
+    pub(super) asset: Option<AssetId>,
+    pub(super) amount_cell: String,
+    pub(super) format_labels: Vec<String>,
+    pub(super) separator: Option<DecimalSeparator>,
+    pub(super) is_grand_total: bool,
 }
 
 /// The sums of the payments so far, and the rows of totals.
@@ -27,11 +27,24 @@ pub(super) struct Totals {
     file_sums: Sums,
     section_sums: Sums,
     is_section_closed: bool,
-    totals: Vec<Total>,
+    /// Each total with the sums of the payments since the previous totals.
+    totals: Vec<(Total, Sums)>,
 }
 
 impl Totals {
-    pub(super) fn add_payment(&mut self, asset: AssetId, amount: Amount) {
+    /// Adds the next `payments` of the file, and the `totals` among them.
+    pub(super) fn add_rows(&mut self, payments: &[PaymentRow], totals: Vec<Total>) {
+        let mut totals = totals.into_iter().peekable();
+        for PaymentRow { line_number, transfer } in payments {
+            while let Some(total) = totals.next_if(|total| total.line_number < *line_number) {
+                self.add_total(total);
+            }
+            self.add_payment(transfer.asset, transfer.amount);
+        }
+        totals.for_each(|total| self.add_total(total));
+    }
+
+    fn add_payment(&mut self, asset: AssetId, amount: Amount) {
         if std::mem::take(&mut self.is_section_closed) {
             self.section_sums.clear();
         }
@@ -40,28 +53,14 @@ impl Totals {
         }
     }
 
-    pub(super) fn add_total(
-        &mut self,
-        line_number: u64,
-        asset: Option<AssetId>,
-        (amount_cell, format_labels): (&str, &[String]),
-        separator: Option<DecimalSeparator>,
-        is_grand_total: bool,
-    ) {
+    fn add_total(&mut self, total: Total) {
         self.is_section_closed = true;
-        let section_sums = if is_grand_total { Sums::new() } else { self.section_sums.clone() };
-        self.totals.push(Total {
-            line_number,
-            asset,
-            amount_cell: amount_cell.into(),
-            format_labels: format_labels.into(),
-            separator,
-            section_sums,
-        });
+        let section_sums = if total.is_grand_total { Sums::new() } else { self.section_sums.clone() };
+        self.totals.push((total, section_sums));
     }
 
-    /// Returns a problem for each total that is the sum neither of its section nor of the file.
-    pub(super) fn list_problems(&self, assets: &[AssetRecord]) -> Vec<(u64, RowProblem)> {
+    /// Checks that each total is the sum of its section or of the file.
+    pub(super) fn check_totals(&self, assets: &[AssetRecord]) -> Result<(), PaymentFileError> {
         let compare_total = |total: &Total, sums: &Sums| {
             let only_asset = sums.keys().next().copied().filter(|_| sums.len() == 1);
             let asset = total.asset.or(only_asset).ok_or(RowProblem::MissingCell("the asset of the total"))?;
@@ -76,11 +75,11 @@ impl Totals {
             let [stated, sum] = [stated, sum].map(|amount| format_amount(amount, record.decimals));
             Err(RowProblem::WrongTotal { stated, sum, asset_code: record.code.clone() })
         };
-        let find_problem = |total: &Total| {
+        let find_problem = |(total, section_sums): &(Total, Sums)| {
             let file_problem = compare_total(total, &self.file_sums).err()?;
-            let section_problem = compare_total(total, &total.section_sums).err()?;
-            Some((total.line_number, if total.section_sums.is_empty() { file_problem } else { section_problem }))
+            let section_problem = compare_total(total, section_sums).err()?;
+            Some((total.line_number, if section_sums.is_empty() { file_problem } else { section_problem }))
         };
-        self.totals.iter().filter_map(find_problem).collect()
+        RowProblems(self.totals.iter().filter_map(find_problem).collect()).into_result()
     }
 }

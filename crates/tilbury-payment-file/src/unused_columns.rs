@@ -39,6 +39,9 @@ pub(super) fn check_unused_columns(
         let is_uninterpreted = !name.is_empty() && !is_descriptive_name(name);
         UnusedColumn { index, name, is_note: is_note_name(name), is_uninterpreted }
     }));
+    if columns.is_empty() {
+        return Ok(Vec::new());
+    }
     let mut payments = payments.iter().peekable();
     table.visit_rows(|_, row| {
         let line_number = row.line_number;

@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 use std::ops::RangeInclusive;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use calamine::{DataRef, Reader, Xlsx, XlsxError};
 use csv::StringRecord;
@@ -29,7 +29,7 @@ type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum CellType {
     /// Its text has a decimal point, whatever the author's separator is.
-    Number(Rc<NumberFormat>),
+    Number(Arc<NumberFormat>),
     /// A time, a part of a date, or text to which the format adds more.
     Reformatted,
     /// An error value, such as `#N/A`.
@@ -122,7 +122,7 @@ fn read_sheet(workbook: &mut Workbook, name: &str) -> Result<Vec<SheetRow>, Paym
         if sheet_size > MAX_SHEET_SIZE { Err(PaymentFileError::TooLarge) } else { Ok(()) }
     };
     let format_codes = cells.styles().iter().map(|style| style.number_format.as_ref().map_or("", |it| &it.format_code));
-    let formats: Vec<_> = format_codes.map(NumberFormat::from_code).map(Rc::new).collect();
+    let formats: Vec<_> = format_codes.map(NumberFormat::from_code).map(Arc::new).collect();
     let is_struck =
         Vec::from_iter(cells.styles().iter().map(|style| style.font.as_ref().is_some_and(|font| font.strikethrough)));
     while let Some((cell, style_index)) = cells.next_cell_with_style_id()? {

@@ -105,18 +105,25 @@ impl ClusterOptions {
         builder.account_balance = Amount(balance);
         builder.fee = Amount(self.initial_balance.is_none().into());
         let (mut genesis, mut allocations) = builder.build();
+        let unseeded_range = allocations.len()..allocations.len() + (self.accounts - seeded_count) as usize;
         if self.accounts > seeded_count {
             let to_allocation = |address| Allocation { address, asset: PAYMENT_ASSET, amount: Amount(balance) };
-            allocations.extend(derive_unseeded_addresses(seeded_count..self.accounts).into_iter().map(to_allocation));
+            allocations.reserve(self.accounts as usize / 4 * 5);
+            allocations.extend(derive_unseeded_addresses(seeded_count..self.accounts).map(to_allocation));
             genesis.assets[usize::from(PAYMENT_ASSET.0)].supply = Amount(balance * u64::from(self.accounts));
         }
         let holder_count = self.accounts.min(MULTI_ASSET_ACCOUNT_COUNT);
         for code in &FURTHER_ASSET_CODES[..usize::from(self.get_asset_count()) - 1] {
-            let (asset, supply) = (AssetId(genesis.assets.len() as u16), Amount(balance * u64::from(holder_count)));
-            let first_asset = genesis.assets[usize::from(PAYMENT_ASSET.0)].clone();
+            let asset = AssetId(genesis.assets.len() as u16);
+            // Every fifth unseeded account holds the second asset too, because such records need more memory.
+            let sampled =
+                allocations[unseeded_range.clone()].iter().step_by(5).filter(|_| *code == FURTHER_ASSET_CODES[0]);
+            let holders = allocations[..holder_count as usize].iter().chain(sampled);
+            let holdings = Vec::from_iter(holders.map(|it| Allocation { asset, ..*it }));
+            let (supply, first_asset) =
+                (Amount(balance * holdings.len() as u64), genesis.assets[usize::from(PAYMENT_ASSET.0)].clone());
             genesis.assets.push(AssetRecord { code: (*code).into(), supply, ..first_asset });
-            let holdings = allocations[..holder_count as usize].iter().map(|it| Allocation { asset, ..*it });
-            allocations.extend(Vec::from_iter(holdings));
+            allocations.extend(holdings);
         }
         genesis.allocations_hash = compute_allocations_hash(&allocations);
         Ok((genesis, allocations))

@@ -1,17 +1,22 @@
 //! `tilbury genesis`: the ceremony that starts a chain.
 
+mod progress;
+
 use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tilbury_api::{ReceiptView, format_amount};
-use tilbury_ceremony::{Ceremony, encode_exported_state, verify_genesis};
-use tilbury_client::{read_small_file, write_file_atomically};
+use tilbury_ceremony::{Ceremony, verify_genesis, write_exported_state};
+use tilbury_client::read_small_file;
+use tilbury_files::replace_file_with;
 use tilbury_ledger::InitialState;
 use tilbury_node::{NodeConfig, export_state};
-use tilbury_types::{Amount, AssetRecord, Domain, Genesis, GenesisValidator, Height, Receipt, Stake, hash_bytes};
+use tilbury_types::{Amount, AssetRecord, Genesis, GenesisValidator, Height, Receipt, Stake};
 
+use self::progress::StepProgress;
 use super::client_arguments::GenesisArguments;
 use super::operator_arguments::{EndpointArguments, parse_stake};
 use super::output_file::{check_output_path, write_output_file};
@@ -94,7 +99,7 @@ enum Action {
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     match arguments.action {
         Action::Register { ceremony, owner_key, vote_key, endpoint, stake, output: path } => {
-            let draft = Ceremony::read_file(&ceremony)?.draft;
+            let draft = read_ceremony(&ceremony, output)?.draft;
             let stake = parse_stake(&draft, &stake)?;
             ensure!(stake >= draft.parameters.minimum_stake, "--stake is below the ceremony's minimum_stake");
             let (owner_key, vote_key) =
@@ -106,57 +111,94 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             output.print_result(&json!({ "ceremony_id": draft.ceremony_id, "owner": validator.owner }), text)
         }
         Action::Assemble { ceremony, output_directory, registrations } => {
-            let ceremony = Ceremony::read_file(&ceremony)?;
+            let ceremony = read_ceremony(&ceremony, output)?;
             let read_file =
                 |path: &PathBuf| read_registration(path, &ceremony).with_context(|| path.display().to_string());
+            let progress = StepProgress::start("checking and writing the balances", output);
             let genesis = ceremony.assemble_genesis(registrations.iter().map(read_file).collect::<Result<_, _>>()?)?;
-            let mut allocation_bytes = Vec::new();
-            ceremony.initial_state.write_to(&mut allocation_bytes)?;
             std::fs::create_dir_all(&output_directory).with_context(|| output_directory.display().to_string())?;
-            write_with_backup(&output_directory.join("allocations.bin"), &allocation_bytes, output)?;
-            write_with_backup(&output_directory.join("genesis.json"), &serde_json::to_vec_pretty(&genesis)?, output)?;
+            write_with_backup(
+                &output_directory.join("allocations.bin"),
+                |file| ceremony.initial_state.write_to(file),
+                output,
+            )?;
+            let text = serde_json::to_vec_pretty(&genesis)?;
+            write_with_backup(&output_directory.join("genesis.json"), |file| file.write_all(&text), output)?;
+            drop(progress);
             print_summary(&genesis, output)
         }
         Action::Verify { genesis, allocations: path } => {
             let genesis = genesis.read_genesis()?;
+            let progress = StepProgress::start("checking the balances", output);
             let read_file = || anyhow::Ok(InitialState::read_from(File::open(&path)?)?);
             verify_genesis(&genesis, &read_file().with_context(|| path.display().to_string())?)?;
+            drop(progress);
             print_summary(&genesis, output)
         }
         Action::Export { config, height, output: path } => write_export(&config, height.map(Height), &path, output),
     }
 }
 
-/// Writes `bytes` to `path`, and keeps a copy of any other content. Another chain's nodes and proofs need that file.
-fn write_with_backup(path: &Path, bytes: &[u8], output: Output) -> anyhow::Result<()> {
-    let old_bytes =
-        path.is_file().then(|| std::fs::read(path)).transpose().with_context(|| path.display().to_string())?;
-    if let Some(old_bytes) = old_bytes.filter(|old_bytes| old_bytes != bytes) {
+fn read_ceremony(path: &Path, output: Output) -> anyhow::Result<Ceremony> {
+    let progress = StepProgress::start("reading the balances", output);
+    Ok(Ceremony::read_file(path, |fraction| progress.set_fraction(fraction))?)
+}
+
+/// Fails when the written bytes are not the next ones of the file.
+struct ComparingWriter(BufReader<File>);
+
+impl Write for ComparingWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut stored_bytes = vec![0; bytes.len()];
+        self.0.read_exact(&mut stored_bytes)?;
+        if stored_bytes == bytes { Ok(bytes.len()) } else { Err(io::ErrorKind::InvalidData.into()) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Writes `path` with `write_content`, and keeps a copy of any other content. Another chain's nodes and proofs need that file.
+fn write_with_backup(
+    path: &Path,
+    write_content: impl Fn(&mut dyn Write) -> io::Result<()>,
+    output: Output,
+) -> anyhow::Result<()> {
+    let has_same_content = || -> io::Result<bool> {
+        let mut writer = ComparingWriter(BufReader::new(File::open(path)?));
+        Ok(write_content(&mut writer).is_ok() && writer.0.read(&mut [0])? == 0)
+    };
+    if path.is_file() && !has_same_content().with_context(|| path.display().to_string())? {
         let mut backup_paths = (1u64..).map(|number| path.with_added_extension(format!("replaced-{number}")));
         let backup_path = backup_paths.find(|path| !path.exists()).expect("a directory is finite");
-        write_file_atomically(&backup_path, &old_bytes)?;
+        replace_file_with(&backup_path, |mut file| io::copy(&mut File::open(path)?, &mut file))
+            .with_context(|| backup_path.display().to_string())?;
         output.print_warning(format!(
             "{} is replaced; its previous content is in {}",
             path.display(),
             backup_path.display()
         ));
     }
-    Ok(write_file_atomically(path, bytes)?)
+    replace_file_with(path, |mut file| write_content(&mut file)).with_context(|| path.display().to_string())
 }
 
 fn write_export(config_path: &Path, height: Option<Height>, path: &Path, output: Output) -> anyhow::Result<()> {
     check_output_path("--output", path, &[("--config", Some(config_path))])?;
+    let progress = StepProgress::start("loading the state", output);
     let (state, unfinalized_receipts) = export_state(&NodeConfig::read_file(config_path)?, height)?;
+    drop(progress);
     write_unfinalized_receipts(
         &path.with_added_extension("unfinalized.jsonl"),
         &state.assets,
         &unfinalized_receipts,
         output,
     )?;
-    let bytes = encode_exported_state(&state);
-    write_output_file("--output", path, &bytes)?;
+    let progress = StepProgress::start("writing the state", output);
+    let state_hash = replace_file_with(path, |file| write_exported_state(&state, file))
+        .with_context(|| path.display().to_string())?;
+    drop(progress);
     let (block, balance_count) = (state.block, state.initial_state.allocations.len());
-    let state_hash = hash_bytes(Domain::Ceremony, &[&bytes]);
     let text = format!(
         "Wrote {} with {balance_count} balances after block {} ({}). Compare its hash with other operators: {state_hash}",
         path.display(),
