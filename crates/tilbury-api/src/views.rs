@@ -114,6 +114,21 @@ pub struct AccountView {
     pub lanes: Vec<LaneView>,
 }
 
+impl AccountView {
+    /// Returns the view of `record`, which `address` has after the block at `height`.
+    pub fn new(
+        assets: &[AssetRecord],
+        address: Address,
+        height: Height,
+        record: &tilbury_types::AccountRecord,
+    ) -> Self {
+        let balances = record.balances.iter().map(|(asset, amount)| AmountView::new(assets, *asset, *amount)).collect();
+        let lanes =
+            record.incoming_sequences.iter().map(|&(lane, incoming_sequence)| LaneView { lane, incoming_sequence });
+        Self { address, height, balances, outgoing_sequence: record.outgoing_sequence, lanes: lanes.collect() }
+    }
+}
+
 /// The counter of a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LaneView {

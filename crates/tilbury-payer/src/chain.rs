@@ -4,12 +4,15 @@ use tilbury_types::{AccountRecord, Address, GovernanceState, Height, KeyId, Rece
 
 use tilbury_client::ClientError;
 
-/// One of the sender's receipts, with its final block.
+/// A verified receipt, with its final block.
 #[derive(Clone, Debug)]
-pub(super) struct FinalReceipt {
-    pub(super) receipt: Receipt,
-    pub(super) height: Height,
-    pub(super) timestamp_ms: u64,
+pub struct FinalReceipt {
+    /// The receipt. Every code except success means "not paid".
+    pub receipt: Receipt,
+    /// The block's height.
+    pub height: Height,
+    /// The block's Unix time.
+    pub timestamp_ms: u64,
 }
 
 /// The sender's account before a final block.

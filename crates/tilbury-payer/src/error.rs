@@ -304,6 +304,9 @@ pub enum RefundProblem {
     /// The payment's next refund has this number.
     #[error("its next refund has --refund-number {0}")]
     WrongNumber(usize),
+    /// No gateway serves a receipt of this lower refund number.
+    #[error("refund {0} comes first, and no gateway serves its receipt")]
+    MissingNumber(u32),
     /// Another transaction is the refund with this number, or still can be.
     #[error("transaction {0} already refunds it. A further refund needs the next --refund-number")]
     AlreadyRefunded(TransactionId),

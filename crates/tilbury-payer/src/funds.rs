@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tilbury_api::{describe_amount, format_amount};
-use tilbury_types::{AccountRecord, Address, Amount, AssetId, AssetRecord, GovernanceAction, Leg, MAX_LEG_COUNT};
+use tilbury_types::{
+    AccountRecord, Address, Amount, AssetId, AssetRecord, GovernanceAction, GovernanceState, Leg, MAX_LEG_COUNT,
+};
 
 use crate::chain::Chain;
+use crate::config::PayerConfig;
 use crate::error::PayError;
 use crate::journal::StoredReceipt;
 use crate::row::{Row, get_debit, get_governance_action};
@@ -43,12 +46,16 @@ impl Fees {
             let account_prices = vec![Amount(0); sender.assets.len()];
             return Ok(Self { assets: sender.assets.clone(), account_prices, max_leg_count: 1 });
         };
-        // A deposit has two legs.
-        let max_leg_count = sender.config.max_part_length.clamp(2, MAX_LEG_COUNT).min(state.block_limit as usize);
         match state.assets.get(sender.assets.len()).filter(|_| sender.config.requires_all_assets) {
             Some(asset) => Err(PayError::OutdatedAssets(asset.code.clone())),
-            None => Ok(Self { assets: state.assets, account_prices: state.account_prices, max_leg_count }),
+            None => Ok(Self::from_state(&state, &sender.config)),
         }
+    }
+
+    pub(crate) fn from_state(state: &GovernanceState, config: &PayerConfig) -> Self {
+        // A deposit has two legs.
+        let max_leg_count = config.max_part_length.clamp(2, MAX_LEG_COUNT).min(state.block_limit as usize);
+        Self { assets: state.assets.clone(), account_prices: state.account_prices.clone(), max_leg_count }
     }
 
     /// Returns the record and the account price of the fee asset of `row`.

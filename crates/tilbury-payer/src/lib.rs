@@ -25,6 +25,7 @@ mod match_key;
 mod migrations;
 #[cfg(test)]
 mod model;
+mod orders;
 mod outcome;
 mod refund;
 mod result_file;
@@ -37,11 +38,13 @@ mod transaction_file;
 mod validity;
 
 use chain::Chain;
+pub use chain::FinalReceipt;
 pub use config::PayerConfig;
 pub use deposit::PrunedDeposits;
 pub use error::{PayError, RefundProblem};
 use gateway_chain::GatewayChain;
 pub use journal::{Journal, JournalLocation};
+pub use orders::{Order, OrderClient, OrderError};
 pub use outcome::{Fate, Progress, RowResult};
 pub use result_file::{BYTE_ORDER_MARK, escape_formulas, format_results};
 pub use row::{BatchName, Row, build_deposit_rows};

@@ -108,7 +108,7 @@ fn find_interrupted_run(sender: &Sender, rows: &[Row]) -> Result<Option<(RunReco
 }
 
 /// Refuses a `row` that gives funds or a right to an account for which anyone can sign.
-fn check_row_keys(row: &Row) -> Result<(), PayError> {
+pub(crate) fn check_row_keys(row: &Row) -> Result<(), PayError> {
     let address = match &row.leg {
         Leg::Transfer(transfer) => transfer.recipient,
         Leg::Staking(StakingAction::Admit(owner)) => *owner,

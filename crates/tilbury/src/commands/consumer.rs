@@ -274,7 +274,7 @@ impl ConsumerArguments {
 }
 
 /// Returns a task of `runtime` that ends at SIGINT or SIGTERM. Its own thread lets it interrupt a wait for a lock.
-fn watch_signals(runtime: &tokio::runtime::Runtime) -> std::io::Result<tokio::task::JoinHandle<()>> {
+pub(super) fn watch_signals(runtime: &tokio::runtime::Runtime) -> std::io::Result<tokio::task::JoinHandle<()>> {
     let _context = runtime.enter();
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // The handler of SIGHUP stays installed, and ignores it, as that of a node does.

@@ -37,6 +37,7 @@ mod record_view;
 mod relay;
 mod seats;
 mod sender_arguments;
+mod serve;
 mod signer;
 #[cfg(feature = "test-tools")]
 mod simulate;
@@ -69,6 +70,7 @@ pub(crate) enum Command {
     BenchCatchUp(bench_catch_up::Arguments),
     Transfer(Box<transfer::Arguments>),
     Batch(Box<batch::Arguments>),
+    Serve(Box<serve::Arguments>),
     Balance(balance::Arguments),
     Statement(statement::Arguments),
     Terminal(terminal::Arguments),
@@ -96,7 +98,7 @@ impl Command {
     /// Returns the level of the command's log unless `RUST_LOG` sets another.
     pub(crate) fn get_log_level(&self) -> LevelFilter {
         match self {
-            Self::Node(_) | Self::Relay(_) | Self::Terminal(_) | Self::Bridge(_) => LevelFilter::INFO,
+            Self::Node(_) | Self::Relay(_) | Self::Serve(_) | Self::Terminal(_) | Self::Bridge(_) => LevelFilter::INFO,
             // Its injected faults cause warnings by design.
             #[cfg(feature = "test-tools")]
             Self::Simulate(_) => LevelFilter::OFF,
@@ -116,6 +118,7 @@ impl Command {
             Self::BenchCatchUp(arguments) => bench_catch_up::run_command(arguments, output),
             Self::Transfer(arguments) => transfer::run_command(*arguments, output),
             Self::Batch(arguments) => batch::run_command(*arguments, output),
+            Self::Serve(arguments) => serve::run_command(*arguments, output),
             Self::Balance(arguments) => balance::run_command(arguments, output),
             Self::Statement(arguments) => statement::run_command(arguments, output),
             Self::Terminal(arguments) => terminal::run_command(arguments, output),

@@ -23,6 +23,7 @@ mod postgres_server;
 mod relay;
 mod secrets;
 mod sender;
+mod service;
 mod shared_accounts;
 mod sink;
 mod state_directory;

@@ -1,0 +1,157 @@
+//! Turns the orders that arrive together into a transaction, and sends it until each has an outcome.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::future::select_ok;
+use tilbury_api::{ErrorCode, TransactionState, paths};
+use tilbury_client::{
+    GatewayError, Refusal, RefusalReason, Submitter, SubmitterConfig, get_unix_time_ms, limit_response_time,
+};
+use tilbury_types::{Compound, Instruction, ReceiptPrefix, Transaction, TransactionBody, encode};
+use tokio::sync::{broadcast, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::tracker::Outcome;
+use super::{Order, OrderClient, Shared};
+
+/// Minimum time between two partly filled transactions. An order after a longer gap is sent at once.
+const PACKING_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_ORDER_COUNT: usize = 1024;
+/// Time after which a transaction goes to the next gateway, because one can accept and discard it. It doubles each time.
+const FIRST_RESUBMISSION_DELAY: Duration = Duration::from_secs(3);
+/// Number of gateways that get a look-up at the same time, so that one slow gateway delays no order.
+const CONCURRENT_LOOKUP_COUNT: usize = 2;
+/// Number of refusals by which a transaction's task can lag. One that misses its refusal submits again.
+const REFUSAL_QUEUE_LENGTH: usize = 1024;
+
+/// An order whose attempt has started.
+pub(super) struct Entry {
+    pub(super) order: Order,
+    pub(super) prefix: ReceiptPrefix,
+    /// It is false after a gateway has claimed a receipt that none proves.
+    pub(super) needs_lookup: bool,
+}
+
+impl OrderClient {
+    pub(super) async fn pack_orders(&self, mut queue: mpsc::UnboundedReceiver<Entry>) -> Infallible {
+        let (refusals, mut tasks) = (broadcast::Sender::new(REFUSAL_QUEUE_LENGTH), JoinSet::new());
+        let (parameters, refusal_sender) = (*self.get_light_client().get_parameters(), refusals.clone());
+        let report_refusal = move |refusal| drop(refusal_sender.send(refusal));
+        let submitter = Submitter::start(&self.0.pool, parameters, SubmitterConfig::default(), report_refusal);
+        loop {
+            let (mut entries, max_count) = (Vec::new(), self.0.view.borrow().fees.max_leg_count.min(MAX_ORDER_COUNT));
+            let is_full = queue.recv_many(&mut entries, max_count).await == max_count;
+            // The ledger skips a whole transaction if the account cannot pay its fees in one asset.
+            let mut groups = BTreeMap::<_, Vec<_>>::new();
+            entries
+                .into_iter()
+                .for_each(|entry| groups.entry(entry.order.leg.get_fee_asset()).or_default().push(entry));
+            for entries in groups.into_values() {
+                tasks.spawn(self.clone().send_entries(entries, submitter.clone(), refusals.subscribe()));
+            }
+            while tasks.try_join_next().is_some() {}
+            if !is_full {
+                sleep(PACKING_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn send_entries(self, entries: Vec<Entry>, submitter: Submitter, refusals: broadcast::Receiver<Refusal>) {
+        let (entries, Shared { chain_id, account, config, tracker, .. }) =
+            (self.remove_used_keys(entries).await, &*self.0);
+        if entries.is_empty() {
+            return;
+        }
+        let build_instruction = |entry: &Entry| Instruction {
+            owner: None,
+            key: Some(entry.order.key),
+            legs: vec![entry.order.leg.clone()],
+        };
+        let compound =
+            Compound { instructions: entries.iter().map(build_instruction).collect(), ..Compound::default() };
+        let time_ms = get_unix_time_ms().max(self.0.view.borrow().audit_time_ms);
+        let valid_until_ms = time_ms + config.validity.as_millis() as u64;
+        let body = TransactionBody::new(chain_id, *account, rand::random(), valid_until_ms, compound.into());
+        let (id, client) = (body.compute_id(chain_id), self.clone());
+        let refusal_ids = tracker.record_transaction(&id, entries.iter().map(|entry| entry.prefix));
+        // A hardware token blocks.
+        let signature = tokio::task::spawn_blocking(move || client.0.signer.sign_id(&id)).await;
+        let outcome = match signature.unwrap_or_else(|error| Err(error.into())) {
+            Ok(authorization) => {
+                let is_needed = || tracker.has_running_attempt(&refusal_ids);
+                self.submit_repeatedly(&Transaction { body, authorization }, &submitter, refusals, is_needed).await
+            }
+            Err(error) => Outcome::NotSent(format!("the signer failed: {error}")),
+        };
+        tracker.end_sent_attempts(&refusal_ids, &outcome);
+    }
+
+    /// Ends the attempts whose keys a gateway knows. The ledger would charge a fee for each, and would execute one
+    /// again whose caller has lost the first deadline.
+    async fn remove_used_keys(&self, mut entries: Vec<Entry>) -> Vec<Entry> {
+        let states = self.look_up_keys(&Vec::from_iter(entries.iter().map(|entry| entry.prefix))).await;
+        let mut states = states.map(Vec::into_iter);
+        entries.retain(|entry| {
+            let outcome = match states.as_mut().map(Iterator::next) {
+                Ok(Some(TransactionState::Final { .. })) if entry.needs_lookup => Outcome::ClaimedUsed,
+                Ok(_) => return self.0.tracker.find_receipt(&entry.prefix).is_none(),
+                Err(error) => Outcome::NotSent(format!("no gateway has looked up the key: {error}")),
+            };
+            self.0.tracker.end_attempt(&entry.prefix, &outcome);
+            false
+        });
+        entries
+    }
+
+    /// Returns the first gateway's claim of the state of each of `prefixes`.
+    async fn look_up_keys(&self, prefixes: &Vec<ReceiptPrefix>) -> Result<Vec<TransactionState>, GatewayError> {
+        let (pool, timeout) = (&self.0.pool, self.0.config.query.response_timeout);
+        let mut indices = Vec::from_iter(0..pool.get_gateways().len());
+        indices.sort_by_key(|index| !pool.is_available(*index));
+        let ask_gateway = |index: usize| async move {
+            let request = pool.get_gateway(index).post_binary::<Vec<_>>(paths::KEY_LOOKUP, encode(prefixes));
+            let states = Some(limit_response_time(timeout, request).await?).filter(|it| it.len() == prefixes.len());
+            states.ok_or_else(|| GatewayError::Malformed("the look-up has not one state per key".into()))
+        };
+        loop {
+            let group = Vec::from_iter(indices.drain(..indices.len().min(CONCURRENT_LOOKUP_COUNT)));
+            let requests = Vec::from_iter(group.into_iter().map(|index| Box::pin(ask_gateway(index))));
+            match select_ok(requests).await {
+                Err(_) if !indices.is_empty() => {}
+                result => return result.map(|(states, _)| states),
+            }
+        }
+    }
+
+    /// Submits `transaction` while `is_needed`, and returns the outcome of the attempts that no receipt has ended.
+    async fn submit_repeatedly(
+        &self,
+        transaction: &Transaction,
+        submitter: &Submitter,
+        mut refusals: broadcast::Receiver<Refusal>,
+        is_needed: impl Fn() -> bool,
+    ) -> Outcome {
+        let (tag, expiry_time) = (transaction.body.salt, Instant::now() + self.0.config.validity);
+        let (mut gateway_index, mut delay) = (0, FIRST_RESUBMISSION_DELAY);
+        while Instant::now() < expiry_time && is_needed() {
+            if let Err(error) = submitter.submit_transaction(transaction, gateway_index, tag) {
+                return Outcome::NotSent(error.to_string());
+            }
+            let resubmission_time = expiry_time.min(Instant::now() + delay);
+            while let Ok(refusal) = timeout_at(resubmission_time, refusals.recv()).await {
+                match refusal.ok().filter(|refusal| refusal.tag == tag && !refusal.was_accepted).map(|it| it.reason) {
+                    Some(RefusalReason::Gateway(error)) if error.code == ErrorCode::KeyUsed => {
+                        return Outcome::ClaimedUsed;
+                    }
+                    Some(reason @ RefusalReason::Gateway(_)) => return Outcome::NotSent(reason.to_string()),
+                    Some(RefusalReason::Expired) | None => {}
+                }
+            }
+            (gateway_index, delay) = (gateway_index + 1, delay * 2);
+        }
+        Outcome::Unfinished
+    }
+}

@@ -1,0 +1,100 @@
+//! What precedes and follows every handler: the token, the limits, the timeout and the metrics.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusRecorder};
+use sha2::{Digest, Sha256};
+use tokio::sync::Semaphore;
+
+use crate::ServiceConfig;
+use crate::error::{Result, ServiceError};
+
+const DURATION_BUCKETS_S: [f64; 12] = [0.01, 0.1, 0.5, 1.0, 1.5, 1.8, 2.0, 2.2, 2.5, 3.0, 5.0, 10.0];
+/// Time after which the recorder's samples are counted into their buckets, if nobody has read them.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) struct Admission {
+    /// Comparing digests takes a time that reveals nothing of the token.
+    token_digest: [u8; 32],
+    rate_limiter: DefaultDirectRateLimiter,
+    pending_permits: Semaphore,
+    max_pending_count: usize,
+    timeout: Duration,
+    recorder: PrometheusRecorder,
+}
+
+impl Admission {
+    pub(crate) fn new(config: &ServiceConfig) -> Self {
+        let builder = PrometheusBuilder::new().set_buckets(&DURATION_BUCKETS_S).expect("the list is not empty");
+        Self {
+            token_digest: Sha256::digest(&config.token).into(),
+            rate_limiter: RateLimiter::direct(Quota::per_second(config.max_request_rate)),
+            pending_permits: Semaphore::new(config.max_pending_count),
+            max_pending_count: config.max_pending_count,
+            timeout: config.timeout,
+            recorder: builder.build_recorder(),
+        }
+    }
+
+    pub(crate) fn render_metrics(&self) -> String {
+        let pending_count = self.max_pending_count - self.pending_permits.available_permits();
+        metrics::with_local_recorder(&self.recorder, || {
+            metrics::gauge!("tilbury_service_pending_requests").set(pending_count as f64);
+        });
+        self.recorder.handle().render()
+    }
+
+    pub(crate) async fn maintain_metrics(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(UPKEEP_INTERVAL).await;
+            self.recorder.handle().run_upkeep();
+        }
+    }
+
+    fn check_token(&self, request: &Request) -> Result<()> {
+        let credentials =
+            request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let token =
+            credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
+        if token.is_some_and(|token| Sha256::digest(token)[..] == self.token_digest) {
+            return Ok(());
+        }
+        let message = "the header `Authorization: Bearer TOKEN` must have the content of --token-file";
+        Err(ServiceError::new(StatusCode::UNAUTHORIZED, "unauthorized", message))
+    }
+
+    async fn run_handler(&self, request: Request, next: Next) -> Result<Response> {
+        self.check_token(&request)?;
+        let refuse_request = |message| ServiceError::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", message);
+        self.rate_limiter.check().map_err(|_| refuse_request("the requests exceed --max-rate"))?;
+        let _permit =
+            self.pending_permits.try_acquire().map_err(|_| refuse_request("the requests exceed --max-pending"))?;
+        tokio::time::timeout(self.timeout, next.run(request)).await.map_err(|_| {
+            let message = format!("no outcome is proven after {:?}; repeat the request unchanged", self.timeout);
+            ServiceError::new(StatusCode::GATEWAY_TIMEOUT, "unknown", message)
+        })
+    }
+}
+
+pub(crate) async fn admit_request(
+    State(admission): State<Arc<Admission>>,
+    path: Option<MatchedPath>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let start_time = Instant::now();
+    let response = admission.run_handler(request, next).await.into_response();
+    let path = path.as_ref().map_or("", MatchedPath::as_str).to_owned();
+    let labels = [("path", path), ("status", response.status().as_str().to_owned())];
+    metrics::with_local_recorder(&admission.recorder, || {
+        metrics::histogram!("tilbury_service_request_seconds", &labels).record(start_time.elapsed());
+    });
+    response
+}

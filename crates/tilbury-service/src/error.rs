@@ -1,0 +1,90 @@
+//! The answer to a request that has no result.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use tilbury_api::ErrorCode;
+use tilbury_client::{ClientError, GatewayError};
+use tilbury_payer::{OrderError, PayError};
+use utoipa::ToSchema;
+
+pub(crate) type Result<T> = std::result::Result<T, ServiceError>;
+
+/// A request has no result. That never proves that an order is unpaid.
+#[derive(Debug, Serialize, ToSchema)]
+pub(crate) struct ServiceError {
+    #[serde(skip)]
+    status: StatusCode,
+    /// The stable name of the cause.
+    code: &'static str,
+    /// The cause in words.
+    error: String,
+}
+
+impl ServiceError {
+    pub(crate) fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
+        Self { status, code, error: message.to_string() }
+    }
+
+    pub(crate) fn from_invalid_input(message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
+    }
+
+    pub(crate) fn from_absent_receipt() -> Self {
+        Self::new(
+            StatusCode::NOT_FOUND,
+            "not_found",
+            "no gateway serves the receipt, which does not prove that there is none",
+        )
+    }
+}
+
+impl From<OrderError> for ServiceError {
+    fn from(error: OrderError) -> Self {
+        let status = match error.get_code() {
+            "conflict" | "cancelled" => StatusCode::CONFLICT,
+            "deadline_passed" | "expired" => StatusCode::GONE,
+            "refused" | "small_order_key" | "distant_deadline" | "invalid_refund" | "high_fee" | "unknown_fee" => {
+                StatusCode::UNPROCESSABLE_ENTITY
+            }
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        // An order is the only row of its batch.
+        Self::new(status, error.get_code(), error.to_string().trim_start_matches("line 1: "))
+    }
+}
+
+impl From<PayError> for ServiceError {
+    fn from(error: PayError) -> Self {
+        OrderError::from(error).into()
+    }
+}
+
+impl From<ClientError> for ServiceError {
+    fn from(error: ClientError) -> Self {
+        let is_denial =
+            |error: &GatewayError| matches!(error, GatewayError::Refused(it) if it.code == ErrorCode::NotFound);
+        match &error {
+            ClientError::Unavailable(failures) if failures.iter().any(|(_, error)| is_denial(error)) => {
+                Self::from_absent_receipt()
+            }
+            _ => PayError::from(error).into(),
+        }
+    }
+}
+
+impl IntoResponse for ServiceError {
+    fn into_response(self) -> Response {
+        let extra_header = match self.status {
+            StatusCode::UNAUTHORIZED => Some((header::WWW_AUTHENTICATE, "Bearer")),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => Some((header::RETRY_AFTER, "1")),
+            _ => None,
+        };
+        let mut response = (self.status, Json(self)).into_response();
+        response.headers_mut().extend(extra_header.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        response
+    }
+}

@@ -1,0 +1,77 @@
+//! The HTTP service of `tilbury serve`. It pays from one account, and answers only with what it has verified.
+//!
+//! It stores nothing: the caller keeps each order's key and deadline, and the ledger executes a key once. So replicas
+//! share nothing, and any request can be repeated at any of them.
+
+#![forbid(unsafe_code)]
+
+mod admission;
+mod error;
+mod input;
+mod openapi;
+mod payouts;
+mod queries;
+mod views;
+
+use std::io;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::DefaultBodyLimit;
+use axum::http::StatusCode;
+use axum::routing::{get, put};
+use axum::serve::ListenerExt;
+use axum::{Router, middleware};
+use tilbury_payer::OrderClient;
+use tokio::net::TcpListener;
+
+use crate::admission::Admission;
+use crate::error::ServiceError;
+
+/// Maximum size of a request's body.
+const MAX_BODY_SIZE: usize = 64 * 1024;
+
+/// Settings of the service.
+pub struct ServiceConfig {
+    /// The bearer token of every request.
+    pub token: String,
+    /// Maximum number of requests per second, which is also the largest burst.
+    pub max_request_rate: NonZeroU32,
+    /// Maximum number of requests that wait for their answers.
+    pub max_pending_count: usize,
+    /// Time after which a request without a proven outcome gets the error `unknown`.
+    pub timeout: Duration,
+}
+
+/// Answers the requests of `listener`, in HTTP/1.1 and HTTP/2, until the future is dropped.
+///
+/// # Errors
+/// Returns the error of `listener`.
+pub async fn serve_requests(listener: TcpListener, client: OrderClient, config: ServiceConfig) -> io::Result<()> {
+    let admission = Arc::new(Admission::new(&config));
+    let metrics = admission.clone();
+    let router = Router::new()
+        .route("/v1/payouts/{key}", put(payouts::put_payout).get(payouts::get_payout))
+        .route("/v1/payouts/{key}/cancellation", put(payouts::put_cancellation))
+        .route("/v1/receipts/{id}", get(queries::get_receipt))
+        .route("/v1/receipts/{id}/proof", get(queries::get_receipt_proof))
+        .route("/v1/receipts/{id}/refunds/{number}", put(payouts::put_refund))
+        .route("/v1/accounts/{address}", get(queries::get_account))
+        .route("/v1/accounts/{address}/proof", get(queries::get_account_proof))
+        .route("/v1/status", get(queries::get_status))
+        .route("/v1/openapi.json", get(openapi::get_document))
+        .route("/metrics", get(async move || metrics.render_metrics()))
+        .fallback(async || ServiceError::new(StatusCode::NOT_FOUND, "no_such_path", "see /v1/openapi.json"))
+        .method_not_allowed_fallback(async || {
+            ServiceError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", "see /v1/openapi.json")
+        })
+        .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
+        .layer(middleware::from_fn_with_state(admission.clone(), admission::admit_request))
+        .with_state(client);
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    tokio::select! {
+        result = axum::serve(listener, router) => result,
+        never = admission.maintain_metrics() => match never {},
+    }
+}

@@ -1,0 +1,43 @@
+//! The OpenAPI document, generated from the handlers and their types.
+
+use axum::Json;
+use utoipa::OpenApi;
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+
+use crate::error::ServiceError;
+use crate::{payouts, queries};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Tilbury payment service", description = "Pays from one account, and answers only with what it has verified."),
+    paths(
+        payouts::put_payout,
+        payouts::get_payout,
+        payouts::put_cancellation,
+        payouts::put_refund,
+        queries::get_status,
+        queries::get_receipt,
+        queries::get_receipt_proof,
+        queries::get_account,
+        queries::get_account_proof,
+    ),
+    components(schemas(ServiceError)),
+    security(("token" = []))
+)]
+struct Document;
+
+pub(crate) async fn get_document() -> Json<utoipa::openapi::OpenApi> {
+    use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+    let mut document = Document::openapi();
+    document.info.license = None;
+    let components = document.components.get_or_insert_default();
+    components.add_security_scheme("token", SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
+    let content = Content::new(Some(Ref::from_schema_name("ServiceError")));
+    let error =
+        ResponseBuilder::new().description("An error with a stable code").content("application/json", content).build();
+    let items = document.paths.paths.values_mut();
+    for operation in items.flat_map(|item| [&mut item.get, &mut item.put, &mut item.post]).flatten() {
+        operation.responses.responses.insert("default".into(), error.clone().into());
+    }
+    Json(document)
+}

@@ -1,0 +1,118 @@
+//! Payouts, their look-ups and cancellations, and refunds.
+
+use std::num::NonZeroU32;
+
+use axum::Json;
+use axum::extract::State;
+use serde::Deserialize;
+use tilbury_payer::{Order, OrderClient};
+use tilbury_types::{Address, KeyId, Lane, Leg, Reference, TransactionId, Transfer};
+use utoipa::ToSchema;
+
+use crate::error::{Result, ServiceError};
+use crate::input::{Body, Path, check_key, load_asset, parse_amount, parse_text, parse_time_s, resolve_asset};
+use crate::views::Outcome;
+
+/// A payment from the service's account.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Payout {
+    /// The recipient's address.
+    #[schema(value_type = String)]
+    to: Address,
+    /// The exact decimal amount, as a string.
+    #[schema(example = "12.50")]
+    amount: String,
+    #[schema(example = "USD")]
+    asset: String,
+    /// The time until which the payout can execute, at most 15 days ahead. Every attempt must have the same one.
+    #[schema(example = "2027-02-01T12:00Z")]
+    deadline: String,
+    /// The recipient's lane.
+    #[serde(default)]
+    lane: u8,
+    /// The invoice that it pays.
+    reference: Option<String>,
+    /// For a payment to a bridge, the recipient on the partner ledger.
+    partner_address: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Cancellation {
+    /// The asset of the fee.
+    asset: String,
+    /// The payout's deadline.
+    deadline: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Refund {
+    /// The amount, in the payment's asset.
+    amount: String,
+    /// As that of a payout.
+    deadline: String,
+}
+
+/// Executes `leg` as the order `key`.
+pub(crate) async fn execute_leg(client: &OrderClient, key: &str, deadline: &str, leg: Leg) -> Result<Json<Outcome>> {
+    let order = Order::new(check_key(key)?, parse_time_s("deadline", deadline)?, leg);
+    let receipt = client.execute_order(&order).await?;
+    Outcome::describe_receipt(client, &receipt).await
+}
+
+/// Pays once per key, and answers when the outcome is proven. The same key with other content gets status 409.
+#[utoipa::path(put, path = "/v1/payouts/{key}", params(("key" = String, Path)), request_body = Payout,
+    responses((status = 200, description = "The key's final receipt", body = Outcome)))]
+pub(crate) async fn put_payout(
+    State(client): State<OrderClient>,
+    Path(key): Path<String>,
+    Body(payout): Body<Payout>,
+) -> Result<Json<Outcome>> {
+    let reference = match (payout.reference.filter(|text| !text.is_empty()), payout.partner_address) {
+        (None, None) => Reference::None,
+        (Some(text), None) => Reference::Invoice(parse_text("reference", &text)?),
+        (None, Some(text)) => Reference::PartnerAddress(parse_text("partner_address", &text)?),
+        (Some(_), Some(_)) => return Err(ServiceError::from_invalid_input("reference excludes partner_address")),
+    };
+    let asset = resolve_asset(&client, &payout.asset).await?;
+    let amount = parse_amount(&client, asset, &payout.amount)?;
+    let transfer = Transfer { recipient: payout.to, lane: Lane(payout.lane.into()), asset, amount, reference };
+    execute_leg(&client, &key, &payout.deadline, Leg::Transfer(transfer)).await
+}
+
+/// Returns the receipt of a key, and sends nothing. Status 404 does not prove that the key is unused.
+#[utoipa::path(get, path = "/v1/payouts/{key}", params(("key" = String, Path)),
+    responses((status = 200, description = "The key's final receipt", body = Outcome)))]
+pub(crate) async fn get_payout(State(client): State<OrderClient>, Path(key): Path<String>) -> Result<Json<Outcome>> {
+    let receipt = client.find_receipt(&KeyId::derive(check_key(&key)?.as_bytes(), 0)).await?;
+    let receipt = receipt.ok_or_else(ServiceError::from_absent_receipt)?;
+    Outcome::describe_receipt(&client, &receipt).await
+}
+
+/// Makes sure that a key pays nothing from now on. The status is `cancelled`, or that of the payout if it came first.
+#[utoipa::path(put, path = "/v1/payouts/{key}/cancellation", params(("key" = String, Path)), request_body = Cancellation,
+    responses((status = 200, description = "The key's final receipt", body = Outcome)))]
+pub(crate) async fn put_cancellation(
+    State(client): State<OrderClient>,
+    Path(key): Path<String>,
+    Body(Cancellation { asset, deadline }): Body<Cancellation>,
+) -> Result<Json<Outcome>> {
+    execute_leg(&client, &key, &deadline, Leg::Cancel { fee_asset: resolve_asset(&client, &asset).await? }).await
+}
+
+/// Returns a part of a received payment to its sender. Each number, from 1, executes once and after the lower ones.
+#[utoipa::path(put, path = "/v1/receipts/{id}/refunds/{number}", params(("id" = String, Path), ("number" = u32, Path)),
+    request_body = Refund, responses((status = 200, description = "The refund's final receipt", body = Outcome)))]
+pub(crate) async fn put_refund(
+    State(client): State<OrderClient>,
+    Path((id, number)): Path<(TransactionId, NonZeroU32)>,
+    Body(Refund { amount, deadline }): Body<Refund>,
+) -> Result<Json<Outcome>> {
+    let (deadline_s, original) = (parse_time_s("deadline", &deadline)?, client.fetch_receipt(&id).await?);
+    let asset = original.receipt.get_fee_asset();
+    load_asset(&client, asset).await?;
+    let receipt = client.refund_payment(&original, number, parse_amount(&client, asset, &amount)?, deadline_s).await?;
+    Outcome::describe_receipt(&client, &receipt).await
+}

@@ -1,0 +1,115 @@
+//! `tilbury serve`
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use serde_json::json;
+use tilbury_payer::{OrderClient, PayError, PayerConfig};
+use tilbury_service::{ServiceConfig, serve_requests};
+use tilbury_types::Address;
+use tokio::net::TcpSocket;
+
+use super::account_key::{AccountKey, build_signer};
+use super::consumer::watch_signals;
+use super::governance::ChainArguments;
+use crate::output::Output;
+
+const MIN_TOKEN_LENGTH: usize = 16;
+/// Time between two writes of the trusted state, from which a restart continues.
+const STATE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// Number of connections that can wait to be accepted. A back end without HTTP/2 opens one per pending payout.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Run an HTTP service that pays and verifies for a back end in any language.
+///
+/// It stores no order, so any number of replicas can use one account. GET /v1/openapi.json describes the requests.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  tilbury serve --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key --token-file token"
+)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    chain: ChainArguments,
+    /// An account key: a file, or a pkcs11: URI. Repeat it for each required signer of a shared --account.
+    #[arg(long = "key", value_name = "FILE", required = true)]
+    keys: Vec<PathBuf>,
+    /// The account that pays. The default is the address of the only --key.
+    #[arg(long, value_name = "ADDRESS")]
+    account: Option<Address>,
+    /// The address to listen on. Requests are not encrypted, so use loopback or a proxy with TLS.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7410")]
+    listen: SocketAddr,
+    /// The private file with the bearer token of every request, such as from `openssl rand -hex 32`.
+    #[arg(long, value_name = "FILE")]
+    token_file: PathBuf,
+    /// The time after which a request without a proven outcome gets status 504.
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=3600))]
+    timeout_s: u64,
+    /// The number of requests per second above which they get status 429.
+    #[arg(long, value_name = "N", default_value = "50000")]
+    max_rate: NonZeroU32,
+    /// The number of unanswered requests above which they get status 429.
+    #[arg(long, value_name = "N", default_value = "100000")]
+    max_pending: NonZeroU32,
+    /// Confirm fees and account prices that together exceed 10 units, 1,000 base units and a tenth of the amount.
+    #[arg(long)]
+    accept_high_fee: bool,
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let token = tilbury_keys::read_secret_file(&arguments.token_file).context("cannot read --token-file")?;
+    let is_valid_token = token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic());
+    ensure!(is_valid_token, "--token-file must hold at least {MIN_TOKEN_LENGTH} ASCII characters, without spaces");
+    let keys: Vec<_> =
+        arguments.keys.iter().map(|name| AccountKey::open(name).map(Arc::new)).collect::<Result<_, _>>()?;
+    let account = match (arguments.account, &keys[..]) {
+        (Some(account), _) => account,
+        (None, [key]) => key.get_address(),
+        _ => bail!("several --key options need --account"),
+    };
+    let (genesis, pool) = (arguments.chain.genesis.read_genesis()?, arguments.chain.gateways.create_pool()?);
+    let state = arguments.chain.trust.load_state(&genesis, &pool)?;
+    let service_config = ServiceConfig {
+        token,
+        max_request_rate: arguments.max_rate,
+        max_pending_count: arguments.max_pending.get() as usize,
+        timeout: Duration::from_secs(arguments.timeout_s),
+    };
+    let payer_config = PayerConfig { accepts_high_fee: arguments.accept_high_fee, ..PayerConfig::default() };
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit of open files")?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let mut signal = watch_signals(&runtime)?;
+    runtime.block_on(async {
+        let socket = if arguments.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(arguments.listen).with_context(|| format!("cannot listen on {}", arguments.listen))?;
+        let connection =
+            OrderClient::connect(pool, state.light_client.clone(), build_signer(account, keys), payer_config);
+        let (client, driver) = connection.await.map_err(|error| match error {
+            PayError::Client(error) => state.explain_error(error),
+            error => error.into(),
+        })?;
+        let listener = socket.listen(LISTEN_BACKLOG)?;
+        let url = format!("http://{}", listener.local_addr()?);
+        let report = json!({ "event": "listening", "url": url, "account": account });
+        output.print_result(&report, format_args!("paying from {account}, and listening on {url}"))?;
+        let (mut driver, mut server) =
+            (tokio::spawn(driver), tokio::spawn(serve_requests(listener, client.clone(), service_config)));
+        loop {
+            let result = tokio::select! {
+                _ = &mut signal => Some(Ok(())),
+                error = &mut driver => Some(Err(state.explain_error(error?))),
+                result = &mut server => Some(result?.context("the listener failed")),
+                () = tokio::time::sleep(STATE_SAVE_INTERVAL) => None,
+            };
+            state.save_state(&client.get_light_client(), output);
+            if let Some(result) = result {
+                return result;
+            }
+        }
+    })
+}

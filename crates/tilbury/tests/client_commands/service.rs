@@ -1,0 +1,191 @@
+//! `tilbury serve`, as a back end uses it.
+
+use std::collections::BTreeSet;
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use tilbury_client::get_unix_time_ms;
+use tokio::runtime::Runtime;
+use tokio::task::JoinHandle;
+
+use crate::faulty_proxy::ProxyFault;
+use crate::sender::Sender;
+use crate::workspace::{Process, wait_until};
+
+const TOKEN: &str = "0123456789abcdef";
+
+struct Replica {
+    process: Process,
+    url: String,
+    client: reqwest::Client,
+    runtime: Runtime,
+}
+
+impl Replica {
+    fn start(sender: &Sender, gateway_url: &str, options: &str) -> Self {
+        let (workspace, name) = (&sender.workspace, format!("replica-{}", rand::random::<u32>()));
+        workspace.write_secret_file("token", format!("{TOKEN}\n"));
+        let key = if options.contains("--key") { "" } else { "--key payer.key" };
+        let chain = format!("--genesis genesis.json --gateway {gateway_url}");
+        let process = workspace
+            .spawn_command(&format!("serve {chain} {key} --token-file token --listen 127.0.0.1:0 {options}"), &name);
+        wait_until("the service listens", || !workspace.read_output(&name).is_empty());
+        let url = workspace.read_output(&name)[0]["url"].as_str().unwrap().to_owned();
+        let client = tilbury_client::create_http_client_builder(&url.parse().unwrap()).build().unwrap();
+        Self { process, url, client, runtime: Runtime::new().unwrap() }
+    }
+
+    /// Returns a task that yields the status and the JSON body, or status 0 if the connection fails.
+    fn start_request(&self, method: Method, path: &str, token: &str, body: String) -> JoinHandle<(u16, Value)> {
+        let request = self.client.request(method, format!("{}{path}", self.url)).bearer_auth(token).body(body);
+        self.runtime.spawn(async move {
+            let Ok(response) = request.send().await else { return (0, Value::Null) };
+            (response.status().as_u16(), response.json().await.unwrap_or_default())
+        })
+    }
+
+    fn put_json(&self, path: &str, body: &Value) -> (u16, Value) {
+        self.runtime.block_on(self.start_request(Method::PUT, path, TOKEN, body.to_string())).unwrap()
+    }
+
+    fn fetch_json(&self, path: &str) -> (u16, Value) {
+        self.runtime.block_on(self.start_request(Method::GET, path, TOKEN, String::new())).unwrap()
+    }
+}
+
+/// Returns the HTTP status with the body's `status` or `code`.
+fn summarize_response((status, body): (u16, Value)) -> String {
+    format!("{status} {}", body["status"].as_str().or(body["code"].as_str()).unwrap_or_default())
+}
+
+fn format_deadline(offset_s: i64) -> String {
+    jiff::Timestamp::from_second((get_unix_time_ms() / 1000) as i64 + offset_s).unwrap().to_string()
+}
+
+fn build_payout(sender: &Sender, amount: &str, deadline: &str) -> Value {
+    json!({ "to": sender.recipient, "amount": amount, "asset": "USD", "deadline": deadline })
+}
+
+#[test]
+fn keys_pay_once_across_replicas_kills_and_the_command() {
+    let (sender, deadline) = (Sender::create(), format_deadline(600));
+    let start_replica = || Replica::start(&sender, &sender.get_gateway_url(), "");
+    let (mut replicas, payout) = ([start_replica(), start_replica()], build_payout(&sender, "1", &deadline));
+    let start_payouts = |replica: &Replica| {
+        let paths = (0..200).map(|index| format!("/v1/payouts/order-{index}"));
+        Vec::from_iter(paths.map(|path| replica.start_request(Method::PUT, &path, TOKEN, payout.to_string())))
+    };
+    let (_, requests) = (start_payouts(&replicas[0]), start_payouts(&replicas[1]));
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    replicas[0].process.0.kill().unwrap();
+    let responses = Vec::from_iter(requests.into_iter().map(|request| replicas[1].runtime.block_on(request).unwrap()));
+    assert_eq!(BTreeSet::from_iter(responses.iter().cloned().map(summarize_response)), ["200 paid".into()].into());
+
+    let (replica, account_path) = (start_replica(), format!("/v1/accounts/{}", sender.address));
+    let receipt_count = replica.fetch_json(&account_path).1["outgoing_sequence"].as_u64().unwrap();
+    let retries = start_payouts(&replica).into_iter().map(|request| replica.runtime.block_on(request).unwrap());
+    assert_eq!(Vec::from_iter(retries), responses);
+    assert_eq!(replica.fetch_json("/v1/payouts/order-7"), responses[7]);
+    let rerun = sender.run_transfer(&format!("--to TO --amount 1 --batch order-7 --deadline {deadline}"));
+    assert_eq!(rerun["id"], responses[7].1["id"]);
+    for other_payout in [build_payout(&sender, "2", &deadline), build_payout(&sender, "1", &format_deadline(700))] {
+        assert_eq!(summarize_response(start_replica().put_json("/v1/payouts/order-7", &other_payout)), "409 conflict");
+    }
+    assert_eq!(replica.fetch_json(&account_path).1["outgoing_sequence"], receipt_count, "a retry has cost a fee");
+    assert_eq!(sender.fetch_balance(), "200.00");
+}
+
+#[test]
+fn failure_cancellation_and_past_deadline_are_final() {
+    let (sender, deadline) = (Sender::create(), format_deadline(600));
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
+    let put_json =
+        |path: &str, body: &Value| summarize_response(replica.put_json(&format!("/v1/payouts/{path}"), body));
+    let (payout, cancellation) =
+        (build_payout(&sender, "1", &deadline), json!({ "asset": "usd", "deadline": deadline }));
+    let (_, failure) = replica.put_json("/v1/payouts/large", &build_payout(&sender, "10001", &deadline));
+    assert_eq!(json!([failure["status"], failure["result"]]), json!(["failed", "insufficient_funds"]));
+    assert_eq!(put_json("large", &payout), "409 conflict");
+    assert_eq!(put_json("early/cancellation", &cancellation), "200 cancelled");
+    assert_eq!(put_json("early", &payout), "200 cancelled");
+    assert_eq!(put_json("early", &build_payout(&sender, "1", &format_deadline(700))), "409 conflict");
+    assert_eq!(put_json("late", &payout), "200 paid");
+    assert_eq!(put_json("late/cancellation", &cancellation), "200 paid");
+    assert_eq!(put_json("old", &build_payout(&sender, "1", &format_deadline(-2))), "410 deadline_passed");
+    assert_eq!(summarize_response(replica.fetch_json("/v1/payouts/old")), "404 not_found");
+    assert_eq!(sender.fetch_balance(), "1.00");
+}
+
+#[test]
+fn payout_without_a_proof_is_unknown_until_its_retry_has_one() {
+    let sender = Sender::create();
+    let payout = build_payout(&sender, "1", &format_deadline(600));
+    for (key, fault) in [("first", ProxyFault::LostSubmissions), ("second", ProxyFault::LostReceipts)] {
+        let (proxy, path) = (sender.start_proxy(fault), format!("/v1/payouts/{key}"));
+        let replica = Replica::start(&sender, &proxy.url, "--timeout-s 2");
+        assert_eq!(summarize_response(replica.put_json(&path, &payout)), "504 unknown");
+        proxy.end_fault();
+        wait_until("the payout is proven", || summarize_response(replica.put_json(&path, &payout)) == "200 paid");
+    }
+    assert_eq!(sender.fetch_balance(), "2.00");
+}
+
+#[test]
+fn refunds_are_numbered_and_do_not_exceed_their_payment() {
+    let (sender, deadline) = (Sender::create(), format_deadline(600));
+    let id = sender.run_transfer("--to TO --amount 10")["id"].as_str().unwrap().to_owned();
+    sender.run_transfer("--to TO --amount 100");
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "--key recipient.key");
+    for (number, amount, expected) in [
+        (2, "1", "422 invalid_refund"),
+        (1, "10.01", "422 invalid_refund"),
+        (1, "4", "200 paid"),
+        (1, "4", "200 paid"),
+        (1, "3", "409 conflict"),
+        (2, "6.01", "422 invalid_refund"),
+        (2, "5", "200 paid"),
+    ] {
+        let (path, refund) =
+            (format!("/v1/receipts/{id}/refunds/{number}"), json!({ "amount": amount, "deadline": deadline }));
+        assert_eq!(summarize_response(replica.put_json(&path, &refund)), expected, "refund {number} of {amount}");
+    }
+    let refund = format!("--key recipient.key --to {} --refund {id} --refund-number 3 --amount 2", sender.address);
+    sender.assert_refused(&refund, "leave only 1.00 USD");
+    assert_eq!(sender.fetch_balance(), "101.00");
+}
+
+#[test]
+fn every_route_needs_the_token_and_invalid_input_pays_nothing() {
+    let (sender, deadline) = (Sender::create(), format_deadline(600));
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
+    let (payout, (_, document)) = (build_payout(&sender, "1", &deadline), replica.fetch_json("/v1/openapi.json"));
+    for path in
+        document["paths"].as_object().unwrap().keys().map(String::as_str).chain(["/metrics", "/v1/openapi.json", "/"])
+    {
+        for method in [Method::GET, Method::PUT, Method::POST] {
+            let request = replica.start_request(method, path, &TOKEN[1..], payout.to_string());
+            assert_eq!(summarize_response(replica.runtime.block_on(request).unwrap()), "401 unauthorized", "{path}");
+        }
+    }
+    for (field, value, expected) in [
+        ("amount", json!(1.5), "400 invalid_request"),
+        ("amount", json!("1,000"), "400 invalid_request"),
+        ("amount", json!("0.001"), "400 invalid_request"),
+        ("amount", json!("0"), "422 refused"),
+        ("asset", json!("XYZ"), "400 invalid_request"),
+        ("deadline", json!("2027-02-01T12:00"), "400 invalid_request"),
+        ("deadline", json!(format_deadline(16 * 86_400)), "422 distant_deadline"),
+        ("to", json!(tilbury_types::Address([0; 32])), "422 small_order_key"),
+        ("memo", json!("A"), "400 invalid_request"),
+        ("reference", json!("A".repeat(70_000)), "413 too_large"),
+    ] {
+        let mut payout = payout.clone();
+        payout[field] = value;
+        assert_eq!(summarize_response(replica.put_json("/v1/payouts/order", &payout)), expected, "{field}");
+    }
+    assert_eq!(summarize_response(replica.put_json("/v1/payouts/tilbury:upgrade", &payout)), "400 invalid_request");
+    assert_eq!(replica.fetch_json(&format!("/v1/accounts/{}", sender.address)).1["outgoing_sequence"], 0);
+
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "--max-rate 1");
+    wait_until("the rate is limited", || summarize_response(replica.fetch_json("/v1/status")) == "429 rate_limited");
+}
