@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod administration;
+mod batch_size;
 pub mod calldata;
 pub mod contract;
 mod error;
@@ -21,6 +22,7 @@ mod step;
 mod views;
 
 pub use administration::{BridgeConfig, deploy_bridge, set_asset, start_bridge, trust_header};
+pub use batch_size::DEFAULT_MAX_GAS;
 pub use error::RelayError;
 pub use first_sequence::{FirstSequenceError, check_first_sequence, fetch_first_sequence};
 pub use parked::ParkedPayment;

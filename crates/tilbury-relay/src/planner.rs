@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alloy::primitives::Bytes;
 use alloy::sol_types::SolCall;
-use tilbury_api::{BlockContents, ReceiptPage, ReceiptStream, paths};
+use tilbury_api::{BlockContents, MAX_PAGE_RECEIPT_COUNT, ReceiptPage, ReceiptStream, paths};
 use tilbury_client::{Gateway, GatewayError, limit_response_time};
 use tilbury_light::{CatchUpPage, CatchUpStep, LightClient};
 use tilbury_types::merkle::{build_path, compute_root_from_path, hash_history_leaf, iterate_siblings};
@@ -55,6 +55,21 @@ fn encode_payments(payments: &[PaymentProof], anchor: &Header) -> Result<Vec<Blo
         return Err(RelayError::UnexpectedAnswer("valid path from each payment to the final block"));
     }
     Ok(payments.iter().map(|proof| encode_receipts(proof, anchor)).collect())
+}
+
+/// A call of `payOut`.
+pub(crate) struct Payout {
+    pub(crate) payment_count: u64,
+    pub(crate) calldata: Vec<u8>,
+}
+
+impl Payout {
+    fn new(payments: &[PaymentProof], call: &payOutCall) -> Self {
+        Self {
+            payment_count: payments.iter().map(|proof| proof.receipts.len() as u64).sum(),
+            calldata: call.abi_encode(),
+        }
+    }
 }
 
 /// What one gateway offers to the contract in `state`.
@@ -116,8 +131,26 @@ impl Planner<'_> {
         payment_count: u64,
         anchor_height: Height,
     ) -> Result<Vec<PaymentProof>, RelayError> {
-        let BridgeState { account, lane, next_sequence, .. } = *self.state;
+        let (mut next_sequence, mut proofs) = (self.state.next_sequence, Vec::new());
         let last_sequence = next_sequence.saturating_add(payment_count - 1);
+        loop {
+            let page = self.fetch_payment_page(next_sequence, last_sequence, anchor_height).await?;
+            let page_length: usize = page.iter().map(|proof| proof.receipts.len()).sum();
+            proofs.extend(page);
+            next_sequence += page_length as u64;
+            if page_length < MAX_PAGE_RECEIPT_COUNT || next_sequence > last_sequence {
+                return Ok(proofs);
+            }
+        }
+    }
+
+    async fn fetch_payment_page(
+        &self,
+        next_sequence: u64,
+        last_sequence: u64,
+        anchor_height: Height,
+    ) -> Result<Vec<PaymentProof>, RelayError> {
+        let BridgeState { account, lane, .. } = *self.state;
         let query = format!(
             "address={account}&lane={lane}&from_sequence={next_sequence}&to_sequence={last_sequence}&anchor_height={anchor_height}"
         );
@@ -205,19 +238,17 @@ impl Planner<'_> {
         Ok(submitProofCall { proof, witness }.abi_encode())
     }
 
-    pub(crate) async fn encode_payout(
-        &self,
-        head: &FinalityProof,
-        payments: &[PaymentProof],
-    ) -> Result<Vec<u8>, RelayError> {
-        let blocks = encode_payments(payments, head.get_proven_header())?;
-        let (proof, witness) = self.encode_proof(&Proof::Finality(head.clone())).await?;
-        Ok(payOutCall { proof, witness, blocks }.abi_encode())
+    /// Returns the payout of up to `payment_count` payments up to the block of `anchor`.
+    pub(crate) async fn fetch_payout(&self, payment_count: u64, anchor: &FinalityProof) -> Result<Payout, RelayError> {
+        let payments = self.fetch_payments(payment_count, anchor.get_proven_header().height).await?;
+        let blocks = encode_payments(&payments, anchor.get_proven_header())?;
+        let (proof, witness) = self.encode_proof(&Proof::Finality(anchor.clone())).await?;
+        Ok(Payout::new(&payments, &payOutCall { proof, witness, blocks }))
     }
 
     /// Returns the payout of up to `payment_count` payments up to the contract's finalized block, if there are any and a
     /// dropped set proves that block. The contract compares its hash, and reads no witness.
-    pub(crate) async fn fetch_trusted_payout(&self, payment_count: u64) -> Result<Option<Vec<u8>>, RelayError> {
+    pub(crate) async fn fetch_trusted_payout(&self, payment_count: u64) -> Result<Option<Payout>, RelayError> {
         let height = self.state.finalized.height;
         let payments = self.fetch_payments(payment_count, height).await?;
         if payments.is_empty() {
@@ -232,7 +263,7 @@ impl Planner<'_> {
         }
         let blocks = encode_payments(&payments, &header)?;
         let proof = encode(&Proof::Finality(FinalityProof { header, ancestor: None, ..finality })).into();
-        Ok(Some(payOutCall { proof, witness: Witness::default(), blocks }.abi_encode()))
+        Ok(Some(Payout::new(&payments, &payOutCall { proof, witness: Witness::default(), blocks })))
     }
 
     pub(crate) async fn encode_conflict(&self, first: &Proof, second: &Proof) -> Result<Vec<u8>, RelayError> {

@@ -8,10 +8,11 @@ use alloy::sol_types::SolCall;
 use tilbury_client::{Gateway, GatewayError, GatewayPool, get_unix_time_ms};
 use tilbury_types::{BlockId, FinalityProof, Height, Proof};
 
+use crate::batch_size::{BatchSize, DEFAULT_MAX_GAS, compute_capacity};
 use crate::contract::TilburyBridge::submitProofCall;
 use crate::fork::{Claim, Fork, ForkCall};
-use crate::partner::RecoverySearch;
-use crate::planner::{ATTESTATION_DISTANCE, Planner};
+use crate::partner::{RecoverySearch, add_gas_margin};
+use crate::planner::{ATTESTATION_DISTANCE, Payout, Planner};
 use crate::retries::Retries;
 use crate::views::{Source, Views};
 use crate::{BridgeState, Partner, RelayError, Step};
@@ -20,9 +21,6 @@ use crate::{BridgeState, Partner, RelayError, Step};
 const REFRESH_DIVISOR: u64 = 4;
 /// An update must gain this fraction of the trusting period, so that a gateway cannot cause one for each block.
 const MIN_REFRESH_GAIN_DIVISOR: u64 = 64;
-/// Maximum number of payments in one transaction. If every transfer consumes its gas limit, they still fit in the
-/// 2^24 gas that EIP-7825 allows.
-pub(crate) const MAX_BATCH_PAYMENT_COUNT: u64 = 32;
 /// Age of a gateway's head, in slots, above which the relayer no longer waits for a block to record its attestation.
 const HALT_SLOT_COUNT: u64 = 8;
 
@@ -36,8 +34,9 @@ pub struct Relayer {
     unusable_block: Option<BlockId>,
     /// While a fork is known, the search for a recovery that no step has observed.
     recovery_search: RecoverySearch,
-    /// For each gateway, the number of payments in its next batch. It is halved when a batch is too slow or too large.
-    batch_sizes: Vec<u64>,
+    /// One for each gateway.
+    batch_sizes: Vec<BatchSize>,
+    max_gas: u64,
     retries: Retries,
     step_count: usize,
 }
@@ -45,7 +44,7 @@ pub struct Relayer {
 impl Relayer {
     /// Creates a relayer. It performs no I/O.
     pub fn new(partner: Partner, contract: Address, pool: GatewayPool) -> Self {
-        let batch_sizes = vec![MAX_BATCH_PAYMENT_COUNT; pool.get_gateways().len()];
+        let batch_sizes = vec![BatchSize::default(); pool.get_gateways().len()];
         Self {
             partner,
             contract,
@@ -56,7 +55,14 @@ impl Relayer {
             batch_sizes,
             retries: Retries::default(),
             step_count: 0,
+            max_gas: DEFAULT_MAX_GAS,
         }
+    }
+
+    /// Sets the gas limit that a payout of several payments may have. The default is [`DEFAULT_MAX_GAS`].
+    #[must_use]
+    pub fn with_max_gas(self, max_gas: u64) -> Self {
+        Self { max_gas, ..self }
     }
 
     /// Sends the most urgent transaction, if any. Each step uses the next gateway, so that none can withhold a payment.
@@ -105,11 +111,7 @@ impl Relayer {
         let planner = Planner { state, gateway: &gateways[index] };
         // After a checkpoint, no gateway can prove its head until the new set signs. The root itself is trusted.
         if source.is_err() && state.finalized.height == state.parameters.get_root_height(state.get_oldest_term()) {
-            let result = match planner.fetch_trusted_payout(self.batch_sizes[index]).await {
-                Ok(Some(calldata)) => self.send_call("payout", calldata).await,
-                Ok(None) => source.map(|_| None),
-                Err(cause) => Err(cause),
-            };
+            let result = self.send_payout(&planner, None, index).await;
             self.adjust_batch_size(index, &result);
             return result;
         }
@@ -127,7 +129,7 @@ impl Relayer {
                 Err(cause) => tracing::warn!(%cause, "retry of a parked payment failed"),
             }
         }
-        let result = self.relay_payments(&planner, &source, self.batch_sizes[index]).await;
+        let result = self.relay_payments(&planner, &source, index).await;
         self.adjust_batch_size(index, &result);
         let result = match result {
             Ok(Some(_)) | Err(RelayError::NotMined { .. }) => result,
@@ -142,12 +144,13 @@ impl Relayer {
     }
 
     fn adjust_batch_size(&mut self, index: usize, result: &Result<Option<Step>, RelayError>) {
-        self.batch_sizes[index] = match result {
+        match result {
             Err(RelayError::SimulationFailed(_) | RelayError::Gateway(GatewayError::Timeout(_))) => {
-                self.batch_sizes[index].div_ceil(2)
+                self.batch_sizes[index].record_failure();
             }
-            _ => (self.batch_sizes[index] * 2).min(MAX_BATCH_PAYMENT_COUNT),
-        };
+            Ok(Some(step)) if step.paid.len() + step.parked.len() > 0 => {}
+            _ => self.batch_sizes[index].record_other_step(),
+        }
     }
 
     /// Pays the next payments if a held set proves them, and otherwise relays the next set that they need.
@@ -155,7 +158,7 @@ impl Relayer {
         &mut self,
         planner: &Planner<'_>,
         source: &Source,
-        batch_size: u64,
+        gateway_index: usize,
     ) -> Result<Option<Step>, RelayError> {
         let Some(payment) = planner.fetch_payments(1, source.client.get_finalized_height()).await?.pop() else {
             return Ok(None);
@@ -176,9 +179,35 @@ impl Relayer {
         if payment_height > anchor_height {
             return Ok(None);
         }
-        let payments = planner.fetch_payments(batch_size, anchor_height).await?;
         planner.add_late_signers(&mut anchor).await;
-        self.send_call("payout", planner.encode_payout(&anchor, &payments).await?).await
+        self.send_payout(planner, Some(&anchor), gateway_index).await
+    }
+
+    /// Pays as many of the payments up to `anchor`, or else up to the contract's finalized block, as the
+    /// gateway's batch size and the gas allow.
+    async fn send_payout(
+        &mut self,
+        planner: &Planner<'_>,
+        anchor: Option<&FinalityProof>,
+        gateway_index: usize,
+    ) -> Result<Option<Step>, RelayError> {
+        let mut capacity = self.batch_sizes[gateway_index].payment_count;
+        loop {
+            let payout = match anchor {
+                Some(anchor) => Some(planner.fetch_payout(capacity, anchor).await?),
+                None => planner.fetch_trusted_payout(capacity).await?,
+            };
+            let Some(Payout { payment_count, calldata }) = payout else { return Ok(None) };
+            let (gas, block_gas_limit) = self.partner.estimate_gas(&self.build_request(calldata.clone())).await?;
+            capacity =
+                compute_capacity(payment_count, calldata.len(), add_gas_margin(gas), self.max_gas.min(block_gas_limit));
+            if payment_count <= capacity {
+                let step = self.send_call("payout", calldata).await?;
+                let processed_count = step.iter().map(|step| (step.paid.len() + step.parked.len()) as u64).sum();
+                self.batch_sizes[gateway_index].record_payout(processed_count, capacity);
+                return Ok(step);
+            }
+        }
     }
 
     async fn refresh_contract(&mut self, planner: &Planner<'_>, source: &Source) -> Result<Option<Step>, RelayError> {

@@ -47,7 +47,7 @@ impl Step {
                 }
                 TilburyBridgeEvents::Processed(event) => {
                     let sequences = event.firstSequence.saturating_to::<u64>()..=event.lastSequence.saturating_to();
-                    paid.extend(sequences.take(crate::relayer::MAX_BATCH_PAYMENT_COUNT as usize));
+                    paid.extend(sequences.take(crate::batch_size::MAX_PAYMENT_COUNT as usize));
                 }
                 TilburyBridgeEvents::Resolved(event) => paid.push(event.sequence.saturating_to()),
                 TilburyBridgeEvents::Frozen(_) => kind = "conflict",

@@ -15,6 +15,7 @@ use alloy::transports::{TransportError, TransportResult};
 use tilbury_types::{Address as Account, BlockId, ChainId, ChainParameters, Hash, Height, Lane, Term};
 
 use self::transactions::Submissions;
+pub(crate) use self::transactions::add_gas_margin;
 use crate::RelayError;
 use crate::contract::TilburyBridge::{self, TilburyBridgeErrors};
 use crate::parked::get_cause_name;

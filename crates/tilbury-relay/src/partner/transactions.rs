@@ -36,6 +36,11 @@ pub(super) struct Submissions {
     hashes: Vec<TxHash>,
 }
 
+/// Returns the gas limit of a transaction whose simulation needed `gas`.
+pub(crate) fn add_gas_margin(gas: u64) -> u64 {
+    gas.saturating_add(gas / 8)
+}
+
 impl Partner {
     /// Makes the next [`Partner::send_transaction`] continue the transaction with `hash`, which an earlier process has
     /// sent, instead of sending a second one.
@@ -149,14 +154,21 @@ impl Partner {
         }
     }
 
-    /// Simulates `request`, and sets its sender, gas limit and chain ID.
-    async fn prepare_request(&self, request: TransactionRequest) -> Result<TransactionRequest, RelayError> {
-        let (request, latest) = (request.from(self.get_sender()), self.fetch_header(EvmBlockId::latest()).await?);
+    /// Simulates `request`, and returns the gas that it needs and the block gas limit.
+    pub(crate) async fn estimate_gas(&self, request: &TransactionRequest) -> Result<(u64, u64), RelayError> {
+        let (request, latest) =
+            (request.clone().from(self.get_sender()), self.fetch_header(EvmBlockId::latest()).await?);
         let estimate_gas =
             async |time| self.provider.estimate_gas(request.clone()).latest().with_block_overrides_opt(time).await;
-        let gas = self.run_simulation(&latest, estimate_gas).await?;
+        Ok((self.run_simulation(&latest, estimate_gas).await?, latest.gas_limit))
+    }
+
+    /// Simulates `request`, and sets its sender, gas limit and chain ID.
+    async fn prepare_request(&self, request: TransactionRequest) -> Result<TransactionRequest, RelayError> {
+        let (gas, block_gas_limit) = self.estimate_gas(&request).await?;
         let chain_id = self.provider.get_chain_id().await.map_err(|error| self.convert_error(error))?;
-        Ok(request.gas_limit((gas + gas / 8).min(latest.gas_limit.max(gas))).with_chain_id(chain_id))
+        let gas_limit = add_gas_margin(gas).min(block_gas_limit.max(gas));
+        Ok(request.from(self.get_sender()).gas_limit(gas_limit).with_chain_id(chain_id))
     }
 
     /// Checks that the transaction with `hash` is the account's and makes the call of `request`, and returns it.

@@ -59,12 +59,13 @@ impl LaneChain {
             paths::RECEIPT_PROOFS => {
                 let anchor_height = Height(get_number("anchor_height"));
                 let positions = self.positions.iter().take(get_number("to_sequence") as usize);
-                let proofs = (positions.skip(get_number("from_sequence") as usize - 1))
-                    .filter(|(height, _)| *height <= anchor_height)
-                    .map(|&(height, index)| {
-                        chain
-                            .prove_payment(HeaderProof::Ancestry(chain.prove_ancestry(height, anchor_height)), &[index])
-                    });
+                let positions = positions.skip(get_number("from_sequence") as usize - 1);
+                let page: Vec<_> =
+                    positions.filter(|it| it.0 <= anchor_height).take(tilbury_api::MAX_PAGE_RECEIPT_COUNT).collect();
+                let proofs = page.chunk_by(|first, second| first.0 == second.0).map(|positions| {
+                    let header = HeaderProof::Ancestry(chain.prove_ancestry(positions[0].0, anchor_height));
+                    chain.prove_payment(header, &Vec::from_iter(positions.iter().map(|it| it.1)))
+                });
                 Some(encode(&ReceiptPage { proofs: proofs.collect(), finalized_height }))
             }
             _ if parameters.get_election_height(path_term) > finalized_height => None,

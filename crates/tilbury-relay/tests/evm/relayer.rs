@@ -170,10 +170,31 @@ async fn evm_relayer_shrinks_a_batch_that_exceeds_the_block_gas_limit() {
     let Setup { fixture, token, mut lane, gateways, mut relayer } = create_setup().await;
     lane.append_receipts((1..=32).map(|sequence| build_payment(sequence, 0, 1, &RECIPIENT.to_string())).collect());
     gateways[0].serve_chain(&mut lane, 6);
-    fixture.call_node("evm_setBlockGasLimit", json!([U256::from(1_300_000)])).await;
+    fixture.call_node("evm_setBlockGasLimit", json!([U256::from(1_000_000)])).await;
     fixture.call_node("evm_mine", json!([])).await;
     assert!(run_steps(&mut relayer, 10).await.len() > 1);
     assert_eq!(fetch_balance(&token, RECIPIENT).await, 32);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_fills_the_gas_that_its_operator_allows() {
+    for max_gas in [3_000_000, tilbury_relay::DEFAULT_MAX_GAS] {
+        let Setup { fixture, token, mut lane, gateways, relayer } = create_setup().await;
+        let mut relayer = relayer.with_max_gas(max_gas);
+        let get_recipient = |sequence: u64| EvmAddress::left_padding_from(&(1000 + sequence).to_be_bytes());
+        lane.append_receipts((1..=1200).map(|it| build_payment(it, 0, 1, &get_recipient(it).to_string())).collect());
+        gateways[0].serve_chain(&mut lane, 6);
+        let mut gas_limits = Vec::new();
+        for _ in 0..100 {
+            let Ok(Some(step)) = relayer.run_step().await else { continue };
+            let transaction = fixture.admin.get_provider().get_transaction_by_hash(step.transaction).await.unwrap();
+            gas_limits.push(alloy::consensus::Transaction::gas_limit(&transaction.unwrap()));
+            println!("max_gas {max_gas}: {} payments with the gas limit {:?}", step.paid.len(), gas_limits.last());
+        }
+        assert!((max_gas * 9 / 10..=max_gas).contains(gas_limits.iter().max().unwrap()), "{gas_limits:?}");
+        assert_eq!(fetch_balance(&token, get_recipient(1200)).await, 1);
+    }
 }
 
 #[tokio::test]

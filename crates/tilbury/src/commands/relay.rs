@@ -46,6 +46,10 @@ enum Command {
         /// Time between two steps that find nothing to do, or that fail.
         #[arg(long, default_value_t = 1000)]
         poll_interval_ms: u64,
+        /// The gas limit up to which a payout is filled with payments. The default is the maximum of EIP-7825.
+        #[arg(long, value_name = "GAS", default_value_t = tilbury_relay::DEFAULT_MAX_GAS)]
+        #[arg(value_parser = clap::value_parser!(u64).range(1_000_000..))]
+        max_gas: u64,
     },
     /// Deploy a contract that trusts the finalized header of a light client. The key becomes its administrator.
     #[command(after_help = "Example:\n  tilbury relay deploy --rpc-url URL --key admin.key --state light.state \
@@ -203,10 +207,10 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
 
 async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> {
     let (partner, contract) = match command {
-        Command::Run { target, gateways, poll_interval_ms } => {
+        Command::Run { target, gateways, poll_interval_ms, max_gas } => {
             let partner = target.partner.create_partner()?;
             partner.fetch_state(target.contract).await.context("cannot read the contract")?;
-            let relayer = Relayer::new(partner, target.contract, gateways.create_pool()?);
+            let relayer = Relayer::new(partner, target.contract, gateways.create_pool()?).with_max_gas(max_gas);
             return run_relayer(relayer, Duration::from_millis(poll_interval_ms), output).await;
         }
         Command::Deploy { partner, transaction, state, address, lane, start, gateway_urls, period_s } => {
