@@ -7,6 +7,7 @@
 
 mod admission;
 mod error;
+mod feed;
 mod input;
 mod openapi;
 mod payouts;
@@ -20,11 +21,12 @@ use std::time::Duration;
 
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
-use axum::routing::{get, put};
+use axum::routing::{get, post, put};
 use axum::serve::ListenerExt;
-use axum::{Router, middleware};
+use axum::{Extension, Router, middleware};
 use tilbury_payer::OrderClient;
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 
 use crate::admission::Admission;
 use crate::error::ServiceError;
@@ -51,6 +53,8 @@ pub struct ServiceConfig {
 pub async fn serve_requests(listener: TcpListener, client: OrderClient, config: ServiceConfig) -> io::Result<()> {
     let admission = Arc::new(Admission::new(&config));
     let metrics = admission.clone();
+    let feed_limits =
+        (DefaultBodyLimit::max(feed::MAX_REQUEST_SIZE), Extension(Arc::new(Semaphore::new(feed::MAX_FEED_COUNT))));
     let router = Router::new()
         .route("/v1/payouts/{key}", put(payouts::put_payout).get(payouts::get_payout))
         .route("/v1/payouts/{key}/cancellation", put(payouts::put_cancellation))
@@ -59,6 +63,7 @@ pub async fn serve_requests(listener: TcpListener, client: OrderClient, config: 
         .route("/v1/receipts/{id}/refunds/{number}", put(payouts::put_refund))
         .route("/v1/accounts/{address}", get(queries::get_account))
         .route("/v1/accounts/{address}/proof", get(queries::get_account_proof))
+        .route("/v1/feed", post(feed::open_feed).layer(feed_limits))
         .route("/v1/status", get(queries::get_status))
         .route("/v1/openapi.json", get(openapi::get_document))
         .route("/metrics", get(async move || metrics.render_metrics()))

@@ -5,7 +5,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use crate::error::ServiceError;
-use crate::{payouts, queries};
+use crate::{feed, payouts, queries};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -15,6 +15,7 @@ use crate::{payouts, queries};
         payouts::get_payout,
         payouts::put_cancellation,
         payouts::put_refund,
+        feed::open_feed,
         queries::get_status,
         queries::get_receipt,
         queries::get_receipt_proof,

@@ -30,9 +30,7 @@ impl OrderClient {
             Subscription::new(self.0.pool.clone(), self.get_light_client(), stream, next_sequence, config);
         loop {
             let event = subscription.receive_event().await;
-            let event = event.and_then(|event| subscription.compare_copy(&self.get_light_client()).map(|()| event));
-            self.merge_light_client(subscription.get_light_client());
-            match event.map(|event| event.kind) {
+            match self.merge_light_client(subscription.get_light_client()).and(event).map(|event| event.kind) {
                 Ok(EventKind::Receipts(verified)) => {
                     iterate_receipts(&verified).for_each(|receipt| self.0.tracker.record_receipt(receipt));
                 }
@@ -72,14 +70,20 @@ impl OrderClient {
         Ok(())
     }
 
-    /// Continues from `copy` if it is ahead, and freezes the trusted state if the two conflict.
-    pub fn merge_light_client(&self, copy: &LightClient) {
+    /// Continues from `copy`, another version of the trusted state, if that is ahead.
+    ///
+    /// # Errors
+    /// Returns [`ClientError::Unusable`] if the two conflict. The trusted state is then frozen.
+    pub fn merge_light_client(&self, copy: &LightClient) -> Result<(), ClientError> {
+        let mut result = Ok(());
         self.0.view.send_if_modified(|view| {
             let own = &mut view.light_client;
-            if own.cross_check(copy).is_ok() && copy.get_finalized_height() > own.get_finalized_height() {
+            result = own.cross_check(copy).map_err(ClientError::Unusable);
+            if result.is_ok() && copy.get_finalized_height() > own.get_finalized_height() {
                 *own = copy.clone().with_settings(*own.get_settings());
             }
             false
         });
+        result
     }
 }

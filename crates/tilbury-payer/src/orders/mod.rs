@@ -135,12 +135,17 @@ impl OrderClient {
 
     /// Passes a client with a copy of the trusted state to `query`, and takes the state back from the returned one.
     /// Only a limited number of queries run at the same time.
-    pub async fn run_query<T, F: Future<Output = (T, QueryClient)>>(&self, query: impl FnOnce(QueryClient) -> F) -> T {
+    ///
+    /// # Errors
+    /// Returns the error of `query`, or that of [`Self::merge_light_client`].
+    pub async fn run_query<T, F>(&self, query: impl FnOnce(QueryClient) -> F) -> Result<T, ClientError>
+    where
+        F: Future<Output = (Result<T, ClientError>, QueryClient)>,
+    {
         let _permit = self.0.query_permits.acquire().await;
         let (result, client) =
             query(QueryClient::new(self.0.pool.clone(), self.get_light_client(), self.0.config.query)).await;
-        self.merge_light_client(client.get_light_client());
-        result
+        self.merge_light_client(client.get_light_client()).and(result)
     }
 
     /// Executes `order` unless its key has executed, and returns the key's receipt. That is final, also if it has a

@@ -1,0 +1,181 @@
+//! The verified receipts of many accounts, as one stream of JSON lines. The caller stores the positions.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use serde::{Deserialize, Serialize};
+use tilbury_api::{ReceiptStream, StreamStart};
+use tilbury_client::{MultiplexedConfig, MultiplexedEvent, MultiplexedSubscription};
+use tilbury_payer::{FinalReceipt, OrderClient};
+use tilbury_types::{Address, Lane};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use utoipa::ToSchema;
+
+use crate::error::{Result, ServiceError};
+use crate::input::Body;
+use crate::views::Outcome;
+
+/// Maximum number of open feeds. Each has its own connection to a gateway.
+pub(crate) const MAX_FEED_COUNT: usize = 64;
+/// Maximum size of a [`FeedRequest`], which suffices for 100,000 accounts with two positions each.
+pub(crate) const MAX_REQUEST_SIZE: usize = 32 * 1024 * 1024;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct FeedRequest {
+    /// The accounts whose lanes and outgoing receipts the feed has.
+    #[schema(value_type = Vec<String>)]
+    accounts: Vec<Address>,
+    /// The last processed receipt of each stream. A stream without a position starts with its first receipt.
+    #[serde(default)]
+    positions: Vec<Position>,
+    /// Whether the feed ends with its first event `current` after the time of the request.
+    #[serde(default)]
+    until_current: bool,
+}
+
+/// One receipt of one stream.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Position {
+    #[schema(value_type = String)]
+    account: Address,
+    /// The lane that has received a payment, or null for the account's outgoing receipts.
+    lane: Option<u8>,
+    /// The position in the stream, from 1.
+    sequence: u64,
+}
+
+impl Position {
+    fn new(stream: ReceiptStream, sequence: u64) -> Self {
+        Self { account: stream.get_address(), lane: stream.get_lane().map(|lane| lane.0 as u8), sequence }
+    }
+}
+
+/// One line of a feed.
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum FeedEvent {
+    /// The next receipt of a stream. Store `position` atomically with its effect.
+    Receipt {
+        position: Position,
+        #[serde(flatten)]
+        outcome: Box<Outcome>,
+    },
+    /// No gateway retains the receipts from `first_sequence` up to `position`. The stream continues after them.
+    Gap { first_sequence: u64, position: Position },
+    /// It is proven that the feed has had every receipt before this block.
+    Current { height: u64, timestamp_ms: u64 },
+    /// A gateway has failed, or finality has stalled. The feed continues.
+    Warning { warning: String },
+    /// The feed ends.
+    Error(ServiceError),
+}
+
+struct Feed {
+    client: OrderClient,
+    subscription: MultiplexedSubscription,
+    /// The feed ends when it is complete up to this Unix time.
+    end_time_ms: u64,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Feed {
+    async fn receive_events(&mut self) -> Result<Vec<FeedEvent>> {
+        let event = self.subscription.receive_event().await;
+        self.client.merge_light_client(self.subscription.get_light_client())?;
+        Ok(vec![match event? {
+            MultiplexedEvent::Receipts(receipts) => {
+                let (block, mut events) = (receipts.get_block(), Vec::new());
+                for (stream, sequence, receipt) in receipts.iterate_receipts() {
+                    let (height, timestamp_ms) = (block.get_height(), block.get_timestamp_ms());
+                    let receipt = FinalReceipt { receipt: receipt.clone(), height, timestamp_ms };
+                    let outcome = Outcome::describe_receipt(&self.client, &receipt).await?.0.into();
+                    events.push(FeedEvent::Receipt { position: Position::new(stream, sequence), outcome });
+                }
+                return Ok(events);
+            }
+            MultiplexedEvent::Audited(block) => {
+                FeedEvent::Current { height: block.get_height().0, timestamp_ms: block.get_timestamp_ms() }
+            }
+            MultiplexedEvent::Gap(stream, range) => {
+                FeedEvent::Gap { first_sequence: *range.start(), position: Position::new(stream, *range.end()) }
+            }
+            MultiplexedEvent::Stalled(error) | MultiplexedEvent::Disconnected(_, error) => {
+                FeedEvent::Warning { warning: error.to_string() }
+            }
+        }])
+    }
+
+    /// Returns the next lines, and the feed unless they are its last.
+    async fn read_lines(mut self: Box<Self>) -> (Vec<u8>, Option<Box<Self>>) {
+        let (mut lines, mut is_last) = (Vec::new(), false);
+        for event in self.receive_events().await.unwrap_or_else(|error| vec![FeedEvent::Error(error)]) {
+            serde_json::to_writer(&mut lines, &event).expect("every key is a string");
+            lines.push(b'\n');
+            is_last = match event {
+                FeedEvent::Current { timestamp_ms, .. } => timestamp_ms > self.end_time_ms,
+                event => matches!(event, FeedEvent::Error(_)),
+            };
+        }
+        (lines, (!is_last).then_some(self))
+    }
+}
+
+/// Returns the starts of the streams of `request`, in the order in which they apply.
+fn list_starts(FeedRequest { mut accounts, mut positions, .. }: FeedRequest) -> Result<Vec<StreamStart>> {
+    accounts.sort_unstable();
+    // Of several positions of a stream, the highest counts.
+    positions.sort_unstable_by_key(|position| std::cmp::Reverse(position.sequence));
+    if accounts.is_empty() {
+        return Err(ServiceError::from_invalid_input("accounts is empty"));
+    }
+    if let Some(Position { account, .. }) = positions.iter().find(|it| accounts.binary_search(&it.account).is_err()) {
+        return Err(ServiceError::from_invalid_input(format_args!("positions has {account}, but accounts does not")));
+    }
+    let resumed_streams = positions.into_iter().map(|Position { account, lane, sequence }| StreamStart::Stream {
+        stream: ReceiptStream::new(account, lane.map(|lane| Lane(lane.into()))),
+        from_sequence: sequence.saturating_add(1),
+    });
+    let other_streams = accounts.into_iter().flat_map(|address| {
+        [
+            StreamStart::AllLanes(address),
+            StreamStart::Stream { stream: ReceiptStream::Outgoing { address }, from_sequence: 1 },
+        ]
+    });
+    Ok(resumed_streams.chain(other_streams).collect())
+}
+
+/// Streams every receipt of the accounts after the given positions, each once, and each stream in order.
+#[utoipa::path(post, path = "/v1/feed", request_body = FeedRequest,
+    responses((status = 200, description = "One event per line", body = FeedEvent, content_type = "application/x-ndjson")))]
+pub(crate) async fn open_feed(
+    State(client): State<OrderClient>,
+    Extension(permits): Extension<Arc<Semaphore>>,
+    Body(request): Body<FeedRequest>,
+) -> Result<impl IntoResponse> {
+    let _permit = permits.try_acquire_owned().map_err(|_| {
+        ServiceError::new(
+            StatusCode::TOO_MANY_REQUESTS,
+            "rate_limited",
+            format_args!("{MAX_FEED_COUNT} feeds are open"),
+        )
+    })?;
+    let end_time_ms = if request.until_current { tilbury_client::get_unix_time_ms() } else { u64::MAX };
+    let mut subscription = MultiplexedSubscription::new(
+        client.get_pool().clone(),
+        client.get_light_client(),
+        MultiplexedConfig::default(),
+    );
+    subscription.add_streams(list_starts(request)?);
+    let feed = Some(Box::new(Feed { client, subscription, end_time_ms, _permit }));
+    let lines = futures_util::stream::unfold(feed, |feed| async move {
+        let (lines, feed) = feed?.read_lines().await;
+        Some((Ok::<_, Infallible>(lines), feed))
+    });
+    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], axum::body::Body::from_stream(lines)))
+}
