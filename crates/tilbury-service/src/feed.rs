@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
@@ -23,6 +24,10 @@ use crate::views::Outcome;
 pub(crate) const MAX_FEED_COUNT: usize = 64;
 /// Maximum size of a [`FeedRequest`], which suffices for 100,000 accounts with two positions each.
 pub(crate) const MAX_REQUEST_SIZE: usize = 32 * 1024 * 1024;
+/// The time between two events `current` of a few accounts.
+const MIN_AUDIT_INTERVAL: Duration = Duration::from_secs(1);
+/// It limits the audits of many accounts to about 1 MB/s.
+const AUDIT_INTERVAL_PER_ACCOUNT: Duration = Duration::from_millis(1);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -166,11 +171,9 @@ pub(crate) async fn open_feed(
         )
     })?;
     let end_time_ms = if request.until_current { tilbury_client::get_unix_time_ms() } else { u64::MAX };
-    let mut subscription = MultiplexedSubscription::new(
-        client.get_pool().clone(),
-        client.get_light_client(),
-        MultiplexedConfig::default(),
-    );
+    let audit_interval = MIN_AUDIT_INTERVAL.max(AUDIT_INTERVAL_PER_ACCOUNT * request.accounts.len() as u32);
+    let config = MultiplexedConfig { audit_interval, ..MultiplexedConfig::default() };
+    let mut subscription = MultiplexedSubscription::new(client.get_pool().clone(), client.get_light_client(), config);
     subscription.add_streams(list_starts(request)?);
     let feed = Some(Box::new(Feed { client, subscription, end_time_ms, _permit }));
     let lines = futures_util::stream::unfold(feed, |feed| async move {

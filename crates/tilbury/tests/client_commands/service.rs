@@ -189,3 +189,49 @@ fn every_route_needs_the_token_and_invalid_input_pays_nothing() {
     let replica = Replica::start(&sender, &sender.get_gateway_url(), "--max-rate 1");
     wait_until("the rate is limited", || summarize_response(replica.fetch_json("/v1/status")) == "429 rate_limited");
 }
+
+#[test]
+fn feed_resumes_each_stream_after_its_position() {
+    let sender = Sender::create();
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
+    let read_feed = |positions: &[Value]| {
+        let body =
+            json!({ "accounts": [sender.address, sender.recipient], "positions": positions, "until_current": true });
+        let request = replica.client.post(format!("{}/v1/feed", replica.url)).bearer_auth(TOKEN).json(&body);
+        let text = replica.runtime.block_on(async { request.send().await?.text().await }).unwrap();
+        let events = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        Vec::from_iter(events.filter(|event| event["event"] == "receipt"))
+    };
+    let summarize_events = |events: &[Value]| {
+        let summarize_event = |it: &Value| {
+            let amount = it["transfer"]["amount"]["value"].as_str().unwrap();
+            format!("{} {} {amount}", it["position"]["lane"], it["position"]["sequence"])
+        };
+        let mut summaries = Vec::from_iter(events.iter().map(summarize_event));
+        summaries.sort();
+        summaries
+    };
+    sender.run_transfer("--to TO --amount 1");
+    let events = read_feed(&[]);
+    assert_eq!(summarize_events(&events), ["0 1 1.00", "0 1 10000.00", "null 1 1.00"]);
+    ["--amount 2", "--amount 3 --lane 7"].iter().for_each(|it| _ = sender.run_transfer(&format!("--to TO {it}")));
+    let later_events = read_feed(&Vec::from_iter(events.iter().map(|event| event["position"].clone())));
+    assert_eq!(summarize_events(&later_events), ["0 2 2.00", "7 1 3.00", "null 2 2.00", "null 3 3.00"]);
+}
+
+#[test]
+fn used_keys_among_new_ones_are_not_sent_again() {
+    let sender = Sender::create();
+    let payout = build_payout(&sender, "1", &format_deadline(600)).to_string();
+    for (step, expected_receipt_count) in [(2, 50), (1, 100)] {
+        let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
+        let paths = (0..100).step_by(step).map(|index| format!("/v1/payouts/{index}"));
+        for request in
+            Vec::from_iter(paths.map(|path| replica.start_request(Method::PUT, &path, TOKEN, payout.clone())))
+        {
+            assert_eq!(summarize_response(replica.runtime.block_on(request).unwrap()), "200 paid");
+        }
+        let (_, account) = replica.fetch_json(&format!("/v1/accounts/{}", sender.address));
+        assert_eq!(account["outgoing_sequence"], expected_receipt_count);
+    }
+}
