@@ -51,7 +51,8 @@ deferred completes the quorum alone, whatever the stakes, and its block already 
 
 If `epoch_length` is a multiple of the seat count, the same seats propose after every election, and none of them may have deferred. So the last block of a
 term without a quorum withdraws its signal if its parent's hash is even. A deferred seat replaces that signal, and the last proposer is then the one
-that defers. With the smallest upgraded quorum of 6, 7 or 12 seats and a window of 3 blocks, the switch took 2 to 4 terms.
+that defers. With the smallest upgraded quorum and a window of 3 blocks, 12 seats switched in 2 or 3 terms, and without that rule not within 40.
+It costs time where the window rotates anyway: 7 seats took 2 to 11 terms instead of 2 to 4.
 
 **What remains.** A Byzantine seat can give the last signal early, or lie in its handshake. The chain then halts if outdated and Byzantine validators
 also gain a third of the next set, until the outdated ones are upgraded. The switch also waits while only outdated seats propose after the election, which is impossible with the reference parameters: 23 seats do, and at most 14 are outdated. An offline candidate delays the switch like an old one, so each proposer logs the blocking keys.

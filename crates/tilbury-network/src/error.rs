@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{ChainId, DecodeError, NetworkKey};
 
+use crate::limits::MAX_OTHER_PEER_COUNT;
+
 /// The network could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -39,10 +41,17 @@ pub(crate) enum Refusal {
     ChainMismatch { dialer: ChainId, listener: ChainId },
     #[error("another live process is connected with the same network key")]
     DuplicateKey,
-    #[error("the limit of peers or of unprocessed messages is reached")]
+    #[error(
+        "the limit of {MAX_OTHER_PEER_COUNT} peers besides seeds and candidates, or of handshakes or unprocessed messages, is reached"
+    )]
     AtCapacity,
     #[error("a dial in the opposite direction takes precedence")]
     SimultaneousDial,
+    #[error(
+        "the mesh is closed: network key {0} is not in the refusing node's network.listed_peers, and the state that it \
+         has loaded lists no such gateway or candidate"
+    )]
+    NotListed(NetworkKey),
 }
 
 /// The reason for which a handshake failed or a session ended.
@@ -54,6 +63,8 @@ pub(crate) enum ConnectionError {
     Decode(#[from] DecodeError),
     #[error("session refused: {0}")]
     Refused(#[from] Refusal),
+    #[error("session of {0} refused: {1}")]
+    RefusedInbound(NetworkKey, Refusal),
     #[error("the address belongs to network key {0}")]
     UnexpectedKey(NetworkKey),
     #[error("frame of kind {kind} with {size} bytes is not allowed on this connection")]
@@ -76,13 +87,8 @@ impl ConnectionError {
 
     /// Returns whether the cause is a configuration that an operator must correct.
     pub(crate) fn is_misconfiguration(&self) -> bool {
-        matches!(
-            self,
-            Self::UnexpectedKey(_)
-                | Self::Unresolved(_)
-                | Self::IncompatibleProtocol
-                | Self::Refused(Refusal::ChainMismatch { .. } | Refusal::DuplicateKey)
-        )
+        matches!(self, Self::UnexpectedKey(_) | Self::Unresolved(_) | Self::IncompatibleProtocol)
+            || matches!(self, Self::Refused(refusal) | Self::RefusedInbound(_, refusal) if *refusal != Refusal::SimultaneousDial)
     }
 }
 

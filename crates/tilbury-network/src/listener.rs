@@ -168,6 +168,6 @@ async fn reply_to_offer(shared: Arc<Shared>, peer: NetworkKey, offer: Offer, mut
     // If the write fails or this task is evicted, an admitted session ends at its silence timeout.
     shared.faults.delay_handshake(Some(&peer)).await;
     write_value(stream, &reply).await?;
-    start_session(&shared, &admission?, streams);
+    start_session(&shared, &admission.map_err(|refusal| ConnectionError::RefusedInbound(peer, refusal))?, streams);
     Ok(None)
 }

@@ -31,9 +31,7 @@ pub(crate) async fn run_maintenance(shared: Arc<Shared>) {
             exchange_endpoints(&shared, now);
         }
         let needs_dial = |peer: &NetworkKey| {
-            *peer != shared.local_key
-                && !shared.peers.read().has_responsive_session(peer)
-                && !shared.faults.is_blocked(peer)
+            *peer != shared.local_key && shared.peers.read().needs_dial(peer) && !shared.faults.is_blocked(peer)
         };
         for endpoint in shared.address_book.lock().start_due_dials(now, needs_dial) {
             shared.spawn_task(run_dial(shared.clone(), endpoint));

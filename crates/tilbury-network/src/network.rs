@@ -20,11 +20,11 @@ use crate::listener::{bind_sockets, run_listener};
 use crate::maintenance::run_maintenance;
 use crate::send_queue::{Schedule, SendQueue};
 use crate::session::{PreparedMessage, Session};
-use crate::shared::Shared;
+use crate::shared::{Peers, Shared};
 use crate::tls::Tls;
 use crate::udp::{run_receiver, run_sender};
 use crate::version::format_own_version;
-use crate::{LinkConditions, NetworkMetrics, PeerState, Receivers, StartError, TrafficMetrics};
+use crate::{LinkConditions, NetworkMetrics, PeerFilter, PeerState, Receivers, StartError, TrafficMetrics};
 
 /// The parameters of [`Network::start`].
 #[derive(Clone, Debug)]
@@ -73,10 +73,25 @@ impl Network {
     /// # Errors
     /// Returns [`StartError`] if the address cannot be bound or a field of `config` is too long.
     pub fn start(config: NetworkConfig) -> Result<(Self, Receivers), StartError> {
-        Self::start_with_lookup(config, look_up_address)
+        Self::start_with_filter(config, None)
     }
 
-    fn start_with_lookup(config: NetworkConfig, lookup: Lookup) -> Result<(Self, Receivers), StartError> {
+    /// As [`Self::start`]. With a `filter`, the mesh is closed.
+    ///
+    /// # Errors
+    /// As [`Self::start`].
+    pub fn start_with_filter(
+        config: NetworkConfig,
+        filter: Option<PeerFilter>,
+    ) -> Result<(Self, Receivers), StartError> {
+        Self::start_with_lookup(config, filter, look_up_address)
+    }
+
+    fn start_with_lookup(
+        config: NetworkConfig,
+        filter: Option<PeerFilter>,
+        lookup: Lookup,
+    ) -> Result<(Self, Receivers), StartError> {
         let process_key = config.process_key.get_network_key();
         check_field_size("hello", config.hello.len(), MAX_HELLO_SIZE)?;
         check_field_size(
@@ -105,7 +120,7 @@ impl Network {
             lookup,
             tls: Tls::new(&config.secret_key)?,
             udp_socket: Arc::new(udp_socket),
-            peers: Default::default(),
+            peers: Peers { filter, ..Peers::default() }.into(),
             address_book: Default::default(),
             faults: Arc::default(),
             other_frame_bucket: Default::default(),
@@ -174,6 +189,11 @@ impl Network {
         let mut address_book = self.shared.address_book.lock();
         self.shared.peers.write().set_reserved_keys(endpoints.iter().map(|endpoint| endpoint.network_key).collect());
         address_book.set_configured_endpoints(endpoints, Instant::now());
+    }
+
+    /// Replaces the filter, and disconnects the peers that `filter` does not admit.
+    pub fn set_peer_filter(&self, filter: PeerFilter) {
+        self.shared.set_filter(filter);
     }
 
     /// Returns the connected peers in ascending order.
@@ -305,7 +325,7 @@ mod tests {
             delay.then(move |()| look_up_address(address.replace("seed.test", "127.0.0.1"))).boxed()
         };
         let (_network, mut receivers) =
-            Network::start_with_lookup(build_config(1, vec![endpoint]), slow_lookup).unwrap();
+            Network::start_with_lookup(build_config(1, vec![endpoint]), None, slow_lookup).unwrap();
         let event = tokio::time::timeout(Duration::from_secs(60), receivers.events.recv()).await;
         assert!(matches!(event, Ok(Some(Event::Connected(_)))), "{event:?}");
     }

@@ -28,7 +28,7 @@ use crate::session::{Session, SessionParameters};
 use crate::tls::{Stream, Tls};
 use crate::token_bucket::TokenBucket;
 use crate::version::parse_protocol_version;
-use crate::{Event, Hello, Message, Permit};
+use crate::{Event, Hello, Message, PeerFilter, Permit};
 
 /// Interval at which a node sends the endpoints of its peers to all of them, in addition to each session's start.
 pub(crate) const ENDPOINT_EXCHANGE_INTERVAL: Duration = Duration::from_secs(30);
@@ -42,6 +42,8 @@ pub(crate) struct Peers {
     pub(crate) budgets: HashMap<NetworkKey, Weak<ReceiveBudget>>,
     /// Seeds and known peers.
     pub(crate) reserved_keys: HashSet<NetworkKey>,
+    /// `None` in an open mesh.
+    pub(crate) filter: Option<PeerFilter>,
     /// The peers to which this node has sent an offer and whose reply it awaits.
     pub(crate) offered_keys: HashSet<NetworkKey>,
 }
@@ -49,6 +51,11 @@ pub(crate) struct Peers {
 impl Peers {
     pub(crate) fn has_responsive_session(&self, peer: &NetworkKey) -> bool {
         self.sessions.get(peer).is_some_and(|session| session.is_responsive() && !session.has_stalled_connection())
+    }
+
+    pub(crate) fn needs_dial(&self, peer: &NetworkKey) -> bool {
+        !self.has_responsive_session(peer)
+            && self.filter.as_ref().is_none_or(|filter| filter.network_keys.contains(peer))
     }
 
     pub(crate) fn set_reserved_keys(&mut self, keys: HashSet<NetworkKey>) {
@@ -152,6 +159,9 @@ impl Shared {
     pub(crate) fn admit_session(&self, parameters: SessionParameters, role: Role) -> Result<Arc<Session>, Refusal> {
         let (peer, process_key) = (parameters.peer, parameters.introduction.process_key);
         let mut peers = self.peers.write();
+        if peers.filter.as_mut().is_some_and(|it| !it.admits_peer(peer, process_key, &parameters.introduction.hello)) {
+            return Err(Refusal::NotListed(peer));
+        }
         let responsive_session = peers.sessions.get(&peer).filter(|session| session.is_responsive());
         if peer == self.local_key || responsive_session.is_some_and(|session| session.process_key != process_key) {
             return Err(Refusal::DuplicateKey);
@@ -176,6 +186,18 @@ impl Shared {
         self.counters.sessions.add(1);
         tracing::debug!(%peer, ?role, "peer connected");
         Ok(session)
+    }
+
+    /// Replaces the filter, and closes the sessions that it does not admit.
+    pub(crate) fn set_filter(&self, mut filter: PeerFilter) {
+        let mut peers = self.peers.write();
+        let sessions = peers.sessions.values().filter(|it| !filter.admits_peer(it.peer, it.process_key, &it.hello));
+        let refused_sessions = Vec::from_iter(sessions.cloned());
+        peers.filter = Some(filter);
+        drop(peers);
+        refused_sessions
+            .iter()
+            .for_each(|session| self.close_session(session, &Refusal::NotListed(session.peer).into()));
     }
 
     pub(crate) fn close_session(&self, session: &Session, cause: &ConnectionError) {

@@ -34,6 +34,11 @@ pub(crate) fn build_hello(
     encode(&vote_key.map(|key| VoteKeyProof { vote_key: key.get_public_key(), signature: key.sign(&message) }))
 }
 
+/// Returns the vote key that the hello `payload` names, without verifying its proof.
+pub(crate) fn parse_claimed_key(payload: &[u8]) -> Option<BlsPublicKey> {
+    Some(decode::<Option<VoteKeyProof>>(payload).ok()??.vote_key)
+}
+
 pub(crate) struct HelloVerifier {
     chain_id: ChainId,
     /// Each peer's latest process key and proof, which saves a pairing when it reconnects.
@@ -50,7 +55,12 @@ impl HelloVerifier {
         self.verify_proof(hello.peer, hello.process_key, &hello.payload)
     }
 
-    fn verify_proof(&mut self, peer: NetworkKey, process_key: NetworkKey, payload: &[u8]) -> Option<BlsPublicKey> {
+    pub(crate) fn verify_proof(
+        &mut self,
+        peer: NetworkKey,
+        process_key: NetworkKey,
+        payload: &[u8],
+    ) -> Option<BlsPublicKey> {
         let proof = decode::<Option<VoteKeyProof>>(payload).ok()??;
         if self.verified_proofs.get(&peer) != Some(&(process_key, proof)) {
             let signed = SignedStatement::new(build_statement(peer, process_key), proof.vote_key, proof.signature);

@@ -101,6 +101,7 @@ impl Cluster {
                 listen_address: (listen_ip, node.peer_port).into(),
                 advertised_address: Some(node.get_endpoint().address),
                 seeds: other_gateways.map(NodePlan::get_endpoint).collect(),
+                ..NetworkSection::default()
             },
             admin: AdminSection { listen_address: (listen_ip, node.admin_port).into() },
             storage: StorageSection {

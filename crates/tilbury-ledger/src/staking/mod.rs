@@ -6,6 +6,7 @@
 mod actions;
 mod checkpoint_duty;
 mod election;
+mod members;
 mod operations;
 mod records;
 mod settings;
@@ -22,6 +23,7 @@ use tilbury_types::{
 };
 
 pub(crate) use self::actions::ActionContext;
+pub use self::members::MemberKeys;
 pub use self::operations::OperationRejection;
 use self::records::{Candidate, FenceNonceRecord, NetworkKeyRecord, Table, TermRecord, VoteKeyRecord};
 pub(crate) use self::settings::Settings;

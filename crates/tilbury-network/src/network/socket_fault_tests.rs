@@ -179,6 +179,6 @@ async fn connects_although_the_first_addresses_of_a_name_are_other_services() {
     let addresses = [other_node.0.listen_address, silent_service.local_addr().unwrap(), seed.0.listen_address];
     let config = build_dialer_config(addresses.map(|address| address.to_string()).join(","));
     let split_name: Lookup = |name| async move { Ok(name.split(',').map(|it| it.parse().unwrap()).collect()) }.boxed();
-    let (dialer, _receivers) = Network::start_with_lookup(config, split_name).unwrap();
+    let (dialer, _receivers) = Network::start_with_lookup(config, None, split_name).unwrap();
     wait_until(|| dialer.get_peers() == [seed.0.shared.local_key]).await;
 }

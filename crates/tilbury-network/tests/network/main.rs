@@ -1,5 +1,6 @@
 //! Networks on loopback sockets.
 
+mod closed_mesh;
 mod datagrams;
 mod limited_links;
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tilbury_network::parse_peer_address;
-use tilbury_types::{Address, BlockId, Endpoint, Genesis};
+use tilbury_types::{Address, BlockId, Endpoint, Genesis, NetworkKey};
 
 use crate::{NodeError, TestConditions};
 
@@ -58,6 +58,20 @@ pub struct NetworkSection {
     pub advertised_address: Option<String>,
     /// Peers to dial in addition to the candidates that genesis and the chain record.
     pub seeds: Vec<Endpoint>,
+    /// Which nodes can be peers.
+    pub peers: PeerPolicy,
+    /// The network keys of the gateways and other nodes that [`PeerPolicy::Listed`] admits besides those on chain.
+    pub listed_peers: Vec<NetworkKey>,
+}
+
+/// The values of `network.peers`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerPolicy {
+    /// Every node of the chain. It applies without the key, because release 0.3.0 listed no gateways.
+    Any,
+    /// Only candidates, seeds, `listed_peers` and the gateways that the authority lists.
+    Listed,
 }
 
 /// The `[admin]` section.
@@ -108,7 +122,13 @@ pub struct TestingSection {
 
 impl Default for NetworkSection {
     fn default() -> Self {
-        Self { listen_address: (Ipv4Addr::LOCALHOST, 7400).into(), advertised_address: None, seeds: Vec::new() }
+        Self {
+            listen_address: (Ipv4Addr::LOCALHOST, 7400).into(),
+            advertised_address: None,
+            seeds: Vec::new(),
+            peers: PeerPolicy::Any,
+            listed_peers: Vec::new(),
+        }
     }
 }
 

@@ -8,9 +8,10 @@ use tilbury_consensus::{SigningStatus, StatementSignature, Status, Timeouts};
 use tilbury_ledger::FinalizedState;
 use tilbury_network::Network;
 use tilbury_replica::{ChainUpdate, FinalBlock, Finalization, Replica};
-use tilbury_types::{Endpoint, FinalityProof, Header, Height, encode};
+use tilbury_types::{FinalityProof, Header, Height, encode};
 
 use crate::events::EventSender;
+use crate::mesh::Mesh;
 use crate::trace::TraceFile;
 use crate::view::{NodeView, ProvenState, ReplicaSample};
 use crate::{ChainEvent, NodeError, TraceEvent};
@@ -20,8 +21,7 @@ pub(crate) struct Publisher {
     events: EventSender,
     trace: TraceFile,
     network: Network,
-    /// The seats and the standby, which the network dials.
-    known_peers: Vec<Endpoint>,
+    mesh: Mesh,
     latest_status: Option<Status>,
     needs_trusted_block: bool,
     /// The statuses whose finalized block is not on disk yet, at most one for each height. No head is reported before
@@ -31,14 +31,20 @@ pub(crate) struct Publisher {
 }
 
 impl Publisher {
-    pub(crate) fn new(view: Arc<NodeView>, events: EventSender, trace: TraceFile, network: Network) -> Self {
+    pub(crate) fn new(
+        view: Arc<NodeView>,
+        events: EventSender,
+        trace: TraceFile,
+        network: Network,
+        mesh: Mesh,
+    ) -> Self {
         let needs_trusted_block = view.status.borrow().needs_trusted_block;
         Self {
             view,
             events,
             trace,
             network,
-            known_peers: Vec::new(),
+            mesh,
             latest_status: None,
             needs_trusted_block,
             unstored_statuses: VecDeque::new(),
@@ -80,11 +86,7 @@ impl Publisher {
     }
 
     pub(crate) fn publish_state(&mut self, state: FinalizedState, proof: Option<Arc<FinalityProof>>) {
-        let endpoints = state.list_active_endpoints();
-        if self.known_peers != endpoints {
-            self.network.set_known_peers(endpoints.clone());
-            self.known_peers = endpoints;
-        }
+        self.mesh.apply_state(&self.network, &state);
         let _previous = self.view.proven_state.write().replace(ProvenState { state, proof, is_released: false });
     }
 

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use crate::driver::{Driver, Inbox, Outbox, Publisher, ReplicaClock};
 use crate::events::EventSender;
 use crate::faults::InjectedFaults;
+use crate::mesh::Mesh;
 use crate::signer::copies::SignerCopies;
 use crate::signer::key_check;
 use crate::startup::loading_server::{LoadingServer, announce_decisions};
@@ -81,8 +82,9 @@ pub(crate) async fn start_with_recovery(
     LazyLock::force(&telemetry::RECORDER);
     let (supervisor, faults) = (Supervisor::new(), InjectedFaults::default());
     let stop_guard = supervisor.stop_token.clone().drop_guard();
+    let mesh = Mesh::new(&config.network, &genesis, recovery.is_some());
     let (network, peer_receipts, inbound) =
-        start_transport(&supervisor, &config.network, chain_id, &network_key, vote_key.as_ref())?;
+        start_transport(&supervisor, &config.network, mesh.build_filter(), chain_id, &network_key, vote_key.as_ref())?;
     let admin_listener = admin::bind_listener(config.admin.listen_address).await?;
 
     // An unusable port, or a signer file that refuses the upgrade, must leave the files as the previous release wrote them.
@@ -137,6 +139,7 @@ pub(crate) async fn start_with_recovery(
         next_receipt_height,
         export_receipts,
         inbound,
+        mesh,
         client_requests,
         events,
         trace,
@@ -164,6 +167,7 @@ struct Launcher {
     next_receipt_height: Option<Height>,
     export_receipts: Option<ReceiptExport>,
     inbound: LoadingInbound,
+    mesh: Mesh,
     client_requests: mpsc::Receiver<ClientRequest>,
     events: EventSender,
     trace: TraceFile,
@@ -216,7 +220,7 @@ impl Launcher {
         let (header, proof) = (state.get_header(), node.stores.read_exact_proof(state.get_header().height)?);
 
         let mut publisher =
-            Publisher::new(node.view.clone(), self.events.clone(), self.trace.clone(), node.network.clone());
+            Publisher::new(node.view.clone(), self.events.clone(), self.trace.clone(), node.network.clone(), self.mesh);
         publisher.publish_state(state.clone(), proof.clone().map(Arc::new));
         publisher.publish_finalized_header(header);
         self.trace.record_event(TraceEvent::Started { finalized: header.compute_id() });

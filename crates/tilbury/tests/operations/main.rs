@@ -1,5 +1,6 @@
 //! The procedures of `docs/operations.md` and `docs/runbook.md`, on real processes and without `devnet`.
 
+mod closed_mesh;
 mod compressed_year;
 mod consumer_history;
 mod delivered_secrets;

@@ -56,7 +56,7 @@ pub(crate) struct Node<'a> {
 }
 
 impl<'a> Node<'a> {
-    /// Writes the example configuration `template` with loopback `ports`.
+    /// Writes the example configuration `template` with loopback `ports`, and an open mesh for the peers that tests add.
     pub(crate) fn create(workspace: &'a Workspace, name: &str, template: &str, ports: [u16; PORTS_PER_NODE]) -> Self {
         let node = Self { process: None, workspace, name: name.into(), ports };
         std::fs::create_dir_all(workspace.get_path(name)).unwrap();
@@ -64,7 +64,7 @@ impl<'a> Node<'a> {
         let [peer_address, admin_address, client_address] = ports.map(|port| format!("127.0.0.1:{port}"));
         node.set_config(&format!(
             "genesis_file = '../genesis.json'\nallocations_file = '../allocations.bin'\ndata_directory = 'data'\n\
-             network = {{ listen_address = '{peer_address}', advertised_address = '{peer_address}' }}\n\
+             network = {{ listen_address = '{peer_address}', advertised_address = '{peer_address}', peers = 'any' }}\n\
              admin.listen_address = '{admin_address}'"
         ));
         if template == GATEWAY_CONFIG {

@@ -1,0 +1,102 @@
+//! Validators that admit only candidates and listed gateways.
+
+use tilbury_node::{NodeConfig, PeerPolicy};
+
+use crate::network::{Network, select_ports};
+use crate::node::{GATEWAY_CONFIG, Node, VALIDATOR_CONFIG};
+use crate::workspace::{Workspace, wait_until};
+
+impl<'a> Network<'a> {
+    /// Gives the validators the example's policy, with the network's gateway as their only listed peer.
+    pub(crate) fn close_mesh(&self) {
+        assert_eq!(toml::from_str::<NodeConfig>(VALIDATOR_CONFIG).unwrap().network.peers, PeerPolicy::Listed);
+        let config =
+            format!("network = {{ peers = 'listed', listed_peers = ['{}'] }}", self.gateway.show_key("network.key"));
+        self.validators.iter().chain([&self.spare]).for_each(|node| node.set_config(&config));
+    }
+
+    /// Starts a second gateway, and returns it with its network key.
+    fn start_unlisted_gateway(&self) -> (Node<'a>, String) {
+        let mut node = Node::create(self.workspace, "unlisted", GATEWAY_CONFIG, select_ports(&self.port_lease, 7));
+        let network_key = node.generate_key("network", "network.key");
+        node.start_process();
+        (node, network_key)
+    }
+
+    fn run_authority_command(&self, action: &str) {
+        self.workspace
+            .run_command(&format!("authority {action} {} --key authority.key", self.format_chain_arguments()));
+    }
+}
+
+fn start_closed_network(workspace: &Workspace, validator_count: usize) -> Network<'_> {
+    let mut network = Network::prepare_ceremony(workspace, validator_count, "");
+    network.assemble_genesis();
+    network.close_mesh();
+    network.start_nodes();
+    network
+}
+
+fn wait_for_refusal(node: &Node, message: &str, network_key: &str) {
+    let expected = format!("the mesh is closed: network key {network_key}");
+    wait_until(&format!("{} has logged `{message}`", node.name), || {
+        node.find_log_entries(message).iter().any(|entry| entry["cause"].as_str().unwrap().contains(&expected))
+    });
+}
+
+#[test]
+fn gateway_is_a_peer_only_while_the_authority_lists_it() {
+    let workspace = Workspace::create();
+    let network = start_closed_network(&workspace, 2);
+    let ((gateway, key), validator) = (network.start_unlisted_gateway(), &network.validators[0]);
+    wait_for_refusal(&gateway, "cannot connect to peer", &key);
+    wait_for_refusal(validator, "inbound peer connection refused", &key);
+    assert_eq!(gateway.fetch_status().peer_count, 0);
+
+    network.run_authority_command(&format!("list-gateway --network-key {key}"));
+    gateway.wait_for_blocks(2);
+    validator.wait_for_status("has three peers", |status| status.peer_count == 3);
+
+    network.run_authority_command(&format!("unlist-gateway --network-key {key}"));
+    wait_for_refusal(validator, "peer disconnected", &key);
+    assert_eq!(validator.wait_for_blocks(8).peer_count, 2);
+}
+
+#[test]
+fn candidate_is_a_peer_from_its_registration_until_its_removal() {
+    let workspace = Workspace::create();
+    let mut network = start_closed_network(&workspace, 2);
+    network.spare.run_command("node --init");
+    network.spare.start_process();
+    let (newcomer, [owner, key]) = (&network.spare, ["owner.key", "network.key"].map(|it| network.spare.show_key(it)));
+    wait_for_refusal(newcomer, "cannot connect to peer", &key);
+
+    workspace.run_command(&format!(
+        "staking admit --owner {owner} {} --key authority.key",
+        network.format_chain_arguments()
+    ));
+    let keys = "--vote-key spare/vote.key --network-key spare/network.key";
+    network.run_staking_command(newcomer, &format!("register {keys} --address {}", newcomer.get_peer_address()));
+    newcomer.wait_for_blocks(2);
+
+    network.run_authority_command(&format!("remove-candidate --owner {owner}"));
+    network.validators.iter().for_each(|validator| wait_for_refusal(validator, "peer disconnected", &key));
+}
+
+#[test]
+fn recovery_continues_above_the_blocks_of_a_gateway_whose_listing_is_lost() {
+    let workspace = Workspace::create();
+    let mut network = start_closed_network(&workspace, 1);
+    let (survivor, key) = network.start_unlisted_gateway();
+    network.run_authority_command(&format!("list-gateway --network-key {key}"));
+    let finalized = survivor.wait_for_blocks(2).finalized;
+    network.validators[0].wipe_disk();
+    network.gateway.wipe_disk();
+    network.gateway.set_config("network.peers = 'listed'");
+    network.gateway.start_process();
+
+    network.validators[0].run_command("signer recover");
+    network.validators[0].start_process();
+    assert!(network.validators[0].fetch_status().finalized >= finalized);
+    survivor.wait_for_blocks(4);
+}
