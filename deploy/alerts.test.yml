@@ -258,6 +258,22 @@ tests:
               summary: The archive lacks old blocks, and no peer serves them. See "Incomplete archive" in the runbook.
   - interval: 1m
     input_series:
+      - { series: 'tilbury_gateway_archive_failures_total{instance="faulty"}', values: 0+5x30 }
+      - { series: 'tilbury_gateway_archive_pending_blocks{instance="faulty-slow"}', values: 6400x30 }
+      - { series: 'tilbury_gateway_archive_failures_total{instance="healthy"}', values: 1x30 }
+      - { series: 'tilbury_gateway_archive_pending_blocks{instance="healthy"}', values: 64x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyArchiveBehind
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The gateway's archive is full, failing or slow, so receipts may be pruned for good. Its log names the cause.
+          - exp_labels: { instance: faulty-slow, severity: warning }
+            exp_annotations:
+              summary: The gateway's archive is full, failing or slow, so receipts may be pruned for good. Its log names the cause.
+  - interval: 1m
+    input_series:
       - { series: 'tilbury_gateway_missing_receipt_blocks{instance="faulty"}', values: 900x30 }
       - { series: 'tilbury_gateway_imported_blocks_total{instance="faulty"}', values: 0x30 }
       - { series: 'tilbury_gateway_missing_receipt_blocks{instance="healthy"}', values: 0x30 }

@@ -141,6 +141,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The gateway lacks receipts that it should retain. Start a gateway that has them, or enlarge the disk.
+      - alert: TilburyArchiveBehind
+        expr: increase(tilbury_gateway_archive_failures_total[5m]) > 0 or tilbury_gateway_archive_pending_blocks > 4800
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The gateway's archive is full, failing or slow, so receipts may be pruned for good. Its log names the cause.
       - alert: TilburyArchiveIncomplete
         expr: tilbury_archive_missing_blocks > 0 and delta(tilbury_archive_missing_blocks[30m]) == 0
         for: 30m

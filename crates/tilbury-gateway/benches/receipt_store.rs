@@ -1,6 +1,10 @@
 //! Measures the receipt store's ingestion, look-ups and restart, after N receipts and after 10 N.
 //!
 //! `cargo bench -p tilbury-gateway --bench receipt_store -- RECEIPTS_PER_BLOCK N`
+//!
+//! With the arguments `cold SIZE_MB RUN_COUNT`, it instead writes a store of that size to `TMPDIR`, whose index has that many
+//! files, and drops the store from the page cache before each look-up. 21 days have about 85 files at 5,000 receipts per
+//! second, and 260 at 50,000.
 
 use std::time::{Duration, Instant};
 
@@ -43,13 +47,16 @@ impl Generator {
     }
 }
 
+/// `prepare_lookup` runs before each look-up, and is not timed.
 fn print_lookup_times(
     name: &str,
     store: &ReceiptStore,
     samples: &[Receipt],
+    prepare_lookup: &dyn Fn(),
     look_up: impl Fn(ReceiptReader, &Receipt) -> bool,
 ) {
     let measure_lookup = |receipt| {
+        prepare_lookup();
         let start_time = Instant::now();
         assert!(look_up(store.get_source().create_reader(Height(u64::MAX)), receipt), "{name} has a wrong result");
         start_time.elapsed()
@@ -59,21 +66,66 @@ fn print_lookup_times(
     println!("  {name}: p50 {:.0?}, p99 {:.0?}", times[times.len() / 2], times[times.len() * 99 / 100]);
 }
 
-fn measure_lookups(store: &ReceiptStore, samples: &[Receipt]) {
-    print_lookup_times("proof by ID", store, samples, |mut reader, receipt| {
+fn measure_lookups(store: &ReceiptStore, samples: &[Receipt], prepare_lookup: &dyn Fn()) {
+    print_lookup_times("proof by ID", store, samples, prepare_lookup, |mut reader, receipt| {
         reader.prove_receipt(&receipt.id).unwrap().is_some_and(|block| block.receipts[0].receipt == *receipt)
     });
-    print_lookup_times("absent ID", store, samples, |mut reader, _| {
+    print_lookup_times("absent ID", store, samples, prepare_lookup, |mut reader, _| {
         reader.prove_receipt(&TransactionId(rand::random())).unwrap().is_none()
     });
-    print_lookup_times("proof by lane sequence", store, samples, |mut reader, receipt| {
+    print_lookup_times("proof by lane sequence", store, samples, prepare_lookup, |mut reader, receipt| {
         let (stream, sequence) = ReceiptStream::list_positions(receipt).next().unwrap();
         reader.prove_stream(&stream, sequence..=sequence, Height(0)).unwrap()[0].receipts[0].receipt == *receipt
     });
 }
 
+#[cfg(target_os = "linux")]
+fn measure_cold_lookups(size_mb: usize, run_count: usize) {
+    const RUN_BLOCK_COUNT: usize = 64;
+    const STORED_RECEIPT_SIZE: usize = 207;
+    let (directory, block_count) = (tempfile::TempDir::new().unwrap(), run_count * RUN_BLOCK_COUNT);
+    // Without merges, a store of any size has one run per 64 blocks or 2^21 entries.
+    let retention = GatewayConfig::default().get_retention(&ChainParameters::new(0, 4));
+    let retention = tilbury_gateway::receipt_store::ReceiptRetention { max_run_size: 0, ..retention };
+    let mut store = ReceiptStore::open(directory.path(), retention).unwrap();
+    let mut generator = Generator { random: SmallRng::seed_from_u64(0), counters: vec![[0; 2]; ACCOUNT_COUNT] };
+    let block_size = (size_mb * 1_000_000).div_ceil(STORED_RECEIPT_SIZE * block_count);
+    let (tree, mut samples) = (MerkleTree::new(vec![Hash::ZERO; block_size]), Vec::new());
+    for height in (1..=block_count as u64).map(Height) {
+        let receipts: Vec<_> = (0..block_size).map(|_| generator.generate_receipt()).collect();
+        if generator.random.random_range(0..block_count) < SAMPLE_COUNT / 2 {
+            samples.push(receipts[generator.random.random_range(0..block_size)].clone());
+        }
+        store.append_block(BlockReceipts { height, timestamp_ms: 0, receipts: &receipts, tree: &tree }).unwrap();
+    }
+    store.sync().unwrap();
+    let paths = walkdir::WalkDir::new(directory.path()).into_iter().map(|entry| entry.unwrap().into_path());
+    let files = Vec::from_iter(paths.filter(|path| path.is_file()).map(|path| std::fs::File::open(path).unwrap()));
+    let total_size: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();
+    let index_directory = directory.path().join("index");
+    let run_count = tilbury_storage::list_file_numbers(&index_directory, "run").unwrap().len();
+    println!("{} MB in {run_count} runs, {} samples", total_size / 1_000_000, samples.len());
+    let drop_pages = |file| rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    measure_lookups(&store, &samples, &|| files.iter().for_each(drop_pages));
+
+    drop((store, files));
+    std::fs::remove_dir_all(index_directory).unwrap();
+    let start_time = Instant::now();
+    let store = ReceiptStore::open(directory.path(), retention).unwrap();
+    println!("  start without the index: {:.2?}", start_time.elapsed());
+    while store.get_source().create_reader(Height(u64::MAX)).prove_receipt(&TransactionId::ZERO).is_err() {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    println!("  end of the rebuild: {:.2?}\nwith the page cache:", start_time.elapsed());
+    measure_lookups(&store, &samples, &|| {});
+}
+
 fn main() {
     let arguments: Vec<usize> = std::env::args().filter_map(|argument| argument.parse().ok()).collect();
+    #[cfg(target_os = "linux")]
+    if let ([size_mb, run_count], true) = (&arguments[..], std::env::args().any(|argument| argument == "cold")) {
+        return measure_cold_lookups(*size_mb, *run_count);
+    }
     let [block_size, receipt_count] = arguments[..] else { return println!("arguments: RECEIPTS_PER_BLOCK N") };
     let (directory, retention) = (
         tempfile::TempDir::new().unwrap(),
@@ -108,7 +160,7 @@ fn main() {
         let stored_count = block_count as usize * block_size;
         let cpu_ns = store_cpu_time.as_nanos() as usize / stored_count;
         println!("{stored_count} receipts: {cpu_ns} ns of CPU each, longest append {longest_append:.0?}");
-        measure_lookups(&store, &samples);
+        measure_lookups(&store, &samples, &|| {});
         drop(store);
         let start_time = Instant::now();
         store = ReceiptStore::open(directory.path(), retention).unwrap();

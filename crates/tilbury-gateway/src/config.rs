@@ -6,6 +6,7 @@ use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use serde::{Deserialize, Serialize};
 use tilbury_types::{Address, ChainParameters};
 
+use crate::ArchiveStoreConfig;
 use crate::receipts::store::ReceiptRetention;
 
 /// Upper bound of the size at which a segment ends. With the largest block, a segment stays below 4 GiB.
@@ -43,6 +44,9 @@ pub struct GatewayConfig {
     pub receipt_sources: Vec<String>,
     /// The accounts whose checkpoint files the gateway stores and serves, besides the chain's authority.
     pub checkpoint_operators: Vec<Address>,
+    /// The archive of old blocks and receipts. The default is `archive` in the data directory, unless `archive`,
+    /// `receipt_retention_s` or `max_receipt_bytes` already says what this disk keeps.
+    pub archive_store: Option<ArchiveStoreConfig>,
 }
 
 impl Default for GatewayConfig {
@@ -59,6 +63,7 @@ impl Default for GatewayConfig {
             segment_bytes: 256 << 20,
             receipt_sources: Vec::new(),
             checkpoint_operators: Vec::new(),
+            archive_store: None,
         }
     }
 }

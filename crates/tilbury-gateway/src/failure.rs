@@ -47,7 +47,10 @@ impl IntoResponse for Failure {
 
 impl From<StorageError> for Failure {
     fn from(error: StorageError) -> Self {
-        Self::new_internal(error)
+        match error {
+            StorageError::Unindexed(_) => Self::new(ErrorCode::NotCaughtUp, error),
+            _ => Self::new_internal(error),
+        }
     }
 }
 

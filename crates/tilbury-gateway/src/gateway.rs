@@ -14,6 +14,7 @@ use tilbury_storage::{IoContext, StorageError};
 use tilbury_types::{Genesis, Height, encode};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::archive::{ArchiveLookups, ArchiveStoreConfig, LocalChain, Uploader};
 use crate::background_runtime::BackgroundRuntime;
 use crate::chain_tips::{ChainTips, Tip};
 use crate::checkpoint_store::CheckpointStore;
@@ -23,12 +24,12 @@ use crate::node_events::consume_events;
 use crate::prover::{ProofCaches, Prover, check_heights};
 use crate::push::{Dispatcher, SubscriberRegistry};
 use crate::read_queues::ReadQueues;
-use crate::receipts::archive::ReceiptArchive;
 use crate::receipts::disk_budget::measure_log_budget;
 use crate::receipts::fork_check::ForkCheck;
 use crate::receipts::import_sources::ImportSources;
 use crate::receipts::imported_stores::ImportedStores;
 use crate::receipts::importer::ReceiptImporter;
+use crate::receipts::local::LocalReceipts;
 use crate::receipts::migrations::migrate_receipts;
 use crate::receipts::store::ReceiptStore;
 use crate::receipts::store_identity::{check_chain, record_chain};
@@ -57,6 +58,9 @@ pub enum GatewayError {
     /// A URL is unusable.
     #[error("invalid gateway.receipt_sources: {0}")]
     ReceiptSources(#[from] GatewayConfigError),
+    /// The archive cannot be opened.
+    #[error("invalid gateway.archive_store: {0}")]
+    Archive(tilbury_archive::ArchiveError),
     /// The operating system refused a thread.
     #[error("cannot start a gateway thread: {0}")]
     Thread(io::Error),
@@ -65,13 +69,19 @@ pub enum GatewayError {
     Stopped,
 }
 
+impl From<tilbury_archive::ArchiveError> for GatewayError {
+    fn from(error: tilbury_archive::ArchiveError) -> Self {
+        Self::Archive(error)
+    }
+}
+
 /// A running gateway. Open it, start the node with [`Gateway::create_role`], then call [`Gateway::serve`].
 pub struct Gateway {
     config: GatewayConfig,
     genesis: Arc<Genesis>,
     tips: Arc<ChainTips>,
     subscribers: Arc<SubscriberRegistry>,
-    receipts: Arc<ReceiptArchive>,
+    receipts: Arc<LocalReceipts>,
     receipt_directory: PathBuf,
     /// See [`GatewayRole::next_receipt_height`].
     next_receipt_height: Option<Height>,
@@ -79,8 +89,8 @@ pub struct Gateway {
     checkpoints: Arc<CheckpointStore>,
     /// The importer takes them when serving starts.
     imported_stores: Option<ImportedStores>,
-    /// Dropping it stops the importer.
-    importer_guard: Option<oneshot::Sender<()>>,
+    /// Dropping them stops the importer and the uploader.
+    thread_guards: Vec<oneshot::Sender<()>>,
     events: mpsc::Sender<ChainEvent>,
     is_listening: Arc<AtomicBool>,
     is_stopping: Arc<AtomicBool>,
@@ -102,6 +112,9 @@ impl Gateway {
     pub fn open(mut config: GatewayConfig, genesis: Arc<Genesis>, data_directory: &Path) -> Result<Self, GatewayError> {
         let receipt_directory = data_directory.join("receipts");
         if config.max_receipt_bytes.is_none() && !config.archive {
+            if config.archive_store.is_none() && config.receipt_retention_s.is_none() {
+                config.archive_store = Some(ArchiveStoreConfig::create_default(data_directory)?);
+            }
             let max_receipt_bytes =
                 measure_log_budget(&receipt_directory).add_context("measure", &receipt_directory)?;
             tracing::info!(max_receipt_bytes, "size limit of the receipt log, derived from the free disk space");
@@ -114,12 +127,15 @@ impl Gateway {
         let next_receipt_height =
             store.get_last_block().map(|(height, _)| height.next()).or(is_used.then_some(Height(1)));
         let tips = Arc::new(ChainTips::new(genesis.build_header()));
-        let receipts = Arc::new(ReceiptArchive {
-            recent: tips.recent_blocks.clone(),
-            executed: store.get_source().clone(),
-            imported: Default::default(),
-            max_size: retention.max_total_size,
-        });
+        let receipts = Arc::new(LocalReceipts::new(
+            tips.recent_blocks.clone(),
+            store.get_source().clone(),
+            retention.max_total_size,
+        ));
+        if config.archive_store.as_ref().is_some_and(|archive| !archive.is_read_only) {
+            // Nothing counts as archived until the uploader has listed the archive.
+            receipts.first_unarchived_height.store(0, Ordering::Relaxed);
+        }
         let imported_stores = Some(ImportedStores::open(&receipt_directory, retention, receipts.clone())?);
         let fork_check = Arc::new(ForkCheck::open(&store, &receipt_directory, &receipts.imported.read())?);
         let checkpoints = Arc::new(CheckpointStore::open(
@@ -132,11 +148,11 @@ impl Gateway {
 
         let (commands, command_receiver) = std::sync::mpsc::sync_channel(WRITER_QUEUE_CAPACITY);
         let (result_sender, thread_results) = mpsc::channel(2);
-        let (writer_tips, archive, writer_result) = (tips.clone(), receipts.clone(), result_sender.clone());
+        let (writer_tips, local, writer_result) = (tips.clone(), receipts.clone(), result_sender.clone());
         let writer_check = fork_check.clone();
         spawn_thread("receipt-writer", move || {
             // It keeps the normal priority, because the node's driver waits for it once the queues are full.
-            let result = run_writer(store, &writer_check, command_receiver, &writer_tips, &archive, &parameters);
+            let result = run_writer(store, &writer_check, command_receiver, &writer_tips, &local, &parameters);
             let _ = writer_result.try_send(result.map_err(Into::into));
         })?;
 
@@ -157,7 +173,7 @@ impl Gateway {
             fork_check,
             checkpoints,
             imported_stores,
-            importer_guard: None,
+            thread_guards: Vec::new(),
             events,
             is_listening: Arc::default(),
             is_stopping,
@@ -203,12 +219,14 @@ impl Gateway {
             self.tips.raise_finalized_tip(&Arc::new(Tip::new(Arc::new(proof), 0)));
         }
         crate::telemetry::describe_metrics();
-        self.start_importer(&*node)?;
+        let archive = self.start_uploader(&*node)?;
+        self.start_importer(&*node, archive.clone())?;
         let (parameters, config) = (self.genesis.parameters, self.config.to_server_config());
         let thread_count = config.get_worker_thread_count();
         let queues = Arc::new(ReadQueues::start(thread_count).map_err(GatewayError::Thread)?);
         let prover = Prover {
             node,
+            archive,
             tips: self.tips.clone(),
             receipts: self.receipts.clone(),
             fork_check: self.fork_check.clone(),
@@ -233,7 +251,31 @@ impl Gateway {
         Ok(address)
     }
 
-    fn start_importer(&mut self, node: &dyn ChainNode) -> Result<(), GatewayError> {
+    fn start_uploader(&mut self, node: &dyn ChainNode) -> Result<Option<Arc<ArchiveLookups>>, GatewayError> {
+        let Some(config) = &self.config.archive_store else { return Ok(None) };
+        let chain =
+            LocalChain { stores: node.get_stores().clone(), receipts: self.receipts.clone(), tips: self.tips.clone() };
+        let uploader = Uploader::open(config, &self.genesis.compute_chain_id(), chain, &self.receipt_directory)?;
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(GatewayError::Thread)?;
+        let ((guard, stop_request), lookups) = (oneshot::channel(), uploader.lookups.clone());
+        self.thread_guards.push(guard);
+        // `shut_down` waits until this is dropped.
+        let result_sender = self.result_sender.clone();
+        spawn_thread("archive-upload", move || {
+            tilbury_node::lower_thread_priority();
+            runtime.block_on(futures_util::future::select(std::pin::pin!(uploader.run_tasks()), stop_request));
+            runtime.shutdown_background();
+            drop((uploader, result_sender));
+        })?;
+        Ok(Some(lookups))
+    }
+
+    fn start_importer(
+        &mut self,
+        node: &dyn ChainNode,
+        archive: Option<Arc<ArchiveLookups>>,
+    ) -> Result<(), GatewayError> {
         let (Some(stores), Some(result_sender)) = (self.imported_stores.take(), self.result_sender.take()) else {
             return Ok(());
         };
@@ -245,7 +287,8 @@ impl Gateway {
                 Some(ImportSources::Urls(GatewayPool::new(urls)?))
             },
             stores,
-            archive: self.receipts.clone(),
+            archive,
+            local: self.receipts.clone(),
             fork_check: self.fork_check.clone(),
             tips: self.tips.clone(),
             history: node.get_stores().history.clone(),
@@ -254,7 +297,7 @@ impl Gateway {
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(GatewayError::Thread)?;
         let (guard, stop_request) = oneshot::channel();
-        self.importer_guard = Some(guard);
+        self.thread_guards.push(guard);
         spawn_thread("receipt-import", move || {
             tilbury_node::lower_thread_priority();
             let result = runtime.block_on(async {
@@ -289,7 +332,7 @@ impl Gateway {
         self.is_stopping.store(true, Ordering::Relaxed);
         // The push thread stops at this event, after all earlier ones. It has stopped already if the send fails.
         let _ = self.events.send(ChainEvent::Flush(oneshot::channel().0)).await;
-        (self.importer_guard, self.result_sender) = (None, None);
+        (self.thread_guards, self.result_sender) = (Vec::new(), None);
         self.checkpoints.release_directory();
         while let Some(result) = self.thread_results.recv().await {
             result?;

@@ -5,7 +5,8 @@
 //! - The `push` threads consume the node's events. They prepare each subscriber's receipts and Merkle paths when a
 //!   block is executed, so that finalization only costs the socket writes.
 //! - The writer thread appends finalized blocks to the [`receipt_store`]. No push waits for it.
-//! - The importer fetches the receipts of blocks that the node never executed from other gateways.
+//! - The importer fetches the receipts of blocks that the node never executed from other gateways. The `archive`
+//!   keeps old ones on object storage.
 //! - One task per subscription replays the backlog from the store, then forwards what the push thread queues.
 //! - The `http` handlers run on a runtime of their own, so that clients never delay the node's peer connections.
 //!
@@ -13,6 +14,7 @@
 
 #![forbid(unsafe_code)]
 
+mod archive;
 mod backend;
 mod background_runtime;
 mod buffer_pool;
@@ -38,8 +40,9 @@ mod service;
 mod telemetry;
 mod websocket;
 
+pub use archive::ArchiveStoreConfig;
 pub use chain_node::{ChainNode, NodeProgress};
 pub use config::GatewayConfig;
 pub use gateway::{Gateway, GatewayError};
-pub use receipts::selector::ReceiptSelector;
 pub use receipts::store as receipt_store;
+pub use tilbury_archive::ReceiptSelector;

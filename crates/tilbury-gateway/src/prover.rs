@@ -13,13 +13,14 @@ use tilbury_types::{
     PaymentProof, Term, ValidatorSet,
 };
 
+use crate::archive::ArchiveLookups;
 use crate::chain_node::ChainNode;
 use crate::chain_tips::{ChainTips, Tip};
 use crate::failure::{Failure, Result};
 use crate::read_queue::ReadQueue;
 use crate::read_queues::ReadQueues;
-use crate::receipts::archive::{ArchiveReader, ReceiptArchive};
 use crate::receipts::fork_check::ForkCheck;
+use crate::receipts::local::{LocalReader, LocalReceipts};
 use crate::receipts::store::BlockReceiptProofs;
 use crate::receipts::stream_search::StreamSearch;
 
@@ -157,7 +158,8 @@ pub(crate) fn check_stream_position(stream: &ReceiptStream, from_sequence: u64) 
 pub(crate) struct Prover {
     pub(crate) node: Arc<dyn ChainNode>,
     pub(crate) tips: Arc<ChainTips>,
-    pub(crate) receipts: Arc<ReceiptArchive>,
+    pub(crate) receipts: Arc<LocalReceipts>,
+    pub(crate) archive: Option<Arc<ArchiveLookups>>,
     pub(crate) fork_check: Arc<ForkCheck>,
     pub(crate) queues: Arc<ReadQueues>,
     pub(crate) caches: ProofCaches,
@@ -205,7 +207,8 @@ impl Prover {
         check_heights(&self.tips, &self.fork_check, progress.finalized_height)
     }
 
-    pub(crate) fn list_missing_ranges(&self) -> Vec<HeightRange> {
+    /// Returns the heights whose receipts are not on this disk.
+    pub(crate) fn list_unstored_ranges(&self) -> Vec<HeightRange> {
         let stored_height = *self.tips.stored_height.borrow();
         self.receipts.list_missing_ranges(stored_height)
     }
@@ -259,7 +262,7 @@ impl Prover {
     pub(crate) async fn read_receipts<T: Send + 'static>(
         &self,
         queue: &ReadQueue,
-        read: impl FnOnce(&mut ArchiveReader, Arc<Tip>) -> Result<T> + Send + 'static,
+        read: impl FnOnce(&mut LocalReader, Arc<Tip>) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let tip = self.tips.wait_for_receipts(&self.tips.readable_height).await?;
         check_required_height(&self.fork_check, tip.header.height)?;
@@ -293,20 +296,28 @@ impl Prover {
         // so they cost no disk read. It also distinguishes a deleted receipt from a future one.
         let (counter, counted_height) = self.read_counter(&stream).await.unwrap_or_default();
         let from_height = if from_sequence <= counter { Height(0) } else { counted_height.next() };
-        let read = move |reader: &mut ArchiveReader, tip: Arc<Tip>| {
+        let read = move |reader: &mut LocalReader, tip: Arc<Tip>| {
             let blocks = reader.prove_stream(&stream, from_sequence..=last_sequence, from_height)?;
             let receipt_count = blocks.iter().map(|block| block.receipts.len()).sum::<usize>();
             let is_next_counted =
                 from_sequence + receipt_count as u64 <= counter && counted_height <= tip.header.height;
             if is_next_counted && receipt_count == 0 {
-                return Ok(None);
+                return Ok(Err(encode_page));
             }
             let is_last = !is_next_counted && receipt_count < MAX_PAGE_RECEIPT_COUNT;
-            encode_page(StreamPage { blocks, tip, is_last }).map(Some)
+            encode_page(StreamPage { blocks, tip, is_last }).map(Ok)
         };
-        self.read_receipts(&self.queues.bulk_reads, read)
-            .await?
-            .ok_or_else(|| self.report_pruned_receipt(from_sequence))
+        let encode_page = match self.read_receipts(&self.queues.bulk_reads, read).await? {
+            Ok(page) => return Ok(page),
+            Err(encode_page) => encode_page,
+        };
+        // The box keeps this rare state out of the task of every subscription.
+        let blocks = Box::pin(self.prove_archived_stream(stream, from_sequence..=last_sequence.min(counter))).await?;
+        if blocks.is_empty() {
+            return Err(self.report_pruned_receipt(from_sequence));
+        }
+        let read = move |_: &mut LocalReader, tip| encode_page(StreamPage { blocks, tip, is_last: false });
+        self.read_receipts(&self.queues.bulk_reads, read).await
     }
 
     /// As [`Self::read_stream_page`], but the page is empty only if `from_sequence` is not final at its tip. While the
@@ -327,7 +338,7 @@ impl Prover {
                 let (is_empty, page) = self.read_stream_page(stream, from_sequence, to_sequence, encode_page).await?;
                 if is_empty { Err(self.report_pruned_receipt(from_sequence)) } else { Ok(page) }
             }
-            Err(failure) if is_empty && !self.list_missing_ranges().is_empty() => Err(failure),
+            Err(failure) if is_empty && !self.list_unstored_ranges().is_empty() => Err(failure),
             _ => Ok(page),
         }
     }
@@ -336,16 +347,15 @@ impl Prover {
         let (last_sequence, counted_height) = self.read_counter(&stream).await?;
         self.tips.wait_for_tip(FinalityMode::DirectChild, counted_height).await?;
         self.tips.wait_for_receipts(&self.tips.stored_height).await?;
-        let missing_ranges = self.list_missing_ranges();
-        let start_search = move |reader: &mut ArchiveReader, _| {
-            Ok(StreamSearch::start(reader, stream, last_sequence, &missing_ranges)?)
-        };
+        let missing_ranges = self.list_unstored_ranges();
+        let start_search =
+            move |reader: &mut LocalReader, _| Ok(StreamSearch::start(reader, stream, last_sequence, &missing_ranges)?);
         let mut search = self.read_receipts(&self.queues.lookup_reads, start_search).await?;
         while !search.is_complete() {
-            let run_step = move |reader: &mut ArchiveReader, _| Ok(search.run_step(reader).map(|()| search)?);
+            let run_step = move |reader: &mut LocalReader, _| Ok(search.run_step(reader).map(|()| search)?);
             search = self.read_receipts(&self.queues.lookup_reads, run_step).await?;
         }
-        Ok(search.range)
+        self.add_archived_ranges(stream, search.range).await
     }
 
     pub(crate) fn report_pruned_receipt(&self, sequence: u64) -> Failure {

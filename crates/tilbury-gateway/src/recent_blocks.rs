@@ -9,10 +9,10 @@ use std::sync::{Arc, OnceLock};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::Mutex;
 use tilbury_api::ReceiptStream;
+use tilbury_archive::ReceiptSelector;
 use tilbury_types::{Address, Height, Receipt, ReceiptProof};
 
 use crate::receipt_block::ReceiptBlock;
-use crate::receipts::selector::ReceiptSelector;
 use crate::receipts::store::BlockReceiptProofs;
 
 /// Number of final blocks that stay in memory although they are stored. Payers look up their transfers within them.

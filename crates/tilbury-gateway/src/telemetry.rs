@@ -38,6 +38,16 @@ pub(crate) fn describe_metrics() {
     ] {
         describe_gauge!(format!("tilbury_gateway_{name}"), help);
     }
+    describe_gauge!(
+        "tilbury_gateway_archive_pending_blocks",
+        "Blocks of complete local segments that the archive lacks."
+    );
+    describe_counter!("tilbury_gateway_archive_failures_total", "Failed listings, uploads and merges of the archive.");
+    describe_counter!("tilbury_gateway_archive_requests_total", "Requests to the archive's object store.");
+    describe_counter!(
+        "tilbury_gateway_archive_uploaded_bytes_total",
+        "Bytes of the objects that this gateway has created."
+    );
 }
 
 /// Sets the gauges of the service and of its backend.

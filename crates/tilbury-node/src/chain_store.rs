@@ -1,6 +1,8 @@
 //! The layout of a data directory, and what a node derives from each final block.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use tilbury_ledger::ExecutedBlock;
 use tilbury_storage::{
@@ -29,6 +31,8 @@ pub struct ChainStores {
     pub terms: TermArchive,
     /// The ledger snapshots.
     pub snapshots: SnapshotStore,
+    /// No block from this height on is pruned for its age. A gateway lowers it until it has uploaded them.
+    pub first_unarchived_height: Arc<AtomicU64>,
     pub(crate) parameters: ChainParameters,
 }
 
@@ -114,8 +118,14 @@ impl ChainWriter {
         let (log, recovered) =
             BlockLog::open(&data_directory.join("blocks"), genesis.compute_chain_id(), segment_bytes)?;
         let snapshots = SnapshotStore::open(&data_directory.join("snapshots"))?;
-        let stores =
-            ChainStores { blocks: log.get_reader().clone(), history, terms, snapshots, parameters: genesis.parameters };
+        let stores = ChainStores {
+            blocks: log.get_reader().clone(),
+            history,
+            terms,
+            snapshots,
+            first_unarchived_height: Arc::new(u64::MAX.into()),
+            parameters: genesis.parameters,
+        };
         Ok((Self { log, stores }, recovered))
     }
 }

@@ -25,6 +25,9 @@ pub enum StorageError {
     /// An earlier write or fsync failed, so the content on disk is unknown until the store is opened again.
     #[error("writer of {} is stopped after an earlier write failure", .0.display())]
     WriterFailed(PathBuf),
+    /// A search has found nothing, but a part of the index is still being rebuilt.
+    #[error("the index below height {0} is being rebuilt")]
+    Unindexed(Height),
     /// Another process holds the lock.
     #[error("{} is locked by another process", .0.display())]
     Locked(PathBuf),

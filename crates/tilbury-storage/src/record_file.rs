@@ -129,6 +129,15 @@ impl RecordReader {
         }
     }
 
+    /// Starts to load `range` into the page cache, without waiting for the disk. It has no effect except on Linux.
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables, reason = "there is no portable system call"))]
+    pub fn prefetch_range(&self, range: Range<u64>) {
+        let length = std::num::NonZeroU64::new(range.end - range.start);
+        // It is only advice, and the read reports any failure.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.0.file, range.start, length, rustix::fs::Advice::WillNeed);
+    }
+
     /// Reads the record at `offset`.
     ///
     /// # Errors

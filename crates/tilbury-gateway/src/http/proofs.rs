@@ -6,15 +6,18 @@ use tilbury_api::{
     AccountsProof, AccountsRequest, AnchorQuery, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery,
     MAX_PROVEN_ACCOUNT_COUNT, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
 };
-use tilbury_types::{AccountProof, Address, HeaderProof, Height, Proof, ReceiptPrefix, Term, TransactionId, decode};
+use tilbury_archive::ReceiptSelector;
+use tilbury_types::{
+    AccountProof, Address, HeaderProof, Height, MAX_KEY_LIFETIME_S, Proof, ReceiptPrefix, Term, TransactionId, decode,
+};
 
 use super::request::{BufferedBody, Path, Query};
 use super::response::{Binary, BinaryBody, CACHEABLE};
+use crate::chain_tips::Tip;
 use crate::failure::{Failure, Result};
 use crate::limits::check_item_count;
 use crate::node_backend::{NodeBackend, NodeState};
 use crate::prover::{StreamPage, build_finality_proof, build_payment_proof, check_stream_position};
-use crate::receipts::selector::ReceiptSelector;
 use crate::service::SharedService;
 
 /// Proves that a block is final.
@@ -121,17 +124,34 @@ async fn prove_receipt(
     anchor_height: Option<Height>,
 ) -> Result<Binary> {
     state.prover.tips.wait_for_anchor(anchor_height.unwrap_or_default()).await?;
-    let (history, first_height) = (state.prover.get_history(), state.prover.get_first_receipt_height());
-    let proof = state.prover.read_receipts(&state.queues.bulk_reads, move |reader, tip| {
-        match reader.prove_receipt(selector)? {
-            Some(block) => build_payment_proof(&history, &tip, anchor_height, block),
-            None => {
-                let message = format!("heights {first_height} to {} have no receipt for {selector}", tip.header.height);
-                Err(Failure::new(ErrorCode::NotFound, message))
-            }
-        }
+    let (prover, history) = (&state.prover, state.prover.get_history());
+    let encode_proof = move |tip: &Tip, block| {
+        build_payment_proof(&history, tip, anchor_height, block).map(|proof| Binary::encode(&Proof::Payment(proof)))
+    };
+    let encode_stored = encode_proof.clone();
+    let read = prover.read_receipts(&state.queues.selector_reads, move |reader, tip| {
+        Ok((reader.prove_receipt(selector)?.map(|block| encode_stored(&tip, block)), tip.header.height))
     });
-    Ok(Binary::encode(&Proof::Payment(proof.await?)))
+    let (proof, last_height) = read.await?;
+    if let Some(proof) = proof {
+        return proof;
+    }
+    // A payer can ask for a key before it pays, so that must not depend on the archive of keys that have lapsed.
+    let key_slot_count = (u64::from(MAX_KEY_LIFETIME_S + 1) * 1000).div_ceil(state.genesis.parameters.slot_duration_ms);
+    let from_height = match selector {
+        ReceiptSelector::Id(_) => Height(0),
+        ReceiptSelector::Key(_) => Height(last_height.0.saturating_sub(key_slot_count)),
+    };
+    match prover.find_unstored_receipts(&[selector], from_height).await?.remove(0) {
+        Some(block) => {
+            prover.read_receipts(&state.queues.selector_reads, move |_, tip| encode_proof(&tip, block)).await
+        }
+        None => {
+            let first_height = prover.get_first_receipt_height().max(from_height);
+            let message = format!("heights {first_height} to {last_height} have no receipt for {selector}");
+            Err(Failure::new(ErrorCode::NotFound, message))
+        }
+    }
 }
 
 /// Proves consecutive payments to a lane, or consecutive receipts of a sender.

@@ -5,6 +5,7 @@ use axum::extract::Extension;
 use tilbury_api::{
     ErrorCode, LookupRequest, MAX_LOOKUP_ID_COUNT, ReceiptView, TransactionState, TransactionStatus, paths,
 };
+use tilbury_archive::ReceiptSelector;
 use tilbury_types::{Height, Receipt, ReceiptPrefix, TransactionId, decode};
 
 use super::request::{BufferedBody, Path};
@@ -13,7 +14,6 @@ use crate::failure::{Failure, Result};
 use crate::limits::check_item_count;
 use crate::node_backend::{NodeBackend, NodeState};
 use crate::prover::read_header;
-use crate::receipts::selector::ReceiptSelector;
 
 /// Number of IDs per turn on a reader thread, so that a large look-up delays other requests only briefly.
 const LOOKUP_CHUNK_SIZE: usize = 512;
@@ -51,9 +51,20 @@ async fn find_transactions(
                 None => Outcome::Unknown,
             })
         };
-        selectors.into_iter().map(find_outcome).collect()
+        Ok((selectors.iter().copied().map(find_outcome).collect::<Result<Vec<_>>>()?, selectors))
     });
-    outcomes.await
+    let (mut outcomes, selectors) = outcomes.await?;
+    // A payer looks up its keys before it pays, so those must not wait for the archive.
+    let unknown =
+        outcomes.iter_mut().zip(selectors).filter(|pair| matches!(pair, (Outcome::Unknown, ReceiptSelector::Id(_))));
+    let (unknown, selectors): (Vec<_>, Vec<_>) = unknown.unzip();
+    for (outcome, block) in unknown.into_iter().zip(state.prover.find_unstored_receipts(&selectors, from_height).await?)
+    {
+        if let Some(mut block) = block {
+            *outcome = Outcome::Final(block.height, Box::new(block.receipts.remove(0).receipt));
+        }
+    }
+    Ok(outcomes)
 }
 
 /// Returns what the gateway knows about a transaction. Only its payment proof is verifiable. A transaction that has used an
@@ -69,7 +80,7 @@ pub(super) async fn get_transaction(
         Outcome::Pending => TransactionStatus::Pending,
         Outcome::Final(height, receipt) => {
             let history = state.prover.get_history();
-            let header = state.queues.bulk_reads.run_read(move || read_header(&history, height)).await?;
+            let header = state.queues.lookup_reads.run_read(move || read_header(&history, height)).await?;
             let timestamp_ms = state.genesis.parameters.get_slot_start_ms(header.slot);
             let receipt = Box::new(ReceiptView::new(&state.prover.node.list_assets(), &receipt));
             TransactionStatus::Final { height, timestamp_ms, receipt }

@@ -3,8 +3,8 @@
 use std::io;
 use std::path::Path;
 
-/// The log's share of the space that receipts can use. The index adds up to a third of the log, which leaves a quarter
-/// of that space for index merges, blocks and snapshots.
+/// The log's share of the space that receipts can use. The index adds about a third of the log, which leaves a quarter
+/// of that space for index merges, blocks, snapshots and a local archive.
 const LOG_SHARE_PERCENT: u64 = 55;
 
 /// Returns the size limit of the log in `receipt_directory`, which need not exist yet.
@@ -17,8 +17,13 @@ pub(crate) fn measure_log_budget(receipt_directory: &Path) -> io::Result<u64> {
         log_size += if entry.path().extension().is_some_and(|extension| extension == "log") { size } else { 0 };
     }
     let existing_directory = receipt_directory.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."));
-    let statistics = rustix::fs::statvfs(existing_directory)?;
-    Ok(compute_log_budget(log_size, total_size, statistics.f_bavail.saturating_mul(statistics.f_frsize)))
+    Ok(compute_log_budget(log_size, total_size, measure_free_size(existing_directory)?))
+}
+
+/// Returns the bytes that this user can still write to the file system of `directory`.
+pub(crate) fn measure_free_size(directory: &Path) -> io::Result<u64> {
+    let statistics = rustix::fs::statvfs(directory)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
 /// The result is at least `log_size`, so that no restart or upgrade deletes receipts. It does not grow when receipts

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tilbury_storage::{IoContext, StorageError, get_numbered_path, list_file_numbers};
 use tilbury_types::Height;
 
-use crate::receipts::archive::ReceiptArchive;
+use crate::receipts::local::LocalReceipts;
 use crate::receipts::store::{BlockReceipts, ReceiptRetention, ReceiptStore};
 
 type Result<T> = std::result::Result<T, StorageError>;
@@ -29,7 +29,7 @@ pub(crate) struct ImportedStores {
     directory: PathBuf,
     pub(crate) retention: ReceiptRetention,
     stores: BTreeMap<u64, ReceiptStore>,
-    archive: Arc<ReceiptArchive>,
+    local: Arc<LocalReceipts>,
 }
 
 /// Returns the directories of the imported stores in `directory`.
@@ -39,9 +39,9 @@ pub(super) fn list_store_paths(directory: &Path) -> Result<Vec<PathBuf>> {
 }
 
 impl ImportedStores {
-    /// Opens the stores in `directory`, and adds them to `archive`.
-    pub(crate) fn open(directory: &Path, retention: ReceiptRetention, archive: Arc<ReceiptArchive>) -> Result<Self> {
-        let mut imported = Self { directory: directory.into(), retention, stores: BTreeMap::new(), archive };
+    /// Opens the stores in `directory`, and adds them to `local`.
+    pub(crate) fn open(directory: &Path, retention: ReceiptRetention, local: Arc<LocalReceipts>) -> Result<Self> {
+        let mut imported = Self { directory: directory.into(), retention, stores: BTreeMap::new(), local };
         for number in list_file_numbers(directory, EXTENSION)? {
             imported.open_store(number)?;
         }
@@ -65,7 +65,7 @@ impl ImportedStores {
     }
 
     fn publish_sources(&self) {
-        *self.archive.imported.write() = self.stores.values().rev().map(|store| store.get_source().clone()).collect();
+        *self.local.imported.write() = self.stores.values().rev().map(|store| store.get_source().clone()).collect();
     }
 
     /// Returns the number of the existing or new store that takes the block at `height`.
@@ -76,8 +76,8 @@ impl ImportedStores {
             return Ok(number);
         }
         // Pruning stops about one segment below the limit. The margin keeps those blocks from being imported again.
-        let required_size = self.archive.sum_log_sizes() + 2 * self.retention.segment_size;
-        let is_oldest = || self.archive.find_oldest_source().is_none_or(|(first_height, _)| height < first_height);
+        let required_size = self.local.sum_log_sizes() + 2 * self.retention.segment_size;
+        let is_oldest = || self.local.find_oldest_source().is_none_or(|(first_height, _)| height < first_height);
         if self.retention.max_total_size.is_some_and(|limit| required_size > limit) && is_oldest() {
             return Err(ImportLimit::Size);
         }
@@ -94,16 +94,19 @@ impl ImportedStores {
 
     /// Applies the retention limits at `timestamp_ms`. An excess remains while the executed store has older blocks.
     pub(crate) fn prune_stores(&mut self, timestamp_ms: u64) -> Result<()> {
-        let mut expired_numbers = Vec::new();
+        let (mut expired_numbers, required_height) = (Vec::new(), self.local.get_first_unarchived_height());
+        let max_age_ms = self.retention.max_age_ms.unwrap_or(u64::MAX);
         for (number, store) in &mut self.stores {
+            store.retain_heights(required_height);
             store.prune_blocks(timestamp_ms)?;
-            let age_ms = store.get_last_block().map(|(_, last_ms)| timestamp_ms.saturating_sub(last_ms));
-            if age_ms.is_none_or(|age_ms| self.retention.max_age_ms.is_some_and(|limit| age_ms > limit)) {
+            let is_expired =
+                |(height, last_ms)| height < required_height && timestamp_ms.saturating_sub(last_ms) > max_age_ms;
+            if store.get_last_block().is_none_or(is_expired) {
                 expired_numbers.push(*number);
             }
         }
         expired_numbers.into_iter().try_for_each(|number| self.remove_store(number))?;
-        while let Some(source) = self.archive.find_excess_source()
+        while let Some(source) = self.local.find_excess_source()
             && let Some((&number, store)) = self.stores.iter_mut().find(|(_, store)| source.is_source_of(store))
         {
             if !store.remove_oldest_segment()? {

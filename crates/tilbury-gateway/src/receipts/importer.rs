@@ -1,4 +1,4 @@
-//! The task that fills the gaps of the receipt archive from other gateways, and prunes what it has imported.
+//! The task that fills the gaps of the local receipts from other gateways, and prunes what it has imported.
 //!
 //! The sources are untrusted: a block is stored only if its receipts hash to the `receipts_root` of this node's header.
 
@@ -12,11 +12,12 @@ use tilbury_storage::{HistoryStore, StorageError};
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{ChainParameters, Height, Receipt};
 
+use crate::archive::ArchiveLookups;
 use crate::chain_tips::ChainTips;
-use crate::receipts::archive::{ReceiptArchive, find_first_match};
 use crate::receipts::fork_check::ForkCheck;
 use crate::receipts::import_sources::{ImportSource, ImportSources, SourceError};
 use crate::receipts::imported_stores::{ImportLimit, ImportedStores, MAX_STORE_COUNT};
+use crate::receipts::local::{LocalReceipts, find_first_match};
 use crate::receipts::store::BlockReceipts;
 
 /// Time after which the sources are asked again for blocks that none of them had.
@@ -48,9 +49,10 @@ struct Turns {
 }
 
 pub(crate) struct ReceiptImporter {
+    pub(crate) archive: Option<Arc<ArchiveLookups>>,
     pub(crate) sources: Option<ImportSources>,
     pub(crate) stores: ImportedStores,
-    pub(crate) archive: Arc<ReceiptArchive>,
+    pub(crate) local: Arc<LocalReceipts>,
     pub(crate) fork_check: Arc<ForkCheck>,
     pub(crate) tips: Arc<ChainTips>,
     pub(crate) history: HistoryStore,
@@ -63,6 +65,10 @@ impl ReceiptImporter {
     pub(crate) async fn import_continuously(&mut self) -> Result<std::convert::Infallible, crate::GatewayError> {
         let mut stored_height = self.tips.stored_height.subscribe();
         let (mut previous_ranges, mut turns) = (Vec::new(), Turns { first_index: 0, duration: MIN_TURN_DURATION });
+        if let Some(archive) = &self.archive {
+            // If the archive does not answer, the other gateways are the only source.
+            let _ = archive.wait_for_catalog().await;
+        }
         loop {
             self.fork_check.compare_headers(&self.history)?;
             self.prune_stores()?;
@@ -105,7 +111,7 @@ impl ReceiptImporter {
         self.stores.prune_stores(self.get_finalized_time_ms())
     }
 
-    /// Returns the missing heights that are within the retention period, newest first.
+    /// Returns the missing heights that are within the retention period and not archived, newest first.
     fn list_required_ranges(&self) -> Result<Vec<HeightRange>, StorageError> {
         let max_age_ms = self.stores.retention.max_age_ms.unwrap_or(u64::MAX);
         let oldest_time_ms = self.get_finalized_time_ms().saturating_sub(max_age_ms);
@@ -114,7 +120,9 @@ impl ReceiptImporter {
             Ok(header.is_some_and(|header| self.parameters.get_slot_start_ms(header.slot) >= oldest_time_ms))
         };
         let (stored_height, mut ranges) = (*self.tips.stored_height.borrow(), Vec::new());
-        for range in self.archive.list_missing_ranges(stored_height).into_iter().rev() {
+        let catalog = self.archive.as_ref().map(|archive| archive.get_catalog()).unwrap_or_default();
+        let missing_ranges = self.local.list_missing_ranges(stored_height);
+        for range in missing_ranges.into_iter().flat_map(|range| catalog.listed.list_gaps(range)).rev() {
             if is_retained(range.last_height.0)? {
                 let first_height = Height(find_first_match(range.first_height.0..range.last_height.0, is_retained)?);
                 ranges.push(HeightRange { first_height, ..range });
@@ -181,7 +189,7 @@ impl ReceiptImporter {
         last_height: Height,
     ) -> Result<(), ImportError> {
         let mut incomplete_block: Option<ExportedBlock> = None;
-        if self.archive.find_excess_source().is_some() {
+        if self.local.find_excess_source().is_some() {
             return Err(ImportLimit::Size.into());
         }
         while *next_height <= last_height {
@@ -220,7 +228,7 @@ impl ReceiptImporter {
     async fn wait_for_pruning(&mut self) -> Result<(), StorageError> {
         let mut stored_height = self.tips.stored_height.subscribe();
         self.prune_stores()?;
-        while self.archive.find_excess_source().is_some() {
+        while self.local.find_excess_source().is_some() {
             let _ = stored_height.changed().await;
             self.prune_stores()?;
         }

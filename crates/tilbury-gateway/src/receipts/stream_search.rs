@@ -10,7 +10,7 @@ use tilbury_api::{HeightRange, ReceiptStream, SequenceRange, StreamRange};
 use tilbury_storage::StorageError;
 use tilbury_types::Height;
 
-use crate::receipts::archive::{ArchiveReader, find_first_match};
+use crate::receipts::local::{LocalReader, find_first_match};
 use crate::receipts::store::{BUCKET_SIZE, MIN_WINDOW_SEQUENCE};
 
 type Result<T> = std::result::Result<T, StorageError>;
@@ -32,7 +32,7 @@ pub(crate) struct StreamSearch {
 impl StreamSearch {
     /// Starts to search `stream` up to `counter`. The stores must have every block outside `missing_ranges`.
     pub(crate) fn start(
-        reader: &mut ArchiveReader,
+        reader: &mut LocalReader,
         stream: ReceiptStream,
         counter: u64,
         missing_ranges: &[HeightRange],
@@ -54,7 +54,7 @@ impl StreamSearch {
     }
 
     /// Searches the highest remaining heights. Only index runs without windows can need more than one step.
-    pub(crate) fn run_step(&mut self, reader: &mut ArchiveReader) -> Result<()> {
+    pub(crate) fn run_step(&mut self, reader: &mut LocalReader) -> Result<()> {
         let Some(heights) = self.unsearched_heights.last().cloned() else { return Ok(()) };
         let mut part = StreamPart { reader, stream: self.stream, heights };
         let end_sequence = self.range.earlier_ranges.first().map_or(self.range.first_sequence, |it| it.first_sequence);
@@ -76,7 +76,7 @@ impl StreamSearch {
 
 /// The receipts of `stream` in the blocks `heights`.
 struct StreamPart<'a> {
-    reader: &'a mut ArchiveReader,
+    reader: &'a mut LocalReader,
     stream: ReceiptStream,
     heights: RangeInclusive<Height>,
 }

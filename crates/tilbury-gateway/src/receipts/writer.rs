@@ -9,8 +9,8 @@ use tilbury_types::{ChainParameters, Height};
 use tokio::sync::oneshot;
 
 use crate::chain_tips::ChainTips;
-use crate::receipts::archive::ReceiptArchive;
 use crate::receipts::fork_check::ForkCheck;
+use crate::receipts::local::LocalReceipts;
 use crate::receipts::store::{BlockReceipts, ReceiptStore};
 use crate::recent_blocks::IndexedBlock;
 
@@ -31,7 +31,7 @@ pub(crate) fn run_writer(
     fork_check: &ForkCheck,
     commands: Receiver<WriterCommand>,
     tips: &ChainTips,
-    archive: &ReceiptArchive,
+    local: &LocalReceipts,
     parameters: &ChainParameters,
 ) -> Result<(), StorageError> {
     let mut last_id = None;
@@ -40,6 +40,7 @@ pub(crate) fn run_writer(
             WriterCommand::Append(indexed) => {
                 let (start_time, block) = (Instant::now(), &indexed.executed);
                 fork_check.prepare_append(&store, *last_id.insert(block.get_id()))?;
+                store.retain_heights(local.get_first_unarchived_height());
                 store.append_block(BlockReceipts {
                     height: block.get_header().height,
                     timestamp_ms: parameters.get_slot_start_ms(block.get_header().slot),
@@ -47,8 +48,8 @@ pub(crate) fn run_writer(
                     tree: block.get_tree(),
                 })?;
                 indexed.mark_stored();
-                archive.recent.prune_blocks();
-                while archive.find_excess_source().is_some_and(|source| source.is_source_of(&store)) {
+                local.recent.prune_blocks();
+                while local.find_excess_source().is_some_and(|source| source.is_source_of(&store)) {
                     store.remove_oldest_segment()?;
                 }
                 metrics::histogram!("tilbury_gateway_store_block_seconds").record(start_time.elapsed());

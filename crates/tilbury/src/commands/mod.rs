@@ -35,6 +35,7 @@ mod payer_outcome;
 mod payments;
 mod record_view;
 mod relay;
+mod replay;
 mod seats;
 mod sender_arguments;
 mod serve;
@@ -73,6 +74,7 @@ pub(crate) enum Command {
     Serve(Box<serve::Arguments>),
     Balance(balance::Arguments),
     Statement(statement::Arguments),
+    Replay(replay::Arguments),
     Terminal(terminal::Arguments),
     Invoice(invoice::Arguments),
     Bridge(bridge::Arguments),
@@ -121,6 +123,7 @@ impl Command {
             Self::Serve(arguments) => serve::run_command(*arguments, output),
             Self::Balance(arguments) => balance::run_command(arguments, output),
             Self::Statement(arguments) => statement::run_command(arguments, output),
+            Self::Replay(arguments) => replay::run_command(arguments, output),
             Self::Terminal(arguments) => terminal::run_command(arguments, output),
             Self::Invoice(arguments) => invoice::run_command(arguments, output),
             Self::Bridge(arguments) => bridge::run_command(arguments, output),

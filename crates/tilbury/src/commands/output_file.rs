@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::Value;
 use tilbury_light::LightClient;
 
@@ -64,4 +64,16 @@ pub(super) fn check_output_path(option: &str, path: &Path, inputs: &[(&str, Opti
 pub(super) fn write_output_file(option: &str, path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     check_output_path(option, path, &[])?;
     Ok(tilbury_client::write_file_atomically(path, bytes)?)
+}
+
+/// Replaces `path`, the value of `option`, if `write_content` succeeds.
+pub(super) fn replace_output_file<T>(
+    option: &str,
+    path: &Path,
+    write_content: impl FnOnce(&File) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let mut is_content_error = false;
+    let result =
+        tilbury_files::replace_file_with(path, |file| write_content(file).inspect_err(|_| is_content_error = true));
+    if is_content_error { result } else { result.with_context(|| format!("{option} {}", path.display())) }
 }

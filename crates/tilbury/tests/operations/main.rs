@@ -1,5 +1,6 @@
 //! The procedures of `docs/operations.md` and `docs/runbook.md`, on real processes and without `devnet`.
 
+mod archive;
 mod closed_mesh;
 mod compressed_year;
 mod consumer_history;
@@ -17,6 +18,7 @@ mod node;
 mod old_proofs;
 mod payer_history;
 mod saturation;
+mod seaweedfs_server;
 mod signer_recovery;
 mod snapshot_sync;
 mod staking;

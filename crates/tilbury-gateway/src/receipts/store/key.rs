@@ -5,10 +5,10 @@
 
 use siphasher::sip::SipHasher13;
 use tilbury_api::ReceiptStream;
+use tilbury_archive::ReceiptSelector;
 use tilbury_types::Height;
 
 use super::segment::{CHUNK_RECEIPT_COUNT, Position};
-use crate::receipts::selector::ReceiptSelector;
 
 /// Number of consecutive sequence numbers of a stream whose keys are adjacent, so that one search finds them all.
 pub(crate) const BUCKET_SIZE: u64 = 64;

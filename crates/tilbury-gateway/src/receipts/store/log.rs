@@ -49,6 +49,8 @@ pub(super) struct ReceiptLog {
     pruned_count: Arc<AtomicU64>,
     /// The segments that have left the log, and whose files still exist.
     undeleted_numbers: Vec<u64>,
+    /// No block from this height on is deleted for its age.
+    pub(super) first_required_height: Height,
 }
 
 impl ReceiptLog {
@@ -71,6 +73,7 @@ impl ReceiptLog {
             active_first_block: None,
             pruned_count: Arc::default(),
             undeleted_numbers: Vec::new(),
+            first_required_height: Height(u64::MAX),
         })
     }
 
@@ -198,7 +201,9 @@ impl ReceiptLog {
         let oldest_timestamp_ms = self.retention.max_age_ms.map_or(0, |age_ms| timestamp_ms.saturating_sub(age_ms));
         while !self.sealed_segments.is_empty() {
             let is_too_large = self.retention.max_total_size.is_some_and(|limit| self.get_total_size() > limit);
-            let is_too_old = self.load_first_block(1)?.is_some_and(|next| next.timestamp_ms <= oldest_timestamp_ms);
+            let is_too_old = self.load_first_block(1)?.is_some_and(|next| {
+                next.timestamp_ms <= oldest_timestamp_ms && next.height <= self.first_required_height
+            });
             if !(is_too_large || is_too_old) {
                 break;
             }

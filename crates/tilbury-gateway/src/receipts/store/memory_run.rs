@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use hashbrown::HashSet;
 use tilbury_api::ReceiptStream;
+use tilbury_archive::ReceiptSelector;
 use tilbury_types::Receipt;
 
 use super::key::{Entry, KeyHasher, MIN_WINDOW_SEQUENCE};
 use super::run::select_entries;
 use super::segment::{BlockSummary, CHUNK_RECEIPT_COUNT, Placement, Position};
-use crate::receipts::selector::ReceiptSelector;
 
 /// Number of blocks from which the entries in memory become a run. A restart reads at most this many blocks.
 pub(super) const MAX_MEMORY_BLOCK_COUNT: usize = 64;

@@ -2,12 +2,14 @@
 //!
 //! The `log` holds the receipts and is the only primary data. The index maps a keyed 64-bit hash to a receipt's
 //! location. Its newest entries are in memory and are rebuilt from the end of the log at start. Older ones are in
-//! immutable sorted `run`s, which a background thread merges, and rebuilds from the log if they are damaged.
+//! immutable sorted `run`s, which a background thread merges, and rebuilds from the log if they are missing or damaged.
 //! An index entry is only a hint: the reader checks the receipt that it points to.
 
 mod complete_segments;
 mod export;
+mod filter;
 mod index;
+mod index_gaps;
 mod key;
 mod log;
 mod memory_run;

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tilbury_api::{HeightRange, ReceiptStream};
+use tilbury_archive::ReceiptSelector;
 use tilbury_storage::RecordReader;
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{Height, Receipt, ReceiptProof, TransactionId};
@@ -12,7 +13,6 @@ use super::index::IndexView;
 use super::key::{BUCKET_SIZE, Entry, WINDOW_SIZE};
 use super::run::select_entries;
 use super::segment::{BlockRecord, CHUNK_RECEIPT_COUNT, ChunkHeader, GROUP_CHUNK_COUNT, LogView, Position, Result};
-use crate::receipts::selector::ReceiptSelector;
 
 /// Receipts of one block with their paths, in ascending order of index.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,13 +103,16 @@ impl ReceiptReader {
         for sequence in sequences.clone() {
             let key = self.index.hasher.compute_stream_key(stream, sequence);
             let is_match = |receipt: &Receipt| stream.get_sequence(receipt) == Some(sequence);
+            let from_height = blocks.last().map_or(from_height, |block| block.height);
             let located = if sequence == *sequences.start() || sequence % BUCKET_SIZE == 0 {
-                let from_height = blocks.last().map_or(from_height, |block| block.height);
                 self.search_index(key..=key | (BUCKET_SIZE - 1), from_height, is_match, &mut bucket_entries)?
             } else {
                 self.locate_match(select_entries(&bucket_entries, &(key..=key)), is_match)?
             };
-            let Some(located) = located else { break };
+            let Some(located) = located else {
+                self.index.check_indexed(from_height)?;
+                break;
+            };
             let mut block = self.build_proof(located)?;
             match blocks.last_mut().filter(|last| last.height == block.height) {
                 Some(last) => last.receipts.append(&mut block.receipts),
@@ -172,6 +175,8 @@ impl ReceiptReader {
         heights: &RangeInclusive<Height>,
         get_sequence: impl Fn(&Receipt) -> Option<u64>,
     ) -> Result<Option<u64>> {
+        self.index.check_indexed(*heights.start())?;
+        self.index.prefetch_filters(*keys.start(), heights);
         let mut entries = Vec::new();
         self.index.iterate_runs(heights).try_for_each(|run| run.find_entries(&keys, &mut entries))?;
         let memory_runs = self.index.memory_runs.iter().filter(|run| heights.contains(&run.block.height));
@@ -187,7 +192,12 @@ impl ReceiptReader {
 
     fn locate_latest(&mut self, selector: ReceiptSelector) -> Result<Option<LocatedReceipt>> {
         let key = self.index.hasher.compute_selector_key(selector);
-        self.search_index(key..=key, Height(0), |receipt| selector.matches_id(&receipt.id), &mut Vec::new())
+        let located = self.search_index(key..=key, Height(0), |it| selector.matches_id(&it.id), &mut Vec::new())?;
+        // A key can execute again in a later block.
+        if let (Some(located), ReceiptSelector::Key(_)) = (&located, selector) {
+            self.index.check_indexed(located.chunk_header.height)?;
+        }
+        Ok(located)
     }
 
     /// Searches from `from_height` upwards. A payer passes the height at its submission, so the cost of finding its
@@ -195,6 +205,7 @@ impl ReceiptReader {
     fn locate_id_from(&mut self, id: &TransactionId, from_height: Height) -> Result<Option<LocatedReceipt>> {
         let index = self.index.clone();
         let (key, is_match) = (index.hasher.compute_selector_key(id.into()), |receipt: &Receipt| receipt.id == *id);
+        index.prefetch_filters(key, &(from_height..=self.max_height));
         for run in index.runs.iter().skip_while(|run| run.summary.last_block.height < from_height) {
             let mut entries = Vec::new();
             run.find_entries(&(key..=key), &mut entries)?;
@@ -207,7 +218,7 @@ impl ReceiptReader {
                 return Ok(Some(located));
             }
         }
-        Ok(None)
+        index.check_indexed(from_height).map(|()| None)
     }
 
     /// Searches from the newest block back to `from_height` for the receipt with the first of `keys` that satisfies
@@ -221,16 +232,20 @@ impl ReceiptReader {
     ) -> Result<Option<LocatedReceipt>> {
         let index = self.index.clone();
         let mut memory_runs = index.memory_runs.iter().rev().take_while(|run| run.block.height >= from_height);
-        let mut runs = index.runs.iter().rev().take_while(|run| run.summary.last_block.height >= from_height);
+        let mut runs =
+            index.runs.iter().rev().take_while(|run| run.summary.last_block.height >= from_height).enumerate();
         entries.clear();
         loop {
             let known_count = entries.len();
             if let Some(run) = memory_runs.next() {
                 entries.extend_from_slice(run.find_entries(&keys));
-            } else if let Some(run) = runs.next() {
+            } else if let Some((searched_count, run)) = runs.next() {
+                if searched_count == 1 {
+                    index.prefetch_filters(*keys.start(), &(from_height..=run.summary.last_block.height));
+                }
                 run.find_entries(&keys, entries)?;
             } else {
-                return Ok(None);
+                return index.check_indexed(from_height).map(|()| None);
             }
             let candidates = select_entries(&entries[known_count..], &(*keys.start()..=*keys.start()));
             if let Some(located) = self.locate_match(candidates, &is_match)? {

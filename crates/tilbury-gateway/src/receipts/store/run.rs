@@ -1,4 +1,6 @@
-//! Immutable files of sorted index entries: a summary record, then pages of fixed size.
+//! Immutable files of sorted index entries: a summary record, pages of fixed size, and the blocks of a filter.
+//!
+//! Versions up to 0.3.0 neither write nor read the filter, so it is optional.
 
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -11,6 +13,7 @@ use itertools::Itertools;
 use tilbury_storage::{FIRST_RECORD_OFFSET, FileFormat, RECORD_HEADER_SIZE, RecordFile, RecordReader, StorageError};
 use tilbury_types::encode;
 
+use super::filter::{FILTER_BLOCK_SIZE, insert_key, may_contain_key, select_block};
 use super::key::Entry;
 use super::segment::{BlockSummary, Position, Result, SYNC_INTERVAL_SIZE};
 
@@ -20,7 +23,8 @@ const FORMAT_1: FileFormat = FileFormat { version: 1, ..FORMAT };
 pub(super) const ENTRY_SIZE: usize = size_of::<u128>();
 const PAGE_ENTRY_COUNT: usize = 256;
 const PAGE_SIZE: usize = PAGE_ENTRY_COUNT * ENTRY_SIZE;
-/// Number of pages per write.
+const FILTER_RECORD_SIZE: u64 = RECORD_HEADER_SIZE + FILTER_BLOCK_SIZE as u64;
+/// Number of pages or filter blocks per write.
 const WRITE_PAGE_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -33,6 +37,12 @@ pub(super) struct RunSummary {
     /// Number of merges that its entries went through.
     pub(super) level: u8,
     pub(super) entry_count: u64,
+}
+
+impl RunSummary {
+    fn get_page_count(&self) -> u64 {
+        self.entry_count.div_ceil(PAGE_ENTRY_COUNT as u64)
+    }
 }
 
 pub(super) struct Run {
@@ -77,6 +87,7 @@ impl Run {
     ) -> Result<bool> {
         let mut file = RecordFile::create_unpublished(path, if has_windows { FORMAT } else { FORMAT_1 })?;
         file.append(0, &encode(&summary))?;
+        let first_page_offset = file.get_reader().get_length();
         let (mut buffer, mut written_size) = (Vec::with_capacity(WRITE_PAGE_COUNT * PAGE_SIZE), 0);
         while written_size < summary.entry_count as usize * ENTRY_SIZE {
             buffer.clear();
@@ -86,17 +97,10 @@ impl Run {
             if buffer.is_empty() {
                 return Ok(false);
             }
-            file.append_all(0, &buffer.chunks(PAGE_SIZE).collect_vec())?;
+            append_records(&mut file, &summary, &buffer, PAGE_SIZE)?;
             written_size += buffer.len();
-            if (written_size as u64).is_multiple_of(SYNC_INTERVAL_SIZE) {
-                let start_time = Instant::now();
-                file.sync()?;
-                if summary.level > 0 {
-                    // Nothing waits for a merge, so it takes at most half of the disk's time.
-                    std::thread::sleep(start_time.elapsed());
-                }
-            }
         }
+        append_filter(&mut file, &summary, first_page_offset)?;
         file.publish().map(|()| true)
     }
 
@@ -128,27 +132,45 @@ impl Run {
         self.file.get_path()
     }
 
-    fn get_page_count(&self) -> u64 {
-        self.summary.entry_count.div_ceil(PAGE_ENTRY_COUNT as u64)
+    /// Returns the offset of the filter's block for `key`, if the run has a filter.
+    fn locate_filter_block(&self, key: u64) -> Option<u64> {
+        let page_count = self.summary.get_page_count();
+        let pages_size = page_count * RECORD_HEADER_SIZE + self.summary.entry_count * ENTRY_SIZE as u64;
+        let offset = self.first_page_offset + pages_size + select_block(key, page_count) * FILTER_RECORD_SIZE;
+        (offset < self.file.get_length()).then_some(offset)
+    }
+
+    /// Starts the first read of a search for `key`, so that the disk serves those of all runs at once.
+    pub(super) fn prefetch_filter(&self, key: u64) {
+        if let Some(offset) = self.locate_filter_block(key) {
+            self.file.prefetch_range(offset..offset + FILTER_RECORD_SIZE);
+        }
+    }
+
+    fn read_payload(&self, offset: u64) -> Result<Vec<u8>> {
+        Ok(self.file.read(offset).inspect_err(|error| self.request_rebuild(&self.is_damaged, error))?.payload)
     }
 
     /// Returns the entries of page `index`, of which there is at least one.
     fn read_page(&self, index: u64) -> Result<Vec<Entry>> {
-        let record = self.file.read(self.first_page_offset + index * (RECORD_HEADER_SIZE + PAGE_SIZE as u64));
-        let record = record.inspect_err(|error| self.request_rebuild(&self.is_damaged, error))?;
-        Ok(record.payload.as_chunks().0.iter().map(|bytes| Entry(u128::from_le_bytes(*bytes))).collect())
+        Ok(decode_page(&self.read_payload(self.first_page_offset + index * (RECORD_HEADER_SIZE + PAGE_SIZE as u64))?))
     }
 
     /// Iterates over all entries in order. The error is boxed to keep the items of a merge small.
     pub(super) fn iterate_entries(&self) -> impl Iterator<Item = std::result::Result<Entry, Box<StorageError>>> {
-        (0..self.get_page_count()).map(|index| self.read_page(index).map_err(Box::new)).flatten_ok()
+        (0..self.summary.get_page_count()).map(|index| self.read_page(index).map_err(Box::new)).flatten_ok()
     }
 
-    /// Appends the entries whose key is in `keys` to `matches`. It typically reads two or three pages.
+    /// Appends the entries whose key is in `keys`, which must be in one bucket, to `matches`.
     pub(super) fn find_entries(&self, keys: &RangeInclusive<u64>, matches: &mut Vec<Entry>) -> Result<()> {
         let key = *keys.start();
+        if let Some(offset) = self.locate_filter_block(key)
+            && !may_contain_key(&self.read_payload(offset)?, key)
+        {
+            return Ok(());
+        }
         // Keys in pages below `low` are below `key`, and keys in pages from `high` on are not.
-        let (mut low, mut high, mut low_key, mut high_key) = (0, self.get_page_count(), 0, u64::MAX);
+        let (mut low, mut high, mut low_key, mut high_key) = (0, self.summary.get_page_count(), 0, u64::MAX);
         let mut page_at_high = None;
         while low < high {
             let scaled_distance = u128::from(key - low_key) * u128::from(high - low);
@@ -164,7 +186,7 @@ impl Run {
                 }
             }
         }
-        for index in high..self.get_page_count() {
+        for index in high..self.summary.get_page_count() {
             let page = page_at_high.take().map_or_else(|| self.read_page(index), Ok)?;
             matches.extend_from_slice(select_entries(&page, keys));
             if page[page.len() - 1].get_key() > *keys.end() {
@@ -173,6 +195,43 @@ impl Run {
         }
         Ok(())
     }
+}
+
+fn decode_page(payload: &[u8]) -> Vec<Entry> {
+    payload.as_chunks().0.iter().map(|bytes| Entry(u128::from_le_bytes(*bytes))).collect()
+}
+
+/// Appends `content` to the `file` of the run with `summary`, in records of `record_size` bytes.
+fn append_records(file: &mut RecordFile, summary: &RunSummary, content: &[u8], record_size: usize) -> Result<()> {
+    let start_length = file.get_reader().get_length();
+    file.append_all(0, &content.chunks(record_size).collect_vec())?;
+    if file.get_reader().get_length() / SYNC_INTERVAL_SIZE > start_length / SYNC_INTERVAL_SIZE {
+        let start_time = Instant::now();
+        file.sync()?;
+        if summary.level > 0 {
+            // Nothing waits for a merge, so it takes at most half of the disk's time.
+            std::thread::sleep(start_time.elapsed());
+        }
+    }
+    Ok(())
+}
+
+/// Appends the filter of the pages from `first_page_offset` on. It reads them again, because a filter can have 4 GiB.
+fn append_filter(file: &mut RecordFile, summary: &RunSummary, first_page_offset: u64) -> Result<()> {
+    let (reader, block_count) = (file.get_reader().clone(), summary.get_page_count());
+    reader.iterate_records(first_page_offset).process_results(|pages| {
+        let mut keys = pages.flat_map(|page| decode_page(&page.payload)).map(Entry::get_key).peekable();
+        for first_index in (0..block_count).step_by(WRITE_PAGE_COUNT) {
+            let mut blocks = vec![0; WRITE_PAGE_COUNT.min((block_count - first_index) as usize) * FILTER_BLOCK_SIZE];
+            for (index, block) in (first_index..).zip(blocks.chunks_mut(FILTER_BLOCK_SIZE)) {
+                while let Some(key) = keys.next_if(|key| select_block(*key, block_count) == index) {
+                    insert_key(block, key);
+                }
+            }
+            append_records(file, summary, &blocks, FILTER_BLOCK_SIZE)?;
+        }
+        Ok(())
+    })?
 }
 
 /// Returns those of the sorted `entries` whose key is in `keys`.

@@ -8,6 +8,7 @@ use std::sync::mpsc::SyncSender;
 
 use itertools::Itertools;
 use tilbury_api::ReceiptStream;
+use tilbury_archive::ReceiptSelector;
 use tilbury_storage::{
     FIRST_RECORD_OFFSET, FileFormat, StorageError, get_numbered_path, list_file_numbers, read_atomic_file, remove_file,
     write_atomic_file,
@@ -20,7 +21,6 @@ use super::run::{ENTRY_SIZE, Run, RunSummary};
 use super::segment::{
     BLOCK_KIND, CHUNK_KIND, ChunkHeader, Position, RecoveredBlock, Result, is_damage, open_synced_segment, read_block,
 };
-use crate::receipts::selector::ReceiptSelector;
 
 const SECRET_FORMAT: FileFormat = FileFormat { magic: *b"TLBYRKEY", version: 1 };
 const RUN_EXTENSION: &str = "run";

@@ -14,7 +14,7 @@ use tilbury_types::{
 use super::memory_run::MAX_MEMORY_BLOCK_COUNT;
 use super::run_builder::MERGE_RUN_COUNT;
 use super::*;
-use crate::receipts::archive::ReceiptArchive;
+use crate::receipts::local::LocalReceipts;
 use crate::receipts::stream_search::StreamSearch;
 
 const ARCHIVE: ReceiptRetention =
@@ -126,6 +126,13 @@ fn wait_until(condition: impl Fn() -> bool) {
     }
 }
 
+/// Opens the store in `directory`, and waits for the rebuild of its index.
+fn open_indexed_store(directory: &Path) -> ReceiptStore {
+    let store = ReceiptStore::open(directory, ARCHIVE).unwrap();
+    wait_until(|| store.get_source().create_reader(Height(u64::MAX)).prove_receipt(&TransactionId::ZERO).is_ok());
+    store
+}
+
 fn list_ranges(store: &ReceiptStore) -> Vec<(u64, u64)> {
     store.get_source().list_ranges().iter().map(|range| (range.first_height.0, range.last_height.0)).collect()
 }
@@ -219,7 +226,7 @@ fn rebuilds_a_missing_or_damaged_index() {
     for damage_index in damages {
         drop(store);
         damage_index();
-        store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
+        store = open_indexed_store(directory.path());
         history.assert_stored(&store);
     }
 }
@@ -232,7 +239,7 @@ fn rebuilds_only_the_runs_of_another_secret() {
     let index_directory = directory.path().join("index");
     let old_run = std::fs::read(&list_files(&index_directory, "run")[1]).unwrap();
     std::fs::remove_dir_all(&index_directory).unwrap();
-    drop(ReceiptStore::open(directory.path(), ARCHIVE).unwrap());
+    drop(open_indexed_store(directory.path()));
     let paths = list_files(&index_directory, "run");
     std::fs::write(&paths[1], old_run).unwrap();
     history.assert_stored(&ReceiptStore::open(directory.path(), ARCHIVE).unwrap());
@@ -453,10 +460,9 @@ fn create_sparse_store(sequence: u64) -> (TempDir, ReceiptStore) {
 
 /// Returns the ranges of [`LANE_STREAM`], which has `counter` receipts, below gaps at the `missing_heights`.
 fn list_earlier_ranges(store: &ReceiptStore, counter: u64, missing_heights: &[u64]) -> Vec<(u64, u64)> {
-    let (recent, imported) = Default::default();
-    let archive = ReceiptArchive { recent, executed: store.get_source().clone(), imported, max_size: None };
+    let local = LocalReceipts::new(Default::default(), store.get_source().clone(), None);
     let gaps = missing_heights.iter().map(|it| HeightRange { first_height: Height(*it), last_height: Height(*it) });
-    let create_reader = || archive.create_reader(Height(2000));
+    let create_reader = || local.create_reader(Height(2000));
     let mut search = StreamSearch::start(&mut create_reader(), LANE_STREAM, counter, &Vec::from_iter(gaps)).unwrap();
     while !search.is_complete() {
         search.run_step(&mut create_reader()).unwrap();
@@ -563,4 +569,54 @@ fn heights_count_as_missing_before_their_segment_is_deleted() {
     std::fs::remove_file(&list_files(directory.path(), "log")[0]).unwrap();
     assert!(store.remove_oldest_segment().is_err());
     assert_eq!(store.get_source().list_ranges(), [HeightRange { first_height: Height(2), last_height: Height(3) }]);
+}
+
+#[test]
+fn long_rebuild_runs_after_the_start_and_denies_no_receipt() {
+    // Each segment has about 5 blocks.
+    let retention = ReceiptRetention { segment_size: 1500, ..ARCHIVE };
+    let (directory, mut store, mut history) = create_store(retention);
+    history.append_blocks(&mut store, [1; 6 * MAX_MEMORY_BLOCK_COUNT + 3]);
+    drop(store);
+    let (index_directory, damaged_path) = (directory.path().join("index"), &list_files(directory.path(), "log")[3]);
+    std::fs::remove_dir_all(&index_directory).unwrap();
+    // The rebuild stops at this receipt, so the old blocks stay unindexed.
+    flip_bit(damaged_path, |size| size - 1);
+    let mut store = ReceiptStore::open(directory.path(), retention).unwrap();
+    assert_eq!(list_ranges(&store), [(1, 387)]);
+    let find_receipt = |store: &ReceiptStore, id, from_height| {
+        store.get_source().create_reader(Height(u64::MAX)).find_receipt(&id, Height(from_height))
+    };
+    let [old_id, recent_id] = [18, 350].map(|height| history.get_block(Height(height)).receipts[0].id);
+    wait_until(|| find_receipt(&store, recent_id, 0).is_ok_and(|found| found.unwrap().0 == Height(350)));
+    assert_eq!(find_receipt(&store, TransactionId::ZERO, 350).unwrap(), None);
+    for from_height in [0, 10] {
+        assert!(matches!(find_receipt(&store, old_id, from_height), Err(StorageError::Unindexed(_))));
+    }
+    let page = store.get_source().create_reader(Height(999)).prove_stream(&LANE_STREAM, 18..=18, Height(0));
+    assert!(matches!(page, Err(StorageError::Unindexed(_))));
+
+    flip_bit(damaged_path, |size| size - 1);
+    // The first start continues the rebuild, and the second lacks runs in the middle.
+    for lost_indices in [0..0, 3..6] {
+        drop(store);
+        list_files(&index_directory, "run")[lost_indices].iter().for_each(|path| std::fs::remove_file(path).unwrap());
+        store = ReceiptStore::open(directory.path(), ReceiptRetention { max_run_size: 0, ..retention }).unwrap();
+        history.append_blocks(&mut store, [1; MAX_MEMORY_BLOCK_COUNT]);
+        wait_until(|| find_receipt(&store, TransactionId::ZERO, 0).is_ok());
+        history.assert_stored(&store);
+    }
+}
+
+#[test]
+fn filter_spares_the_pages_for_absent_ids() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [40; MAX_MEMORY_BLOCK_COUNT]);
+    // With all 30 pages damaged, each search that passes the filter fails. The reader keeps this run after its rebuild.
+    let path = &list_files(&directory.path().join("index"), "run")[0];
+    (0..30).for_each(|page_index| flip_bit(path, |_| 2000 + page_index * 4105));
+    let mut reader = store.get_source().create_reader(Height(u64::MAX));
+    let failure_count = (0..10_000).filter(|_| reader.prove_receipt(&TransactionId(rand::random())).is_err()).count();
+    assert!(failure_count < 50, "{failure_count}");
+    assert!(history.blocks.iter().flat_map(|block| &block.0).all(|receipt| reader.prove_receipt(&receipt.id).is_err()));
 }

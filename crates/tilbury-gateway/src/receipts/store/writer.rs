@@ -170,6 +170,11 @@ impl ReceiptStore {
         Ok(())
     }
 
+    /// Exempts the blocks from `first_height` on from the age limit.
+    pub(crate) fn retain_heights(&mut self, first_height: Height) {
+        self.log.first_required_height = first_height;
+    }
+
     /// Applies the retention limits at `timestamp_ms`. It keeps the newest segment.
     ///
     /// # Errors

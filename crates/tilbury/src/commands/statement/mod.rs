@@ -6,7 +6,7 @@ mod writer;
 
 use std::fs::File;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -23,7 +23,7 @@ use views::{EntryView, SummaryView};
 use writer::{Format, StatementWriter};
 
 use super::governance::{ChainArguments, Demand};
-use super::output_file::check_output_path;
+use super::output_file::{check_output_path, replace_output_file};
 use super::time_arguments::PeriodArguments;
 use crate::output::{ExitError, Output};
 
@@ -70,18 +70,6 @@ async fn fetch_closing_account(
             return Ok((account, proof));
         }
     }
-}
-
-/// Replaces `path`, the value of `option`, if `write_content` succeeds.
-fn replace_output_file<T>(
-    option: &str,
-    path: &Path,
-    write_content: impl FnOnce(&File) -> anyhow::Result<T>,
-) -> anyhow::Result<T> {
-    let mut is_content_error = false;
-    let result =
-        tilbury_files::replace_file_with(path, |file| write_content(file).inspect_err(|_| is_content_error = true));
-    if is_content_error { result } else { result.with_context(|| format!("{option} {}", path.display())) }
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {

@@ -1,28 +1,40 @@
-//! All receipts of a gateway: the newest blocks in memory, the store of the blocks that it executed, and one store per imported range of heights.
+//! The receipts on a gateway: the newest blocks in memory, the store of the blocks that it executed, and one store per imported range of heights.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use itertools::Itertools;
 use parking_lot::RwLock;
 use tilbury_api::{ExportQuery, ExportedBlock, HeightRange, ReceiptStream};
+use tilbury_archive::ReceiptSelector;
 use tilbury_storage::StorageError;
 use tilbury_types::{Height, Receipt, TransactionId};
 
-use crate::receipts::selector::ReceiptSelector;
 use crate::receipts::store::{BlockReceiptProofs, ReceiptReader, ReceiptSource};
 use crate::recent_blocks::{IndexedBlock, RecentBlocks};
 
 type Result<T> = std::result::Result<T, StorageError>;
 
-pub(crate) struct ReceiptArchive {
+pub(crate) struct LocalReceipts {
     pub(crate) recent: RecentBlocks,
     pub(crate) executed: ReceiptSource,
     pub(crate) imported: RwLock<Vec<ReceiptSource>>,
     /// The limit of all stores' logs together.
-    pub(crate) max_size: Option<u64>,
+    max_size: Option<u64>,
+    /// No block from this height on is pruned for its age.
+    pub(crate) first_unarchived_height: AtomicU64,
 }
 
-impl ReceiptArchive {
+impl LocalReceipts {
+    pub(crate) fn new(recent: RecentBlocks, executed: ReceiptSource, max_size: Option<u64>) -> Self {
+        Self { recent, executed, imported: RwLock::default(), max_size, first_unarchived_height: u64::MAX.into() }
+    }
+
+    pub(crate) fn get_first_unarchived_height(&self) -> Height {
+        Height(self.first_unarchived_height.load(Ordering::Relaxed))
+    }
+
     fn list_sources(&self) -> Vec<ReceiptSource> {
         [&self.executed].into_iter().chain(&*self.imported.read()).cloned().collect()
     }
@@ -45,14 +57,14 @@ impl ReceiptArchive {
     }
 
     /// Returns a reader of the blocks up to `max_height`.
-    pub(crate) fn create_reader(&self, max_height: Height) -> ArchiveReader {
+    pub(crate) fn create_reader(&self, max_height: Height) -> LocalReader {
         // A block becomes stored before it leaves the memory, so this order misses none.
         let recent = self.recent.list_blocks(max_height);
         let unstored = recent.iter().filter(|block| !block.is_stored()).cloned().collect();
         let stores = self.list_sources().iter().map(|source| source.create_reader(max_height)).collect();
         let heights = recent.iter().rev().map(|block| block.get_height().0).zip((0..=max_height.0).rev());
         let covered_count = heights.take_while(|(height, expected)| height == expected).count() as u64;
-        ArchiveReader {
+        LocalReader {
             recent,
             first_recent_height: Height(max_height.0.saturating_add(1) - covered_count),
             unstored,
@@ -61,16 +73,25 @@ impl ReceiptArchive {
         }
     }
 
+    /// Returns the maximal ranges of consecutive stored heights, in ascending order.
+    pub(crate) fn list_stored_ranges(&self) -> Vec<HeightRange> {
+        let ranges = self.list_sources().iter().flat_map(ReceiptSource::list_ranges).sorted_unstable();
+        let join_ranges = |lower: HeightRange, upper: HeightRange| match upper.first_height <= lower.last_height.next()
+        {
+            true => Ok(HeightRange { last_height: lower.last_height.max(upper.last_height), ..lower }),
+            false => Err((lower, upper)),
+        };
+        ranges.coalesce(join_ranges).collect()
+    }
+
     /// Returns the heights that no store has, below a stored block or up to `stored_height`, in ascending order.
     pub(crate) fn list_missing_ranges(&self, stored_height: Height) -> Vec<HeightRange> {
-        let mut ranges: Vec<_> = self.list_sources().iter().flat_map(ReceiptSource::list_ranges).collect();
-        ranges.sort_unstable();
         let (mut missing_ranges, mut first_height) = (Vec::new(), Height(1));
-        for range in ranges {
+        for range in self.list_stored_ranges() {
             if first_height < range.first_height {
                 missing_ranges.push(HeightRange { first_height, last_height: Height(range.first_height.0 - 1) });
             }
-            first_height = first_height.max(range.last_height.next());
+            first_height = range.last_height.next();
         }
         missing_ranges.extend(
             (first_height <= stored_height).then_some(HeightRange { first_height, last_height: stored_height }),
@@ -93,8 +114,8 @@ impl ReceiptArchive {
     }
 }
 
-/// Has the methods of [`ReceiptReader`], for all stores of an archive.
-pub(crate) struct ArchiveReader {
+/// Has the methods of [`ReceiptReader`], for all stores of a gateway.
+pub(crate) struct LocalReader {
     recent: Vec<Arc<IndexedBlock>>,
     /// `recent` has every block from this height on.
     first_recent_height: Height,
@@ -105,7 +126,7 @@ pub(crate) struct ArchiveReader {
     pub(crate) unconfirmed_height: Height,
 }
 
-impl ArchiveReader {
+impl LocalReader {
     /// Returns the first result of `read` for the stores, which lack the newest blocks.
     pub(crate) fn find_first<T>(
         &mut self,
@@ -131,9 +152,14 @@ impl ArchiveReader {
         }
     }
 
+    /// Searches only the blocks in memory.
+    pub(crate) fn prove_recent(&self, selector: ReceiptSelector) -> Option<BlockReceiptProofs> {
+        self.find_recent(selector).map(|(block, index)| block.prove_receipts(&[index]))
+    }
+
     pub(crate) fn prove_receipt(&mut self, selector: ReceiptSelector) -> Result<Option<BlockReceiptProofs>> {
-        match (self.find_recent(selector), selector) {
-            (Some((block, index)), _) => Ok(Some(block.prove_receipts(&[index]))),
+        match (self.prove_recent(selector), selector) {
+            (Some(block), _) => Ok(Some(block)),
             (None, ReceiptSelector::Id(_)) => self.find_first(|reader| reader.prove_receipt(selector)),
             // A key can execute again after its deadline, and the stores are in no order of height.
             (None, ReceiptSelector::Key(_)) => {
@@ -222,12 +248,11 @@ mod tests {
         let (blocks, directory) = (execute_blocks(), tempfile::TempDir::new().unwrap());
         let retention = GatewayConfig::default().get_retention(&ChainParameters::new(0, 4));
         let mut store = ReceiptStore::open(directory.path(), retention).unwrap();
-        let (recent, imported) = Default::default();
-        let archive = ReceiptArchive { recent, executed: store.get_source().clone(), imported, max_size: None };
-        blocks.iter().for_each(|block| archive.recent.add_block(block.clone()));
+        let local = LocalReceipts::new(Default::default(), store.get_source().clone(), None);
+        blocks.iter().for_each(|block| local.recent.add_block(block.clone()));
         let stream = ReceiptStream::Incoming { address: derive_account_key(1).get_address(), lane: Lane(0) };
         let read_answers = || {
-            let mut reader = archive.create_reader(Height(5));
+            let mut reader = local.create_reader(Height(5));
             let proofs = Vec::from_iter(
                 blocks.iter().map(|it| reader.prove_receipt(ReceiptSelector::Id(it.get_receipt(1).id)).unwrap()),
             );
@@ -241,14 +266,13 @@ mod tests {
             let (receipts, tree) = (block.executed.get_receipts(), block.executed.get_tree());
             store.append_block(BlockReceipts { height: block.get_height(), timestamp_ms: 0, receipts, tree }).unwrap();
             block.mark_stored();
-            archive.recent.prune_blocks();
+            local.recent.prune_blocks();
             assert_eq!(read_answers(), expected);
             for block in &blocks {
-                let found =
-                    archive.create_reader(Height(10)).find_receipt(&block.get_receipt(0).id, block.get_height());
+                let found = local.create_reader(Height(10)).find_receipt(&block.get_receipt(0).id, block.get_height());
                 assert_eq!(found.unwrap(), Some((block.get_height(), block.get_receipt(0).clone())));
             }
         }
-        assert_eq!(archive.recent.list_blocks(Height(10)).len(), 8);
+        assert_eq!(local.recent.list_blocks(Height(10)).len(), 8);
     }
 }

@@ -18,18 +18,19 @@ impl ReceiptSelector {
     ///
     /// A receipt does not say whether it has a key, so one in 262,144 other IDs yields a [`Self::Key`] too. Its prefix is
     /// that of no key.
-    pub(crate) fn iterate_matching(id: &TransactionId) -> impl Iterator<Item = Self> + use<> {
+    pub fn iterate_matching(id: &TransactionId) -> impl Iterator<Item = Self> + use<> {
         let KeyedReceiptId { prefix, leg_count, leg_index, .. } = KeyedReceiptId::from_id(id);
         let is_first_leg = leg_index == 0 && (1..=MAX_LEG_COUNT).contains(&leg_count.into());
         std::iter::once(Self::Id(*id)).chain(is_first_leg.then_some(Self::Key(prefix)))
     }
 
-    pub(crate) fn matches_id(self, id: &TransactionId) -> bool {
+    /// Returns whether it selects the receipt `id`.
+    pub fn matches_id(self, id: &TransactionId) -> bool {
         Self::iterate_matching(id).any(|selector| selector == self)
     }
 
     /// Returns the ID or the prefix. They differ in length.
-    pub(crate) fn as_bytes(&self) -> &[u8] {
+    pub fn as_bytes(&self) -> &[u8] {
         match self {
             Self::Id(id) => &id.0,
             Self::Key(prefix) => &prefix.0,

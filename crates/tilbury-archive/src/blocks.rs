@@ -1,0 +1,58 @@
+//! Archived blocks. A block's records are the block, and then each of its batches.
+
+use tilbury_types::{Batch, Block, ChainId, Header, decode, encode};
+
+use crate::error::Result;
+use crate::segment::SegmentWriter;
+use crate::{Archive, Manifest, Series, Span};
+
+/// Uploads the blocks of one segment. Its methods fail if a request fails, or an existing object differs.
+pub struct BlockSegmentWriter(SegmentWriter);
+
+impl BlockSegmentWriter {
+    /// Starts `segment`, without a request.
+    pub fn new(archive: &Archive, segment: Span) -> Self {
+        Self(SegmentWriter::new(archive, Series::Blocks, segment))
+    }
+
+    /// Adds the segment's next `block`, with its encoded `batches`.
+    pub async fn add_block(&mut self, block: &Block, mut batches: Vec<Vec<u8>>) -> Result<()> {
+        batches.insert(0, encode(block));
+        self.0.add_block(block.header.height, batches).await
+    }
+
+    /// Completes the segment, all of whose blocks must have been added.
+    pub async fn finish_segment(self) -> Result<()> {
+        self.0.finish_segment().await
+    }
+}
+
+impl Archive {
+    /// Returns the block of the trusted `header` with its batches. `manifest` is that of its segment of blocks.
+    ///
+    /// # Errors
+    /// Returns [`crate::ArchiveError`] if a request fails, or `header` does not commit to the archived block.
+    pub async fn read_block(
+        &self,
+        chain_id: &ChainId,
+        manifest: &Manifest,
+        header: &Header,
+    ) -> Result<(Block, Vec<Batch>)> {
+        let height = header.height;
+        let records = self.read_records(manifest, manifest.get_records(height)).await?;
+        let (block, batches) =
+            records.split_first().ok_or_else(|| manifest.report_corrupt(height, "it has no record"))?;
+        let block: Block = decode(block).map_err(|cause| manifest.report_corrupt(height, cause))?;
+        block.check_structure().map_err(|cause| manifest.report_corrupt(height, cause))?;
+        let batches = batches.iter().map(|bytes| Batch::decode(chain_id, bytes.to_vec()));
+        let batches: Vec<_> = batches
+            .map(|batch| batch.map_err(|cause| manifest.report_corrupt(height, cause)))
+            .collect::<Result<_>>()?;
+        if block.header != *header
+            || !batches.iter().map(Batch::get_digest).eq(block.body.batch_digests.iter().copied())
+        {
+            return Err(manifest.report_corrupt(height, "it does not match the trusted header"));
+        }
+        Ok((block, batches))
+    }
+}

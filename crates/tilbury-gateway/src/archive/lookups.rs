@@ -1,0 +1,171 @@
+//! Searches of the archive for the receipts that the gateway lacks. They have their own threads, limits and timeouts.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use quick_cache::sync::Cache;
+use tilbury_api::{ErrorCode, HeightRange, ReceiptStream, SequenceRange};
+use tilbury_archive::{
+    Archive, ArchiveError, ArchiveLocation, ArchivedReceipt, Coverage, HeaderSource, ReceiptSearch, ReceiptSelector,
+};
+use tilbury_types::ChainId;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
+
+use crate::GatewayError;
+use crate::background_runtime::BackgroundRuntime;
+use crate::failure::{Failure, Result};
+use crate::receipts::store::BlockReceiptProofs;
+
+/// Limit of a search by ID or key, and of the wait for the catalog. It is below the clients' timeout of 5 s.
+pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// Limit of a search of a stream. A client that closes its connection ends it sooner.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_CONCURRENT_SEARCH_COUNT: usize = 16;
+const MAX_CACHED_MISS_COUNT: usize = 65_536;
+const THREAD_COUNT: usize = 2;
+
+/// The archived receipts that this process has seen. It never shrinks, so lost objects cause errors and not misses.
+#[derive(Default)]
+pub(crate) struct Catalog {
+    pub(crate) listed: Coverage,
+    /// The part of `listed` whose headers the gateway has.
+    pub(crate) readable: Coverage,
+}
+
+/// One kind of search, with its own connections.
+struct SearchPool {
+    search: ReceiptSearch,
+    permits: Semaphore,
+}
+
+pub(crate) struct ArchiveLookups {
+    /// It is `None` until a listing has succeeded.
+    catalog: watch::Sender<Option<Arc<Catalog>>>,
+    /// Separate from `stream_searches`, so that a flood of unknown IDs delays no subscriber's backlog.
+    selector_searches: Arc<SearchPool>,
+    stream_searches: Arc<SearchPool>,
+    /// The heights in which a selector was not found. A client that polls for a new receipt then costs one search.
+    misses: Cache<ReceiptSelector, Vec<HeightRange>>,
+    runtime: BackgroundRuntime,
+}
+
+/// Groups consecutive `receipts` by block.
+fn group_receipts(receipts: impl IntoIterator<Item = ArchivedReceipt>) -> Vec<BlockReceiptProofs> {
+    let blocks = receipts.into_iter().chunk_by(|receipt| (receipt.height, receipt.receipt_count));
+    let blocks = blocks.into_iter().map(|((height, receipt_count), receipts)| BlockReceiptProofs {
+        height,
+        receipt_count,
+        receipts: receipts.map(|receipt| receipt.proof).collect(),
+    });
+    blocks.collect()
+}
+
+async fn limit_duration<T>(timeout: Duration, operation: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(timeout, operation).await.map_err(|_| {
+        Failure::new(ErrorCode::Overloaded, format!("the archive has not answered within {} s", timeout.as_secs()))
+    })?
+}
+
+impl ArchiveLookups {
+    pub(super) fn start(
+        location: &ArchiveLocation,
+        chain_id: &ChainId,
+        headers: &Arc<HeaderSource>,
+    ) -> std::result::Result<Self, GatewayError> {
+        let create_pool = || {
+            let search = ReceiptSearch::new(Archive::open(location, chain_id)?, headers.clone());
+            Ok::<_, ArchiveError>(Arc::new(SearchPool { search, permits: Semaphore::new(MAX_CONCURRENT_SEARCH_COUNT) }))
+        };
+        Ok(Self {
+            catalog: watch::Sender::default(),
+            selector_searches: create_pool()?,
+            stream_searches: create_pool()?,
+            misses: Cache::new(MAX_CACHED_MISS_COUNT),
+            runtime: BackgroundRuntime::start_at_low_priority("archive-read", THREAD_COUNT)
+                .map_err(GatewayError::Thread)?,
+        })
+    }
+
+    /// Returns the catalog, which is empty until a listing has succeeded.
+    pub(crate) fn get_catalog(&self) -> Arc<Catalog> {
+        self.catalog.borrow().clone().unwrap_or_default()
+    }
+
+    /// Returns the catalog once a listing has succeeded.
+    pub(crate) async fn wait_for_catalog(&self) -> Result<Arc<Catalog>> {
+        let wait =
+            async { self.catalog.subscribe().wait_for(Option::is_some).await.map(drop).map_err(Failure::new_internal) };
+        limit_duration(LOOKUP_TIMEOUT, wait).await.map(|()| self.get_catalog())
+    }
+
+    pub(super) fn extend_catalog(&self, listed: &Coverage, readable: &Coverage) {
+        let join = |old: &Coverage, new: &Coverage| old.get_spans().iter().chain(new.get_spans()).copied().collect();
+        let old = self.get_catalog();
+        let catalog = Catalog { listed: join(&old.listed, listed), readable: join(&old.readable, readable) };
+        self.catalog.send_replace(Some(Arc::new(catalog)));
+    }
+
+    /// Runs `search` with a permit of `pool`. Dropping the future cancels it.
+    async fn run_search<T: Send + 'static>(
+        &self,
+        pool: &SearchPool,
+        timeout: Duration,
+        search: impl Future<Output = std::result::Result<T, ArchiveError>> + Send + 'static,
+    ) -> Result<T> {
+        let run = async {
+            let (_permit, mut tasks) = (pool.permits.acquire().await, JoinSet::new());
+            tasks.spawn_on(search, self.runtime.get_handle());
+            let result = tasks.join_next().await.expect("the set has a task").map_err(Failure::new_internal)?;
+            result.map_err(Failure::new_internal)
+        };
+        limit_duration(timeout, run).await
+    }
+
+    /// Returns the last receipt of `selector` in `coverage`.
+    pub(crate) async fn find_receipt(
+        &self,
+        coverage: Coverage,
+        selector: ReceiptSelector,
+    ) -> Result<Option<BlockReceiptProofs>> {
+        let (ranges, pool) = (coverage.list_ranges(), self.selector_searches.clone());
+        if ranges.is_empty() || self.misses.get(&selector).is_some_and(|searched| searched == ranges) {
+            return Ok(None);
+        }
+        let search = async move { pool.search.find_receipt(&coverage, selector).await };
+        let receipt = self.run_search(&self.selector_searches, LOOKUP_TIMEOUT, search).await?;
+        if receipt.is_none() {
+            self.misses.insert(selector, ranges);
+        }
+        Ok(group_receipts(receipt).pop())
+    }
+
+    /// Returns the receipts of `stream` with the numbers `sequences`, up to the first one that `coverage` lacks.
+    pub(crate) async fn prove_stream(
+        &self,
+        coverage: Coverage,
+        stream: ReceiptStream,
+        sequences: RangeInclusive<u64>,
+    ) -> Result<Vec<BlockReceiptProofs>> {
+        let (pool, expected_sequences) = (self.stream_searches.clone(), sequences.clone());
+        let search = async move { pool.search.find_stream(&coverage, stream, sequences).await };
+        let receipts = self.run_search(&self.stream_searches, SEARCH_TIMEOUT, search).await?;
+        Ok(group_receipts(receipts.into_iter().zip(expected_sequences).map_while(|(receipt, expected)| {
+            (stream.get_sequence(&receipt.proof.receipt) == Some(expected)).then_some(receipt)
+        })))
+    }
+
+    /// See [`ReceiptSearch::list_sequence_ranges`].
+    pub(crate) async fn list_sequence_ranges(
+        &self,
+        coverage: Coverage,
+        stream: ReceiptStream,
+        last_sequence: u64,
+    ) -> Result<Vec<SequenceRange>> {
+        let pool = self.stream_searches.clone();
+        let search = async move { pool.search.list_sequence_ranges(&coverage, stream, last_sequence).await };
+        self.run_search(&self.stream_searches, SEARCH_TIMEOUT, search).await
+    }
+}

@@ -1,0 +1,13 @@
+//! A gateway's use of the archive on object storage. No push and no block waits for anything here.
+
+mod config;
+mod disk_share;
+mod fallback;
+mod lookups;
+mod segment_upload;
+mod uploader;
+
+pub use config::ArchiveStoreConfig;
+pub(crate) use lookups::ArchiveLookups;
+pub(crate) use segment_upload::LocalChain;
+pub(crate) use uploader::Uploader;

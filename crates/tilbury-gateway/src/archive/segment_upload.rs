@@ -1,0 +1,116 @@
+//! Copies one segment from the gateway's own stores to the archive.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tilbury_api::{ExportQuery, HeightRange};
+use tilbury_archive::{Archive, ArchiveError, BlockSegmentWriter, HeaderSource, ReceiptSegmentWriter, Series, Span};
+use tilbury_node::ChainStores;
+use tilbury_storage::StorageError;
+use tilbury_types::Height;
+
+use crate::chain_tips::ChainTips;
+use crate::receipts::local::LocalReceipts;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum UploadError {
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("this gateway no longer has block {0}")]
+    Pruned(Height),
+}
+
+/// The final blocks and receipts on the gateway's disk.
+pub(crate) struct LocalChain {
+    pub(crate) stores: ChainStores,
+    pub(crate) receipts: Arc<LocalReceipts>,
+    pub(crate) tips: Arc<ChainTips>,
+}
+
+impl LocalChain {
+    pub(super) fn create_header_source(&self) -> Arc<HeaderSource> {
+        let history = self.stores.history.clone();
+        Arc::new(move |height| {
+            let header =
+                history.read_header(height).inspect_err(|error| tracing::error!(%error, "cannot read a header"));
+            header.ok().flatten().ok_or(ArchiveError::MissingHeader(height))
+        })
+    }
+
+    /// Returns the newest consecutive heights that have headers, and so can be proven.
+    pub(super) fn read_header_range(&self) -> Result<HeightRange, StorageError> {
+        let last_height = self.stores.history.read_end_height()?.previous().unwrap_or_default();
+        let first_height = self.stores.history.find_gap(last_height)?.map_or(Height(1), |gap| gap.end().next());
+        Ok(HeightRange { first_height, last_height })
+    }
+
+    /// Returns the stored heights of `series` in ascending order.
+    pub(super) fn list_ranges(&self, series: Series) -> Vec<HeightRange> {
+        match series {
+            Series::Receipts => self.receipts.list_stored_ranges(),
+            Series::Blocks => Vec::from_iter(
+                (self.stores.blocks.get_retained_range())
+                    .map(|range| HeightRange { first_height: *range.start(), last_height: *range.end() }),
+            ),
+        }
+    }
+
+    /// Exempts the heights of `series` from `first_height` on from pruning by age.
+    pub(super) fn retain_heights(&self, series: Series, first_height: Height) {
+        let height = match series {
+            Series::Receipts => &self.receipts.first_unarchived_height,
+            Series::Blocks => &*self.stores.first_unarchived_height,
+        };
+        height.store(first_height.0, Ordering::Relaxed);
+    }
+
+    pub(super) async fn upload_segment(
+        &self,
+        archive: &Archive,
+        series: Series,
+        segment: Span,
+    ) -> Result<(), UploadError> {
+        match series {
+            _ if archive.has_span(series, segment).await? => Ok(()),
+            Series::Receipts => self.upload_receipts(archive, segment).await,
+            Series::Blocks => self.upload_blocks(archive, segment).await,
+        }
+    }
+
+    async fn upload_blocks(&self, archive: &Archive, segment: Span) -> Result<(), UploadError> {
+        let (blocks, mut writer) = (&self.stores.blocks, BlockSegmentWriter::new(archive, segment));
+        for height in segment.iterate_heights() {
+            let content = blocks.read_block(height)?.zip(blocks.read_batch_bytes(height, 0, usize::MAX)?);
+            let (block, batches) = content.ok_or(UploadError::Pruned(height))?;
+            writer.add_block(&block, batches).await?;
+        }
+        Ok(writer.finish_segment().await?)
+    }
+
+    async fn upload_receipts(&self, archive: &Archive, segment: Span) -> Result<(), UploadError> {
+        let HeightRange { first_height: mut height, last_height } = segment.get_range();
+        let (mut writer, mut receipts) = (ReceiptSegmentWriter::new(archive, segment), Vec::new());
+        while height <= last_height {
+            let page =
+                self.receipts.export_page(ExportQuery { from_height: height, from_index: receipts.len() as u32 })?;
+            if page
+                .first()
+                .is_none_or(|part| part.height != height || (part.receipts.is_empty() && part.receipt_count > 0))
+            {
+                return Err(UploadError::Pruned(height));
+            }
+            for part in page.into_iter().take_while(|part| part.height <= last_height) {
+                receipts.extend(part.receipts);
+                if receipts.len() >= part.receipt_count as usize {
+                    let header = self.stores.history.read_header(height)?.ok_or(ArchiveError::MissingHeader(height))?;
+                    writer.add_block(header, &receipts).await?;
+                    receipts.clear();
+                    height = height.next();
+                }
+            }
+        }
+        Ok(writer.finish_segment().await?)
+    }
+}

@@ -1,0 +1,173 @@
+//! Receipts that only the archive has, and archives that fail.
+
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tilbury_api::{ErrorCode, LookupRequest, Status, StreamRange, TransactionState, paths};
+use tilbury_gateway::{ArchiveStoreConfig, GatewayConfig};
+use tilbury_types::{Height, ResultCode, TransactionId, decode, encode};
+
+use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
+use crate::subscriber::Subscriber;
+
+/// Returns a configuration that retains only the last few blocks.
+fn configure_archive(archive_store: ArchiveStoreConfig) -> GatewayConfig {
+    let (archive_store, listen_address) = (Some(archive_store), ([127, 0, 0, 1], 0).into());
+    GatewayConfig { archive_store, listen_address, receipt_retention_s: NonZeroU64::new(12), ..Default::default() }
+}
+
+fn configure_directory(directory: &TempDir, is_read_only: bool) -> GatewayConfig {
+    let url = directory.path().to_str().unwrap().into();
+    configure_archive(ArchiveStoreConfig { url, is_read_only, ..Default::default() })
+}
+
+fn list_objects(directory: &Path, name_part: &str) -> Vec<PathBuf> {
+    let paths = walkdir::WalkDir::new(directory).into_iter().filter_map(|entry| Some(entry.ok()?.into_path()));
+    paths
+        .filter(|path| path.is_file() && path.to_str().is_some_and(|it| it.contains(name_part) && !it.contains('#')))
+        .collect()
+}
+
+async fn wait_for_objects(directory: &Path, name_part: &str, count: usize) {
+    let deadline = Instant::now() + TIMEOUT;
+    while list_objects(directory, name_part).len() < count {
+        assert!(Instant::now() < deadline, "{:?}", list_objects(directory, ""));
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// Returns the first height whose receipts are on the gateway's own disk.
+async fn fetch_first_stored_height(chain: &ScriptedChain) -> u64 {
+    let path = format!("{}?from_height=1", paths::RECEIPT_EXPORT);
+    chain.get_binary::<Vec<tilbury_api::ExportedBlock>>(&path).await[0].height.0
+}
+
+/// Starts a gateway that has archived and pruned 128 blocks of three payments.
+async fn start_pruned_chain(directory: &TempDir) -> ScriptedChain {
+    let mut chain = ScriptedChain::start_with(configure_directory(directory, false));
+    chain.produce_blocks(128, 3).await;
+    wait_for_objects(directory.path(), "receipts/catalog", 2).await;
+    let deadline = Instant::now() + TIMEOUT;
+    while fetch_first_stored_height(&chain).await <= 120 {
+        assert!(Instant::now() < deadline, "the archived receipts are not pruned");
+        chain.produce_blocks(1, 0).await;
+    }
+    chain
+}
+
+fn get_receipt_id(chain: &ScriptedChain, height: usize) -> TransactionId {
+    chain.finalizations[height - 1].0[0].receipts[0].id
+}
+
+fn format_range_path() -> String {
+    format!("{}?address={}&lane=0", paths::STREAM_RANGE, get_address(1))
+}
+
+/// Returns the requests that need the first receipt of `chain`.
+fn list_first_receipt_paths(chain: &ScriptedChain) -> [String; 4] {
+    let [status, proof] =
+        [paths::TRANSACTION, paths::PAYMENT_PROOF].map(|it| paths::fill_path(it, get_receipt_id(chain, 1)));
+    let page = format!("{}?address={}&lane=0&from_sequence=1", paths::RECEIPT_PROOFS, get_address(1));
+    [status, proof, page, format_range_path()]
+}
+
+async fn fetch_error_codes(chain: &ScriptedChain) -> Vec<ErrorCode> {
+    futures_util::future::join_all(list_first_receipt_paths(chain).iter().map(|path| chain.get_error_code(path))).await
+}
+
+#[tokio::test]
+async fn pruned_receipts_are_served_from_the_archive() {
+    let directory = TempDir::new().unwrap();
+    let mut chain = start_pruned_chain(&directory).await;
+    chain.produce_blocks(2, 3).await;
+    chain.produce_blocks(1, 0).await;
+    assert_eq!(chain.get_json::<Status>(paths::STATUS).await.missing_receipt_ranges, []);
+    Subscriber::connect(&chain, get_lane_stream(1), 1).await.verify_through(390).await;
+    let range: StreamRange = chain.get_json(&format_range_path()).await;
+    assert_eq!((range.first_sequence, range.last_sequence, range.earlier_ranges.len()), (1, 390, 0));
+    let id = get_receipt_id(&chain, 70);
+    assert_eq!(chain.get_json::<Value>(&paths::fill_path(paths::TRANSACTION, id)).await["height"], 70);
+    let absent_path = paths::fill_path(paths::PAYMENT_PROOF, TransactionId::ZERO);
+    assert_eq!(chain.get_error_code(&absent_path).await, ErrorCode::NotFound);
+
+    let look_up = async |from_height, ids| {
+        let body = encode(&LookupRequest { from_height: Height(from_height), ids });
+        let response = send_request(chain.build_binary_post(paths::TRANSACTION_LOOKUP, body)).await;
+        response.map(|bytes| decode::<Vec<TransactionState>>(&bytes).unwrap()).map_err(|error| error.code)
+    };
+    let expected =
+        vec![TransactionState::Unknown, TransactionState::Final { height: Height(70), code: ResultCode::SUCCESS }];
+    assert_eq!(look_up(0, vec![TransactionId::ZERO, id]).await, Ok(expected));
+    assert_eq!(look_up(0, vec![id; 33]).await, Err(ErrorCode::RequestTooLarge));
+    assert_eq!(look_up(129, vec![TransactionId::ZERO; 33]).await, Ok(vec![TransactionState::Unknown; 33]));
+}
+
+#[tokio::test]
+async fn new_gateway_imports_only_what_the_archive_lacks() {
+    let directory = TempDir::new().unwrap();
+    let mut source =
+        ScriptedChain::start_with(GatewayConfig { archive: true, ..configure_directory(&directory, false) });
+    source.produce_blocks(70, 1).await;
+    wait_for_objects(directory.path(), "receipts/catalog", 1).await;
+    let mut chain = ScriptedChain::start();
+    chain.skip_blocks(70, 1).await;
+    let receipt_sources = vec![format!("http://{}", source.address)];
+    chain.config = GatewayConfig { archive: true, receipt_sources, ..configure_directory(&directory, true) };
+    chain.restart_gateway().await;
+    chain.produce_blocks(2, 1).await;
+    chain.wait_for_status(|status| status.missing_receipt_ranges.is_empty()).await;
+    assert_eq!(fetch_first_stored_height(&chain).await, 65);
+    Subscriber::connect(&chain, get_lane_stream(1), 1).await.verify_through(72).await;
+}
+
+#[tokio::test]
+async fn damaged_or_lost_archive_denies_no_receipt() {
+    let directory = TempDir::new().unwrap();
+    let mut chain = start_pruned_chain(&directory).await;
+    for path in list_objects(directory.path(), "receipts/index") {
+        std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    }
+    assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
+    std::fs::remove_dir_all(list_objects(directory.path(), "receipts/catalog")[0].parent().unwrap()).unwrap();
+    // The upload of the next segment follows a listing.
+    chain.produce_blocks(64, 0).await;
+    wait_for_objects(directory.path(), "receipts/catalog", 1).await;
+    assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
+}
+
+#[tokio::test]
+async fn silent_archive_delays_no_payment_and_loses_no_receipt() {
+    let (listener, credentials) =
+        (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&credentials, "id:secret").unwrap();
+    let mut chain = ScriptedChain::start_with(configure_archive(ArchiveStoreConfig {
+        url: "s3://records".into(),
+        endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
+        credentials_file: Some(credentials.path().into()),
+        ..Default::default()
+    }));
+    chain.skip_blocks(2, 1).await;
+    chain.produce_blocks(70, 1).await;
+    assert_eq!(fetch_first_stored_height(&chain).await, 3);
+    assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Overloaded; 4]);
+
+    let (transactions, mut subscriber) =
+        (chain.sign_payments(1), Subscriber::connect(&chain, get_lane_stream(1), 3).await);
+    let path = paths::fill_path(paths::PAYMENT_PROOF, chain.get_id(&transactions[0]));
+    let mut poll = tokio::spawn(send_request(chain.build_get(&path)));
+    assert!(tokio::time::timeout(Duration::from_millis(100), &mut poll).await.is_err());
+    chain.execute_block(&transactions).await;
+    chain.finalize_blocks(1).await;
+    assert_eq!(poll.await.unwrap().unwrap(), send_request(chain.build_get(&path)).await.unwrap());
+    subscriber.verify_through(73).await;
+}
+
+#[tokio::test]
+async fn default_archive_is_a_directory_whose_indexes_are_merged() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(1024, 0).await;
+    wait_for_objects(&chain.directory.path().join("archive"), "/catalog/0000/0/0/0.complete", 2).await;
+}
