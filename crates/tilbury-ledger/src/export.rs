@@ -3,8 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{Address, Allocation, Amount, AssetId, AssetRecord, BlockId, ChainId, STAKING_ASSET};
 
+use crate::account::Account;
+use crate::parallel::{map_tasks, sort_by_key};
 use crate::state::State;
+use crate::state::accounts::SHARD_COUNT;
 use crate::{AccountControls, CarriedKeyState, CarriedState, InitialState};
+
+/// Number of shards whose accounts are copied at once.
+const SHARD_GROUP_LENGTH: usize = 8;
 
 /// What a new chain keeps of the state after a final block. Every node exports the same value for one block.
 ///
@@ -24,13 +30,24 @@ pub struct ExportedState {
     pub initial_state: InitialState,
 }
 
+fn list_allocations(accounts: Vec<Account>) -> Vec<Allocation> {
+    let list_balances = |account: Account| {
+        let balances = account.to_record().balances.into_iter();
+        balances.map(move |(asset, amount)| Allocation { address: account.address, asset, amount })
+    };
+    accounts.into_iter().flat_map(list_balances).collect()
+}
+
 impl ExportedState {
     pub(crate) fn from_state(state: &State) -> Self {
         let governance = &state.governance.state;
-        let mut allocations = Vec::with_capacity(state.accounts.get_digest().leaf_count as usize + 1024);
-        for account in state.accounts.iterate_accounts() {
-            let balances = account.to_record().balances.into_iter();
-            allocations.extend(balances.map(|(asset, amount)| Allocation { address: account.address, asset, amount }));
+        let account_count = state.accounts.get_digest().leaf_count as usize;
+        // Unused capacity takes only address space, and growth would copy the list.
+        let mut allocations = Vec::with_capacity(2 * account_count + 1024);
+        for first_index in (0..SHARD_COUNT).step_by(SHARD_GROUP_LENGTH) {
+            let list_balances = |index| list_allocations(state.accounts.list_shard_accounts(index));
+            let lists = map_tasks(first_index..first_index + SHARD_GROUP_LENGTH, account_count, list_balances);
+            lists.into_iter().for_each(|list| allocations.extend(list));
         }
         let stakes = state.staking.iterate_slashable_stakes();
         allocations.extend(stakes.map(|(address, stake)| Allocation {
@@ -42,7 +59,7 @@ impl ExportedState {
             allocations.push(Allocation { address: record.issuer, asset, amount: *amount });
         }
         allocations.retain(|allocation| allocation.amount.0 > 0);
-        allocations.sort_unstable_by_key(|allocation| (allocation.address, allocation.asset));
+        sort_by_key(&mut allocations, |allocation| (allocation.address, allocation.asset));
         allocations.dedup_by(|second, first| {
             let is_same_holding = (first.address, first.asset) == (second.address, second.asset);
             first.amount.0 += if is_same_holding { second.amount.0 } else { 0 };

@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use rayon::slice::ParallelSliceMut;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Number of transactions or accounts from which a job runs on the worker threads.
@@ -18,13 +19,25 @@ static THREAD_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     builder.build().ok()
 });
 
+fn find_pool(work_count: usize) -> Option<&'static ThreadPool> {
+    (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| THREAD_POOL.as_ref()).flatten()
+}
+
+/// Sorts `items`, on the worker threads if they are many. It may reorder items with equal keys.
+pub(crate) fn sort_by_key<T: Send, K: Ord>(items: &mut [T], get_key: impl Fn(&T) -> K + Send + Sync) {
+    match find_pool(items.len()) {
+        Some(pool) => pool.install(|| items.par_sort_unstable_by_key(get_key)),
+        None => items.sort_unstable_by_key(get_key),
+    }
+}
+
 /// Maps `tasks` in order, on the worker threads if they cover a large `work_count` of transactions or accounts.
 pub(crate) fn map_tasks<T: Send, U: Send>(
     tasks: impl IntoIterator<Item = T>,
     work_count: usize,
     run_task: impl Fn(T) -> U + Send + Sync,
 ) -> Vec<U> {
-    let Some(pool) = (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| THREAD_POOL.as_ref()).flatten() else {
+    let Some(pool) = find_pool(work_count) else {
         return tasks.into_iter().map(run_task).collect();
     };
     let (tasks, run_task) = (Vec::from_iter(tasks), &run_task);

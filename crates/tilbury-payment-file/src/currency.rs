@@ -20,13 +20,12 @@ const OTHER_CODES: &str = "AED AFN AOA ARS AZN BGN BHD BIF BWP BYN CDF CHF CLP C
 static KNOWN_MARKERS: LazyLock<HashSet<&str>> =
     LazyLock::new(|| CURRENCY_SYMBOLS.split(' ').chain(OTHER_CODES.split(' ')).filter(|it| it.len() > 1).collect());
 
-/// Iterates over the pairs of [`CURRENCY_SYMBOLS`].
-fn iterate_currencies() -> impl Iterator<Item = (&'static str, &'static str)> {
-    CURRENCY_SYMBOLS.split(' ').zip(CURRENCY_SYMBOLS.split(' ').skip(1)).step_by(2)
-}
+/// The pairs of [`CURRENCY_SYMBOLS`].
+static CURRENCIES: LazyLock<Vec<(&str, &str)>> =
+    LazyLock::new(|| CURRENCY_SYMBOLS.split(' ').zip(CURRENCY_SYMBOLS.split(' ').skip(1)).step_by(2).collect());
 
 fn iterate_symbols(asset: &AssetRecord) -> impl Iterator<Item = &str> {
-    iterate_currencies().filter(|(code, _)| *code == asset.code).map(|(_, symbol)| symbol)
+    CURRENCIES.iter().copied().filter(|(code, _)| *code == asset.code).map(|(_, symbol)| symbol)
 }
 
 /// Returns whether `character` is in Unicode's category of currency symbols, below U+10000.

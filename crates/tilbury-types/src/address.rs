@@ -44,10 +44,9 @@ impl FromStr for Address {
         if parsed.hrp() != ADDRESS_PREFIX {
             return Err(AddressError::Prefix(parsed.hrp().to_string()));
         }
-        let bytes: Vec<u8> = parsed.byte_iter().collect();
-        let address = Self(bytes.try_into().map_err(|_| AddressError::Payload)?);
-        // Re-encoding rejects non-zero padding bits, which `byte_iter` discards.
-        if address.to_string().eq_ignore_ascii_case(text) { Ok(address) } else { Err(AddressError::Payload) }
+        // `byte_iter` discards the padding, which must be at most four zero bits.
+        parsed.validate_segwit_padding().map_err(|_| AddressError::Payload)?;
+        Vec::from_iter(parsed.byte_iter()).try_into().map(Self).map_err(|_| AddressError::Payload)
     }
 }
 
