@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod amount;
+mod block_feed;
 mod error;
 mod governance;
 mod limits;
@@ -21,6 +22,7 @@ mod subscription;
 mod views;
 
 pub use amount::*;
+pub use block_feed::*;
 pub use error::*;
 pub use governance::*;
 pub use limits::*;

@@ -1,4 +1,4 @@
-//! What `tilbury-payer` and `tilbury-consumer` share with this crate. It is not part of the SDK.
+//! What `tilbury-payer`, `tilbury-consumer` and the edge share with this crate. It is not part of the SDK.
 
 #[cfg(feature = "simulated-clock")]
 pub use crate::clock::SIMULATED_TIMES_MS;
@@ -7,4 +7,4 @@ pub use crate::gateway::tls::build_system_config;
 pub use crate::gateway::{DEFAULT_MAX_STALENESS, check_age, create_backoff};
 pub use crate::query::{MAX_CROSS_CHECK_COUNT, check_account_paths, format_receipts_path};
 pub use crate::storage::try_lock_file;
-pub use crate::subscription::{AcceptedMessage, Cursor};
+pub use crate::subscription::{AcceptedMessage, BlockFeed, Cursor};

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use tilbury_api::{ErrorCode, FinalityMode};
-use tilbury_types::{BlockId, FinalityProof, Header, HeaderProof, Height, encode};
+use tilbury_api::{ErrorCode, FinalityMode, Status};
+use tilbury_types::{BlockId, ChainId, FinalityProof, Genesis, Header, HeaderProof, Height, encode};
 use tokio::sync::watch;
 
+use crate::backend::Backend;
 use crate::failure::{Failure, Result};
 use crate::recent_blocks::{IndexedBlock, RecentBlocks};
 
@@ -31,6 +32,29 @@ impl Tip {
         let encoded_header_proof = encode(&HeaderProof::Finality((*proof).clone()));
         let header = proof.get_proven_header().clone();
         Self { id: header.compute_id(), header, proof: Some(proof), encoded_header_proof, latency_ms }
+    }
+
+    /// Returns the status of `backend` if it had no block above this finalized one, and lacked no receipt.
+    pub(crate) fn build_status(&self, genesis: &Genesis, chain_id: ChainId, backend: &impl Backend) -> Status {
+        let (height, timestamp_ms) = (self.id.height, genesis.parameters.get_slot_start_ms(self.header.slot));
+        Status {
+            chain_id,
+            network_name: genesis.network_name.clone(),
+            is_caught_up: backend.check_caught_up().is_ok(),
+            is_ready: backend.check_ready().is_ok(),
+            head_height: height,
+            head_timestamp_ms: timestamp_ms,
+            justified_height: height,
+            finalized_height: height,
+            finalized_hash: self.id.hash,
+            finalized_timestamp_ms: timestamp_ms,
+            finality_latency_ms: self.latency_ms,
+            term: genesis.parameters.get_open_term(height),
+            first_receipt_height: Height(1),
+            missing_receipt_ranges: Vec::new(),
+            delivery_delay_ms: backend.get_delivery_delay_ms(),
+            subscriber_count: 0,
+        }
     }
 
     pub(crate) fn get_proof(&self) -> Result<&Arc<FinalityProof>> {
@@ -118,6 +142,21 @@ impl ChainTips {
     pub(crate) async fn wait_for_anchor(&self, anchor_height: Height) -> Result<()> {
         let parent_height = anchor_height.previous().unwrap_or_default();
         self.wait_for_tip(FinalityMode::DirectChild, parent_height).await.map(drop)
+    }
+
+    pub(crate) fn get_tip(&self, mode: FinalityMode) -> Arc<Tip> {
+        self.get_channel(mode).borrow().clone()
+    }
+
+    /// Returns the committed or final header at `height`, if it is in memory.
+    pub(crate) fn find_header(&self, height: Height) -> Option<Header> {
+        let (tips, blocks) = (
+            [FinalityMode::Commit, FinalityMode::DirectChild].map(|it| self.get_tip(it)),
+            self.recent_blocks.list_blocks(height),
+        );
+        let mut headers =
+            tips.iter().map(|tip| &tip.header).chain(blocks.iter().map(|block| block.executed.get_header()));
+        headers.find(|header| header.height == height).cloned()
     }
 
     pub(crate) fn watch_tip(&self, mode: FinalityMode) -> watch::Receiver<Arc<Tip>> {

@@ -13,7 +13,7 @@ use tilbury_storage::StorageError;
 use tilbury_types::{DecodeError, ResultCode};
 
 /// An [`ApiError`] that can be an HTTP response.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Failure(pub(crate) ApiError);
 
 pub(crate) type Result<T> = std::result::Result<T, Failure>;

@@ -10,6 +10,8 @@
 //! - One task per subscription replays the backlog from the store, then forwards what the push thread queues.
 //! - The `http` handlers run on a runtime of their own, so that clients never delay the node's peer connections.
 //!
+//! An [`Edge`] runs the same `push` and `http` modules without a node. The `backend` trait is what differs.
+//!
 //! `docs/api.md` describes the API.
 
 #![forbid(unsafe_code)]
@@ -22,6 +24,7 @@ mod chain_node;
 mod chain_tips;
 mod checkpoint_store;
 mod config;
+mod edge;
 mod failure;
 mod gateway;
 mod http;
@@ -43,6 +46,7 @@ mod websocket;
 pub use archive::ArchiveStoreConfig;
 pub use chain_node::{ChainNode, NodeProgress};
 pub use config::GatewayConfig;
+pub use edge::{Edge, EdgeConfig, EdgeError};
 pub use gateway::{Gateway, GatewayError};
 pub use receipts::store as receipt_store;
 pub use tilbury_archive::ReceiptSelector;

@@ -16,6 +16,7 @@ const RESERVED_FILE_COUNT: usize = 1024;
 /// Subscriptions leave one connection in this many to other requests.
 const REQUEST_CONNECTION_DIVISOR: usize = 32;
 const MAX_SUBMISSION_STREAM_COUNT: usize = 1024;
+const MAX_BLOCK_FEED_COUNT: usize = 1024;
 /// Each one can scan every block.
 const MAX_MULTIPLEXED_SUBSCRIPTION_COUNT: usize = 128;
 /// See [`tilbury_api::StreamTable::get_entry_count`]. An entry takes about 100 bytes.
@@ -63,6 +64,7 @@ pub(crate) struct Limits {
     pub(crate) subscriptions: Capacity,
     pub(crate) submission_streams: Capacity,
     pub(crate) multiplexed_subscriptions: Capacity,
+    pub(crate) block_feeds: Capacity,
     pub(crate) stream_entries: Capacity,
     /// Request bodies, and submissions until they are answered.
     pub(crate) request_buffers: Arc<BufferPool>,
@@ -87,6 +89,7 @@ impl Limits {
             subscriptions: Capacity::new("subscriptions", subscription_limit),
             submission_streams: Capacity::new("submission streams", MAX_SUBMISSION_STREAM_COUNT),
             multiplexed_subscriptions: Capacity::new("multiplexed subscriptions", MAX_MULTIPLEXED_SUBSCRIPTION_COUNT),
+            block_feeds: Capacity::new("block feeds", MAX_BLOCK_FEED_COUNT),
             stream_entries: Capacity::new("multiplexed accounts and streams", MAX_STREAM_ENTRY_COUNT),
             request_buffers: BufferPool::new("request bodies", pool_size),
             read_buffers: BufferPool::new("responses and look-ups", pool_size),

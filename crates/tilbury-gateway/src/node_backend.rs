@@ -58,22 +58,12 @@ impl Backend for NodeBackend {
         let (head_height, head_slot) = heads.filter(|(height, _)| *height <= max_head_height).fold(finalized, Ord::max);
         let missing_receipt_ranges = self.prover.list_missing_ranges();
         Status {
-            chain_id: self.chain_id,
-            network_name: self.genesis.network_name.clone(),
-            is_caught_up: self.prover.check_caught_up().is_ok(),
-            is_ready: self.check_ready().is_ok(),
             head_height,
             head_timestamp_ms: parameters.get_slot_start_ms(head_slot),
             justified_height: progress.justified_height.clamp(tip.header.height, head_height),
-            finalized_height: tip.header.height,
-            finalized_hash: tip.header.compute_hash(),
-            finalized_timestamp_ms: parameters.get_slot_start_ms(tip.header.slot),
-            finality_latency_ms: tip.latency_ms,
-            term: parameters.get_open_term(tip.header.height),
             first_receipt_height: missing_receipt_ranges.last().map_or(Height(1), |range| range.last_height.next()),
             missing_receipt_ranges,
-            delivery_delay_ms: progress.delivery_delay_ms,
-            subscriber_count: 0,
+            ..tip.build_status(&self.genesis, self.chain_id, self)
         }
     }
 

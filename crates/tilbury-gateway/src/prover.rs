@@ -25,7 +25,7 @@ use crate::receipts::store::BlockReceiptProofs;
 use crate::receipts::stream_search::StreamSearch;
 
 /// Number of blocks by which the gateway may trail its node's finalized height and still answer as current.
-const MAX_EVENT_LAG: u64 = 8;
+pub(crate) const MAX_EVENT_LAG: u64 = 8;
 const MAX_CACHED_ANCESTRY_PROOF_COUNT: usize = 8192;
 const MAX_CACHED_HANDOFF_COUNT: usize = 16;
 const MAX_CACHED_PAGE_COUNT: usize = 256;
@@ -111,6 +111,12 @@ pub(crate) fn build_ancestry_proof(
     proof.ok_or_else(|| report_missing_headers(history, height, anchor_height.previous().unwrap_or_default()))
 }
 
+/// Returns whether `proof` leads to the `history_root` of `descendant`.
+pub(crate) fn is_ancestor(proof: &AncestryProof, descendant: &Header) -> bool {
+    let leaf = hash_history_leaf(&proof.header.compute_hash());
+    compute_root_from_path(leaf, proof.header.height.0, descendant.height.0, &proof.path) == Ok(descendant.history_root)
+}
+
 /// Proves the header at `height` with the certificate of `tip`.
 pub(crate) fn build_finality_proof(history: &HistoryStore, tip: &Tip, height: Height) -> Result<FinalityProof> {
     let proof = FinalityProof::clone(tip.get_proof()?);
@@ -123,8 +129,7 @@ pub(crate) fn build_finality_proof(history: &HistoryStore, tip: &Tip, height: He
     // If a term's root became final through a later link, the certified header is not final, and its history can differ
     // from the stored one above that root.
     let ancestor = build_ancestry_proof(history, height, proof.header.height)?;
-    let leaf = hash_history_leaf(&ancestor.header.compute_hash());
-    if compute_root_from_path(leaf, height.0, proof.header.height.0, &ancestor.path) != Ok(proof.header.history_root) {
+    if !is_ancestor(&ancestor, &proof.header) {
         return Err(report_missing_header(proof.header.height));
     }
     Ok(FinalityProof { ancestor: Some(Box::new(ancestor)), ..proof })

@@ -10,13 +10,14 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::Mutex;
 use tilbury_api::ReceiptStream;
 use tilbury_archive::ReceiptSelector;
-use tilbury_types::{Address, Height, Receipt, ReceiptProof};
+use tilbury_types::{Address, Height, Receipt, ReceiptProof, encode};
 
+use crate::failure::Failure;
 use crate::receipt_block::ReceiptBlock;
 use crate::receipts::store::BlockReceiptProofs;
 
 /// Number of final blocks that stay in memory although they are stored. Payers look up their transfers within them.
-const CACHED_BLOCK_COUNT: usize = 8;
+pub(crate) const CACHED_BLOCK_COUNT: usize = 8;
 /// The bits of a stream's hash that hold its lane plus one, or zero for an outgoing stream.
 const LANE_MASK: u64 = (1 << 17) - 1;
 
@@ -29,13 +30,15 @@ pub(crate) struct IndexedBlock {
     /// The hash of each stream with the index of each of its receipts, in ascending order.
     streams: OnceLock<Vec<(u64, u32)>>,
     stream_index_build: tokio::sync::OnceCell<()>,
+    /// The encoded [`tilbury_api::RecentBlock`].
+    encoding: tokio::sync::OnceCell<Vec<u8>>,
     is_stored: AtomicBool,
 }
 
 impl IndexedBlock {
     pub(crate) fn new(executed: Arc<dyn ReceiptBlock>) -> Arc<Self> {
-        let (hasher, selectors, streams, stream_index_build, is_stored) = Default::default();
-        Arc::new(Self { executed, hasher, selectors, streams, stream_index_build, is_stored })
+        let (hasher, selectors, streams, stream_index_build, encoding, is_stored) = Default::default();
+        Arc::new(Self { executed, hasher, selectors, streams, stream_index_build, encoding, is_stored })
     }
 
     pub(crate) fn get_height(&self) -> Height {
@@ -96,6 +99,17 @@ impl IndexedBlock {
             let _ = tokio::task::spawn_blocking(move || block.get_stream_index().len()).await;
         };
         self.stream_index_build.get_or_init(build_index).await;
+    }
+
+    /// Returns the block as edges download it. The first call encodes it on another thread.
+    pub(crate) async fn wait_for_encoding(&self) -> Result<&Vec<u8>, Failure> {
+        let block = self.executed.clone();
+        let encode_block = || tokio::task::spawn_blocking(move || encode(&(block.get_header(), block.get_receipts())));
+        self.encoding.get_or_try_init(encode_block).await.map_err(Failure::new_internal)
+    }
+
+    pub(crate) fn get_encoding(&self) -> Option<&Vec<u8>> {
+        self.encoding.get()
     }
 
     /// Returns ascending indices that include those of the receipts in the streams of `addresses`.

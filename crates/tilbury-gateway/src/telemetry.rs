@@ -19,6 +19,7 @@ pub(crate) fn describe_metrics() {
         ("refusals_total", "Refused requests and ended subscriptions."),
         ("accepted_transactions_total", "Submitted transactions that were passed to peers."),
         ("refused_transactions_total", "Submitted transactions that were refused."),
+        ("upstream_requests_total", "An edge's requests to its gateways."),
         ("pushed_bytes_total", "Bytes sent to subscribers."),
         ("slow_subscriber_replays_total", "Overflows of a subscriber's queue."),
         ("imported_blocks_total", "Blocks whose receipts were imported from another gateway."),
@@ -29,6 +30,7 @@ pub(crate) fn describe_metrics() {
     for (name, help) in [
         ("connections", "Open client connections."),
         ("delivery_delay_seconds", "Time in which this gateway's batches reach a third of the stake."),
+        ("upstream_gateways", "The gateways that an edge follows, and that are caught up."),
         ("subscriptions", "Open subscriptions."),
         ("buffered_bytes", "Memory held by request bodies, and by answers that clients have not read."),
         ("finalized_height", "The highest block that the gateway can prove final."),

@@ -33,6 +33,7 @@ pub use client::LightClient;
 pub use conflict::{Conflict, VerifiedClaim};
 pub use error::{Recovery, VerifyError};
 pub use planner::{CatchUpPlanner, PlanError, SignedRoot, TermSource};
+pub use rules::check_receipts;
 pub use settings::{DEFAULT_MAX_CLOCK_DRIFT_MS, FinalityRule, Settings};
 pub use state_encoding::{STATE_FORMAT_VERSION, StateError};
 pub use trusted_state::FinalityClaim;

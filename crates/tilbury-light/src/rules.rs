@@ -128,7 +128,11 @@ pub(crate) fn check_ancestry(ancestor: &VerifiedHeader, path: &[Hash], descendan
 }
 
 /// Checks the receipts of `proof` against the header that it claims to be final.
-pub(crate) fn check_receipts(proof: &PaymentProof) -> Result<(), VerifyError> {
+/// Checks that the receipts of `proof` are in the block of its header. It does not verify that header.
+///
+/// # Errors
+/// Returns [`VerifyError`] if the list is empty or unordered, or a path does not lead to `receipts_root`.
+pub fn check_receipts(proof: &PaymentProof) -> Result<(), VerifyError> {
     if proof.receipts.is_empty() || !proof.receipts.is_sorted_by(|first, second| first.index < second.index) {
         return Err(VerifyError::MalformedReceiptList);
     }

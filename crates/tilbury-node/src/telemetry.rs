@@ -15,7 +15,7 @@ const DURATION_BUCKETS_S: [f64; 10] = [0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0
 const FINALITY_BUCKETS_S: [f64; 10] = [0.9, 1.0, 1.1, 1.25, 1.5, 2.0, 2.5, 3.0, 5.0, 10.0];
 
 /// The process-wide recorder, installed at first use.
-pub(crate) static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
+pub static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     let builder = PrometheusBuilder::new().set_buckets(&DURATION_BUCKETS_S).and_then(|builder| {
         builder.set_buckets_for_metric(Matcher::Full("tilbury_finality_seconds".into()), &FINALITY_BUCKETS_S)
     });

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::header::{self, HeaderName};
+use reqwest::header::{self, HeaderMap, HeaderName};
 use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
@@ -327,6 +327,24 @@ impl Gateway {
         websocket.ok_or_else(|| GatewayError::Transport("the upgrade to a WebSocket was not accepted".into()))
     }
 
+    /// Sends one request for an edge's clients. A refusal has no effect on later requests, which are those of others.
+    #[doc(hidden)]
+    pub async fn relay_request(
+        &self,
+        method: Method,
+        path_and_query: &str,
+        headers: HeaderMap,
+        body: Bytes,
+        max_response_size: usize,
+    ) -> Result<(HeaderMap, Bytes), GatewayError> {
+        self.link.simulate_trips(1).await;
+        let mut response =
+            follow_redirects(self.build_request(method, path_and_query).headers(headers).body(body)).await?;
+        let body = read_response(&mut response, max_response_size, &self.received_size).await;
+        self.link.simulate_trips(1).await;
+        Ok((std::mem::take(response.headers_mut()), body?))
+    }
+
     fn build_request(&self, method: Method, path_and_query: &str) -> RequestBuilder {
         let url = format!("{}{path_and_query}", self.base_url.as_str().trim_end_matches('/'));
         self.http_client.lock().request(method, url)
@@ -346,24 +364,9 @@ impl Gateway {
         if let Some(delay_ms) = parse_header(&response, DELIVERY_DELAY_HEADER) {
             self.delivery_delay_ms.store(delay_ms, Ordering::Relaxed);
         }
-        // Copying each chunk at once lets the connection reuse its read buffer, which bounds a terminal's memory.
-        let mut body = Vec::with_capacity(response.content_length().map_or(0, |size| max_size.min(size as usize)));
-        while let Some(chunk) = response.chunk().await? {
-            if body.len() + chunk.len() > max_size {
-                return Err(GatewayError::Transport("length limit exceeded".into()));
-            }
-            body.extend_from_slice(&chunk);
-            self.received_size.fetch_add(chunk.len() as u64, Ordering::Relaxed);
-        }
-        if status.is_success() {
-            return Ok(body.into());
-        }
-        let error = match serde_json::from_slice(&body) {
-            Ok(error) => GatewayError::Refused(error),
-            Err(_) if status == StatusCode::TOO_MANY_REQUESTS => {
-                GatewayError::Refused(ApiError::new(ErrorCode::RateLimited, format!("HTTP status {status}")))
-            }
-            Err(_) => GatewayError::HttpStatus(status.as_u16()),
+        let error = match read_response(&mut response, max_size, &self.received_size).await {
+            Err(error @ (GatewayError::Refused(_) | GatewayError::HttpStatus(_))) => error,
+            result => return result,
         };
         self.throttle.record_refusal(status, response.headers(), &error);
         // Another backend of a load balancer can have another answer.
@@ -373,6 +376,34 @@ impl Gateway {
         }
         Err(error)
     }
+}
+
+/// Returns the body of `response`, or the refusal that it holds. It adds each chunk to `received_size`.
+async fn read_response(
+    response: &mut Response,
+    max_size: usize,
+    received_size: &AtomicU64,
+) -> Result<Bytes, GatewayError> {
+    let status = response.status();
+    // Copying each chunk at once lets the connection reuse its read buffer, which bounds a terminal's memory.
+    let mut body = Vec::with_capacity(response.content_length().map_or(0, |size| max_size.min(size as usize)));
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > max_size {
+            return Err(GatewayError::Transport("length limit exceeded".into()));
+        }
+        body.extend_from_slice(&chunk);
+        received_size.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+    }
+    if status.is_success() {
+        return Ok(body.into());
+    }
+    Err(match serde_json::from_slice(&body) {
+        Ok(error) => GatewayError::Refused(error),
+        Err(_) if status == StatusCode::TOO_MANY_REQUESTS => {
+            GatewayError::Refused(ApiError::new(ErrorCode::RateLimited, format!("HTTP status {status}")))
+        }
+        Err(_) => GatewayError::HttpStatus(status.as_u16()),
+    })
 }
 
 fn parse_header<T: std::str::FromStr>(response: &Response, name: &str) -> Option<T> {

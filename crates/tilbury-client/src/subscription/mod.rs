@@ -13,6 +13,7 @@
 //! All work in progress is a field of the subscription, not of a caller's future, so cancelling a call cancels nothing.
 
 mod audit;
+mod block_feed;
 mod config;
 mod confirmation;
 mod cursor;
@@ -28,6 +29,7 @@ mod websocket;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+pub use block_feed::BlockFeed;
 pub use config::{SubscriptionConfig, to_finality_rule};
 use confirmation::ConfirmationQueue;
 pub use cursor::{AcceptedMessage, Cursor};

@@ -20,7 +20,8 @@ use crate::gateway::{Gateway, SocketLimits, WebSocket};
 /// Time after which an attempt that follows an outage is joined by a new one.
 const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
 /// The buffer holds a typical payment proof, and is small because a process can have thousands of subscriptions.
-const SOCKET_LIMITS: SocketLimits = SocketLimits { buffer_size: 4096, max_message_size: MAX_SERVER_MESSAGE_SIZE };
+pub(super) const SOCKET_LIMITS: SocketLimits =
+    SocketLimits { buffer_size: 4096, max_message_size: MAX_SERVER_MESSAGE_SIZE };
 
 /// Returns the `heartbeat_ms` of a connection that counts as dead after `silence_timeout`.
 pub(super) fn to_heartbeat_ms(silence_timeout: Duration) -> u64 {

@@ -1,6 +1,7 @@
 //! The HTTP server: its listener, routes and handlers.
 
 mod admission;
+mod block_feed;
 mod chain;
 mod connection;
 mod governance;
@@ -19,3 +20,4 @@ mod upgrade;
 
 pub(crate) use self::admission::Client;
 pub(crate) use self::listener::start_server;
+pub(crate) use self::request::BufferedBody;

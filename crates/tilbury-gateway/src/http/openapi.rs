@@ -8,7 +8,7 @@ use tilbury_api::ApiError;
 use utoipa::OpenApi;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
-use super::{chain, governance, proofs, retention, submission, subscription, transactions};
+use super::{block_feed, chain, governance, proofs, retention, submission, subscription, transactions};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -27,6 +27,8 @@ use super::{chain, governance, proofs, retention, submission, subscription, tran
         chain::get_account,
         chain::get_block,
         chain::get_block_contents,
+        block_feed::open_block_feed,
+        block_feed::get_recent_block,
         governance::get_governance,
         governance::get_controls,
         governance::get_governance_proof,

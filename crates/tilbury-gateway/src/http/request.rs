@@ -41,18 +41,25 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
 }
 
 /// A complete request body that counts against the limit of `request_buffers`.
-pub(super) struct BufferedBody {
+pub(crate) struct BufferedBody {
     bytes: Vec<u8>,
     _reservation: Reservation,
 }
 
 impl BufferedBody {
-    pub(super) fn get_bytes(&self) -> &[u8] {
+    pub(crate) async fn read_request(request: Request, limits: &Limits) -> Result<Self> {
+        // The client decides how long an upload takes, so a new connection can replace this one meanwhile.
+        let tracker = request.extensions().get::<Arc<IdleTracker>>().cloned().expect("the listener adds the tracker");
+        tracker.set_idle(true);
+        read_body(request, limits).await.inspect(|_| tracker.set_idle(false))
+    }
+
+    pub(crate) fn get_bytes(&self) -> &[u8] {
         &self.bytes
     }
 
     /// Frees the body, and counts its decoded form as a read. A read can wait, and must not hold the memory of submissions.
-    pub(super) fn into_read_reservation(self, limits: &Limits) -> Result<Reservation> {
+    pub(crate) fn into_read_reservation(self, limits: &Limits) -> Result<Reservation> {
         limits.read_buffers.reserve_bytes(self.bytes.len())
     }
 }
@@ -61,17 +68,14 @@ impl FromRequest<Arc<ApiService>> for BufferedBody {
     type Rejection = Failure;
 
     async fn from_request(request: Request, service: &Arc<ApiService>) -> Result<Self> {
-        // The client decides how long an upload takes, so a new connection can replace this one meanwhile.
-        let tracker = request.extensions().get::<Arc<IdleTracker>>().cloned().expect("the listener adds the tracker");
-        tracker.set_idle(true);
-        read_body(request, service).await.inspect(|_| tracker.set_idle(false))
+        Self::read_request(request, &service.limits).await
     }
 }
 
 /// Counts bytes as they arrive. Counting the declared size would let idle connections evict other bodies.
-async fn read_body(request: Request, service: &ApiService) -> Result<BufferedBody> {
+async fn read_body(request: Request, limits: &Limits) -> Result<BufferedBody> {
     let mut chunks = request.into_body().into_data_stream();
-    let (mut buffer, mut size) = (service.limits.request_buffers.insert_buffer(Vec::new())?, 0);
+    let (mut buffer, mut size) = (limits.request_buffers.insert_buffer(Vec::new())?, 0);
     loop {
         let chunk = tokio::select! {
             biased;

@@ -14,7 +14,9 @@ use tower_http::set_header::SetResponseHeaderLayer;
 
 use super::admission::admit_request;
 use super::response::NO_STORE;
-use super::{chain, governance, openapi, proofs, retention, status_page, submission, subscription, transactions};
+use super::{
+    block_feed, chain, governance, openapi, proofs, retention, status_page, submission, subscription, transactions,
+};
 use crate::failure::{Failure, Result};
 use crate::service::{ApiService, SharedService};
 
@@ -49,6 +51,8 @@ fn build_shared_routes(service: &Arc<ApiService>) -> Router<Arc<ApiService>> {
         .route(paths::STATUS, get(chain::get_status))
         .route(paths::GENESIS, get(chain::get_genesis))
         .route(paths::OPENAPI, get(openapi::get_document))
+        .route(paths::BLOCK_FEED, get(block_feed::open_block_feed))
+        .route(paths::RECENT_BLOCK, get(block_feed::get_recent_block))
         // A set change is valid at any age, and a client checks the timestamp of a page's head.
         .route(paths::HANDOFF_PROOF, get(proofs::get_handoff_proof))
         .route(paths::CATCH_UP, get(proofs::get_catch_up_page))

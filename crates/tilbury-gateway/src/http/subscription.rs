@@ -21,8 +21,8 @@ use crate::push::{ClientState, Session, run_multiplexed_subscription, run_subscr
 use crate::service::{ApiService, SharedService};
 use crate::websocket::ReadLimits;
 
-/// Size of a subscriber's read buffer and largest message. It fits a WebSocket control frame.
-const MAX_CLIENT_MESSAGE_SIZE: usize = 128;
+/// They fit an audit request or a WebSocket control frame.
+pub(super) const CONTROL_READ_LIMITS: ReadLimits = ReadLimits { buffer_size: 128, max_message_size: 128 };
 /// An encoded [`tilbury_api::StreamStart`] has at most 44 bytes.
 const MAX_MULTIPLEXED_REQUEST_SIZE: usize = 5 + 44 * MAX_STREAM_CHANGE_COUNT;
 
@@ -36,8 +36,7 @@ pub(super) async fn open_subscription(
     request: Request,
 ) -> Result<Response> {
     check_stream_position(&query.get_stream(), query.from_sequence)?;
-    let limits = ReadLimits { buffer_size: MAX_CLIENT_MESSAGE_SIZE, max_message_size: MAX_CLIENT_MESSAGE_SIZE };
-    open_session(service, client, query.to_multiplexed_query(), request, limits, move |session| {
+    open_session(service, client, query.to_multiplexed_query(), request, CONTROL_READ_LIMITS, move |session| {
         run_subscription(session, query.get_stream(), query.from_sequence)
     })
 }

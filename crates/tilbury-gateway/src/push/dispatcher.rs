@@ -15,7 +15,7 @@ use crate::chain_tips::{ChainTips, Tip};
 use crate::recent_blocks::IndexedBlock;
 
 /// Maximum number of blocks that are prepared and not final. A further block is prepared when it is finalized.
-const MAX_PREPARED_BLOCK_COUNT: usize = 16;
+pub(crate) const MAX_PREPARED_BLOCK_COUNT: usize = 16;
 
 type SharedBlock = Arc<Mutex<PreparedBlock>>;
 

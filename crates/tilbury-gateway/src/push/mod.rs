@@ -12,7 +12,7 @@ mod session;
 mod subscription;
 
 pub(crate) use client_state::ClientState;
-pub(crate) use dispatcher::Dispatcher;
+pub(crate) use dispatcher::{Dispatcher, MAX_PREPARED_BLOCK_COUNT};
 pub(crate) use multiplexed::run_multiplexed_subscription;
 pub(crate) use registry::SubscriberRegistry;
 pub(crate) use session::Session;

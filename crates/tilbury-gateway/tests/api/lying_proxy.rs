@@ -9,6 +9,8 @@ use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use futures_util::{SinkExt, StreamExt};
+use tilbury_api::ServerMessage;
+use tilbury_types::{PaymentProof, decode, encode};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio_tungstenite::tungstenite;
@@ -103,4 +105,26 @@ async fn relay_messages(state: &ProxyState, uri: &Uri, mut client: WebSocket) ->
             }
         }
     }
+}
+
+/// Returns an edit of a [`LyingProxy`] that applies `edit_proof` to each payment message.
+pub(crate) fn edit_payments(
+    edit_proof: fn(PaymentProof) -> Vec<PaymentProof>,
+) -> impl Fn(&str, Vec<u8>) -> Vec<Vec<u8>> {
+    move |_, answer| match decode(&answer) {
+        Ok(ServerMessage::Payment(proof)) => {
+            edit_proof(proof).into_iter().map(|it| encode(&ServerMessage::Payment(it))).collect()
+        }
+        _ => vec![answer],
+    }
+}
+
+pub(crate) fn forge_fee(mut proof: PaymentProof) -> Vec<PaymentProof> {
+    proof.receipts[0].receipt.fee.0 += 1;
+    vec![proof]
+}
+
+pub(crate) fn omit_first_receipt(mut proof: PaymentProof) -> Vec<PaymentProof> {
+    proof.receipts.remove(0);
+    vec![proof]
 }

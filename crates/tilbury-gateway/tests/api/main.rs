@@ -4,6 +4,7 @@
 mod archive;
 mod bad_input;
 mod checkpoints;
+mod edge;
 mod forks;
 mod keys;
 mod load_balancers;
@@ -18,5 +19,13 @@ mod status_page;
 mod submission;
 mod subscriber;
 mod subscriptions;
+mod through_edge;
 mod views;
 mod websocket;
+
+use scripted_chain::ScriptedChain;
+
+/// Returns `chain` as the clients of a test reach it. [`through_edge`] runs the same tests with another definition.
+fn expose_chain(chain: ScriptedChain) -> ScriptedChain {
+    chain
+}

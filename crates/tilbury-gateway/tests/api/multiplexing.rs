@@ -15,20 +15,21 @@ use tilbury_light::VerifyError;
 use tilbury_types::*;
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::lying_proxy::LyingProxy;
+use super::expose_chain;
+use crate::lying_proxy::{LyingProxy, edit_payments, forge_fee, omit_first_receipt};
 use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream};
 use crate::subscriber::{open_socket, receive_bytes};
 
 /// A subscription, and all that it has yielded.
-pub(crate) struct Acquirer {
-    pub(crate) subscription: MultiplexedSubscription,
-    pub(crate) sequences: BTreeMap<ReceiptStream, Vec<u64>>,
-    pub(crate) other_events: Vec<MultiplexedEvent>,
+struct Acquirer {
+    subscription: MultiplexedSubscription,
+    sequences: BTreeMap<ReceiptStream, Vec<u64>>,
+    other_events: Vec<MultiplexedEvent>,
     audit_count: usize,
 }
 
 impl Acquirer {
-    pub(crate) fn new(chain: &ScriptedChain, addresses: &[&str], finality: FinalityMode) -> Self {
+    fn new(chain: &ScriptedChain, addresses: &[&str], finality: FinalityMode) -> Self {
         let pool = GatewayPool::without_proxy(addresses.iter().map(|address| format!("http://{address}"))).unwrap();
         let (max_staleness, audit_interval, silence_timeout) = (Duration::MAX, Duration::ZERO, Duration::from_secs(20));
         let config =
@@ -37,7 +38,7 @@ impl Acquirer {
         Self { subscription, sequences: BTreeMap::new(), other_events: Vec::new(), audit_count: 0 }
     }
 
-    pub(crate) async fn receive_until(&mut self, condition: impl Fn(&Self) -> bool) {
+    async fn receive_until(&mut self, condition: impl Fn(&Self) -> bool) {
         let deadline = tokio::time::Instant::now() + TIMEOUT;
         while !condition(self) {
             let event = tokio::time::timeout_at(deadline, self.subscription.receive_event()).await;
@@ -55,12 +56,12 @@ impl Acquirer {
     }
 
     /// Receives events until a round of audits has covered every stream.
-    pub(crate) async fn wait_for_audit(&mut self) {
+    async fn wait_for_audit(&mut self) {
         let audit_count = self.audit_count + 2;
         self.receive_until(|acquirer| acquirer.audit_count >= audit_count).await;
     }
 
-    pub(crate) async fn receive_through(&mut self, stream: ReceiptStream, sequence: u64) {
+    async fn receive_through(&mut self, stream: ReceiptStream, sequence: u64) {
         self.receive_until(|it| it.subscription.get_streams().get_next_sequence(&stream) > Some(sequence)).await;
     }
 }
@@ -72,7 +73,8 @@ fn sign_lane_transfer(chain: &mut ScriptedChain, sender: usize, recipient: Addre
 }
 
 /// Adds and removes accounts at random while blocks arrive, and compares the yielded receipts with the executed ones.
-pub(crate) async fn check_random_changes(chain: &mut ScriptedChain, seed: u64) {
+async fn check_random_changes(chain: &mut ScriptedChain, seed: u64) {
+    chain.waits_for_edge = false;
     let mode = if seed.is_multiple_of(2) { FinalityMode::DirectChild } else { FinalityMode::Commit };
     let (mut random, mut acquirer) = (StdRng::seed_from_u64(seed), Acquirer::new(chain, &[&chain.address], mode));
     let list_streams = |address| [None, Some(Lane(0)), Some(Lane(1))].map(|lane| ReceiptStream::new(address, lane));
@@ -128,13 +130,13 @@ pub(crate) async fn check_random_changes(chain: &mut ScriptedChain, seed: u64) {
 #[tokio::test(flavor = "multi_thread")]
 async fn random_additions_and_removals_yield_each_receipt_once() {
     for seed in 0..4 {
-        check_random_changes(&mut ScriptedChain::start_recent(), seed).await;
+        check_random_changes(&mut expose_chain(ScriptedChain::start_recent()), seed).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn thousands_of_accounts_get_one_certificate_per_block() {
-    let (mut chain, certificate_count) = (ScriptedChain::start_recent(), Arc::new(AtomicUsize::new(0)));
+    let (mut chain, certificate_count) = (expose_chain(ScriptedChain::start_recent()), Arc::new(AtomicUsize::new(0)));
     let counter = certificate_count.clone();
     let proxy = LyingProxy::start(&chain.address, move |_, answer| {
         if let Ok(ServerMessage::Payment(PaymentProof { header: HeaderProof::Finality(_), .. })) = decode(&answer) {
@@ -157,7 +159,7 @@ async fn thousands_of_accounts_get_one_certificate_per_block() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn proven_records_start_accounts_after_their_history() {
-    let mut chain = ScriptedChain::start_recent();
+    let mut chain = expose_chain(ScriptedChain::start_recent());
     chain.produce_blocks(20, 2).await;
     let mut acquirer = Acquirer::new(&chain, &[&chain.address], FinalityMode::DirectChild);
     let addresses = Vec::from_iter((0..300).rev().map(get_address));
@@ -168,7 +170,9 @@ async fn proven_records_start_accounts_after_their_history() {
     assert_eq!(acquirer.sequences, [(get_lane_stream(1), vec![39, 40])].into());
 }
 
-pub(crate) async fn check_skipped_blocks(chain: &mut ScriptedChain) {
+#[tokio::test(flavor = "multi_thread")]
+async fn receipts_that_no_gateway_has_are_a_gap() {
+    let chain = &mut expose_chain(ScriptedChain::start_recent());
     let mut acquirer = Acquirer::new(chain, &[&chain.address], FinalityMode::DirectChild);
     acquirer.subscription.add_streams([StreamStart::AllLanes(get_address(1))]);
     chain.produce_blocks(1, 2).await;
@@ -179,33 +183,6 @@ pub(crate) async fn check_skipped_blocks(chain: &mut ScriptedChain) {
     acquirer.wait_for_audit().await;
     assert_eq!(acquirer.sequences, [(get_lane_stream(1), vec![1, 2, 7, 8])].into());
     assert_eq!(acquirer.other_events, [MultiplexedEvent::Gap(get_lane_stream(1), 3..=6)]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn receipts_that_no_gateway_has_are_a_gap() {
-    check_skipped_blocks(&mut ScriptedChain::start_recent()).await;
-}
-
-/// Returns an edit of a [`LyingProxy`] that applies `edit_proof` to each payment message.
-pub(crate) fn edit_payments(
-    edit_proof: fn(PaymentProof) -> Vec<PaymentProof>,
-) -> impl Fn(&str, Vec<u8>) -> Vec<Vec<u8>> {
-    move |_, answer| match decode(&answer) {
-        Ok(ServerMessage::Payment(proof)) => {
-            edit_proof(proof).into_iter().map(|it| encode(&ServerMessage::Payment(it))).collect()
-        }
-        _ => vec![answer],
-    }
-}
-
-pub(crate) fn forge_fee(mut proof: PaymentProof) -> Vec<PaymentProof> {
-    proof.receipts[0].receipt.fee.0 += 1;
-    vec![proof]
-}
-
-pub(crate) fn omit_first_receipt(mut proof: PaymentProof) -> Vec<PaymentProof> {
-    proof.receipts.remove(0);
-    vec![proof]
 }
 
 /// Checks that the server behind `proxy` completes six payments, and returns the errors with which `proxy` was left.
@@ -219,7 +196,9 @@ async fn list_errors(chain: &ScriptedChain, proxy: LyingProxy) -> Vec<GatewayErr
     acquirer.other_events.into_iter().map(to_error).collect()
 }
 
-pub(crate) async fn check_lying_server(chain: &mut ScriptedChain) {
+#[tokio::test(flavor = "multi_thread")]
+async fn lying_server_is_left_before_an_audit_succeeds() {
+    let chain = &mut expose_chain(ScriptedChain::start_recent());
     chain.produce_blocks(3, 2).await;
     chain.produce_blocks(1, 0).await;
     let lie = async |edit_proof| list_errors(chain, LyingProxy::start(&chain.address, edit_payments(edit_proof))).await;
@@ -245,13 +224,8 @@ pub(crate) async fn check_lying_server(chain: &mut ScriptedChain) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn lying_gateway_is_left_before_an_audit_succeeds() {
-    check_lying_server(&mut ScriptedChain::start_recent()).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn invalid_requests_end_the_subscription() {
-    let chain = ScriptedChain::start();
+    let chain = expose_chain(ScriptedChain::start());
     let audit = |count| encode(&MultiplexedRequest::Audit(vec![get_address(1); count]));
     for (requests, expected_code) in [
         (vec![vec![9]], ErrorCode::MalformedRequest),

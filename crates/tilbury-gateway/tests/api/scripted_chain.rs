@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 use tilbury_api::{ApiError, BINARY_MEDIA_TYPE, ErrorCode, ReceiptStream, SeatHealth, SeatProblem, Status, paths};
-use tilbury_gateway::{ChainNode, Gateway, GatewayConfig, NodeProgress};
+use tilbury_gateway::{ChainNode, Edge, EdgeConfig, Gateway, GatewayConfig, NodeProgress};
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key, derive_vote_key};
 use tilbury_ledger::{ExecutedBlock, FinalizedState, Ledger, StakingView};
 use tilbury_light::LightClient;
@@ -123,6 +123,9 @@ pub(crate) struct ScriptedChain {
     /// The configuration of the next start.
     pub(crate) config: GatewayConfig,
     pub(crate) gateway: Option<Gateway>,
+    pub(crate) edge: Option<Edge>,
+    /// Whether a finalization returns only once the edge has published it.
+    pub(crate) waits_for_edge: bool,
     ledger: Ledger,
     writer: ChainWriter,
     head: BlockId,
@@ -180,6 +183,8 @@ impl ScriptedChain {
             protocol_version: PROTOCOL_VERSION_1,
             config: GatewayConfig { listen_address: ([127, 0, 0, 1], 0).into(), ..config },
             gateway: None,
+            edge: None,
+            waits_for_edge: false,
             ledger,
             writer,
             unfinalized_blocks: Vec::new(),
@@ -197,6 +202,23 @@ impl ScriptedChain {
         let mut gateway = Gateway::open(self.config.clone(), self.genesis.clone(), self.directory.path()).unwrap();
         self.address = gateway.serve(self.node.clone()).unwrap().to_string();
         self.gateway = Some(gateway);
+    }
+
+    /// Starts an edge that follows `gateway_addresses`, makes it the server at `address`, and waits until it is ready.
+    pub(crate) fn start_edge(&mut self, gateway_addresses: &[&str]) {
+        let gateways = gateway_addresses.iter().map(|address| format!("http://{address}")).collect();
+        let config = EdgeConfig { gateways, listen_address: self.config.listen_address, ..EdgeConfig::default() };
+        self.address = self.edge.insert(Edge::start(&config, self.genesis.clone()).unwrap()).get_address().to_string();
+        let is_ready = || {
+            let mut stream = std::net::TcpStream::connect(&self.address).unwrap();
+            std::io::Write::write_all(&mut stream, b"GET /ready HTTP/1.0\r\n\r\n").unwrap();
+            std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.0 200")
+        };
+        let deadline = Instant::now() + TIMEOUT;
+        while !is_ready() {
+            assert!(Instant::now() < deadline, "the edge is not ready");
+            std::thread::sleep(Duration::from_millis(2));
+        }
     }
 
     pub(crate) async fn stop_gateway(&mut self) {
@@ -352,6 +374,9 @@ impl ScriptedChain {
         *self.node.state.lock() = (self.ledger.get_finalized_state(), Some(proof.clone()));
         self.last_finalization_time = Instant::now();
         self.send_event(ChainEvent::Finalized { blocks, proof: Some(proof) }).await;
+        if self.waits_for_edge && self.sends_events {
+            self.wait_for_status(|status| status.finalized_height == height).await;
+        }
     }
 
     /// Executes and finalizes `block_count` blocks, each with `payment_count` of [`Self::sign_payments`].

@@ -7,6 +7,7 @@ use tilbury_api::{
 use tilbury_types::{Height, ResultCode, Transaction, TransactionId, decode, encode};
 use tokio_tungstenite::tungstenite::Message;
 
+use super::expose_chain;
 use crate::scripted_chain::{DELIVERY_DELAY_MS, ScriptedChain, send_request};
 use crate::subscriber::{open_socket, receive_bytes};
 
@@ -26,7 +27,7 @@ const EXPECTED_CODES: [(u32, ErrorCode); 2] = [(1, ErrorCode::InvalidSignature),
 
 #[tokio::test]
 async fn json_submission_has_a_result_per_transaction() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     let transactions = build_transactions(&mut chain);
     let encoded = transactions.iter().map(|transaction| hex::encode(encode(transaction)));
     let texts: Vec<String> = ["zz".into(), "00".into()].into_iter().chain(encoded).collect();
@@ -50,7 +51,7 @@ async fn json_submission_has_a_result_per_transaction() {
 
 #[tokio::test]
 async fn binary_submission_lists_only_the_refusals() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     let body = encode(&build_transactions(&mut chain));
     let response = send_request(chain.build_binary_post(paths::TRANSACTIONS, body)).await.unwrap();
     assert_eq!(list_codes(&decode::<Vec<Refusal>>(&response).unwrap()), EXPECTED_CODES);
@@ -58,7 +59,7 @@ async fn binary_submission_lists_only_the_refusals() {
 
 #[tokio::test]
 async fn submission_stream_answers_every_message_and_survives_bad_ones() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     let mut socket = open_socket(&chain, paths::SUBMISSION_STREAM).await.unwrap();
     let transactions = build_transactions(&mut chain);
     let too_many = vec![transactions[0].clone(); MAX_SUBMIT_TRANSACTION_COUNT + 1];
@@ -81,7 +82,7 @@ async fn submission_stream_answers_every_message_and_survives_bad_ones() {
 
 #[tokio::test]
 async fn answers_report_the_delivery_delay_to_clients_that_can_decode_it() {
-    let chain = ScriptedChain::start();
+    let chain = expose_chain(ScriptedChain::start());
     let response = chain.build_binary_post(paths::TRANSACTIONS, vec![0; 4]).send().await.unwrap();
     assert_eq!(response.headers()[DELIVERY_DELAY_HEADER], DELIVERY_DELAY_MS.to_string());
     for (path, expected) in
@@ -96,7 +97,7 @@ async fn answers_report_the_delivery_delay_to_clients_that_can_decode_it() {
 
 #[tokio::test]
 async fn lookup_distinguishes_final_pending_and_unknown() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     let transactions = [chain.sign_transfer(0, 1, u64::MAX / 2, ""), chain.sign_transfer(0, 1, 1, "")];
     chain.execute_block(&transactions[..1]).await;
     chain.execute_block(&transactions[1..]).await;

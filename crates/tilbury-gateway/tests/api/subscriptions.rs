@@ -8,6 +8,7 @@ use tilbury_api::{ErrorCode, FinalityMode, ReceiptStream, paths};
 use tilbury_gateway::GatewayConfig;
 use tokio_tungstenite::tungstenite::Message;
 
+use super::expose_chain;
 use crate::scripted_chain::{EPOCH_LENGTH, ScriptedChain, get_address, get_lane_stream};
 use crate::subscriber::Subscriber;
 
@@ -23,7 +24,7 @@ async fn execute_payments(chain: &mut ScriptedChain, count: usize) {
 
 #[tokio::test]
 async fn backlog_needs_one_certificate_and_live_blocks_carry_their_own() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     chain.produce_blocks(3, 2).await;
     let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 2).await;
     let backlog = [
@@ -39,7 +40,7 @@ async fn backlog_needs_one_certificate_and_live_blocks_carry_their_own() {
 
 #[tokio::test]
 async fn outgoing_stream_includes_failures_and_the_lane_does_not() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     let mut payer = Subscriber::connect(&chain, ReceiptStream::Outgoing { address: get_address(0) }, 1).await;
     let mut terminal = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
     payer.assert_backlog(&[]).await;
@@ -53,7 +54,7 @@ async fn outgoing_stream_includes_failures_and_the_lane_does_not() {
 
 #[tokio::test]
 async fn subscriber_that_joins_between_execution_and_finalization_gets_the_block_from_its_sequence() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     execute_payments(&mut chain, 70).await;
     let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 67).await;
     subscriber.assert_backlog(&[]).await;
@@ -63,7 +64,7 @@ async fn subscriber_that_joins_between_execution_and_finalization_gets_the_block
 
 #[tokio::test]
 async fn blocks_that_become_final_together_share_one_certificate() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
     subscriber.assert_backlog(&[]).await;
     for count in [1, 1, 0] {
@@ -77,7 +78,7 @@ async fn blocks_that_become_final_together_share_one_certificate() {
 
 #[tokio::test]
 async fn commit_certificate_reaches_only_subscribers_that_accept_it_and_only_once() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     let mut early = connect_for_commits(&chain, 1).await;
     let mut regular = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
     early.assert_backlog(&[]).await;
@@ -99,7 +100,7 @@ async fn commit_certificate_reaches_only_subscribers_that_accept_it_and_only_onc
 
 #[tokio::test]
 async fn idle_subscriber_gets_each_handoff_by_the_root_of_its_term() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     let mut subscriber = Subscriber::connect(&chain, get_lane_stream(2), 1).await;
     chain.produce_blocks(2, 1).await;
     for term in 1..=3 {
@@ -110,7 +111,7 @@ async fn idle_subscriber_gets_each_handoff_by_the_root_of_its_term() {
 
 #[tokio::test]
 async fn client_that_is_many_terms_behind_catches_up_in_band() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     chain.produce_blocks(1, 1).await;
     chain.produce_blocks(5 * EPOCH_LENGTH + 4, 0).await;
     let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
@@ -119,7 +120,7 @@ async fn client_that_is_many_terms_behind_catches_up_in_band() {
 
 #[tokio::test]
 async fn audit_follows_every_receipt_that_it_counts() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     chain.produce_blocks(2, 1).await;
     let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 2).await;
     subscriber.request_audit().await;
@@ -131,7 +132,7 @@ async fn audit_follows_every_receipt_that_it_counts() {
 
 #[tokio::test]
 async fn audit_before_the_first_final_block_keeps_the_subscription_open() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
     subscriber.request_audit().await;
     for _ in 0..4 {
@@ -143,7 +144,7 @@ async fn audit_before_the_first_final_block_keeps_the_subscription_open() {
 
 #[tokio::test]
 async fn subscriber_that_does_not_read_delays_no_other_and_loses_nothing() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     let mut stalled = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
     let mut reading = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
     stalled.assert_backlog(&[]).await;
@@ -160,7 +161,7 @@ async fn subscriber_that_does_not_read_delays_no_other_and_loses_nothing() {
 #[tokio::test]
 async fn random_schedule_delivers_every_receipt_once_in_order() {
     for seed in 0..4 {
-        let (mut chain, mut random) = (ScriptedChain::start(), StdRng::seed_from_u64(seed));
+        let (mut chain, mut random) = (expose_chain(ScriptedChain::start()), StdRng::seed_from_u64(seed));
         let (mut subscribers, mut payment_count) = (Vec::new(), 0);
         for height in 1..=4 * EPOCH_LENGTH {
             let count = random.random_range(0..4);
@@ -189,7 +190,7 @@ async fn random_schedule_delivers_every_receipt_once_in_order() {
 
 #[tokio::test]
 async fn client_that_is_ahead_of_the_gateway_gets_ancestry_proofs_to_its_own_header() {
-    let (mut ahead, mut behind) = (ScriptedChain::start(), ScriptedChain::start());
+    let (mut ahead, mut behind) = (expose_chain(ScriptedChain::start()), expose_chain(ScriptedChain::start()));
     ahead.produce_blocks(4, 1).await;
     behind.produce_blocks(1, 1).await;
     let mut subscriber = Subscriber::connect(&ahead, get_lane_stream(1), 4).await;
@@ -202,7 +203,7 @@ async fn client_that_is_ahead_of_the_gateway_gets_ancestry_proofs_to_its_own_hea
 
 #[tokio::test]
 async fn receipts_in_a_gap_are_reported_as_pruned() {
-    let mut chain = ScriptedChain::start();
+    let mut chain = expose_chain(ScriptedChain::start());
     let mut connected = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
     connected.assert_backlog(&[]).await;
     chain.skip_blocks(2, 1).await;
@@ -215,7 +216,7 @@ async fn receipts_in_a_gap_are_reported_as_pruned() {
 
 #[tokio::test]
 async fn gateway_that_falls_behind_ends_its_subscriptions() {
-    let chain = ScriptedChain::start();
+    let chain = expose_chain(ScriptedChain::start());
     let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
     subscriber.assert_backlog(&[]).await;
     chain.node.is_caught_up.store(false, Ordering::Relaxed);
@@ -225,7 +226,7 @@ async fn gateway_that_falls_behind_ends_its_subscriptions() {
 
 #[tokio::test]
 async fn malformed_client_message_ends_the_subscription() {
-    let chain = ScriptedChain::start();
+    let chain = expose_chain(ScriptedChain::start());
     for message in [Message::text("audit"), Message::binary(vec![9])] {
         let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
         subscriber.socket.send(message).await.unwrap();

@@ -19,6 +19,7 @@ mod consumer_events;
 mod demo;
 #[cfg(feature = "test-tools")]
 mod devnet;
+mod edge;
 mod election_limits;
 mod file_arguments;
 mod genesis;
@@ -87,6 +88,7 @@ pub(crate) enum Command {
     Transaction(Box<transaction::Arguments>),
     Light(light::Arguments),
     Node(node::Arguments),
+    Edge(edge::Arguments),
     Seats(seats::Arguments),
     Key(key::Arguments),
     Genesis(genesis::Arguments),
@@ -100,7 +102,9 @@ impl Command {
     /// Returns the level of the command's log unless `RUST_LOG` sets another.
     pub(crate) fn get_log_level(&self) -> LevelFilter {
         match self {
-            Self::Node(_) | Self::Relay(_) | Self::Serve(_) | Self::Terminal(_) | Self::Bridge(_) => LevelFilter::INFO,
+            Self::Node(_) | Self::Edge(_) | Self::Relay(_) | Self::Serve(_) | Self::Terminal(_) | Self::Bridge(_) => {
+                LevelFilter::INFO
+            }
             // Its injected faults cause warnings by design.
             #[cfg(feature = "test-tools")]
             Self::Simulate(_) => LevelFilter::OFF,
@@ -136,6 +140,7 @@ impl Command {
             Self::Transaction(arguments) => transaction::run_command(*arguments, output),
             Self::Light(arguments) => light::run_command(arguments, output),
             Self::Node(arguments) => node::run_command(arguments, output),
+            Self::Edge(arguments) => edge::run_command(arguments),
             Self::Seats(arguments) => seats::run_command(arguments, output),
             Self::Key(arguments) => key::run_command(arguments, output),
             Self::Genesis(arguments) => genesis::run_command(arguments, output),

@@ -102,7 +102,7 @@ impl MultiplexedSubscription {
                     self.audit_answer = Some((records, counters));
                 }
                 Some(records) = self.check_reads.next() => drop(self.check_accounts(&records?).await?),
-                Some(read) = self.replays.reads.next() => self.send_page(read).await?,
+                Some(read) = self.replays.reads.join_next() => self.send_page(read.map_err(Failure::new_internal)?).await?,
             }
             self.answer_audit().await?;
             self.start_reads();

@@ -3,10 +3,9 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 
-use futures_util::future::BoxFuture;
-use futures_util::stream::FuturesUnordered;
 use tilbury_api::{ErrorCode, MultiplexedReply, ReceiptStream, StreamStart};
 use tilbury_types::{Height, PaymentProof, decode};
+use tokio::task::JoinSet;
 
 use super::MultiplexedSubscription;
 use crate::backend::BacklogPage;
@@ -38,7 +37,8 @@ pub(super) struct Replays {
     states: HashMap<ReceiptStream, ReplayState>,
     /// It includes every queued stream. Other entries are skipped.
     queue: VecDeque<ReceiptStream>,
-    pub(super) reads: FuturesUnordered<BoxFuture<'static, PageRead>>,
+    /// They are tasks, because a read can fill a cache entry that this subscription or another one waits for.
+    pub(super) reads: JoinSet<PageRead>,
 }
 
 impl Replays {
@@ -85,10 +85,10 @@ impl MultiplexedSubscription {
             };
             self.replays.states.insert(stream, ReplayState::Reading);
             let (backend, anchor_height) = (self.session.service.backend.clone(), self.session.get_anchor_height());
-            self.replays.reads.push(Box::pin(async move {
+            self.replays.reads.spawn(async move {
                 let result = backend.read_backlog_page(stream, from_sequence, anchor_height).await;
                 PageRead { stream, from_sequence, anchor_height, result }
-            }));
+            });
         }
     }
 

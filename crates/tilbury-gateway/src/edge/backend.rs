@@ -1,0 +1,140 @@
+//! The [`Backend`] of an edge: its gateways.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::Response;
+use tilbury_api::{ErrorCode, ReceiptStream, Refusal, Status};
+use tilbury_light::CatchUpPage;
+use tilbury_types::state::StatePath;
+use tilbury_types::{Address, AncestryProof, ChainId, FinalityProof, Genesis, HandoffProof, Height, Term, Transaction};
+
+use super::backlog::BacklogQuery;
+use super::forwarding::Forwarder;
+use super::proofs::UpstreamProofs;
+use super::submissions::Submissions;
+use super::upstream::{RequestKind, Upstream};
+use crate::backend::{Backend, BacklogPage};
+use crate::failure::{Failure, Result};
+use crate::limits::Limits;
+use crate::prover::MAX_EVENT_LAG;
+
+pub(super) struct EdgeBackend {
+    genesis: Arc<Genesis>,
+    chain_id: ChainId,
+    upstream: Arc<Upstream>,
+    proofs: Arc<UpstreamProofs>,
+    submissions: Submissions,
+    forwarder: Forwarder,
+}
+
+impl EdgeBackend {
+    pub(super) fn start(
+        genesis: &Arc<Genesis>,
+        upstream: Arc<Upstream>,
+        proofs: Arc<UpstreamProofs>,
+        limits: Arc<Limits>,
+    ) -> Self {
+        let (submissions, forwarder) = (Submissions::start(upstream.clone()), Forwarder::new(upstream.clone(), limits));
+        Self {
+            genesis: genesis.clone(),
+            chain_id: genesis.compute_chain_id(),
+            upstream,
+            proofs,
+            submissions,
+            forwarder,
+        }
+    }
+
+    /// Refuses unless the tips are current with a gateway that satisfies `condition`, which `description` names.
+    fn require_gateway(&self, description: &str, condition: fn(&Status) -> bool) -> Result<()> {
+        let height = self.upstream.tips.get_finalized_height();
+        if self
+            .upstream
+            .has_gateway(|status| condition(status) && status.finalized_height.0 <= height.0 + MAX_EVENT_LAG)
+        {
+            return Ok(());
+        }
+        let message = format!("the edge follows no gateway that is {description}, and is at finalized height {height}");
+        Err(Failure::new(ErrorCode::NotCaughtUp, message))
+    }
+}
+
+#[async_trait]
+impl Backend for EdgeBackend {
+    fn check_caught_up(&self) -> Result<()> {
+        self.require_gateway("caught up", |status| status.is_caught_up)
+    }
+
+    fn check_ready(&self) -> Result<()> {
+        self.require_gateway("ready", |status| status.is_ready)
+    }
+
+    fn build_status(&self) -> Status {
+        let own_status = self.upstream.tips.get_finalized_tip().build_status(&self.genesis, self.chain_id, self);
+        let Some(gateway) = self.upstream.get_best_status(RequestKind::Forwarded) else { return own_status };
+        let (head_height, head_timestamp_ms) = (gateway.head_height, gateway.head_timestamp_ms)
+            .max((own_status.head_height, own_status.head_timestamp_ms));
+        Status {
+            head_height,
+            head_timestamp_ms,
+            justified_height: gateway.justified_height.clamp(own_status.finalized_height, head_height),
+            first_receipt_height: gateway.first_receipt_height,
+            missing_receipt_ranges: gateway.missing_receipt_ranges,
+            ..own_status
+        }
+    }
+
+    fn get_delivery_delay_ms(&self) -> Option<u32> {
+        self.upstream.get_best_status(RequestKind::Submission)?.delivery_delay_ms
+    }
+
+    fn can_replay_block(&self, height: Height) -> bool {
+        self.upstream.tips.get_finalized_height() >= height
+    }
+
+    fn report_pruned_receipt(&self, sequence: u64) -> Failure {
+        Failure::new(ErrorCode::Pruned, format!("the edge's gateways lack receipt {sequence}"))
+    }
+
+    fn sample_gauges(&self) {
+        let states = self.upstream.links.iter().map(|link| link.state.read());
+        let usable = states.filter(|state| state.status.as_ref().is_some_and(|(status, _)| status.is_caught_up));
+        metrics::gauge!("tilbury_gateway_upstream_gateways").set(usable.count() as f64);
+    }
+
+    async fn prove_handoff(&self, term: Term) -> Result<Arc<HandoffProof>> {
+        self.proofs.prove_handoff(term).await
+    }
+
+    async fn plan_catch_up_page(&self, known_term: Term) -> Result<Arc<CatchUpPage>> {
+        self.proofs.plan_catch_up_page(known_term).await
+    }
+
+    async fn prove_ancestry(&self, height: Height, anchor_height: Height) -> Result<Arc<AncestryProof>> {
+        self.proofs.prove_ancestry(height, anchor_height).await
+    }
+
+    async fn prove_accounts(&self, addresses: Vec<Address>) -> Result<(Arc<FinalityProof>, Vec<StatePath>)> {
+        self.proofs.prove_accounts(addresses).await
+    }
+
+    async fn read_backlog_page(
+        &self,
+        stream: ReceiptStream,
+        from_sequence: u64,
+        anchor_height: Height,
+    ) -> Result<BacklogPage> {
+        BacklogQuery { stream, from_sequence, anchor_height }.read_page(&self.upstream, &self.proofs).await
+    }
+
+    async fn submit_transactions(&self, transactions: Vec<Transaction>) -> Result<Vec<Refusal>> {
+        self.submissions.submit_transactions(transactions).await
+    }
+
+    async fn serve_node_request(self: Arc<Self>, request: Request, _handler: Next) -> Result<Response> {
+        self.forwarder.forward_request(request).await
+    }
+}

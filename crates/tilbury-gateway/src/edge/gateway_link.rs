@@ -1,0 +1,92 @@
+//! One gateway of an edge: what its feed has shown, and single requests to it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::http::{HeaderMap, HeaderValue, Method, header};
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tilbury_api::{BINARY_MEDIA_TYPE, BLOCK_FEED_HEARTBEAT_MS, Status};
+use tilbury_client::{Gateway, GatewayError};
+use tilbury_types::Height;
+
+/// Time without a message after which a gateway's requests are not waited for.
+const SILENCE_THRESHOLD: Duration = Duration::from_millis(3 * BLOCK_FEED_HEARTBEAT_MS);
+
+#[derive(Default)]
+pub(super) struct LinkState {
+    /// The latest status and its arrival, while the feed is connected.
+    pub(super) status: Option<(Status, Instant)>,
+    /// The height of the feed's latest direct-child certificate.
+    pub(super) finalized_height: Height,
+    /// When a request last failed, or another gateway answered it first.
+    pub(super) failure_time: Option<Instant>,
+}
+
+impl LinkState {
+    pub(super) fn is_silent(&self) -> bool {
+        self.status.as_ref().is_none_or(|(_, arrival_time)| arrival_time.elapsed() > SILENCE_THRESHOLD)
+    }
+}
+
+pub(super) struct UpstreamRequest {
+    pub(super) method: Method,
+    pub(super) path_and_query: String,
+    pub(super) headers: HeaderMap,
+    pub(super) body: Bytes,
+    /// The gateway to ask first, because it is known to have the answer.
+    pub(super) preferred_index: Option<usize>,
+}
+
+impl UpstreamRequest {
+    pub(super) fn new_get(path_and_query: String) -> Self {
+        Self {
+            method: Method::GET,
+            path_and_query,
+            headers: HeaderMap::new(),
+            body: Bytes::new(),
+            preferred_index: None,
+        }
+    }
+
+    pub(super) fn new_post(path: &str, body: Vec<u8>) -> Self {
+        let headers = HeaderMap::from_iter([(header::CONTENT_TYPE, HeaderValue::from_static(BINARY_MEDIA_TYPE))]);
+        Self { method: Method::POST, headers, body: body.into(), ..Self::new_get(path.into()) }
+    }
+}
+
+/// A successful response.
+#[derive(Clone)]
+pub(super) struct UpstreamResponse {
+    pub(super) gateway_index: usize,
+    pub(super) headers: HeaderMap,
+    pub(super) body: Bytes,
+}
+
+pub(super) struct GatewayLink {
+    pub(super) index: usize,
+    /// The HTTP clients of the feed's runtime and of the API's. A connection runs on the runtime that opened it.
+    pub(super) feed_client: Arc<Gateway>,
+    pub(super) api_client: Arc<Gateway>,
+    pub(super) state: RwLock<LinkState>,
+}
+
+impl GatewayLink {
+    pub(super) fn record_failure(&self) {
+        self.state.write().failure_time = Some(Instant::now());
+    }
+
+    /// Sends `request` once, and reads a body of at most `max_size` bytes.
+    pub(super) async fn send_request(
+        &self,
+        request: &UpstreamRequest,
+        is_for_feed: bool,
+        max_size: usize,
+    ) -> Result<UpstreamResponse, GatewayError> {
+        let UpstreamRequest { method, path_and_query, headers, body, .. } = request;
+        let client = if is_for_feed { &self.feed_client } else { &self.api_client };
+        let (headers, body) =
+            client.relay_request(method.clone(), path_and_query, headers.clone(), body.clone(), max_size).await?;
+        Ok(UpstreamResponse { gateway_index: self.index, headers, body })
+    }
+}

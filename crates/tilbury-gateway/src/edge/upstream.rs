@@ -1,0 +1,223 @@
+//! Requests to an edge's gateways. Each goes to the healthiest, and to the next one too if that fails or is late.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tilbury_api::{ApiError, ErrorCode, MAX_RESPONSE_BODY_SIZE, Status};
+use tilbury_client::{GatewayConfigError, GatewayError, GatewayPool};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+
+use super::EdgeConfig;
+use super::gateway_link::{GatewayLink, UpstreamRequest, UpstreamResponse};
+use crate::chain_tips::ChainTips;
+use crate::failure::{Failure, Result};
+
+/// Limit of a request with its wait for a permit. It exceeds the time of a gateway's slowest reads.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
+/// A request is late after this time plus twice the usual response time of its kind.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(30);
+/// Time for which a gateway ranks last after a failure.
+const DEMOTION_PERIOD: Duration = Duration::from_secs(5);
+/// The delivery delay above which another gateway gets the submissions.
+const MAX_DELIVERY_DELAY_MS: u32 = 350;
+const MAX_BLOCK_SIZE: usize = 1 << 30;
+
+/// Each kind has its own concurrency limit and response time, so that a flood of one delays no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RequestKind {
+    /// The blocks and sets that the edge itself needs. These run on the feed's runtime.
+    Feed,
+    /// The small proofs that a push or an audit waits for.
+    Proof,
+    Backlog,
+    Submission,
+    Forwarded,
+    /// A forwarded request for a whole block.
+    ForwardedBlock,
+}
+
+/// The concurrency limit of each [`RequestKind`]. With two gateways, their sockets fit the reserved file descriptors.
+const CONCURRENCY_LIMITS: [usize; 6] = [32, 64, 64, 64, 256, 2];
+
+struct RequestQueue {
+    permits: Semaphore,
+    /// The moving average of the time of an answer.
+    response_time_us: AtomicU64,
+}
+
+pub(super) struct Upstream {
+    pub(super) links: Vec<GatewayLink>,
+    pub(super) tips: Arc<ChainTips>,
+    queues: [RequestQueue; CONCURRENCY_LIMITS.len()],
+}
+
+/// Orders the errors of one request. The client gets the highest.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum ErrorRank {
+    /// The gateway is unusable, and says nothing about the request.
+    Unusable,
+    /// The gateway lacks the item.
+    Missing,
+    /// The gateway may have the item, so a retry can succeed.
+    Temporary,
+    /// The request is invalid.
+    Permanent,
+}
+
+fn rank_error(error: &GatewayError) -> ErrorRank {
+    let GatewayError::Refused(ApiError { code, .. }) = error else { return ErrorRank::Unusable };
+    match code {
+        ErrorCode::NotCaughtUp => ErrorRank::Unusable,
+        ErrorCode::NotFound | ErrorCode::Pruned => ErrorRank::Missing,
+        _ if code.is_retryable() => ErrorRank::Temporary,
+        _ => ErrorRank::Permanent,
+    }
+}
+
+fn to_failure(error: GatewayError) -> Failure {
+    match error {
+        // The exceeded rate is the edge's, not its client's.
+        GatewayError::Refused(ApiError { code: ErrorCode::RateLimited, .. }) => {
+            Failure::new(ErrorCode::Overloaded, "the edge exceeds its gateway's request rate")
+        }
+        GatewayError::Refused(error) => Failure(error),
+        error => Failure::new(ErrorCode::NotCaughtUp, format!("the edge has no usable gateway: {error}")),
+    }
+}
+
+impl Upstream {
+    pub(super) fn new(config: &EdgeConfig, tips: Arc<ChainTips>) -> std::result::Result<Self, GatewayConfigError> {
+        let (urls, delays_us) =
+            (&config.gateways, config.simulated_delays_us.iter().copied().chain(std::iter::repeat(0)));
+        let create_pool = || {
+            GatewayPool::with_simulated_delays(urls.iter().cloned().zip(delays_us.clone().map(Duration::from_micros)))
+        };
+        let (feed_pool, api_pool) = (create_pool()?, create_pool()?);
+        let create_link = |index| {
+            let [feed_client, api_client] = [&feed_pool, &api_pool].map(|pool| pool.get_gateway(index).clone());
+            GatewayLink { index, feed_client, api_client, state: Default::default() }
+        };
+        let create_queue = |limit| RequestQueue { permits: Semaphore::new(limit), response_time_us: AtomicU64::new(0) };
+        Ok(Self {
+            links: (0..urls.len()).map(create_link).collect(),
+            tips,
+            queues: CONCURRENCY_LIMITS.map(create_queue),
+        })
+    }
+
+    /// Returns whether `condition` holds for the status of a connected gateway.
+    pub(super) fn has_gateway(&self, condition: impl Fn(&Status) -> bool) -> bool {
+        self.links.iter().any(|link| link.state.read().status.as_ref().is_some_and(|(status, _)| condition(status)))
+    }
+
+    /// Returns the status of the gateway that gets the next request of `kind`.
+    pub(super) fn get_best_status(&self, kind: RequestKind) -> Option<Status> {
+        let state = self.rank_links(kind, None).first()?.state.read();
+        Some(state.status.as_ref()?.0.clone())
+    }
+
+    /// Returns the time after which a request of `kind` is late.
+    pub(super) fn get_hedge_delay(&self, kind: RequestKind) -> Duration {
+        MIN_HEDGE_DELAY + 2 * Duration::from_micros(self.queues[kind as usize].response_time_us.load(Ordering::Relaxed))
+    }
+
+    /// Returns the connected gateways, the best for `kind` first.
+    fn rank_links(&self, kind: RequestKind, preferred_index: Option<usize>) -> Vec<&GatewayLink> {
+        let finalized_height = self.tips.get_finalized_height();
+        let get_rank = |link: &GatewayLink| {
+            let state = link.state.read();
+            let (status, _) = state.status.as_ref()?;
+            let defects = match kind {
+                RequestKind::Submission => [!status.is_ready, status.delivery_delay_ms > Some(MAX_DELIVERY_DELAY_MS)],
+                // A client that has seen the edge's tip expects answers that include it.
+                _ => [!status.is_caught_up, state.finalized_height < finalized_height],
+            };
+            let failure_time = state.failure_time.filter(|time| time.elapsed() < DEMOTION_PERIOD);
+            Some((state.is_silent(), defects, failure_time))
+        };
+        let ranks = self.links.iter().filter_map(|link| match preferred_index == Some(link.index) {
+            true => Some((None, link.index)),
+            false => Some((Some(get_rank(link)?), link.index)),
+        });
+        itertools::sorted(ranks).map(|(_, index)| &self.links[index]).collect()
+    }
+
+    /// Returns the first response to `request` that `parse_response` accepts.
+    pub(super) async fn send_request<T, F: Future<Output = std::result::Result<T, GatewayError>>>(
+        &self,
+        kind: RequestKind,
+        request: &UpstreamRequest,
+        parse_response: impl Fn(UpstreamResponse) -> F,
+    ) -> Result<T> {
+        let race = async {
+            let _permit = self.queues[kind as usize].permits.acquire().await;
+            self.race_gateways(kind, request, &parse_response).await.map_err(to_failure)
+        };
+        timeout(REQUEST_TIMEOUT, race).await.map_err(|_| {
+            Failure::new(
+                ErrorCode::Overloaded,
+                format!("no gateway answered the edge within {} s", REQUEST_TIMEOUT.as_secs()),
+            )
+        })?
+    }
+
+    async fn race_gateways<T, F: Future<Output = std::result::Result<T, GatewayError>>>(
+        &self,
+        kind: RequestKind,
+        request: &UpstreamRequest,
+        parse_response: &impl Fn(UpstreamResponse) -> F,
+    ) -> std::result::Result<T, GatewayError> {
+        let is_block = matches!(kind, RequestKind::Feed | RequestKind::ForwardedBlock);
+        let max_size = if is_block { MAX_BLOCK_SIZE } else { MAX_RESPONSE_BODY_SIZE };
+        let run_attempt = |index: usize| async move {
+            let start_time = Instant::now();
+            let response = self.links[index].send_request(request, kind == RequestKind::Feed, max_size).await;
+            (index, async { parse_response(response?).await }.await, start_time)
+        };
+        let response_time_us = &self.queues[kind as usize].response_time_us;
+        let hedge_delay = self.get_hedge_delay(kind);
+        let mut unasked =
+            Vec::from_iter(self.rank_links(kind, request.preferred_index).iter().rev().map(|link| link.index));
+        let (mut attempts, mut awaited_indices, mut errors) = (FuturesUnordered::new(), Vec::new(), Vec::new());
+        loop {
+            if let Some(index) = unasked.pop() {
+                let is_repeated = awaited_indices.len() + errors.len() > 0;
+                metrics::counter!("tilbury_gateway_upstream_requests_total", "attempt" => if is_repeated { "later" } else { "first" }).increment(1);
+                attempts.push(run_attempt(index));
+                awaited_indices.push(index);
+            } else if awaited_indices.is_empty()
+                || (errors.iter().any(|error| rank_error(error) > ErrorRank::Unusable)
+                    && awaited_indices.iter().all(|index| self.links[*index].state.read().is_silent()))
+            {
+                let error = errors.into_iter().max_by_key(rank_error);
+                return Err(error.unwrap_or_else(|| GatewayError::Transport("no feed is connected".into())));
+            }
+            let Ok(Some((index, result, start_time))) = timeout(hedge_delay, attempts.next()).await else { continue };
+            match result {
+                Ok(value) => {
+                    awaited_indices
+                        .iter()
+                        .take_while(|it| **it != index)
+                        .for_each(|it| self.links[*it].record_failure());
+                    let sample_us = start_time.elapsed().as_micros() as u64;
+                    response_time_us
+                        .store((7 * response_time_us.load(Ordering::Relaxed) + sample_us) / 8, Ordering::Relaxed);
+                    return Ok(value);
+                }
+                Err(error) if rank_error(&error) == ErrorRank::Permanent => return Err(error),
+                Err(error) => {
+                    if rank_error(&error) == ErrorRank::Unusable {
+                        tracing::debug!(gateway = %self.links[index].api_client, %error, "request failed");
+                        self.links[index].record_failure();
+                    }
+                    awaited_indices.retain(|awaited_index| *awaited_index != index);
+                    errors.push(error);
+                }
+            }
+        }
+    }
+}

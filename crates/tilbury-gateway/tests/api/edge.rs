@@ -1,0 +1,254 @@
+//! An edge whose gateways fail or lie, and clients whose edge lies.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tilbury_api::*;
+use tilbury_client::{EventKind, GatewayError, GatewayPool, Subscription, SubscriptionConfig};
+use tilbury_gateway::EdgeError;
+use tilbury_light::{CatchUpPage, VerifyError};
+use tilbury_types::*;
+
+use crate::lying_proxy::{LyingProxy, edit_payments, forge_fee, omit_first_receipt};
+use crate::scripted_chain::{EPOCH_LENGTH, NOW_MS, ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
+use crate::subscriber::Subscriber;
+
+fn start_honest_proxy(chain: &ScriptedChain) -> LyingProxy {
+    LyingProxy::start(&chain.address, |_, answer| vec![answer])
+}
+
+/// Starts an edge, and returns the proxy to its gateway, and a function that counts its answers by path prefix.
+fn start_observed_edge(chain: &mut ScriptedChain) -> (LyingProxy, impl Fn(&str) -> usize + use<>) {
+    let paths = Arc::new(Mutex::new(Vec::new()));
+    let recorded_paths = paths.clone();
+    let proxy = LyingProxy::start(&chain.address, move |path, answer| {
+        recorded_paths.lock().push(path.to_owned());
+        vec![answer]
+    });
+    chain.start_edge(&[&proxy.address]);
+    (proxy, move |prefix: &str| paths.lock().iter().filter(|path| path.starts_with(prefix)).count())
+}
+
+async fn wait_for_height(chain: &ScriptedChain, height: u64) {
+    chain.wait_for_status(|status| status.finalized_height == Height(height)).await;
+}
+
+#[tokio::test]
+async fn edge_answers_every_read_as_its_gateway_does() {
+    let mut chain = ScriptedChain::start();
+    let transaction = chain.sign_transfer(0, 1, 5, "");
+    chain.execute_block(std::slice::from_ref(&transaction)).await;
+    chain.finalize_blocks(1).await;
+    chain.produce_blocks(2 * EPOCH_LENGTH + 3, 1).await;
+    let gateway_address = chain.address.clone();
+    chain.start_edge(&[&gateway_address]);
+    let (address, id) = (get_address(1).to_string(), chain.get_id(&transaction).to_string());
+    let hash = chain.get_json::<Status>(paths::STATUS).await.finalized_hash.to_string();
+    let document: serde_json::Value = chain.get_json(paths::OPENAPI).await;
+    let mut paths = Vec::new();
+    for template in document["paths"].as_object().unwrap().keys().filter(|path| *path != paths::STATUS) {
+        paths.extend(["0", "1", "99", &address, &id, &id[..48], &hash].map(|value| paths::fill_path(template, value)));
+    }
+    paths.dedup();
+    paths.extend(
+        ["catch-up?term=0", "catch-up?term=9", "finality?height=3", "ancestry/3?anchor_height=7"]
+            .map(|it| format!("/v1/proofs/{it}")),
+    );
+    paths.extend(
+        ["proofs/receipts?from_sequence=2&", "stream-range?"].map(|it| format!("/v1/{it}address={address}&lane=0")),
+    );
+    let (http, mut success_count) = (reqwest::Client::builder().no_proxy().build().unwrap(), 0);
+    for path in paths {
+        let fetch_answer = async |server: &str| {
+            let response = http.get(format!("http://{server}{path}")).send().await.unwrap();
+            let headers = ["content-type", "cache-control"].map(|name| response.headers().get(name).cloned());
+            (response.status(), headers, response.bytes().await.unwrap())
+        };
+        let expected = fetch_answer(&gateway_address).await;
+        assert_eq!(fetch_answer(&chain.address).await, expected, "{path}");
+        success_count += usize::from(expected.0.is_success());
+    }
+    assert!(success_count >= 25, "{success_count}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pause_and_death_of_either_gateway_interrupt_no_client() {
+    let mut chain = ScriptedChain::start();
+    let mut proxies = vec![start_honest_proxy(&chain), start_honest_proxy(&chain)];
+    chain.start_edge(&[&proxies[0].address, &proxies[1].address]);
+    let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
+    subscriber.assert_backlog(&[]).await;
+    for height in 1..=3 {
+        (1..).zip(&proxies).for_each(|(number, proxy)| proxy.set_paused(number == height));
+        if height == 3 {
+            proxies.remove(0);
+        }
+        let body = encode(&chain.sign_payments(1));
+        assert_eq!(send_request(chain.build_binary_post(paths::TRANSACTIONS, body)).await, Ok(vec![0; 4]));
+        chain.produce_blocks(1, 1).await;
+        subscriber.verify_through(height).await;
+        subscriber.request_audit().await;
+        subscriber.assert_messages(&[&format!("counter {} at {height}", height - 1)]).await;
+        let path = paths::fill_path(paths::PAYMENT_PROOF, TransactionId::ZERO);
+        assert_eq!(chain.get_error_code(&path).await, ErrorCode::NotFound);
+    }
+    proxies.clear();
+    subscriber.assert_messages(&["error not_caught_up"]).await;
+    assert_eq!(chain.get_error_code(paths::READINESS).await, ErrorCode::NotCaughtUp);
+    wait_for_height(&chain, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submission_is_repeated_if_its_gateway_dies_after_accepting_it() {
+    let (mut first, mut second) = (ScriptedChain::start(), ScriptedChain::start());
+    second.node.is_seat_reachable.store(false, Ordering::Relaxed);
+    second.start_edge(&[&first.address, &second.address.clone()]);
+    let transactions = second.sign_payments(2);
+    send_request(second.build_binary_post(paths::TRANSACTIONS, encode(&transactions))).await.unwrap();
+    second.node.is_seat_reachable.store(true, Ordering::Relaxed);
+    first.gateway.as_mut().unwrap().stop_serving();
+    let deadline = Instant::now() + TIMEOUT;
+    while *second.node.accepted_transactions.lock() != transactions {
+        assert!(Instant::now() < deadline, "the second gateway did not get the transactions");
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// Corrupts each answer at a path that starts with `prefix`, so that it still decodes.
+fn corrupt_answer(prefix: &str, path: &str, mut answer: Vec<u8>) -> Vec<Vec<u8>> {
+    if !path.starts_with(prefix) {
+    } else if path == paths::BLOCK_FEED {
+        if let Ok(BlockFeedMessage::Certificate(mut proof)) = decode(&answer) {
+            proof.header.receipts_root = Hash::ZERO;
+            answer = encode(&BlockFeedMessage::Certificate(proof));
+        }
+    } else if path == paths::RECEIPT_PROOFS {
+        let page: ReceiptPage = decode(&answer).unwrap();
+        answer = encode(&ReceiptPage { proofs: page.proofs.into_iter().flat_map(forge_fee).collect(), ..page });
+    } else {
+        *answer.last_mut().unwrap() ^= 1;
+    }
+    vec![answer]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_lying_gateway_interrupts_no_subscriber() {
+    for prefix in
+        [paths::BLOCK_FEED, "/v1/recent-blocks", paths::ACCOUNT_PROOFS, paths::RECEIPT_PROOFS, "/v1/proofs/ancestry"]
+    {
+        let mut chain = ScriptedChain::start();
+        chain.produce_blocks(20, 1).await;
+        let liar = LyingProxy::start(&chain.address, move |path, answer| corrupt_answer(prefix, path, answer));
+        let delay_answer = |_: &str, answer| {
+            std::thread::sleep(Duration::from_millis(5));
+            vec![answer]
+        };
+        let slower_gateway = LyingProxy::start(&chain.address, delay_answer);
+        chain.start_edge(&[&liar.address, &slower_gateway.address]);
+        chain.produce_blocks(3, 1).await;
+        wait_for_height(&chain, 23).await;
+        for from_sequence in [1, 21] {
+            let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), from_sequence).await;
+            subscriber.verify_through(23).await;
+            subscriber.request_audit().await;
+            subscriber.assert_messages(&["counter 22 at 23"]).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lying_edge_fools_no_terminal() {
+    let mut chain = ScriptedChain::start_recent();
+    chain.start_edge(&[&chain.address.clone()]);
+    chain.produce_blocks(3, 2).await;
+    wait_for_height(&chain, 3).await;
+    let find_errors = async |edit_proof| {
+        let proxy = LyingProxy::start(&chain.address, edit_payments(edit_proof));
+        let pool =
+            GatewayPool::without_proxy([&proxy.address, &chain.address].map(|it| format!("http://{it}"))).unwrap();
+        let config = SubscriptionConfig { max_staleness: Duration::MAX, ..SubscriptionConfig::default() };
+        let mut subscription = Subscription::new(pool, chain.create_light_client(), get_lane_stream(1), 1, config);
+        let (mut sequences, mut errors) = (Vec::new(), Vec::new());
+        loop {
+            match tokio::time::timeout(TIMEOUT, subscription.receive_event()).await.unwrap().unwrap().kind {
+                EventKind::Receipts(it) => {
+                    sequences.extend(it.get_receipts().iter().map(|it| it.get_payment().unwrap().1))
+                }
+                EventKind::Disconnected(error) => errors.push(error),
+                EventKind::Audited(_) => break,
+                _ => {}
+            }
+        }
+        assert_eq!(sequences, Vec::from_iter(1..=6));
+        errors
+    };
+    let out_of_sequence = |sequence, expected_sequence| [GatewayError::OutOfSequence { sequence, expected_sequence }];
+    assert_eq!(find_errors(|_| Vec::new()).await, [GatewayError::Withheld { proven_sequence: 4, next_sequence: 1 }]);
+    assert_eq!(find_errors(omit_first_receipt).await, out_of_sequence(2, 1));
+    assert_eq!(find_errors(|proof| vec![proof.clone(), proof]).await, out_of_sequence(1, 3));
+    assert_eq!(find_errors(forge_fee).await, [GatewayError::InvalidProof(VerifyError::ReceiptMismatch { index: 0 })]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscriber_gets_the_blocks_that_the_edge_missed() {
+    let mut chain = ScriptedChain::start();
+    let proxy = LyingProxy::start(&chain.address, |path, answer| match decode(&answer) {
+        Ok(BlockFeedMessage::Certificate(proof)) if path == paths::BLOCK_FEED && proof.header.height < Height(30) => {
+            Vec::new()
+        }
+        Ok(BlockFeedMessage::Status(text))
+            if (1..30).contains(&serde_json::from_str::<Status>(&text).unwrap().finalized_height.0) =>
+        {
+            Vec::new()
+        }
+        _ => vec![answer],
+    });
+    chain.start_edge(&[&proxy.address]);
+    let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
+    subscriber.assert_backlog(&[]).await;
+    chain.produce_blocks(10, 1).await;
+    chain.produce_blocks(20, 0).await;
+    subscriber.verify_through(10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn terminals_share_the_requests_of_their_edge() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(3 * EPOCH_LENGTH + 3, 1).await;
+    let (proxy, count_answers) = start_observed_edge(&mut chain);
+    let own_page_count = count_answers(paths::CATCH_UP);
+    for height in 28..=30 {
+        chain.produce_blocks(1, 1).await;
+        wait_for_height(&chain, height).await;
+        let (page, mut client): (CatchUpPage, _) =
+            (chain.get_binary("/v1/proofs/catch-up?term=0").await, chain.create_light_client());
+        client.verify_page(&page, NOW_MS).unwrap();
+        assert_eq!(client.get_finalized_height(), Height(height));
+    }
+    proxy.set_paused(true);
+    let mut subscribers = join_all((0..200).map(|index| Subscriber::connect(&chain, get_lane_stream(index), 28))).await;
+    let reads = join_all((0..50).map(|_| chain.get_json::<ValidatorsView>(paths::VALIDATORS)));
+    let resumption = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        proxy.set_paused(false);
+    };
+    tokio::join!(reads, resumption);
+    subscribers.remove(1).verify_through(30).await;
+    join_all(subscribers.iter_mut().map(|subscriber| subscriber.assert_backlog(&["catch-up to 3"]))).await;
+    assert_eq!([paths::CATCH_UP, paths::RECEIPT_PROOFS].map(&count_answers), [own_page_count + 1, 0]);
+    assert!(count_answers(paths::ACCOUNT_PROOFS) <= 40 && count_answers(paths::VALIDATORS) <= 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edge_stops_when_its_gateways_prove_different_forks() {
+    let (mut first, mut second) = (ScriptedChain::start(), ScriptedChain::start());
+    first.produce_blocks(1, 1).await;
+    first.start_edge(&[&first.address.clone(), &second.address]);
+    wait_for_height(&first, 1).await;
+    second.produce_blocks(2, 0).await;
+    let error = tokio::time::timeout(TIMEOUT, first.edge.as_mut().unwrap().wait_for_failure()).await.unwrap();
+    assert!(matches!(error, EdgeError::Fork(VerifyError::ConflictDetected { .. })), "{error}");
+}
