@@ -96,6 +96,11 @@ pub enum TransactionFileError {
     /// A file to join has this number of transactions with rows, or has signatures.
     #[error("only an unsigned file with one transaction can be joined, but this one has {0} or is signed")]
     NotJoinable(usize),
+    /// Only the sender's cancellation can revoke the refund rows of a transaction.
+    #[error(
+        "a payment file with refund rows can only be the first of the joined files; build the refund with --refund"
+    )]
+    JoinedRefunds,
 }
 
 /// Returns `body` as a compound transaction would have it.
@@ -280,6 +285,9 @@ impl TransactionFile {
             (self.find_joinable_transaction()?, &other.transactions[other.find_joinable_transaction()?]);
         let mut transaction = self.transactions[index].clone();
         let (mut compound, other_compound) = (transaction.to_compound(), other_transaction.to_compound());
+        if other_compound.unless_key.is_some() {
+            return Err(TransactionFileError::JoinedRefunds);
+        }
         let set_owner = |it: Instruction| Instruction { owner: Some(it.get_owner(&other.account)), ..it };
         compound.instructions.extend(other_compound.instructions.into_iter().map(set_owner));
         let mut max_fees = BTreeMap::<AssetId, Amount>::new();

@@ -6,7 +6,6 @@
 mod cases;
 mod forks;
 mod gateway;
-mod known_issues;
 mod network;
 mod options;
 mod scenarios;

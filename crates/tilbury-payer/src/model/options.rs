@@ -3,8 +3,8 @@
 use tilbury_ledger::fixture::PAYMENT_ASSET;
 use tilbury_types::Leg;
 
-use super::cases::INVOICES;
-use super::world::{World, build_transfer, get_address};
+use super::cases::{INVOICES, build_refund};
+use super::world::{World, build_rows, build_transfer, get_address, parse_name};
 
 #[test]
 fn deadline_continues_a_batch_of_release_0_3_without_its_journal() {
@@ -53,4 +53,35 @@ fn unpayable_fees_are_reported_without_the_balance_check() {
         world.assert_payment("january", &INVOICES[..2], "insufficient_funds");
         assert_eq!(world.network.borrow().receipts.len(), receipt_count + fee_count as usize);
     }
+}
+
+#[test]
+fn ledger_skips_the_refunds_of_a_cancelled_file_that_no_payer_submits() {
+    for (row_count, executed_count, is_cancelled) in
+        [(0, 0, true), (1, 0, true), (1, 1, true), (0, 0, false), (1, 1, false)]
+    {
+        let (mut world, original_id) = World::create_issuer();
+        let rows = [build_rows(&INVOICES[..row_count]), build_refund(original_id, 30)].concat();
+        let file = world.build_file(parse_name("returns"), rows).unwrap();
+        let mut first_transactions = file.clone();
+        first_transactions.transactions.truncate(file.transactions.len() - 1 - row_count + executed_count);
+        world.send_raw_file(&first_transactions);
+        world.run_until_idle();
+        if is_cancelled {
+            world.execute_rows(parse_name("returns"), vec![Leg::Cancel { fee_asset: PAYMENT_ASSET }.into()]).unwrap();
+        }
+        world.send_raw_file(&file);
+        world.run_until_idle();
+        assert_eq!(world.list_payments().len(), executed_count + usize::from(!is_cancelled));
+    }
+}
+
+#[test]
+fn join_refuses_refund_rows_that_their_cancellation_could_not_revoke() {
+    let (mut world, original_id) = World::create_issuer();
+    let refunds = world.build_file(parse_name("returns"), build_refund(original_id, 30)).unwrap();
+    let mut files = [world.build_file(parse_name("order"), build_rows(&INVOICES[..1])).unwrap(), refunds];
+    files.iter_mut().flat_map(|file| &mut file.transactions).for_each(|transaction| transaction.signatures.clear());
+    let [mut first, second] = files;
+    assert!(matches!(first.join_file(&second), Err(crate::TransactionFileError::JoinedRefunds)));
 }

@@ -1,5 +1,6 @@
 //! Keeps the client's view of the chain current: the account's receipts, the assets and the trusted state.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,19 +29,26 @@ impl OrderClient {
         };
         let mut subscription =
             Subscription::new(self.0.pool.clone(), self.get_light_client(), stream, next_sequence, config);
+        let mut failed_indices = HashSet::new();
         loop {
             let event = subscription.receive_event().await;
-            match self.merge_light_client(subscription.get_light_client()).and(event).map(|event| event.kind) {
-                Ok(EventKind::Receipts(verified)) => {
+            let event = match self.merge_light_client(subscription.get_light_client()).and(event) {
+                Ok(event) => event,
+                Err(error) => return error,
+            };
+            match event.kind {
+                EventKind::Receipts(verified) => {
                     iterate_receipts(&verified).for_each(|receipt| self.0.tracker.record_receipt(receipt));
                 }
-                Ok(EventKind::Audited(account) | EventKind::Stalled(_, Some(account))) => {
+                EventKind::Audited(account) | EventKind::Stalled(_, Some(account)) => {
                     let time_ms = account.get_block().get_timestamp_ms();
                     self.0.view.send_modify(|view| view.audit_time_ms = view.audit_time_ms.max(time_ms));
+                    failed_indices.remove(&event.gateway_index);
                 }
-                Ok(EventKind::Disconnected(error)) => tracing::warn!(%error, "a gateway failed"),
-                Ok(_) => {}
-                Err(error) => return error,
+                EventKind::Disconnected(error) if failed_indices.insert(event.gateway_index) => {
+                    tracing::warn!(gateway = %self.0.pool.get_gateway(event.gateway_index), %error, "subscription failed");
+                }
+                _ => {}
             }
         }
     }

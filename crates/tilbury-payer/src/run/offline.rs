@@ -61,25 +61,33 @@ impl Run<'_> {
                 Vec::new(),
             )?;
         }
-        let mut previous = None;
+        let (mut previous, mut part_index) = (None, self.batches[0].decision.part_index);
         for parts in self.split_due_rows(usize::MAX, fees.max_leg_count) {
             let rows: Vec<_> = parts.iter().flat_map(|part| self.list_part_rows(part)).collect();
-            let is_refund = matches!(self.batches[parts[0].batch_index].batch.name, BatchName::Refund { .. });
+            // The file's refunds have their own keys. A cancellation uses that of an earlier part, or else `unless_key`.
+            let is_other_batch = parts[0].batch_index > 0;
             let compound = Compound {
-                previous: previous.filter(|_| !is_refund),
+                previous,
+                unless_key: self.batches[0].batch.derive_key_id(part_index).filter(|_| is_other_batch),
                 ..self.build_compound(&parts, valid_until_ms, time_ms)
             };
-            previous = Some(append_transaction(compound, &rows, rows.iter().map(|row| row.line_number).collect())?);
+            let id = append_transaction(compound, &rows, rows.iter().map(|row| row.line_number).collect())?;
+            if !is_other_batch {
+                (previous, part_index) = (Some(id), part_index + 1);
+            }
         }
         Ok(file)
     }
 
     /// Returns the first transaction of `file` that continues the batches.
     pub(super) fn select_signed_body(&self, file: &TransactionFile) -> Result<TransactionBody, PayError> {
-        for (index, signed) in file.transactions.iter().enumerate() {
-            let previous = file.transactions[..index].last().filter(|_| signed.to_compound().previous.is_some());
+        let (journal, active) = (&self.sender.journal, &self.batches[0]);
+        for signed in &file.transactions {
+            let Compound { previous, unless_key, .. } = signed.to_compound();
+            let find_transaction = |id| file.transactions.iter().find(|it| it.body.compute_id(&journal.chain_id) == id);
             if self.match_transaction(&signed.body, 0).is_some()
-                && previous.map_or(Ok(true), |it| self.has_executed(it))?
+                && unless_key.is_none_or(|id| Some(id) == active.batch.derive_key_id(active.decision.part_index))
+                && previous.and_then(find_transaction).map_or(Ok(true), |it| self.has_executed(it))?
             {
                 return Ok(signed.body.clone());
             }
