@@ -26,3 +26,14 @@ Each caller had its own rules. Now `read_secret_file` and `create_http_client_bu
 | Redirects of an EVM node | follow without `Referer`; refuse | Refuse. A 301 would turn the request into a `GET` |
 
 systemd's credentials and `fsGroup` were checked by their file modes and layout, not under systemd or Kubernetes.
+
+## Encrypted keys
+
+Key files were plaintext, and `genesis register` and `light create-checkpoint` took no PKCS#11 URI.
+
+| question | options | choice |
+|---|---|---|
+| Format of Ed25519 keys | encrypted PKCS#8; age; EIP-2335 with a `kind` | The last, so that one reader serves all three kinds. A vote key's file has no extra field |
+| Damage | trust the checksum; compare the public key too | Compare. The standard's checksum omits the IV, so a damaged one decrypts to another valid key |
+| Passing passphrases | an option beside each key's; a list for the process | A list, of which each entry is tried. `genesis register` reads three keys, and a shared account up to ten |
+| `key generate` in a script | refuse without a passphrase; stay unencrypted | Unencrypted, or every documented script of 0.3.0 would fail. A terminal gets a prompt |

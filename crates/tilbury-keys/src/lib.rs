@@ -1,9 +1,12 @@
 //! Key files and other secrets. [`read_secret_file`] reads all of them.
 //!
-//! A key file is the JSON object `{"format_version": 1, "kind": ..., "secret": ...}`. `secret` is 64 hexadecimal
+//! A key file is an EIP-2335 keystore, or without encryption
+//! the JSON object `{"format_version": 1, "kind": ..., "secret": ...}`. `secret` is 64 hexadecimal
 //! digits: an Ed25519 seed for account and network keys, and a big-endian scalar for vote keys. No error message
 //! contains any part of a file.
 
+mod keystore;
+mod passphrase;
 mod secret;
 #[cfg(feature = "pkcs11")]
 pub mod token;
@@ -11,6 +14,7 @@ pub mod token;
 use std::io;
 use std::path::{Path, PathBuf};
 
+pub use passphrase::{add_passphrase_file, read_new_passphrase};
 pub use secret::{SecretFileCause, SecretFileError, read_secret_file, resolve_secret_argument};
 use serde::{Deserialize, Serialize};
 use tilbury_types::{BlsSecretKey, Ed25519SecretKey};
@@ -49,8 +53,26 @@ pub enum KeyFileCause {
     #[error(transparent)]
     Unreadable(#[from] SecretFileCause),
     /// The content is not a key of a supported format version.
-    #[error("content is not a valid key of format_version {FORMAT_VERSION}")]
+    #[error("content is not a valid key of format_version {FORMAT_VERSION}, or an EIP-2335 keystore")]
     Malformed,
+    /// The keystore has another version, or parameters of its key derivation that are invalid or too costly.
+    #[error("the keystore's version is not 4, or its kdf.params are invalid or need over 1 GiB or 8,388,608 rounds")]
+    UnsupportedKeystore,
+    /// The key is encrypted, and the process has neither a passphrase file nor a terminal.
+    #[error("the key is encrypted; pass --passphrase-file, or set passphrase_file in a node's configuration")]
+    MissingPassphrase,
+    /// No passphrase matches the checksum.
+    #[error("the passphrase is wrong, or the file is damaged")]
+    WrongPassphrase,
+    /// A passphrase file cannot be read.
+    #[error("cannot read its passphrase: {0}")]
+    UnreadablePassphrase(#[from] SecretFileError),
+    /// The file of a new passphrase is empty.
+    #[error("the new passphrase is empty")]
+    EmptyPassphrase,
+    /// A new passphrase was not repeated exactly.
+    #[error("the two passphrases differ")]
+    PassphraseMismatch,
     /// The file holds another kind of key.
     #[error("kind is {actual:?}, expected {expected:?}")]
     Kind {
@@ -101,24 +123,48 @@ impl SecretKey {
         }
     }
 
-    /// Creates the file `path` with mode 0600, atomically and durably.
+    fn from_secret(kind: KeyKind, secret: [u8; 32]) -> Result<Self, KeyFileCause> {
+        Ok(match kind {
+            KeyKind::Account => Self::Account(Ed25519SecretKey::from_seed(secret)),
+            KeyKind::Vote => Self::Vote(BlsSecretKey::from_bytes(&secret).map_err(|_| KeyFileCause::Malformed)?),
+            KeyKind::Network => Self::Network(Ed25519SecretKey::from_seed(secret)),
+        })
+    }
+
+    fn to_secret(&self) -> [u8; 32] {
+        match self {
+            Self::Account(key) | Self::Network(key) => key.to_seed(),
+            Self::Vote(key) => key.to_bytes(),
+        }
+    }
+
+    fn encode_public_key(&self) -> Vec<u8> {
+        match self {
+            Self::Account(key) | Self::Network(key) => key.get_address().0.into(),
+            Self::Vote(key) => key.get_public_key().0.into(),
+        }
+    }
+
+    /// Creates the unencrypted file `path` with mode 0600, atomically and durably.
     ///
     /// # Errors
     /// Returns [`KeyFileError`] if `path` exists or cannot be written.
     pub fn write_file(&self, path: &Path) -> Result<(), KeyFileError> {
-        let secret = match self {
-            Self::Account(key) | Self::Network(key) => key.to_seed(),
-            Self::Vote(key) => key.to_bytes(),
-        };
-        let document = KeyDocument { format_version: FORMAT_VERSION, kind: self.get_kind(), secret };
-        let write_document = || -> io::Result<()> {
-            let text = format!("{}\n", serde_json::to_string(&document)?);
-            tilbury_files::create_file(path, text.as_bytes(), tilbury_files::PRIVATE_MODE)
-        };
-        write_document().map_err(|error| KeyFileError { path: path.into(), cause: error.into() })
+        write_document(
+            path,
+            &KeyDocument { format_version: FORMAT_VERSION, kind: self.get_kind(), secret: self.to_secret() },
+        )
     }
 
-    /// Reads the key in `path`.
+    /// As [`Self::write_file`], but encrypts the key with `passphrase`.
+    ///
+    /// # Errors
+    /// As [`Self::write_file`].
+    pub fn write_encrypted_file(&self, path: &Path, passphrase: &str) -> Result<(), KeyFileError> {
+        write_document(path, &keystore::Keystore::encrypt_key(self, passphrase))
+    }
+
+    /// Reads the key in `path`. An encrypted one needs [`add_passphrase_file`], or a terminal.
     ///
     /// # Errors
     /// Returns [`KeyFileError`] if the file is unreadable, malformed or accessible to other users.
@@ -127,20 +173,22 @@ impl SecretKey {
     }
 
     fn read_document(path: &Path) -> Result<Self, KeyFileCause> {
-        let KeyDocument { kind, secret, .. } = serde_json::from_str(&secret::read_text(path)?)
-            .ok()
-            .filter(|document: &KeyDocument| document.format_version == FORMAT_VERSION)
-            .ok_or(KeyFileCause::Malformed)?;
-        Ok(match kind {
-            KeyKind::Account => Self::Account(Ed25519SecretKey::from_seed(secret)),
-            KeyKind::Vote => Self::Vote(BlsSecretKey::from_bytes(&secret).map_err(|_| KeyFileCause::Malformed)?),
-            KeyKind::Network => Self::Network(Ed25519SecretKey::from_seed(secret)),
-        })
+        let text = secret::read_text(path)?;
+        match serde_json::from_str(&text) {
+            Ok(KeyDocument { format_version: FORMAT_VERSION, kind, secret }) => Self::from_secret(kind, secret),
+            _ => passphrase::unlock_keystore(path, text),
+        }
     }
 
     fn to_kind_error(&self, path: &Path, expected: KeyKind) -> KeyFileError {
         KeyFileError { path: path.into(), cause: KeyFileCause::Kind { actual: self.get_kind(), expected } }
     }
+}
+
+fn write_document(path: &Path, document: &impl Serialize) -> Result<(), KeyFileError> {
+    let text = serde_json::to_string(document).expect("a key document has only string keys") + "\n";
+    tilbury_files::create_file(path, text.as_bytes(), tilbury_files::PRIVATE_MODE)
+        .map_err(|error| KeyFileError { path: path.into(), cause: error.into() })
 }
 
 /// Reads the account key in `path`.

@@ -3,14 +3,16 @@
 use alloc::vec::Vec;
 
 use tilbury_types::{
-    Address, ChainId, DecodeError, Domain, Ed25519SecretKey, Ed25519Signature, Header, Height, decode, encode,
+    Address, ChainId, DecodeError, Domain, Ed25519SecretKey, Ed25519Signature, Header, Height, Slot, decode, encode,
 };
 
 use crate::state_encoding::StoredTrust;
-use crate::{LightClient, VerifyError};
+use crate::{DelegationChain, LightClient, MAX_DELEGATION_COUNT, VerifyError};
 
-/// The `format_version` of the checkpoint files that this code reads and writes.
+/// The `format_version` of the checkpoint files that the operator key signs itself.
 pub const CHECKPOINT_FILE_FORMAT_VERSION: u16 = 1;
+/// The `format_version` of the files that end in a [`DelegationChain`].
+const DELEGATED_FORMAT_VERSION: u16 = 2;
 
 /// A finalized header and its validator sets, signed by an operator.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,13 +20,16 @@ pub struct CheckpointFile {
     chain_id: ChainId,
     trust: StoredTrust,
     signature: Ed25519Signature,
+    delegations: Option<DelegationChain>,
 }
 
 /// A checkpoint file was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CheckpointFileError {
     /// The file has another format version.
-    #[error("checkpoint file has format_version {0}, expected {CHECKPOINT_FILE_FORMAT_VERSION}")]
+    #[error(
+        "checkpoint file has format_version {0}, expected {CHECKPOINT_FILE_FORMAT_VERSION} or {DELEGATED_FORMAT_VERSION}"
+    )]
     FormatVersion(u16),
     /// The file is not a canonical encoding.
     #[error(transparent)]
@@ -41,6 +46,19 @@ pub enum CheckpointFileError {
     /// The pinned key did not sign the file.
     #[error("checkpoint file is not signed by the client's operator_key")]
     InvalidSignature,
+    /// A delegation has an invalid signature, or there are too many.
+    #[error(
+        "the delegations are not signed for this chain by the key before each, or are more than {MAX_DELEGATION_COUNT}"
+    )]
+    InvalidDelegation,
+    /// The header is newer than a delegation allows.
+    #[error("the delegation has expired: its last slot is {last_slot}, and the checkpoint has slot {slot}")]
+    DelegationExpired {
+        /// The header's slot.
+        slot: Slot,
+        /// The lowest last slot of the delegations.
+        last_slot: Slot,
+    },
     /// The file's header does not name its sets.
     #[error("checkpoint file has validator sets that its header does not name")]
     Inconsistent,
@@ -63,21 +81,28 @@ impl CheckpointFile {
         &self.trust.header
     }
 
-    /// Checks that `operator_key` signed this file for the chain `chain_id`.
+    /// Checks that `operator_key`, or its delegate, signed this file for the chain `chain_id`.
     ///
     /// # Errors
-    /// Returns [`CheckpointFileError::ForeignChain`] or [`CheckpointFileError::InvalidSignature`].
+    /// Returns [`CheckpointFileError`] for another chain, an invalid signature, or an invalid or expired delegation.
     pub fn verify_signature(&self, chain_id: &ChainId, operator_key: &Address) -> Result<(), CheckpointFileError> {
         if self.chain_id != *chain_id {
             return Err(CheckpointFileError::ForeignChain(self.chain_id));
         }
-        let is_valid = self.signature.is_valid(&operator_key.0, &build_message(chain_id, &self.trust));
+        let delegations = self.delegations.clone().unwrap_or(DelegationChain::new(*operator_key));
+        delegations.verify_delegations(chain_id, self.trust.header.slot)?;
+        let is_valid = delegations.get_operator_key() == *operator_key
+            && self.signature.is_valid(&delegations.get_signer().0, &build_message(chain_id, &self.trust));
         is_valid.then_some(()).ok_or(CheckpointFileError::InvalidSignature)
     }
 
     /// Returns the content of the file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&(CHECKPOINT_FILE_FORMAT_VERSION, &self.chain_id, &self.trust, &self.signature))
+        let fields = (&self.chain_id, &self.trust, &self.signature);
+        match &self.delegations {
+            Some(delegations) => encode(&(DELEGATED_FORMAT_VERSION, fields, delegations)),
+            None => encode(&(CHECKPOINT_FILE_FORMAT_VERSION, fields)),
+        }
     }
 
     /// Decodes a file without verifying it.
@@ -86,12 +111,16 @@ impl CheckpointFile {
     /// Returns [`CheckpointFileError::FormatVersion`] or [`CheckpointFileError::Decode`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, CheckpointFileError> {
         match bytes.first_chunk().copied().map(u16::from_le_bytes) {
+            Some(DELEGATED_FORMAT_VERSION) => {
+                let (_, chain_id, trust, signature, delegations): (u16, _, _, _, _) = decode(bytes)?;
+                Ok(Self { chain_id, trust, signature, delegations: Some(delegations) })
+            }
             Some(version) if version != CHECKPOINT_FILE_FORMAT_VERSION => {
                 Err(CheckpointFileError::FormatVersion(version))
             }
             _ => {
                 let (_, chain_id, trust, signature): (u16, _, _, _) = decode(bytes)?;
-                Ok(Self { chain_id, trust, signature })
+                Ok(Self { chain_id, trust, signature, delegations: None })
             }
         }
     }
@@ -111,10 +140,23 @@ impl LightClient {
         operator_key: &Ed25519SecretKey,
         now_ms: u64,
     ) -> Result<CheckpointFile, VerifyError> {
+        self.export_with_signer(None, now_ms, |message| Ok(operator_key.sign(message)))
+    }
+
+    /// As [`Self::export_checkpoint`]. `sign_message` signs with the operator key, or with the last key of `delegations`.
+    ///
+    /// # Errors
+    /// As [`Self::export_checkpoint`], or the error of `sign_message`.
+    pub fn export_with_signer<E: From<VerifyError>>(
+        &self,
+        delegations: Option<DelegationChain>,
+        now_ms: u64,
+        sign_message: impl FnOnce(&[u8]) -> Result<Ed25519Signature, E>,
+    ) -> Result<CheckpointFile, E> {
         self.check_usable(now_ms)?;
         let trust = StoredTrust::new(&self.trusted);
-        let signature = operator_key.sign(&build_message(&self.chain_id, &trust));
-        Ok(CheckpointFile { chain_id: self.chain_id, trust, signature })
+        let signature = sign_message(&build_message(&self.chain_id, &trust))?;
+        Ok(CheckpointFile { chain_id: self.chain_id, trust, signature, delegations })
     }
 
     /// Replaces the trusted state with that of `file`, and unfreezes the client. Call it only for a local command.

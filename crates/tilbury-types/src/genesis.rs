@@ -135,12 +135,22 @@ impl GenesisValidator {
         endpoint: Endpoint,
         stake: Stake,
     ) -> Self {
-        let owner = owner_key.get_address();
+        let unsigned = Self::new_unsigned(ceremony_id, owner_key.get_address(), vote_key, endpoint, stake);
+        Self { owner_signature: owner_key.sign(&unsigned.to_message(ceremony_id)), ..unsigned }
+    }
+
+    /// As [`Self::sign`], with an `owner_signature` of zero.
+    pub fn new_unsigned(
+        ceremony_id: &Hash,
+        owner: Address,
+        vote_key: &BlsSecretKey,
+        endpoint: Endpoint,
+        stake: Stake,
+    ) -> Self {
         let possession_proof = vote_key.prove_possession(ceremony_id, &owner);
         let key = ProvenVoteKey { vote_key: vote_key.get_public_key(), possession_proof };
         let registration = Registration { key, endpoint };
-        let unsigned = Self { owner, stake, registration, owner_signature: Ed25519Signature::ZERO };
-        Self { owner_signature: owner_key.sign(&unsigned.to_message(ceremony_id)), ..unsigned }
+        Self { owner, stake, registration, owner_signature: Ed25519Signature::ZERO }
     }
 
     /// Verifies the owner's signature and the proof of possession for the ceremony `ceremony_id`.
@@ -159,7 +169,8 @@ impl GenesisValidator {
             .map_err(|error| GenesisError::InvalidPossessionProof(self.owner, error))
     }
 
-    fn to_message(&self, ceremony_id: &Hash) -> Vec<u8> {
+    /// Returns what `owner_signature` signs.
+    pub fn to_message(&self, ceremony_id: &Hash) -> Vec<u8> {
         encode(&(Domain::GenesisRegistration as u8, ceremony_id, self.owner, self.stake, &self.registration))
     }
 }

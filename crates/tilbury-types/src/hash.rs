@@ -117,6 +117,8 @@ pub enum Domain {
     RewardId = 41,
     /// The ID of an offline compound transaction that has run without a refusal.
     Completion = 42,
+    /// An operator's grant of the right to sign checkpoint files.
+    CheckpointDelegation = 60,
     /// The receipt ID from which a hold's ID is derived.
     HoldId = 48,
     /// A requested hold.

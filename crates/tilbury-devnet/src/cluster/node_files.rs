@@ -96,6 +96,7 @@ impl Cluster {
             data_directory: self.get_data_directory(node.name),
             network_key_file: "network.key".into(),
             vote_key_file: is_validator.then(|| "vote.key".into()),
+            passphrase_file: None,
             prefault_bytes: self.plan.prefault_bytes,
             network: NetworkSection {
                 listen_address: (listen_ip, node.peer_port).into(),

@@ -1,8 +1,10 @@
 //! Provisioning and recovery through checkpoint files.
 
 use tilbury_light::test_chain::{Churn, TestChain};
-use tilbury_light::{CheckpointFile, CheckpointFileError, LightClient, Settings, VerifyError};
-use tilbury_types::{Ed25519SecretKey, Height, Term};
+use tilbury_light::{
+    CheckpointFile, CheckpointFileError, DelegationChain, LightClient, MAX_DELEGATION_COUNT, Settings, VerifyError,
+};
+use tilbury_types::{Ed25519SecretKey, Height, Slot, Term};
 
 use crate::support::*;
 
@@ -99,4 +101,48 @@ fn client_from_a_trusted_header_needs_the_set_of_that_term() {
     let mut client = create_client(term).unwrap();
     client.verify_handoff(&chain.prove_handoff(term.next()), chain.get_time_ms()).unwrap();
     assert_eq!(client.get_known_term(), term.next());
+}
+
+/// Returns the file of term 5 that the key with `signer_seed` signs. Each delegation is the seeds of its issuer and its
+/// delegate, and the distance from the file's slot to its last one. The first issuer is the operator.
+fn export_delegated(chain: &TestChain, delegations: &[(u8, u8, i64)], signer_seed: u8) -> CheckpointFile {
+    let derive_key = |seed| Ed25519SecretKey::from_seed([seed; 32]);
+    let build_signer = |seed| move |message: &[u8]| Ok::<_, VerifyError>(derive_key(seed).sign(message));
+    let (client, mut path) = (build_client(chain, 5), DelegationChain::new(derive_key(delegations[0].0).get_address()));
+    for (issuer_seed, delegate_seed, distance) in delegations.iter().copied() {
+        let last_slot = Slot(client.get_finalized().get_header().slot.0.saturating_add_signed(distance));
+        path.add_delegate(
+            client.get_chain_id(),
+            derive_key(delegate_seed).get_address(),
+            last_slot,
+            build_signer(issuer_seed),
+        )
+        .unwrap();
+    }
+    client.export_with_signer(Some(path), chain.get_time_ms(), build_signer(signer_seed)).unwrap()
+}
+
+#[test]
+fn accepts_the_file_of_a_second_delegate_unless_any_byte_is_changed() {
+    let chain = build_short_epoch_chain(Churn::Replace, 6, 5);
+    assert_mutations_refused(
+        &build_pinned_client(&chain, 0),
+        &export_delegated(&chain, &[(7, 8, 0), (8, 9, 100)], 9).to_bytes(),
+        |client, bytes| client.import_checkpoint(&CheckpointFile::from_bytes(bytes)?, chain.get_time_ms()),
+    );
+}
+
+#[test]
+fn refuses_delegations_that_are_foreign_interrupted_expired_or_too_many() {
+    use CheckpointFileError::{DelegationExpired, InvalidDelegation, InvalidSignature};
+    let chain = build_short_epoch_chain(Churn::Replace, 6, 5);
+    let get_file_refusal = |delegations: &[_], signer_seed| {
+        let file = export_delegated(&chain, delegations, signer_seed);
+        get_refusal(&build_pinned_client(&chain, 0), |client| client.import_checkpoint(&file, chain.get_time_ms()))
+    };
+    assert_eq!(get_file_refusal(&[(6, 8, 0)], 8), InvalidSignature);
+    assert_eq!(get_file_refusal(&[(7, 8, 0)], 9), InvalidSignature);
+    assert_eq!(get_file_refusal(&[(7, 8, 0), (9, 9, 0)], 9), InvalidDelegation);
+    assert_eq!(get_file_refusal(&[(7, 7, 0); MAX_DELEGATION_COUNT + 1], 7), InvalidDelegation);
+    assert!(matches!(get_file_refusal(&[(7, 8, -1), (8, 9, 100)], 9), DelegationExpired { .. }));
 }

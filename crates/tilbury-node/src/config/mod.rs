@@ -25,6 +25,8 @@ pub struct NodeConfig {
     pub network_key_file: PathBuf,
     /// The vote key. A node with a vote key is a validator.
     pub vote_key_file: Option<PathBuf>,
+    /// The passphrase of those keys that are encrypted.
+    pub passphrase_file: Option<PathBuf>,
     /// Size of the heap that the node maps ahead of its load, and keeps mapped. It saves about 20 ms of page faults per
     /// block of 200,000 transactions. It is 0 because the memory stays in use at any load; set it in a virtual machine
     /// that has memory to spare (`journal/node-threads.md`).
@@ -151,7 +153,7 @@ impl Default for StorageSection {
 }
 
 impl NodeConfig {
-    /// Reads the TOML file `path` and resolves its relative paths.
+    /// Reads the TOML file `path`, resolves its relative paths, and adds `passphrase_file` to those of the process.
     ///
     /// # Errors
     /// Returns [`NodeError::InvalidFile`] if the file is unreadable, or has an unknown key or an invalid value.
@@ -184,6 +186,7 @@ impl NodeConfig {
             ("data_directory", Some(&mut config.data_directory)),
             ("network_key_file", Some(&mut config.network_key_file)),
             ("vote_key_file", config.vote_key_file.as_mut()),
+            ("passphrase_file", config.passphrase_file.as_mut()),
             ("checkpoint_file", config.sync.checkpoint_file.as_mut()),
             ("trace_file", trace_file),
         ] {
@@ -193,6 +196,7 @@ impl NodeConfig {
             }
             *configured_path = path.with_file_name(&*configured_path);
         }
+        config.passphrase_file.iter().for_each(|path| tilbury_keys::add_passphrase_file(path));
         Ok(config)
     }
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use tilbury_keys::token::{TOKEN_SCHEME, TokenKey};
+use tilbury_keys::token::{TOKEN_SCHEME, TokenError, TokenKey};
 use tilbury_payer::{SignError, Signer};
 use tilbury_types::{Address, Authorization, Ed25519SecretKey, Ed25519Signature, TransactionId};
 
@@ -33,10 +33,10 @@ impl AccountKey {
         }
     }
 
-    pub(super) fn sign_message(&self, message: &[u8]) -> Result<Ed25519Signature, SignError> {
+    pub(super) fn sign_message(&self, message: &[u8]) -> Result<Ed25519Signature, TokenError> {
         match self {
             Self::File(key) => Ok(key.sign(message)),
-            Self::Token(key) => Ok(key.sign(message)?),
+            Self::Token(key) => key.sign(message),
         }
     }
 }

@@ -17,6 +17,7 @@ use tilbury_node::{NodeConfig, export_state};
 use tilbury_types::{Amount, AssetRecord, Genesis, GenesisValidator, Height, Receipt, Stake};
 
 use self::progress::StepProgress;
+use super::account_key::AccountKey;
 use super::client_arguments::GenesisArguments;
 use super::operator_arguments::{EndpointArguments, parse_stake};
 use super::output_file::{check_output_path, write_output_file};
@@ -42,7 +43,7 @@ enum Action {
         /// The ceremony file.
         #[arg(long, value_name = "FILE")]
         ceremony: PathBuf,
-        /// The account key that owns the stake.
+        /// The file or pkcs11: URI of the account key that owns the stake.
         #[arg(long, value_name = "FILE")]
         owner_key: PathBuf,
         /// The node's vote key file.
@@ -102,10 +103,10 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             let draft = read_ceremony(&ceremony, output)?.draft;
             let stake = parse_stake(&draft, &stake)?;
             ensure!(stake >= draft.parameters.minimum_stake, "--stake is below the ceremony's minimum_stake");
-            let (owner_key, vote_key) =
-                (tilbury_keys::read_account_key(&owner_key)?, tilbury_keys::read_vote_key(&vote_key)?);
-            let validator =
-                GenesisValidator::sign(&draft.ceremony_id, &owner_key, &vote_key, endpoint.read_endpoint()?, stake);
+            let (owner_key, vote_key) = (AccountKey::open(&owner_key)?, tilbury_keys::read_vote_key(&vote_key)?);
+            let (owner, endpoint) = (owner_key.get_address(), endpoint.read_endpoint()?);
+            let mut validator = GenesisValidator::new_unsigned(&draft.ceremony_id, owner, &vote_key, endpoint, stake);
+            validator.owner_signature = owner_key.sign_message(&validator.to_message(&draft.ceremony_id))?;
             write_output_file("--output", &path, &serde_json::to_vec_pretty(&validator)?)?;
             let text = format!("Wrote {} for ceremony {}", path.display(), draft.ceremony_id);
             output.print_result(&json!({ "ceremony_id": draft.ceremony_id, "owner": validator.owner }), text)

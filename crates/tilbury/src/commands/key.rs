@@ -1,15 +1,17 @@
 //! `tilbury key`: creates secret key files and shows their public keys.
 
+use std::io::IsTerminal;
 use std::path::PathBuf;
 
+use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tilbury_keys::token::TokenKey;
-use tilbury_keys::{KeyKind, SecretKey};
+use tilbury_keys::{KeyKind, SecretKey, read_new_passphrase};
 
 use super::account_key::get_token_uri;
 use crate::output::Output;
 
-/// Create a secret key file, or show its public key.
+/// Create or encrypt a secret key file, or show its public key.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tilbury key generate --kind account --output owner.key")]
 pub(crate) struct Arguments {
@@ -20,12 +22,25 @@ pub(crate) struct Arguments {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Create a key file that only its owner can read, and print the public key.
+    ///
+    /// It is encrypted with --passphrase-file, or with a passphrase that you type. A script without that option gets an unencrypted file.
     #[command(after_help = "Example:\n  tilbury key generate --kind vote --output vote.key")]
     Generate {
         /// `account` for payers, merchants and validator owners; `vote` and `network` for nodes.
         #[arg(long, value_parser = create_kind_parser())]
         kind: KeyKind,
         /// The file to create, or the pkcs11: URI of an account key. An existing key is never replaced.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Write an encrypted copy of a key file, or a copy with another passphrase.
+    ///
+    /// The copy has the last --passphrase-file, or a passphrase that you type.
+    #[command(after_help = "Example:\n  tilbury key encrypt vote.key --output encrypted-vote.key")]
+    Encrypt {
+        /// The key file, which stays unchanged.
+        file: PathBuf,
+        /// The file to create. An existing key is never replaced.
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
@@ -45,11 +60,13 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let print_key = |kind, public_key: String| {
         output.print_result(&serde_json::json!({ "kind": kind, "public_key": public_key }), &public_key)
     };
-    let (Action::Generate { output: name, .. } | Action::Show { file: name }) = &arguments.action;
+    let (Action::Generate { output: name, .. } | Action::Encrypt { file: name, .. } | Action::Show { file: name }) =
+        &arguments.action;
     if let Some(uri) = get_token_uri(name) {
         let key = match arguments.action {
             Action::Generate { kind: KeyKind::Account, .. } => TokenKey::generate(uri)?,
             Action::Generate { .. } => anyhow::bail!("only --kind account can be in a PKCS#11 token"),
+            Action::Encrypt { .. } => anyhow::bail!("a key cannot leave a PKCS#11 token"),
             Action::Show { .. } => TokenKey::open(uri)?,
         };
         return print_key(KeyKind::Account, key.get_address().to_string());
@@ -57,7 +74,17 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let key = match arguments.action {
         Action::Generate { kind, output: path } => {
             let key = SecretKey::generate(kind);
-            key.write_file(&path)?;
+            let is_interactive = !output.is_json && std::io::stdin().is_terminal() && std::io::stdout().is_terminal();
+            match read_new_passphrase(is_interactive)? {
+                Some(passphrase) => key.write_encrypted_file(&path, &passphrase)?,
+                None => key.write_file(&path)?,
+            }
+            key
+        }
+        Action::Encrypt { file, output: path } => {
+            let key = SecretKey::read_file(&file)?;
+            let passphrase = read_new_passphrase(true)?.context("type a new passphrase, or pass --passphrase-file")?;
+            key.write_encrypted_file(&path, &passphrase)?;
             key
         }
         Action::Show { file } => SecretKey::read_file(&file)?,

@@ -23,7 +23,10 @@ fn identify_content(bytes: &[u8]) -> Option<&'static str> {
     let digits = bytes.trim_ascii().strip_prefix(b"0x").unwrap_or(bytes.trim_ascii());
     if bytes.starts_with(b"SQLite format 3\0") {
         Some("a journal or a database")
-    } else if has_field("secret") || (digits.len() == 64 && digits.iter().all(u8::is_ascii_hexdigit)) {
+    } else if has_field("secret")
+        || has_field("crypto")
+        || (digits.len() == 64 && digits.iter().all(u8::is_ascii_hexdigit))
+    {
         Some("a key")
     } else if has_field("allocations_hash") {
         Some("a genesis document")

@@ -259,7 +259,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         Command::Join { arguments, others, output_path } => join_files(&arguments, &others, &output_path, output),
         Command::Sign { arguments, key } => arguments.update_file(output, |file, _| {
             let key = AccountKey::open(&key)?;
-            file.sign_transactions(key.get_address(), |message| key.sign_message(message))
+            file.sign_transactions(key.get_address(), |message| Ok(key.sign_message(message)?))
                 .map_err(|error| anyhow!(error))
         }),
         Command::Combine { arguments, copies } => arguments.update_file(output, |file, genesis| {

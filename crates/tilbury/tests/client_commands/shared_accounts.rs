@@ -1,14 +1,12 @@
 //! Accounts with several signers, offline transactions, and keys in a PKCS#11 token.
 
-use std::process::Command;
-
 use serde_json::json;
 
 use crate::cluster::Cluster;
+use crate::workspace::TOKEN_KEY;
 
 const EPOCH_LENGTH: u64 = 100_000;
 const OFFLINE: &str = "--genesis genesis.json";
-const TOKEN_KEY: &str = "pkcs11:token=treasury;object=carol?module-path=/usr/lib/softhsm/libsofthsm2.so&pin-source=pin";
 
 /// Makes account 1 a 2-of-3 account of `alice.key`, `bob.key` and `third_key`. Returns their addresses.
 fn share_account(cluster: &Cluster, third_key: &str) -> [String; 3] {
@@ -97,12 +95,7 @@ fn failed_offline_transaction_is_reported_on_any_machine_and_built_anew_with_ano
 fn token_key_signs_online_and_offline_and_helps_to_replace_a_lost_signer() {
     let cluster = Cluster::start(EPOCH_LENGTH);
     let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
-    std::fs::create_dir(workspace.get_path("tokens")).unwrap();
-    workspace.write_file("softhsm2.conf", format!("directories.tokendir = {}", workspace.get_path("tokens").display()));
-    let mut command = Command::new("softhsm2-util");
-    command.args("--init-token --free --label treasury --pin 1234 --so-pin 5678".split(' '));
-    assert!(command.env("SOFTHSM2_CONF", workspace.get_path("softhsm2.conf")).output().unwrap().status.success());
-    workspace.write_secret_file("pin", "1234\n");
+    workspace.create_token();
     let [alice, _, carol] = share_account(&cluster, TOKEN_KEY);
     let error = workspace.run_failing_command(&format!("key generate --kind account --output {TOKEN_KEY}"));
     assert!(error.ends_with("expected 0"), "{error}");

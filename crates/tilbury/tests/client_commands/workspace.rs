@@ -7,6 +7,9 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
+/// A key in the token of [`Workspace::create_token`].
+pub(crate) const TOKEN_KEY: &str =
+    "pkcs11:token=treasury;object=carol?module-path=/usr/lib/softhsm/libsofthsm2.so&pin-source=pin";
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 
 pub(crate) fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
@@ -57,6 +60,16 @@ impl Workspace {
     pub(crate) fn write_secret_file(&self, file_name: &str, content: impl AsRef<[u8]>) {
         self.write_file(file_name, content);
         self.set_mode(file_name, tilbury_files::PRIVATE_MODE);
+    }
+
+    /// Initializes a SoftHSM token.
+    pub(crate) fn create_token(&self) {
+        std::fs::create_dir(self.get_path("tokens")).unwrap();
+        self.write_file("softhsm2.conf", format!("directories.tokendir = {}", self.get_path("tokens").display()));
+        let mut command = Command::new("softhsm2-util");
+        command.args("--init-token --free --label treasury --pin 1234 --so-pin 5678".split(' '));
+        assert!(command.env("SOFTHSM2_CONF", self.get_path("softhsm2.conf")).output().unwrap().status.success());
+        self.write_secret_file("pin", "1234\n");
     }
 
     pub(crate) fn set_mode(&self, file_name: &str, mode: u32) {

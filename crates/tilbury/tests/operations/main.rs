@@ -12,6 +12,7 @@ mod fencing;
 mod frozen_bridge;
 mod gateways;
 mod host_conditions;
+mod key_custody;
 mod network;
 mod new_network;
 mod node;

@@ -12,10 +12,12 @@ use tilbury_client::{
 };
 use tilbury_consumer::{open_state_store, read_light_client};
 use tilbury_keys::resolve_secret_argument;
-use tilbury_light::{CheckpointFile, LightClient, Settings};
+use tilbury_light::{CheckpointFile, DelegationChain, LightClient, Settings};
 use tilbury_types::{Address, BlockId, Hash, Height};
 
+use super::delegation::read_delegations;
 use super::report::print_state;
+use crate::commands::account_key::AccountKey;
 use crate::commands::assets::remove_default_list;
 use crate::commands::client_arguments::{
     GenesisArguments, check_chain, create_finality_parser, create_runtime, explain_error, parse_operator,
@@ -78,9 +80,12 @@ impl InitArguments {
     --gateway http://127.0.0.1:7402 --publish"
 )]
 pub(super) struct CreateArguments {
-    /// The account key file of the clients' operator: the authority's, unless they pinned another with --operator.
+    /// The key file or pkcs11: URI of the clients' operator: the authority's, unless they pinned another with --operator.
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// A file from `tilbury light delegate`. --key is then that of its delegate.
+    #[arg(long, value_name = "FILE")]
+    delegation: Option<PathBuf>,
     /// The trusted state to sign. With --gateway, it catches up first.
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
@@ -106,18 +111,22 @@ pub(super) struct CreateArguments {
 
 impl CreateArguments {
     pub(super) fn create_checkpoint(self, output: Output) -> anyhow::Result<()> {
-        let key = tilbury_keys::read_account_key(&self.key)?;
+        let key = AccountKey::open(&self.key)?;
+        let delegations = self.delegation.as_deref().map(|path| read_delegations(path, &key)).transpose()?;
+        let operator = delegations.as_ref().map_or(key.get_address(), DelegationChain::get_operator_key);
         let light_client = self.load_trusted_state()?;
-        let file = light_client.export_checkpoint(&key, get_unix_time_ms())?;
+        let sign_message = |message: &[u8]| anyhow::Ok(key.sign_message(message)?);
+        let file = light_client.export_with_signer(delegations, get_unix_time_ms(), sign_message)?;
+        file.verify_signature(light_client.get_chain_id(), &operator)?;
         if let Some(path) = &self.output {
             write_output_file("--output", path, &file.to_bytes())?;
         }
         if self.publish {
             let mut client = create_client(&self.gateways, &light_client)?;
-            let failures = create_runtime()?.block_on(client.publish_checkpoint(&key.get_address(), &file));
+            let failures = create_runtime()?.block_on(client.publish_checkpoint(&operator, &file));
             ensure!(failures.is_empty(), "not every gateway stored the file: {}", describe_failures(&failures));
         }
-        print_state(&light_client, json!({ "operator": key.get_address() }), output)
+        print_state(&light_client, json!({ "operator": operator }), output)
     }
 
     fn load_trusted_state(&self) -> anyhow::Result<LightClient> {

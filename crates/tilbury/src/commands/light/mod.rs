@@ -1,6 +1,7 @@
 //! `tilbury light`
 
 mod checkpoint;
+mod delegation;
 mod evidence;
 mod report;
 mod verify;
@@ -78,6 +79,7 @@ enum Command {
         state: StateArguments,
     },
     CreateCheckpoint(checkpoint::CreateArguments),
+    Delegate(delegation::Arguments),
     ImportCheckpoint(checkpoint::ImportArguments),
     /// Write the two conflicting headers and their signatures that froze the state.
     #[command(after_help = "Example:\n  tilbury light export-evidence --state partner.db --output conflict.evidence")]
@@ -110,6 +112,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         }
         Command::Status { state } => print_state(&read_light_client(&state.state)?, json!({}), output),
         Command::CreateCheckpoint(arguments) => arguments.create_checkpoint(output),
+        Command::Delegate(arguments) => arguments.write_delegation(output),
         Command::ImportCheckpoint(arguments) => arguments.recover_state(output),
         Command::ExportEvidence { state, output: path, gateway, slash_checkpoint_signers } => {
             let light_client = read_light_client(&state.state)?;
