@@ -29,11 +29,12 @@ backup joins as soon as a third has acked its block. The ancestor buffer gains n
 In the table's run, seed 5, no honest round fails. The Byzantine round wastes the early votes at a root, and finality then
 needs six vote delays of 575 ms in sequence. The 3.8 s are P4's limit for 45 seats without a Byzantine one.
 After later changes, seed 5 takes exactly 3,800 ms, and no seed below 300 takes longer. Of the seeds from 300 to 3,299 with an
-`epoch_length` of 8 or 13, the only lengths that came near the limit, 24 take 3,825 ms and none takes longer.
+`epoch_length` of 8 or 13, the only lengths that came near the limit, 24 take 3,825 ms and none takes longer. With announcements,
+which shift every seed, 6 of the 286 such seeds below 1,300 take 3,825 ms.
 
 **Tests.** `votes_that_are_400_ms_late_split_no_round_between_honest_proposals` checks the cause on 14 seeds.
 `votes_that_are_400_ms_late_stall_honest_rounds_of_the_first_seeds_for_at_most_3800_ms` checks their stall.
-`known_issue_late_votes_prolong_the_honest_rounds_of_a_small_set` applies that limit to four of the 24 seeds, and is expected to fail.
+`known_issue_late_votes_prolong_the_honest_rounds_of_a_small_set` applies that limit to four of those seeds, and is expected to fail.
 `votes_that_are_200_ms_late_stall_honest_rounds_for_at_most_3_s` checks the stall with the shorter delay.
 
 **Wrong guesses.** That the rank timeout had to follow the measured delay. That the round after a split is a fallback round: it is a

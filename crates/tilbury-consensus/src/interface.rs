@@ -7,7 +7,7 @@ use tilbury_types::{
     Genesis, Hash, Height, NetworkKey, Operation, Slot, ValidatorSet,
 };
 
-use crate::message::Message;
+use crate::message::{Announcement, Message};
 use crate::record::StateRecord;
 use crate::signature_scheme::{BlsScheme, SignatureScheme};
 use crate::signer::SignerState;
@@ -100,6 +100,13 @@ pub enum Input {
     /// Answers [`Effect::FetchBatches`]: the driver holds all batches of the block with this hash, and keeps them
     /// until the block is finalized or discarded.
     BatchesAvailable(Hash),
+    /// May follow [`Effect::ExecuteAhead`]: the driver has executed the announced content.
+    ExecutedAhead {
+        /// The hash of the resulting block.
+        hash: Hash,
+        /// The time that the execution took.
+        duration_us: u64,
+    },
     /// Answers [`Effect::ExecuteBlock`]: the block is valid.
     BlockExecuted {
         /// The block's hash.
@@ -155,6 +162,9 @@ pub enum Effect {
     },
     /// The block of an [`Effect::FetchBlock`] has arrived, or is no longer needed.
     CancelBlockFetch(Hash),
+    /// Optionally execute the content that the round's first seat has announced, so that [`Effect::ExecuteBlock`] finds
+    /// its result. The driver drops an unused result by itself. It is emitted at most once per round.
+    ExecuteAhead(Box<Announcement>),
     /// Obtain the batches of `block`, with retries. Not emitted for a block without batches. While unanswered, it is
     /// repeated only when `peers` changes.
     FetchBatches {

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::{Block, BlsSignature, Hash, RoundBlock, SeatIndex, SignerBitmap, Statement};
+use tilbury_types::{
+    Attestation, Block, BlockId, BlockTemplate, BlsSignature, Hash, Operation, PROTOCOL_VERSION_2, RoundBlock,
+    SeatIndex, SignerBitmap, Slot, Statement,
+};
 
 use crate::quorum::{Progress, Quorum, RoundId};
 use crate::signature_scheme::StatementSignature;
@@ -22,6 +25,39 @@ pub struct Proposal {
     pub block: Option<Arc<Block>>,
     /// A certificate of the previous round. `None` in a term's first round.
     pub certificate: Option<Quorum>,
+}
+
+/// Identifies a batch in an [`Announcement`]. A collision only wastes one execution.
+pub type DigestPrefix = [u8; 8];
+
+/// The content of the block that the sender has begun to build. Its recipients execute it meanwhile.
+///
+/// It is unsigned and commits the sender to nothing. A result counts only for a proposal with the same block hash.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Announcement {
+    /// The block to extend.
+    pub parent: BlockId,
+    /// The header's `slot`.
+    pub slot: Slot,
+    /// The header's `proposer`.
+    pub proposer: SeatIndex,
+    /// Whether the header signals a scheduled protocol version, if there is one.
+    pub may_signal: bool,
+    /// The block's attestations.
+    pub attestations: Vec<Attestation>,
+    /// The start of the digest of each batch, in execution order. On a narrow link, whole digests would delay the proposal.
+    pub batch_prefixes: Vec<DigestPrefix>,
+    /// The body's operations.
+    pub operations: Vec<Operation>,
+}
+
+impl Announcement {
+    /// Returns the template of the announced block.
+    pub fn to_template(&self) -> BlockTemplate {
+        let (Self { parent, slot, proposer, .. }, attestations) = (self, self.attestations.clone());
+        let (protocol_version, parent) = (PROTOCOL_VERSION_2, *parent);
+        BlockTemplate { protocol_version, parent, slot: *slot, source: parent, proposer: *proposer, attestations }
+    }
 }
 
 /// A node's periodic summary. Nothing in it is trusted.
@@ -73,6 +109,8 @@ pub enum Message {
     Block(Arc<Block>),
     /// A message about a lease, or about a second process with one vote key.
     Signer(SignerMessage),
+    /// Precedes the proposal of a block that takes long to execute. Release 0.3.0 cannot decode it.
+    Announcement(Box<Announcement>),
 }
 
 impl Message {

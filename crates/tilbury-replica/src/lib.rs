@@ -12,6 +12,8 @@ mod finalization;
 mod finalizer;
 mod interface;
 mod jobs;
+mod ledger_time;
+mod lookahead;
 mod peers;
 mod replica;
 mod router;

@@ -42,6 +42,11 @@ impl PeerTable {
         );
     }
 
+    /// Returns the peers that run a release after 0.3.0, which reports no protocol version.
+    pub(crate) fn list_upgraded_keys(&self) -> Vec<NetworkKey> {
+        self.peers.iter().filter(|(_, peer)| peer.max_protocol_version.is_some()).map(|(key, _)| *key).collect()
+    }
+
     pub(crate) fn remove_peer(&mut self, key: &NetworkKey) {
         self.peers.remove(key);
     }

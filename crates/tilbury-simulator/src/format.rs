@@ -60,6 +60,7 @@ pub(crate) fn format_message(message: &Message) -> String {
         }
         Message::BlockRequest(hash) => format!("block request {hash:.4}"),
         Message::Block(block) => format!("block {}", format_block(block.header.compute_id())),
+        Message::Announcement(announcement) => format!("announcement for slot {}", announcement.slot),
         Message::Signer(message) => format_start(message),
     }
 }

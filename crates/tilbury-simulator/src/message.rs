@@ -62,7 +62,7 @@ impl SentMessage {
             Content::Sync(_) => return MessageKind::Sync,
         };
         match message {
-            Message::Proposal(_) | Message::Block(_) => MessageKind::Proposal,
+            Message::Proposal(_) | Message::Block(_) | Message::Announcement(_) => MessageKind::Proposal,
             Message::Signature(signed) => match signed.statement {
                 Statement::RoundAck(_) => MessageKind::Ack,
                 Statement::Lock(_) => MessageKind::Lock,

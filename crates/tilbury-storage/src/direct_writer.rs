@@ -27,8 +27,8 @@ impl std::fmt::Debug for DirectWriter {
 }
 
 impl DirectWriter {
-    /// Size from which an append costs less CPU time this way.
-    pub(crate) const MIN_WRITE_SIZE: u64 = 4 << 20;
+    /// Size from which an append costs no more CPU time this way, and leaves less to the next fsync.
+    pub(crate) const MIN_WRITE_SIZE: u64 = 1 << 20;
 
     /// Opens the existing file at `path`. Returns `None` if its file system has no direct I/O.
     #[cfg(target_os = "linux")]

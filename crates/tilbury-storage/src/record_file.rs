@@ -83,6 +83,13 @@ impl RecordReader {
         Self::from_file(File::open(path).add_context("open", path)?, path, format)
     }
 
+    /// As [`Self::open`], but includes the records above `synced_length`, which can be incomplete.
+    pub(crate) fn open_with_unsynced(path: &Path, format: FileFormat) -> Result<Self> {
+        let reader = Self::open(path, format)?;
+        reader.set_length(reader.read_file_size()?);
+        Ok(reader)
+    }
+
     fn from_file(file: File, path: &Path, format: FileFormat) -> Result<Self> {
         let reader = Self(Arc::new(SharedFile { file, path: path.into(), length: AtomicU64::new(0) }));
         let mut header = [0; FIRST_RECORD_OFFSET as usize];

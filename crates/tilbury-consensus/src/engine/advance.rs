@@ -82,7 +82,7 @@ impl Consensus {
         })
     }
 
-    fn build_round_view(&self) -> RoundView<'_> {
+    pub(super) fn build_round_view(&self) -> RoundView<'_> {
         let round = self.rounds.get_id();
         RoundView {
             time: self.time,

@@ -15,6 +15,7 @@ use crate::interface::{Config, Effect, Input, PersistId, RestoredState};
 use crate::migrations::BaseRound;
 use crate::peers::{Peers, Retransmitter, StatusSchedule, SyncTracker};
 use crate::quorum::Progress;
+use crate::quorum::RoundId;
 use crate::quorums::{PendingQuorums, SignaturePool};
 use crate::recovery::RecoveryOutcome;
 use crate::rounds::Rounds;
@@ -45,6 +46,8 @@ pub struct Consensus {
     tree: BlockTree,
     fetches: Fetches,
     execution_timer: ExecutionTimer,
+    /// The latest round for which [`Effect::ExecuteAhead`] was emitted.
+    announced_round: Option<RoundId>,
     pool: SignaturePool,
     pending: PendingQuorums,
     rounds: Rounds,
@@ -97,6 +100,7 @@ impl Consensus {
             verifier: Verifier::new(chain_id, signature_scheme.clone()),
             fetches: Fetches::default(),
             execution_timer: ExecutionTimer::default(),
+            announced_round: None,
             pool: SignaturePool::default(),
             pending: PendingQuorums::default(),
             rounds: Rounds::new(&chain_id, tree.get_open_term(), tree.get_root(), seat_count),
@@ -152,6 +156,10 @@ impl Consensus {
                 self.signer.disconnect_peer(self.time.monotonic_us, peer);
             }
             Input::BatchesAvailable(hash) => self.tree.record_batches(&hash),
+            Input::ExecutedAhead { hash, duration_us } => {
+                self.execution_timer.record_execution_ahead(self.time.monotonic_us, hash, duration_us);
+                return false;
+            }
             Input::BlockExecuted { hash, child_elected_set } => {
                 self.execution_timer.record_end(self.time.monotonic_us, &hash);
                 self.tree.record_execution(&hash, child_elected_set);

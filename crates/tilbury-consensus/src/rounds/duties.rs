@@ -102,6 +102,14 @@ pub(crate) fn list_contending_blocks(rounds: &Rounds, view: &RoundView<'_>) -> V
     blocks
 }
 
+/// Returns the earliest seat of the round that is not removed, silent or yielding.
+pub(crate) fn find_first_seat(rounds: &Rounds, view: &RoundView<'_>) -> Option<SeatIndex> {
+    let (start_us, timeouts) = (view.time.monotonic_us, rounds.scale_timeouts(view.timeouts));
+    let planner = Planner { rounds, view, timeouts, start_us, duties: Vec::new() };
+    let mut seats = rounds.get_order().iter().copied();
+    seats.find(|seat| !rounds.is_removed(view.tree, *seat) && planner.find_silence_time_us(*seat).is_some())
+}
+
 struct Planner<'a> {
     rounds: &'a Rounds,
     view: &'a RoundView<'a>,

@@ -9,7 +9,7 @@ pub(crate) mod order;
 mod proposals;
 mod state;
 
-pub(crate) use duties::{Action, RoundView, list_contending_blocks, list_duties};
+pub(crate) use duties::{Action, RoundView, find_first_seat, list_contending_blocks, list_duties};
 pub(crate) use forecast::predict_proposers;
 pub(crate) use proposals::{ProposalError, check_proposal};
 pub(crate) use state::{OwnAck, OwnProposal, Rounds};

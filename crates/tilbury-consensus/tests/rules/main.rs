@@ -1,5 +1,6 @@
 //! One scripted scenario per rule of the protocol. Each runs one real engine against scripted peers.
 
+mod announcements;
 mod blocks;
 mod catching_up;
 mod chain;

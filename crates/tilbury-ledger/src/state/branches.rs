@@ -61,6 +61,10 @@ impl Branches {
         self.blocks.len()
     }
 
+    pub(crate) fn has_child(&self, block_hash: &Hash) -> bool {
+        self.blocks.values().any(|block| block.executed.header.parent_hash == *block_hash)
+    }
+
     pub(crate) fn get_executed_block(&self, block_hash: &Hash) -> Option<&Arc<ExecutedBlock>> {
         self.blocks.get(block_hash).map(|block| &block.executed)
     }

@@ -10,6 +10,7 @@ mod operations;
 mod properties;
 mod settings;
 mod snapshot;
+mod speculation;
 mod staking;
 mod test_chain;
 mod transfers;

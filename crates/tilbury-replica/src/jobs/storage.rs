@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tilbury_consensus::PersistId;
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_types::mutation::{self, Mutation};
-use tilbury_types::{BlockId, FinalityProof, Height};
+use tilbury_types::{Batch, BlockId, FinalityProof, Height};
 
 use crate::{FinalBlock, Finalization};
 
@@ -14,6 +14,9 @@ use crate::{FinalBlock, Finalization};
 /// # Errors
 /// Every method returns [`StorageError`] if a write fails. The node must then stop.
 pub trait Storage {
+    /// Appends those of `batches` that the log lacks. They are readable only through a later block.
+    fn append_batches(&mut self, batches: &[Arc<Batch>]) -> Result<(), StorageError>;
+
     /// Appends `stored` to the log, unless it is stored already or is not above the finalized height.
     fn append_block(&mut self, stored: &StoredBlock) -> Result<(), StorageError>;
 
@@ -50,8 +53,8 @@ pub enum StorageJob {
         /// The content of the signer file, if it changed.
         signer_state: Option<Vec<u8>>,
     },
-    /// Writes a large block during its execution, so that its [`StorageJob::Persist`] finds it on disk.
-    Prepare(Arc<StoredBlock>),
+    /// Appends batches without an fsync, so that the [`StorageJob::Persist`] of their block has little to write.
+    AppendBatches(Vec<Arc<Batch>>),
     /// Appends the blocks, unless they are stored already, and marks them final.
     Finalize(Finalization),
     /// Replaces the log with the single block of a downloaded snapshot.
@@ -88,10 +91,7 @@ pub fn run_storage_jobs(
                 result.persist_id = Some(id);
                 signer_content = signer_state.or(signer_content);
             }
-            StorageJob::Prepare(stored) => {
-                needs_sync = true;
-                storage.append_block(&stored)?;
-            }
+            StorageJob::AppendBatches(batches) => storage.append_batches(&batches)?,
             StorageJob::Finalize(finalization) => {
                 needs_sync = true;
                 finalization.blocks.iter().try_for_each(|block| storage.append_block(&block.stored))?;

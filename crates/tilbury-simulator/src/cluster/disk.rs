@@ -10,7 +10,7 @@ use tilbury_ledger::{Ledger, Snapshot};
 use tilbury_replica::{Storage, StorageJob, run_storage_jobs};
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_sync::{MemoryStore, SyncStore};
-use tilbury_types::{BlockId, FinalityProof, Genesis, Hash, Height, decode, encode};
+use tilbury_types::{Batch, BlockId, FinalityProof, Genesis, Hash, Height, decode, encode};
 
 use crate::{DamagedFiles, DiskDamage, Random};
 
@@ -231,6 +231,11 @@ impl Disk {
 }
 
 impl Storage for Disk {
+    /// Only a block's record makes its batches readable, and the log keeps their order.
+    fn append_batches(&mut self, _: &[Arc<Batch>]) -> Result<(), StorageError> {
+        self.start_operation()
+    }
+
     fn append_block(&mut self, stored: &StoredBlock) -> Result<(), StorageError> {
         self.append_record(Record::Block(stored.block.header.compute_hash(), Arc::new(stored.clone())))
     }

@@ -6,7 +6,7 @@ use tilbury_ledger::Ledger;
 use tilbury_replica::{
     Job, JobResult, LedgerJob, LedgerResult, ReplicaInput, StorageJob, run_ledger_job, run_storage_jobs,
 };
-use tilbury_types::Batch;
+use tilbury_types::{Batch, Hash};
 
 use super::cost::{INPUT_US, PAIRING_US};
 use super::disk::Disk;
@@ -18,6 +18,8 @@ pub(super) const VERIFIER_COUNT: usize = 4;
 pub(super) struct Workers {
     id: ProcessId,
     pub(super) ledger: Ledger,
+    /// The block that the ledger has executed ahead of its proposal, until it executes another.
+    speculative_hash: Option<Hash>,
     /// The time at which the ledger thread has finished its queued jobs.
     ledger_idle_us: u64,
     /// The same for each verifier thread.
@@ -39,6 +41,7 @@ impl Workers {
         Self {
             id,
             ledger,
+            speculative_hash: None,
             slowed_until_us: 0,
             ledger_idle_us,
             verifier_idle_times_us,
@@ -105,7 +108,10 @@ impl Workers {
             |batches| delay_us + environment.draw_execution_us() + transaction_us * count_transactions(batches);
         match job {
             LedgerJob::Execute(hash, ..) if self.ledger.get_executed_block(hash).is_some() => INPUT_US,
-            LedgerJob::Execute(_, _, batches) | LedgerJob::Build(_, batches, ..) => draw_block_us(batches),
+            LedgerJob::Execute(hash, ..) if self.speculative_hash == Some(*hash) => INPUT_US,
+            LedgerJob::Execute(_, _, batches)
+            | LedgerJob::Build(_, batches, ..)
+            | LedgerJob::ExecuteAhead(_, batches) => draw_block_us(batches),
             LedgerJob::Import(blocks, _) => blocks.iter().map(|stored| draw_block_us(&stored.batches)).sum(),
             LedgerJob::Replace { stored, .. } => draw_block_us(&stored.batches),
             _ => INPUT_US,
@@ -118,6 +124,11 @@ impl Workers {
             _ => None,
         };
         let result = run_ledger_job(&mut self.ledger, job).map_err(|error| error.to_string())?;
+        match &result {
+            LedgerResult::ExecutedAhead(id) => self.speculative_hash = Some(id.hash),
+            LedgerResult::Executed(_) | LedgerResult::Built(..) => self.speculative_hash = None,
+            _ => {}
+        }
         let (block, batches, executed, is_built) = match (&result, content) {
             (LedgerResult::Executed(executed), Some((block, batches))) => (block, batches, executed.clone(), false),
             (LedgerResult::Built(block, batches, executed), _) => {
@@ -139,6 +150,7 @@ impl Workers {
         let jobs = &self.running_storage_jobs;
         let writes_log = |job: &StorageJob| match job {
             StorageJob::Persist { blocks, state, .. } => !blocks.is_empty() || state.is_some(),
+            StorageJob::AppendBatches(_) => false,
             _ => true,
         };
         let writes_signer = |job: &StorageJob| matches!(job, StorageJob::Persist { signer_state: Some(_), .. });

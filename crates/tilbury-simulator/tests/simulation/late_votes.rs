@@ -56,7 +56,7 @@ fn votes_that_are_400_ms_late_stall_honest_rounds_of_the_first_seeds_for_at_most
 #[test]
 #[should_panic(expected = "known issue: honest rounds stalled")]
 fn known_issue_late_votes_prolong_the_honest_rounds_of_a_small_set() {
-    let seeds = [313, 397, 586, 614];
+    let seeds = [334, 831, 929, 964];
     let report =
         run_variants(seeds.len() as u64, |scenario| *scenario = build_scenario(seeds[scenario.seed as usize], 400));
     let stall_ms = report.max_honest_stall_ms;

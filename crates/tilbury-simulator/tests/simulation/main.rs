@@ -1,5 +1,6 @@
 //! Runs of the simulator that every build must pass.
 
+mod announcements;
 mod byzantine;
 mod catch_up;
 mod compound_transactions;

@@ -5,6 +5,7 @@
 
 mod archive;
 mod earlier;
+mod link;
 mod reader;
 mod segment;
 
@@ -15,10 +16,11 @@ use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
-use tilbury_types::{Batch, Block, BlockId, ChainId, FinalityProof, Height};
+use tilbury_types::{Batch, Block, BlockId, ChainId, FinalityProof, Height, MAX_FINALITY_LAG};
 
 pub use self::earlier::EarlierBlockWriter;
 use self::earlier::EarlierSpans;
+pub use self::link::BlockPosition;
 pub use self::reader::BlockLogReader;
 use self::reader::{Catalog, SegmentSummary};
 use self::segment::{
@@ -199,7 +201,17 @@ impl BlockLog {
         &self.reader
     }
 
-    /// Appends `block` and those of its `batches` that no unfinalized block in the active segment names.
+    /// Appends those of `batches` that the active segment lacks, so that a block which soon names them is a small write.
+    /// A batch that no block names is never read.
+    ///
+    /// # Errors
+    /// Returns the write failure.
+    pub fn append_batches(&mut self, batches: &[Arc<Batch>]) -> Result<()> {
+        self.check_writable()?;
+        self.active.append_batches(batches, Height(self.active.next_header.next_height.0 + MAX_FINALITY_LAG))
+    }
+
+    /// Appends `block` and those of its `batches` that the active segment lacks.
     ///
     /// It has no effect if the block is stored already or is not above the finalized height.
     ///

@@ -128,7 +128,7 @@ impl BlockLogReader {
 
     /// Returns the block at `height` with its decoded batches.
     pub fn read_stored_block(&self, height: Height) -> Result<Option<StoredBlock>> {
-        self.read_finalized(height, RecordKind::Block, |file, offset| self.read_block_at(file, offset))
+        self.read_finalized(height, RecordKind::Block, |file, offset| read_block_record(&self.chain_id, file, offset))
     }
 
     /// Returns the encoded batches of the block at `height` from `first_index` on, while their total size is at most
@@ -218,15 +218,16 @@ impl BlockLogReader {
     }
 
     pub(super) fn read_located_block(&self, location: Location) -> Result<StoredBlock> {
-        self.read_block_at(&self.open_segment(location.segment_number)?, location.offset)
+        read_block_record(&self.chain_id, &self.open_segment(location.segment_number)?, location.offset)
     }
+}
 
-    fn read_block_at(&self, file: &RecordReader, offset: u64) -> Result<StoredBlock> {
-        let BlockRecord { block, batch_offsets } = file.read_value(offset)?;
-        let read_batch = |offset| {
-            let batch = Batch::decode(&self.chain_id, file.read(offset)?.payload);
-            batch.map(Arc::new).map_err(|cause| StorageError::new_corrupt(file.get_path(), offset, cause))
-        };
-        Ok(StoredBlock { block, batches: batch_offsets.into_iter().map(read_batch).collect::<Result<_>>()? })
-    }
+/// Reads the block whose record is at `offset` of the segment `file`, with its batches.
+pub(super) fn read_block_record(chain_id: &ChainId, file: &RecordReader, offset: u64) -> Result<StoredBlock> {
+    let BlockRecord { block, batch_offsets } = file.read_value(offset)?;
+    let read_batch = |offset| {
+        let batch = Batch::decode(chain_id, file.read(offset)?.payload);
+        batch.map(Arc::new).map_err(|cause| StorageError::new_corrupt(file.get_path(), offset, cause))
+    };
+    Ok(StoredBlock { block, batches: batch_offsets.into_iter().map(read_batch).collect::<Result<_>>()? })
 }

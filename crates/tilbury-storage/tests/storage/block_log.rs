@@ -57,6 +57,39 @@ fn assert_retained(reader: &BlockLogReader, expected: &[StoredBlock]) {
 }
 
 #[test]
+fn batches_that_precede_their_block_are_written_once_and_survive_any_torn_write() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(2));
+    let (path, (mut log, _)) = (directory.path().join(FIRST_SEGMENT), open_log(directory.path(), UNLIMITED_SIZE));
+    write_chain(&mut log, &chain[..1]);
+    let synced_size = get_file_size(&path);
+    log.append_batches(&[chain[1].batches[1].clone(), build_batch(99, 1)]).unwrap();
+    log.append_batches(&chain[1].batches).unwrap();
+    append_block(&mut log, &chain[1]);
+    drop(log);
+    let (bytes, batch_bytes) = (fs::read(&path).unwrap(), chain[1].batches[1].as_bytes());
+    assert_eq!(bytes.windows(batch_bytes.len()).filter(|window| *window == batch_bytes).count(), 1);
+    for size in (synced_size..bytes.len()).step_by(61).chain([bytes.len()]) {
+        fs::write(&path, &bytes[..size]).unwrap();
+        let (mut log, recovered) = open_log(directory.path(), UNLIMITED_SIZE);
+        assert_eq!(recovered.unfinalized_blocks, chain[..=usize::from(size == bytes.len())]);
+        write_chain(&mut log, &chain);
+        drop(log);
+        assert_eq!(open_log(directory.path(), UNLIMITED_SIZE).1.unfinalized_blocks, chain);
+    }
+}
+
+#[test]
+fn block_does_not_refer_to_batches_of_a_sealed_segment() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(1));
+    let (mut log, _) = open_log(directory.path(), 1);
+    log.append_batches(&chain[0].batches).unwrap();
+    log.sync().unwrap();
+    write_chain(&mut log, &chain);
+    drop(log);
+    assert_eq!(open_log(directory.path(), 1).1.unfinalized_blocks, chain);
+}
+
+#[test]
 fn recovers_same_content_at_every_segment_size() {
     let chain = build_chain(20);
     for segment_size in [1, 5000, UNLIMITED_SIZE] {

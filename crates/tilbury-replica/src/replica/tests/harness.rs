@@ -9,8 +9,8 @@ use tilbury_ledger::fixture::GenesisBuilder;
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{
-    BlockId, BlockTemplate, BlsSignature, FinalityCertificate, FinalityProof, Height, NetworkKey, PROTOCOL_VERSION_1,
-    QuorumSignature, SeatIndex, SignerBitmap, Slot, Time,
+    Batch, BlockId, BlockTemplate, BlsSignature, FinalityCertificate, FinalityProof, Height, NetworkKey,
+    PROTOCOL_VERSION_1, QuorumSignature, SeatIndex, SignerBitmap, Slot, Time,
 };
 
 use crate::router::Step;
@@ -31,6 +31,10 @@ impl RecordingStorage {
 }
 
 impl Storage for RecordingStorage {
+    fn append_batches(&mut self, batches: &[Arc<Batch>]) -> Result<(), StorageError> {
+        self.record_call(format!("{} batches", batches.len()))
+    }
+
     fn append_block(&mut self, stored: &StoredBlock) -> Result<(), StorageError> {
         self.record_call(format!("block {}", stored.block.header.height))
     }
@@ -61,7 +65,7 @@ impl Storage for RecordingStorage {
 }
 
 pub(crate) struct Harness {
-    replica: Replica,
+    pub(crate) replica: Replica,
     consensus_inputs: Vec<Input>,
     genesis_ledger: Ledger,
     ledger: Ledger,

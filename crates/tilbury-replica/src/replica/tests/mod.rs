@@ -2,4 +2,5 @@
 
 mod finality;
 mod harness;
+mod lookahead;
 mod storage_jobs;
