@@ -91,6 +91,15 @@ pub struct ControlsView {
     pub frozen_assets: Vec<String>,
     /// Whether the authority has removed the candidate that the account owns.
     pub is_removed: bool,
+    /// The codes of the restricted assets whose issuers have not admitted the account.
+    #[serde(default)]
+    pub unadmitted_assets: Vec<String>,
+    /// The non-zero sums of the account's open holds.
+    #[serde(default)]
+    pub held: Vec<AmountView>,
+    /// Each non-zero balance without its open holds.
+    #[serde(default)]
+    pub available: Vec<AmountView>,
 }
 
 /// Returns `amount` of `asset` with its code. An asset outside `assets` is shown in base units, and says so.

@@ -68,6 +68,10 @@ pub const ACCOUNT_PROOF: &str = "/v1/proofs/account/{address}";
 pub const ACCOUNT_PROOFS: &str = "/v1/proofs/accounts";
 /// `GET`: binary `Proof::Governance` at the latest finalized header.
 pub const GOVERNANCE_PROOF: &str = "/v1/proofs/governance";
+/// `GET`: binary [`tilbury_types::HoldingProof`] of the open hold `id` at the latest finalized header.
+pub const HOLD_PROOF: &str = "/v1/proofs/hold/{id}";
+/// `GET`: the same for the sums of the open holds of `address`.
+pub const HOLDER_PROOF: &str = "/v1/proofs/holder/{address}";
 
 /// `GET` with a [`crate::StreamQuery`]: JSON [`crate::StreamRange`].
 pub const STREAM_RANGE: &str = "/v1/stream-range";

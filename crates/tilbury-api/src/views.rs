@@ -7,6 +7,7 @@ use tilbury_types::{
 };
 use utoipa::ToSchema;
 
+use crate::Purpose;
 use crate::{HeightRange, describe_action, format_amount};
 
 /// The state of a gateway.
@@ -85,6 +86,12 @@ pub struct AmountView {
     /// The exact decimal value.
     #[schema(example = "1250.75")]
     pub value: String,
+}
+
+impl std::fmt::Display for AmountView {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} {}", self.value, self.asset)
+    }
 }
 
 impl AmountView {
@@ -179,6 +186,15 @@ pub struct ReceiptView {
     /// The governance action in plain words.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub governance: Option<String>,
+    /// Set if the receipt is that of a refund, a capture or another step of a hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub purpose: Option<Purpose>,
+    /// The ID of the hold, or of the refunded payment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub related_id: Option<String>,
+    /// Unix time of the hold's expiry, if `result` is `hold_terms`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold_expires_ms: Option<u64>,
 }
 
 /// An executed transfer.
@@ -239,8 +255,16 @@ impl ReceiptView {
             ReceiptDetail::Staking => (STAKING_ASSET, None),
             ReceiptDetail::Governance(request) => (request.fee_asset, None),
         };
+        let (purpose, related_id) = match &receipt.detail {
+            ReceiptDetail::Transfer { transfer, .. } => Purpose::classify_receipt(&receipt.id, receipt.code, transfer),
+            _ => (None, None),
+        };
         Self {
             id: receipt.id,
+            purpose,
+            related_id,
+            hold_expires_ms: tilbury_types::HoldTerms::from_receipt(receipt)
+                .map(|(_, terms)| u64::from(terms.expiry_s) * 1000),
             sender: receipt.sender,
             outgoing_sequence: receipt.outgoing_sequence,
             fee: AmountView::new(assets, fee_asset, receipt.fee),

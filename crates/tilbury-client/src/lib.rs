@@ -19,6 +19,8 @@ mod clock;
 pub mod database;
 mod error;
 mod gateway;
+mod hold_request;
+mod hold_state;
 #[doc(hidden)]
 pub mod internal;
 mod invoice_error;
@@ -33,6 +35,8 @@ mod subscription;
 pub use clock::get_unix_time_ms;
 pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, StorageError, describe_failures};
 pub use gateway::{Gateway, GatewayPool, ProbingResolver, create_http_client_builder, limit_response_time};
+pub use hold_request::HoldRequest;
+pub use hold_state::{HoldState, HoldStatus, HoldView};
 pub use invoice_error::InvoiceError;
 pub use payment_request::{PaymentRequest, PaymentRequestError};
 pub use query::{CatchUpStatistics, KeyReceipts, QueryClient, QueryConfig, ReceiptsResult, fetch_claim};

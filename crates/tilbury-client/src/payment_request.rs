@@ -20,7 +20,8 @@ use tilbury_types::{
 use crate::{find_asset, parse_reference_text};
 
 const SCHEME: &str = "tilbury";
-const FIELD_NAMES: [&str; 6] = ["chain", "lane", "asset", "amount", "reference", "expires_ms"];
+pub(crate) const HOLD_FIELD_NAME: &str = "hold_until_s";
+const FIELD_NAMES: [&str; 7] = ["chain", "lane", "asset", "amount", "reference", "expires_ms", HOLD_FIELD_NAME];
 /// More than twice the length of the longest request that this code writes.
 const MAX_URI_LENGTH: usize = 1024;
 /// Every character except those that RFC 3986 calls unreserved.
@@ -80,9 +81,28 @@ pub enum PaymentRequestError {
 }
 
 /// The encoded value of each field.
-struct Fields<'a>(BTreeMap<&'static str, &'a str>);
+pub(crate) struct Fields<'a>(BTreeMap<&'static str, &'a str>);
 
-impl Fields<'_> {
+impl<'a> Fields<'a> {
+    pub(crate) fn split_uri(uri: &'a str) -> Result<Self, PaymentRequestError> {
+        if uri.len() > MAX_URI_LENGTH {
+            return Err(PaymentRequestError::TooLong(uri.len()));
+        }
+        let parts = uri.trim().split_once(':').filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME));
+        let (_, body) = parts.ok_or(PaymentRequestError::Scheme)?;
+        let (address, query) = body.split_once('?').unwrap_or((body, ""));
+        let mut fields = Self(BTreeMap::from([("address", address)]));
+        for field in query.split('&').filter(|field| !field.is_empty()) {
+            let (name, value) = field.split_once('=').unwrap_or((field, ""));
+            let known_name = FIELD_NAMES.into_iter().find(|known_name| *known_name == name);
+            let name = known_name.ok_or_else(|| PaymentRequestError::UnknownField(name.into()))?;
+            if fields.0.insert(name, value).is_some() {
+                return Err(PaymentRequestError::RepeatedField(name));
+            }
+        }
+        Ok(fields)
+    }
+
     fn parse_optional<T, E: Display>(
         &self,
         name: &'static str,
@@ -104,7 +124,7 @@ impl Fields<'_> {
             .map_err(|cause| PaymentRequestError::InvalidField { name, cause })
     }
 
-    fn parse_required<T, E: Display>(
+    pub(crate) fn parse_required<T, E: Display>(
         &self,
         name: &'static str,
         parse_value: impl FnOnce(&str) -> Result<T, E>,
@@ -137,21 +157,19 @@ impl PaymentRequest {
         expected_chain_id: ChainId,
         assets: &[AssetRecord],
     ) -> Result<Self, PaymentRequestError> {
-        if uri.len() > MAX_URI_LENGTH {
-            return Err(PaymentRequestError::TooLong(uri.len()));
+        let fields = Fields::split_uri(uri)?;
+        if fields.0.contains_key(HOLD_FIELD_NAME) {
+            let cause = "this is a request for a hold, which `tilbury hold create --request` places".into();
+            return Err(PaymentRequestError::InvalidField { name: HOLD_FIELD_NAME, cause });
         }
-        let parts = uri.trim().split_once(':').filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME));
-        let (_, body) = parts.ok_or(PaymentRequestError::Scheme)?;
-        let (address, query) = body.split_once('?').unwrap_or((body, ""));
-        let mut fields = Fields(BTreeMap::from([("address", address)]));
-        for field in query.split('&').filter(|field| !field.is_empty()) {
-            let (name, value) = field.split_once('=').unwrap_or((field, ""));
-            let known_name = FIELD_NAMES.into_iter().find(|known_name| *known_name == name);
-            let name = known_name.ok_or_else(|| PaymentRequestError::UnknownField(name.into()))?;
-            if fields.0.insert(name, value).is_some() {
-                return Err(PaymentRequestError::RepeatedField(name));
-            }
-        }
+        Self::from_fields(&fields, expected_chain_id, assets)
+    }
+
+    pub(crate) fn from_fields(
+        fields: &Fields,
+        expected_chain_id: ChainId,
+        assets: &[AssetRecord],
+    ) -> Result<Self, PaymentRequestError> {
         let recipient = fields.parse_required("address", |text| match text.parse::<Address>() {
             Ok(address) if is_small_order_key(&address.0) => Err("anyone can sign for a small-order key".into()),
             result => result.map_err(|error| error.to_string()),

@@ -5,11 +5,27 @@ import { ExplainedError, createLightClient, verifyReceipt } from "./verification
 
 const REFRESH_INTERVAL_MS = 1000;
 const ID_LENGTH = 64;
+const HOLD_ID_LENGTH = 32;
+/** What follows a hold's ID in those of its receipts: "end of the hold." and "terms of a hold.", in hexadecimal. */
+const HOLD_SUFFIXES = { end: "656e64206f662074686520686f6c642e", terms: "7465726d73206f66206120686f6c642e" };
+const HOLD_PLACED = ["Held, not paid", "The amount was reserved for the recipient. The hold may have ended since."];
+const HOLD_RELEASED = ["Hold released", "The recipient has freed the amount, and was not paid."];
+/** The title and the explanation of each result of a hold that is no payment. */
+const HOLD_RESULTS = {
+  held: HOLD_PLACED,
+  hold_terms: HOLD_PLACED,
+  captured: ["Hold captured", "Look up the hold's ID to see the payment."],
+  released: HOLD_RELEASED,
+  hold_released: HOLD_RELEASED,
+  hold_expired: ["Hold expired", "The amount is free again, and the recipient was not paid."],
+};
 const FAILURE_CAUSES = {
   insufficient_funds: "The sender's balance was too low.",
   zero_amount: "The amount was zero.",
   salt_used: "It repeats another transfer, which was paid.",
   recipient_frozen: "The asset's issuer has frozen the recipient's account.",
+  recipient_not_admitted: "The asset's issuer has not admitted the recipient's account.",
+  aborted: "Another transfer of the same exchange failed, so none was made.",
   fee_above_maximum: "The fee was above the maximum that the sender signed.",
 };
 const REFERENCE_LABELS = { invoice: "Invoice", partner_address: "Partner account", refund: "Refund of" };
@@ -27,11 +43,14 @@ function renderVerdict(verdict) {
   renderRows("receipt", verdict?.rows ?? []);
 }
 
-function listReceiptRows({ transfer, governance, sender, fee, result }, block) {
+function listReceiptRows({ transfer, governance, sender, fee, result, purpose, related_id, hold_expires_ms }, block) {
   const formatAmount = (amount) => `${amount.value} ${amount.asset}`;
-  const reference = transfer?.reference;
+  // The other receipts of a hold encode its terms or its ID in this field.
+  const reference = (purpose !== "hold" || result === "held") && transfer?.reference;
   const rows = [
-    transfer && [result === "success" ? "Amount" : "Amount not paid", formatAmount(transfer.amount)],
+    purpose !== "refund" && related_id && ["Hold", related_id],
+    hold_expires_ms && ["Held until", formatTime(hold_expires_ms)],
+    transfer && result !== "released" && [["success", "captured"].includes(result) ? "Amount" : "Amount not paid", formatAmount(transfer.amount)],
     transfer && ["Recipient", `${transfer.recipient}, lane ${transfer.lane}`],
     governance && ["Action", governance],
     ["Sender", sender],
@@ -51,7 +70,12 @@ function describeReceipt({ receipt, block }, isVerified) {
     const detail = `It is a ${kind} action, which ${outcome}. ${source}`;
     return { level: "warning", title: "Final, not a payment", detail, rows };
   }
-  if (isSuccess) return { level: isVerified ? "success" : "claim", title: "Final and paid", detail: source, rows };
+  if (receipt.result in HOLD_RESULTS) {
+    const [title, explanation] = HOLD_RESULTS[receipt.result];
+    return { level: "warning", title, detail: `${explanation} ${source}`, rows };
+  }
+  const purpose = { refund: "It is a refund. ", capture: "It is the capture of a hold. " }[receipt.purpose] ?? "";
+  if (isSuccess) return { level: isVerified ? "success" : "claim", title: "Final and paid", detail: purpose + source, rows };
   const cause = FAILURE_CAUSES[receipt.result] ?? `It failed: ${receipt.result.replaceAll("_", " ")}.`;
   return { level: "failure", title: "Final and not paid", detail: `${cause} ${source}`, rows };
 }
@@ -80,7 +104,14 @@ function describeError(error) {
   return { level: "warning", title, detail, isProvisional: true };
 }
 
-async function lookUpTransaction(id, trust) {
+/** Returns the ID of the latest receipt of the hold `holdId`. */
+async function findHoldReceiptId(holdId) {
+  const { state } = await fetchJson(`v1/transactions/${holdId}${HOLD_SUFFIXES.end}`);
+  return holdId + (state === "unknown" ? HOLD_SUFFIXES.terms : HOLD_SUFFIXES.end);
+}
+
+async function lookUpTransaction(typedId, trust) {
+  const id = typedId.length === HOLD_ID_LENGTH ? await findHoldReceiptId(typedId) : typedId;
   const client = await createLightClient(trust);
   const status = await fetchJson(`v1/transactions/${id}`);
   if (status.state === "unknown") return describeUnknownTransaction();
@@ -90,12 +121,12 @@ async function lookUpTransaction(id, trust) {
   return describeReceipt(client ? await verifyReceipt(client, id) : { receipt: status.receipt, block: status }, !!client);
 }
 
-/** Returns why `id` is not a transaction ID, or `null`. */
+/** Returns why `id` is not the ID of a transaction or a hold, or `null`. */
 function findIdError(id) {
   if (id.startsWith("til1")) return "This is an account's address. Ask the payer for the transaction ID.";
   const [invalidCharacter] = /[^0-9a-f]/u.exec(id) ?? [];
   if (invalidCharacter) return `An ID has only the digits 0 to 9 and the letters a to f, but this has "${invalidCharacter}".`;
-  return id.length === ID_LENGTH ? null : `An ID has ${ID_LENGTH} characters, but this has ${id.length}.`;
+  return [ID_LENGTH, HOLD_ID_LENGTH].includes(id.length) ? null : `An ID has ${ID_LENGTH} characters, but this has ${id.length}.`;
 }
 
 async function followTransaction(id, version) {

@@ -59,6 +59,11 @@ pub(super) trait Chain {
     /// Returns the Unix time of the local clock.
     fn get_time_ms(&self) -> u64;
 
+    /// Returns the gateways, for claims that can only cause a refusal.
+    fn get_pool(&self) -> Option<&tilbury_client::GatewayPool> {
+        None
+    }
+
     /// Announces a likely call of [`Self::fetch_receipts`] from `first_sequence` on without a limit, so that it need not
     /// add a round trip to that of the audit.
     fn prefetch_receipts(&mut self, _first_sequence: u64) {}

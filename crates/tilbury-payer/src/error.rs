@@ -4,6 +4,7 @@ use tilbury_client::{ClientError, StorageError};
 use tilbury_types::{Address, ResultCode, TransactionId};
 
 use crate::signer::SignError;
+use crate::{ControlError, HoldError, QuoteError};
 
 /// The advice of an error that names only the first of the rows that another batch can have paid.
 const REPEAT_ADVICE: &str = "Remove the row, or pass --allow-repeat to pay it in addition. That option \
@@ -266,6 +267,25 @@ pub enum PayError {
     #[error(transparent)]
     #[strum(serialize = "storage_failed")]
     Storage(#[from] StorageError),
+    /// An account is frozen, is not admitted, or lacks available funds.
+    #[error(transparent)]
+    Control(#[from] ControlError),
+    /// A hold cannot be placed or ended.
+    #[error(transparent)]
+    Hold(#[from] HoldError),
+    /// A quote cannot be created or accepted.
+    #[error(transparent)]
+    Quote(#[from] QuoteError),
+    /// The transaction of a hold or a quote has this final receipt, and no effect but its fees.
+    #[error("transaction {0} failed with {1}, so only its fees were paid")]
+    Failed(TransactionId, ResultCode),
+    /// The transaction of a hold is proven to have expired without a receipt.
+    #[error("transaction {0} expired without executing")]
+    NeverExecuted(TransactionId),
+    /// The transaction of a hold or a quote has no proven fate after the timeout.
+    #[error("transaction {0} has no proven fate, and may have executed; run the same command again")]
+    #[strum(serialize = "unknown")]
+    UnknownFate(TransactionId),
     /// The run stopped with this error while this transaction of its batch had no proven fate.
     #[error("{0}. Transaction {1} has no proven fate, and may be paid")]
     Unresolved(Box<Self>, TransactionId),
@@ -274,12 +294,25 @@ pub enum PayError {
 impl PayError {
     /// Returns the stable identifier of the cause, such as `conflict`.
     pub fn get_code(&self) -> &'static str {
-        if let Self::Unresolved(cause, _) = self { cause.get_code() } else { self.into() }
+        match self {
+            Self::Unresolved(cause, _) => cause.get_code(),
+            Self::Control(cause) => cause.into(),
+            Self::Hold(cause) => cause.into(),
+            Self::Quote(cause) => cause.into(),
+            _ => self.into(),
+        }
     }
 
     /// Returns whether the batch is known to have a transaction whose result is not proven.
     pub fn is_unresolved(&self) -> bool {
-        matches!(self, Self::Unresolved(..) | Self::IncompleteBatch(_) | Self::KeyUsed | Self::BatchRunning(_))
+        matches!(
+            self,
+            Self::Unresolved(..)
+                | Self::UnknownFate(_)
+                | Self::IncompleteBatch(_)
+                | Self::KeyUsed
+                | Self::BatchRunning(_)
+        )
     }
 }
 

@@ -82,10 +82,26 @@ impl Fees {
         Ok(())
     }
 
+    /// Returns the fees in the asset of `leg`, unless they need a confirmation that `config` lacks.
+    pub(crate) fn approve_fee(&self, leg: &Leg, config: &PayerConfig) -> Result<tilbury_types::AssetFees, PayError> {
+        let row = Row::from(leg.clone());
+        if !config.accepts_high_fee {
+            self.check_fees(&[&row])?;
+        }
+        self.find_asset(&row)
+            .map(|(record, price)| tilbury_types::AssetFees { fee: record.fee, account_price: Amount(price) })
+    }
+
+    pub(crate) fn get_assets(&self) -> &[AssetRecord] {
+        &self.assets
+    }
+
     /// Returns whether `row` costs `account` nothing, because it is an issuer's action in its own asset.
     pub(crate) fn is_free(&self, account: &Address, row: &Row) -> bool {
-        matches!(row.leg, Leg::Governance(_) | Leg::Cancel { .. })
-            && self.find_asset(row).is_ok_and(|(record, _)| record.issuer == *account)
+        matches!(
+            row.leg,
+            Leg::Governance(_) | Leg::Cancel { .. } | Leg::SetAdmission { .. } | Leg::SetRestriction { .. }
+        ) && self.find_asset(row).is_ok_and(|(record, _)| record.issuer == *account)
     }
 
     /// Returns the maximum fees of an offline transaction with `rows`. Each is the lowest power of ten that covers the

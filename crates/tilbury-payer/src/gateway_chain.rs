@@ -47,6 +47,10 @@ impl Chain for GatewayChain {
         get_unix_time_ms()
     }
 
+    fn get_pool(&self) -> Option<&GatewayPool> {
+        Some(&self.pool)
+    }
+
     fn prefetch_receipts(&mut self, first_sequence: u64) {
         let gateway = self.pool.get_gateway(0).clone();
         let path =

@@ -22,7 +22,9 @@ pub enum Fate {
 impl Fate {
     /// Returns whether the recipient has received the amount, or another action has taken effect.
     pub fn is_paid(self) -> bool {
-        matches!(self.get_code(), Some(ResultCode::SUCCESS | ResultCode::QUOTA_SET | ResultCode::CONFIGURED))
+        // The receipts of these legs resemble those of transfers, and no row has such a leg.
+        self.get_code()
+            .is_some_and(|code| code.is_effective() && !matches!(code, ResultCode::HELD | ResultCode::CAPTURED))
     }
 
     /// Returns the height of the block that proves the fate.

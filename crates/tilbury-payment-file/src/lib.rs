@@ -13,6 +13,7 @@ mod confirmation;
 mod currency;
 mod error;
 mod hidden_rows;
+mod holder_file;
 mod number_format;
 mod row_parser;
 mod sections;
@@ -29,6 +30,7 @@ pub use amount::{AmountCellError, DecimalSeparator, parse_typed_amount};
 pub use column::Column;
 pub use confirmation::{SkipCause, UnconfirmedFile, Uninterpreted};
 pub use error::{MAX_FILE_SIZE, MAX_ROW_COUNT, PaymentFileError, RowProblem, RowProblems};
+pub use holder_file::{HolderFileError, read_holder_file};
 use row_parser::parse_rows;
 pub use stream::stream_payment_file;
 use table::Table;
@@ -95,10 +97,7 @@ pub fn read_unconfirmed_file(
     options: ReadOptions,
     layout: &Layout,
 ) -> Result<UnconfirmedFile, PaymentFileError> {
-    let mut bytes = Vec::new();
-    if input.take(MAX_FILE_SIZE + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_SIZE {
-        return Err(PaymentFileError::TooLarge);
-    }
+    let bytes = read_bytes(input)?;
     let (sheet, text);
     let mut uninterpreted = Vec::new();
     let table = if bytes.starts_with(workbook::WORKBOOK_PREFIX) {
@@ -108,7 +107,7 @@ pub fn read_unconfirmed_file(
     } else if let Some(name) = &layout.sheet_name {
         return Err(PaymentFileError::MissingSheet { name: name.clone(), sheet_names: Vec::new() });
     } else {
-        text = normalize_line_ends(&encoding_rs::UTF_8.decode(&bytes).0).into_owned();
+        text = decode_text(&bytes);
         // The CSV reader would skip a repeated byte order mark without counting it as a cell's text.
         Table::from_text(text.trim_start_matches('\u{feff}'), assets, layout)?
     };
@@ -127,4 +126,16 @@ pub fn read_unconfirmed_file(
 
 fn normalize_line_ends(text: &str) -> Cow<'_, str> {
     if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n").into() } else { text.into() }
+}
+
+fn read_bytes(input: impl Read) -> Result<Vec<u8>, PaymentFileError> {
+    let mut bytes = Vec::new();
+    if input.take(MAX_FILE_SIZE + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_SIZE {
+        return Err(PaymentFileError::TooLarge);
+    }
+    Ok(bytes)
+}
+
+fn decode_text(bytes: &[u8]) -> String {
+    normalize_line_ends(&encoding_rs::UTF_8.decode(bytes).0).into_owned()
 }

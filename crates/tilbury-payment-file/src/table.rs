@@ -94,6 +94,10 @@ pub(super) fn contains_address(text: &str) -> bool {
         .any(|word| word.len() > 32 && word[..4].eq_ignore_ascii_case("til1"))
 }
 
+pub(super) fn is_address_like(word: &str) -> bool {
+    word.len() >= MIN_ADDRESS_LENGTH || word.get(..4).is_some_and(|prefix| prefix.eq_ignore_ascii_case("til1"))
+}
+
 impl<'a> Table<'a> {
     /// Finds the first row of `text` that names a recipient column and an amount column. Lines must end with `\n`.
     pub(super) fn from_text(text: &'a str, assets: &[AssetRecord], layout: &Layout) -> Result<Self, PaymentFileError> {
@@ -266,9 +270,6 @@ impl Row<'_> {
     fn lacks_recipient(&self) -> bool {
         let cell = self.get_cell(Column::Recipient).unwrap_or_default();
         let mut words = cell.split(|character: char| !character.is_ascii_alphanumeric());
-        let is_address_like = |word: &str| {
-            word.len() >= MIN_ADDRESS_LENGTH || word.get(..4).is_some_and(|prefix| prefix.eq_ignore_ascii_case("til1"))
-        };
         let has_indirect_recipient = match self.get_cell_type(Column::Recipient) {
             Some(CellType::Uncalculated | CellType::Error) => true,
             Some(CellType::MergedWithRowAbove) => self.get_cell(Column::Amount).is_some(),

@@ -138,6 +138,20 @@ impl Leg {
         }
     }
 
+    /// Returns the `SetRestriction` or `SetAdmission` leg whose receipt has `detail`.
+    pub fn from_issuer_detail(detail: &ReceiptDetail) -> Option<Self> {
+        let ReceiptDetail::Transfer { transfer: Transfer { recipient: holder, asset, .. }, .. } = *detail else {
+            return None;
+        };
+        let list_legs = |is_set| {
+            [
+                Self::SetAdmission { asset, holder, is_admitted: is_set },
+                Self::SetRestriction { asset, is_restricted: is_set },
+            ]
+        };
+        [true, false].into_iter().flat_map(list_legs).find(|leg| leg.to_receipt_detail(&holder, 0) == *detail)
+    }
+
     /// Returns the detail of a receipt that records only the fee of this leg of `owner`: a transfer of zero to `owner`.
     pub fn to_fee_detail(&self, owner: &Address) -> ReceiptDetail {
         self.build_detail(owner, Amount(0), Reference::None)

@@ -1,8 +1,8 @@
-//! The receipts of an idempotency key.
+//! Receipts that may not exist: those of an idempotency key, or the one with an ID.
 
 use tilbury_api::{ApiError, ErrorCode, ReceiptStream, paths};
 use tilbury_light::{Verified, VerifiedHeader, VerifiedReceipts};
-use tilbury_types::{Address, KeyId, KeyedReceiptId, Receipt, ReceiptPrefix};
+use tilbury_types::{Address, KeyId, KeyedReceiptId, Receipt, TransactionId};
 
 use super::QueryClient;
 use crate::error::Failure;
@@ -38,14 +38,16 @@ impl KeyReceipts {
     }
 }
 
-/// Checks that `verified` is exactly the first receipt of an execution of the key with `prefix`.
-fn select_first_leg(verified: Verified, prefix: ReceiptPrefix) -> Result<VerifiedReceipts, GatewayError> {
+/// Checks that `verified` has only receipts whose IDs satisfy `is_expected`.
+pub(super) fn select_receipts(
+    verified: Verified,
+    is_expected: impl Fn(&TransactionId) -> bool,
+) -> Result<VerifiedReceipts, GatewayError> {
     let Verified::Receipts(receipts) = verified else {
         return Err(GatewayError::Malformed("the proof is not a payment proof".into()));
     };
-    let mut ids = receipts.get_receipts().iter().map(|receipt| KeyedReceiptId::from_id(&receipt.id));
-    match ids.find(|id| id.prefix != prefix || id.leg_index != 0) {
-        Some(id) => Err(GatewayError::ForeignReceipt(id.to_id())),
+    match receipts.get_receipts().iter().find(|receipt| !is_expected(&receipt.id)) {
+        Some(receipt) => Err(GatewayError::ForeignReceipt(receipt.id)),
         None => Ok(receipts),
     }
 }
@@ -64,7 +66,10 @@ impl QueryClient {
         key_id: &KeyId,
     ) -> Result<Option<KeyReceipts>, ClientError> {
         let prefix = key_id.compute_receipt_prefix(self.light_client.get_chain_id(), owner);
-        let Some(first_page) = self.fetch_first_leg(prefix).await? else { return Ok(None) };
+        let is_first_leg =
+            |id: &_| matches!(KeyedReceiptId::from_id(id), id if id.prefix == prefix && id.leg_index == 0);
+        let path = paths::fill_path(paths::KEY_PROOF, prefix);
+        let Some(first_page) = self.search_gateways(&path, is_first_leg).await? else { return Ok(None) };
         let Receipt { id, outgoing_sequence, .. } = first_page.get_receipts()[0];
         // The legs of an instruction have consecutive outgoing sequence numbers.
         let end_sequence = outgoing_sequence + u64::from(KeyedReceiptId::from_id(&id).leg_count);
@@ -78,20 +83,32 @@ impl QueryClient {
         Ok(Some(KeyReceipts { pages }))
     }
 
+    /// Returns the final receipt `id`, or `None` if no reachable gateway serves it, which does not prove its absence.
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`].
+    pub async fn find_receipt(&mut self, id: &TransactionId) -> Result<Option<VerifiedReceipts>, ClientError> {
+        self.search_gateways(&paths::fill_path(paths::PAYMENT_PROOF, id), |other| other == id).await
+    }
+
     /// Asks each gateway in turn until one proves the receipt, or all were asked and one has denied it.
-    async fn fetch_first_leg(&mut self, prefix: ReceiptPrefix) -> Result<Option<VerifiedReceipts>, ClientError> {
-        let (path, mut attempts) = (paths::fill_path(paths::KEY_PROOF, prefix), self.start_attempts().await?);
+    async fn search_gateways(
+        &mut self,
+        path: &str,
+        is_expected: impl Fn(&TransactionId) -> bool,
+    ) -> Result<Option<VerifiedReceipts>, ClientError> {
+        let mut attempts = self.start_attempts().await?;
         let (first_index, gateway_count) = (self.get_gateway_index(), self.get_pool().get_gateways().len());
         loop {
             let mut denying_index = None;
             for index in (0..gateway_count).map(|offset| (first_index + offset) % gateway_count) {
                 self.select_gateway(index);
                 let gateway = self.selector.start_attempt().await;
-                let result = match self.verify_response(&gateway, &path).await {
+                let result = match self.verify_response(&gateway, path).await {
                     Err(Failure::Gateway(GatewayError::Refused(ApiError { code: ErrorCode::NotFound, .. }))) => {
                         Ok(None)
                     }
-                    result => result.and_then(|(verified, _)| Ok(Some(select_first_leg(verified, prefix)?))),
+                    result => result.and_then(|(verified, _)| Ok(Some(select_receipts(verified, &is_expected)?))),
                 };
                 match self.finish_attempt(&mut attempts, &gateway, result).await? {
                     Some(Some(receipts)) => return Ok(Some(receipts)),

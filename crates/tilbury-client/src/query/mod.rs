@@ -5,6 +5,7 @@ mod checkpoint;
 mod claim;
 mod cross_check;
 mod evidence;
+mod holds;
 mod keys;
 mod later_account;
 mod receipts;
@@ -275,13 +276,7 @@ impl QueryClient {
     /// # Errors
     /// As [`QueryClient::catch_up`].
     pub async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<(VerifiedReceipts, Proof), ClientError> {
-        let select_receipt = |verified, _: &Self| match verified {
-            Verified::Receipts(receipts) => match receipts.get_receipts().iter().find(|receipt| receipt.id != *id) {
-                Some(receipt) => Err(GatewayError::ForeignReceipt(receipt.id)),
-                None => Ok(receipts),
-            },
-            _ => Err(GatewayError::Malformed("the proof is not a payment proof".into())),
-        };
+        let select_receipt = |verified, _: &Self| keys::select_receipts(verified, |other| other == id);
         self.fetch_proof(&paths::fill_path(paths::PAYMENT_PROOF, id), select_receipt).await
     }
 
@@ -329,15 +324,27 @@ impl QueryClient {
     }
 
     async fn verify_response(&mut self, gateway: &Gateway, path: &str) -> Result<(Verified, Proof), Failure> {
+        let (verified, proof, ()) = self.verify_nested_proof(gateway, path, |proof| (proof, ())).await?;
+        Ok((verified, proof))
+    }
+
+    /// Verifies the proof that `split_response` takes from the response at `path`, and returns the other part unchanged.
+    async fn verify_nested_proof<R: borsh::BorshDeserialize, T>(
+        &mut self,
+        gateway: &Gateway,
+        path: &str,
+        split_response: impl Fn(R) -> (Proof, T),
+    ) -> Result<(Verified, Proof, T), Failure> {
         let response_timeout = self.get_response_timeout();
         let mut catch_up_count = 0;
         loop {
-            let proof = limit_response_time(response_timeout, gateway.fetch_binary(path)).await?;
+            let (proof, remainder) =
+                split_response(limit_response_time(response_timeout, gateway.fetch_binary(path)).await?);
             match self.light_client.verify_proof(&proof, get_unix_time_ms()) {
                 Err(error) if error.get_recovery() == Recovery::CatchUp && catch_up_count < MAX_CATCH_UP_COUNT => {
                     self.catch_up_for_proof(gateway, &mut catch_up_count).await?;
                 }
-                result => return Ok((result?, proof)),
+                result => return Ok((result?, proof, remainder)),
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The effect of one receipt on the account of a statement.
 
-use tilbury_api::ReceiptStream;
+use tilbury_api::{Purpose, ReceiptStream};
 use tilbury_light::VerifiedHeader;
 use tilbury_types::{Amount, AssetId, GovernanceAction, Receipt, ReceiptDetail, ResultCode};
 
@@ -26,6 +26,8 @@ pub enum EntryKind {
     Cancelled,
     /// A leg that the ledger refused without using its key, such as the repeat of a payment. Only its fee was paid.
     Refused,
+    /// A step of a hold that changes no balance. A capture is an outgoing and an incoming payment.
+    Hold,
 }
 
 /// A final receipt that concerns the account.
@@ -50,7 +52,11 @@ impl<'a> StatementEntry<'a> {
         let is_incoming = stream.get_lane().is_some();
         let (kind, asset, amount) = match &receipt.detail {
             ReceiptDetail::Transfer { transfer, .. } => {
-                let kind = if is_incoming { EntryKind::Incoming } else { EntryKind::Outgoing };
+                let kind = match Purpose::classify_receipt(&receipt.id, receipt.code, transfer).0 {
+                    Some(Purpose::Hold) => EntryKind::Hold,
+                    _ if is_incoming => EntryKind::Incoming,
+                    _ => EntryKind::Outgoing,
+                };
                 (kind, transfer.asset, Some(transfer.amount))
             }
             ReceiptDetail::Staking => (EntryKind::Staking, receipt.get_fee_asset(), None),
@@ -66,6 +72,7 @@ impl<'a> StatementEntry<'a> {
             ResultCode::CANCELLED => EntryKind::Cancelled,
             ResultCode::QUOTA_SET | ResultCode::INVALID_QUOTA => EntryKind::Governance,
             ResultCode::CONFIGURED | ResultCode::INVALID_SETTING => EntryKind::Governance,
+            ResultCode::ADMISSION_SET | ResultCode::RESTRICTION_SET => EntryKind::Governance,
             code if code.is_refusal() => EntryKind::Refused,
             _ => kind,
         };

@@ -104,7 +104,7 @@ impl Totals {
                 self.assets.entry(asset).or_default().unknown_change_time_ms = Some(time_ms);
             }
             (_, Some(0)) | (EntryKind::Staking | EntryKind::Governance, _) => {}
-            (EntryKind::Sponsored | EntryKind::Cancelled | EntryKind::Refused, _) => {}
+            (EntryKind::Sponsored | EntryKind::Cancelled | EntryKind::Refused | EntryKind::Hold, _) => {}
             (EntryKind::Incoming, Some(amount)) => self.update_turnovers(asset, time_ms, |it| it.incoming += amount),
             (EntryKind::Outgoing, Some(amount)) => self.update_turnovers(asset, time_ms, |it| it.outgoing -= amount),
             (EntryKind::Mint, Some(amount)) => self.update_turnovers(asset, time_ms, |it| it.minted += amount),

@@ -13,7 +13,7 @@ pub use checkout::{Checkout, InvoiceState, InvoiceStatus, generate_reference};
 pub use invoices::Invoice;
 use invoices::{Phase, insert_invoice, read_invoice};
 use rusqlite::{Connection, params};
-use tilbury_types::{Reference, Transfer};
+use tilbury_types::{HoldId, Reference, Transfer};
 
 use crate::consumer::{
     add_to_checksum, commit_repeatable_write, open_shared_database, raise_revision, read_first_unprocessed_sequence,
@@ -92,8 +92,10 @@ impl PaymentHandler for Terminal {
 
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
         let park_payment = |reason: &str| Ok(Outcome::Parked(reason.into()));
+        // Only the merchant's own key can capture a hold, so it has already accepted that sale.
+        let is_capture = HoldId::from_receipt_id(&payment.id).is_some();
         let handle_unknown =
-            |reason| if self.accepts_any_invoice { Ok(Outcome::Fulfilled) } else { park_payment(reason) };
+            |reason| if self.accepts_any_invoice || is_capture { Ok(Outcome::Fulfilled) } else { park_payment(reason) };
         let Reference::Invoice(reference) = &payment.transfer.reference else {
             return handle_unknown("no_invoice_reference");
         };

@@ -26,7 +26,7 @@ pub(super) async fn get_governance(Extension(state): NodeState) -> Result<Json<G
     Ok(Json(GovernanceView::new(ledger.get_header().height, ledger.get_governance())))
 }
 
-/// Returns the signers and the freezes of an account.
+/// Returns the signers, freezes, missing admissions and held amounts of an account.
 #[utoipa::path(get, path = paths::ACCOUNT_CONTROLS, tag = "chain", params(("address" = String, Path)),
     responses((status = 200, description = "The account's controls", body = ControlsView)))]
 pub(super) async fn get_controls(
@@ -38,18 +38,39 @@ pub(super) async fn get_controls(
     let (threshold, signers) = signers.map_or((1, vec![address]), |signers| (signers.threshold, signers.keys));
     let get_code = |asset: AssetId| AmountView::new(&ledger.get_governance().assets, asset, Amount(0)).asset;
     let frozen_assets = frozen_assets.into_iter().map(get_code).collect();
-    Ok(Json(ControlsView { address, threshold, signers, frozen_assets, is_removed }))
+    let unadmitted_assets = ledger.list_unadmitted_assets(&address).into_iter().map(get_code).collect();
+    let (mut held, mut available) = (Vec::new(), Vec::new());
+    for (asset, balance) in ledger.get_account(&address).unwrap_or_default().balances {
+        let (Amount(held_units), assets) = (ledger.get_held_amount(address, asset), &ledger.get_governance().assets);
+        held.extend((held_units > 0).then(|| AmountView::new(assets, asset, Amount(held_units))));
+        available.push(AmountView::new(assets, asset, Amount(balance.0.saturating_sub(held_units))));
+    }
+    Ok(Json(ControlsView {
+        address,
+        threshold,
+        signers,
+        frozen_assets,
+        is_removed,
+        unadmitted_assets,
+        held,
+        available,
+    }))
 }
 
 /// Proves the roles, and each asset with its supply and fees, against the latest finalized header.
 #[utoipa::path(get, path = paths::GOVERNANCE_PROOF, tag = "proofs",
     responses((status = 200, description = "Borsh `Proof::Governance`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_governance_proof(Extension(state): NodeState) -> Result<Binary> {
-    let (ledger, proof) = get_proven_state(&state)?;
+    Ok(Binary::encode(&Proof::Governance(prove_governance(&state).await?.1)))
+}
+
+/// Returns the finalized state with the proof of its governance state.
+pub(super) async fn prove_governance(state: &NodeBackend) -> Result<(FinalizedState, GovernanceProof)> {
+    let (ledger, proof) = get_proven_state(state)?;
     let Some((proof, (header, path))) = proof.zip(ledger.prove_governance()) else {
         return Err(Failure::new(ErrorCode::NotFinal, "no final header commits to a state of protocol version 2 yet"));
     };
     // A client that catches up next must find this header.
     state.prover.tips.wait_for_anchor(header.height.next()).await?;
-    Ok(Binary::encode(&Proof::Governance(GovernanceProof { header: HeaderProof::Finality((*proof).clone()), path })))
+    Ok((ledger, GovernanceProof { header: HeaderProof::Finality((*proof).clone()), path }))
 }

@@ -5,6 +5,7 @@ mod block_feed;
 mod chain;
 mod connection;
 mod governance;
+mod holdings;
 mod listener;
 mod openapi;
 mod proofs;

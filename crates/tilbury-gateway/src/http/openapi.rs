@@ -8,7 +8,7 @@ use tilbury_api::ApiError;
 use utoipa::OpenApi;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
-use super::{block_feed, chain, governance, proofs, retention, submission, subscription, transactions};
+use super::{block_feed, chain, governance, holdings, proofs, retention, submission, subscription, transactions};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -32,6 +32,8 @@ use super::{block_feed, chain, governance, proofs, retention, submission, subscr
         governance::get_governance,
         governance::get_controls,
         governance::get_governance_proof,
+        holdings::get_hold_proof,
+        holdings::get_holder_proof,
         submission::submit_transactions,
         submission::open_submission_stream,
         submission::submit_evidence,

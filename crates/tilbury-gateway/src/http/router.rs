@@ -15,7 +15,8 @@ use tower_http::set_header::SetResponseHeaderLayer;
 use super::admission::admit_request;
 use super::response::NO_STORE;
 use super::{
-    block_feed, chain, governance, openapi, proofs, retention, status_page, submission, subscription, transactions,
+    block_feed, chain, governance, holdings, openapi, proofs, retention, status_page, submission, subscription,
+    transactions,
 };
 use crate::failure::{Failure, Result};
 use crate::service::{ApiService, SharedService};
@@ -73,6 +74,8 @@ fn build_node_routes(service: &Arc<ApiService>) -> Router<Arc<ApiService>> {
         .route(paths::ACCOUNT_CONTROLS, get(governance::get_controls))
         .route(paths::GOVERNANCE, get(governance::get_governance))
         .route(paths::GOVERNANCE_PROOF, get(governance::get_governance_proof))
+        .route(paths::HOLD_PROOF, get(holdings::get_hold_proof))
+        .route(paths::HOLDER_PROOF, get(holdings::get_holder_proof))
         .route(paths::BLOCK, get(chain::get_block))
         .route(paths::BLOCK_CONTENTS, get(chain::get_block_contents))
         .route(paths::TRANSACTION, get(transactions::get_transaction))

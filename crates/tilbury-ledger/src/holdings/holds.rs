@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tilbury_types::{Address, Amount, AssetId, Hold, HoldId, HoldingKey, HoldingValue, OpenHold};
 
 use super::{ExpiryQueue, Holdings};
+use crate::FinalizedState;
 use crate::account::Account;
 use crate::state::accounts::PathPrefix;
 
@@ -86,7 +87,7 @@ impl Holdings {
         }
     }
 
-    fn get_held_amount(&self, holder: Address, asset: AssetId) -> Amount {
+    pub(super) fn get_held_amount(&self, holder: Address, asset: AssetId) -> Amount {
         let amounts = if self.count_holds(asset) == 0 { &[] } else { self.list_held_amounts(holder) };
         amounts.iter().find(|entry| entry.0 == asset).map_or(Amount(0), |entry| entry.1)
     }
@@ -97,5 +98,12 @@ impl Holdings {
         amounts.sort_unstable();
         amounts.shrink_to_fit();
         self.set_value(HoldingKey::Holder(holder), (!amounts.is_empty()).then_some(HoldingValue::HeldAmounts(amounts)));
+    }
+}
+
+impl FinalizedState {
+    /// Returns the sum of the open holds of `holder` in `asset` after the finalized block.
+    pub fn get_held_amount(&self, holder: Address, asset: AssetId) -> Amount {
+        self.state.governance.holdings.get_held_amount(holder, asset)
     }
 }

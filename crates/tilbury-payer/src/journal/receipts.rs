@@ -20,7 +20,8 @@ const SELECT_RECEIPTS: &str = "SELECT max(sequence, 0), id, height, timestamp_ms
 pub(crate) fn convert_detail(detail: &ReceiptDetail) -> Option<Leg> {
     match detail {
         // An action that pays nobody appears as a transfer of zero.
-        ReceiptDetail::Transfer { transfer, .. } => (transfer.amount.0 > 0).then(|| Leg::Transfer(transfer.clone())),
+        ReceiptDetail::Transfer { transfer, .. } if transfer.amount.0 == 0 => Leg::from_issuer_detail(detail),
+        ReceiptDetail::Transfer { transfer, .. } => Some(Leg::Transfer(transfer.clone())),
         ReceiptDetail::Staking => None,
         ReceiptDetail::Governance(request) => Some(Leg::Governance(request.clone())),
     }

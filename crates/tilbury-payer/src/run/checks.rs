@@ -1,10 +1,12 @@
 //! The checks that precede the first part of a run, and each further one.
 
-use tilbury_types::{Leg, ResultCode};
+use tilbury_client::GatewayPool;
+use tilbury_types::{Amount, Leg, ResultCode};
 
 use super::{ActiveBatch, Run};
 use crate::chain::Chain;
 use crate::comparison::{OtherPayments, Scope};
+use crate::controls::Requirements;
 use crate::decision::Conflict;
 use crate::error::{PayError, RefundProblem};
 use crate::funds::Fees;
@@ -121,7 +123,9 @@ impl Run<'_> {
             history.check_gap()?;
         }
         self.choose_expiry(chain, history)?;
-        let mut fees = Fees::fetch(chain, self.sender).await?;
+        let pool = chain.get_pool().filter(|_| checks_funds && !self.is_checked).cloned();
+        let (fees, controls) = tokio::join!(Fees::fetch(chain, self.sender), self.check_controls(pool));
+        let mut fees = controls.and(fees)?;
         if checks_funds {
             self.check_funds(chain, history, &fees).await?;
             if !self.sender.config.is_balance_checked {
@@ -130,6 +134,22 @@ impl Run<'_> {
         }
         self.is_checked = true;
         Ok(Some(fees))
+    }
+
+    /// Refuses the due rows if the gateways of `pool` report that the sender is excluded, or that holds reserve its funds.
+    async fn check_controls(&self, pool: Option<GatewayPool>) -> Result<(), PayError> {
+        let (Some(pool), Sender { journal, assets, config, .. }) = (pool, self.sender) else { return Ok(()) };
+        let mut requirements = Requirements::default();
+        requirements.checks_only_held_balances = true;
+        // No freeze stops an issuer's actions other than transfers.
+        for transfer in self.iterate_due_batches().flat_map(|(_, rows)| rows).filter_map(|row| row.leg.get_transfer()) {
+            requirements.add_debit(
+                journal.sender,
+                transfer.asset,
+                if config.is_balance_checked { transfer.amount } else { Amount(0) },
+            );
+        }
+        Ok(requirements.check_accounts(&pool, assets).await?)
     }
 
     /// Returns the expiry of an online transaction that is built now.

@@ -100,7 +100,8 @@ fn find_interrupted_run(sender: &Sender, rows: &[Row]) -> Result<Option<(RunReco
         let Some(run) = journal.find_latest_run()?.filter(is_resumable) else { return Ok(None) };
         let BatchState { receipts, attempts, .. } = BatchState::load(journal, &run)?;
         let mut legs = receipts.iter().filter_map(|it| it.leg.as_ref()).chain(attempts.iter().flat_map(|it| &it.legs));
-        if !legs.all(|leg| rows.iter().any(|row| row.leg == *leg)) {
+        let row_legs: HashSet<_> = rows.iter().map(|row| tilbury_types::encode(&row.leg)).collect();
+        if !legs.all(|leg| row_legs.contains(&tilbury_types::encode(leg))) {
             return Ok(None);
         }
         Ok(journal.lock_batch(&run.name)?.map(|lock| (run, lock)))
@@ -131,6 +132,9 @@ impl<'a> Run<'a> {
         file: Option<&'a TransactionFile>,
     ) -> Result<Self, PayError> {
         rows.iter().try_for_each(check_row_keys)?;
+        if rows.iter().any(|row| matches!(row.leg, Leg::Hold(_) | Leg::Capture(_) | Leg::Release { .. })) {
+            return Err(PayError::Refused("a hold is no row of a batch; use Payer::place_hold or end_hold".into()));
+        }
         let (Sender { journal, config, .. }, mut groups) = (sender, split_refunds(name, rows)?);
         let is_chosen = |name: &BatchName| matches!(name, BatchName::Explicit(_) | BatchName::Derived(_));
         // A file with only refunds can be cancelled under its own name.

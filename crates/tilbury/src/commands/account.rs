@@ -18,7 +18,7 @@ pub(crate) struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Show an account's signers and freezes, as one gateway reports them. They are not verified.
+    /// Show an account's signers, freezes and missing admissions, as one gateway reports them. They are not verified.
     #[command(after_help = "Example:\n  tilbury account show til1... --gateway http://127.0.0.1:7402")]
     Show {
         /// The account.
@@ -49,6 +49,7 @@ fn print_controls(address: Address, gateways: &GatewayArguments, output: Output)
     let mut text = format!("{} of these keys must sign:", view.threshold);
     text.extend(view.signers.iter().map(|signer| format!("\n  {signer}")));
     text.extend(view.frozen_assets.iter().map(|code| format!("\nfrozen in {}", code.escape_debug())));
+    text.extend(view.unadmitted_assets.iter().map(|code| format!("\nnot admitted to {}", code.escape_debug())));
     text += if view.is_removed { "\nremoved from the candidates" } else { "" };
     output.print_result(&view, text)
 }

@@ -110,8 +110,13 @@ impl AssetList {
     /// Returns the asset of [`Self::require_asset`] with the base units of the decimal `amount`.
     pub(super) fn parse_price(&self, code: Option<&str>, amount: &str) -> anyhow::Result<(AssetId, Amount)> {
         let asset = self.require_asset(code)?;
-        let base_units = parse_typed_amount(amount, &self.records[usize::from(asset.0)]);
-        Ok((asset, base_units.map_err(|error| anyhow!("--amount {amount:?} {error}"))?))
+        Ok((asset, self.parse_amount("--amount", asset, amount)?))
+    }
+
+    /// Returns the base units of the decimal `amount` of `asset`, which is the value of `option`.
+    pub(super) fn parse_amount(&self, option: &str, asset: AssetId, amount: &str) -> anyhow::Result<Amount> {
+        parse_typed_amount(amount, &self.records[usize::from(asset.0)])
+            .map_err(|error| anyhow!("{option} {amount:?} {error}"))
     }
 
     fn list_codes(&self) -> String {

@@ -41,12 +41,12 @@ fn parse_column_name(text: &str) -> Result<(Column, String), &'static str> {
     Ok((column, name.trim().into()))
 }
 
-/// Returns whether the user approves `totals` at a prompt. A script gets no prompt.
-fn request_approval(totals: &str, output: Output) -> std::io::Result<bool> {
+/// Returns whether the user answers `question` with yes at a prompt. A script gets no prompt.
+pub(super) fn request_approval(question: &str, output: Output) -> std::io::Result<bool> {
     if output.is_json || !std::io::stdin().is_terminal() || !std::io::stderr().is_terminal() {
         return Ok(false);
     }
-    write!(std::io::stderr(), "{totals}. Is that the total that you intend? [y/N] ")?;
+    write!(std::io::stderr(), "{question} [y/N] ")?;
     let mut answer = String::new();
     std::io::stdin().read_line(&mut answer)?;
     Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
@@ -77,7 +77,9 @@ impl FileArguments {
             writeln!(std::io::stderr(), "{line}")?;
         }
         let lacks_total = totals.is_empty() && !file.get_uninterpreted().is_empty();
-        if lacks_total && (is_dry_run || request_approval(&description, output)?) {
+        if lacks_total
+            && (is_dry_run || request_approval(&format!("{description}. Is that the total that you intend?"), output)?)
+        {
             return Ok(file.skip_confirmation().rows);
         }
         Ok(file.confirm_totals(assets, &totals).with_context(|| path.display().to_string())?.rows)

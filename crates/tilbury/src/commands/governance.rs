@@ -74,6 +74,20 @@ impl ChainArguments {
         Ok((governance, proof))
     }
 
+    /// Passes a client with the trusted state to `query`, and saves that state afterwards.
+    pub(super) fn run_query<T>(
+        &self,
+        genesis: &Genesis,
+        output: Output,
+        query: impl AsyncFnOnce(&mut QueryClient) -> Result<T, tilbury_client::ClientError>,
+    ) -> anyhow::Result<T> {
+        let state = self.trust.load_state(genesis, &self.gateways.create_pool()?)?;
+        let mut client = state.create_client();
+        let result = create_runtime()?.block_on(query(&mut client));
+        state.save_state(client.get_light_client(), output);
+        result.map_err(|error| state.explain_error(error))
+    }
+
     /// Runs `parse_input`, and again after a failure if the chain has assets that `assets` lacked.
     pub(super) fn parse_with_assets<T>(
         &self,

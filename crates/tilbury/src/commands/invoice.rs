@@ -162,6 +162,17 @@ fn deliver_pending_suspension() {
     signals.thread_unblock().and_then(|()| signals.thread_block()).expect("SIGTSTP can be masked");
 }
 
+/// Prints `fields` or `text`, with the request `uri` and its QR code.
+pub(super) fn print_with_qr_code(mut fields: Value, text: &str, uri: &str, output: Output) -> anyhow::Result<()> {
+    let code = QrCode::with_error_correction_level(uri, EcLevel::L).context("the request does not fit in a QR code")?;
+    // The characters are the light modules, as on a dark screen. On a terminal, the colors make it one.
+    let image = code.render::<Dense1x2>().dark_color(Dense1x2::Light).light_color(Dense1x2::Dark).build();
+    let [start, end] = if std::io::stdout().is_terminal() { ["\x1b[97;40m", "\x1b[0m"] } else { [""; 2] };
+    let lines: String = image.lines().flat_map(|line| ["\n", start, line, end]).collect();
+    fields["qr_code"] = image.into();
+    output.print_result(&fields, format_args!("{text}\n{uri}{lines}"))
+}
+
 struct Printer<'a> {
     chain_id: ChainId,
     assets: &'a [AssetRecord],
@@ -183,16 +194,8 @@ impl Printer<'_> {
     }
 
     fn print_request(&self, request: &PaymentRequest) -> anyhow::Result<()> {
-        let ((mut fields, text), uri) =
-            (self.describe_request(request), request.format_uri(self.chain_id, self.assets));
-        let code =
-            QrCode::with_error_correction_level(&uri, EcLevel::L).context("the request does not fit in a QR code")?;
-        // The characters are the light modules, as on a dark screen. On a terminal, the colors make it one.
-        let image = code.render::<Dense1x2>().dark_color(Dense1x2::Light).light_color(Dense1x2::Dark).build();
-        let [start, end] = if std::io::stdout().is_terminal() { ["\x1b[97;40m", "\x1b[0m"] } else { [""; 2] };
-        let lines: String = image.lines().flat_map(|line| ["\n", start, line, end]).collect();
-        fields["qr_code"] = image.into();
-        self.output.print_result(&fields, format_args!("{text}\n{uri}{lines}"))
+        let ((fields, text), uri) = (self.describe_request(request), request.format_uri(self.chain_id, self.assets));
+        print_with_qr_code(fields, &text, &uri, self.output)
     }
 
     fn print_state(&self, state: &InvoiceState) -> anyhow::Result<()> {

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use tilbury_client::parse_reference_text;
 use tilbury_client::statement::{PaymentSearch, find_payment};
-use tilbury_payer::{BatchName, PrunedDeposits, build_deposit_rows};
+use tilbury_payer::{BatchName, PrunedDeposits, Row, build_deposit_rows};
+use tilbury_payment_file::read_holder_file;
 use tilbury_types::{
-    Address, Amount, AssetId, GovernanceAction, Lane, Receipt, Reference, ShortBytes, TransactionId, Transfer,
+    Address, Amount, AssetId, GovernanceAction, Lane, Leg, Receipt, Reference, ShortBytes, TransactionId, Transfer,
 };
 
 use super::assets::AssetList;
@@ -17,7 +18,7 @@ use super::governance::ChainArguments;
 use super::sender_arguments::{Sender, SenderArguments};
 use crate::output::Output;
 
-/// As an asset's issuer, take a deposit, redeem one, freeze an account, or set the fees.
+/// As an asset's issuer, take a deposit, redeem one, admit or freeze holders, or set the fees.
 ///
 /// Each action waits for its verified final receipt, and can be run again after an interruption.
 #[derive(clap::Args)]
@@ -48,8 +49,14 @@ struct AmountArguments {
 #[derive(clap::Args)]
 struct HolderArguments {
     /// The holder's account.
-    #[arg(long, value_name = "ADDRESS")]
-    holder: Address,
+    #[arg(long, value_name = "ADDRESS", required_unless_present = "file", conflicts_with = "file")]
+    holder: Option<Address>,
+    /// A text, CSV or .xlsx file with one holder's address per row. Its other columns are not read.
+    #[arg(long, value_name = "FILE")]
+    file: Option<PathBuf>,
+    /// The sheet of --file, if several have content.
+    #[arg(long, value_name = "NAME", requires = "file")]
+    sheet: Option<String>,
     #[command(flatten)]
     issuer: AssetArguments,
 }
@@ -99,6 +106,18 @@ enum Command {
     /// End a freeze.
     #[command(after_help = format_example("unfreeze --asset EUR --holder til1..."))]
     Unfreeze(HolderArguments),
+    /// Let only the issuer and admitted holders send and receive the asset. Admit the present holders first.
+    #[command(after_help = format_example("restrict --asset EUR"))]
+    Restrict(AssetArguments),
+    /// Let any account use the asset again. The admissions are kept.
+    #[command(after_help = format_example("unrestrict --asset EUR"))]
+    Unrestrict(AssetArguments),
+    /// Admit holders, whether or not the asset is restricted yet.
+    #[command(after_help = format_example("admit --asset EUR --file customers.csv"))]
+    Admit(HolderArguments),
+    /// Revoke admissions. A holder keeps its balance, and cannot use it while the asset is restricted.
+    #[command(after_help = format_example("revoke --asset EUR --holder til1..."))]
+    Revoke(HolderArguments),
     /// Set the asset's fees.
     #[command(after_help = format_example("set-fees --asset EUR --fee 0.02 --account-price 0.20"))]
     SetFees {
@@ -135,6 +154,41 @@ impl AssetArguments {
             let asset = assets.require_asset(Some(&self.asset))?;
             build_request(asset, build_action(assets, asset)?)
         })
+    }
+
+    fn set_restriction(&self, is_restricted: bool, output: Output) -> anyhow::Result<()> {
+        self.sender.execute_action(output, |_, assets, _| {
+            Ok(Leg::SetRestriction { asset: assets.require_asset(Some(&self.asset))?, is_restricted })
+        })
+    }
+}
+
+impl HolderArguments {
+    /// Executes the result of `build_leg` for each holder.
+    fn execute_legs(
+        &self,
+        output: Output,
+        build_leg: fn(AssetId, Address) -> anyhow::Result<Leg>,
+    ) -> anyhow::Result<()> {
+        let (AssetArguments { asset, sender: arguments }, file) = (&self.issuer, self.file.as_deref());
+        let read_file = |path| anyhow::Ok(read_holder_file(std::fs::File::open(path)?, self.sheet.as_deref())?);
+        let holders = match file {
+            Some(path) => read_file(path).with_context(|| format!("--file {}", path.display()))?,
+            None => Vec::from_iter(self.holder.map(|holder| (1, holder))),
+        };
+        arguments.unsigned.iter().try_for_each(|path| arguments.check_output_path("--unsigned", path, file))?;
+        let mut sender = arguments.load_sender(output)?;
+        let asset = sender.parse_input(|_, assets| assets.require_asset(Some(asset)))?;
+        let build_row = |(line_number, holder)| Ok(Row { line_number, leg: build_leg(asset, holder)? });
+        let rows = holders.into_iter().map(build_row).collect::<anyhow::Result<Vec<_>>>()?;
+        // Another account would pay the fee of every row.
+        if rows.len() > 1 {
+            let (account, index) = (sender.get_account()?, usize::from(asset.0));
+            sender.refresh_assets();
+            let issuer = sender.assets.records[index].issuer;
+            sender.refusal = (issuer != account).then(|| format!("not_issuer: the issuer of the asset is {issuer}"));
+        }
+        sender.complete_actions(arguments.get_explicit_batch().unwrap_or(BatchName::Unnamed), &rows)
     }
 }
 
@@ -222,11 +276,18 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         Command::Redeem { payment, sender } => redeem_payment(payment, &sender, output),
         Command::Mint(arguments) => arguments.change_supply(GovernanceAction::Mint, output),
         Command::Burn(arguments) => arguments.change_supply(GovernanceAction::Burn, output),
-        Command::Freeze(HolderArguments { holder, issuer }) => {
-            issuer.execute_action(output, |_, asset| Ok(GovernanceAction::Freeze(asset, holder)))
+        Command::Freeze(holders) => {
+            holders.execute_legs(output, |asset, holder| build_request(asset, GovernanceAction::Freeze(asset, holder)))
         }
-        Command::Unfreeze(HolderArguments { holder, issuer }) => {
-            issuer.execute_action(output, |_, asset| Ok(GovernanceAction::Unfreeze(asset, holder)))
+        Command::Unfreeze(holders) => holders
+            .execute_legs(output, |asset, holder| build_request(asset, GovernanceAction::Unfreeze(asset, holder))),
+        Command::Restrict(issuer) => issuer.set_restriction(true, output),
+        Command::Unrestrict(issuer) => issuer.set_restriction(false, output),
+        Command::Admit(holders) => {
+            holders.execute_legs(output, |asset, holder| Ok(Leg::SetAdmission { asset, holder, is_admitted: true }))
+        }
+        Command::Revoke(holders) => {
+            holders.execute_legs(output, |asset, holder| Ok(Leg::SetAdmission { asset, holder, is_admitted: false }))
         }
         Command::SetFees { fees, issuer } => issuer.execute_action(output, |assets, asset| {
             Ok(GovernanceAction::SetFees(asset, fees.parse_fees(&assets.records[usize::from(asset.0)])?))

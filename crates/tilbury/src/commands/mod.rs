@@ -21,9 +21,11 @@ mod demo;
 mod devnet;
 mod edge;
 mod election_limits;
+mod exchange;
 mod file_arguments;
 mod genesis;
 mod governance;
+mod hold;
 mod invoice;
 mod issuer;
 mod key;
@@ -33,6 +35,7 @@ mod operator_arguments;
 mod output_file;
 mod payer_arguments;
 mod payer_outcome;
+mod payment_arguments;
 mod payments;
 mod record_view;
 mod relay;
@@ -73,6 +76,8 @@ pub(crate) enum Command {
     Transfer(Box<transfer::Arguments>),
     Batch(Box<batch::Arguments>),
     Serve(Box<serve::Arguments>),
+    Exchange(Box<exchange::Arguments>),
+    Hold(Box<hold::Arguments>),
     Balance(balance::Arguments),
     Statement(statement::Arguments),
     Replay(replay::Arguments),
@@ -125,6 +130,8 @@ impl Command {
             Self::Transfer(arguments) => transfer::run_command(*arguments, output),
             Self::Batch(arguments) => batch::run_command(*arguments, output),
             Self::Serve(arguments) => serve::run_command(*arguments, output),
+            Self::Exchange(arguments) => exchange::run_command(*arguments, output),
+            Self::Hold(arguments) => hold::run_command(*arguments, output),
             Self::Balance(arguments) => balance::run_command(arguments, output),
             Self::Statement(arguments) => statement::run_command(arguments, output),
             Self::Replay(arguments) => replay::run_command(arguments, output),

@@ -51,8 +51,12 @@ impl OutcomeError {
         error: PayError,
         explain_error: impl FnOnce(tilbury_client::ClientError) -> anyhow::Error,
     ) -> Self {
-        let (code, exit_code) =
-            (error.get_code(), if error.is_unresolved() { UNKNOWN_EXIT_CODE } else { REFUSED_EXIT_CODE });
+        let exit_code = match error {
+            PayError::Failed(..) | PayError::NeverExecuted(_) => FAILED_EXIT_CODE,
+            _ if error.is_unresolved() => UNKNOWN_EXIT_CODE,
+            _ => REFUSED_EXIT_CODE,
+        };
+        let code = error.get_code();
         let message = match error {
             PayError::Client(error) => format!("{:#}", explain_error(error)),
             error => error.to_string(),
@@ -120,7 +124,14 @@ pub(super) fn report_actions(payer: Payer, results: &[RowResult], output: Output
             format_args!("Final at height {height}: {id}{origin}"),
         )
     };
-    report_run(payer, |_| results.iter().try_for_each(print_success))?;
+    let print_count = || {
+        let (final_count, row_count) =
+            (results.iter().filter(|it| it.fate.is_some_and(Fate::is_paid)).count(), results.len());
+        let fields = json!({ "row_count": row_count, "final_count": final_count });
+        output.print_result(&fields, format_args!("{final_count} of {row_count} rows are final"))
+    };
+    // A deposit has two rows.
+    report_run(payer, |_| if results.len() > 2 { print_count() } else { results.iter().try_for_each(print_success) })?;
     // Of an atomic transaction, the leg that has failed says more than those that were aborted.
     let is_aborted =
         |result: &&RowResult| result.fate.and_then(Fate::get_code) == Some(tilbury_types::ResultCode::ABORTED);

@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 
 use serde::Serialize;
 use serde_json::json;
-use tilbury_api::{AmountView, ReferenceView};
+use tilbury_api::{AmountView, Purpose, ReferenceView};
 use tilbury_consumer::{Outcome, PaymentHandler, PaymentRecord, Refund, Terminal};
-use tilbury_types::{Address, AssetRecord, Hash, Height, TransactionId};
+use tilbury_types::{Address, AssetRecord, Hash, Height, ResultCode, TransactionId};
 
 use super::time_arguments::format_time;
 use crate::output::Output;
@@ -34,6 +34,10 @@ pub(super) struct RecordView<'a> {
     block_hash: Hash,
     timestamp_ms: Option<u64>,
     time: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    purpose: Option<Purpose>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    related_id: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -67,8 +71,11 @@ impl<'a> RecordView<'a> {
             Outcome::Parked(reason) => ("parked", Some(reason.as_str())),
         };
         let AmountView { asset, value } = AmountView::new(assets, payment.transfer.asset, payment.transfer.amount);
+        let (purpose, related_id) = Purpose::classify_receipt(&payment.id, ResultCode::SUCCESS, &payment.transfer);
         Self {
             event,
+            purpose,
+            related_id,
             sequence: payment.sequence,
             id: payment.id,
             sender: payment.sender,
@@ -93,7 +100,11 @@ impl fmt::Display for RecordView<'_> {
         let Self { event, sequence, sender, asset, amount, height, .. } = self;
         write!(formatter, "{event} #{sequence}: {amount} {asset} from {sender} at height {height}")?;
         self.time.iter().try_for_each(|time| write!(formatter, ", {time}"))?;
-        if let Some(reference) = &self.reference {
+        let is_refund = self.purpose == Some(Purpose::Refund);
+        if let Some(id) = &self.related_id {
+            write!(formatter, ", {} {id}", if is_refund { "refund of" } else { "capture of hold" })?;
+        }
+        if let Some(reference) = self.reference.as_ref().filter(|_| !is_refund) {
             // The payer chooses the reference, so its control characters are escaped.
             write!(formatter, ", reference {reference:?}")?;
         }

@@ -61,6 +61,26 @@ pub(super) struct SenderArguments {
     valid_days: u64,
 }
 
+/// The arguments of a command that signs at once.
+#[derive(clap::Args)]
+#[command(mut_arg("unsigned", refuse_argument), mut_arg("valid_days", |argument| argument.hide(true)))]
+pub(super) struct OnlineSenderArguments {
+    #[command(flatten)]
+    arguments: SenderArguments,
+}
+
+fn refuse_argument(argument: clap::Arg) -> clap::Arg {
+    argument.hide(true).value_parser(|_: &str| Err::<PathBuf, _>("this command cannot be signed offline"))
+}
+
+impl std::ops::Deref for OnlineSenderArguments {
+    type Target = SenderArguments;
+
+    fn deref(&self) -> &SenderArguments {
+        &self.arguments
+    }
+}
+
 /// The sender of a command, on its chain.
 pub(super) struct Sender<'a> {
     arguments: &'a SenderArguments,

@@ -21,6 +21,7 @@ mod paying_once;
 mod payments;
 mod postgres_server;
 mod relay;
+mod remittances;
 mod secrets;
 mod sender;
 mod service;

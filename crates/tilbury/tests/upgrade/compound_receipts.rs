@@ -2,8 +2,9 @@
 
 use serde_json::{Value, json};
 use tilbury_types::{
-    Amount, AssetId, Compound, Ed25519SecretKey, Genesis, GovernanceAction, GovernanceRequest, IdempotencyKey,
-    Instruction, KeyId, Lane, Leg, Reference, ShortBytes, Transaction, TransactionBody, Transfer, encode,
+    Amount, AssetId, Capture, Compound, Ed25519SecretKey, Genesis, GovernanceAction, GovernanceRequest, Hold,
+    IdempotencyKey, Instruction, KeyId, Lane, Leg, Reference, ShortBytes, Transaction, TransactionBody, Transfer,
+    encode,
 };
 
 use crate::clients::Consumer;
@@ -78,7 +79,27 @@ fn released_clients_verify_the_receipts_of_compound_transactions_and_rewards() {
         (consumer, Process::spawn(&mut command, &path), path.with_added_extension("out"))
     });
     let invoice = Leg::PayInvoice { transfer: build_transfer("second"), expiry_s: deadline_s };
+    let [captured, released, expiring] = [
+        ("captured", deadline_s),
+        ("released", deadline_s),
+        ("expired", jiff::Timestamp::now().as_second() as u32 + 10),
+    ]
+    .map(|(name, expiry_s)| Hold {
+        transfer: build_transfer(name),
+        expiry_s,
+        hash_lock: None,
+        request_expiry_s: Some(expiry_s),
+    });
+    let [hold_id, released_id] = [&captured, &released].map(|hold| hold.compute_requested_id().unwrap());
+    let capture = Capture { hold_id, asset: USD, amount: Amount(300), preimage: ShortBytes::default() };
     let instructions = vec![
+        build_instruction(&customer, 2, vec![captured.into(), released.into(), expiring.into()]),
+        build_instruction(&merchant, 2, vec![Leg::Capture(capture), Leg::Release { hold_id: released_id, asset: USD }]),
+        build_instruction(
+            &authority,
+            2,
+            vec![Leg::SetAdmission { asset: USD, holder: merchant.get_address(), is_admitted: true }],
+        ),
         build_instruction(&merchant, 1, vec![Leg::Cancel { fee_asset: USD }]),
         build_instruction(&customer, 1, vec![Leg::Transfer(build_transfer("first")), invoice.clone(), invoice]),
         build_instruction(&customer, 1, vec![Leg::Transfer(build_transfer("refused"))]),
@@ -93,10 +114,22 @@ fn released_clients_verify_the_receipts_of_compound_transactions_and_rewards() {
     for (consumer, _process, path) in &consumers {
         let read_sequences =
             || Vec::from_iter(read_lines(path).iter().filter_map(|line| consumer.parse_sequence(line)));
-        wait_until(&format!("the consumer {consumer:?} has three payments"), || read_sequences().len() >= 3);
-        assert_eq!(read_sequences(), [1, 2, 3]);
+        wait_until(&format!("the consumer {consumer:?} has three transfers and a capture"), || {
+            read_sequences().len() >= 4
+        });
+        assert_eq!(read_sequences(), [1, 2, 3, 4]);
     }
-    for (key, code) in [(&merchant, 29), (&merchant, 30), (&customer, 31), (&customer, 24)] {
+    for (key, code) in [
+        (&merchant, 29),
+        (&merchant, 30),
+        (&customer, 31),
+        (&customer, 24),
+        (&merchant, 49),
+        (&customer, 51),
+        (&customer, 52),
+        (&customer, 53),
+        (&authority, 63),
+    ] {
         wait_for_entry(key, &format!("unknown_{code}"));
     }
     wait_for_entry(&owner, &tilbury_types::REWARD_ADDRESS.to_string());

@@ -3,10 +3,13 @@
 use std::fmt;
 
 use serde::Serialize;
-use tilbury_api::{AmountView, ReferenceView, describe_action};
+use tilbury_api::{AmountView, Purpose, ReferenceView, describe_action, describe_amount, describe_leg};
 use tilbury_client::statement::{AssetSummary, EntryKind, MissingRange, Reconciliation, Statement, StatementEntry};
 use tilbury_light::VerifiedAccount;
-use tilbury_types::{Action, Address, Amount, AssetId, AssetRecord, Height, Lane, ReceiptDetail, TransactionId};
+use tilbury_types::{
+    Action, Address, Amount, AssetId, AssetRecord, Height, HoldTerms, Lane, Leg, Receipt, ReceiptDetail, ResultCode,
+    TransactionId, Transfer,
+};
 
 use crate::commands::time_arguments::format_time;
 
@@ -41,6 +44,29 @@ pub(super) struct EntryView {
     result: String,
     sequence: u64,
     transaction_id: TransactionId,
+    /// The empty cell of the column that the summary rows of a CSV file use.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) balance: Option<()>,
+    purpose: Option<Purpose>,
+    related_id: Option<String>,
+}
+
+/// Returns what `receipt` records, if its `transfer` only encodes a step of a hold or an issuer's action.
+fn describe_event(assets: &[AssetRecord], receipt: &Receipt, transfer: &Transfer) -> Option<String> {
+    let format_amount = || describe_amount(assets, transfer.asset, transfer.amount);
+    Some(match receipt.code {
+        ResultCode::HOLD_TERMS => {
+            let expiry_ms = u64::from(HoldTerms::from_receipt(receipt)?.1.expiry_s) * 1000;
+            format!("{} held until {}", format_amount(), format_time(expiry_ms))
+        }
+        ResultCode::HOLD_RELEASED | ResultCode::HOLD_EXPIRED => format!("{} no longer held", format_amount()),
+        ResultCode::CAPTURED => format!("capture of {}", format_amount()),
+        ResultCode::RELEASED => "release of the hold".into(),
+        ResultCode::ADMISSION_SET | ResultCode::RESTRICTION_SET => {
+            describe_leg(assets, &Leg::from_issuer_detail(&receipt.detail)?)
+        }
+        _ => return None,
+    })
 }
 
 impl EntryView {
@@ -61,6 +87,9 @@ impl EntryView {
             result: receipt.code.to_string(),
             sequence: receipt.outgoing_sequence,
             transaction_id: receipt.id,
+            balance: None,
+            purpose: None,
+            related_id: None,
         };
         match &receipt.detail {
             // Its leg has no recipient.
@@ -77,6 +106,10 @@ impl EntryView {
                 view.description = Some(describe_action(assets, &Action::Governance(request.clone())));
             }
             ReceiptDetail::Staking => {}
+        }
+        if let ReceiptDetail::Transfer { transfer, .. } = &receipt.detail {
+            (view.purpose, view.related_id) = Purpose::classify_receipt(&receipt.id, receipt.code, transfer);
+            view.description = describe_event(assets, receipt, transfer).or(view.description);
         }
         view
     }

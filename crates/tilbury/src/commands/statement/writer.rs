@@ -9,9 +9,9 @@ use tilbury_payer::{BYTE_ORDER_MARK, escape_formulas};
 
 use super::views::{EntryView, SummaryView};
 
-/// The fields of [`EntryView`], and then the value of a summary row, which stays out of the sum of `amount`.
+/// The fields of [`EntryView`]. The value of a summary row is in `balance`, so that it stays out of the sum of `amount`.
 const HEADER: &str = "time,height,kind,asset,amount,fee_asset,fee,counterparty,lane,description,result,sequence,\
-                      transaction_id,balance";
+                      transaction_id,balance,purpose,related_id";
 
 #[derive(Clone, Copy)]
 pub(super) enum Format {
@@ -52,7 +52,8 @@ impl<'a> StatementWriter<'a> {
         match self {
             Self::Csv(writer) => {
                 entry.description = entry.description.as_deref().map(escape_formulas);
-                Ok(writer.serialize((entry, ""))?)
+                entry.balance = Some(());
+                Ok(writer.serialize(entry)?)
             }
             Self::Json { writer, separator } => {
                 writeln!(writer, "{}", std::mem::replace(separator, ","))?;
@@ -74,7 +75,7 @@ impl<'a> StatementWriter<'a> {
 
 fn write_summary_rows(writer: &mut csv::Writer<&File>, summary: &SummaryView) -> io::Result<()> {
     let mut write_row = |time: &str, kind: &str, asset: &str, description: &str, result: &str, balance: &str| {
-        writer.write_record([time, "", kind, asset, "", "", "", "", "", description, result, "", "", balance])
+        writer.write_record([time, "", kind, asset, "", "", "", "", "", description, result, "", "", balance, "", ""])
     };
     for asset in &summary.assets {
         for (time, kind, balance) in [

@@ -1,0 +1,127 @@
+//! Finds a freeze, a missing admission or missing funds before anything is signed.
+//!
+//! The ledger skips a transaction whose sender it excludes, so no receipt would name the cause, and its fate would be
+//! proven only by its expiry. The check relies on claims, and therefore refuses only if every answering gateway agrees.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
+use tilbury_api::{AmountView, ControlsView, format_amount, parse_amount, paths};
+use tilbury_client::{GatewayPool, limit_response_time};
+use tilbury_types::{Address, Amount, AssetId, AssetRecord, Transfer};
+
+/// Time after which a gateway counts as having no answer.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time before a refusal is confirmed. The block that ends its cause can be final for its sender, and not yet here.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(750);
+
+/// The gateways report that an account cannot take its part in a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum ControlError {
+    /// The account is frozen in the asset with this code.
+    #[error("the issuer of {1} has frozen account {0}")]
+    Frozen(Address, String),
+    /// The asset with this code is restricted, and the account is not admitted.
+    #[error("{1} is restricted, and its issuer has not admitted account {0}")]
+    NotAdmitted(Address, String),
+    /// The account's balance without its holds is too low.
+    #[error(
+        "insufficient_funds: account {account} needs {required} {asset_code}, but {available} is available and {held} is held"
+    )]
+    InsufficientFunds {
+        /// The account.
+        account: Address,
+        /// The asset.
+        asset_code: Box<str>,
+        /// The amount that the transaction debits or reserves.
+        required: Box<str>,
+        /// The balance without `held`.
+        available: Box<str>,
+        /// The sum of the account's open holds.
+        held: Box<str>,
+    },
+}
+
+/// The assets that each account uses in a transaction, with the amount that it needs of each.
+#[derive(Default)]
+pub(crate) struct Requirements {
+    amounts: BTreeMap<Address, BTreeMap<AssetId, u64>>,
+    /// Whether the caller checks proven balances, so that only a shortage which holds cause is reported here.
+    pub(crate) checks_only_held_balances: bool,
+}
+
+impl Requirements {
+    pub(crate) fn add_debit(&mut self, account: Address, asset: AssetId, amount: Amount) {
+        let total = self.amounts.entry(account).or_default().entry(asset).or_default();
+        *total = total.saturating_add(amount.0);
+    }
+
+    pub(crate) fn add_transfer(&mut self, sender: Address, transfer: &Transfer) {
+        self.add_debit(sender, transfer.asset, transfer.amount);
+        self.add_debit(transfer.recipient, transfer.asset, Amount(0));
+    }
+
+    /// Checks every account on a chain with `assets`.
+    pub(crate) async fn check_accounts(&self, pool: &GatewayPool, assets: &[AssetRecord]) -> Result<(), ControlError> {
+        let check_all = || try_join_all(self.amounts.keys().map(|account| self.check_account(pool, assets, *account)));
+        if check_all().await.is_err() {
+            tokio::time::sleep(CONFIRMATION_DELAY).await;
+            check_all().await?;
+        }
+        Ok(())
+    }
+
+    async fn check_account(
+        &self,
+        pool: &GatewayPool,
+        assets: &[AssetRecord],
+        account: Address,
+    ) -> Result<(), ControlError> {
+        let (path, mut result) = (paths::fill_path(paths::ACCOUNT_CONTROLS, account), Ok(()));
+        let mut claims = FuturesUnordered::new();
+        for gateway in pool.get_gateways() {
+            claims.push(limit_response_time(CLAIM_TIMEOUT, gateway.fetch_json::<ControlsView>(&path)));
+        }
+        while let Some(claim) = claims.next().await {
+            match claim.map(|view| self.check_claim(assets, account, &view)) {
+                Ok(Ok(())) => return Ok(()),
+                Ok(refusal) => result = refusal,
+                Err(_) => {}
+            }
+        }
+        result
+    }
+
+    fn check_claim(&self, assets: &[AssetRecord], account: Address, view: &ControlsView) -> Result<(), ControlError> {
+        for (asset, &required) in &self.amounts[&account] {
+            let Some(AssetRecord { code, decimals, .. }) = assets.get(usize::from(asset.0)) else { continue };
+            if view.frozen_assets.contains(code) {
+                return Err(ControlError::Frozen(account, code.clone()));
+            }
+            if view.unadmitted_assets.contains(code) {
+                return Err(ControlError::NotAdmitted(account, code.clone()));
+            }
+            let find_amount = |views: &[AmountView]| {
+                let view = views.iter().find(|view| view.asset == *code);
+                view.and_then(|view| parse_amount(&view.value, *decimals).ok()).map_or(0, |amount| amount.0)
+            };
+            let (available, held) = (find_amount(&view.available), find_amount(&view.held));
+            if required > available && (held > 0 || !self.checks_only_held_balances) {
+                let [required, available, held] =
+                    [required, available, held].map(|units| format_amount(Amount(units), *decimals).into());
+                return Err(ControlError::InsufficientFunds {
+                    account,
+                    asset_code: code[..].into(),
+                    required,
+                    available,
+                    held,
+                });
+            }
+        }
+        Ok(())
+    }
+}
