@@ -136,6 +136,39 @@ impl AccountView {
     }
 }
 
+/// An account with the effect of its open holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct BalanceView {
+    /// The balances, which include the held amounts.
+    #[serde(flatten)]
+    pub account: AccountView,
+    /// The non-zero sums of the open holds.
+    pub held: Vec<AmountView>,
+    /// Each balance without its held amount.
+    pub available: Vec<AmountView>,
+}
+
+impl BalanceView {
+    /// As [`AccountView::new`], for an account with `held_amounts`.
+    pub fn new(
+        assets: &[AssetRecord],
+        address: Address,
+        height: Height,
+        record: &tilbury_types::AccountRecord,
+        held_amounts: &[(AssetId, Amount)],
+    ) -> Self {
+        let subtract_holds = |&(asset, Amount(units)): &(AssetId, Amount)| {
+            let held_units = held_amounts.iter().find(|entry| entry.0 == asset).map_or(0, |entry| entry.1.0);
+            AmountView::new(assets, asset, Amount(units.saturating_sub(held_units)))
+        };
+        Self {
+            account: AccountView::new(assets, address, height, record),
+            held: held_amounts.iter().map(|(asset, amount)| AmountView::new(assets, *asset, *amount)).collect(),
+            available: record.balances.iter().map(subtract_holds).collect(),
+        }
+    }
+}
+
 /// The counter of a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LaneView {

@@ -52,20 +52,27 @@ pub struct HoldState {
 }
 
 /// The JSON form of a [`HoldState`].
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, utoipa::ToSchema)]
 pub struct HoldView {
+    #[schema(value_type = String)]
     hold_id: HoldId,
     status: &'static str,
+    #[schema(value_type = String)]
     holder: Address,
+    #[schema(value_type = String)]
     recipient: Address,
+    #[schema(value_type = u16)]
     lane: Lane,
     asset: String,
     amount: String,
     reference: Option<String>,
     expires_ms: Option<u64>,
+    #[schema(value_type = Option<String>)]
     hash_lock: Option<Hash>,
     /// The ID under which the recipient's terminal has a capture, and by which it is refunded.
+    #[schema(value_type = Option<String>)]
     payment_id: Option<TransactionId>,
+    #[schema(value_type = u64)]
     height: Height,
 }
 

@@ -45,11 +45,12 @@ impl ServiceError {
 impl From<OrderError> for ServiceError {
     fn from(error: OrderError) -> Self {
         let status = match error.get_code() {
-            "conflict" | "cancelled" => StatusCode::CONFLICT,
-            "deadline_passed" | "expired" => StatusCode::GONE,
-            "refused" | "small_order_key" | "distant_deadline" | "invalid_refund" | "high_fee" | "unknown_fee" => {
-                StatusCode::UNPROCESSABLE_ENTITY
-            }
+            "conflict" | "cancelled" | "hold_ended" => StatusCode::CONFLICT,
+            "deadline_passed" | "quote_expired" => StatusCode::GONE,
+            "unknown_hold" => StatusCode::NOT_FOUND,
+            "refused" | "small_order_key" | "distant_deadline" | "invalid_refund" | "high_fee" | "unknown_fee"
+            | "invalid_quote" | "frozen" | "not_admitted" | "insufficient_funds" | "not_recipient"
+            | "amount_above_hold" | "wrong_preimage" | "failed" => StatusCode::UNPROCESSABLE_ENTITY,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         // An order is the only row of its batch.

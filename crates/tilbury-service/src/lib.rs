@@ -7,11 +7,14 @@
 
 mod admission;
 mod error;
+mod exchanges;
 mod feed;
+mod holds;
 mod input;
 mod openapi;
 mod payouts;
 mod queries;
+mod transfers;
 mod views;
 
 use std::io;
@@ -58,6 +61,13 @@ pub async fn serve_requests(listener: TcpListener, client: OrderClient, config: 
     let router = Router::new()
         .route("/v1/payouts/{key}", put(payouts::put_payout).get(payouts::get_payout))
         .route("/v1/payouts/{key}/cancellation", put(payouts::put_cancellation))
+        .route("/v1/quotes", post(exchanges::create_quote))
+        .route("/v1/quote-reviews", post(exchanges::review_quote))
+        .route("/v1/exchanges/{key}", put(exchanges::put_exchange))
+        .route("/v1/authorizations/{key}", put(holds::put_authorization))
+        .route("/v1/holds/{id}", get(holds::get_hold))
+        .route("/v1/holds/{id}/capture", put(holds::put_capture))
+        .route("/v1/holds/{id}/release", put(holds::put_release))
         .route("/v1/receipts/{id}", get(queries::get_receipt))
         .route("/v1/receipts/{id}/proof", get(queries::get_receipt_proof))
         .route("/v1/receipts/{id}/refunds/{number}", put(payouts::put_refund))

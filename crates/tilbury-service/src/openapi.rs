@@ -5,7 +5,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use crate::error::ServiceError;
-use crate::{feed, payouts, queries};
+use crate::{exchanges, feed, holds, payouts, queries};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -15,6 +15,13 @@ use crate::{feed, payouts, queries};
         payouts::get_payout,
         payouts::put_cancellation,
         payouts::put_refund,
+        exchanges::create_quote,
+        exchanges::review_quote,
+        exchanges::put_exchange,
+        holds::put_authorization,
+        holds::get_hold,
+        holds::put_capture,
+        holds::put_release,
         feed::open_feed,
         queries::get_status,
         queries::get_receipt,

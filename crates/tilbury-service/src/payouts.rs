@@ -6,35 +6,23 @@ use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 use tilbury_payer::{Order, OrderClient};
-use tilbury_types::{Address, KeyId, Lane, Leg, Reference, TransactionId, Transfer};
+use tilbury_types::{KeyId, Leg, TransactionId};
 use utoipa::ToSchema;
 
 use crate::error::{Result, ServiceError};
-use crate::input::{Body, Path, check_key, load_asset, parse_amount, parse_text, parse_time_s, resolve_asset};
+use crate::input::{Body, Path, check_key, load_asset, parse_amount, parse_time_s, resolve_asset};
+use crate::transfers::TransferFields;
 use crate::views::Outcome;
 
 /// A payment from the service's account.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Payout {
-    /// The recipient's address.
-    #[schema(value_type = String)]
-    to: Address,
-    /// The exact decimal amount, as a string.
-    #[schema(example = "12.50")]
-    amount: String,
-    #[schema(example = "USD")]
-    asset: String,
+    #[serde(flatten)]
+    transfer: TransferFields,
     /// The time until which the payout can execute, at most 15 days ahead. Every attempt must have the same one.
     #[schema(example = "2027-02-01T12:00Z")]
     deadline: String,
-    /// The recipient's lane.
-    #[serde(default)]
-    lane: u8,
-    /// The invoice that it pays.
-    reference: Option<String>,
-    /// For a payment to a bridge, the recipient on the partner ledger.
-    partner_address: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -70,15 +58,7 @@ pub(crate) async fn put_payout(
     Path(key): Path<String>,
     Body(payout): Body<Payout>,
 ) -> Result<Json<Outcome>> {
-    let reference = match (payout.reference.filter(|text| !text.is_empty()), payout.partner_address) {
-        (None, None) => Reference::None,
-        (Some(text), None) => Reference::Invoice(parse_text("reference", &text)?),
-        (None, Some(text)) => Reference::PartnerAddress(parse_text("partner_address", &text)?),
-        (Some(_), Some(_)) => return Err(ServiceError::from_invalid_input("reference excludes partner_address")),
-    };
-    let asset = resolve_asset(&client, &payout.asset).await?;
-    let amount = parse_amount(&client, asset, &payout.amount)?;
-    let transfer = Transfer { recipient: payout.to, lane: Lane(payout.lane.into()), asset, amount, reference };
+    let transfer = payout.transfer.parse_transfer(&client).await?;
     execute_leg(&client, &key, &payout.deadline, Leg::Transfer(transfer)).await
 }
 

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use serde::Serialize;
-use tilbury_api::AccountView;
+use tilbury_api::BalanceView;
 use tilbury_client::QueryClient;
 use tilbury_payer::OrderClient;
 use tilbury_types::{Address, TransactionId, encode};
@@ -60,19 +60,19 @@ pub(crate) async fn get_receipt_proof(
 
 /// Returns any account's balances, with every payment that is final at the time of the request. That takes two blocks.
 #[utoipa::path(get, path = "/v1/accounts/{address}", params(("address" = String, Path)),
-    responses((status = 200, description = "The account", body = AccountView)))]
+    responses((status = 200, description = "The account", body = BalanceView)))]
 pub(crate) async fn get_account(
     State(client): State<OrderClient>,
     Path(address): Path<Address>,
-) -> Result<Json<AccountView>> {
-    let query = |mut client: QueryClient| async move { (client.fetch_settled_account(&address).await, client) };
-    let (account, _) = client.run_query(query).await?;
+) -> Result<Json<BalanceView>> {
+    let query = |mut client: QueryClient| async move { (client.fetch_balances(&address).await, client) };
+    let (account, _, held_amounts) = client.run_query(query).await?;
     let record = account.get_record().cloned().unwrap_or_default();
     for (asset, _) in &record.balances {
         load_asset(&client, *asset).await?;
     }
     let height = account.get_block().get_height().previous().unwrap_or_default();
-    Ok(Json(AccountView::new(&client.get_governance().assets, address, height, &record)))
+    Ok(Json(BalanceView::new(&client.get_governance().assets, address, height, &record, &held_amounts)))
 }
 
 /// Returns the verified proof of an account's balances, for `tilbury light verify`.

@@ -13,13 +13,32 @@ use crate::input::load_asset;
 /// What a final receipt proves.
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-enum Status {
+pub(crate) enum Status {
     /// The recipient has the amount.
     Paid,
     /// A cancellation has used the key.
     Cancelled,
+    /// A hold was placed.
+    Held,
+    /// The receipt records another step that pays nobody, such as the terms or the release of a hold. `result` names it.
+    Recorded,
     /// The key is used and nothing was paid. `result` has the cause.
     Failed,
+}
+
+impl From<ResultCode> for Status {
+    fn from(code: ResultCode) -> Self {
+        match code {
+            ResultCode::SUCCESS => Self::Paid,
+            ResultCode::CANCELLED => Self::Cancelled,
+            ResultCode::HELD => Self::Held,
+            ResultCode::SPONSORED | ResultCode::HOLD_TERMS | ResultCode::HOLD_RELEASED | ResultCode::HOLD_EXPIRED => {
+                Self::Recorded
+            }
+            code if code.is_effective() => Self::Recorded,
+            _ => Self::Failed,
+        }
+    }
 }
 
 /// A receipt whose finality the service has verified.
@@ -38,11 +57,8 @@ impl Outcome {
     pub(crate) async fn describe_receipt(client: &OrderClient, receipt: &FinalReceipt) -> Result<Json<Self>> {
         let &FinalReceipt { ref receipt, height, timestamp_ms } = receipt;
         load_asset(client, receipt.get_fee_asset()).await?;
-        let status = match receipt.code {
-            ResultCode::SUCCESS => Status::Paid,
-            ResultCode::CANCELLED => Status::Cancelled,
-            _ => Status::Failed,
-        };
+        let is_other_action = receipt.code == ResultCode::SUCCESS && receipt.get_payment().is_none();
+        let status = if is_other_action { Status::Recorded } else { receipt.code.into() };
         let receipt = ReceiptView::new(&client.get_governance().assets, receipt);
         Ok(Json(Self { status, height: height.0, timestamp_ms, receipt }))
     }

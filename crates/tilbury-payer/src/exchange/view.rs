@@ -9,7 +9,7 @@ use tilbury_types::{Address, Amount, AssetRecord, Lane, TransactionId, Transfer}
 use super::{Offer, Quote};
 
 /// The purpose of a transfer in a quote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum LegRole {
@@ -22,15 +22,18 @@ pub enum LegRole {
 }
 
 /// One transfer of a quote.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 pub struct LegView {
     /// Its purpose.
     pub role: LegRole,
     /// The debited account.
+    #[schema(value_type = String)]
     pub from: Address,
     /// The credited account.
+    #[schema(value_type = String)]
     pub to: Address,
     /// That account's lane.
+    #[schema(value_type = u16)]
     pub lane: Lane,
     /// The amount.
     pub amount: AmountView,
@@ -39,17 +42,20 @@ pub struct LegView {
     /// The network's fee without account prices. The dealer pays it.
     pub fee: AmountView,
     /// The ID of its receipt if the quote executes.
+    #[schema(value_type = String)]
     pub id: TransactionId,
 }
 
 /// Every leg and fee of a quote.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 pub struct QuoteView {
     /// The customer's idempotency key.
     pub order: String,
     /// The account that has signed the quote, and pays the fees.
+    #[schema(value_type = String)]
     pub dealer: Address,
     /// The account that can accept it.
+    #[schema(value_type = String)]
     pub customer: Address,
     /// Unix time after which it cannot execute.
     pub expires_ms: u64,

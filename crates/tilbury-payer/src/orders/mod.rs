@@ -8,6 +8,7 @@ mod error;
 mod follower;
 mod packer;
 mod refunds;
+mod remittances;
 mod tracker;
 
 use std::sync::Arc;

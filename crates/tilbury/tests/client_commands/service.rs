@@ -235,3 +235,55 @@ fn used_keys_among_new_ones_are_not_sent_again() {
         assert_eq!(account["outgoing_sequence"], expected_receipt_count);
     }
 }
+
+#[test]
+fn hold_is_placed_once_and_ends_once() {
+    let (sender, deadline) = (Sender::create(), format_deadline(600));
+    let [holder, recipient] =
+        ["", "--key recipient.key"].map(|key| Replica::start(&sender, &sender.get_gateway_url(), key));
+    let mut authorization = build_payout(&sender, "90", &deadline);
+    authorization["expires"] = format_deadline(3600).into();
+    authorization["hash_lock"] = json!(tilbury_types::compute_hash_lock(b"code"));
+    let (_, outcome) = holder.put_json("/v1/authorizations/pump", &authorization);
+    assert_eq!(holder.put_json("/v1/authorizations/pump", &authorization), (200, outcome.clone()));
+    authorization["expires"] = format_deadline(7200).into();
+    assert_eq!(summarize_response(holder.put_json("/v1/authorizations/pump", &authorization)), "409 conflict");
+    assert_eq!(holder.fetch_json(&format!("/v1/accounts/{}", sender.address)).1["held"][0]["value"], "90.00");
+    for (action, body, expected) in [
+        ("capture", json!({ "amount": "61.20" }), "422 wrong_preimage"),
+        ("capture", json!({ "amount": "61.20", "secret": "code" }), "200 captured"),
+        ("capture", json!({ "amount": "61.20", "secret": "code" }), "200 captured"),
+        ("capture", json!({ "amount": "1", "secret": "code" }), "409 hold_ended"),
+        ("release", json!({}), "409 hold_ended"),
+    ] {
+        let path = format!("/v1/holds/{}/{action}", outcome["hold_id"].as_str().unwrap());
+        assert_eq!(summarize_response(recipient.put_json(&path, &body)), expected, "{action} with {body}");
+    }
+    assert_eq!(sender.fetch_balance(), "61.20");
+}
+
+#[test]
+fn one_quote_per_order_executes() {
+    let (sender, deadline) = (Sender::create(), format_deadline(600));
+    sender.run_transfer("--to TO --amount 100");
+    let [customer, dealer] =
+        ["", "--key recipient.key"].map(|key| Replica::start(&sender, &sender.get_gateway_url(), key));
+    for (amount, expected) in [("30", "200 paid"), ("31", "409 conflict")] {
+        let offer = json!({
+            "customer": sender.address, "order": "rent", "deadline": deadline,
+            "payment": { "to": sender.recipient, "amount": amount, "asset": "USD" },
+            "payout": { "to": sender.address, "amount": "20", "asset": "USD" },
+        });
+        let (_, quote) = dealer
+            .runtime
+            .block_on(dealer.start_request(Method::POST, "/v1/quotes", TOKEN, offer.to_string()))
+            .unwrap();
+        let review = customer.start_request(Method::POST, "/v1/quote-reviews", TOKEN, quote.to_string());
+        assert_eq!(customer.runtime.block_on(review).unwrap().1["customer_pays"][0]["value"], format!("{amount}.00"));
+        let acceptance = json!({ "quote": quote["quote"], "deadline": deadline });
+        for (key, expected) in [("food", "400 invalid_request"), ("rent", expected), ("rent", expected)] {
+            assert_eq!(summarize_response(customer.put_json(&format!("/v1/exchanges/{key}"), &acceptance)), expected);
+        }
+    }
+    assert_eq!(sender.fetch_balance(), "110.00");
+}

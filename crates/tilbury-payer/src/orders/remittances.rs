@@ -1,0 +1,89 @@
+//! Holds and exchanges of an [`OrderClient`].
+
+use std::sync::Arc;
+
+use tilbury_client::{HoldState, QueryClient, get_unix_time_ms};
+use tilbury_types::{Hold, HoldId, IdempotencyKey, KeyId, Leg, ResultCode};
+
+use super::{Order, OrderClient, OrderError, Shared};
+use crate::{
+    ExchangeResult, FinalReceipt, HoldEnd, HoldError, HoldResult, PayError, PayerConfig, Quote, QuoteTerms, QuoteView,
+};
+
+/// Lifetime of the random key of a capture or release. The ledger ends a hold once, so the key only identifies the order.
+const END_KEY_LIFETIME_S: u64 = 120;
+
+impl OrderClient {
+    /// Places `hold` as the order `name`, and returns the key's receipt, whose code is `held` if it has succeeded.
+    ///
+    /// # Errors
+    /// As [`Self::execute_order`].
+    pub async fn place_hold(&self, name: &str, deadline_s: u32, hold: &Hold) -> Result<Arc<FinalReceipt>, OrderError> {
+        let key = IdempotencyKey { id: crate::hold::derive_hold_key_id(name, 0), deadline_s };
+        let receipt = self.execute_order(&Order { key, leg: hold.clone().into() }).await?;
+        // Only the terms receipt has the expiry and the hash lock.
+        if receipt.receipt.code == ResultCode::HELD {
+            let terms_id = hold.compute_id(&receipt.receipt.id).to_terms_id();
+            let terms = self.fetch_receipt(&terms_id).await.map_err(PayError::from)?;
+            if terms.receipt.detail != Leg::Transfer(hold.to_terms_transfer()).to_receipt_detail(&self.0.account, 0) {
+                return Err(OrderError::Conflict(receipt));
+            }
+        }
+        Ok(receipt)
+    }
+
+    /// Returns the state of any hold.
+    ///
+    /// # Errors
+    /// Returns [`PayError`] if no gateway proves it.
+    pub async fn fetch_hold(&self, id: HoldId) -> Result<HoldState, PayError> {
+        let query = |mut client: QueryClient| async move { (client.fetch_hold(id).await, client) };
+        Ok(self.run_query(query).await?.ok_or(HoldError::UnknownHold(id))?)
+    }
+
+    /// Captures or releases the hold in `state`, a result of [`Self::fetch_hold`], unless it has ended in that way.
+    ///
+    /// # Errors
+    /// As [`crate::Payer::end_hold`].
+    pub async fn end_hold(&self, state: HoldState, end: &HoldEnd) -> Result<HoldResult, OrderError> {
+        let build_leg = |state: &HoldState| end.to_leg(state, &self.0.account).map_err(PayError::from);
+        let Some(leg) = build_leg(&state)? else { return Ok(HoldResult { state, is_from_earlier_run: true }) };
+        let key = IdempotencyKey {
+            id: KeyId(rand::random()),
+            deadline_s: (get_unix_time_ms() / 1000 + END_KEY_LIFETIME_S) as u32,
+        };
+        let receipt = self.execute_order(&Order { key, leg }).await.map_err(|error| match error {
+            OrderError::DeadlinePassed => OrderError::NotSent("the transaction has expired".into()),
+            error => error,
+        })?;
+        let (receipt, state) = (&receipt.receipt, self.fetch_hold(state.id).await?);
+        match (build_leg(&state)?, receipt.code.is_effective()) {
+            (None, is_own) => Ok(HoldResult { state, is_from_earlier_run: !is_own }),
+            (Some(_), true) => Err(OrderError::NotSent("no gateway serves the end of the hold".into())),
+            (Some(_), false) => Err(PayError::Failed(receipt.id, receipt.code).into()),
+        }
+    }
+
+    /// Calls [`Quote::create`] with this account as the dealer.
+    ///
+    /// # Errors
+    /// As [`Quote::create`].
+    pub async fn create_quote(&self, terms: QuoteTerms) -> Result<(Quote, QuoteView), PayError> {
+        let Shared { signer, config, .. } = &*self.0;
+        let query = |mut client: QueryClient| async move {
+            (Ok(Quote::create(&mut client, signer, terms, config).await), client)
+        };
+        self.run_query(query).await?
+    }
+
+    /// Calls [`Quote::accept`] with this account as the customer, whose order has `deadline_s`.
+    ///
+    /// # Errors
+    /// As [`Quote::accept`].
+    pub async fn accept_quote(&self, quote: &Quote, deadline_s: u32) -> Result<ExchangeResult, PayError> {
+        let (signer, config) = (&self.0.signer, PayerConfig { deadline_s: Some(deadline_s), ..self.0.config });
+        let query =
+            |mut client: QueryClient| async move { (Ok(quote.accept(&mut client, signer, config).await), client) };
+        self.run_query(query).await?
+    }
+}

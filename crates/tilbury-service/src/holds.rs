@@ -1,0 +1,123 @@
+//! Authorizations, which place holds, and the recipient's captures and releases.
+
+use axum::Json;
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use tilbury_client::{HoldState, HoldView};
+use tilbury_payer::{HoldEnd, OrderClient};
+use tilbury_types::{Hash, Hold, HoldId, ResultCode, ShortBytes};
+use utoipa::ToSchema;
+
+use crate::error::{Result, ServiceError};
+use crate::input::{Body, Path, check_key, load_asset, parse_amount, parse_time_s};
+use crate::transfers::TransferFields;
+use crate::views::Outcome;
+
+/// A hold on the service's account.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Authorization {
+    #[serde(flatten)]
+    transfer: TransferFields,
+    /// The time until which the hold can be placed. Every attempt must have the same one.
+    deadline: String,
+    /// The time after which the amount is free again, at most 92 days ahead.
+    expires: String,
+    /// The SHA-256 of the secret that a capture needs, in hexadecimal.
+    #[schema(value_type = Option<String>)]
+    hash_lock: Option<Hash>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Capture {
+    /// The default is the amount of the hold.
+    amount: Option<String>,
+    /// The preimage of the hash lock, as text.
+    secret: Option<String>,
+    /// The preimage in hexadecimal, instead of `secret`.
+    preimage: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct AuthorizationOutcome {
+    #[serde(flatten)]
+    outcome: Outcome,
+    /// It is set if the status is `held`.
+    #[schema(value_type = Option<String>)]
+    hold_id: Option<HoldId>,
+}
+
+/// The verified state of a hold.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct HoldOutcome {
+    #[serde(flatten)]
+    hold: HoldView,
+    /// After a capture or release, whether an earlier request had already ended the hold in that way.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_from_earlier_run: Option<bool>,
+}
+
+async fn fetch_hold(client: &OrderClient, id: HoldId) -> Result<HoldState> {
+    let state = client.fetch_hold(id).await?;
+    load_asset(client, state.transfer.asset).await.map(|()| state)
+}
+
+async fn end_hold(client: &OrderClient, state: HoldState, end: HoldEnd) -> Result<Json<HoldOutcome>> {
+    let result = client.end_hold(state, &end).await?;
+    let hold = result.state.to_view(&client.get_governance().assets);
+    Ok(Json(HoldOutcome { hold, is_from_earlier_run: Some(result.is_from_earlier_run) }))
+}
+
+/// Places a hold once per key.
+#[utoipa::path(put, path = "/v1/authorizations/{key}", params(("key" = String, Path)), request_body = Authorization,
+    responses((status = 200, description = "The key's final receipt", body = AuthorizationOutcome)))]
+pub(crate) async fn put_authorization(
+    State(client): State<OrderClient>,
+    Path(key): Path<String>,
+    Body(Authorization { transfer, deadline, expires, hash_lock }): Body<Authorization>,
+) -> Result<Json<AuthorizationOutcome>> {
+    let (deadline_s, expiry_s) = (parse_time_s("deadline", &deadline)?, parse_time_s("expires", &expires)?);
+    let hold = Hold { transfer: transfer.parse_transfer(&client).await?, expiry_s, hash_lock, request_expiry_s: None };
+    let receipt = client.place_hold(check_key(&key)?, deadline_s, &hold).await?;
+    let hold_id = (receipt.receipt.code == ResultCode::HELD).then(|| hold.compute_id(&receipt.receipt.id));
+    Ok(Json(AuthorizationOutcome { outcome: Outcome::describe_receipt(&client, &receipt).await?.0, hold_id }))
+}
+
+/// Returns whether any hold is `open`, `captured`, `released` or `expired`.
+#[utoipa::path(get, path = "/v1/holds/{id}", params(("id" = String, Path)),
+    responses((status = 200, description = "The hold", body = HoldOutcome)))]
+pub(crate) async fn get_hold(State(client): State<OrderClient>, Path(id): Path<HoldId>) -> Result<Json<HoldOutcome>> {
+    let hold = fetch_hold(&client, id).await?.to_view(&client.get_governance().assets);
+    Ok(Json(HoldOutcome { hold, is_from_earlier_run: None }))
+}
+
+/// As the recipient, takes up to the amount of a hold, and frees the rest.
+#[utoipa::path(put, path = "/v1/holds/{id}/capture", params(("id" = String, Path)), request_body = Capture,
+    responses((status = 200, description = "The captured hold", body = HoldOutcome)))]
+pub(crate) async fn put_capture(
+    State(client): State<OrderClient>,
+    Path(id): Path<HoldId>,
+    Body(Capture { amount, secret, preimage }): Body<Capture>,
+) -> Result<Json<HoldOutcome>> {
+    let describe_error = |cause: String| ServiceError::from_invalid_input(format_args!("invalid preimage: {cause}"));
+    let bytes = match (secret, preimage) {
+        (secret, None) => secret.unwrap_or_default().into_bytes(),
+        (None, Some(digits)) => hex::decode(digits).map_err(|error| describe_error(error.to_string()))?,
+        (Some(_), Some(_)) => return Err(ServiceError::from_invalid_input("secret excludes preimage")),
+    };
+    let preimage = ShortBytes::new(&bytes).map_err(|error| describe_error(error.to_string()))?;
+    let state = fetch_hold(&client, id).await?;
+    let amount = amount.map(|text| parse_amount(&client, state.transfer.asset, &text)).transpose()?;
+    end_hold(&client, state, HoldEnd::Capture { amount, preimage }).await
+}
+
+/// As the recipient, frees the whole amount of a hold.
+#[utoipa::path(put, path = "/v1/holds/{id}/release", params(("id" = String, Path)),
+    responses((status = 200, description = "The released hold", body = HoldOutcome)))]
+pub(crate) async fn put_release(
+    State(client): State<OrderClient>,
+    Path(id): Path<HoldId>,
+) -> Result<Json<HoldOutcome>> {
+    end_hold(&client, fetch_hold(&client, id).await?, HoldEnd::Release).await
+}
