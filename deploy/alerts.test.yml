@@ -313,6 +313,53 @@ tests:
               summary: 'Seat 7 of til1sick: yielding. See "Late validator" in the runbook.'
   - interval: 1m
     input_series:
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1sick",stage="execution",le="0.05"}', values: 0+0x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1sick",stage="execution",le="0.1"}', values: 0+0x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1sick",stage="execution",le="0.25"}', values: 0+80x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1sick",stage="execution",le="+Inf"}', values: 0+80x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1well",stage="execution",le="0.05"}', values: 0+0x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1well",stage="execution",le="0.1"}', values: 0+80x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1well",stage="execution",le="0.25"}', values: 0+80x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1well",stage="execution",le="+Inf"}', values: 0+80x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburySeatSlowCpu
+        exp_alerts:
+          - exp_labels: { owner: til1sick, severity: warning }
+            exp_annotations:
+              summary: 'The seat of til1sick executes a block in over 100 ms. See "Late validator" in the runbook.'
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1sick",stage="write",le="0.05"}', values: 0+0x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1sick",stage="write",le="0.1"}', values: 0+80x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1sick",stage="write",le="0.25"}', values: 0+80x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1sick",stage="write",le="+Inf"}', values: 0+80x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1well",stage="write",le="0.05"}', values: 0+80x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1well",stage="write",le="0.1"}', values: 0+80x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1well",stage="write",le="0.25"}', values: 0+80x30 }
+      - { series: 'tilbury_seat_delay_seconds_bucket{owner="til1well",stage="write",le="+Inf"}', values: 0+80x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburySeatSlowDisk
+        exp_alerts:
+          - exp_labels: { owner: til1sick, severity: warning }
+            exp_annotations:
+              summary: 'The seat of til1sick needs over 50 ms to write a block. See "Late validator" in the runbook.'
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_seat_round_trip_seconds{instance="a",owner="til1sick"}', values: 0.4x30 }
+      - { series: 'tilbury_seat_round_trip_seconds{instance="b",owner="til1sick"}', values: 0.5x30 }
+      - { series: 'tilbury_seat_round_trip_seconds{instance="a",owner="til1well"}', values: 0.4x30 }
+      - { series: 'tilbury_seat_round_trip_seconds{instance="b",owner="til1well"}', values: 0.2x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburySeatSlowLink
+        exp_alerts:
+          - exp_labels: { owner: til1sick, severity: warning }
+            exp_annotations:
+              summary: 'The seat of til1sick has a round trip above 350 ms. See "Late validator" in the runbook.'
+  - interval: 1m
+    input_series:
       - { series: 'tilbury_finality_seconds_bucket{instance="faulty",le="2"}', values: 0+60x30 }
       - { series: 'tilbury_finality_seconds_bucket{instance="faulty",le="3"}', values: 0+80x30 }
       - { series: 'tilbury_finality_seconds_bucket{instance="faulty",le="+Inf"}', values: 0+80x30 }

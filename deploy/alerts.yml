@@ -65,6 +65,29 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: 'Seat {{ $labels.seat }} of {{ $labels.owner }}: {{ $labels.problem }}. See "Late validator" in the runbook.'
+      - alert: TilburySeatSlowCpu
+        expr: >-
+          histogram_quantile(0.5, sum by (owner, le) (rate(tilbury_seat_delay_seconds_bucket{stage="execution"}[2m]))) > 0.1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The seat of {{ $labels.owner }} executes a block in over 100 ms. See "Late validator" in the runbook.'
+      - alert: TilburySeatSlowDisk
+        expr: >-
+          histogram_quantile(0.5, sum by (owner, le) (rate(tilbury_seat_delay_seconds_bucket{stage="write"}[2m]))) > 0.05
+          unless histogram_quantile(0.5, sum by (owner, le) (rate(tilbury_seat_delay_seconds_bucket{stage="execution"}[2m]))) > 0.1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The seat of {{ $labels.owner }} needs over 50 ms to write a block. See "Late validator" in the runbook.'
+      - alert: TilburySeatSlowLink
+        expr: >-
+          min by (owner) (min_over_time(tilbury_seat_round_trip_seconds[2m])) > 0.35
+          unless histogram_quantile(0.5, sum by (owner, le) (rate(tilbury_seat_delay_seconds_bucket{stage="execution"}[2m]))) > 0.1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The seat of {{ $labels.owner }} has a round trip above 350 ms. See "Late validator" in the runbook.'
       - alert: TilburySlowFinality
         expr: histogram_quantile(0.9, rate(tilbury_finality_seconds_bucket[5m])) > 2
         for: 5m

@@ -4,10 +4,13 @@ const HISTOGRAMS: &[(&str, &str)] = &[
     ("fsync_seconds", "Duration of one group of durable writes."),
     ("finality_seconds", "Time from the start of a block's slot until it is final on this node."),
     ("execution_seconds", "Duration of one block's execution."),
+    ("submission_seconds", "Time from a sampled transaction's submission until it is final on this node, by stage."),
+    ("seat_delay_seconds", "How long a seat's vote trails a third of the votes, and its execution and write."),
 ];
 
 const COUNTERS: &[(&str, &str)] = &[
     ("missed_slots_total", "Slots without a final block, since genesis."),
+    ("slow_blocks_total", "Blocks that took over two slots to become final, by their longest stage."),
     ("votes_total", "Votes sent."),
     ("rounds_total", "Rounds entered."),
     ("expected_votes_total", "Attestations that final blocks record from terms in which this node has a seat."),

@@ -13,11 +13,14 @@ use crate::view::ReplicaSample;
 
 const DURATION_BUCKETS_S: [f64; 10] = [0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0];
 const FINALITY_BUCKETS_S: [f64; 10] = [0.9, 1.0, 1.1, 1.25, 1.5, 2.0, 2.5, 3.0, 5.0, 10.0];
+const STAGE_BUCKETS_S: [f64; 14] = [0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 1.75, 2.0, 2.5, 5.0, 30.0];
 
 /// The process-wide recorder, installed at first use.
 pub static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     let builder = PrometheusBuilder::new().set_buckets(&DURATION_BUCKETS_S).and_then(|builder| {
-        builder.set_buckets_for_metric(Matcher::Full("tilbury_finality_seconds".into()), &FINALITY_BUCKETS_S)
+        builder
+            .set_buckets_for_metric(Matcher::Full("tilbury_finality_seconds".into()), &FINALITY_BUCKETS_S)?
+            .set_buckets_for_metric(Matcher::Full("tilbury_submission_seconds".into()), &STAGE_BUCKETS_S)
     });
     let recorder = builder.expect("no bucket list is empty").build_recorder();
     let handle = recorder.handle();

@@ -67,7 +67,9 @@ impl Driver {
 
     async fn submit_input(&mut self, input: ReplicaInput) -> Result<(), NodeError> {
         let time = self.clock.read_time();
+        self.publisher.latency.record_input(time, &input);
         for effect in self.replica.handle(time, input) {
+            self.publisher.latency.record_effect(time, &effect);
             match effect {
                 ReplicaEffect::Send(outbound) => self.outbox.queue_message(outbound),
                 ReplicaEffect::Signed(signed) => self.publisher.trace_signature(&signed),

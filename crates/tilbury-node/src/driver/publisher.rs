@@ -11,12 +11,14 @@ use tilbury_replica::{ChainUpdate, FinalBlock, Finalization, Replica};
 use tilbury_types::{FinalityProof, Header, Height, encode};
 
 use crate::events::EventSender;
+use crate::latency::LatencyMonitor;
 use crate::mesh::Mesh;
 use crate::trace::TraceFile;
 use crate::view::{NodeView, ProvenState, ReplicaSample};
 use crate::{ChainEvent, NodeError, TraceEvent};
 
 pub(crate) struct Publisher {
+    pub(super) latency: LatencyMonitor,
     view: Arc<NodeView>,
     events: EventSender,
     trace: TraceFile,
@@ -40,6 +42,7 @@ impl Publisher {
     ) -> Self {
         let needs_trusted_block = view.status.borrow().needs_trusted_block;
         Self {
+            latency: LatencyMonitor::new(view.clone()),
             view,
             events,
             trace,

@@ -13,6 +13,7 @@ mod frozen_bridge;
 mod gateways;
 mod host_conditions;
 mod key_custody;
+mod monitoring;
 mod network;
 mod new_network;
 mod node;

@@ -166,8 +166,12 @@ impl<'a> Node<'a> {
             Some(Process(command.env_remove("RUST_LOG").stderr(standard_error.unwrap_or(log.into())).spawn().unwrap()));
     }
 
+    pub(crate) fn get_process_id(&self) -> u32 {
+        self.process.as_ref().unwrap().0.id()
+    }
+
     pub(crate) fn send_signal(&self, signal: Signal) {
-        let (mut system, pid) = (System::new().unwrap(), Pid::from_u32(self.process.as_ref().unwrap().0.id()));
+        let (mut system, pid) = (System::new().unwrap(), Pid::from_u32(self.get_process_id()));
         system.refresh_processes(ProcessesToUpdate::Some(&[pid]), false);
         assert_eq!(system.process(pid).unwrap().kill_with(signal), Some(true));
     }
@@ -180,8 +184,7 @@ impl<'a> Node<'a> {
 
     /// Returns the highest resident memory of the process so far.
     pub(crate) fn read_peak_memory_kib(&self) -> u64 {
-        let status =
-            std::fs::read_to_string(format!("/proc/{}/status", self.process.as_ref().unwrap().0.id())).unwrap();
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.get_process_id())).unwrap();
         status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap().parse().unwrap()
     }
 
