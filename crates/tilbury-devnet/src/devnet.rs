@@ -5,12 +5,12 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use sysinfo::Signal;
 use tilbury_keys::SecretKey;
 use tilbury_ledger::fixture::{derive_account_key, derive_authority_key, derive_owner_key};
-use tilbury_node::{NodeConfig, NodeStatus, confirm_block, get_time_ms, read_genesis_file};
+use tilbury_node::{NodeConfig, confirm_block, get_time_ms, read_genesis_file};
 use tilbury_types::{Address, Height, SeatIndex};
 
 use crate::cluster::{
@@ -48,7 +48,7 @@ pub enum NodeState {
 pub struct NodeView {
     /// The node's name.
     pub name: ProcessName,
-    /// `validator` or `gateway`.
+    /// `validator`, `gateway` or `edge`.
     pub role: &'static str,
     /// The state of its process.
     pub state: NodeState,
@@ -58,9 +58,9 @@ pub struct NodeView {
     pub data_directory: PathBuf,
     /// Its standard error.
     pub log_file: PathBuf,
-    /// The client API of a gateway, or the admin API of a validator.
+    /// The client API of a gateway or an edge, or the admin API of a validator.
     pub api_url: String,
-    /// Its admin API.
+    /// Its admin API. That of an edge has only `/metrics`.
     pub admin_url: String,
     /// The height of its head.
     pub head_height: Option<Height>,
@@ -143,6 +143,11 @@ impl Devnet {
     /// Returns the URL of each gateway.
     pub fn list_gateway_urls(&self) -> Vec<String> {
         self.cluster.plan.get_gateways().iter().map(NodePlan::get_api_url).collect()
+    }
+
+    /// Returns the URL of each edge.
+    pub fn list_edge_urls(&self) -> Vec<String> {
+        self.cluster.list_edges().map(|edge| edge.get_api_url()).collect()
     }
 
     /// Returns the accounts that have a key file.
@@ -240,37 +245,52 @@ impl Devnet {
         drive_elections(self.cluster.plan.clone(), watch_chain(self.cluster.plan.clone(), 0)).await
     }
 
-    /// Returns the status of each node.
+    /// Returns the status of each node and edge.
     pub async fn fetch_node_views(&self) -> Vec<NodeView> {
-        let nodes = &self.cluster.plan.nodes;
-        let statuses = AdminClient::default().fetch_statuses(nodes).await;
-        nodes.iter().zip(statuses).map(|(node, status)| self.build_node_view(node, status)).collect()
+        let (nodes, mut views) = (&self.cluster.plan.nodes, Vec::new());
+        for (node, status) in nodes.iter().zip(AdminClient::default().fetch_statuses(nodes).await) {
+            let is_gateway = matches!(node.name, ProcessName::Gateway(_));
+            let api_url = if is_gateway { node.get_api_url() } else { node.get_admin_url() };
+            let mut view = self.build_process_view(node.name, api_url, node.get_admin_url());
+            // Another cluster may have taken the port of a process that is down.
+            if let Some(status) = status.filter(|_| view.pid.is_some()) {
+                (view.head_height, view.finalized_height) = (Some(status.head.height), Some(status.finalized.height));
+                (view.seat, view.is_caught_up, view.is_fenced) =
+                    (status.seat, Some(status.is_caught_up), Some(status.is_fenced));
+            }
+            views.push(view);
+        }
+        for (edge, status) in self.cluster.list_edges().zip(self.cluster.fetch_edge_statuses().await) {
+            let admin_url = format!("http://{}:{}", edge.host, edge.metrics_port);
+            let mut view = self.build_process_view(edge.name, edge.get_api_url(), admin_url);
+            if let Some(status) = status.filter(|_| view.pid.is_some()) {
+                (view.head_height, view.finalized_height) = (Some(status.head_height), Some(status.finalized_height));
+                view.is_caught_up = Some(status.is_caught_up);
+            }
+            views.push(view);
+        }
+        views
     }
 
-    fn build_node_view(&self, node: &NodePlan, status: Option<NodeStatus>) -> NodeView {
-        let handle = self.cluster.get_handle(node.name);
+    /// Returns the view of `name` without the fields that come from its answer.
+    fn build_process_view(&self, name: ProcessName, api_url: String, admin_url: String) -> NodeView {
+        let handle = self.cluster.get_handle(name);
         let sample = handle.sample_process();
-        // Another cluster may have taken the port of a node that is down.
-        let status = status.as_ref().filter(|_| sample.is_some());
         NodeView {
-            name: node.name,
-            role: node.name.get_role(),
+            name,
+            role: name.get_role(),
             state: sample
                 .map_or(NodeState::Down, |it| if it.is_paused { NodeState::Paused } else { NodeState::Running }),
             pid: sample.map(|sample| sample.pid),
-            data_directory: self.cluster.get_data_directory(node.name),
+            data_directory: self.cluster.get_data_directory(name),
             log_file: handle.stderr_file,
-            api_url: if matches!(node.name, ProcessName::Gateway(_)) {
-                node.get_api_url()
-            } else {
-                node.get_admin_url()
-            },
-            admin_url: node.get_admin_url(),
-            head_height: status.map(|status| status.head.height),
-            finalized_height: status.map(|status| status.finalized.height),
-            seat: status.and_then(|status| status.seat),
-            is_caught_up: status.map(|status| status.is_caught_up),
-            is_fenced: status.map(|status| status.is_fenced),
+            api_url,
+            admin_url,
+            head_height: None,
+            finalized_height: None,
+            seat: None,
+            is_caught_up: None,
+            is_fenced: None,
         }
     }
 
@@ -279,7 +299,7 @@ impl Devnet {
     /// # Errors
     /// Fails if there is no such node, if the action needs a running node, or if it does not apply to one node.
     pub async fn inject_fault(&self, action: FaultAction, name: ProcessName) -> Result<()> {
-        self.cluster.plan.find_node(name).with_context(|| format!("the devnet has no node {name}"))?;
+        ensure!(self.cluster.has_process(name), "the devnet has no node {name}");
         let send_signal = |signal| {
             ensure!(self.cluster.get_handle(name).send_signal(signal), "{name} is not running; use `devnet restart`");
             Ok(())

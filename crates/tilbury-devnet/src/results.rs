@@ -210,13 +210,17 @@ pub(crate) struct FleetResult {
     pub(crate) deliveries: Deliveries,
     pub(crate) submit_to_slot: DurationHistogram,
     pub(crate) received_to_verified: DurationHistogram,
-    /// By gateway index and height.
+    /// By the index of the gateway or edge, and height.
     pub(crate) arrivals: BTreeMap<(u32, Height), Arrivals>,
     /// How long a runnable task waited for a thread.
     pub(crate) queueing_delay: DurationHistogram,
     /// From `--reconnect-at-ms` until each of the `--reconnect-terminals` was current.
     pub(crate) reconnect_time: DurationHistogram,
     pub(crate) disconnection_count: u64,
+    /// The number of disconnected terminals that verified an audit or a payment again, by Unix time in milliseconds.
+    pub(crate) failover_counts: BTreeMap<u64, u64>,
+    /// The terminals that have verified no audit or payment since their latest disconnection.
+    pub(crate) unfinished_failover_count: u64,
     /// The terminals that were not subscribed when the measurement started.
     pub(crate) late_terminal_count: u64,
     pub(crate) cpu_cores: f64,

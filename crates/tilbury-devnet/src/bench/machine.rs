@@ -59,7 +59,7 @@ pub fn run_machine(
     let list_shards = |shard_count| (0..shard_count).filter(|index| plan.get_client_host(*index) == Some(&host));
     let mut parts = Vec::from_iter(list_shards(plan.load_shard_count).map(Part::Load));
     parts.extend(list_shards(plan.fleet_shard_count).map(Part::Fleet));
-    if plan.cluster.nodes.iter().any(|node| node.host == host) {
+    if plan.cluster.has_host(&host) {
         parts.push(Part::Nodes { host: host.clone(), directory, log_directory });
     }
     ensure!(!parts.is_empty(), "the plan has no part on the host {host:?}");

@@ -101,7 +101,9 @@ pub async fn run_bench(config: &BenchConfig, mut report_progress: impl FnMut(&Be
     let port_lease = PortLease::acquire(config.cluster.get_port_count())?;
     let placement = Placement::on_local_host(port_lease.get_ports());
     let (plan, allocations) = Plan::create(config.cluster.clone(), config.workload.clone(), &placement)?;
+    if !plan.workload.multiplexed {
     check_connection_limit(&plan)?;
+}
     config
         .directory
         .iter()
@@ -121,9 +123,9 @@ pub async fn run_bench(config: &BenchConfig, mut report_progress: impl FnMut(&Be
 
 /// Checks that this machine can connect each gateway to the terminals that prefer it.
 fn check_connection_limit(plan: &Plan) -> Result<()> {
-    let gateway_count = plan.cluster.get_gateways().len();
+    let gateway_count = plan.cluster.get_server_count();
     let mut terminal_counts = vec![0; gateway_count];
-    for index in 0..plan.workload.terminals + plan.workload.reconnect_terminals {
+    for index in 0..plan.workload.get_terminal_count() {
         terminal_counts[plan.cluster.regions.rank_gateways(index as usize, gateway_count)[0]] += 1;
     }
     let terminal_count = terminal_counts.into_iter().max().unwrap_or(0);
@@ -131,7 +133,7 @@ fn check_connection_limit(plan: &Plan) -> Result<()> {
     ensure!(
         terminal_count < limit,
         "a gateway would have {terminal_count} terminals, but this machine's open files and ephemeral ports allow \
-         {limit}; raise --gateways"
+         {limit}; raise --gateways or --edges"
     );
     Ok(())
 }

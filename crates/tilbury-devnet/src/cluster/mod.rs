@@ -2,6 +2,7 @@
 
 mod admin;
 mod cores;
+mod edges;
 mod elections;
 mod node_files;
 mod past_chain;
@@ -50,7 +51,7 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    /// Describes the nodes of `plan` that run on `host`. `directory` must be absolute.
+    /// Describes the nodes and edges of `plan` that run on `host`. `directory` must be absolute.
     pub(crate) fn new(plan: Arc<ClusterPlan>, host: &str, executable: &Path, directory: &Path) -> Self {
         let mut cluster = Self {
             plan: plan.clone(),
@@ -65,6 +66,12 @@ impl Cluster {
         for node in plan.nodes.iter().filter(|node| node.host == host) {
             let config_file = cluster.get_config_file(node.name);
             cluster.add_process(node.name, vec!["node".into(), "--config".into(), config_file.into()]);
+        }
+        for edge in plan.edges.iter().filter(|edge| edge.host == host) {
+            cluster.add_process(
+                edge.name,
+                vec!["edge".into(), "--config".into(), cluster.get_config_file(edge.name).into()],
+            );
         }
         cluster
     }
@@ -121,6 +128,7 @@ impl Cluster {
             create_directory(&self.get_process_directory(name))?;
             create_directory(&self.log_directory.join(name.to_string()))?;
         }
+        self.list_edges().try_for_each(|edge| self.write_edge_config(edge))?;
         self.list_nodes().into_par_iter().try_for_each(|node| {
             self.prepare_node(node, self.build_base_conditions(node)).with_context(|| format!("{}", node.name))
         })
@@ -173,9 +181,11 @@ impl Cluster {
         }
     }
 
-    /// Returns whether every node of this host is caught up and has finalized a block.
+    /// Returns whether every node and edge of this host is caught up and has finalized a block.
     pub(crate) async fn are_nodes_ready(&self, admin: &AdminClient) -> bool {
         let statuses = admin.fetch_statuses(self.list_nodes()).await;
         statuses.iter().all(|status| status.as_ref().is_some_and(|it| it.is_caught_up && it.finalized.height.0 > 0))
+            && (self.fetch_edge_statuses().await.into_iter())
+                .all(|status| status.is_some_and(|it| it.is_caught_up && it.finalized_height.0 > 0))
     }
 }

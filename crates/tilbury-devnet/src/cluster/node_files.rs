@@ -46,6 +46,11 @@ pub(crate) fn write_key_file(key: &SecretKey, path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Returns the IP address on which a process on `host` listens.
+pub(super) fn select_listen_ip(host: &str) -> IpAddr {
+    if [LOCAL_HOST, "localhost"].contains(&host) { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED }.into()
+}
+
 impl Cluster {
     /// Writes the files of `node`. The first call for a validator also creates its signer file.
     pub(super) fn prepare_node(&self, node: &NodePlan, conditions: TestConditions) -> Result<()> {
@@ -86,8 +91,7 @@ impl Cluster {
 
     /// Writes the configuration with which `node` next starts.
     pub(crate) fn write_node_config(&self, node: &NodePlan, conditions: TestConditions) -> Result<()> {
-        let is_loopback = [LOCAL_HOST, "localhost"].contains(&node.host.as_str());
-        let listen_ip = IpAddr::from(if is_loopback { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED });
+        let listen_ip = select_listen_ip(&node.host);
         let is_validator = matches!(node.name, ProcessName::Validator(_));
         let other_gateways = self.plan.get_gateways().iter().filter(|gateway| gateway.name != node.name);
         let config = NodeConfig {

@@ -1,6 +1,8 @@
 //! The terminal fleet. Each terminal is the subscription that the `terminal` command runs, with its own connections,
 //! verifier, audits and failover, and without a database. It has an open invoice for each of its planned payments.
 
+mod acquirer;
+mod payments;
 mod sales;
 mod terminal;
 
@@ -16,14 +18,17 @@ use rayon::prelude::*;
 use tilbury_api::ReceiptStream;
 use tilbury_client::{Subscription, SubscriptionConfig};
 use tilbury_light::LightClient;
-use tilbury_types::Lane;
+use tilbury_types::{Address, Lane};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+use self::acquirer::Acquirer;
+use self::payments::PaymentCounter;
 use self::sales::Sales;
-use self::terminal::FleetTerminal;
+use self::terminal::{FirstConnection, FleetTerminal};
 use crate::accounts::AccountKey;
-use crate::clock::{get_time_us, sleep_until};
+use crate::clock::sleep_until;
 use crate::histogram::DurationHistogram;
 use crate::history::HistoryWriter;
 use crate::load::build_gateway_pool;
@@ -31,8 +36,8 @@ use crate::part::{PROGRESS_INTERVAL, PartContext, PartProgress};
 use crate::plan::Plan;
 use crate::results::FleetResult;
 
-/// Time between the first connections of two terminals of a shard. It keeps the gateways' accept queues short.
-const CONNECTION_INTERVAL_US: u64 = 250;
+/// Number of terminals of a shard whose first connection is in progress. More would time out on a busy machine.
+const MAX_CONNECTING_TERMINAL_COUNT: usize = 256;
 /// The terminals of `--reconnect-terminals` start to connect within this time.
 const RECONNECTION_PERIOD_US: u64 = 2_000_000;
 /// Open files that a shard needs in addition to one per terminal.
@@ -56,9 +61,9 @@ struct Recorder {
 /// Runs the terminals of shard `shard_index` until the run stops.
 pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result<FleetResult> {
     let (plan, workload) = (&context.plan, &context.plan.workload);
-    let all_indices = workload.terminal_processes..workload.terminals + workload.reconnect_terminals;
+    let all_indices = workload.terminal_processes..workload.get_terminal_count();
     let indices: Vec<u32> = all_indices.filter(|index| index % plan.fleet_shard_count == shard_index).collect();
-    let file_count = indices.len() as u64 + RESERVED_FILE_COUNT;
+    let file_count = if workload.multiplexed { 1 } else { indices.len() as u64 } + RESERVED_FILE_COUNT;
     let file_limit = rlimit::increase_nofile_limit(u64::MAX)?;
     ensure!(
         file_count <= file_limit,
@@ -66,18 +71,25 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
     );
 
     let recorder = Arc::new(Recorder { history: context.open_history()?, ..Recorder::default() });
-    let (regular_terminals, reconnecting_terminals): (Vec<_>, Vec<_>) = create_terminals(plan, &indices, &recorder)?
-        .into_iter()
-        .partition(|terminal| terminal.index < workload.terminals);
-    let regular_count = regular_terminals.len() as u64;
     let mut tasks = JoinSet::new();
-    for (connect_us, terminal) in (get_time_us()..).step_by(CONNECTION_INTERVAL_US as usize).zip(regular_terminals) {
-        tasks.spawn(terminal.run_subscription(connect_us, None));
+    let mut terminals = if workload.multiplexed { Vec::new() } else { create_terminals(plan, &indices, &recorder)? };
+    if workload.multiplexed && !indices.is_empty() {
+        ensure!(!recorder.history.is_enabled(), "--multiplexed cannot record a --history");
+        tasks.spawn(Acquirer::new(plan, &indices, recorder.clone())?.run_subscription());
     }
-
-    // Returning terminals are devices of their own, so their catch-up must not delay the others' verifications.
+    let reconnecting_indices = workload.terminals..workload.terminals + workload.reconnect_terminals;
+    let reconnecting_terminals =
+        Vec::from_iter(terminals.extract_if(.., |it| reconnecting_indices.contains(&it.index)));
+    let regular_count = (indices.len() - reconnecting_terminals.len()) as u64;
+    // Unpaid terminals are devices of their own, so their catch-up must not delay the others' verifications.
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let returning_runtime = builder.on_thread_start(tilbury_node::lower_thread_priority).enable_all().build()?;
+    let unpaid_runtime = builder.on_thread_start(tilbury_node::lower_thread_priority).enable_all().build()?;
+    let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTING_TERMINAL_COUNT));
+    for terminal in terminals {
+        let is_paid = terminal.index < workload.terminals;
+        let runtime = if is_paid { &tokio::runtime::Handle::current() } else { unpaid_runtime.handle() };
+        tasks.spawn_on(terminal.run_subscription(FirstConnection::Initial(connection_permits.clone())), runtime);
+    }
     let measure = async {
         let start_us = context.wait_for_start_time().await?;
         recorder.start_us.store(start_us, Ordering::Relaxed);
@@ -86,7 +98,10 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
         for terminal in reconnecting_terminals {
             let rank = u64::from(terminal.index - workload.terminals);
             let connect_us = reconnect_us + RECONNECTION_PERIOD_US * rank / u64::from(workload.reconnect_terminals);
-            tasks.spawn_on(terminal.run_subscription(connect_us, Some(reconnect_us)), returning_runtime.handle());
+            tasks.spawn_on(
+                terminal.run_subscription(FirstConnection::Returning { connect_us, reconnect_us }),
+                unpaid_runtime.handle(),
+            );
         }
         tasks.spawn(recorder.clone().probe_queueing_delay(start_us, regular_count));
         context.run_until_end(start_us, std::future::pending()).await
@@ -96,25 +111,27 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
         Err(error) = recorder.report_progress(context, regular_count) => Err(error),
     };
     tasks.shutdown().await;
-    returning_runtime.shutdown_background();
+    unpaid_runtime.shutdown_background();
     let cpu_cores = cpu_cores?;
     recorder.history.flush_records()?;
     Ok(FleetResult { cpu_cores, ..std::mem::take(&mut recorder.result.lock()) })
 }
 
+fn derive_addresses(plan: &Plan, terminal_indices: &[u32]) -> Vec<Address> {
+    terminal_indices.par_iter().map(|index| AccountKey::derive(plan.get_terminal_account(*index)).address).collect()
+}
+
 fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> Result<Vec<FleetTerminal>> {
-    let (regions, gateway_count) = (&plan.cluster.regions, plan.cluster.get_gateways().len());
+    let (regions, gateway_count) = (&plan.cluster.regions, plan.cluster.get_server_count());
     let light_client = LightClient::from_genesis(&plan.cluster.genesis)?;
     let has_standing_connection = !plan.workload.single_subscription;
     let config =
         SubscriptionConfig { has_standing_connection, ..SubscriptionConfig::for_consumer(plan.workload.finality) };
     let accounts = indices.iter().map(|index| plan.get_terminal_account(*index));
     let mut sales = if has_standing_connection { Sales::plan_sales(plan, accounts)? } else { HashMap::new() };
-    let derive_address = |index: &u32| AccountKey::derive(plan.get_terminal_account(*index)).address;
-    let addresses: Vec<_> = indices.par_iter().map(derive_address).collect();
     let mut pools = HashMap::new();
     let mut terminals = Vec::new();
-    for (&index, address) in indices.iter().zip(addresses) {
+    for (&index, address) in indices.iter().zip(derive_addresses(plan, indices)) {
         let gateway_indices = regions.rank_gateways(index as usize, gateway_count);
         let pool = match pools.entry((index as usize % regions.get_count(), gateway_indices.clone())) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -125,7 +142,8 @@ fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> R
         let sales = sales.remove(&plan.get_terminal_account(index)).unwrap_or_default();
         terminals.push(FleetTerminal {
             index,
-            address,
+            counter: PaymentCounter::new(index, address),
+            is_failing_over: false,
             gateway_indices,
             subscription,
             sales,

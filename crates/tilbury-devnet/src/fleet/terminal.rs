@@ -5,24 +5,32 @@ use std::sync::atomic::Ordering;
 
 use futures_util::future::OptionFuture;
 use tilbury_api::ServerMessage;
-use tilbury_client::{ClientError, Event, EventKind, GatewayError, Subscription};
+use tilbury_client::{ClientError, Event, EventKind, Subscription};
 use tilbury_light::VerifiedReceipts;
-use tilbury_types::{Address, Height, Term, decode};
+use tilbury_types::{Height, Term, decode};
+use tokio::sync::Semaphore;
 
 use super::Recorder;
+use super::payments::PaymentCounter;
 use super::sales::Sales;
 use crate::clock::{get_time_us, sleep_until, to_unix_time_us};
 use crate::history::HistoryRecord;
-use crate::label::TransferLabel;
 use crate::plan::ProcessName;
-use crate::results::{Promise, compute_fingerprint};
+use crate::results::Promise;
 
-/// Number of disconnections whose cause a shard writes to its log.
-const MAX_LOGGED_DISCONNECTION_COUNT: u64 = 100;
+/// When a terminal first connects.
+pub(super) enum FirstConnection {
+    /// Before the measurement. It holds a permit until it is subscribed.
+    Initial(Arc<Semaphore>),
+    /// At `connect_us`. Its catch-up counts from `reconnect_us`.
+    Returning { connect_us: u64, reconnect_us: u64 },
+}
 
 pub(super) struct FleetTerminal {
     pub(super) index: u32,
-    pub(super) address: Address,
+    pub(super) counter: PaymentCounter,
+    /// Whether it has verified no audit or payment since its latest disconnection.
+    pub(super) is_failing_over: bool,
     /// The cluster's index of each gateway in the subscription's pool.
     pub(super) gateway_indices: Vec<usize>,
     pub(super) subscription: Subscription,
@@ -31,26 +39,41 @@ pub(super) struct FleetTerminal {
 }
 
 impl FleetTerminal {
-    /// Connects at `connect_us` and records every event. A reconnecting terminal passes the time from which its
-    /// catch-up counts as `reconnect_us`.
-    pub(super) async fn run_subscription(mut self, connect_us: u64, reconnect_us: Option<u64>) {
-        sleep_until(connect_us).await;
-        let (mut has_subscribed, mut payment_count, mut position) = (false, 0, (Height(0), Term(0)));
+    /// Connects as `first_connection` says, and records every event.
+    pub(super) async fn run_subscription(mut self, first_connection: FirstConnection) {
+        let (mut permit, reconnect_us) = match first_connection {
+            FirstConnection::Initial(permits) => (permits.acquire_owned().await.ok(), None),
+            FirstConnection::Returning { connect_us, reconnect_us } => {
+                sleep_until(connect_us).await;
+                (None, Some(reconnect_us))
+            }
+        };
+        let (mut has_subscribed, mut position) = (false, (Height(0), Term(0)));
         loop {
-            let event = match self.receive_event(payment_count).await {
+            let event = match self.receive_event().await {
                 Ok(event) => event,
                 Err(error) => return self.add_violation(Promise::UnexpectedExit, format!("stopped: {error}")),
             };
             match &event.kind {
                 EventKind::Subscribed if !has_subscribed => {
                     has_subscribed = true;
+                    drop(permit.take());
                     self.record_first_subscription(&event, reconnect_us);
                 }
                 EventKind::Subscribed => {}
-                EventKind::Disconnected(error) if has_subscribed => self.record_disconnection(&event, error),
+                EventKind::Disconnected(error) if has_subscribed => {
+                    let name = ProcessName::Terminal(self.index);
+                    self.recorder.record_disconnection(name, self.gateway_indices[event.gateway_index], error);
+                    self.set_failing_over(true);
+                }
                 EventKind::Disconnected(_) => {}
+                EventKind::Audited(_) => {
+                    self.set_failing_over(false);
+                    self.record_trusted_state(&event, &mut position);
+                }
                 EventKind::Receipts(receipts) => {
-                    self.record_payments(&event, receipts, &mut payment_count);
+                    self.set_failing_over(false);
+                    self.record_payments(&event, receipts);
                     self.record_trusted_state(&event, &mut position);
                 }
                 EventKind::Gap(gap) => {
@@ -62,13 +85,13 @@ impl FleetTerminal {
     }
 
     /// Waits for the next event, and opens the invoices that become due meanwhile.
-    async fn receive_event(&mut self, payment_count: u64) -> Result<Event, ClientError> {
+    async fn receive_event(&mut self) -> Result<Event, ClientError> {
         loop {
             let start_us = self.recorder.start_us.load(Ordering::Relaxed);
             let (is_open, change_us) = if start_us == 0 {
                 (false, None)
             } else {
-                self.sales.get_state(start_us, get_time_us(), payment_count)
+                self.sales.get_state(start_us, get_time_us(), self.counter.payment_count)
             };
             self.subscription.set_expecting(is_open);
             tokio::select! {
@@ -81,15 +104,20 @@ impl FleetTerminal {
     }
 
     fn add_violation(&self, promise: Promise, message: String) {
-        let name = ProcessName::Terminal(self.index);
-        self.recorder.result.lock().deliveries.violations.add_violation(promise, format_args!("{name} {message}"));
+        self.recorder.add_violation(ProcessName::Terminal(self.index), promise, message);
     }
 
-    fn record_disconnection(&self, event: &Event, error: &GatewayError) {
-        let disconnection_count = &mut self.recorder.result.lock().disconnection_count;
-        *disconnection_count += 1;
-        if *disconnection_count <= MAX_LOGGED_DISCONNECTION_COUNT {
-            eprintln!("terminal {} left gateway {}: {error}", self.index, self.gateway_indices[event.gateway_index]);
+    /// Records the start or the end of a failover, if `is_failing_over` is a change.
+    fn set_failing_over(&mut self, is_failing_over: bool) {
+        if std::mem::replace(&mut self.is_failing_over, is_failing_over) == is_failing_over {
+            return;
+        }
+        let mut result = self.recorder.result.lock();
+        if is_failing_over {
+            result.unfinished_failover_count += 1;
+        } else {
+            result.unfinished_failover_count -= 1;
+            *result.failover_counts.entry(get_time_us() / 1000).or_default() += 1;
         }
     }
 
@@ -138,32 +166,15 @@ impl FleetTerminal {
         });
     }
 
-    fn record_payments(&self, event: &Event, receipts: &VerifiedReceipts, payment_count: &mut u64) {
-        let mut payments = Vec::with_capacity(receipts.get_receipts().len());
-        for receipt in receipts.get_receipts() {
-            *payment_count += 1;
-            let payment = receipt
-                .get_payment()
-                .filter(|(it, sequence)| it.recipient == self.address && sequence == payment_count);
-            match payment
-                .and_then(|(transfer, _)| Some((transfer, TransferLabel::from_reference(&transfer.reference)?)))
-            {
-                Some((transfer, label)) => {
-                    payments.push((label, compute_fingerprint(&receipt.id, &receipt.sender, transfer)))
-                }
-                None => self.add_violation(Promise::P5, format!("received {receipt:?} as its payment {payment_count}")),
-            }
-        }
+    fn record_payments(&mut self, event: &Event, receipts: &VerifiedReceipts) {
+        let payments = Vec::from_iter(
+            receipts.get_receipts().iter().filter_map(|it| self.counter.count_payment(it, &self.recorder)),
+        );
         let (block, start_us) = (receipts.get_block(), self.recorder.start_us.load(Ordering::Relaxed));
         let (received_us, verified_us) = (to_unix_time_us(event.received_time), to_unix_time_us(event.verified_time));
         let (count, arrival_us) = (payments.len() as u64, received_us.saturating_sub(start_us));
-        let (result, mut latency) = (&mut *self.recorder.result.lock(), self.recorder.latency.lock());
-        for (label, fingerprint) in payments {
-            result.deliveries.record_payment(label, fingerprint, start_us, verified_us);
-            result.submit_to_slot.record_interval(start_us + label.at_us, block.get_timestamp_ms() * 1000);
-            latency.record_interval(start_us + label.at_us, verified_us);
-        }
-        result.deliveries.record_block(ProcessName::Terminal(self.index), block.get_id());
+        self.recorder.record_payments(ProcessName::Terminal(self.index), block, payments, verified_us);
+        let mut result = self.recorder.result.lock();
         result.received_to_verified.record_intervals(received_us, verified_us, count);
         let arrival_key = (self.gateway_indices[event.gateway_index] as u32, block.get_height());
         let arrivals = result.arrivals.entry(arrival_key).or_default();

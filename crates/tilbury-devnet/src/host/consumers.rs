@@ -48,7 +48,7 @@ fn get_state_file(cluster: &Cluster, name: ProcessName) -> PathBuf {
 fn rank_gateways(plan: &Plan, name: ProcessName) -> Vec<usize> {
     // All consumers run on the first gateway's machine, whose region has the index 0.
     let regions = &plan.cluster.regions;
-    regions.rank_gateways(name.get_index() * regions.get_external_count(), plan.cluster.get_gateways().len())
+    regions.rank_gateways(name.get_index() * regions.get_external_count(), plan.cluster.get_server_count())
 }
 
 /// Returns the command-line arguments of the consumer `name`.
@@ -61,7 +61,7 @@ pub(super) fn build_consumer_arguments(plan: &Plan, cluster: &Cluster, name: Pro
     add_option("--first-sequence", "1".into());
     add_option("--finality", plan.workload.finality.to_string().into());
     for gateway_index in rank_gateways(plan, name) {
-        add_option("--gateway", plan.cluster.get_gateways()[gateway_index].get_api_url().into());
+        add_option("--gateway", plan.cluster.get_server_url(gateway_index).into());
     }
     // A fault plan can end with one gateway running, and the bridge must still complete its payouts.
     arguments.push(if name == ProcessName::Bridge { "--min-gateways=1" } else { "--accept-any-invoice" }.into());

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -50,9 +50,8 @@ pub(crate) async fn run_host(
     log_directory: &Path,
 ) -> Result<HostResult> {
     let plan = &context.plan;
-    let first_node_index = plan.cluster.nodes.iter().rposition(|node| node.host == host_name);
-    let first_node_index =
-        first_node_index.with_context(|| format!("the plan has no node on the host {host_name:?}"))?;
+    ensure!(plan.cluster.has_host(host_name), "the plan has no node on the host {host_name:?}");
+    let first_node_index = plan.cluster.nodes.iter().rposition(|node| node.host == host_name).unwrap_or(0);
     let group = ProcessGroup::create()?;
     let cluster = build_cluster(context, host_name, directory, log_directory, &group)?;
     cluster.prepare_files()?;
@@ -112,7 +111,7 @@ impl<'a> Host<'a> {
     async fn start(context: &'a PartContext, cluster: Cluster, first_node_index: usize) -> Result<Self> {
         // Nodes inherit the limit, and a gateway needs one file per terminal.
         rlimit::increase_nofile_limit(u64::MAX)?;
-        let consumer_names = cluster.list_processes().into_iter().filter(|name| !name.is_node());
+        let consumer_names = context.plan.list_consumers().into_iter().filter(|name| cluster.has_process(*name));
         let consumers = consumer_names.map(|name| ConsumerMonitor::open(&cluster, name)).collect::<Result<_>>()?;
         cluster.restart_processes(&cluster.list_processes()).await?;
         let chain = watch_chain(cluster.plan.clone(), first_node_index);

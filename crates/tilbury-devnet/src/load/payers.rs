@@ -21,7 +21,7 @@ pub(crate) fn build_gateway_pool(
 ) -> Result<GatewayPool> {
     Ok(GatewayPool::with_simulated_delays(gateway_indices.iter().map(|&gateway_index| {
         let delay = Duration::from_secs_f64(plan.regions.get_injected_delay_ms(client_index, gateway_index) / 1000.0);
-        (plan.get_gateways()[gateway_index].get_api_url(), delay)
+        (plan.get_server_url(gateway_index), delay)
     }))?)
 }
 
@@ -42,7 +42,7 @@ pub(super) struct PayerRoutes {
 
 impl PayerRoutes {
     pub(super) fn create(plan: &ClusterPlan) -> Result<Self> {
-        let (regions, gateway_count) = (&plan.regions, plan.get_gateways().len());
+        let (regions, gateway_count) = (&plan.regions, plan.get_server_count());
         let build_pool = |region_index| {
             let gateway_indices = regions.sort_gateways(region_index, gateway_count);
             Ok((build_gateway_pool(plan, region_index, &gateway_indices)?, gateway_indices))

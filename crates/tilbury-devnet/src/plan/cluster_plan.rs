@@ -10,7 +10,8 @@ use tilbury_types::{
     to_version_4_allocations_hash,
 };
 
-use super::{ClusterOptions, ProcessName, Regions, StakeDistribution};
+use super::edges::PORTS_PER_EDGE;
+use super::{ClusterOptions, EdgePlan, ProcessName, Regions, StakeDistribution};
 use crate::accounts::{SEEDED_ACCOUNT_COUNT, derive_unseeded_addresses};
 use crate::clock::get_time_ms;
 
@@ -39,6 +40,7 @@ impl ClusterOptions {
 
     pub(crate) fn get_port_count(&self) -> usize {
         (self.get_validator_count() + usize::from(self.gateways)) * PORTS_PER_NODE
+            + usize::from(self.edges) * PORTS_PER_EDGE
     }
 
     /// Returns the number of seats that each election should swap.
@@ -159,13 +161,15 @@ impl NodePlan {
 pub(crate) struct Placement {
     pub(crate) validator_hosts: Vec<String>,
     pub(crate) gateway_hosts: Vec<String>,
+    pub(crate) edge_hosts: Vec<String>,
     /// [`ClusterOptions::get_port_count`] ports.
     pub(crate) ports: Vec<u16>,
 }
 
 impl Placement {
     pub(crate) fn on_local_host(ports: &[u16]) -> Self {
-        Self { validator_hosts: vec![LOCAL_HOST.into()], gateway_hosts: vec![LOCAL_HOST.into()], ports: ports.into() }
+        let [validator_hosts, gateway_hosts, edge_hosts] = std::array::from_fn(|_| vec![LOCAL_HOST.into()]);
+        Self { validator_hosts, gateway_hosts, edge_hosts, ports: ports.into() }
     }
 }
 
@@ -176,6 +180,8 @@ pub(crate) struct ClusterPlan {
     pub(crate) regions: Regions,
     /// The validators in the order of their index, then the gateways. A node's keys derive from its position here.
     pub(crate) nodes: Vec<NodePlan>,
+    #[serde(default)]
+    pub(crate) edges: Vec<EdgePlan>,
     pub(crate) max_block_log_bytes: u64,
     #[serde(default)]
     pub(crate) prefault_bytes: u64,
@@ -202,6 +208,7 @@ impl ClusterPlan {
                 NodePlan { name, host: host.clone(), peer_port, admin_port, api_port, network_key }
             })
             .collect();
+        let edges = EdgePlan::assign_edges(&placement.edge_hosts, &placement.ports[nodes.len() * PORTS_PER_NODE..]);
         let (mut genesis, allocations) = options.build_genesis(&nodes)?;
         genesis.parameters.genesis_time_ms =
             get_time_ms().saturating_sub(options.get_past_duration_ms(&genesis.parameters));
@@ -213,7 +220,7 @@ impl ClusterPlan {
         let retention_mib =
             options.retention_mib.unwrap_or(((RETAINED_BLOCK_COUNT * block_bytes) >> 20).clamp(64, 2048));
         Ok((
-            Self { options, regions, nodes, max_block_log_bytes: retention_mib << 20, prefault_bytes, genesis },
+            Self { options, regions, nodes, edges, max_block_log_bytes: retention_mib << 20, prefault_bytes, genesis },
             allocations,
         ))
     }
@@ -229,10 +236,6 @@ impl ClusterPlan {
 
     pub(crate) fn get_gateways(&self) -> &[NodePlan] {
         &self.nodes[self.options.get_validator_count()..]
-    }
-
-    pub(crate) fn find_node(&self, name: ProcessName) -> Option<&NodePlan> {
-        self.nodes.iter().find(|node| node.name == name)
     }
 
     /// Returns the index of the validator that signs with `vote_key`.

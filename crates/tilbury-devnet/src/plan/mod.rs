@@ -1,6 +1,7 @@
 //! The plan file, from which every part of a run derives the same genesis, keys, transfers and faults.
 
 mod cluster_plan;
+mod edges;
 mod fault;
 mod options;
 mod process_name;
@@ -21,6 +22,7 @@ use tilbury_types::{Allocation, Hash};
 pub(crate) use self::cluster_plan::{
     ClusterPlan, LOCAL_HOST, MAX_DEFAULT_SUPPLY, MULTI_ASSET_ACCOUNT_COUNT, NodePlan, Placement,
 };
+pub(crate) use self::edges::EdgePlan;
 pub use self::fault::FaultAction;
 use self::fault::read_fault_file;
 pub(crate) use self::fault::{Fault, FaultTarget};
@@ -65,6 +67,13 @@ pub struct Plan {
     pub(crate) cluster: ClusterPlan,
 }
 
+impl WorkloadOptions {
+    /// Returns the number of terminals. By index, the paid ones come first, then the reconnecting and the idle ones.
+    pub(crate) fn get_terminal_count(&self) -> u32 {
+        self.terminals + self.reconnect_terminals + self.idle_terminals
+    }
+}
+
 impl Plan {
     /// Plans a run without a start time, and returns the allocations of its genesis.
     pub(crate) fn create(
@@ -96,7 +105,8 @@ impl Plan {
         options.assets = options.assets.or((workload.mix == TrafficMix::National).then_some(NATIONAL_ASSET_COUNT));
         let live_rate = workload.select_rate(workload.get_peak_rate(), SigningTime::Live);
         let rate_shard_count = live_rate.div_ceil(MAX_SHARD_RATE).max(1);
-        let connection_count = workload.terminals.saturating_add(workload.reconnect_terminals);
+        let connection_count =
+            if workload.multiplexed { 1 } else { workload.get_terminal_count() - workload.idle_terminals / 2 };
         let default_fleet_shard_count = connection_count.div_ceil(MAX_SHARD_TERMINAL_COUNT).max(rate_shard_count);
         let (cluster, allocations) = ClusterPlan::create(options, placement, workload.get_peak_rate())?;
         let mut plan = Self {
@@ -130,15 +140,18 @@ impl Plan {
         let HostOptions {
             validator_hosts, gateway_hosts, client_hosts, base_port, genesis_delay_s, start_delay_s, ..
         } = hosts;
+        let edge_hosts = if hosts.edge_hosts.is_empty() { gateway_hosts.clone() } else { hosts.edge_hosts };
         let host_counts = [
             ("--validator-hosts", validator_hosts.len(), options.get_validator_count()),
             ("--gateway-hosts", gateway_hosts.len(), options.gateways.into()),
+            ("--edge-hosts", edge_hosts.len(), options.edges.into()),
             ("--client-hosts", client_hosts.len(), usize::MAX),
         ];
         let port_count = options.get_port_count();
         let ports: Vec<u16> = (base_port..=u16::MAX).take(port_count).collect();
         ensure!(ports.len() == port_count, "--base-port {base_port} leaves fewer than {port_count} ports");
-        let (mut plan, _) = Self::create(options, workload, &Placement { validator_hosts, gateway_hosts, ports })?;
+        let (mut plan, _) =
+            Self::create(options, workload, &Placement { validator_hosts, gateway_hosts, edge_hosts, ports })?;
         plan.cluster.regions.is_external = hosts.external_delays;
         let region_count = plan.cluster.regions.get_external_count();
         for (flag, host_count, process_count) in host_counts {
@@ -199,8 +212,7 @@ impl Plan {
 
     /// Returns the accounts of the genesis that no generated terminal has.
     pub(crate) fn list_accounts_without_terminal(&self) -> Range<u32> {
-        self.get_terminal_account(self.workload.terminals + self.workload.reconnect_terminals)
-            ..self.cluster.options.accounts
+        self.get_terminal_account(self.workload.get_terminal_count())..self.cluster.options.accounts
     }
 
     /// Returns the bridge and the terminals that run as processes.
@@ -209,7 +221,13 @@ impl Plan {
     }
 
     pub(crate) fn list_processes(&self) -> Vec<ProcessName> {
-        self.cluster.nodes.iter().map(|node| node.name).chain(self.list_consumers()).collect()
+        self.cluster
+            .nodes
+            .iter()
+            .map(|node| node.name)
+            .chain(self.cluster.edges.iter().map(|edge| edge.name))
+            .chain(self.list_consumers())
+            .collect()
     }
 }
 

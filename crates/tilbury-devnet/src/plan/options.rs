@@ -36,6 +36,10 @@ pub struct ClusterOptions {
     /// Number of gateway processes.
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u16).range(1..=256))]
     pub gateways: u16,
+    /// Number of edge processes, each of which follows two gateways. If there are any, all clients use them.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(0..=1024))]
+    #[serde(default)]
+    pub edges: u16,
     /// Seats swapped per election by staking transactions [default: a third of the seats, at most --standby].
     #[arg(long)]
     pub swaps: Option<u16>,
@@ -93,6 +97,10 @@ pub struct WorkloadOptions {
     /// Number of terminals, each with its own connection and verifier.
     #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u32).range(1..=10_000_000))]
     pub terminals: u32,
+    /// Number of further terminals that stay connected and audit, and are never paid.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(0..=10_000_000), conflicts_with = "transfers")]
+    #[serde(default)]
+    pub idle_terminals: u32,
     /// Number of the terminals that run as `tilbury terminal` processes, named terminal-0, terminal-1, ...
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(0..=256))]
     pub terminal_processes: u32,
@@ -151,6 +159,10 @@ pub struct WorkloadOptions {
     #[arg(long)]
     #[serde(default)]
     pub single_subscription: bool,
+    /// Follow all terminals' accounts with one multiplexed subscription per fleet shard, as an acquirer does.
+    #[arg(long, conflicts_with_all = ["single_subscription", "reconnect_terminals", "idle_terminals"])]
+    #[serde(default)]
+    pub multiplexed: bool,
     /// Faults to inject: a list of {"at_ms" or "at_height", "action", "nodes", "duration_ms", the action's value}.
     #[arg(long, value_name = "FILE.json")]
     pub faults: Option<PathBuf>,
@@ -172,7 +184,7 @@ pub struct WorkloadOptions {
     /// Number of load generator processes [default: one per 40,000 transfers per second].
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub load_shards: Option<u32>,
-    /// Number of fleet processes [default: one per 9,000 terminals or 40,000 transfers per second].
+    /// Number of fleet processes [default: one per 9,000 terminals, 18,000 idle ones or 40,000 transfers per second].
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub fleet_shards: Option<u32>,
     /// Pin each validator to this many cores of its own. The processes without such a flag share the remaining cores.
@@ -197,6 +209,9 @@ pub struct HostOptions {
     /// processes, and sends the staking transactions.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
     pub gateway_hosts: Vec<String>,
+    /// Host names, to which edges are assigned round-robin [default: --gateway-hosts].
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    pub edge_hosts: Vec<String>,
     /// Host names, to which load shards and fleet shards are assigned round-robin for `bench host`.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     pub client_hosts: Vec<String>,
@@ -204,7 +219,7 @@ pub struct HostOptions {
     /// index I must be in region I modulo the number of regions.
     #[arg(long, requires_all = ["network", "client_hosts"], conflicts_with = "transfers")]
     pub external_delays: bool,
-    /// The first port. Each node takes three.
+    /// The first port. Each node takes three, and each edge two.
     #[arg(long, default_value_t = 7000, value_parser = value_parser!(u16).range(1024..))]
     pub base_port: u16,
     /// Time from the writing of the plan to the genesis time. The nodes should be running by then.

@@ -20,11 +20,15 @@ pub enum ProcessName {
     Terminal(u32),
     /// `bridge`.
     Bridge,
+    /// `edge-N`.
+    Edge(u32),
 }
 
 /// The text is not the name of a process.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is not a name of the form validator-N, gateway-N, terminal-N, bridge or, in a fault file, seat-N")]
+#[error(
+    "{0:?} is not a name of the form validator-N, gateway-N, edge-N, terminal-N, bridge or, in a fault file, seat-N"
+)]
 pub struct NameError(pub String);
 
 impl ProcessName {
@@ -36,7 +40,7 @@ impl ProcessName {
     /// Returns the index within the role, which determines the region.
     pub(crate) fn get_index(self) -> usize {
         match self {
-            Self::Validator(index) | Self::Gateway(index) | Self::Terminal(index) => index as usize,
+            Self::Validator(index) | Self::Gateway(index) | Self::Edge(index) | Self::Terminal(index) => index as usize,
             Self::Bridge => 0,
         }
     }
@@ -45,6 +49,7 @@ impl ProcessName {
         match self {
             Self::Validator(_) => "validator",
             Self::Gateway(_) => "gateway",
+            Self::Edge(_) => "edge",
             Self::Terminal(_) => "terminal",
             Self::Bridge => "bridge",
         }
@@ -67,6 +72,7 @@ impl FromStr for ProcessName {
         match text.split_once('-').map(|(role, index)| (role, index.parse())) {
             Some(("validator", Ok(index))) => Ok(Self::Validator(index)),
             Some(("gateway", Ok(index))) => Ok(Self::Gateway(index)),
+            Some(("edge", Ok(index))) => Ok(Self::Edge(index)),
             Some(("terminal", Ok(index))) => Ok(Self::Terminal(index)),
             None if text == "bridge" => Ok(Self::Bridge),
             _ => Err(NameError(text.into())),

@@ -72,6 +72,13 @@ impl Regions {
         gateways
     }
 
+    /// As [`Self::rank_gateways`], but nearer gateways always come first.
+    pub(crate) fn rank_nearest_gateways(&self, client_index: usize, gateway_count: usize) -> Vec<usize> {
+        let mut gateways = self.rank_gateways(client_index, gateway_count);
+        gateways.sort_by_key(|gateway| (self.get_delay_ms(client_index, *gateway) * 1000.0) as u64);
+        gateways
+    }
+
     /// Returns the indices of `gateway_count` gateways in the order in which client `client_index` tries them.
     ///
     /// The first is a nearest one. The order of the others rotates between clients, so that the clients of a failed

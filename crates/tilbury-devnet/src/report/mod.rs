@@ -82,6 +82,10 @@ pub struct Report {
     pub gateway_cpu_cores: f64,
     /// As `validator_rss_bytes`, for gateways.
     pub gateway_rss_bytes: u64,
+    /// As `gateway_cpu_cores`, for an edge. It is 0 without edges.
+    pub edge_cpu_cores: f64,
+    /// As `gateway_rss_bytes`, for an edge.
+    pub edge_rss_bytes: u64,
     /// Number of distinct signed statements that were checked for conflicts.
     pub signed_statement_count: u64,
     /// The stages of the critical path.
@@ -96,6 +100,8 @@ pub struct Report {
     pub status_queries: Option<StatusQueryFigures>,
     /// From `--reconnect-at-ms` until each terminal of `--reconnect-terminals` was current.
     pub reconnect_ms: Option<Quantiles>,
+    /// From the latest fault until a disconnected terminal had verified an audit or a payment again.
+    pub failover_ms: Option<Quantiles>,
     /// The phases of `--rate-schedule`.
     pub phases: Vec<PhaseFigures>,
     /// The executed faults.
@@ -150,6 +156,7 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
     let (slot_fill_ratio, late_attestation_ratio) = chain::compute_block_ratios(measurements);
     let (validator_cpu_cores, validator_rss_bytes) = compute_median_usage(measurements, "validator");
     let (gateway_cpu_cores, gateway_rss_bytes) = compute_median_usage(measurements, "gateway");
+    let (edge_cpu_cores, edge_rss_bytes) = compute_median_usage(measurements, "edge");
     let handoffs = chain::list_handoffs(measurements);
     let statuses = measurements.nodes.values().flat_map(|summary| &summary.statuses);
     let measured_statuses =
@@ -184,14 +191,17 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
         validator_rss_bytes,
         gateway_cpu_cores,
         gateway_rss_bytes,
+        edge_cpu_cores,
+        edge_rss_bytes,
         signed_statement_count: measurements.nodes.values().map(|summary| summary.signed_count).sum(),
-        stages_ms: stages::compute_stages(measurements, plan.workload.finality),
+        stages_ms: stages::compute_stages(&plan.cluster, measurements, plan.workload.finality),
         harness: compute_harness_figures(measurements),
         burst: (plan.workload.burst_transfers > 0)
             .then(|| windows.compute_figures(|key| key.class == TransferClass::Burst).0),
         without_terminal: payers::describe_transfers_without_terminal(plan, measurements),
         status_queries: payers::describe_status_queries(measurements),
         reconnect_ms: compute_reconnect_time(plan, measurements),
+        failover_ms: compute_failover_time(measurements),
         phases: phases::list_phases(plan, &windows),
         faults: faults::list_faults(measurements, &windows),
         restarts: chain::list_restarts(measurements),
@@ -226,6 +236,17 @@ fn compute_harness_figures(Measurements { loads, fleets, .. }: &Measurements) ->
         timeout_resubmission_count: loads.iter().map(|load| load.timeout_resubmission_count).sum(),
         terminal_disconnection_count: fleets.iter().map(|fleet| fleet.disconnection_count).sum(),
     }
+}
+
+fn compute_failover_time(Measurements { fleets, faults, .. }: &Measurements) -> Option<Quantiles> {
+    let mut total = DurationHistogram::default();
+    for (time_ms, count) in fleets.iter().flat_map(|fleet| &fleet.failover_counts) {
+        if let Some(fault) = faults.iter().rfind(|fault| fault.time_us <= time_ms * 1000) {
+            total.record_intervals(fault.time_us, time_ms * 1000, *count);
+        }
+    }
+    let unfinished_count = fleets.iter().map(|fleet| fleet.unfinished_failover_count).sum();
+    (total.get_count() > 0).then(|| total.compute_quantiles(unfinished_count))
 }
 
 fn compute_reconnect_time(plan: &Plan, measurements: &Measurements) -> Option<Quantiles> {

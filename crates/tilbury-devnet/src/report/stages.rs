@@ -8,7 +8,7 @@ use tilbury_types::Height;
 
 use super::measurements::Measurements;
 use crate::histogram::{DurationHistogram, Quantiles};
-use crate::plan::ProcessName;
+use crate::plan::ClusterPlan;
 use crate::results::NodeSummary;
 
 /// The durations between consecutive events of a payment. The first six add up to its latency.
@@ -22,7 +22,8 @@ pub struct Stages {
     pub proposed_to_justified: Quantiles,
     /// Until that gateway can prove the block final under the run's `--finality`, per block and gateway.
     pub justified_to_final: Quantiles,
-    /// Until a terminal reads the proof: the mean of each block and gateway, weighted by its number of payments.
+    /// Until a terminal reads the proof: the mean of each block and gateway, weighted by its number of payments. For an
+    /// edge, it starts when the first of its gateways can prove the block.
     pub final_to_received: Quantiles,
     /// Until the terminal has verified the proof, per payment.
     pub received_to_verified: Quantiles,
@@ -54,7 +55,7 @@ pub(super) fn index_final_times(summary: &NodeSummary, finality: FinalityMode) -
     index_first_times(summary.finalized.iter().map(|record| (record.time_us, record.block.height)).chain(commits))
 }
 
-pub(super) fn compute_stages(measurements: &Measurements, finality: FinalityMode) -> Stages {
+pub(super) fn compute_stages(cluster: &ClusterPlan, measurements: &Measurements, finality: FinalityMode) -> Stages {
     let [mut proposal, mut justification, mut finalization, mut arrival, mut last_arrival]: [DurationHistogram; 5] =
         Default::default();
     let built_records = measurements.nodes.values().flat_map(|summary| &summary.built);
@@ -66,8 +67,7 @@ pub(super) fn compute_stages(measurements: &Measurements, finality: FinalityMode
             built_blocks.push((record.block.height, built_us));
         }
     }
-    for (name, summary) in &measurements.nodes {
-        let ProcessName::Gateway(gateway_index) = *name else { continue };
+    for summary in cluster.get_gateways().iter().filter_map(|gateway| measurements.nodes.get(&gateway.name)) {
         let justified_times_us = index_first_times(summary.statuses.iter().map(|it| (it.time_us, it.justified_height)));
         let final_times_us = index_final_times(summary, finality);
         for (height, built_us) in &built_blocks {
@@ -76,7 +76,17 @@ pub(super) fn compute_stages(measurements: &Measurements, finality: FinalityMode
                 justification.record_interval(*built_us, justified_us);
                 finalization.record_interval(justified_us, final_us);
             }
-            for arrivals in measurements.fleets.iter().filter_map(|fleet| fleet.arrivals.get(&(gateway_index, *height)))
+        }
+    }
+    for server_index in 0..cluster.get_server_count() {
+        let summaries =
+            cluster.list_source_gateways(server_index).filter_map(|gateway| measurements.nodes.get(&gateway.name));
+        let final_times_us = summaries.flat_map(|summary| index_final_times(summary, finality));
+        let final_times_us = index_first_times(final_times_us.map(|(height, time_us)| (time_us, height)));
+        for (height, _) in &built_blocks {
+            let Some(&final_us) = final_times_us.get(height) else { continue };
+            for arrivals in
+                measurements.fleets.iter().filter_map(|fleet| fleet.arrivals.get(&(server_index as u32, *height)))
             {
                 let mean_us = measurements.period.start + arrivals.sum_us / arrivals.payment_count.max(1);
                 arrival.record_intervals(final_us, mean_us, arrivals.payment_count);

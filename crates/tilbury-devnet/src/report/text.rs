@@ -107,11 +107,14 @@ impl Report {
             ("per validator", format!("{:.3} cores, {} MiB", self.validator_cpu_cores, self.validator_rss_bytes / MIB)),
             ("per gateway", format!("{:.3} cores, {} MiB", self.gateway_cpu_cores, self.gateway_rss_bytes / MIB)),
         ]);
+        let edge_usage = format!("{:.3} cores, {} MiB", self.edge_cpu_cores, self.edge_rss_bytes / MIB);
+        rows.extend((self.cluster.edges > 0).then_some(("per edge", edge_usage)));
         rows.extend(self.burst.iter().map(|burst| ("burst", format!("{burst}; {}", burst.latency_ms))));
         rows.extend(self.status_queries.iter().map(|it| {
             ("status queries", format!("{} verified, {} failed; {}", it.verified_count, it.failed_count, it.latency_ms))
         }));
         rows.extend(self.reconnect_ms.map(|reconnect_ms| ("reconnection", reconnect_ms.to_string())));
+        rows.extend(self.failover_ms.map(|failover_ms| ("terminal failover", failover_ms.to_string())));
         rows.extend(self.faults.iter().take(MAX_LISTED_COUNT).map(|fault| ("fault", fault.to_string())));
         rows.extend(self.list_recovery_rows());
         rows.extend(self.warnings.iter().take(MAX_LISTED_COUNT).map(|warning| ("warning", warning.clone())));

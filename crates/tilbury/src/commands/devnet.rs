@@ -125,8 +125,8 @@ async fn start_devnet(UpArguments { location, cluster }: UpArguments, output: Ou
     };
     devnet.start_cluster().await?;
     let (accounts, directory) = (devnet.list_accounts(), location.directory.display());
-    let network =
-        format!("--genesis {} --gateway {}", devnet.get_genesis_file().display(), devnet.list_gateway_urls()[0]);
+    let server_url = [devnet.list_edge_urls(), devnet.list_gateway_urls()].concat().remove(0);
+    let network = format!("--genesis {} --gateway {}", devnet.get_genesis_file().display(), server_url);
     let (key_file, recipient) = (accounts[0].key_file.display(), accounts[1].address);
     let instructions = format!(
         "\n\nPay, receive and verify:\n  \
@@ -137,7 +137,7 @@ async fn start_devnet(UpArguments { location, cluster }: UpArguments, output: Ou
          tilbury light sync --gateway {} --state {directory}/light.state\n\
          Stop:\n  tilbury devnet down --dir {directory}",
         devnet.get_genesis_file().display(),
-        devnet.list_gateway_urls()[0],
+        server_url,
     );
     print_status(&devnet, &instructions, output).await
 }
@@ -166,6 +166,7 @@ async fn print_status(devnet: &Devnet, footer: &str, output: Output) -> Result<(
         "nodes": nodes,
         "genesis_file": devnet.get_genesis_file(),
         "gateway_urls": devnet.list_gateway_urls(),
+        "edge_urls": devnet.list_edge_urls(),
         "accounts": devnet.list_accounts(),
     });
     output.print_result(&status, table + footer)

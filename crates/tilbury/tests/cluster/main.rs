@@ -3,5 +3,6 @@
 mod bench;
 mod cleanup;
 mod devnet;
+mod edges;
 mod faults;
 mod workspace;
