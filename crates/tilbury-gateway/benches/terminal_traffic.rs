@@ -42,10 +42,20 @@ struct Terminal {
 
 impl Terminal {
     /// Runs one connection to `server`. With a `probe_index`, it records arrivals under that index.
-    async fn run_connection(&self, server: &str, [heartbeat_interval, audit_interval]: [Duration; 2], probe_index: Option<usize>) {
-        let (address, sequence, heartbeat_ms) = (self.address, self.next_sequence.load(Ordering::Relaxed), heartbeat_interval.as_millis());
-        let query = format!("address={address}&lane=0&from_sequence={sequence}&term=0&height=0&heartbeat_ms={heartbeat_ms}");
-        let (url, config) = (format!("ws://{server}{}?{query}", paths::SUBSCRIPTION), WebSocketConfig::default().read_buffer_size(2048));
+    async fn run_connection(
+        &self,
+        server: &str,
+        [heartbeat_interval, audit_interval]: [Duration; 2],
+        probe_index: Option<usize>,
+    ) {
+        let (address, sequence, heartbeat_ms) =
+            (self.address, self.next_sequence.load(Ordering::Relaxed), heartbeat_interval.as_millis());
+        let query =
+            format!("address={address}&lane=0&from_sequence={sequence}&term=0&height=0&heartbeat_ms={heartbeat_ms}");
+        let (url, config) = (
+            format!("ws://{server}{}?{query}", paths::SUBSCRIPTION),
+            WebSocketConfig::default().read_buffer_size(2048),
+        );
         let (mut socket, _) = tokio_tungstenite::connect_async_with_config(url, Some(config), true).await.unwrap();
         // A closed socket would hold its port for a minute.
         socket.get_ref().get_ref().set_zero_linger().unwrap();
@@ -92,10 +102,15 @@ async fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1).filter(|argument| argument != "--bench")).leak();
     let [server, pid, other_server] = &*arguments else { return println!("arguments: SERVER PID OTHER_SERVER") };
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
-    let create_terminal = |index: u32| Terminal { address: derive_account_key(8 * index as usize + 7).get_address(), next_sequence: 1.into() };
+    let create_terminal = |index: u32| Terminal {
+        address: derive_account_key(8 * index as usize + 7).get_address(),
+        next_sequence: 1.into(),
+    };
     let terminals = &*Vec::from_iter((0..STANDING_SOCKET_COUNT).map(create_terminal)).leak();
     // Probes have their own thread, so that they do not queue behind the other sockets of this process.
-    let probe_runtime = Box::leak(Box::new(tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()));
+    let probe_runtime = Box::leak(Box::new(
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap(),
+    ));
 
     let ((start_cpu_s, start_mib), start_time) = (sample_process(pid), Instant::now());
     let intervals = [40, 45 * 60].map(|seconds| Duration::from_secs(seconds) * STANDING_SOCKET_COUNT / TERMINAL_COUNT);
@@ -117,21 +132,28 @@ async fn main() {
             sleep(INVOICE_DURATION.mul_f64(rand::random())).await;
             loop {
                 let terminal = &terminals[rand::random_range(..terminals.len())];
-                let _ = timeout(INVOICE_DURATION, terminal.run_connection(server, [1, 6].map(Duration::from_secs), None)).await;
+                let _ =
+                    timeout(INVOICE_DURATION, terminal.run_connection(server, [1, 6].map(Duration::from_secs), None))
+                        .await;
             }
         });
     }
     sleep(INVOICE_DURATION).await;
 
-    let sample_counts = || [&CONNECTION_COUNT, &HEARTBEAT_COUNT, &AUDIT_COUNT, &RECEIPT_COUNT].map(|it| it.swap(0, Ordering::Relaxed));
+    let sample_counts =
+        || [&CONNECTION_COUNT, &HEARTBEAT_COUNT, &AUDIT_COUNT, &RECEIPT_COUNT].map(|it| it.swap(0, Ordering::Relaxed));
     let (start_cpu_s, _) = (sample_process(pid).0, sample_counts());
     ARRIVALS.lock().clear();
     sleep(MEASURED_DURATION).await;
     let ((cpu_s, mib), rates) = (sample_process(pid), sample_counts().map(|count| count / MEASURED_DURATION.as_secs()));
     println!("connections, heartbeats, audits and receipts per second: {rates:?}");
-    println!("{:.3} cores; {start_mib:.0} MiB before, {mib:.0} MiB after", (cpu_s - start_cpu_s) / MEASURED_DURATION.as_secs_f64());
+    println!(
+        "{:.3} cores; {start_mib:.0} MiB before, {mib:.0} MiB after",
+        (cpu_s - start_cpu_s) / MEASURED_DURATION.as_secs_f64()
+    );
     let to_ms = |time: Option<Instant>| Some((time? - start_time).as_secs_f64() * 1000.0);
-    let mut delays_ms = Vec::from_iter(ARRIVALS.lock().values().filter_map(|[own, other]| Some(to_ms(*own)? - to_ms(*other)?)));
+    let mut delays_ms =
+        Vec::from_iter(ARRIVALS.lock().values().filter_map(|[own, other]| Some(to_ms(*own)? - to_ms(*other)?)));
     delays_ms.sort_by(f64::total_cmp);
     let quantiles = [1, 10, 50, 90, 99].map(|percent| delays_ms[delays_ms.len() * percent / 100]);
     println!("ms after OTHER_SERVER, p1, p10, p50, p90 and p99 of {} pushes: {quantiles:.1?}", delays_ms.len());

@@ -102,8 +102,8 @@ pub async fn run_bench(config: &BenchConfig, mut report_progress: impl FnMut(&Be
     let placement = Placement::on_local_host(port_lease.get_ports());
     let (plan, allocations) = Plan::create(config.cluster.clone(), config.workload.clone(), &placement)?;
     if !plan.workload.multiplexed {
-    check_connection_limit(&plan)?;
-}
+        check_connection_limit(&plan)?;
+    }
     config
         .directory
         .iter()

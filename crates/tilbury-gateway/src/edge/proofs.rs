@@ -21,8 +21,8 @@ use super::upstream::{RequestKind, Upstream};
 use crate::failure::Result;
 use crate::prover::is_ancestor;
 
-/// No payment waits for an account's record, so it can wait for a fuller batch.
-const MIN_ACCOUNT_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// It delays a payment only if that arrives during an audit.
+const MIN_ACCOUNT_BATCH_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_CACHED_ANCESTRY_PROOF_COUNT: usize = 8192;
 const MAX_CACHED_HANDOFF_COUNT: usize = 64;
 /// At most 48 MiB, and typically 4 MB.
@@ -169,6 +169,10 @@ async fn request_accounts(
         }
     };
     upstream
-        .send_request(RequestKind::Proof, &UpstreamRequest::new_post(paths::ACCOUNT_PROOFS, encode(query)), parse_proof)
+        .send_request(
+            RequestKind::Accounts,
+            &UpstreamRequest::new_post(paths::ACCOUNT_PROOFS, encode(query)),
+            parse_proof,
+        )
         .await
 }

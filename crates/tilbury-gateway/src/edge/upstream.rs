@@ -31,8 +31,9 @@ const MAX_BLOCK_SIZE: usize = 1 << 30;
 pub(super) enum RequestKind {
     /// The blocks and sets that the edge itself needs. These run on the feed's runtime.
     Feed,
-    /// The small proofs that a push or an audit waits for.
+    /// The small proofs that a push can wait for.
     Proof,
+    Accounts,
     Backlog,
     Submission,
     Forwarded,
@@ -41,7 +42,7 @@ pub(super) enum RequestKind {
 }
 
 /// The concurrency limit of each [`RequestKind`]. With two gateways, their sockets fit the reserved file descriptors.
-const CONCURRENCY_LIMITS: [usize; 6] = [32, 64, 64, 64, 256, 2];
+const CONCURRENCY_LIMITS: [usize; 7] = [32, 32, 32, 64, 64, 256, 2];
 
 struct RequestQueue {
     permits: Semaphore,
@@ -132,7 +133,11 @@ impl Upstream {
             let state = link.state.read();
             let (status, _) = state.status.as_ref()?;
             let defects = match kind {
-                RequestKind::Submission => [!status.is_ready, status.delivery_delay_ms > Some(MAX_DELIVERY_DELAY_MS)],
+                RequestKind::Submission => [
+                    !status.is_ready,
+                    status.delivery_delay_ms > Some(MAX_DELIVERY_DELAY_MS)
+                        || state.finalized_height.next() < finalized_height,
+                ],
                 // A client that has seen the edge's tip expects answers that include it.
                 _ => [!status.is_caught_up, state.finalized_height < finalized_height],
             };
