@@ -24,12 +24,12 @@ static VALIDATOR_INDICES: LazyLock<HashMap<BlsPublicKey, usize>> =
 /// Returns the key of the connections of `node`.
 pub(crate) fn to_network_key(node: usize) -> NetworkKey {
     let mut key = NetworkKey::ZERO;
-    (key.0[0], key.0[1]) = (node as u8, 1);
+    (key.0[0], key.0[1]) = (node as u8, 1 + (node >> 8) as u8);
     key
 }
 
 pub(crate) fn to_node_index(key: &NetworkKey) -> usize {
-    key.0[0].into()
+    usize::from(key.0[0]) | usize::from(key.0[1] - 1) << 8
 }
 
 /// A set of validator indices.

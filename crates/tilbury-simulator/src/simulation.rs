@@ -136,6 +136,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             }
             if check_us == limit_us {
                 check_us += CHECK_INTERVAL_US;
+                self.workload.fail_over_submissions(&mut self.cluster);
                 self.workload.hedge_submissions(&mut self.cluster);
                 let is_settled = self.faults.get_next_time_us().is_none();
                 self.liveness.check_time_limits(&self.cluster, &self.safety, &self.faulty, is_settled)?;

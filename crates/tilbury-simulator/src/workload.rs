@@ -4,7 +4,6 @@
 //! A hedging payer also uses a second gateway while its own reports a long delivery delay.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use rand::seq::SliceRandom;
@@ -35,6 +34,8 @@ pub(crate) const VALIDITY_MS: u64 = MAX_VALIDITY_MS * 9 / 10;
 const SETTLEMENT_TIMEOUT_MS: u64 = 30_000;
 /// The delivery delay of its gateway from which a payer also uses another one.
 const MAX_DELIVERY_DELAY_US: u64 = 350_000;
+/// Number of gateways that a payer with failover tries before it gives up a transfer that is refused as overload.
+const MAX_ATTEMPT_COUNT: usize = 2;
 /// Distinguishes the ID of the copy for that other gateway.
 const HEDGE_ID_FLAG: u64 = 1 << 62;
 
@@ -73,6 +74,17 @@ struct Submission {
     /// The process that has accepted it or has not answered yet.
     gateway: Option<ProcessId>,
     is_hedged: bool,
+    /// The gateway of its payer's region.
+    home_gateway: usize,
+    /// Number of times that a payer with failover has taken it to another gateway.
+    failover_count: usize,
+}
+
+impl Submission {
+    /// Returns whether a running process has accepted it or has not answered yet.
+    fn is_held(&self, cluster: &Cluster<'_>) -> bool {
+        self.gateway.is_some_and(|gateway| cluster.find_process(gateway.node).is_some_and(|it| it.id == gateway))
+    }
 }
 
 pub(crate) struct Workload<'a> {
@@ -131,22 +143,15 @@ impl<'a> Workload<'a> {
         self.next_submission_us
     }
 
-    fn get_burst_range_ms(&self) -> Range<u64> {
-        self.scenario.clients.burst.map_or(0..0, |burst| {
-            let start_ms = self.scenario.get_first_slot_ms() + burst.start_ms;
-            start_ms..start_ms + burst.duration_ms
-        })
-    }
-
     /// Submits the transfers that are due.
     pub(crate) fn submit_due_transfers(&mut self, cluster: &mut Cluster<'_>) {
         while self.next_submission_us <= cluster.get_now_us() {
             let interval_factor = -(1.0 - self.random.random::<f64>()).ln();
             self.next_submission_us += 1 + (self.scenario.submission_interval_us as f64 * interval_factor) as u64;
-            let is_in_burst = self.get_burst_range_ms().contains(&cluster.get_now_ms());
-            let factor = self.scenario.clients.burst.filter(|_| is_in_burst).map_or(1, |burst| burst.factor);
+            let time_ms = cluster.get_now_ms() - self.scenario.get_first_slot_ms();
+            let factor = self.scenario.clients.burst.map_or(1.0, |burst| burst.compute_factor(time_ms));
             let draw_entry = |_| draw_transfer(&self.chain_id, cluster.get_now_ms(), &mut self.random);
-            let entries = (0..factor * self.scenario.submission_size).map(draw_entry).collect();
+            let entries = (0..(factor * self.scenario.submission_size as f64) as usize).map(draw_entry).collect();
             self.submit_entries(cluster, entries, Some(cluster.get_now_us()));
         }
     }
@@ -159,8 +164,10 @@ impl<'a> Workload<'a> {
             let delay_us = self.random.random_range(0..=1000 * self.scenario.clients.max_repetition_delay_ms);
             send_entries(self.scenario, &mut self.random, cluster, SubmissionId(!id.0), &entries, delay_us);
         }
-        let gateway = send_entries(self.scenario, &mut self.random, cluster, id, &entries, 0);
-        let submission = Submission { entries, first_sent_ms: cluster.get_now_ms(), gateway, is_hedged: false };
+        let (home_gateway, gateway) = send_entries(self.scenario, &mut self.random, cluster, id, &entries, 0);
+        let first_sent_ms = cluster.get_now_ms();
+        let submission =
+            Submission { entries, first_sent_ms, gateway, is_hedged: false, home_gateway, failover_count: 0 };
         self.pending_submissions.insert(id, submission);
     }
 
@@ -237,7 +244,9 @@ impl<'a> Workload<'a> {
     pub(crate) fn record_reply(&mut self, id: SubmissionId, results: &[SubmitResult]) {
         let Some(submission) = self.pending_submissions.get_mut(&id) else { return };
         let is_transfer = matches!(submission.entries[0].to_transaction().body.action, Action::Transfer(_));
-        if is_transfer && self.scenario.clients.drops_refusals && results.contains(&Err(SubmitError::Overloaded)) {
+        let clients = &self.scenario.clients;
+        let is_last_attempt = !clients.has_failover || submission.failover_count + 1 >= MAX_ATTEMPT_COUNT;
+        if is_transfer && clients.drops_refusals && is_last_attempt && results.contains(&Err(SubmitError::Overloaded)) {
             let refused = submission.entries.extract_if(.., |entry| !results.contains(&Ok(*entry.get_id())));
             self.refused_ids.extend(refused.map(|entry| *entry.get_id()));
             if submission.entries.is_empty() {
@@ -253,6 +262,24 @@ impl<'a> Workload<'a> {
         }
     }
 
+    /// Takes the submissions that a gateway has refused, or has lost with its process, to the next nearest gateway.
+    pub(crate) fn fail_over_submissions(&mut self, cluster: &mut Cluster<'_>) {
+        if !self.scenario.clients.has_failover {
+            return;
+        }
+        for (id, submission) in &mut self.pending_submissions {
+            if !submission.is_held(cluster) {
+                let (home, others) =
+                    (submission.home_gateway, self.scenario.list_other_gateways(submission.home_gateway));
+                let gateway = *others.get(submission.failover_count % (others.len() + 1)).unwrap_or(&home);
+                let input = ReplicaInput::Submit(*id, submission.entries.clone());
+                submission.gateway =
+                    cluster.submit_delayed_input(gateway, self.scenario.get_detour_us(home, gateway), input);
+                submission.failover_count += 1;
+            }
+        }
+    }
+
     /// Sends the submissions of each slow gateway also to the nearest gateway that is not slow.
     pub(crate) fn hedge_submissions(&mut self, cluster: &mut Cluster<'_>) {
         let is_timely = |cluster: &Cluster<'_>, gateway: usize| {
@@ -260,8 +287,8 @@ impl<'a> Workload<'a> {
             metrics.is_some_and(|metrics| metrics.delivery_delay_us <= MAX_DELIVERY_DELAY_US)
         };
         for home in self.scenario.list_client_gateways().filter(|_| self.scenario.clients.is_hedging) {
-            let mut others = self.scenario.list_other_gateways(home).into_iter();
-            let Some(other) = others.find(|other| !is_timely(cluster, home) && is_timely(cluster, *other)) else {
+            let others = (!is_timely(cluster, home)).then(|| self.scenario.list_other_gateways(home));
+            let Some(other) = others.into_iter().flatten().find(|other| is_timely(cluster, *other)) else {
                 continue;
             };
             for (id, submission) in &mut self.pending_submissions {
@@ -279,10 +306,9 @@ impl<'a> Workload<'a> {
     pub(crate) fn retry_submissions(&mut self, cluster: &mut Cluster<'_>) {
         self.pending_submissions.retain(|_, submission| cluster.get_now_ms() < submission.first_sent_ms + VALIDITY_MS);
         for (id, submission) in &mut self.pending_submissions {
-            let is_running = |gateway: ProcessId| cluster.find_process(gateway.node).is_some_and(|it| it.id == gateway);
-            if !submission.gateway.is_some_and(is_running) {
+            if !submission.is_held(cluster) {
                 submission.gateway =
-                    send_entries(self.scenario, &mut self.random, cluster, *id, &submission.entries, 0);
+                    send_entries(self.scenario, &mut self.random, cluster, *id, &submission.entries, 0).1;
             }
         }
     }
@@ -316,14 +342,19 @@ impl<'a> Workload<'a> {
         Ok(())
     }
 
-    /// Returns the time at which the transfer with `id` was first submitted.
+    /// Returns the time at which the transfer with `id` was first submitted, if its latency counts.
     pub(crate) fn find_submission_time_us(&self, id: &TransactionId) -> Option<u64> {
-        self.transactions.get(id)?.1.filter(|_| !self.refused_ids.contains(id))
+        let (time_us, range_ms) = (self.transactions.get(id)?.1?, self.scenario.clients.measured_range_ms.as_ref());
+        let is_measured = range_ms.is_none_or(|it| it.contains(&(time_us / 1000 - self.scenario.get_first_slot_ms())));
+        (is_measured && !self.refused_ids.contains(id)).then_some(time_us)
     }
 
-    /// Returns whether everything that was submitted until `time_ms`, or until the end of the burst, is final.
+    /// Returns whether everything that was submitted until `time_ms`, in the burst or in the measured range is final.
     pub(crate) fn is_settled_until(&self, now_ms: u64, time_ms: u64) -> bool {
-        let time_ms = time_ms.max(self.get_burst_range_ms().end);
+        let clients = &self.scenario.clients;
+        let burst_end_ms = clients.burst.map(|burst| burst.start_ms + burst.duration_ms);
+        let end_ms = burst_end_ms.max(clients.measured_range_ms.as_ref().map(|range| range.end));
+        let time_ms = time_ms.max(end_ms.map_or(0, |end_ms| self.scenario.get_first_slot_ms() + end_ms));
         time_ms <= now_ms
             && self.pending_submissions.values().next().is_none_or(|oldest| oldest.first_sent_ms > time_ms)
     }
@@ -341,7 +372,7 @@ impl<'a> Workload<'a> {
     }
 }
 
-/// Sends `entries` to a random gateway after `delay_us`. Returns its process, or `None` if it is not running.
+/// Sends `entries` to a random gateway after `delay_us`. Returns its index, and its process if it is running.
 fn send_entries(
     scenario: &Scenario,
     random: &mut Random,
@@ -349,8 +380,8 @@ fn send_entries(
     id: SubmissionId,
     entries: &[BatchEntry],
     delay_us: u64,
-) -> Option<ProcessId> {
+) -> (usize, Option<ProcessId>) {
     let gateway = random.random_range(scenario.list_client_gateways());
     let delay_us = delay_us + scenario.clients.link.draw_delay_us(random);
-    cluster.submit_delayed_input(gateway, delay_us, ReplicaInput::Submit(id, entries.to_vec()))
+    (gateway, cluster.submit_delayed_input(gateway, delay_us, ReplicaInput::Submit(id, entries.to_vec())))
 }

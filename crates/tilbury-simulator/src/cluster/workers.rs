@@ -102,10 +102,10 @@ impl Workers {
     }
 
     fn draw_ledger_us(&self, job: &LedgerJob, environment: &mut Environment<'_>) -> u64 {
-        let transaction_us = environment.scenario.timing.transaction_execution_us;
+        let transaction_ns = environment.scenario.timing.transaction_execution_ns;
         let delay_us = environment.faults.get_execution_delay_us(self.id.node);
         let mut draw_block_us =
-            |batches| delay_us + environment.draw_execution_us() + transaction_us * count_transactions(batches);
+            |batches| delay_us + environment.draw_execution_us() + transaction_ns * count_transactions(batches) / 1000;
         match job {
             LedgerJob::Execute(hash, ..) if self.ledger.get_executed_block(hash).is_some() => INPUT_US,
             LedgerJob::Execute(hash, ..) if self.speculative_hash == Some(*hash) => INPUT_US,

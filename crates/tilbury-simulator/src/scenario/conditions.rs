@@ -11,7 +11,7 @@ use super::FaultKind::{
 };
 use super::{Burst, ClientLink, Direction, DiskDamage, Fault, FaultKind, NamedScenario, Scenario, Trigger};
 
-const REFERENCE_SEAT_COUNT: u64 = 45;
+pub(super) const REFERENCE_SEAT_COUNT: u64 = 45;
 const SICK_COUNT: u64 = 5;
 /// Number of transfers in a submission, from which every batch goes through a relay.
 const RELAYED_SUBMISSION_SIZE: usize = 200;
@@ -69,7 +69,7 @@ pub(super) const CONDITIONS: &[NamedScenario] = &[
     }),
     NamedScenario::new("burst", |scenario| {
         set_usual_load(scenario);
-        scenario.clients.burst = Some(Burst { start_ms: 6000, duration_ms: 10_000, factor: 10 });
+        scenario.clients.burst = Some(Burst { start_ms: 6000, ramp_ms: 0, duration_ms: 10_000, factor: 10.0 });
     }),
     // With 45 seats, 90,000 transfers/s from three regions, whose relays' uploads are nearly full.
     NamedScenario::new("narrow-links", |scenario| {
@@ -82,13 +82,13 @@ pub(super) const CONDITIONS: &[NamedScenario] = &[
     NamedScenario::new("overload", |scenario| {
         set_usual_load(scenario);
         scenario.set_rate(1875);
-        (scenario.timing.execution_ms, scenario.timing.transaction_execution_us) = (10..=30, 50);
-        scenario.clients.burst = Some(Burst { start_ms: 6000, duration_ms: 30_000, factor: 8 });
+        (scenario.timing.execution_ms, scenario.timing.transaction_execution_ns) = (10..=30, 50_000);
+        scenario.clients.burst = Some(Burst { start_ms: 6000, ramp_ms: 0, duration_ms: 30_000, factor: 8.0 });
     }),
 ];
 
 /// Scales `count`, which suits 45 seats, to the seats of `scenario`.
-fn scale_count(scenario: &Scenario, count: u64) -> u64 {
+pub(super) fn scale_count(scenario: &Scenario, count: u64) -> u64 {
     (count * u64::from(scenario.parameters.seat_count)).div_ceil(REFERENCE_SEAT_COUNT)
 }
 
@@ -110,7 +110,7 @@ fn add_loss(scenario: &mut Scenario, percentage: u32) {
 }
 
 /// Gives a fault to the next `count` seats from seat 5 on that have none.
-fn impair_seats(scenario: &mut Scenario, count: u64, kind: FaultKind) {
+pub(super) fn impair_seats(scenario: &mut Scenario, count: u64, kind: FaultKind) {
     let nodes: Vec<usize> = (5 + scenario.permanent_validators.len()..).take(count as usize).collect();
     scenario.permanent_validators.extend(&nodes);
     scenario.faults.push(build_fault(scenario, nodes, kind));

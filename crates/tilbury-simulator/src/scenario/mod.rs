@@ -5,6 +5,7 @@ mod conditions;
 mod fault;
 mod generator;
 mod named;
+mod national;
 mod timing;
 
 use std::ops::Range;

@@ -5,6 +5,7 @@ use rand::{RngExt, SeedableRng};
 use tilbury_types::{ChainParameters, Height, Term};
 
 use super::conditions::CONDITIONS;
+use super::national::NATIONAL_SCENARIOS;
 use super::{Direction, DiskDamage, Fault, FaultKind, Scenario, Strategy, Trigger};
 use crate::Random;
 
@@ -75,7 +76,7 @@ impl NamedScenario {
 
     /// Iterates over all named scenarios.
     pub fn iterate_all() -> impl Iterator<Item = Self> {
-        CONSENSUS_SCENARIOS.iter().chain(CONDITIONS).copied()
+        CONSENSUS_SCENARIOS.iter().chain(CONDITIONS).chain(NATIONAL_SCENARIOS).copied()
     }
 
     /// Returns the scenario with `name`.

@@ -25,7 +25,7 @@ pub struct Timing {
     /// Time to execute or build a block, whatever its size.
     pub execution_ms: RangeInclusive<u64>,
     /// Time that each transaction adds to that.
-    pub transaction_execution_us: u64,
+    pub transaction_execution_ns: u64,
     /// Time to verify the signature of one transaction in a group.
     pub transaction_signature_us: u64,
     /// Time to sync the log, and again to replace the signer file.
@@ -43,7 +43,7 @@ impl Timing {
             vote_delay_ms: 0,
             link_mbit_per_second: 1000,
             execution_ms: 30..=60,
-            transaction_execution_us: 2,
+            transaction_execution_ns: 2000,
             transaction_signature_us: 5,
             sync_ms: 2..=8,
             clock_skew_ms: 25,

@@ -13,7 +13,7 @@ fn run_overload(capacity: u64, configure_scenario: fn(&mut Scenario)) -> Report 
     let named = build_small_scenario("overload");
     let mut scenario = Scenario { timing: named.timing, clients: named.clients, ..Scenario::new(0, 4) };
     (scenario.gateway_count, scenario.certificate_sample_interval) = (2, 16);
-    scenario.clients.burst = Some(Burst { start_ms: 3000, duration_ms: OVERLOAD_MS, factor: 8 });
+    scenario.clients.burst = Some(Burst { start_ms: 3000, ramp_ms: 0, duration_ms: OVERLOAD_MS, factor: 8.0 });
     scenario.set_rate(USUAL_RATE);
     configure_scenario(&mut scenario);
     let report = run_passing_scenario(&scenario);
@@ -39,7 +39,7 @@ fn excess_over_the_ledgers_capacity_is_refused() {
 #[test]
 fn excess_over_the_verifiers_capacity_is_refused() {
     let report = run_overload(8000, |scenario| {
-        (scenario.timing.transaction_execution_us, scenario.timing.transaction_signature_us) = (2, 400);
+        (scenario.timing.transaction_execution_ns, scenario.timing.transaction_signature_us) = (2000, 400);
     });
     assert_p99_within(&report, 3500);
 }
