@@ -9,7 +9,7 @@ use tilbury_ledger::{Ledger, LedgerError};
 use tilbury_mempool::Gossip;
 use tilbury_replica::ChainUpdate;
 use tilbury_types::{
-    Genesis, MAX_FINALITY_LAG, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, Slot, Statement, fixtures,
+    Genesis, MAX_FINALITY_LAG, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, Slot, Statement, VersionSchedule, fixtures,
     to_version_2_allocations_hash, to_version_3_allocations_hash, to_version_4_allocations_hash,
 };
 
@@ -28,8 +28,6 @@ use crate::{EventLog, GENESIS_TIME_MS, Random, Report, STARTUP_MS, Scenario, Tri
 
 /// Time between the periodic checks.
 const CHECK_INTERVAL_US: u64 = 25_000;
-/// The error with which an outdated node stops.
-const UNSUPPORTED_VERSION: LedgerError = LedgerError::UnsupportedVersion { version: 3, max_version: 2 };
 
 pub(crate) struct Simulation<'scenario, 'log> {
     scenario: &'scenario Scenario,
@@ -61,8 +59,10 @@ fn build_genesis(scenario: &Scenario) -> (Genesis, Ledger) {
     }
     let mut max_version = PROTOCOL_VERSION_2 + u16::from(scenario.version_3_term.is_some());
     if scenario.clients.has_compound_transactions {
-        genesis.allocations_hash =
-            to_version_4_allocations_hash(&to_version_3_allocations_hash(&genesis.allocations_hash));
+        genesis.allocations_hash = to_version_3_allocations_hash(&genesis.allocations_hash);
+        if scenario.version_4_term.is_none() {
+            genesis.allocations_hash = to_version_4_allocations_hash(&genesis.allocations_hash);
+        }
         max_version = PROTOCOL_VERSION_4;
     }
     let mut ledger = Ledger::from_genesis(&genesis, &allocations).expect("the scenario has a valid genesis");
@@ -200,9 +200,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             Observation::Replied(id, results) => self.workload.record_reply(id, &results),
             Observation::StatusChanged(previous) if is_honest => self.observe_status(node, &previous)?,
             Observation::Warned(warning) if is_honest => self.safety.check_warning(node, &warning)?,
-            Observation::Failed(reason) if reason.ends_with(&UNSUPPORTED_VERSION.to_string()) => {
-                self.upgrade_node(node, &reason)?
-            }
+            Observation::Failed(reason) if self.is_unsupported_version(&reason) => self.upgrade_node(node, &reason)?,
             Observation::Failed(reason) => return Err(Violation::NodeFailed { node, reason }),
             Observation::Published(..)
             | Observation::StatusChanged(_)
@@ -210,6 +208,13 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             | Observation::Traced(_) => {}
         }
         Ok(())
+    }
+
+    /// Returns whether `reason` is the error with which an outdated node stops.
+    fn is_unsupported_version(&self, reason: &str) -> bool {
+        self.scenario.find_version_schedule().is_some_and(|VersionSchedule { version, .. }| {
+            reason.ends_with(&LedgerError::UnsupportedVersion { version, max_version: version - 1 }.to_string())
+        })
     }
 
     /// Upgrades a `node` that has stopped at the scheduled version. The chain must not depend on that.

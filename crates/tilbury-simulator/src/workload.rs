@@ -13,7 +13,7 @@ use tilbury_replica::{NetworkEvent, ReplicaInput};
 use tilbury_types::{
     Action, Address, Amount, Batch, BatchEntry, BlockId, ChainId, Genesis, GovernanceAction, GovernanceRequest, Height,
     Lane, MAX_VALIDITY_MS, Reference, STAKING_ASSET, Stake, StakingAction, Term, Transaction, TransactionBody,
-    TransactionId, Transfer, VersionSchedule, fixtures,
+    TransactionId, Transfer, fixtures,
 };
 
 use crate::checks::{CheckResult, FinalChain, StoredBlock, Violation};
@@ -230,8 +230,8 @@ impl<'a> Workload<'a> {
         }
         // The governor replaces the authority's key, and cancels every schedule.
         let may_schedule = next_term == Term(1) && !self.scenario.clients.has_governance;
-        if let Some(term) = self.scenario.version_3_term.filter(|_| may_schedule) {
-            let action = GovernanceAction::ScheduleVersion(VersionSchedule { version: 3, term });
+        if let Some(schedule) = self.scenario.find_version_schedule().filter(|_| may_schedule) {
+            let action = GovernanceAction::ScheduleVersion(schedule);
             let action = Action::Governance(Box::new(GovernanceRequest { fee_asset: STAKING_ASSET, action }));
             let authority = fixtures::derive_authority_key().get_address();
             entries.push(build_entry(&self.chain_id, cluster.get_now_ms(), 0, authority, action));

@@ -171,7 +171,10 @@ impl FinalChain {
         };
         (report.slot_count, report.block_count) = (self.store.get_header(&tip.hash).slot.0, tip.height.0);
         let headers = self.store.iterate_chain(&tip.hash).map(|stored| &stored.block.header);
-        report.version_3_block_count = headers.filter(|header| header.protocol_version == 3).count() as u64;
+        for header in headers {
+            report.version_3_block_count += u64::from(header.protocol_version == 3);
+            report.version_4_block_count += u64::from(header.protocol_version == 4);
+        }
         report.handoff_count = self.store.parameters.get_open_term(tip.height).0;
         report.swap_count = (1..=report.handoff_count).map(count_swaps).sum();
         let count_seats = |term| self.get_set(Term(term)).validators.len();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tilbury_ledger::Ledger;
-use tilbury_types::{ChainId, Genesis, PROTOCOL_VERSION_2};
+use tilbury_types::{ChainId, Genesis};
 
 use super::cost::SubstituteVerifier;
 use super::event::{Observation, ProcessEvent, ProcessId};
@@ -34,13 +34,13 @@ impl Environment<'_> {
 
     /// Returns whether the process `id` lacks the scheduled protocol version. Every restart installs it.
     pub(super) fn is_outdated(&self, id: ProcessId) -> bool {
-        self.scenario.version_3_term.is_some()
+        self.scenario.find_version_schedule().is_some()
             && id.start_count == 1
             && !self.scenario.upgraded_nodes.contains(&id.node)
     }
 
     pub(super) fn get_max_protocol_version(&self, id: ProcessId) -> u16 {
-        if self.is_outdated(id) { PROTOCOL_VERSION_2 } else { self.genesis_ledger.get_max_protocol_version() }
+        self.genesis_ledger.get_max_protocol_version() - u16::from(self.is_outdated(id))
     }
 
     /// Returns the time of one fsync on `node`.

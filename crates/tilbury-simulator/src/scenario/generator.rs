@@ -76,9 +76,21 @@ impl Scenario {
             scenario.version_1_slot_count = Some(random.random_range(0..2 * scenario.parameters.epoch_length));
             scenario.handoff_count += 2;
         } else {
-            draw_mixed_versions(&mut scenario);
+            // A separate stream leaves the seed's other choices unchanged.
+            let random = &mut Random::seed_from_u64(seed ^ u64::from_le_bytes(*b"versions"));
+            scenario.version_3_term = random.random_ratio(1, 12).then(|| draw_mixed_versions(random, &mut scenario));
         }
         scenario
+    }
+
+    /// Moves half of the generated scenarios without an upgrade to protocol version 4. A quarter of those start with
+    /// version 3 and switch. It is a separate step, so that a seed without it keeps its scenario.
+    pub fn draw_version_4(&mut self) {
+        let random = &mut Random::seed_from_u64(self.seed ^ u64::from_le_bytes(*b"version4"));
+        if self.version_1_slot_count.is_none() && self.version_3_term.is_none() && random.random() {
+            self.enable_compound_transactions();
+            self.version_4_term = random.random_ratio(1, 4).then(|| draw_mixed_versions(random, self));
+        }
     }
 }
 
@@ -90,18 +102,14 @@ fn draw_false_sources(scenario: &Scenario) -> Vec<(usize, FalseClaim)> {
     validators.map(|(validator, _)| (*validator, draw_item(random, &FalseClaim::ALL))).collect()
 }
 
-/// Schedules a protocol version in one of 12 scenarios. Fewer than a third of the seats lack it, and any other nodes.
-fn draw_mixed_versions(scenario: &mut Scenario) {
-    // A separate stream leaves the seed's other choices unchanged.
-    let random = &mut Random::seed_from_u64(scenario.seed ^ u64::from_le_bytes(*b"versions"));
-    if random.random_ratio(1, 12) {
-        let mut seats = scenario.list_nodes();
-        let other_nodes = seats.split_off(scenario.parameters.seat_count.into());
-        seats.shuffle(random);
-        scenario.upgraded_nodes = seats.split_off(random.random_range(0..seats.len().div_ceil(3)));
-        scenario.upgraded_nodes.extend(other_nodes.into_iter().filter(|_| random.random_ratio(1, 3)));
-        scenario.version_3_term = Some(Term(random.random_range(1..=2)));
-    }
+/// Returns the term of a scheduled protocol version. Fewer than a third of the seats lack it, and any other nodes.
+fn draw_mixed_versions(random: &mut Random, scenario: &mut Scenario) -> Term {
+    let mut seats = scenario.list_nodes();
+    let other_nodes = seats.split_off(scenario.parameters.seat_count.into());
+    seats.shuffle(random);
+    scenario.upgraded_nodes = seats.split_off(random.random_range(0..seats.len().div_ceil(3)));
+    scenario.upgraded_nodes.extend(other_nodes.into_iter().filter(|_| random.random_ratio(1, 3)));
+    Term(random.random_range(1..=2))
 }
 
 fn draw_item<T: Copy>(random: &mut Random, items: &[T]) -> T {

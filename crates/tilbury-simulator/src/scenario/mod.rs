@@ -13,7 +13,7 @@ use std::ops::Range;
 pub use clients::*;
 pub use fault::*;
 pub use named::NamedScenario;
-use tilbury_types::{ChainParameters, ScheduledLimits, Slot, Stake, Term};
+use tilbury_types::{ChainParameters, ScheduledLimits, Slot, Stake, Term, VersionSchedule};
 pub use timing::Timing;
 
 /// Unix time of slot 0 in every scenario.
@@ -64,7 +64,9 @@ pub struct Scenario {
     pub version_1_slot_count: Option<u64>,
     /// The term for which the authority schedules protocol version 3, which a node supports from its first restart.
     pub version_3_term: Option<Term>,
-    /// The nodes that support that version from their first start.
+    /// The same for version 4, on a chain that starts with version 3 and has compound transactions.
+    pub version_4_term: Option<Term>,
+    /// The nodes that support the scheduled version from their first start.
     pub upgraded_nodes: Vec<usize>,
     /// The run lasts until at least this many handoffs are final.
     pub handoff_count: u64,
@@ -141,6 +143,7 @@ impl Scenario {
             certificate_sample_interval: 1,
             version_1_slot_count: None,
             version_3_term: None,
+            version_4_term: None,
             upgraded_nodes: Vec::new(),
             handoff_count: 2,
             checks_liveness_bounds: true,
@@ -164,6 +167,13 @@ impl Scenario {
     /// Starts the chain with protocol version 4, without an upgrade, and adds payers of compound transactions.
     pub fn enable_compound_transactions(&mut self) {
         (self.version_1_slot_count, self.version_3_term, self.clients.has_compound_transactions) = (None, None, true);
+        self.version_4_term = None;
+    }
+
+    /// Returns the protocol version that the authority schedules.
+    pub(crate) fn find_version_schedule(&self) -> Option<VersionSchedule> {
+        let build_schedule = |version, term: Option<Term>| Some(VersionSchedule { version, term: term? });
+        build_schedule(3, self.version_3_term).or(build_schedule(4, self.version_4_term))
     }
 
     /// Returns the indices of all validators and gateways.

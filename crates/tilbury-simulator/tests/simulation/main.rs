@@ -18,6 +18,7 @@ mod scheduled_version;
 mod seeds;
 mod split_votes;
 mod tail_latency;
+mod version_4;
 
 use tilbury_simulator::{
     EventLog, Fault, FaultKind, NamedScenario, Report, Scenario, Trigger, run_scenario, run_seeds,

@@ -29,6 +29,9 @@ pub(crate) struct Arguments {
     /// Start the chain with protocol version 4, and add transactions that compete for idempotency keys and invoices.
     #[arg(long)]
     compound_transactions: bool,
+    /// Let no random scenario run protocol version 4, as in the tests of the regression seeds.
+    #[arg(long, conflicts_with_all = ["scenario", "compound_transactions"])]
+    no_version_4: bool,
     /// Report the longest stall instead of failing if it exceeds the time limits of P4.
     #[arg(long)]
     measure_only: bool,
@@ -75,6 +78,8 @@ impl Arguments {
         self.rate.into_iter().for_each(|rate| scenario.set_rate(rate));
         if self.compound_transactions {
             scenario.enable_compound_transactions();
+        } else if self.scenario.is_none() && !self.no_version_4 {
+            scenario.draw_version_4();
         }
         scenario.checks_liveness_bounds &= !self.measure_only;
         scenario
