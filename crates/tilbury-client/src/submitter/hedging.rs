@@ -1,6 +1,7 @@
 //! Copies of transactions for a second gateway while the first is slow (`journal/submission-hedging.md`).
 //!
-//! A slow gateway keeps getting its transactions, so a wrong judgment costs duplicates and never delays a payment.
+//! A slow gateway keeps getting its transactions, so a wrong judgment costs duplicates and never delays a payment. Only
+//! a large sender, whose duplicates would load the network, sends its new transactions elsewhere instead.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use tilbury_api::Refusal;
 use tokio::time::timeout;
 
@@ -26,10 +28,10 @@ const MAX_DELIVERY_DELAY: Duration = Duration::from_millis(350);
 const REPORT_AGE: Duration = Duration::from_millis(200);
 /// Time for which a gateway counts as slow after the last sign of it.
 const SLOW_DURATION_MS: u64 = 1000;
-/// The upload of a larger request can take longer than [`MAX_RESPONSE_DELAY`] on a healthy link.
+/// A full request above this size is part of an upload, which can exceed [`MAX_RESPONSE_DELAY`] on a healthy link.
 const MAX_HEDGED_REQUEST_SIZE: usize = 32;
-/// A sender with more pending transactions is limited by throughput, and its copies would overload a second gateway.
-const MAX_HEDGED_PENDING_COUNT: usize = 8192;
+/// A sender with more pending transactions diverts its new ones from a slow gateway, and does not copy them.
+const MAX_DUPLICATING_PENDING_COUNT: usize = 8192;
 
 /// What has become of a transaction's copy.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,7 +82,8 @@ impl Submission {
 pub(super) struct Timeliness {
     /// The monotonic time until which the gateway is slow.
     slow_until_ms: AtomicU64,
-    /// The monotonic time at which the newest request that was answered in time was sent.
+    /// The monotonic time at which the newest submission that was answered in time was sent. A status does not count,
+    /// because a gateway answers it without its node.
     timely_request_time_ms: AtomicU64,
     has_copies: AtomicBool,
 }
@@ -100,7 +103,7 @@ impl Timeliness {
     }
 
     /// Awaits `request` to `gateway`. When its response becomes late, it calls `handle_delay` with whether the whole
-    /// gateway is slow. It is not if a later request was answered in time: then this one has lost a packet.
+    /// gateway is slow. It is not if a later submission was answered in time: then this one has lost a packet.
     pub(super) async fn watch_response<T>(
         &self,
         gateway: &Gateway,
@@ -110,7 +113,6 @@ impl Timeliness {
         let (start_time_ms, mut request) = (get_monotonic_time_ms(), pin!(request));
         let round_trip = gateway.get_round_trip().unwrap_or(DEFAULT_ROUND_TRIP);
         if let Ok(result) = timeout(round_trip + MAX_RESPONSE_DELAY, &mut request).await {
-            self.timely_request_time_ms.fetch_max(start_time_ms, Ordering::Relaxed);
             return result;
         }
         let is_slow = self.timely_request_time_ms.load(Ordering::Relaxed) <= start_time_ms;
@@ -138,17 +140,21 @@ impl Shared {
         index: usize,
         body: Bytes,
         submissions: &mut [Submission],
+        is_full: bool,
     ) -> Result<Vec<Refusal>, GatewayError> {
         let route = &self.routes[index];
         let request = route.gateway.post_submission(body);
-        if sum_window_sizes(submissions) > MAX_HEDGED_REQUEST_SIZE {
+        if is_full && sum_window_sizes(submissions) > MAX_HEDGED_REQUEST_SIZE {
             return request.await;
         }
-        let handle_delay = |is_slow| match is_slow {
-            true => self.send_copies(index, submissions),
-            false => self.enqueue_copies(index, submissions),
+        let mut timely_start_ms = get_monotonic_time_ms();
+        let handle_delay = |is_slow| {
+            timely_start_ms = 0;
+            if is_slow { self.send_copies(index, submissions) } else { self.enqueue_copies(index, submissions) }
         };
-        route.timeliness.watch_response(&route.gateway, request, handle_delay).await
+        let result = route.timeliness.watch_response(&route.gateway, request, handle_delay).await;
+        route.timeliness.timely_request_time_ms.fetch_max(timely_start_ms, Ordering::Relaxed);
+        result
     }
 
     /// Marks the gateway at `index` as slow if it reports so, and copies the transactions that it has not delivered yet.
@@ -159,24 +165,43 @@ impl Shared {
             let since_ms = get_unix_time_ms().saturating_sub((delivery_delay + REPORT_AGE).as_millis() as u64);
             let mut unsettled = route.unsettled.lock();
             let recent = unsettled.iter_mut().rev().take_while(|(accepted_ms, _)| *accepted_ms >= since_ms);
-            // An earlier call has copied everything before a transaction that has a copy.
-            self.send_copies(index, recent.flat_map(|(_, submissions)| submissions).take_while(|it| it.is_single()));
+            // A request's transactions get their copies from its last one backwards, or all at once.
+            let uncopied = recent.map(|(_, submissions)| submissions).filter(|submissions| submissions[0].is_single());
+            self.send_copies(index, uncopied.flatten());
         }
     }
 
+    /// Iterates over the timely gateways other than the one at `index`, from the next one on.
+    pub(super) fn iterate_timely_indices(&self, index: usize) -> impl Iterator<Item = usize> {
+        let indices = (1..self.routes.len()).map(move |offset| (index + offset) % self.routes.len());
+        indices.filter(|index| self.is_timely(*index))
+    }
+
+    /// Queues the new `submission` of the slow gateway at `slow_index`.
+    pub(super) fn hedge_submission(&self, slow_index: usize, mut submission: Submission) {
+        if self.pending_count.load(Ordering::Relaxed) > MAX_DUPLICATING_PENDING_COUNT {
+            return self.divert_submission(slow_index, submission);
+        }
+        self.send_copies(slow_index, [&mut submission]);
+        self.enqueue_submission(slow_index, submission);
+    }
+
+    /// Queues the unsent `submission` for a random timely gateway instead of the one at `slow_index`, if there is one.
+    /// The nearest one alone might not carry two gateways' load.
+    pub(super) fn divert_submission(&self, slow_index: usize, submission: Submission) {
+        let index = self.iterate_timely_indices(slow_index).choose(&mut rand::rng());
+        self.enqueue_submission(index.unwrap_or(slow_index), submission);
+    }
+
     /// Copies `submissions` of the gateway at `slow_index` to the nearest timely gateway, if there is one.
-    pub(super) fn send_copies<'a>(&self, slow_index: usize, submissions: impl IntoIterator<Item = &'a mut Submission>) {
-        let indices = (1..self.routes.len()).map(|offset| (slow_index + offset) % self.routes.len());
+    fn send_copies<'a>(&self, slow_index: usize, submissions: impl IntoIterator<Item = &'a mut Submission>) {
         let get_round_trip = |index: &usize| self.routes[*index].gateway.get_round_trip().unwrap_or(DEFAULT_ROUND_TRIP);
-        if let Some(index) = indices.filter(|index| self.is_timely(*index)).min_by_key(get_round_trip) {
+        if let Some(index) = self.iterate_timely_indices(slow_index).min_by_key(get_round_trip) {
             self.enqueue_copies(index, submissions);
         }
     }
 
     fn enqueue_copies<'a>(&self, index: usize, submissions: impl IntoIterator<Item = &'a mut Submission>) {
-        if self.pending_count.load(Ordering::Relaxed) > MAX_HEDGED_PENDING_COUNT {
-            return;
-        }
         for submission in submissions.into_iter().filter(|submission| submission.is_single()) {
             let state = Arc::new(Mutex::new(CopyState::InFlight));
             submission.role = Role::Original(state.clone());

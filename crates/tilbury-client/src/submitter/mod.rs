@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tilbury_api::{ApiError, ErrorCode};
 use tilbury_types::{ChainParameters, MAX_TRANSACTION_SIZE, Transaction, encode};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::hedging::{Role, Timeliness};
@@ -29,8 +29,10 @@ use crate::{GatewayError, get_unix_time_ms};
 
 /// Minimum time between two partly filled requests to one gateway. A transaction after a longer gap is sent at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(1);
-/// Time before a retry when a gateway is overloaded or no gateway is available.
+/// Time before a retry once every gateway has refused a transaction, or when none is available.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Time between two checks whether a gateway with a full window has become slow.
+const DIVERSION_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Settings of a [`Submitter`].
 #[derive(Clone, Debug)]
@@ -93,6 +95,8 @@ struct Submission {
     tag: u64,
     valid_until_ms: u64,
     was_accepted: bool,
+    /// Number of refusals of any kind.
+    attempt_count: usize,
     overload_count: u32,
     refusal_count: usize,
     role: Role,
@@ -188,21 +192,22 @@ impl Submitter {
             shared.pending_count.fetch_sub(1, Ordering::Relaxed);
             return Err(QueueFullError(shared.config.max_pending_count));
         }
-        let mut submission = Submission {
+        let submission = Submission {
             bytes: encode(transaction),
             tag,
             valid_until_ms: transaction.body.valid_until_ms,
             was_accepted: false,
+            attempt_count: 0,
             overload_count: 0,
             refusal_count: 0,
             role: Role::Single,
         };
         let gateway_index = gateway_index % shared.routes.len();
         let gateway_index = shared.pool.find_available_index(gateway_index).unwrap_or(gateway_index);
-        if shared.routes[gateway_index].timeliness.is_slow() {
-            shared.send_copies(gateway_index, [&mut submission]);
+        match shared.routes[gateway_index].timeliness.is_slow() {
+            true => shared.hedge_submission(gateway_index, submission),
+            false => shared.enqueue_submission(gateway_index, submission),
         }
-        shared.enqueue_submission(gateway_index, submission);
         Ok(())
     }
 
@@ -274,10 +279,23 @@ impl Shared {
         self.resubmit_transactions(index, submissions, Duration::ZERO);
     }
 
+    /// As [`SendWindow::wait_for_capacity`]. Meanwhile, the queue of a slow or unavailable gateway moves to timely ones.
+    async fn wait_for_capacity(&self, index: usize, receiver: &mut mpsc::UnboundedReceiver<Submission>) -> usize {
+        loop {
+            if let Ok(capacity) = timeout(DIVERSION_INTERVAL, self.routes[index].window.wait_for_capacity()).await {
+                return capacity;
+            }
+            if !self.is_timely(index) && self.iterate_timely_indices(index).next().is_some() {
+                let queued = (0..receiver.len()).map_while(|_| receiver.try_recv().ok());
+                queued.for_each(|submission| self.divert_submission(index, submission));
+            }
+        }
+    }
+
     async fn dispatch_requests(self: Arc<Self>, index: usize, mut receiver: mpsc::UnboundedReceiver<Submission>) {
         let window = &self.routes[index].window;
         loop {
-            let (capacity, mut submissions) = (window.wait_for_capacity().await, Vec::new());
+            let (capacity, mut submissions) = (self.wait_for_capacity(index, &mut receiver).await, Vec::new());
             let (mut next, mut request_size) = (receiver.recv().await, 0);
             while let Some(submission) = next {
                 request_size += submission.compute_window_size();
@@ -296,18 +314,18 @@ impl Shared {
             }
             window.reserve_capacity(sum_window_sizes(&submissions));
             let shared = self.clone();
-            self.spawn_task(async move { shared.send_request(index, submissions).await });
+            self.spawn_task(async move { shared.send_request(index, submissions, is_full).await });
             if !is_full {
                 sleep_until(next_request_time).await;
             }
         }
     }
 
-    async fn send_request(self: &Arc<Self>, index: usize, mut submissions: Vec<Submission>) {
+    async fn send_request(self: &Arc<Self>, index: usize, mut submissions: Vec<Submission>, is_full: bool) {
         let route = &self.routes[index];
         let body = encode_submission(submissions.iter().map(|submission| submission.bytes.as_slice()));
         let (transaction_count, request) =
-            (sum_window_sizes(&submissions), self.post_with_hedge(index, body, &mut submissions));
+            (sum_window_sizes(&submissions), self.post_with_hedge(index, body, &mut submissions, is_full));
         let mut refusals: HashMap<_, _> = match route.window.await_response(transaction_count, request).await {
             Ok(refusals) => refusals.into_iter().map(|refusal| (refusal.index as usize, refusal.error)).collect(),
             Err(GatewayError::Refused(error)) if is_overload(&error) => {
@@ -332,6 +350,7 @@ impl Shared {
                 accepted.push(submission);
                 continue;
             };
+            submission.attempt_count += 1;
             // One gateway's refusal can be false, so every gateway gets an attempt.
             let is_exhausted = if is_overload(&error) {
                 submission.overload_count = submission.overload_count.saturating_add(1);
@@ -350,6 +369,8 @@ impl Shared {
             route.unsettled.lock().push_back((get_unix_time_ms(), accepted));
         }
         self.check_delivery_delay(index);
-        self.resubmit_transactions(index, retried, RETRY_DELAY);
+        let (immediate, delayed) = retried.into_iter().partition(|it| it.attempt_count < self.routes.len());
+        self.resubmit_transactions(index, immediate, Duration::ZERO);
+        self.resubmit_transactions(index, delayed, RETRY_DELAY);
     }
 }

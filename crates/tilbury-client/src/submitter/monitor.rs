@@ -64,14 +64,14 @@ impl Shared {
         false
     }
 
-    /// Releases the transactions that the gateway accepted at least one slot before its latest finalized block. Fails if
-    /// one of the others is overdue.
+    /// Releases the transactions that the gateway accepted at least one slot and its delivery delay before its latest
+    /// finalized block. Fails if one of the others is overdue.
     fn settle_submissions(&self, index: usize, status: &Status) -> Result<(), GatewayError> {
         let (route, finalized_time_ms) = (&self.routes[index], status.finalized_timestamp_ms);
-        let slot_duration_ms = self.parameters.slot_duration_ms;
+        let inclusion_ms = self.parameters.slot_duration_ms + u64::from(status.delivery_delay_ms.unwrap_or(0));
         let mut unsettled = route.unsettled.lock();
         while let Some((_, submissions)) =
-            unsettled.pop_front_if(|(accepted_ms, _)| *accepted_ms + slot_duration_ms <= finalized_time_ms)
+            unsettled.pop_front_if(|(accepted_ms, _)| *accepted_ms + inclusion_ms <= finalized_time_ms)
         {
             self.pending_count.fetch_sub(submissions.len(), Ordering::Relaxed);
         }
