@@ -32,11 +32,6 @@ impl TokenBucket {
         self.compute_deficit(limit, now_us) == 0
     }
 
-    /// Returns the time from which the bucket is full.
-    pub(crate) fn get_refill_time_us(&self, limit: RateLimit) -> u64 {
-        self.update_us + self.compute_deficit(limit, self.update_us).div_ceil(limit.tokens_per_second as u64)
-    }
-
     /// Removes `count` tokens. Up to one further burst beyond the available ones is owed.
     pub(crate) fn take_tokens(&mut self, limit: RateLimit, now_us: u64, count: usize) {
         let deficit = self.compute_deficit(limit, now_us) + count as u64 * MICROSECONDS_PER_SECOND;
@@ -56,7 +51,6 @@ mod tests {
         bucket.take_tokens(LIMIT, 0, 150);
         let times_us = [0, 50_999, 51_000, 150_000, u64::MAX];
         assert_eq!(times_us.map(|now_us| bucket.count_available(LIMIT, now_us)), [0, 0, 1, 100, 100]);
-        assert_eq!(bucket.get_refill_time_us(LIMIT), 150_000);
         assert_eq!([149_999, 150_000].map(|now_us| bucket.is_full(LIMIT, now_us)), [false, true]);
     }
 
@@ -64,6 +58,6 @@ mod tests {
     fn deficit_from_a_higher_limit_lasts_at_most_two_bursts() {
         let mut bucket = TokenBucket::default();
         bucket.take_tokens(RateLimit { tokens_per_second: 200_000, burst_count: 150_000 }, 0, 150_000);
-        assert_eq!(bucket.get_refill_time_us(LIMIT), 200_000);
+        assert_eq!([199_999, 200_000].map(|now_us| bucket.is_full(LIMIT, now_us)), [false, true]);
     }
 }

@@ -11,12 +11,16 @@ use tilbury_types::NetworkKey;
 const REPEAT_BLOCK_COUNT: u32 = 4;
 /// A change by more than this fraction of the last report is reported at once.
 const CHANGE_DIVISOR: usize = 8;
+/// Number of blocks whose highest capacity is reported. The first blocks of a surge are slow because they touch new
+/// memory, and gateways must not refuse for that.
+const RECENT_BLOCK_COUNT: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct CapacityReports {
     received: BTreeMap<NetworkKey, usize>,
     /// The capacity that two thirds of the reporting stake have, so that a third can neither raise nor lower it at will.
     pub(super) quorum_count: Option<usize>,
+    recent_counts: [usize; RECENT_BLOCK_COUNT],
     sent_count: usize,
     unreported_block_count: u32,
 }
@@ -43,15 +47,18 @@ impl CapacityReports {
         self.quorum_count = reports.iter().find(|(_, stake, _)| exceeds_third(stake.0)).map(|(count, ..)| *count);
     }
 
-    /// Must be called once per executed block. Returns whether this node's capacity of `own_count` must be reported.
-    pub(super) fn take_report(&mut self, own_count: usize) -> bool {
+    /// Must be called once per executed block, with this node's capacity. Returns the capacity to report, if one is due.
+    pub(super) fn take_report(&mut self, own_count: usize) -> Option<usize> {
+        self.recent_counts.rotate_right(1);
+        self.recent_counts[0] = own_count;
+        let count = self.recent_counts.into_iter().max()?;
         self.unreported_block_count += 1;
         let is_due = self.unreported_block_count >= REPEAT_BLOCK_COUNT
-            || own_count.abs_diff(self.sent_count) > self.sent_count / CHANGE_DIVISOR;
+            || count.abs_diff(self.sent_count) > self.sent_count / CHANGE_DIVISOR;
         if is_due {
-            (self.sent_count, self.unreported_block_count) = (own_count, 0);
+            (self.sent_count, self.unreported_block_count) = (count, 0);
         }
-        is_due
+        is_due.then_some(count)
     }
 }
 
@@ -79,7 +86,7 @@ mod tests {
     #[test]
     fn large_change_is_reported_at_once_and_a_small_one_with_the_fourth_block() {
         let mut reports = CapacityReports::default();
-        let are_due = [800, 900, 700, 800, 800, 1000].map(|count| reports.take_report(count));
+        let are_due = [800, 900, 700, 800, 800, 1000].map(|count| reports.take_report(count).is_some());
         assert_eq!(are_due, [true, false, false, false, true, true]);
     }
 }

@@ -74,6 +74,10 @@ impl AcceptedTransactions {
             || self.waiting.contains(entry)
     }
 
+    pub(super) fn contains_id(&self, id: &TransactionId) -> bool {
+        self.reservations.contains_key(id) || self.waiting.contains_id(id)
+    }
+
     fn get_commitment(&self, holding: &Holding) -> Commitment {
         self.commitments.get(holding).copied().unwrap_or_default()
     }

@@ -6,15 +6,17 @@
 //! Under a high load every echo takes long, and second copies would only add to it. So "late" is relative to the usual
 //! time of an echo, and a batch goes to the relay that should finish it first.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
 use tilbury_fetch::PeerInfo;
 use tilbury_types::{Batch, Hash, NetworkKey};
 
+use super::delivery_limit::{DeliveryLimit, Departure};
 use crate::environment::Environment;
 use crate::gossip::Gossip;
+use crate::pool::BatchPool;
 
 /// Time by which a relay may be expected to take longer than the best one.
 const TOLERANCE_US: u64 = 20_000;
@@ -26,11 +28,8 @@ const ECHO_TIMEOUT_FACTOR: u64 = 4;
 const MAX_ECHO_DELAY_US: u64 = 2_000_000;
 /// The usual time of an echo moves by one part in this many towards each new one.
 const SMOOTHING_DIVISOR: u64 = 8;
-/// Number of echoes, each awaited for that long beyond the round trip, from which the relays' uploads count as full.
-const MIN_CONGESTED_ECHO_COUNT: usize = 4;
-const CONGESTED_DELAY_US: u64 = 300_000;
-/// The same as a number of signatures, while small batches go to relays too.
-const MIN_CONGESTED_SIGNATURE_COUNT: usize = 512;
+/// Number of relays that get a batch in turn. It is then left to its repetition, because it may fail their fee check.
+const MAX_ATTEMPT_COUNT: u8 = 3;
 /// Delivery delay above which this gateway's own upload counts as full, and the time for which it then does.
 const MAX_DELIVERY_DELAY_US: u64 = 350_000;
 const FULL_UPLOAD_DURATION_US: u64 = 30_000_000;
@@ -43,14 +42,18 @@ struct AwaitedEcho {
     relay: NetworkKey,
     /// The time of the request plus the round trip.
     earliest_us: u64,
-    /// Whether no other peer has been given the batch.
-    is_only_path: bool,
+    /// Number of relays that have got the batch, or `None` if the batch does not depend on this request.
+    attempt_count: Option<u8>,
     is_overdue: bool,
+    departure: Departure,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Relays {
+    pub(super) limit: DeliveryLimit,
     awaited: Vec<AwaitedEcho>,
+    /// The batches that wait for `limit` before they are sent again, each with the number of its attempts.
+    retries: VecDeque<(Arc<Batch>, u8)>,
     /// The relays whose last echo was late, each with the time of its next probe.
     excluded: BTreeMap<NetworkKey, u64>,
     /// Those of `excluded` whose echo has arrived after all. They are busy, and second copies would load them further.
@@ -82,13 +85,19 @@ impl Relays {
         timely.map(|echo| echo.earliest_us + self.get_timeout_us()).min()
     }
 
-    /// Returns whether the relays fall behind. Those that are slower than the others count only if the upload is
-    /// full too, and a load explains their delay.
-    pub(super) fn is_congested(&self, now_us: u64) -> bool {
-        let slow_echoes = self.awaited.iter().filter(|echo| echo.earliest_us + CONGESTED_DELAY_US <= now_us);
-        match self.is_upload_full(now_us) {
-            true => slow_echoes.map(|echo| echo.batch.get_weight()).sum::<usize>() >= MIN_CONGESTED_SIGNATURE_COUNT,
-            false => slow_echoes.filter(|echo| !echo.is_overdue).count() >= MIN_CONGESTED_ECHO_COUNT,
+    fn count_in_flight(&self) -> usize {
+        self.awaited.iter().filter(|echo| echo.attempt_count.is_some()).map(|echo| echo.batch.get_weight()).sum()
+    }
+
+    /// Returns the weight of the batches that are on their way to a relay's broadcast.
+    pub(super) fn count_undelivered(&self) -> usize {
+        self.count_in_flight() + self.retries.iter().map(|(batch, _)| batch.get_weight()).sum::<usize>()
+    }
+
+    /// Queues `batch`, which no block has named in time, for another relay.
+    pub(super) fn repeat_batch(&mut self, batch: &Arc<Batch>) {
+        if self.retries.iter().all(|(queued, _)| queued.get_digest() != batch.get_digest()) {
+            self.retries.push_back((batch.clone(), 0));
         }
     }
 
@@ -96,26 +105,28 @@ impl Relays {
         let now_us = environment.time.monotonic_us;
         self.excluded.retain(|relay, _| environment.find_peer(relay).is_some());
         self.busy.retain(|relay| self.excluded.contains_key(relay));
-        self.send_through_relay(environment, batch, true);
+        self.send_through_relay(environment, batch, 1);
         if let Some((&relay, probe_us)) = self.excluded.iter_mut().find(|(_, probe_us)| **probe_us <= now_us) {
             *probe_us = now_us + PROBE_INTERVAL_US;
-            self.request_relay(environment, batch, relay, false);
+            self.request_relay(environment, batch, relay, None);
         }
     }
 
-    /// Sends `batch` to a random one of the best seats that are not excluded, or to all peers if there is none.
-    fn send_through_relay(&mut self, environment: &mut Environment, batch: &Arc<Batch>, is_only_path: bool) {
+    /// Sends `batch` to a random one of the best seats, or to all peers if no seat is connected.
+    fn send_through_relay(&mut self, environment: &mut Environment, batch: &Arc<Batch>, attempt_count: u8) {
         let estimate_delay_us = |peer: &PeerInfo| {
             let awaited_count = self.awaited.iter().filter(|echo| echo.relay == peer.key).count() as u64;
             Some((peer.round_trip_us? / 2 + awaited_count * self.usual_delay_us, peer.key))
         };
-        let admitted =
-            environment.peers.iter().filter(|peer| peer.is_seated() && !self.excluded.contains_key(&peer.key));
-        let mut relays: Vec<_> = admitted.filter_map(estimate_delay_us).collect();
+        let mut relays =
+            Vec::from_iter(environment.peers.iter().filter(|it| it.is_seated()).filter_map(estimate_delay_us));
+        if relays.iter().any(|(_, relay)| !self.excluded.contains_key(relay)) {
+            relays.retain(|(_, relay)| !self.excluded.contains_key(relay));
+        }
         let max_delay_us = relays.iter().min().map_or(0, |(delay_us, _)| delay_us + TOLERANCE_US);
         relays.retain(|(delay_us, _)| *delay_us <= max_delay_us);
         match relays.choose(&mut environment.random) {
-            Some((_, relay)) => self.request_relay(environment, batch, *relay, is_only_path),
+            Some((_, relay)) => self.request_relay(environment, batch, *relay, Some(attempt_count)),
             None => environment.broadcast_batch(batch),
         }
     }
@@ -125,11 +136,19 @@ impl Relays {
         environment: &mut Environment,
         batch: &Arc<Batch>,
         relay: NetworkKey,
-        is_only_path: bool,
+        attempt_count: Option<u8>,
     ) {
         let round_trip_us = environment.find_peer(&relay).and_then(|peer| peer.round_trip_us).unwrap_or(0);
         let earliest_us = environment.time.monotonic_us + round_trip_us;
-        self.awaited.push(AwaitedEcho { batch: batch.clone(), relay, earliest_us, is_only_path, is_overdue: false });
+        let departure = self.limit.record_departure(self.count_in_flight());
+        self.awaited.push(AwaitedEcho {
+            batch: batch.clone(),
+            relay,
+            earliest_us,
+            attempt_count,
+            is_overdue: false,
+            departure,
+        });
         environment.send_message(vec![relay], &Gossip::RelayRequest(batch.clone()));
     }
 
@@ -137,7 +156,11 @@ impl Relays {
     pub(super) fn record_echo(&mut self, now_us: u64, peer: &NetworkKey, digest: &Hash) {
         let is_match = |echo: &mut AwaitedEcho| echo.relay == *peer && echo.batch.get_digest() == *digest;
         let Some(echo) = self.awaited.extract_if(.., is_match).last() else { return };
-        let delay_us = now_us.saturating_sub(echo.earliest_us);
+        let (delay_us, weight) = (now_us.saturating_sub(echo.earliest_us), echo.batch.get_weight());
+        if echo.attempt_count.is_some() {
+            self.limit.record_echo(echo.departure, weight, weight + self.count_in_flight(), delay_us);
+        }
+        self.retries.retain(|(batch, _)| batch.get_digest() != *digest);
         // The bound keeps one slow relay from raising the timeout for all.
         let sample_us = delay_us.min(self.get_timeout_us());
         self.usual_delay_us = (self.usual_delay_us * (SMOOTHING_DIVISOR - 1) + sample_us) / SMOOTHING_DIVISOR;
@@ -149,16 +172,34 @@ impl Relays {
         }
     }
 
-    /// Excludes the relays whose echo is overdue, and gives each of their batches one more path.
-    pub(super) fn handle_timeouts(&mut self, environment: &mut Environment) {
-        let (now_us, timeout_us, mut repeated) = (environment.time.monotonic_us, self.get_timeout_us(), Vec::new());
+    /// Excludes the relays whose echo is overdue, and sends the batches that need another relay as far as the limit allows.
+    pub(super) fn send_due(&mut self, environment: &mut Environment, pool: &BatchPool) {
+        let (now_us, timeout_us) = (environment.time.monotonic_us, self.get_timeout_us());
+        let in_flight_weight = self.count_in_flight();
         self.awaited.retain_mut(|echo| {
             if echo.earliest_us + timeout_us <= now_us && !std::mem::replace(&mut echo.is_overdue, true) {
                 self.excluded.insert(echo.relay, now_us + PROBE_INTERVAL_US);
-                repeated.extend(echo.is_only_path.then(|| echo.batch.clone()));
+                if let Some(attempt_count) = echo.attempt_count.take() {
+                    self.limit.record_timeout(echo.batch.get_weight(), in_flight_weight);
+                    self.retries
+                        .extend((attempt_count < MAX_ATTEMPT_COUNT).then(|| (echo.batch.clone(), attempt_count)));
+                }
             }
             now_us < echo.earliest_us + MAX_ECHO_DELAY_US
         });
-        repeated.iter().for_each(|batch| self.send_through_relay(environment, batch, false));
+        while !self.retries.is_empty()
+            && self.count_in_flight() < self.limit.get_weight()
+            && let Some((batch, attempt_count)) = self.retries.pop_front()
+        {
+            if pool.is_named(&batch.get_digest()) {
+                continue;
+            }
+            // A relay can send the echo and nothing else, so a repetition must not take the same path again.
+            let proposers = if attempt_count == 0 { &environment.next_proposers[..] } else { &[] };
+            match proposers.choose(&mut environment.random) {
+                Some(&(_, proposer)) => self.request_relay(environment, &batch, proposer, Some(1)),
+                None => self.send_through_relay(environment, &batch, attempt_count + 1),
+            }
+        }
     }
 }

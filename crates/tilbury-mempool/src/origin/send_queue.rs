@@ -1,7 +1,7 @@
 //! The queue of accepted transactions that this gateway has not yet put in a batch.
 //!
-//! Each sender has a rate limit. Its excess waits in a queue of its own, so a burst delays no other sender. All senders
-//! together have a limit too, of which one sender gets between a quarter and a half.
+//! Each sender has a rate limit. Its excess waits in a queue of its own, so a burst delays no other sender. The rate is
+//! between a quarter and a half of the *total rate*, which is the weight per second that blocks and links can take.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,8 +19,7 @@ const MAX_SENDER_DELAYED_COUNT: usize = 100_000;
 /// Maximum number of delayed transactions of all senders.
 const MAX_DELAYED_COUNT: usize = 400_000;
 
-fn compute_sender_limit(total_limit: RateLimit) -> RateLimit {
-    let total_rate = total_limit.tokens_per_second;
+fn compute_sender_limit(total_rate: usize) -> RateLimit {
     let tokens_per_second = SENDER_TRANSACTIONS_PER_SECOND.clamp(total_rate / 4, total_rate.div_ceil(2));
     RateLimit { tokens_per_second, burst_count: MIN_SENDER_BURST_COUNT.max(tokens_per_second / 10) }
 }
@@ -38,18 +37,15 @@ impl EntryQueue {
         self.entries.push_back(entry);
     }
 
-    /// Removes the oldest transactions while `bucket` has a token, and takes their weight in tokens.
-    fn take_entries(&mut self, bucket: &mut TokenBucket, limit: RateLimit, now_us: u64) -> Vec<BatchEntry> {
-        let (available_count, mut taken_count) = (bucket.count_available(limit, now_us), 0);
+    /// Removes the oldest transactions until they weigh `min_weight`.
+    fn take_entries(&mut self, min_weight: usize) -> Vec<BatchEntry> {
+        let remaining_weight = self.weight.saturating_sub(min_weight);
         let take_entry = || {
-            let entry = self.entries.pop_front_if(|_| taken_count < available_count)?;
-            taken_count += entry.get_weight();
+            let entry = self.entries.pop_front_if(|_| self.weight > remaining_weight)?;
+            self.weight -= entry.get_weight();
             Some(entry)
         };
-        let entries = std::iter::from_fn(take_entry).collect();
-        bucket.take_tokens(limit, now_us, taken_count);
-        self.weight -= taken_count;
-        entries
+        std::iter::from_fn(take_entry).collect()
     }
 
     /// Moves the transactions whose weight exceeds `max_weight` to `oversized`, and returns their total weight.
@@ -74,12 +70,11 @@ impl EntryQueue {
 /// Accepted transactions, in the order in which they enter batches.
 #[derive(Debug, Default)]
 pub(super) struct SendQueue {
-    /// The transactions that only the limit of all senders delays.
+    /// The transactions that only the send window delays.
     ready: EntryQueue,
     delayed: BTreeMap<Address, EntryQueue>,
     delayed_count: usize,
     sender_buckets: HashMap<Address, TokenBucket>,
-    total_bucket: TokenBucket,
 }
 
 impl SendQueue {
@@ -89,6 +84,10 @@ impl SendQueue {
 
     pub(super) fn count_ready(&self) -> usize {
         self.ready.weight
+    }
+
+    pub(super) fn count_all(&self) -> usize {
+        self.ready.weight + self.delayed_count
     }
 
     pub(super) fn is_delayed(&self, sender: &Address) -> bool {
@@ -102,8 +101,8 @@ impl SendQueue {
         self.delayed.get(sender).is_none_or(is_below_limits)
     }
 
-    pub(super) fn push_entry(&mut self, entry: BatchEntry, total_limit: RateLimit, now_us: u64) {
-        let (sender, limit) = (entry.get_sender(), compute_sender_limit(total_limit));
+    pub(super) fn push_entry(&mut self, entry: BatchEntry, total_rate: usize, now_us: u64) {
+        let (sender, limit) = (entry.get_sender(), compute_sender_limit(total_rate));
         let bucket = self.sender_buckets.entry(sender).or_default();
         if bucket.count_available(limit, now_us) > 0 && !self.delayed.contains_key(&sender) {
             bucket.take_tokens(limit, now_us, entry.get_weight());
@@ -125,18 +124,25 @@ impl SendQueue {
         oversized
     }
 
-    /// Removes the transactions that the rate limits allow at `now_us`.
-    pub(super) fn take_ready(&mut self, total_limit: RateLimit, now_us: u64) -> Vec<BatchEntry> {
-        let limit = compute_sender_limit(total_limit);
+    /// Makes the delayed transactions ready that their senders' rates allow at `now_us`.
+    pub(super) fn release_delayed(&mut self, total_rate: usize, now_us: u64) {
+        let limit = compute_sender_limit(total_rate);
         self.delayed.retain(|sender, queue| {
-            for entry in queue.take_entries(self.sender_buckets.entry(*sender).or_default(), limit, now_us) {
-                self.delayed_count -= entry.get_weight();
-                self.ready.push_entry(entry);
-            }
+            let (bucket, previous_weight) = (self.sender_buckets.entry(*sender).or_default(), queue.weight);
+            queue
+                .take_entries(bucket.count_available(limit, now_us))
+                .into_iter()
+                .for_each(|it| self.ready.push_entry(it));
+            bucket.take_tokens(limit, now_us, previous_weight - queue.weight);
+            self.delayed_count -= previous_weight - queue.weight;
             !queue.entries.is_empty()
         });
         self.sender_buckets.retain(|_, bucket| !bucket.is_full(limit, now_us));
-        self.ready.take_entries(&mut self.total_bucket, total_limit, now_us)
+    }
+
+    /// Removes the oldest ready transactions until they weigh `min_weight`.
+    pub(super) fn take_ready(&mut self, min_weight: usize) -> Vec<BatchEntry> {
+        self.ready.take_entries(min_weight)
     }
 }
 
@@ -147,63 +153,71 @@ mod tests {
 
     use super::*;
 
-    const HIGH_LIMIT: RateLimit = RateLimit { tokens_per_second: 80_000, burst_count: 60_000 };
-    const LOW_LIMIT: RateLimit = RateLimit { tokens_per_second: 6000, burst_count: 600 };
+    const HIGH_RATE: usize = 80_000;
+    const LOW_RATE: usize = 6000;
+
+    fn take_released(queue: &mut SendQueue, total_rate: usize, now_us: u64) -> Vec<BatchEntry> {
+        queue.release_delayed(total_rate, now_us);
+        queue.take_ready(usize::MAX)
+    }
 
     /// Queues `count` copies of a transaction of the account `sender_index`, and returns it.
     fn push_copies(
         queue: &mut SendQueue,
         sender_index: usize,
         count: usize,
-        limit: RateLimit,
+        total_rate: usize,
         now_us: u64,
     ) -> BatchEntry {
         let action = Action::Staking(StakingAction::Withdraw);
         let transaction = Transaction::sign(&ChainId::ZERO, &derive_account_key(sender_index), 0, 0, action);
         let entry = BatchEntry::new(&ChainId::ZERO, transaction).unwrap();
-        (0..count).for_each(|_| queue.push_entry(entry.clone(), limit, now_us));
+        (0..count).for_each(|_| queue.push_entry(entry.clone(), total_rate, now_us));
         entry
     }
 
     #[test]
     fn burst_is_paced_and_delays_no_other_sender() {
         let mut queue = SendQueue::default();
-        push_copies(&mut queue, 0, 2300, HIGH_LIMIT, 0);
-        let other = push_copies(&mut queue, 1, 1, HIGH_LIMIT, 0);
-        assert_eq!(queue.take_ready(HIGH_LIMIT, 0)[2000..], [other]);
-        assert_eq!([10_000, 20_000, 30_000].map(|now_us| queue.take_ready(HIGH_LIMIT, now_us).len()), [200, 100, 0]);
+        push_copies(&mut queue, 0, 2300, HIGH_RATE, 0);
+        let other = push_copies(&mut queue, 1, 1, HIGH_RATE, 0);
+        assert_eq!(take_released(&mut queue, HIGH_RATE, 0)[2000..], [other]);
+        assert_eq!(
+            [10_000, 20_000, 30_000].map(|now_us| take_released(&mut queue, HIGH_RATE, now_us).len()),
+            [200, 100, 0]
+        );
         assert!(queue.is_empty());
     }
 
     #[test]
     fn sender_gets_a_quarter_of_a_high_total_rate() {
-        let limit = compute_sender_limit(RateLimit { tokens_per_second: 600_000, burst_count: 450_000 });
+        let limit = compute_sender_limit(600_000);
         assert_eq!(limit, RateLimit { tokens_per_second: 150_000, burst_count: 15_000 });
     }
 
     #[test]
-    fn total_rate_limits_all_senders_and_a_higher_one_releases_the_rest() {
+    fn window_limits_all_senders_and_the_rest_stays_ready() {
         let mut queue = SendQueue::default();
-        (0..2).for_each(|sender_index| _ = push_copies(&mut queue, sender_index, 500, LOW_LIMIT, 0));
-        assert_eq!([0, 10_000].map(|now_us| queue.take_ready(LOW_LIMIT, now_us).len()), [600, 60]);
-        assert_eq!((queue.count_ready(), queue.take_ready(HIGH_LIMIT, 10_000).len()), (340, 340));
+        (0..2).for_each(|sender_index| _ = push_copies(&mut queue, sender_index, 500, LOW_RATE, 0));
+        assert_eq!([600, 0, 60].map(|weight| queue.take_ready(weight).len()), [600, 0, 60]);
+        assert_eq!((queue.count_ready(), queue.take_ready(1000).len()), (340, 340));
     }
 
     #[test]
     fn burst_delays_no_other_sender_under_a_low_total_rate() {
         let mut queue = SendQueue::default();
-        push_copies(&mut queue, 0, 50_000, LOW_LIMIT, 0);
-        (1..=100).for_each(|step| _ = queue.take_ready(LOW_LIMIT, step * 10_000));
-        let other = push_copies(&mut queue, 1, 1, LOW_LIMIT, 1_000_000);
-        assert_eq!(queue.take_ready(LOW_LIMIT, 1_010_000)[0], other);
+        push_copies(&mut queue, 0, 50_000, LOW_RATE, 0);
+        (1..=100).for_each(|step| _ = take_released(&mut queue, LOW_RATE, step * 10_000));
+        let other = push_copies(&mut queue, 1, 1, LOW_RATE, 1_000_000);
+        assert_eq!(take_released(&mut queue, LOW_RATE, 1_010_000)[0], other);
     }
 
     #[test]
     fn only_the_sender_whose_queue_is_full_lacks_capacity() {
         let mut queue = SendQueue::default();
-        let sender = push_copies(&mut queue, 0, 101_999, HIGH_LIMIT, 0).get_sender();
+        let sender = push_copies(&mut queue, 0, 101_999, HIGH_RATE, 0).get_sender();
         assert!(queue.has_capacity(&sender));
-        push_copies(&mut queue, 0, 1, HIGH_LIMIT, 0);
+        push_copies(&mut queue, 0, 1, HIGH_RATE, 0);
         assert_eq!([sender, Address([1; 32])].map(|sender| queue.has_capacity(&sender)), [false, true]);
     }
 }

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hashbrown::HashSet;
 use tilbury_types::{BatchEntry, MAX_TRANSACTION_SIZE, TransactionId};
 
 use super::accepted::hash_signers;
@@ -39,7 +38,7 @@ pub(super) struct WaitingTransactions {
     /// The sum of those counts.
     defunded_count: usize,
     admitted_count: usize,
-    copy_keys: HashSet<(TransactionId, u64)>,
+    copy_keys: BTreeSet<(TransactionId, u64)>,
 }
 
 fn compute_copy_key(entry: &BatchEntry) -> (TransactionId, u64) {
@@ -55,6 +54,11 @@ impl WaitingTransactions {
     /// Returns whether `entry` waits with the same signers.
     pub(super) fn contains(&self, entry: &BatchEntry) -> bool {
         !self.copy_keys.is_empty() && self.copy_keys.contains(&compute_copy_key(entry))
+    }
+
+    /// Returns whether any copy of the transaction `id` waits.
+    pub(super) fn contains_id(&self, id: &TransactionId) -> bool {
+        self.copy_keys.range((*id, 0)..=(*id, u64::MAX)).next().is_some()
     }
 
     /// Returns whether the newly submitted `entry` may wait. A holding gets half of the room that the others leave.

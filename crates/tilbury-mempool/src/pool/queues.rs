@@ -8,6 +8,9 @@ use tilbury_types::{Hash, NetworkKey};
 
 use super::entry::{FeeStatus, Pending, PooledBatch, RelayStatus};
 
+/// Number of waiting batches of one origin above which its relay requests have no priority.
+const MAX_URGENT_REQUEST_COUNT: usize = 8;
+
 #[derive(Debug, Default)]
 pub(super) struct OriginQueue {
     /// The digests by [`Pending::sequence`].
@@ -81,10 +84,13 @@ impl OriginQueues {
 
     /// Returns the next batch to verify, and whether any waiting batch awaits its relay.
     ///
-    /// The origin with the fewest waiting batches goes first, so a flood delays only its sender.
+    /// The oldest batch goes first, but each one that waits behind it makes it count as two arrivals later. A flood thus
+    /// delays only its sender, and saturated verifiers starve no origin. A short queue of relay requests precedes all.
     pub(super) fn find_unchecked(&self) -> Option<(Hash, bool)> {
         let heads = self.iter().filter_map(|queue| Some((queue.unchecked.len(), queue.unchecked.first_key_value()?)));
-        let (_, (_, digest)) = heads.min()?;
+        let (_, (_, digest)) = heads.min_by_key(|&(batch_count, (&(is_broadcast, sequence), _))| {
+            (is_broadcast || batch_count > MAX_URGENT_REQUEST_COUNT, sequence + 2 * batch_count as u64)
+        })?;
         let has_relay_request = self.iter().any(|queue| queue.unchecked.keys().next().is_some_and(|key| !key.0));
         Some((*digest, has_relay_request))
     }

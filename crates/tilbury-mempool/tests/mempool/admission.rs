@@ -104,8 +104,9 @@ fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes
     let accepted_count = node.submit_entries(&entries).iter().flatten().count();
     assert_eq!(accepted_count, count_admitted(BLOCK_LIMIT * 160 / 100, 4));
     assert_eq!((node.submit_entries(&entries[3999..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 1));
-    let first_block = node.take_sent_batches();
-    assert_eq!(Vec::from_iter(first_block.iter().map(|batch| batch.get_entries().len())), [BLOCK_LIMIT / 4; 4]);
+    let batches = node.take_sent_batches();
+    assert_eq!(batches.iter().map(|batch| batch.get_weight()).sum::<usize>(), accepted_count);
+    let first_block = node.ledger.filter_batches(&node.head.hash, batches);
     node.extend_head(&first_block);
     assert_eq!(node.submit_entries(&entries[3999..]), [Ok(*entries[3999].get_id())]);
 }
@@ -130,15 +131,6 @@ fn unverified_flood_of_a_peer_does_not_make_a_gateway_refuse() {
         node.receive_batch(4, &to_batch(&forged));
     }
     entries.chunks(1).for_each(|entry| assert!(node.submit_entries(entry)[0].is_ok()));
-}
-
-#[test]
-fn stall_limits_the_rate_of_batches() {
-    let mut node = Node::start_gateway();
-    node.advance_time(5 * SLOT_MS);
-    node.submit_entries(&[build_entries(1, 0..1000), build_entries(2, 0..1000)].concat());
-    node.advance_time(1000);
-    assert!((1000..=1100).contains(&node.take_sent_entries().len()));
 }
 
 #[test]

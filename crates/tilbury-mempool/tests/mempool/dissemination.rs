@@ -1,5 +1,7 @@
 //! Relays, retransmission, and transactions that several gateways have.
 
+use std::collections::HashSet;
+
 use tilbury_fetch::FetchInput;
 use tilbury_mempool::{Gossip, GossipError, MempoolEffect, MempoolInput};
 use tilbury_types::{Hash, NetworkKey, Slot};
@@ -57,26 +59,15 @@ fn expired_batch_is_not_repeated() {
 }
 
 #[test]
-fn repetitions_above_the_rate_limit_go_to_a_relay_or_wait() {
+fn large_repetition_goes_to_a_next_proposer_instead_of_the_relay_that_has_echoed_it() {
     let mut node = Node::start_gateway();
-    let submissions = [
-        [build_entries(1, 0..1024), build_entries(2, 0..1024)].concat(),
-        build_entries(3, 0..192),
-        build_entries(4, 0..1),
-    ];
-    for entries in &submissions {
-        node.submit_entries(entries);
-        node.take_sent_batches().iter().for_each(|batch| node.receive_batch(0, batch));
-        node.advance_time(600);
-    }
-    node.advance_time(2 * SLOT_MS);
+    node.submit_entries(&build_entries(1, 0..1024));
+    assert_eq!(HashSet::from_iter(take_relays(&mut node)), HashSet::from([get_peer(0)]));
+    node.submit_input(MempoolInput::NextProposers(vec![(Slot(9), get_peer(2))]));
     node.import_block(&[]);
-    let broadcasts = submissions[0].chunks(512).map(|chunk| Gossip::Batch(to_batch(chunk)));
-    let expected = broadcasts.chain([Gossip::RelayRequest(to_batch(&submissions[1]))]);
-    assert!(node.sent.drain(..).map(|(_, message)| message).eq(expected));
-    node.receive_batch(0, &to_batch(&submissions[1]));
-    node.import_block(&[]);
-    assert_eq!(node.take_sent_entries(), submissions[2]);
+    finalize_until_repetition(&mut node);
+    node.sent.retain(|(_, message)| !matches!(message, Gossip::Batch(batch) if batch.get_weight() < 192));
+    assert_eq!(HashSet::from_iter(take_relays(&mut node)), HashSet::from([get_peer(2)]));
 }
 
 #[test]
@@ -105,14 +96,16 @@ fn batches_leave_more_often_near_the_departure_for_the_next_proposer() {
 #[test]
 fn late_relay_is_replaced_and_only_a_probe_readmits_it() {
     let mut node = Node::start_gateway();
+    node.has_timely_relays = false;
     let send_batch = |node: &mut Node, salt_offset: u64, echo_indices: &[u8]| {
         let entries = build_entries(1, salt_offset..salt_offset + 192);
         node.submit_entries(&entries);
-        echo_indices.iter().for_each(|index| node.receive_batch(*index, &to_batch(&entries)));
+        echo_indices.iter().for_each(|index| node.echo_requests(*index));
         node.advance_time(100);
-        node.receive_batch(1, &to_batch(&entries));
+        node.echo_requests(1);
         node.import_block(&[to_batch(&entries)]);
-        take_relays(node)
+        let mut seen_relays = HashSet::new();
+        Vec::from_iter(take_relays(node).into_iter().filter(|relay| seen_relays.insert(*relay)))
     };
     assert_eq!(send_batch(&mut node, 0, &[0]), [get_peer(0)]);
     assert_eq!(send_batch(&mut node, 200, &[]), [get_peer(0), get_peer(1)]);

@@ -8,3 +8,4 @@ mod node;
 mod operations;
 mod selection;
 mod waiting;
+mod window;

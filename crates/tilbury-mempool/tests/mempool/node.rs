@@ -83,6 +83,8 @@ pub(crate) struct Node {
     pub(crate) head: BlockId,
     /// While this is `Some`, jobs wait in it.
     pub(crate) held_jobs: Option<Vec<VerificationJob>>,
+    /// Whether each relay returns its echo at once.
+    pub(crate) has_timely_relays: bool,
     /// Number of batch jobs, submission jobs and operation jobs that were run.
     pub(crate) job_count: usize,
     pub(crate) sent: Vec<(Vec<NetworkKey>, Gossip)>,
@@ -122,6 +124,7 @@ impl Node {
             protocol_version,
             head,
             held_jobs,
+            has_timely_relays: true,
             job_count,
             sent,
             periodic_messages,
@@ -140,6 +143,7 @@ impl Node {
 
     pub(crate) fn submit_input(&mut self, input: MempoolInput) {
         let time = Time { monotonic_us: self.now_ms * 1000, slot_clock_ms: self.now_ms + self.clock_offset_ms };
+        let mut echoes = Vec::new();
         for effect in self.mempool.handle(time, input) {
             match (effect, &mut self.held_jobs) {
                 (MempoolEffect::Verify(job), Some(held_jobs)) => held_jobs.push(job),
@@ -147,6 +151,10 @@ impl Node {
                 (MempoolEffect::Send(outbound), _) => {
                     match Gossip::decode(&self.chain_id, &outbound.payload).unwrap() {
                         message @ (Gossip::Probe(_) | Gossip::Capacity(_)) => self.periodic_messages.push(message),
+                        Gossip::RelayRequest(batch) if self.has_timely_relays => {
+                            echoes.push(MempoolInput::Received(outbound.to[0], Gossip::Batch(batch.clone())));
+                            self.sent.push((outbound.to, Gossip::RelayRequest(batch)));
+                        }
                         message => self.sent.push((outbound.to, message)),
                     }
                 }
@@ -154,6 +162,7 @@ impl Node {
                 (other, _) => self.effects.push(other),
             }
         }
+        echoes.into_iter().for_each(|echo| self.submit_input(echo));
     }
 
     pub(crate) fn run_job(&mut self, job: VerificationJob) {
@@ -181,6 +190,15 @@ impl Node {
 
     pub(crate) fn receive_batch(&mut self, peer_index: u8, batch: &Arc<Batch>) {
         self.receive_message(peer_index, Gossip::Batch(batch.clone()));
+    }
+
+    /// Receives the batch of each relay request in `sent` from the peer `peer_index`.
+    pub(crate) fn echo_requests(&mut self, peer_index: u8) {
+        for (_, message) in self.sent.clone() {
+            if let Gossip::RelayRequest(batch) = message {
+                self.receive_batch(peer_index, &batch);
+            }
+        }
     }
 
     pub(crate) fn submit_entries(&mut self, entries: &[BatchEntry]) -> Vec<SubmitResult> {

@@ -103,18 +103,6 @@ fn proposal_waits_for_the_verification_that_is_under_way() {
 }
 
 #[test]
-fn verification_ahead_is_limited_to_two_blocks_per_slot_during_a_stall() {
-    let mut node = Node::start_validator();
-    node.advance_time(5 * SLOT_MS);
-    (0..3).for_each(|index| node.receive_batch(4, &build_batch(index * 512..(index + 1) * 512)));
-    let count_jobs_after = |duration_ms| {
-        node.advance_time(duration_ms);
-        node.job_count
-    };
-    assert_eq!([93, 1, 94].map(count_jobs_after), [1, 2, 3]);
-}
-
-#[test]
 fn older_flood_leaves_half_of_the_block_to_the_other_origins() {
     let (mut node, other) = (Node::start_validator(), build_batch(3072..4096));
     let flood: Vec<_> = (0..6).map(|index| build_batch(index * 512..(index + 1) * 512)).collect();

@@ -47,7 +47,9 @@ pub(super) const NATIONAL_SCENARIOS: &[NamedScenario] = &[
     }),
     NamedScenario::new("many-gateways", |scenario| {
         set_load(scenario, 30_000);
-        scenario.set_rate(30_000);
+        // Each transfer is a submission, so that a gateway has one for nearly every batch that it may send.
+        (scenario.submission_size, scenario.submission_interval_us) = (1, 1_000_000 / 30_000);
+        (scenario.handoff_count, scenario.clients.measured_range_ms) = (0, Some(0..7500));
         (scenario.gateway_count, scenario.timing.link_mbit_per_second) = (200, 1000);
         (scenario.timing.transaction_execution_ns, scenario.timing.transaction_signature_us) = (600, 5);
     }),

@@ -11,6 +11,7 @@ mod false_sources;
 mod late_votes;
 mod lost_disks;
 mod named_scenarios;
+mod national_load;
 mod outages;
 mod overload;
 mod regressions;

@@ -1,6 +1,6 @@
 //! Pacing and admission, in virtual time. A run ends only when every accepted transfer is final.
 
-use tilbury_simulator::{Burst, Fault, FaultKind, Report, Scenario, run_scenario};
+use tilbury_simulator::{Burst, Fault, FaultKind, Report, Scenario, run_seeds};
 
 use crate::{assert_p99_within, build_height_trigger, build_small_scenario, run_passing_scenario};
 
@@ -91,19 +91,14 @@ fn validators_that_are_slow_after_a_stall_do_not_count_as_full_links() {
 
 /// 15 relays with 30 Mbit/s can send about 14,000 transfers/s to 24 recipients. The run covers the first 18 s.
 #[test]
-#[should_panic(expected = "known issue: overloaded links carry less than two thirds of their capacity")]
-fn known_issue_overloaded_links_carry_most_of_their_capacity() {
+fn overloaded_links_carry_most_of_their_capacity() {
     let report = overload_narrow_links(0);
-    let transfers_per_second = report.transfer_count * 1000 / report.virtual_ms;
-    assert!(transfers_per_second >= 9300, "known issue: overloaded links carry less than two thirds of their capacity");
+    assert!(report.transfer_count * 1000 / report.virtual_ms >= 9300, "{report}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: an overload from genesis delays the first final block")]
-fn known_issue_overloaded_links_delay_the_first_final_block() {
-    // About one seed in 50 shows it, and any new message changes which.
-    let find_failure = |seed| run_scenario(&Scenario { handoff_count: 0, ..build_overloaded_links(seed) }, None).err();
-    let message = (15..300).find_map(find_failure).map(|failure| failure.to_string());
-    assert!(message.as_ref().is_none_or(|it| it.contains("has stayed at 0 for more than 3000 ms")), "{message:?}");
-    assert_eq!(message, None, "known issue: an overload from genesis delays the first final block");
+fn overloaded_links_do_not_delay_the_first_final_block() {
+    // Without a delivery limit, about one seed in 50 exceeds the 3 s of P4.
+    let build_scenario = |seed| Scenario { handoff_count: 0, ..build_overloaded_links(seed) };
+    assert_eq!(run_seeds(15..300, 0, build_scenario, |_| {}).unwrap().1, []);
 }

@@ -1,0 +1,86 @@
+//! The weight that a gateway may have sent to relays without their echo.
+//!
+//! No node knows what the links carry before they are full. The limit therefore grows while echoes return sooner than a
+//! target, and shrinks while they take longer, as the window of a delay-based TCP does. Full links then stay busy, but
+//! their queues stay too short to delay a block.
+
+/// The time for which a batch should queue on full links.
+const TARGET_DELAY_US: u64 = 150_000;
+const MIN_WEIGHT: usize = 256;
+const INITIAL_WEIGHT: usize = 512;
+/// Maximum growth for each delivered unit of weight.
+const MAX_GAIN: f64 = 3.0;
+/// Maximum factor by which the limit grows beyond what the gateway has used.
+const MAX_UNUSED_FACTOR: usize = 16;
+/// Number of batches that fill the limit, so that several relays work in parallel.
+const BATCH_COUNT: usize = 8;
+/// Upper bound of the base delay. Without it, gateways that share a relay would add up each other's targets.
+const MAX_BASE_DELAY_US: u64 = 500_000;
+
+/// The state of the limit when a batch was sent.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Departure {
+    is_at_minimum: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct DeliveryLimit {
+    weight: usize,
+    /// The part of an echo's delay that this gateway's batches do not cause, such as that of a busy machine.
+    base_delay_us: u64,
+}
+
+impl Default for DeliveryLimit {
+    fn default() -> Self {
+        Self { weight: INITIAL_WEIGHT, base_delay_us: 0 }
+    }
+}
+
+impl DeliveryLimit {
+    pub(super) fn get_weight(&self) -> usize {
+        self.weight
+    }
+
+    pub(super) fn get_batch_weight(&self) -> usize {
+        self.weight / BATCH_COUNT
+    }
+
+    /// Returns the rate of delivery on full links.
+    pub(super) fn compute_weight_per_second(&self) -> usize {
+        self.weight * 1_000_000 / (self.base_delay_us + TARGET_DELAY_US) as usize
+    }
+
+    /// Describes a batch that leaves behind `undelivered_weight`.
+    pub(super) fn record_departure(&self, undelivered_weight: usize) -> Departure {
+        Departure { is_at_minimum: undelivered_weight < MIN_WEIGHT && self.weight == MIN_WEIGHT }
+    }
+
+    /// Records that `batch_weight` of `undelivered_weight` took `delay_us` beyond the round trip.
+    pub(super) fn record_echo(
+        &mut self,
+        departure: Departure,
+        batch_weight: usize,
+        undelivered_weight: usize,
+        delay_us: u64,
+    ) {
+        self.base_delay_us = delay_us.min(if departure.is_at_minimum { MAX_BASE_DELAY_US } else { self.base_delay_us });
+        let delay_ratio = delay_us.max(1) as f64 / (self.base_delay_us + TARGET_DELAY_US) as f64;
+        if delay_ratio <= 1.0 {
+            let gain = 1.0 / delay_ratio - 1.0;
+            let raised_weight = self.weight + (batch_weight as f64 * gain.min(MAX_GAIN)).ceil() as usize;
+            self.weight = self.weight.max(raised_weight.min(MAX_UNUSED_FACTOR * undelivered_weight));
+        } else {
+            self.lower_limit((batch_weight as f64 * (delay_ratio - 1.0).min(1.0)) as usize, undelivered_weight);
+        }
+    }
+
+    /// Records that the echo of `batch_weight` of `undelivered_weight` is overdue.
+    pub(super) fn record_timeout(&mut self, batch_weight: usize, undelivered_weight: usize) {
+        self.lower_limit(batch_weight / 2, undelivered_weight);
+    }
+
+    fn lower_limit(&mut self, decrement: usize, undelivered_weight: usize) {
+        let used_weight = self.weight.min(INITIAL_WEIGHT.max(2 * undelivered_weight));
+        self.weight = used_weight.saturating_sub(decrement).max(MIN_WEIGHT);
+    }
+}

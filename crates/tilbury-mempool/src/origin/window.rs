@@ -1,0 +1,137 @@
+//! The send window: how much of its queue a gateway may put in batches, and how long that queue may grow.
+//!
+//! A batch occupies the window until a block names it. The window holds two blocks, so a validator never has more to
+//! fetch and verify, however long a stall lasts. Only a part of it may be undelivered: see [`DeliveryLimit`].
+//! Everything else waits in the gateway's queue.
+
+use super::delivery_limit::DeliveryLimit;
+use crate::capacity::Capacity;
+use crate::environment::Environment;
+
+/// Number of blocks in the window. At full capacity, one forms while the previous one is built and is on its way.
+const WINDOW_BLOCK_COUNT: usize = 2;
+/// The backlog, in percent of the capacity of a block, that may exceed what full capacity brings since the slot of the
+/// newest block. Below 100, an accepted transaction waits for at most one additional slot.
+const MAX_EXCESS_PERCENT: usize = 80;
+/// The bounds of that time, in percent of a slot.
+const MIN_BLOCK_AGE_PERCENT: u64 = 30;
+const MAX_BLOCK_AGE_PERCENT: u64 = 180;
+/// Maximum weight by which a stall extends the backlog.
+const MAX_STALL_WEIGHT: usize = 500_000;
+
+/// The weight of a gateway's transactions at each stage before a block.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Occupancy {
+    /// In no batch yet.
+    pub(super) queued_weight: usize,
+    /// In batches that no relay has broadcast.
+    pub(super) undelivered_weight: usize,
+    /// In batches that no block names, with the batches of other origins that blocks take first.
+    pub(super) unproposed_weight: usize,
+}
+
+/// The weight that each bound of the window leaves for new batches.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FreeWeight {
+    by_delivery: usize,
+    by_proposals: usize,
+}
+
+impl FreeWeight {
+    pub(super) fn get_minimum(self) -> usize {
+        self.by_delivery.min(self.by_proposals)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct SendWindow {
+    /// The time since which transactions have waited for the window without a break.
+    full_since_us: Option<u64>,
+    /// The same for its delivery limit.
+    congested_since_us: Option<u64>,
+    /// The weight by which the backlog may exceed its limit, because a stall is no overload.
+    stall_weight: usize,
+    /// The time at which that ends. Blocks get as long for the backlog as the stall has lasted.
+    stall_expiry_us: u64,
+}
+
+impl SendWindow {
+    pub(super) fn compute_free_weight(
+        environment: &Environment,
+        capacity: &Capacity,
+        delivery_limit: &DeliveryLimit,
+        occupancy: Occupancy,
+    ) -> FreeWeight {
+        // Without blocks to divide the window among the gateways, each takes an equal share.
+        let share_count = if environment.is_stalled() { environment.count_possible_origins() } else { 1 };
+        let window_weight = WINDOW_BLOCK_COUNT * capacity.get_block_limit() / share_count;
+        FreeWeight {
+            by_delivery: delivery_limit.get_weight().saturating_sub(occupancy.undelivered_weight),
+            by_proposals: window_weight.saturating_sub(occupancy.unproposed_weight),
+        }
+    }
+
+    /// Records that `queued_weight` remains after the gateway has used `free_weight`.
+    pub(super) fn record_flush(&mut self, now_us: u64, free_weight: FreeWeight, queued_weight: usize) {
+        let is_congested = queued_weight > 0 && free_weight.by_delivery <= free_weight.by_proposals;
+        self.full_since_us = (queued_weight > 0).then(|| self.full_since_us.unwrap_or(now_us));
+        self.congested_since_us = is_congested.then(|| self.congested_since_us.unwrap_or(now_us));
+    }
+
+    pub(super) fn record_finalization(&mut self, now_us: u64, queued_weight: usize) {
+        self.stall_weight = if now_us < self.stall_expiry_us { self.stall_weight.min(2 * queued_weight) } else { 0 };
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.full_since_us.is_some()
+    }
+
+    /// Returns whether a queued transaction can be older than a slot.
+    pub(super) fn has_old_queue(&self, environment: &Environment) -> bool {
+        has_lasted_one_slot(environment, self.full_since_us)
+    }
+
+    /// Returns whether the links, and not a transient, limit this gateway.
+    pub(super) fn is_congested(&self, environment: &Environment) -> bool {
+        has_lasted_one_slot(environment, self.congested_since_us)
+    }
+
+    /// Returns the time for which a transaction behind `queued_weight` waits for its delivery.
+    pub(super) fn estimate_wait_us(&self, now_us: u64, delivery_limit: &DeliveryLimit, queued_weight: usize) -> u64 {
+        let wait_us = (queued_weight + delivery_limit.get_weight()) as u64 * 1_000_000
+            / delivery_limit.compute_weight_per_second() as u64;
+        self.congested_since_us.map_or(0, |since_us| wait_us.min(now_us - since_us))
+    }
+
+    /// Returns the weight that the gateway can still accept.
+    pub(super) fn compute_admissible_weight(
+        &mut self,
+        environment: &Environment,
+        capacity: &Capacity,
+        delivery_limit: &DeliveryLimit,
+        occupancy: Occupancy,
+    ) -> usize {
+        let (parameters, block_weight) = (environment.get_parameters(), capacity.get_estimate());
+        let (slot_ms, stall_ms) = (parameters.slot_duration_ms, environment.get_stall_duration_us() / 1000);
+        // Half of the capacity, so that blocks can work the backlog off under the same load.
+        let stall_weight = (block_weight as u64 * stall_ms / slot_ms / 2) as usize;
+        self.stall_weight = self.stall_weight.max(stall_weight.min(MAX_STALL_WEIGHT));
+        self.stall_expiry_us = self.stall_expiry_us.max(environment.time.monotonic_us + 1000 * stall_ms);
+        // A block that is being built still counts as backlog, so a fixed limit would refuse whenever a proposer is late.
+        let newest_block_ms = parameters.get_slot_start_ms(environment.newest_block_slot);
+        let age_ms = environment.time.slot_clock_ms.saturating_sub(newest_block_ms);
+        let age_percent = (100 * age_ms / slot_ms).clamp(MIN_BLOCK_AGE_PERCENT, MAX_BLOCK_AGE_PERCENT) as usize;
+        let backlog_limit = block_weight * (age_percent + MAX_EXCESS_PERCENT) / 100 + self.stall_weight;
+        let mut queue_limit = backlog_limit.saturating_sub(occupancy.unproposed_weight);
+        if self.is_congested(environment) {
+            let slot_weight = delivery_limit.compute_weight_per_second() * slot_ms as usize / 1000;
+            queue_limit = queue_limit.min(slot_weight + self.stall_weight);
+        }
+        queue_limit.saturating_sub(occupancy.queued_weight)
+    }
+}
+
+fn has_lasted_one_slot(environment: &Environment, since_us: Option<u64>) -> bool {
+    let slot_us = 1000 * environment.get_parameters().slot_duration_ms;
+    since_us.is_some_and(|since_us| since_us + slot_us <= environment.time.monotonic_us)
+}

@@ -1,0 +1,91 @@
+//! The send window of a gateway, and the queue behind it.
+
+use tilbury_mempool::{Gossip, SubmitError};
+use tilbury_types::TransactionId;
+
+use crate::node::*;
+
+/// Submits `count` transfers of each funded account, and returns the number that is accepted.
+fn submit_from_all(node: &mut Node, count: u64) -> usize {
+    let salts = 1000 * node.now_ms..1000 * node.now_ms + count;
+    let entries = Vec::from_iter((0..FUNDED_COUNT).flat_map(|index| build_entries(index, salts.clone())));
+    node.submit_entries(&entries).iter().flatten().count()
+}
+
+/// Returns a gateway whose chain has stopped after one block, and which has accepted 400 transfers in each of 30 slots.
+fn start_stalled_gateway() -> Node {
+    let mut node = Node::start_gateway();
+    node.import_block(&[]);
+    for _ in 0..30 {
+        assert_eq!(submit_from_all(&mut node, 50), 400);
+        node.advance_time(SLOT_MS);
+    }
+    node
+}
+
+#[test]
+fn backlog_of_a_stall_is_accepted_and_stays_at_the_gateway() {
+    assert!(start_stalled_gateway().count_sent_transactions() <= BLOCK_LIMIT);
+}
+
+#[test]
+fn backlog_of_a_stall_is_sent_once_and_at_most_two_blocks_ahead() {
+    let (mut node, mut unproposed, mut final_count) = (start_stalled_gateway(), Vec::new(), 0);
+    for _ in 0..8 {
+        unproposed.extend(node.take_sent_batches());
+        assert!(unproposed.iter().map(|batch| batch.get_weight()).sum::<usize>() <= 2 * BLOCK_LIMIT);
+        let batches = node.ledger.filter_batches(&node.head.hash, unproposed.clone());
+        unproposed.retain(|batch| !batches.contains(batch));
+        final_count += batches.iter().map(|batch| batch.get_weight()).sum::<usize>();
+        node.extend_head(&batches);
+        node.finalize_head();
+    }
+    assert_eq!((final_count, node.mempool.get_metrics().repeated_count), (12_000, 0));
+}
+
+#[test]
+fn overload_during_a_stall_is_refused() {
+    let mut node = Node::start_gateway();
+    node.import_block(&[]);
+    node.advance_time(8 * SLOT_MS);
+    // The limit is 2.6 blocks, and half a block for each of the four slots of the stall.
+    assert!((4 * BLOCK_LIMIT..=BLOCK_LIMIT * 46 / 10).contains(&submit_from_all(&mut node, 1500)));
+}
+
+#[test]
+fn silent_relays_close_the_window_and_an_echo_opens_it() {
+    let mut node = Node::start_gateway();
+    node.has_timely_relays = false;
+    assert_eq!(submit_from_all(&mut node, 250), 2000);
+    node.advance_time(90);
+    let first_messages = node.sent.clone();
+    assert_eq!(node.count_sent_transactions(), 512);
+    (node.sent, node.has_timely_relays) = (first_messages, true);
+    node.echo_requests(0);
+    assert_eq!(node.count_sent_transactions(), 2000);
+}
+
+#[test]
+fn full_links_raise_the_delivery_delay_at_once_and_cause_refusals_only_after_a_slot() {
+    let mut node = Node::start_gateway();
+    node.has_timely_relays = false;
+    node.advance_time(2 * SLOT_MS);
+    assert_eq!(submit_from_all(&mut node, 500), 4000);
+    node.advance_time(SLOT_MS * 2 / 3);
+    assert_eq!(submit_from_all(&mut node, 1), 8);
+    (0..3).for_each(|index| node.receive_message(index, Gossip::ProbeReply(2_000_000)));
+    assert_eq!(node.mempool.get_metrics().delivery_delay_us, 500_000);
+    node.advance_time(SLOT_MS / 3);
+    assert_eq!(node.submit_entries(&build_entries(1, 0..1)), [Err(SubmitError::Overloaded)]);
+}
+
+#[test]
+fn gateway_holds_a_transaction_from_its_acceptance_until_it_is_settled() {
+    let (mut node, entries) = (Node::start_gateway(), [1, 2].map(|index| build_entries(index, 1..2)).concat());
+    node.spend_balances(&[2]);
+    let ids = [*entries[0].get_id(), *entries[1].get_id(), TransactionId::ZERO];
+    node.submit_entries(&entries);
+    assert_eq!(ids.map(|id| node.mempool.holds_transaction(&id)), [true, true, false]);
+    node.import_block(&[to_batch(&entries[..1])]);
+    assert_eq!(ids.map(|id| node.mempool.holds_transaction(&id)), [false, true, false]);
+}
