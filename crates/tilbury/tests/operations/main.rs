@@ -1,6 +1,7 @@
 //! The procedures of `docs/operations.md` and `docs/runbook.md`, on real processes and without `devnet`.
 
 mod archive;
+mod backup;
 mod closed_mesh;
 mod compressed_year;
 mod consumer_history;
