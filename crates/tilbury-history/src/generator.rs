@@ -268,7 +268,10 @@ impl Generator {
         }
         writer.stores.sync_archives()?;
         let mut snapshot_writer = writer.stores.snapshots.create_writer(executed.id.height)?;
-        self.ledger.take_snapshot().context("no block is final")?.write_to(&mut snapshot_writer)?;
+        tilbury_node::write_snapshot_file(
+            &self.ledger.take_snapshot().context("no block is final")?,
+            &mut snapshot_writer,
+        )?;
         snapshot_writer.publish()?;
         writer.log.reset(&block, &[], proof)?;
         Ok(writer.log.sync()?)

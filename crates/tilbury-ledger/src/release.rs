@@ -17,6 +17,10 @@ impl State {
 impl FinalizedState {
     /// Releases this view's reference to the accounts. Afterwards it finds no account, and proves nothing.
     pub fn release_accounts(&mut self) {
-        *self = Self { state: Arc::new(self.state.copy_without_accounts().0), provable: None };
+        *self = Self {
+            state: Arc::new(self.state.copy_without_accounts().0),
+            provable: None,
+            earlier_provables: Arc::default(),
+        };
     }
 }

@@ -33,6 +33,6 @@ pub use history::{HistoryStore, collect_frontier};
 pub use record_file::{FIRST_RECORD_OFFSET, MAX_RECORD_SIZE, RECORD_HEADER_SIZE, Record, RecordFile, RecordReader};
 pub use signer_file::{SignerContent, SignerFile, SignerIdentity};
 pub use signer_record::SignerRecord;
-pub use snapshot::{SNAPSHOT_CHUNK_SIZE, SnapshotReader, SnapshotStore, SnapshotWriter};
+pub use snapshot::{SnapshotReader, SnapshotStore, SnapshotWriter, StreamReader};
 pub use term_archive::{TermArchive, TermElection, TermRecord};
 pub use tilbury_files::FileLock;

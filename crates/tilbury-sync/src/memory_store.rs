@@ -6,12 +6,15 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use tilbury_ledger::{ExecutedBlock, Ledger, Snapshot, SnapshotError};
-use tilbury_storage::{SNAPSHOT_CHUNK_SIZE, StorageError, StoredBlock, TermElection, TermRecord, collect_frontier};
+use tilbury_storage::{StorageError, StoredBlock, TermElection, TermRecord, collect_frontier};
 use tilbury_types::merkle::{MerkleFrontier, build_path, hash_history_leaf};
 use tilbury_types::{AncestryProof, Block, FinalityProof, Genesis, Hash, Header, Height, Term};
 
 use crate::archiving::derive_term_records;
 use crate::store::{StoreResult, SyncStore, VerifiedSnapshot};
+
+/// The chunks of a snapshot, by ID.
+type Chunks = BTreeMap<Hash, Arc<[u8]>>;
 
 #[derive(Clone, Debug, Default)]
 struct Content {
@@ -21,9 +24,9 @@ struct Content {
     /// The nodes of the history tree, by level and index.
     nodes: BTreeMap<(u32, u64), Hash>,
     terms: BTreeMap<Term, TermRecord>,
-    snapshots: BTreeMap<Height, Arc<Vec<u8>>>,
+    snapshots: BTreeMap<Height, Chunks>,
     first_listed_snapshot_height: Height,
-    download: Option<(Header, Vec<u8>)>,
+    download: Option<(Header, Chunks)>,
 }
 
 /// A finalized chain in memory. A clone is independent of its original.
@@ -95,9 +98,32 @@ impl MemoryStore {
 
     /// Stores `snapshot`. Only [`Self::prune_blocks`] removes it.
     pub fn write_snapshot(&self, snapshot: &Snapshot) {
-        let mut bytes = Vec::new();
-        snapshot.write_to(&mut bytes).expect("a vector accepts every write");
-        self.content.write().snapshots.insert(snapshot.get_header().height, Arc::new(bytes));
+        let mut chunks = Chunks::new();
+        let insert_chunk = |id, bytes: &[u8]| {
+            chunks.insert(id, bytes.into());
+            Ok(())
+        };
+        snapshot.write_chunks(insert_chunk).expect("a map accepts every chunk");
+        self.content.write().snapshots.insert(snapshot.get_header().height, chunks);
+    }
+
+    /// Returns the ledger of the stored snapshot for `trusted`.
+    ///
+    /// # Errors
+    /// Returns [`SnapshotError`] if that snapshot is missing or damaged.
+    pub fn load_snapshot(&self, trusted: &Header) -> Result<Ledger, SnapshotError> {
+        let read_chunk = |id: &Hash| {
+            self.read_snapshot_chunk(trusted.height, id).ok().flatten().ok_or(std::io::ErrorKind::NotFound.into())
+        };
+        Ledger::from_chunks(&self.genesis, &read_chunk, trusted)
+    }
+
+    /// Passes each chunk of the unfinished download to `edit_chunk`, as a power failure or a faulty disk may. It is kept if that
+    /// returns `true`.
+    pub fn edit_download(&self, mut edit_chunk: impl FnMut(&mut [u8]) -> bool) {
+        if let Some((_, chunks)) = &mut self.content.write().download {
+            chunks.retain(|_, bytes| edit_chunk(Arc::make_mut(bytes)));
+        }
     }
 
     /// Stops listing the snapshots below `first_height`. They stay readable, as an open file does after its removal.
@@ -166,6 +192,10 @@ fn find_gap(last_index: u64, is_stored: impl Fn(u64) -> bool) -> Option<(u64, u6
 }
 
 impl SyncStore for MemoryStore {
+    fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
     fn get_retained_range(&self) -> Option<RangeInclusive<Height>> {
         let content = self.content.read();
         Some(*content.blocks.first_key_value()?.0..=*content.proofs.last_key_value()?.0)
@@ -244,12 +274,16 @@ impl SyncStore for MemoryStore {
     }
 
     fn get_snapshot_size(&self, height: Height) -> StoreResult<Option<u64>> {
-        Ok(self.content.read().snapshots.get(&height).map(|bytes| bytes.len() as u64))
+        Ok(self
+            .content
+            .read()
+            .snapshots
+            .get(&height)
+            .map(|chunks| chunks.values().map(|bytes| bytes.len() as u64).sum()))
     }
 
-    fn read_snapshot_chunk(&self, height: Height, index: u64) -> StoreResult<Option<Vec<u8>>> {
-        let bytes = self.content.read().snapshots.get(&height).cloned();
-        Ok(bytes.and_then(|bytes| bytes.chunks(SNAPSHOT_CHUNK_SIZE).nth(index as usize).map(<[u8]>::to_vec)))
+    fn read_snapshot_chunk(&self, height: Height, id: &Hash) -> StoreResult<Option<Vec<u8>>> {
+        Ok(self.content.read().snapshots.get(&height).and_then(|chunks| Some(chunks.get(id)?.to_vec())))
     }
 
     fn insert_headers(&self, frontier: &MerkleFrontier, headers: &[Header]) -> StoreResult<()> {
@@ -262,25 +296,32 @@ impl SyncStore for MemoryStore {
         Ok(())
     }
 
-    fn begin_snapshot(&self, trusted: &Header) -> StoreResult<()> {
-        self.content.write().download = Some((trusted.clone(), Vec::new()));
+    fn list_downloads(&self) -> StoreResult<Vec<Height>> {
+        Ok(self.content.read().download.iter().map(|(header, _)| header.height).collect())
+    }
+
+    fn open_download(&self, trusted: &Header) -> StoreResult<Vec<Hash>> {
+        let download = &mut self.content.write().download;
+        download.take_if(|(header, _)| header != trusted);
+        Ok(download.get_or_insert_with(|| (trusted.clone(), Chunks::new())).1.keys().copied().collect())
+    }
+
+    fn read_downloaded_chunk(&self, id: &Hash) -> StoreResult<Option<Vec<u8>>> {
+        Ok(self.content.read().download.as_ref().and_then(|(_, chunks)| Some(chunks.get(id)?.to_vec())))
+    }
+
+    fn append_chunk(&self, height: Height, id: Hash, bytes: Vec<u8>) -> StoreResult<()> {
+        if let Some((_, chunks)) = self.content.write().download.as_mut().filter(|(header, _)| header.height == height)
+        {
+            chunks.insert(id, bytes.into());
+        }
         Ok(())
     }
 
-    fn append_snapshot(&self, bytes: Vec<u8>) -> StoreResult<Result<(), SnapshotError>> {
-        self.content.write().download.as_mut().expect("a download has begun").1.extend(bytes);
-        Ok(Ok(()))
-    }
-
-    fn finish_snapshot(&self) -> StoreResult<Result<VerifiedSnapshot, SnapshotError>> {
-        let mut content = self.content.write();
-        let (trusted, bytes) = content.download.take().expect("a download has begun");
-        let result = Ledger::from_snapshot(&self.genesis, bytes.as_slice(), &trusted);
-        content.snapshots.extend(result.is_ok().then(|| (trusted.height, Arc::new(bytes))));
-        Ok(result.map(Into::into))
-    }
-
-    fn discard_snapshot(&self) {
-        self.content.write().download = None;
+    fn finish_download(&self) -> StoreResult<Option<VerifiedSnapshot>> {
+        let (trusted, chunks) = self.content.write().download.take().expect("a download is open");
+        self.content.write().snapshots.insert(trusted.height, chunks);
+        let to_error = |error| StorageError::InvalidAppend(format!("the verified chunks do not load: {error}"));
+        Ok(Some(self.load_snapshot(&trusted).map_err(to_error)?.into()))
     }
 }

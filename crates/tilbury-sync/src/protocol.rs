@@ -21,10 +21,12 @@ pub(crate) const MAX_TERM_COUNT: u64 = 16;
 pub(crate) const MAX_HANDOFF_COUNT: u64 = 256;
 /// Maximum number of checkpoint signatures of one term.
 pub(crate) const MAX_SIGNATURE_COUNT: usize = 4 * MAX_SEAT_COUNT as usize;
-/// Maximum number of snapshots in an [`Inventory`].
-pub(crate) const MAX_SNAPSHOT_COUNT: usize = 64;
+/// Maximum number of offers in a [`Catalog`].
+pub(crate) const MAX_OFFER_COUNT: usize = 24;
 /// Maximum number of unanswered requests to one peer.
 pub(crate) const MAX_OPEN_REQUEST_COUNT: usize = 8;
+/// The same for chunks, of which three peers must fill 1 Gbit/s at a round trip of 250 ms.
+pub(crate) const MAX_OPEN_CHUNK_COUNT: usize = 16;
 
 /// A payload of [`Priority::Sync`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,8 +86,8 @@ pub enum Request {
     Range { first_height: Height, last_height: Height, anchor_height: Option<Height> },
     /// Up to `batch_count` batches of the block at `height`, and the block itself if `first_index` is 0.
     Batches { height: Height, first_index: u32, batch_count: u32 },
-    /// The [`SnapshotOffer`] of the snapshot at `height`.
-    Offer { height: Height },
+    /// Release 0.3.0's request for a snapshot's description. It is refused.
+    LegacyOffer { height: Height },
     /// The handoffs of the terms after `first_term` up to `last_term`.
     Handoffs { first_term: Term, last_term: Term },
     /// The headers from `first_height` to `last_height`, and the history tree's peaks below them.
@@ -93,13 +95,21 @@ pub enum Request {
     /// The set of `first_term`, the handoffs from it to `last_term`, and the checkpoint signatures of the terms that sign
     /// one, or else of `first_term`. Signatures of roots below `min_signed_slot` are left out.
     Terms { first_term: Term, last_term: Term, min_signed_slot: Slot },
-    /// The bytes of chunk `index` of the snapshot at `height`, without a length prefix.
-    Chunk { height: Height, index: u64 },
+    /// Release 0.3.0's request for a part of a snapshot's stream. It is refused.
+    LegacyChunk { height: Height, index: u64 },
     /// The page that the peer's gateway serves at `/v1/receipts`, from receipt `first_index` of block `first_height`.
     Receipts { first_height: Height, first_index: u32 },
+    /// A [`Catalog`]. Release 0.3.0 ignores this kind and the later ones.
+    Catalog,
+    /// The bytes of the chunk `id` of the snapshot at `height`, without a length prefix. The requester accepts at most `max_size`.
+    Chunk { height: Height, id: Hash, max_size: u32 },
 }
 
 impl Request {
+    pub(crate) fn for_chunk(height: Height, id: Hash, max_size: usize) -> Self {
+        Self::Chunk { height, id, max_size: max_size as u32 }
+    }
+
     /// Returns the request for the set of `term`, without handoffs and checkpoint signatures.
     pub(crate) fn for_set(term: Term) -> Self {
         Self::Terms { first_term: term, last_term: term, min_signed_slot: Slot(u64::MAX) }
@@ -108,11 +118,11 @@ impl Request {
     /// Returns the number of fragments that the largest valid response needs.
     pub fn get_max_fragment_count(&self) -> u16 {
         let max_size = match self {
-            Self::Inventory | Self::Offer { .. } => FRAGMENT_SIZE,
+            Self::Inventory | Self::Catalog | Self::LegacyOffer { .. } | Self::LegacyChunk { .. } => FRAGMENT_SIZE,
             Self::Range { .. } => 3 * FRAGMENT_SIZE,
-            Self::Chunk { .. } => tilbury_storage::SNAPSHOT_CHUNK_SIZE,
+            Self::Chunk { max_size, .. } => *max_size as usize,
             Self::Batches { .. } | Self::Headers { .. } => 4 << 20,
-            // A survey asks every peer for handoffs at once.
+            // A node that cannot catch up asks every peer for handoffs at once.
             Self::Handoffs { first_term, last_term } => (last_term.0 - first_term.0).max(1) as usize * (36 << 10),
             // A gateway asks every peer for this empty page at once.
             Self::Receipts { first_height: Height(u64::MAX), .. } => FRAGMENT_SIZE,
@@ -122,15 +132,26 @@ impl Request {
     }
 }
 
-/// What a peer claims to hold.
+/// What a peer of release 0.3.0 claims to hold, and the answer to a loss probe.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Inventory {
     /// The lowest retained block.
     pub first_height: Height,
     /// The highest finalized block.
     pub finalized_height: Height,
-    /// The heights of its snapshots.
+    /// The heights of the snapshots that it serves as streams. This release neither serves nor downloads those.
     pub snapshot_heights: Vec<Height>,
+}
+
+/// What a peer claims to hold.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Catalog {
+    /// The lowest retained block.
+    pub first_height: Height,
+    /// The highest finalized block.
+    pub finalized_height: Height,
+    /// Its snapshots within those blocks, in descending order of height.
+    pub offers: Vec<SnapshotOffer>,
 }
 
 /// A peer's description of one snapshot.

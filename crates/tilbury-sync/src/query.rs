@@ -2,16 +2,20 @@
 
 use std::sync::Arc;
 
+use tilbury_ledger::ChunkSpec;
 use tilbury_storage::TermRecord;
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{Batch, Block, BlockId, FinalityProof, Hash, Header, Height, Slot, Term, ValidatorSet};
 
-use crate::protocol::{Inventory, Request, SnapshotOffer};
+use crate::protocol::{Catalog, Request};
 use crate::verifier::TrustedTerm;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Query {
-    Inventory,
+    /// A peer that `is_legacy` sends an inventory instead.
+    Catalog {
+        is_legacy: bool,
+    },
     /// The blocks above the final header `parent`. `set` signs them, and is `None` if the store holds it.
     Range {
         parent: Box<Header>,
@@ -35,7 +39,6 @@ pub(crate) enum Query {
         first_index: usize,
         digests: Vec<Hash>,
     },
-    Offer(Height),
     Handoffs(Box<HandoffQuery>),
     /// `anchor` is a final block at or above `last_height`.
     Headers {
@@ -50,8 +53,7 @@ pub(crate) enum Query {
     },
     Chunk {
         height: Height,
-        index: u64,
-        size: usize,
+        spec: ChunkSpec,
     },
 }
 
@@ -62,14 +64,15 @@ pub(crate) struct HandoffQuery {
     pub(crate) last_term: Term,
     /// The set of `first_term`, unless the store holds it.
     pub(crate) trusted: Option<TrustedTerm>,
-    /// The unverified proof of the snapshot's block, if that is in `last_term`.
-    pub(crate) last_proof: Option<Arc<FinalityProof>>,
+    /// The unverified proofs of the snapshot's block, if that is in `last_term`.
+    pub(crate) last_proofs: Vec<Arc<FinalityProof>>,
 }
 
 impl Query {
     pub(crate) fn to_request(&self) -> Request {
         match self {
-            Self::Inventory => Request::Inventory,
+            Self::Catalog { is_legacy: true } => Request::Inventory,
+            Self::Catalog { is_legacy: false } => Request::Catalog,
             Self::Range { parent, last_height, anchor, .. } => Request::Range {
                 first_height: parent.height.next(),
                 last_height: *last_height,
@@ -86,7 +89,6 @@ impl Query {
                 first_index: *first_index as u32,
                 batch_count: digests.len() as u32,
             },
-            Self::Offer(height) => Request::Offer { height: *height },
             Self::Handoffs(query) => Request::Handoffs { first_term: query.first_term, last_term: query.last_term },
             &Self::Headers { first_height, last_height, anchor } => {
                 Request::Headers { first_height, last_height, anchor_height: anchor.height }
@@ -94,15 +96,15 @@ impl Query {
             &Self::Terms { first_term, last_term, min_signed_slot } => {
                 Request::Terms { first_term, last_term, min_signed_slot }
             }
-            Self::Chunk { height, index, .. } => Request::Chunk { height: *height, index: *index },
+            Self::Chunk { height, spec } => Request::for_chunk(*height, spec.get_id(), spec.get_max_size()),
         }
     }
 }
 
-/// A response that has passed its checks. An inventory, an offer and a chunk are only well-formed, not verified.
+/// A response that has passed its checks. A catalog is only well-formed, not verified.
 #[derive(Debug)]
 pub(crate) enum Response {
-    Inventory(Inventory),
+    Catalog(Catalog),
     Range {
         headers: Vec<Header>,
         proof: Arc<FinalityProof>,
@@ -113,12 +115,11 @@ pub(crate) enum Response {
         block: Option<Box<Block>>,
         batches: Vec<Arc<Batch>>,
     },
-    Offer(Box<SnapshotOffer>),
-    /// The end of valid handoffs without a `last_proof`.
+    /// The end of valid handoffs without `last_proofs`.
     TrustedTerm(Box<TrustedTerm>),
-    /// What valid handoffs show about their `last_proof`.
+    /// The first of their `last_proofs` that valid handoffs prove.
     OfferVerdict {
-        is_valid: bool,
+        valid_index: Option<usize>,
     },
     Headers {
         frontier: MerkleFrontier,
@@ -128,5 +129,13 @@ pub(crate) enum Response {
         first_term: Term,
         records: Vec<TermRecord>,
     },
-    Chunk(Vec<u8>),
+    /// The store holds the chunk.
+    Chunk(VerifiedChunk),
+}
+
+/// What remains to be known of a valid chunk.
+#[derive(Debug)]
+pub(crate) struct VerifiedChunk {
+    pub(crate) size: u64,
+    pub(crate) children: Vec<ChunkSpec>,
 }

@@ -5,12 +5,12 @@ use std::collections::{BTreeSet, VecDeque};
 use tilbury_types::NetworkKey;
 
 use crate::jobs::{SyncJob, SyncJobId, Task};
-use crate::protocol::{MAX_OPEN_REQUEST_COUNT, Request};
+use crate::protocol::{MAX_OPEN_CHUNK_COUNT, Request};
 
 /// Maximum number of requests that read the disk at once.
 const MAX_JOB_COUNT: usize = 2;
 /// Maximum number of waiting requests of one peer, which may have repeated each of its open ones.
-const MAX_QUEUE_LENGTH: usize = 2 * MAX_OPEN_REQUEST_COUNT;
+const MAX_QUEUE_LENGTH: usize = 2 * MAX_OPEN_CHUNK_COUNT;
 
 #[derive(Debug, Default)]
 pub(crate) struct Server {

@@ -6,14 +6,14 @@ use std::ops::RangeInclusive;
 use tilbury_ledger::{Ledger, SnapshotError};
 use tilbury_storage::{StorageError, StoredBlock, TermElection, TermRecord};
 use tilbury_types::merkle::MerkleFrontier;
-use tilbury_types::{AncestryProof, Block, FinalityProof, Header, Height, Term};
+use tilbury_types::{AncestryProof, Block, FinalityProof, Genesis, Hash, Header, Height, Term};
 
 /// The result of a [`SyncStore`] method. An error is a failure of the local disk, never a peer's fault.
 pub type StoreResult<T> = Result<T, StorageError>;
 
 /// A snapshot that is verified and stored.
 pub struct VerifiedSnapshot {
-    /// Returns [`Ledger::from_snapshot`] of it. An error is a failure of the local disk.
+    /// Returns its ledger. An error is a failure of the local disk.
     pub load_ledger: Box<dyn FnOnce() -> Result<Ledger, SnapshotError> + Send + Sync>,
 }
 
@@ -30,10 +30,13 @@ impl fmt::Debug for VerifiedSnapshot {
 }
 
 /// A node's finalized chain. Reads return `None` for data that the node lacks, and may run concurrently with anything.
-/// At most one of the writing methods runs at a time.
+/// So may [`Self::append_chunk`]. At most one of the other writing methods runs at a time.
 ///
 /// The headers, the terms and the blocks may each end at a different height, and the first two may have gaps.
 pub trait SyncStore {
+    /// Returns the chain's genesis.
+    fn get_genesis(&self) -> &Genesis;
+
     /// Returns the heights of the readable blocks.
     fn get_retained_range(&self) -> Option<RangeInclusive<Height>>;
 
@@ -92,12 +95,11 @@ pub trait SyncStore {
     /// Returns the heights of the snapshots in ascending order.
     fn list_snapshots(&self) -> StoreResult<Vec<Height>>;
 
-    /// Returns the size in bytes of the snapshot at `height`.
+    /// Returns the size in bytes of the snapshot at `height`, if it consists of chunks.
     fn get_snapshot_size(&self, height: Height) -> StoreResult<Option<u64>>;
 
-    /// Returns chunk `index` of the snapshot at `height`. All chunks but the last have
-    /// [`tilbury_storage::SNAPSHOT_CHUNK_SIZE`] bytes. A snapshot should stay readable for as long as it is being read.
-    fn read_snapshot_chunk(&self, height: Height, index: u64) -> StoreResult<Option<Vec<u8>>>;
+    /// Returns the chunk `id` of the snapshot at `height`. A snapshot should stay readable for as long as it is being read.
+    fn read_snapshot_chunk(&self, height: Height, id: &Hash) -> StoreResult<Option<Vec<u8>>>;
 
     /// Durably stores the verified chain `headers`. It may have no effect if one of them is stored.
     fn insert_headers(&self, frontier: &MerkleFrontier, headers: &[Header]) -> StoreResult<()>;
@@ -105,15 +107,19 @@ pub trait SyncStore {
     /// Durably stores the verified `records` from `first_term` on. It may have no effect if a later root is stored.
     fn insert_terms(&self, first_term: Term, records: &[TermRecord]) -> StoreResult<()>;
 
-    /// Starts the download of the snapshot for the final header `trusted`, and discards any earlier download.
-    fn begin_snapshot(&self, trusted: &Header) -> StoreResult<()>;
+    /// Returns the heights of the snapshots of which the store holds only a part.
+    fn list_downloads(&self) -> StoreResult<Vec<Height>>;
 
-    /// Appends unverified `bytes` to the download. The inner error may come before the end of an invalid snapshot.
-    fn append_snapshot(&self, bytes: Vec<u8>) -> StoreResult<Result<(), SnapshotError>>;
+    /// Creates or resumes the download of the snapshot for the final header `trusted`, and discards any other. Returns the IDs of
+    /// its stored chunks, which may be damaged.
+    fn open_download(&self, trusted: &Header) -> StoreResult<Vec<Hash>>;
 
-    /// Ends the download. If it is valid, publishes the snapshot.
-    fn finish_snapshot(&self) -> StoreResult<Result<VerifiedSnapshot, SnapshotError>>;
+    /// Returns the chunk `id` of the open download.
+    fn read_downloaded_chunk(&self, id: &Hash) -> StoreResult<Option<Vec<u8>>>;
 
-    /// Discards the download, if there is one.
-    fn discard_snapshot(&self);
+    /// Stores the verified chunk `id`, if the download at `height` is open. A crash may lose it.
+    fn append_chunk(&self, height: Height, id: Hash, bytes: Vec<u8>) -> StoreResult<()>;
+
+    /// Publishes the open download, which has every chunk. Returns `None` if the node has pruned it meanwhile.
+    fn finish_download(&self) -> StoreResult<Option<VerifiedSnapshot>>;
 }

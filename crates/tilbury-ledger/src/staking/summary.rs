@@ -1,6 +1,6 @@
 //! The commitment to the staking state, and its section of a snapshot.
 
-use std::io::{self, Read, Write};
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +11,9 @@ use super::records::{Candidate, Table};
 use super::terms::OpenTerm;
 use super::{Settings, Staking};
 use crate::chain::Chain;
-use crate::state::snapshot_sections::{SnapshotError, check_section, read_tree, read_value, write_tree};
+use crate::state::snapshot_sections::{
+    SectionReader, SectionWriter, SnapshotError, check_section, read_value, write_tree,
+};
 use crate::state::tree::TreeDigest;
 
 /// The fields of [`Staking`], with each set and table replaced by its hash.
@@ -48,7 +50,7 @@ impl Staking {
     }
 
     /// Writes the sets and tables that the summary names.
-    pub(crate) fn write_snapshot(&self, writer: &mut impl Write) -> io::Result<()> {
+    pub(crate) fn write_snapshot(&self, writer: &mut impl SectionWriter) -> io::Result<()> {
         let mut sets = self.previous_set.iter().chain([&self.validator_set, &self.elected_set]);
         sets.try_for_each(|set| set.serialize(writer))?;
         write_tree(&self.candidates, writer)?;
@@ -64,14 +66,14 @@ impl Staking {
         summary: StakingSummary,
         rules: ProtocolRules,
         settings: Option<Arc<Settings>>,
-        reader: &mut impl Read,
+        reader: &mut impl SectionReader,
     ) -> Result<Self, SnapshotError> {
         let previous_set = summary.previous_set_hash.map(|hash| read_set(hash, reader)).transpose()?;
         let validator_set = read_set(summary.validator_set_hash, reader)?;
         let elected_set = read_set(summary.elected_set_hash, reader)?;
-        let candidates: Table<Candidate> = read_tree("candidates", summary.candidates, reader)?;
+        let candidates: Table<Candidate> = reader.read_tree("candidates", summary.candidates)?;
         let settings = settings.unwrap_or_else(|| Settings::from_genesis(&chain.parameters));
-        let vote_keys = read_tree("vote keys", summary.vote_keys, reader)?;
+        let vote_keys = reader.read_tree("vote keys", summary.vote_keys)?;
         Ok(Self {
             duty_keys: find_duty_keys(&vote_keys, summary.open_term.term),
             electable_owners: settings.find_electable_owners(&candidates),
@@ -86,14 +88,14 @@ impl Staking {
             elected_set,
             candidates,
             vote_keys,
-            network_keys: read_tree("network keys", summary.network_keys, reader)?,
-            terms: read_tree("terms", summary.terms, reader)?,
-            fence_nonces: read_tree("fence nonces", summary.fence_nonces, reader)?,
+            network_keys: reader.read_tree("network keys", summary.network_keys)?,
+            terms: reader.read_tree("terms", summary.terms)?,
+            fence_nonces: reader.read_tree("fence nonces", summary.fence_nonces)?,
         })
     }
 }
 
-fn read_set(expected_hash: Hash, reader: &mut impl Read) -> Result<Arc<ValidatorSet>, SnapshotError> {
+fn read_set(expected_hash: Hash, reader: &mut impl SectionReader) -> Result<Arc<ValidatorSet>, SnapshotError> {
     let set: ValidatorSet = read_value(reader)?;
     check_section("validator sets", set.get_hash() == expected_hash)?;
     Ok(Arc::new(set))

@@ -141,16 +141,16 @@ impl Branches {
         executed
     }
 
-    /// Makes `block_hash` the base, and drops every block that does not descend from it. Unless it was the base, it
-    /// returns its result and the state after its parent.
-    pub(crate) fn finalize_block(&mut self, block_hash: &Hash) -> Result<Option<FinalizedBlock>, LedgerError> {
-        let (block_count, mut last) = (self.apply_branch(block_hash)?, None);
+    /// Makes `block_hash` the base, and drops every block that does not descend from it. Returns the newly final
+    /// blocks in ascending order.
+    pub(crate) fn finalize_block(&mut self, block_hash: &Hash) -> Result<Vec<FinalizedBlock>, LedgerError> {
+        let (block_count, mut finalized_blocks) = (self.apply_branch(block_hash)?, Vec::new());
         for hash in self.applied_hashes.drain(..block_count) {
             let block = self.blocks.remove(&hash).expect("an applied block is stored");
-            last = Some((block.executed, std::mem::replace(&mut self.base, block.state)));
+            finalized_blocks.push((block.executed, std::mem::replace(&mut self.base, block.state)));
         }
         self.drop_orphans();
-        Ok(last)
+        Ok(finalized_blocks)
     }
 
     /// Drops the blocks in `block_hashes` and their descendants.

@@ -6,14 +6,14 @@ use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::StatePath;
 use tilbury_types::{
     AccountRecord, Address, Amount, BatchEntry, BlsPublicKey, Endpoint, FinalityProof, FinalizedTip, GovernancePath,
-    GovernanceState, Header, HoldingKey, HoldingPath, LagState, Operation, STAKING_ASSET, ValidatorSet,
+    GovernanceState, Header, Height, HoldingKey, HoldingPath, LagState, Operation, STAKING_ASSET, ValidatorSet,
 };
 
 use crate::account::Account;
 use crate::state::State;
 use crate::state::accounts::PathPrefix;
 use crate::state::replay::ReplayKey;
-use crate::{AccountControls, ExportedState, OperationRejection, StakingView};
+use crate::{AccountControls, ExportedState, OperationRejection, Snapshot, StakingView};
 
 /// A final header and the state that its `state_root` commits to, which is the state after its parent.
 #[derive(Clone, Debug)]
@@ -29,12 +29,19 @@ pub(crate) struct ProvableState {
 pub struct FinalizedState {
     pub(crate) state: Arc<State>,
     pub(crate) provable: Option<Arc<ProvableState>>,
+    pub(crate) earlier_provables: Arc<[Arc<ProvableState>]>,
 }
 
 impl FinalizedState {
     /// Returns the header of the finalized block.
     pub fn get_header(&self) -> &Header {
         &self.state.header
+    }
+
+    /// Returns the snapshot at `height`, if that is the finalized block or an ancestor that became final together with it.
+    pub fn take_snapshot(&self, height: Height) -> Option<Snapshot> {
+        let mut states = self.provable.iter().chain(&*self.earlier_provables);
+        states.find(|provable| provable.header.height == height).cloned().map(Snapshot::new)
     }
 
     /// Returns the history tree of the finalized block's ancestors. Its root is the header's `history_root`.

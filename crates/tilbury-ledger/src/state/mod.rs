@@ -3,13 +3,14 @@
 pub(crate) mod accounts;
 mod admission;
 pub(crate) mod branches;
-mod entry_set;
+pub(crate) mod entry_set;
 pub(crate) mod finalized;
 pub(crate) mod index_table;
 pub(crate) mod key_table;
 pub(crate) mod replay;
 pub(crate) mod snapshot;
 pub(crate) mod snapshot_sections;
+pub(crate) mod snapshot_stream;
 pub(crate) mod tree;
 
 use std::sync::{Arc, OnceLock};

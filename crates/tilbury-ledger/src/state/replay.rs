@@ -4,7 +4,7 @@
 //! an entry of the same window. Its expiry is rounded up, so that a lookup reads few buckets.
 
 use std::collections::BTreeMap;
-use std::io::{self, Read, Write};
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,8 +12,8 @@ use tilbury_types::{
     Address, BatchEntry, Domain, Hash, MAX_OFFLINE_VALIDITY_MS, SINGLE_USE_SALT_LIFETIME_MS, hash_value,
 };
 
-use super::entry_set::{Entry, EntryList, EntrySet, ListId};
-use super::snapshot_sections::{SnapshotError, check_section};
+use super::entry_set::{Entry, EntrySet, ListId};
+use super::snapshot_sections::{ListDigest, SectionReader, SectionWriter, SnapshotError};
 use crate::parallel::map_tasks;
 
 /// The expiry of a single-use salt is a multiple of this many seconds.
@@ -145,22 +145,20 @@ impl ReplayWindow {
     }
 
     /// Writes the keys of each bucket in ascending order of expiry.
-    pub(crate) fn write_snapshot(&self, writer: &mut impl Write) -> io::Result<()> {
-        self.buckets.values().try_for_each(|bucket| bucket.get_list(LIST_ID).write_to(writer))
+    pub(crate) fn write_snapshot(&self, writer: &mut impl SectionWriter) -> io::Result<()> {
+        self.buckets.values().try_for_each(|bucket| writer.write_list(bucket.get_list(LIST_ID)))
     }
 
-    /// Reads and verifies the window with the trusted `digests`. Without `keeps_entries`, the result is unusable.
+    /// Reads and verifies the window with the trusted `digests`.
     pub(crate) fn read_snapshot(
         digests: &[BucketDigest],
-        keeps_entries: bool,
-        reader: &mut impl Read,
+        reader: &mut impl SectionReader,
     ) -> Result<Self, SnapshotError> {
-        let read_bucket = |digest: &BucketDigest| {
-            let list = EntryList::read_from(reader, digest.id_count as u32, keeps_entries)?;
-            check_section("replay window", list.get_hash() == digest.hash)?;
-            Ok((digest.expiry_second, Arc::new(EntrySet::from_lists(vec![list]))))
-        };
-        Ok(Self { buckets: digests.iter().map(read_bucket).collect::<Result<_, SnapshotError>>()? })
+        let list_digests =
+            digests.iter().map(|digest| ListDigest { length: digest.id_count as u32, hash: digest.hash });
+        let lists = reader.read_lists("replay window", &Vec::from_iter(list_digests))?;
+        let buckets = lists.into_iter().map(|list| Arc::new(EntrySet::from_lists(vec![list])));
+        Ok(Self { buckets: digests.iter().map(|digest| digest.expiry_second).zip(buckets).collect() })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Snapshots: the whole state that a final header commits to.
 //!
-//! The stream starts with the system summary, which the header authenticates and which holds the length of every
-//! later list. Each chunk of a tree is followed by its proof, so a reader holds at most one chunk of forged data.
+//! The sections start with the system summary, which the header authenticates and which holds the digest of every later
+//! tree and list.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use tilbury_types::{Genesis, Hash, Header, PROTOCOL_VERSION_1, ProtocolRules};
 
 use crate::account::Account;
 use crate::chain::Chain;
+use crate::chunks::ChunkWriter;
 use crate::governance::Governance;
 use crate::holdings::Holdings;
 use crate::staking::Staking;
@@ -21,8 +22,7 @@ use crate::state::finalized::ProvableState;
 use crate::state::key_table::KeyTable;
 use crate::state::replay::ReplayWindow;
 use crate::state::snapshot_sections::{
-    AccountSink, MAX_SNAPSHOT_FORMAT_VERSION, SnapshotError, check_section, read_leaves, read_tree, read_value,
-    write_leaves, write_tree,
+    MAX_SNAPSHOT_FORMAT_VERSION, SectionReader, SectionWriter, SnapshotError, check_section, read_value, write_tree,
 };
 use crate::state::tree::TreeDigest;
 use crate::state::{State, StateCache, SystemSummary, Version2Summary};
@@ -54,21 +54,28 @@ impl Snapshot {
         Ok(read_version_and_header(&mut reader)?.1)
     }
 
-    /// Makes the checks of [`crate::Ledger::from_snapshot`] without holding the accounts in memory.
+    /// Passes the ID and the bytes of each chunk to `write_chunk`. All nodes write the same chunks for one header.
     ///
     /// # Errors
-    /// Returns [`SnapshotError`] if the stream is not exactly the snapshot that `trusted` commits to.
-    pub fn verify_stream(genesis: &Genesis, reader: impl Read, trusted: &Header) -> Result<(), SnapshotError> {
-        read_snapshot(genesis, reader, trusted, false).map(drop)
+    /// Returns the first error of `write_chunk`.
+    pub fn write_chunks(&self, write_chunk: impl FnMut(Hash, &[u8]) -> io::Result<()>) -> io::Result<()> {
+        let mut writer = ChunkWriter::new(write_chunk);
+        self.write_sections(&mut writer)?;
+        writer.finish_chunks(self.get_header())
     }
 
-    /// Writes the snapshot to `writer`, which need not be buffered. All nodes write the same bytes for one header.
+    /// Writes the snapshot as one stream to the unbuffered `writer`. All nodes write the same bytes for one header.
     ///
     /// # Errors
     /// Returns the first error of `writer`.
     pub fn write_to(&self, writer: impl Write) -> io::Result<()> {
+        let mut writer = BufWriter::with_capacity(BUFFER_SIZE, writer);
+        self.write_sections(&mut writer)?;
+        writer.flush()
+    }
+
+    fn write_sections(&self, writer: &mut impl SectionWriter) -> io::Result<()> {
         let ProvableState { header, state } = &*self.provable;
-        let writer = &mut BufWriter::with_capacity(BUFFER_SIZE, writer);
         let extension = state.build_version_2_summary();
         let keys = extension.as_ref().and_then(|extension| extension.keys.as_ref());
         let fee_caps = Some(&state.governance.fee_caps).filter(|caps| !caps.is_empty() || keys.is_some());
@@ -82,16 +89,10 @@ impl Snapshot {
         state.staking.write_snapshot(writer)?;
         write_tree(&state.governance.controls, writer)?;
         write_tree(state.governance.holdings.get_tree(), writer)?;
-        let (accounts, account_count) = (state.accounts.iterate_accounts(), state.accounts.get_digest().leaf_count);
-        write_leaves(
-            accounts,
-            account_count,
-            |account: &Account| state.accounts.prove_account(&account.address).1,
-            writer,
-        )?;
+        let list_siblings = |account: &Account| state.accounts.prove_account(&account.address).1;
+        writer.write_leaves(state.accounts.get_digest(), state.accounts.iterate_accounts(), list_siblings)?;
         state.replay.write_snapshot(writer)?;
-        keys.map_or(Ok(()), |_| state.keys.write_snapshot(writer))?;
-        writer.flush()
+        keys.map_or(Ok(()), |_| state.keys.write_snapshot(writer))
     }
 }
 
@@ -102,14 +103,21 @@ fn read_version_and_header(reader: &mut impl Read) -> Result<(u16, Header), Snap
     }
 }
 
-/// Reads and verifies the state that `trusted` commits to. Without `keeps_accounts`, the result is unusable.
+/// Reads and verifies the stream of the state that `trusted` commits to.
 pub(crate) fn read_snapshot(
     genesis: &Genesis,
     reader: impl Read,
     trusted: &Header,
-    keeps_accounts: bool,
 ) -> Result<(State, AccountStore), SnapshotError> {
-    let reader = &mut BufReader::with_capacity(BUFFER_SIZE, reader);
+    read_state(genesis, &mut BufReader::with_capacity(BUFFER_SIZE, reader), trusted)
+}
+
+/// Reads and verifies the sections of the state that `trusted` commits to.
+pub(crate) fn read_state(
+    genesis: &Genesis,
+    reader: &mut impl SectionReader,
+    trusted: &Header,
+) -> Result<(State, AccountStore), SnapshotError> {
     let (format_version, snapshot_header) = read_version_and_header(reader)?;
     if snapshot_header != *trusted {
         return Err(SnapshotError::OtherBlock(snapshot_header.height));
@@ -147,9 +155,9 @@ pub(crate) fn read_snapshot(
     let governance = match extension {
         Some(Version2Summary { controls, signalling_keys, governance, fee_caps, keys, .. }) => Governance {
             state: governance,
-            controls: read_tree("account controls", controls, reader)?,
+            controls: reader.read_tree("account controls", controls)?,
             holdings: match &keys {
-                Some(keys) => Holdings::from_tree(read_tree("holdings", keys.holdings, reader)?),
+                Some(keys) => Holdings::from_tree(reader.read_tree("holdings", keys.holdings)?),
                 None => Holdings::default(),
             },
             signalling_keys,
@@ -158,16 +166,9 @@ pub(crate) fn read_snapshot(
         },
         None => Governance::from_genesis(genesis, PROTOCOL_VERSION_1),
     };
-    let store = AccountStore::with_capacity(if keeps_accounts { summary.account_count as usize } else { 0 });
-    let mut sink = AccountSink { store, keeps_accounts };
-    read_leaves("accounts", TreeDigest { leaf_count: summary.account_count, root: accounts_root }, &mut sink, reader)?;
-    let store = sink.store;
-
-    let replay = ReplayWindow::read_snapshot(&summary.replay_buckets, keeps_accounts, reader)?;
-    let keys = key_table_hash
-        .map(|hash| KeyTable::read_snapshot(&hash, keeps_accounts, reader))
-        .transpose()?
-        .unwrap_or_default();
+    let store = reader.read_accounts(TreeDigest { leaf_count: summary.account_count, root: accounts_root })?;
+    let replay = ReplayWindow::read_snapshot(&summary.replay_buckets, reader)?;
+    let keys = key_table_hash.map(|hash| KeyTable::read_snapshot(&hash, reader)).transpose()?.unwrap_or_default();
     if reader.read(&mut [0])? != 0 {
         return Err(SnapshotError::TrailingBytes);
     }

@@ -1,6 +1,7 @@
 //! Tests of the ledger through its public API.
 
 mod blocks;
+mod chunks;
 mod election;
 mod forks;
 mod genesis;

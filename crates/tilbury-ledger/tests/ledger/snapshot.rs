@@ -18,10 +18,7 @@ fn build_chain() -> TestChain {
 }
 
 fn load_snapshot(chain: &TestChain, bytes: &[u8]) -> Result<Ledger, SnapshotError> {
-    let result = Ledger::from_snapshot(&chain.genesis, bytes, &chain.get_header(16));
-    let verdict = tilbury_ledger::Snapshot::verify_stream(&chain.genesis, bytes, &chain.get_header(16));
-    assert_eq!(verdict.as_ref().err(), result.as_ref().err());
-    result
+    Ledger::from_snapshot(&chain.genesis, bytes, &chain.get_header(16))
 }
 
 #[test]

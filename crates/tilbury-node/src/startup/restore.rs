@@ -18,7 +18,7 @@ use crate::clock::read_time;
 use crate::events::EventSender;
 use crate::startup::archive_repair::{restore_archive_base, restore_logged_headers};
 use crate::sync::{DownloadedSnapshot, SyncRunner, download_snapshot};
-use crate::{ChainEvent, ChainWriter, NodeError, NodeHandle};
+use crate::{ChainEvent, ChainWriter, NodeError, NodeHandle, load_snapshot_file};
 
 /// Number of blocks that another thread reads and decodes ahead of their replay.
 const READ_AHEAD_BLOCK_COUNT: usize = 2;
@@ -109,7 +109,7 @@ impl Restorer<'_> {
     }
 
     /// Returns `None` if the log lacks the block of the snapshot at `height`, or if that snapshot is proven corrupt.
-    /// Only a corrupt snapshot is removed.
+    /// A corrupt snapshot becomes a download, which peers complete if the node has no other state.
     fn load_snapshot(&self, height: Height) -> Result<Option<RestoredLedger>, NodeError> {
         let stores = &self.writer.stores;
         let Some(block) = stores.blocks.read_block(height)? else {
@@ -118,11 +118,10 @@ impl Restorer<'_> {
         };
         let snapshots = stores.snapshots.clone();
         let loaded = self.load_until_stopped(move |genesis| {
-            let Some(mut reader) = snapshots.open_reader(height)? else { return Ok(None) };
+            let Some(reader) = snapshots.open_reader(height)? else { return Ok(None) };
             // It holds the lock of the directory.
             drop(snapshots);
-            let result = Ledger::from_snapshot(genesis, &mut reader, &block.header);
-            reader.take_failure().map_or(Ok(Some(result)), Err)
+            load_snapshot_file(genesis, &reader, &block.header).map(Some)
         })?;
         let error = match loaded {
             Ok(None) => return Ok(None),
@@ -135,7 +134,7 @@ impl Restorer<'_> {
             Err(error) => return Err(error.into()),
         };
         tracing::warn!(%height, %error, "removing an unusable snapshot");
-        stores.snapshots.remove(height)?;
+        stores.snapshots.convert_to_download(height)?;
         Ok(None)
     }
 

@@ -64,7 +64,9 @@ pub(crate) async fn download_snapshot(
                     runner.spawn_job(job, move |result| drop(result_sender.send((id, result))));
                 }
                 SyncEffect::Import(Import::Snapshot { ledger, block, proof }) => {
-                    let ledger = (ledger.load_ledger)().expect("the runner has loaded the ledger");
+                    let result =
+                        tokio::task::spawn_blocking(ledger.load_ledger).await.map_err(|_| NodeError::Stopped)?;
+                    let ledger = result.map_err(|error| NodeError::InconsistentData(error.to_string()))?;
                     return Ok(DownloadedSnapshot { ledger, block: *block, proof });
                 }
                 SyncEffect::Import(Import::Blocks { .. }) | SyncEffect::Finished { .. } => {

@@ -3,7 +3,7 @@
 mod join;
 mod peer_receipts;
 mod runner;
-mod snapshot_loader;
+mod snapshot_download;
 mod store;
 mod trusted_block;
 

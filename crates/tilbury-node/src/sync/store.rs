@@ -4,13 +4,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tilbury_ledger::{Ledger, SnapshotError};
 use tilbury_storage::{EarlierBlockWriter, StoredBlock, TermElection, TermRecord};
 use tilbury_sync::{StoreResult, SyncStore, VerifiedSnapshot};
 use tilbury_types::merkle::MerkleFrontier;
-use tilbury_types::{AncestryProof, Block, FinalityProof, Genesis, Header, Height, Term};
+use tilbury_types::{AncestryProof, Block, FinalityProof, Genesis, Hash, Header, Height, Term};
 
-use super::snapshot_loader::SnapshotLoader;
+use super::snapshot_download::SnapshotDownload;
 use crate::{ChainStores, ChainWriter, ReceiptExport};
 
 pub(super) struct DiskStore {
@@ -18,9 +17,9 @@ pub(super) struct DiskStore {
     stores: ChainStores,
     earlier_writer: Arc<Mutex<EarlierBlockWriter>>,
     export_receipts: Option<ReceiptExport>,
-    /// Whether a download builds the ledger. Otherwise it only verifies the file.
+    /// Whether a download builds the ledger. Otherwise the node has one, which it drops first.
     builds_ledger: bool,
-    download: Mutex<Option<SnapshotLoader>>,
+    download: Mutex<Option<SnapshotDownload>>,
 }
 
 impl DiskStore {
@@ -40,19 +39,13 @@ impl DiskStore {
             download: Mutex::default(),
         }
     }
-
-    /// Opens the published snapshot for `trusted` now, so that no pruning can remove it before it is loaded.
-    fn open_snapshot(&self, trusted: Header) -> StoreResult<Result<VerifiedSnapshot, SnapshotError>> {
-        let Some(mut reader) = self.stores.snapshots.open_reader(trusted.height)? else {
-            return Ok(Err(SnapshotError::Read("newer snapshots have replaced the file".into())));
-        };
-        let genesis = self.genesis.clone();
-        let load_ledger = Box::new(move || Ledger::from_snapshot(&genesis, &mut reader, &trusted));
-        Ok(Ok(VerifiedSnapshot { load_ledger }))
-    }
 }
 
 impl SyncStore for DiskStore {
+    fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
     fn get_retained_range(&self) -> Option<RangeInclusive<Height>> {
         self.stores.blocks.get_retained_range()
     }
@@ -119,11 +112,11 @@ impl SyncStore for DiskStore {
     }
 
     fn get_snapshot_size(&self, height: Height) -> StoreResult<Option<u64>> {
-        Ok(self.stores.snapshots.open_shared_reader(height)?.map(|reader| reader.get_size()))
+        self.stores.snapshots.read_served_size(height)
     }
 
-    fn read_snapshot_chunk(&self, height: Height, index: u64) -> StoreResult<Option<Vec<u8>>> {
-        self.stores.snapshots.open_shared_reader(height)?.map_or(Ok(None), |reader| reader.read_chunk(index))
+    fn read_snapshot_chunk(&self, height: Height, id: &Hash) -> StoreResult<Option<Vec<u8>>> {
+        self.stores.snapshots.open_shared_reader(height)?.map_or(Ok(None), |reader| reader.read_chunk(id))
     }
 
     fn insert_headers(&self, frontier: &MerkleFrontier, headers: &[Header]) -> StoreResult<()> {
@@ -134,28 +127,36 @@ impl SyncStore for DiskStore {
         self.stores.terms.insert_records(first_term, records)
     }
 
-    fn begin_snapshot(&self, trusted: &Header) -> StoreResult<()> {
-        self.discard_snapshot();
-        let writer = self.stores.snapshots.create_writer(trusted.height)?;
-        *self.download.lock() =
-            Some(SnapshotLoader::start(self.genesis.clone(), trusted.clone(), writer, self.builds_ledger)?);
-        Ok(())
+    fn list_downloads(&self) -> StoreResult<Vec<Height>> {
+        self.stores.snapshots.list_download_heights()
     }
 
-    fn append_snapshot(&self, bytes: Vec<u8>) -> StoreResult<Result<(), SnapshotError>> {
-        self.download.lock().as_mut().expect("a download has begun").append_bytes(bytes)
+    fn open_download(&self, trusted: &Header) -> StoreResult<Vec<Hash>> {
+        let mut slot = self.download.lock();
+        let download = match slot.take().filter(|download| download.trusted == *trusted) {
+            Some(download) => download,
+            None => SnapshotDownload::open(
+                self.genesis.clone(),
+                trusted.clone(),
+                &self.stores.snapshots,
+                self.builds_ledger,
+            )?,
+        };
+        Ok(slot.insert(download).writer.list_chunk_ids())
     }
 
-    fn finish_snapshot(&self) -> StoreResult<Result<VerifiedSnapshot, SnapshotError>> {
-        let loader = self.download.lock().take().expect("a download has begun");
-        let trusted = loader.trusted.clone();
-        match loader.finish()?.transpose() {
-            Some(result) => Ok(result.map(Into::into)),
-            None => self.open_snapshot(trusted),
-        }
+    fn read_downloaded_chunk(&self, id: &Hash) -> StoreResult<Option<Vec<u8>>> {
+        let reader = self.download.lock().as_ref().map(|download| download.writer.create_reader());
+        reader.map_or(Ok(None), |reader| reader.read_chunk(id))
     }
 
-    fn discard_snapshot(&self) {
-        self.download.lock().take();
+    fn append_chunk(&self, height: Height, id: Hash, bytes: Vec<u8>) -> StoreResult<()> {
+        let mut slot = self.download.lock();
+        let download = slot.as_mut().filter(|download| download.trusted.height == height);
+        download.map_or(Ok(()), |download| download.append_chunk(id, &bytes))
+    }
+
+    fn finish_download(&self) -> StoreResult<Option<VerifiedSnapshot>> {
+        self.download.lock().take().expect("a download is open").finish()
     }
 }

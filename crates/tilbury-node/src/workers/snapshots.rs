@@ -1,7 +1,5 @@
 //! The thread that writes snapshots, which bound the time of a restart and allow pruning.
 
-use std::path::PathBuf;
-
 use flume::Receiver;
 use futures_executor::block_on;
 use tilbury_ledger::Snapshot;
@@ -12,7 +10,7 @@ use tilbury_types::Height;
 
 use super::ResultSender;
 use crate::events::EventSender;
-use crate::{ChainStores, ChainWriter, NodeConfig, NodeError};
+use crate::{ChainStores, ChainWriter, NodeConfig, NodeError, write_snapshot_file};
 
 /// Number of snapshots on disk. The older one survives damage to the newer.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
@@ -20,14 +18,13 @@ const RETAINED_SNAPSHOT_COUNT: usize = 2;
 pub(crate) struct SnapshotWorker {
     stores: ChainStores,
     events: EventSender,
-    data_directory: PathBuf,
     retention: HistoryRetention,
 }
 
 impl SnapshotWorker {
     pub(crate) fn new(config: &NodeConfig, writer: &ChainWriter, events: EventSender) -> Self {
         let retention = HistoryRetention::for_role(config.storage.archive, config.gateway.is_some());
-        Self { stores: writer.stores.clone(), events, data_directory: config.data_directory.clone(), retention }
+        Self { stores: writer.stores.clone(), events, retention }
     }
 
     pub(super) fn run_jobs(self, jobs: &Receiver<Snapshot>, results: &ResultSender) -> Result<(), NodeError> {
@@ -50,9 +47,7 @@ impl SnapshotWorker {
     fn write_snapshot(&self, snapshot: Snapshot) -> Result<(), NodeError> {
         let height = snapshot.get_header().height;
         let mut writer = self.stores.snapshots.create_writer(height)?;
-        let wrap_cause =
-            |cause| StorageError::Io { operation: "write a snapshot in", path: self.data_directory.clone(), cause };
-        snapshot.write_to(&mut writer).map_err(|error| error.downcast().unwrap_or_else(wrap_cause))?;
+        write_snapshot_file(&snapshot, &mut writer)?;
         drop(snapshot);
         self.flush_derived_data()?;
         writer.publish()?;

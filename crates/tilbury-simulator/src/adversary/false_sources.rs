@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tilbury_sync::{Inventory, Request, SnapshotOffer, SyncMessage};
+use tilbury_sync::{Catalog, Request, SnapshotOffer, SyncMessage};
 use tilbury_types::{FinalityProof, Height, decode, encode};
 
 use crate::FalseClaim;
@@ -35,9 +35,9 @@ impl FalseSources {
                 }
             }
             Content::Sync(SyncMessage::Fragment { bytes, .. })
-                if let Ok(SnapshotOffer { proof, .. }) = decode(bytes) =>
+                if let Some(offer) = decode::<Catalog>(bytes).ok().and_then(|mut it| it.offers.pop()) =>
             {
-                self.latest_proof = Some(proof);
+                self.latest_proof = Some(offer.proof);
             }
             _ => {}
         }
@@ -52,15 +52,14 @@ impl FalseSources {
         };
         let requester = message.recipients[0];
         let bytes = match (self.requests.remove(&(requester, *id))?, response) {
-            (Request::Inventory, SyncMessage::Fragment { bytes, .. }) => {
-                let Inventory { finalized_height, .. } = decode(bytes).expect("an inventory has one fragment");
-                Some(encode(&self.build_inventory(requester, finalized_height, claim)))
-            }
-            (Request::Offer { height }, _) if claim != FalseClaim::WithheldOffer => {
-                self.latest_proof.clone().map(|mut proof| {
-                    (proof.header.height, proof.ancestor) = (height, None);
-                    encode(&SnapshotOffer { proof, size: 1 })
-                })
+            (Request::Catalog, SyncMessage::Fragment { bytes, .. }) => Some(encode(&self.falsify_catalog(
+                requester,
+                decode(bytes).expect("a catalog has one fragment"),
+                claim,
+            ))),
+            (Request::Chunk { .. }, SyncMessage::Fragment { bytes, .. }) if claim == FalseClaim::ForgedChunks => {
+                let (last_byte, other_bytes) = bytes.split_last()?;
+                Some([other_bytes, &[last_byte ^ 1]].concat())
             }
             _ => None,
         };
@@ -68,21 +67,19 @@ impl FalseSources {
         Some((encode(&SyncMessage::split_response(*id, bytes.as_deref())[0]).into(), delay_us))
     }
 
-    fn build_inventory(&self, requester: usize, finalized_height: Height, claim: FalseClaim) -> Inventory {
-        let snapshot_height = match claim {
-            FalseClaim::AllBlocks => {
-                return Inventory { first_height: Height(1), finalized_height, snapshot_heights: Vec::new() };
-            }
+    fn falsify_catalog(&self, requester: usize, catalog: Catalog, claim: FalseClaim) -> Catalog {
+        let height = match claim {
+            FalseClaim::AllBlocks => return Catalog { first_height: Height(1), offers: Vec::new(), ..catalog },
+            FalseClaim::WithheldChunks | FalseClaim::ForgedChunks => return catalog,
             // A gateway prefers the lowest snapshot that helps it.
-            FalseClaim::WithheldOffer | FalseClaim::OldSnapshot => {
-                Height(self.needed_heights.get(&requester).map_or(1, |height| height.0) + 3)
-            }
-            FalseClaim::FutureSnapshot => Height(finalized_height.0 + FUTURE_BLOCK_COUNT),
+            FalseClaim::OldSnapshot => Height(self.needed_heights.get(&requester).map_or(1, |height| height.0) + 3),
+            FalseClaim::FutureSnapshot => Height(catalog.finalized_height.0 + FUTURE_BLOCK_COUNT),
         };
-        Inventory {
-            first_height: snapshot_height,
-            finalized_height: finalized_height.max(snapshot_height),
-            snapshot_heights: vec![snapshot_height],
-        }
+        let to_offer = |mut proof: FinalityProof| {
+            (proof.header.height, proof.ancestor) = (height, None);
+            SnapshotOffer { proof, size: 1 }
+        };
+        let offers = Vec::from_iter(self.latest_proof.clone().map(to_offer));
+        Catalog { first_height: height, finalized_height: catalog.finalized_height.max(height), offers }
     }
 }

@@ -150,7 +150,11 @@ impl Disk {
         self.remaining_operation_count = None;
         self.unsynced_records.truncate(random.random_range(0..=self.unsynced_records.len()));
         self.sync_log().expect("the power is back");
-        self.data.store.discard_snapshot();
+        // Each chunk of a download is kept, damaged or lost.
+        self.data.store.edit_download(|bytes| {
+            bytes[random.random_range(0..bytes.len())] ^= u8::from(random.random_bool(0.2));
+            random.random_bool(0.8)
+        });
     }
 
     /// Applies `damage` to the disk of a node that is not running.
@@ -168,7 +172,6 @@ impl Disk {
         };
         if files != DamagedFiles::Signer {
             self.data = data;
-            self.data.store.discard_snapshot();
         }
         if files != DamagedFiles::Log {
             self.signer = signer;
@@ -176,13 +179,11 @@ impl Disk {
     }
 
     /// Executes and archives the final blocks from the newest usable snapshot on, or from `genesis_ledger`.
-    pub(super) fn restore_chain(&mut self, genesis: &Genesis, genesis_ledger: &Ledger) -> RestoredLedger {
+    pub(super) fn restore_chain(&mut self, genesis_ledger: &Ledger) -> RestoredLedger {
         let DataDirectory { store, unfinalized_blocks, .. } = &self.data;
         let load_snapshot = |height: Height| {
             let header = &store.read_stored_block(height)?.block.header;
-            let chunks = (0..).map_while(|index| store.read_snapshot_chunk(height, index).expect("memory is readable"));
-            let bytes: Vec<u8> = chunks.flatten().collect();
-            Some((height, Ledger::from_snapshot(genesis, &bytes[..], header).expect("the snapshot is intact")))
+            Some((height, store.load_snapshot(header).expect("the snapshot is intact")))
         };
         let snapshot = store.list_snapshots().expect("memory is readable").into_iter().rev().find_map(load_snapshot);
         let (snapshot_height, mut ledger) = snapshot.unwrap_or_else(|| (Height(0), genesis_ledger.clone()));

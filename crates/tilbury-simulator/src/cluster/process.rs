@@ -79,7 +79,7 @@ impl Process {
         let mut clock = SlotClock::default();
         let clock_error_ms = hardware.clock_skew_ms + environment.faults.get_clock_offset_ms(id.node);
         let time = read_time(&mut clock, now_us, clock_error_ms);
-        let mut restored = hardware.disk.restore_chain(&genesis, &environment.genesis_ledger);
+        let mut restored = hardware.disk.restore_chain(&environment.genesis_ledger);
         restored.ledger.set_max_protocol_version(environment.get_max_protocol_version(id));
         let state = restored.ledger.get_finalized_state();
         let signature_scheme = Arc::new(MeteredScheme::default());

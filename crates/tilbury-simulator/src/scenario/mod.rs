@@ -107,9 +107,11 @@ impl Strategy {
 pub enum FalseClaim {
     /// Every block.
     AllBlocks,
-    /// A snapshot just above the peer's finalized block, whose offer it refuses.
-    WithheldOffer,
-    /// The same snapshot, whose offer has an invalid proof.
+    /// Its true snapshots, of which it serves nothing.
+    WithheldChunks,
+    /// Its true snapshots, of whose chunks it changes one byte.
+    ForgedChunks,
+    /// A snapshot just above the peer's finalized block, whose offer has an invalid proof.
     OldSnapshot,
     /// A snapshot far above the chain's tip, whose offer has an invalid proof.
     FutureSnapshot,
@@ -117,7 +119,8 @@ pub enum FalseClaim {
 
 impl FalseClaim {
     /// Every variant.
-    pub const ALL: [Self; 4] = [Self::AllBlocks, Self::WithheldOffer, Self::OldSnapshot, Self::FutureSnapshot];
+    pub const ALL: [Self; 5] =
+        [Self::AllBlocks, Self::WithheldChunks, Self::ForgedChunks, Self::OldSnapshot, Self::FutureSnapshot];
 }
 
 impl Scenario {

@@ -17,6 +17,7 @@ mod overload;
 mod regressions;
 mod scheduled_version;
 mod seeds;
+mod snapshot_catch_up;
 mod split_votes;
 mod tail_latency;
 mod version_4;

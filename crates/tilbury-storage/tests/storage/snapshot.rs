@@ -1,35 +1,74 @@
 //! The snapshot store.
 
-use std::io::{Read, Write};
+use std::io::Read;
 
 use tempfile::tempdir;
 use tilbury_storage::*;
-use tilbury_types::Height;
+use tilbury_types::{Hash, Height};
 
 use crate::fixtures::*;
 
 fn write_snapshot(store: &SnapshotStore, height: u64, bytes: &[u8]) {
     let mut writer = store.create_writer(Height(height)).unwrap();
-    bytes.chunks(70_001).for_each(|part| writer.write_all(part).unwrap());
+    writer.append_chunk(Hash::ZERO, bytes).unwrap();
     writer.publish().unwrap();
 }
 
 #[test]
-fn reads_stream_and_chunks_at_chunk_boundaries() {
+fn file_of_format_1_is_read_as_a_stream_and_is_not_served() {
     let directory = tempdir().unwrap();
     let store = SnapshotStore::open(directory.path()).unwrap();
-    for (size, chunk_count) in
-        [(0, 1), (1, 1), (SNAPSHOT_CHUNK_SIZE, 1), (SNAPSHOT_CHUNK_SIZE + 1, 2), (9 * SNAPSHOT_CHUNK_SIZE, 9)]
-    {
-        let expected: Vec<_> = (0..size).map(|index| (index % 251) as u8).collect();
-        write_snapshot(&store, 1, &expected);
-        let mut reader = store.open_reader(Height(1)).unwrap().unwrap();
-        assert_eq!((reader.get_size(), reader.get_chunk_count()), (size as u64, chunk_count));
-        let chunks: Vec<_> = (0..).map_while(|index| reader.read_chunk(index).unwrap()).collect();
-        let mut streamed = Vec::new();
-        reader.read_to_end(&mut streamed).unwrap();
-        assert!(chunks.concat() == expected && streamed == expected);
-    }
+    let mut file =
+        RecordFile::open(&store.get_path(Height(1)), FileFormat { magic: *b"TLBYSNAP", version: 1 }).unwrap();
+    file.append_all(0, &[b"sta", b"te"]).unwrap();
+    file.sync().unwrap();
+    let mut streamed = Vec::new();
+    store.open_reader(Height(1)).unwrap().unwrap().open_stream().unwrap().read_to_end(&mut streamed).unwrap();
+    assert_eq!((&streamed[..], store.read_served_size(Height(1)).unwrap()), (&b"state"[..], None));
+}
+
+/// Appends the chunks whose IDs and contents repeat each of `numbers`.
+fn append_chunks(writer: &mut SnapshotWriter, numbers: impl IntoIterator<Item = u8>) {
+    numbers.into_iter().for_each(|number| writer.append_chunk(Hash([number; 32]), &[number; 1000]).unwrap());
+}
+
+fn list_intact_chunks(reader: &SnapshotReader) -> Vec<u8> {
+    (0..10)
+        .filter(|number| reader.read_chunk(&Hash([*number; 32])).is_ok_and(|it| it == Some(vec![*number; 1000])))
+        .collect()
+}
+
+#[test]
+fn download_resumes_after_a_torn_write_and_is_replaced_by_one_of_another_height() {
+    let directory = tempdir().unwrap();
+    append_chunks(&mut SnapshotStore::open(directory.path()).unwrap().open_download(Height(5)).unwrap(), 0..3);
+    modify_file(&directory.path().join("000000000005.download"), |bytes| bytes.truncate(bytes.len() - 1));
+    let store = SnapshotStore::open(directory.path()).unwrap();
+    let mut writer = store.open_download(Height(5)).unwrap();
+    append_chunks(&mut writer, [7]);
+    assert_eq!((list_intact_chunks(&writer.create_reader()), store.list_heights().unwrap()), (vec![0, 1, 7], vec![]));
+    drop(writer);
+    assert_eq!(store.open_download(Height(6)).unwrap().list_chunk_ids(), []);
+    store.prune(2, Height(5)).unwrap();
+    assert_eq!(store.list_download_heights().unwrap(), [Height(6)]);
+    store.prune(2, Height(6)).unwrap();
+    assert_eq!(list_file_names(directory.path()), ["lock"]);
+}
+
+#[test]
+fn snapshot_with_a_damaged_chunk_is_repaired_by_appending_that_chunk() {
+    let directory = tempdir().unwrap();
+    let (store, height) = (SnapshotStore::open(directory.path()).unwrap(), Height(5));
+    let mut writer = store.create_writer(height).unwrap();
+    append_chunks(&mut writer, 0..3);
+    writer.publish().unwrap();
+    modify_file(&store.get_path(height), |bytes| bytes[1500] ^= 1);
+    store.convert_to_download(height).unwrap();
+    let mut writer = store.open_download(height).unwrap();
+    assert_eq!(list_intact_chunks(&writer.create_reader()), [0, 2]);
+    append_chunks(&mut writer, [1]);
+    writer.publish().unwrap();
+    assert_eq!(list_intact_chunks(&store.open_reader(height).unwrap().unwrap()), [0, 1, 2]);
 }
 
 #[test]
@@ -43,7 +82,7 @@ fn keeps_newest_published_snapshots_only() {
     store.prune(2, Height(u64::MAX)).unwrap();
     assert_eq!(store.list_heights().unwrap(), [Height(30), Height(200)]);
     assert!(store.open_reader(Height(10)).unwrap().is_none());
-    assert_eq!(pruned_reader.read_chunk(0).unwrap().unwrap(), b"state");
+    assert_eq!(pruned_reader.read_chunk(&Hash::ZERO).unwrap().unwrap(), b"state");
     drop(store);
     SnapshotStore::open(directory.path()).unwrap();
     assert_eq!(list_file_names(directory.path()), ["000000000030.snapshot", "000000000200.snapshot", "lock"]);
@@ -55,8 +94,11 @@ fn reports_damaged_and_truncated_snapshot() {
     let (store, path) =
         (SnapshotStore::open(directory.path()).unwrap(), directory.path().join("000000000001.snapshot"));
     write_snapshot(&store, 1, b"state");
-    modify_file(&path, |bytes| *bytes.last_mut().unwrap() ^= 1);
-    assert!(matches!(store.open_reader(Height(1)).unwrap().unwrap().read_chunk(0), Err(StorageError::Corrupt { .. })));
+    modify_file(&path, |bytes| bytes[(FIRST_RECORD_OFFSET + RECORD_HEADER_SIZE) as usize] ^= 1);
+    assert!(matches!(
+        store.open_reader(Height(1)).unwrap().unwrap().read_chunk(&Hash::ZERO),
+        Err(StorageError::Corrupt { .. })
+    ));
     modify_file(&path, |bytes| bytes.truncate(bytes.len() - 1));
     assert!(matches!(store.open_reader(Height(1)), Err(StorageError::Corrupt { .. })));
 }
@@ -66,10 +108,10 @@ fn discarded_writer_does_not_disturb_another_of_the_same_height() {
     let directory = tempdir().unwrap();
     let store = SnapshotStore::open(directory.path()).unwrap();
     let mut writer = store.create_writer(Height(8)).unwrap();
-    writer.write_all(b"state").unwrap();
+    writer.append_chunk(Hash::ZERO, b"state").unwrap();
     drop(store.create_writer(Height(8)).unwrap());
     writer.publish().unwrap();
-    assert_eq!(store.open_reader(Height(8)).unwrap().unwrap().read_chunk(0).unwrap().unwrap(), b"state");
+    assert_eq!(store.open_reader(Height(8)).unwrap().unwrap().read_chunk(&Hash::ZERO).unwrap().unwrap(), b"state");
     assert_eq!(list_file_names(directory.path()), ["000000000008.snapshot", "lock"]);
 }
 

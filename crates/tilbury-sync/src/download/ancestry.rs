@@ -38,7 +38,7 @@ impl AncestryCheck {
         let Self { ancestor, descendant } = self;
         let proven_hash = match event {
             Event::Response(_, _, Response::Headers { headers, .. }) => headers.first()?.compute_hash(),
-            Event::Loss(_, Target::AnySource) => {
+            Event::Loss(_) => {
                 tracing::warn!(
                     "no peer proves that block {} descends from block {}",
                     descendant.height,

@@ -3,7 +3,7 @@
 mod ancestry;
 mod blocks;
 mod bodies;
-mod candidate;
+mod catalogs;
 mod earlier_blocks;
 mod history;
 mod offer_check;
@@ -14,7 +14,6 @@ mod run;
 mod session;
 mod signature_merge;
 mod snapshot;
-mod survey;
 mod transfer;
 
 pub(crate) use self::run::Run;

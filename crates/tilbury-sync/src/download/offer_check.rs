@@ -10,9 +10,10 @@
 
 use std::sync::Arc;
 
-use tilbury_types::{BlockId, FinalityProof, Height, NetworkKey, Term};
+use tilbury_types::{BlockId, FinalityProof, Height, Term};
 
 use super::ancestry::{Ancestry, AncestryCheck, build_ancestry_query};
+use super::catalogs::Offer;
 use super::history::{HistoryDownload, get_min_signed_slot};
 use super::session::{Ending, Event, Session};
 use crate::protocol::{MAX_HANDOFF_COUNT, MAX_HEADER_COUNT, Request};
@@ -36,37 +37,42 @@ enum Step {
 
 #[derive(Debug)]
 pub(super) struct OfferCheck {
-    proof: Arc<FinalityProof>,
+    /// The offers of one block. The first has a valid proof once the handoffs are verified.
+    offers: Vec<Offer>,
     /// The trusted block, or the finalized block if that is higher.
     anchor: BlockId,
     step: Step,
 }
 
 impl OfferCheck {
-    /// `peer` has offered `proof`.
-    pub(super) fn start(session: &mut Session, peer: NetworkKey, proof: Arc<FinalityProof>) -> Self {
+    pub(super) fn start(session: &mut Session, offers: Vec<Offer>) -> Self {
         let anchor = session.assess_trust().get_anchor().unwrap_or(session.finalized.compute_id());
         let finalized = session.finalized.compute_id();
         let step = match needs_ancestry_proof(finalized, anchor) {
             true => Step::AnchorAncestry(AncestryCheck::start(session, finalized, anchor)),
-            false => start_first_term(session, anchor, proof.get_proven_header().height),
+            false => start_first_term(session, anchor, offers[0].block.height),
         };
-        for request in predict_requests(session, anchor, proof.get_proven_header().compute_id()) {
-            session.requests.prefetch_response(request, Target::Peer(peer));
+        for request in predict_requests(session, anchor, offers[0].block) {
+            session.requests.prefetch_response(request, Target::AnySource);
         }
-        Self { proof, anchor, step }
+        Self { offers, anchor, step }
+    }
+
+    /// Returns the proof that a complete check has verified.
+    pub(super) fn get_proof(&self) -> &Arc<FinalityProof> {
+        &self.offers[0].proof
     }
 
     /// Returns whether validators have pruned the header of the finalized block, so that only the operator's trusted
     /// block can name the chain.
     fn is_finalized_header_pruned(&self, session: &Session) -> bool {
-        let chain_height = self.anchor.height.max(self.proof.get_proven_header().height);
+        let chain_height = self.anchor.height.max(self.offers[0].block.height);
         session.finalized.height < HistoryRetention::Recent.get_first_height(&session.config.parameters, chain_height)
     }
 
     /// Returns how the check has ended, if it has.
     pub(super) fn handle_event(&mut self, session: &mut Session, event: Event) -> Option<Ending> {
-        let block = self.proof.get_proven_header().compute_id();
+        let block = self.offers[0].block;
         match (&mut self.step, event) {
             (Step::AnchorAncestry(check), event) => match check.handle_event(&event)? {
                 Ancestry::Refuted => return Some(Ending::Abandoned),
@@ -92,7 +98,10 @@ impl OfferCheck {
                 let term = session.config.parameters.get_open_term(trusted.header.height);
                 self.request_handoffs(session, term, Some(*trusted));
             }
-            (Step::Handoffs, Event::Response(_, _, Response::OfferVerdict { is_valid: true })) => {
+            (Step::Handoffs, Event::Response(_, _, Response::OfferVerdict { valid_index: Some(valid_index) })) => {
+                for offer in self.offers.drain(..valid_index) {
+                    session.requests.fail_peer(offer.peer, &"the proof of its snapshot is invalid");
+                }
                 self.step = match needs_ancestry_proof(self.anchor, block) {
                     true => Step::SnapshotAncestry(AncestryCheck::start(session, self.anchor, block)),
                     false => start_last_term(session, block),
@@ -105,10 +114,11 @@ impl OfferCheck {
     }
 
     fn request_handoffs(&mut self, session: &mut Session, first_term: Term, trusted: Option<TrustedTerm>) {
-        let snapshot_term = session.config.parameters.get_term(self.proof.get_proven_header().height);
+        let snapshot_term = session.config.parameters.get_term(self.offers[0].block.height);
         let last_term = Term(first_term.0 + MAX_HANDOFF_COUNT).min(snapshot_term);
-        let last_proof = (last_term == snapshot_term).then(|| self.proof.clone());
-        let query = HandoffQuery { first_term, last_term, trusted, last_proof };
+        let last_proofs =
+            self.offers.iter().filter(|_| last_term == snapshot_term).map(|offer| offer.proof.clone()).collect();
+        let query = HandoffQuery { first_term, last_term, trusted, last_proofs };
         session.requests.add_query(Query::Handoffs(Box::new(query)), Target::AnySource);
         self.step = Step::Handoffs;
     }

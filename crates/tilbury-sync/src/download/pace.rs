@@ -5,7 +5,7 @@
 use crate::requests::SILENCE_TIMEOUT_US;
 
 /// Deficit from which the blocks count as stalled. It exceeds the time that one range of 64 blocks may take.
-const MAX_DEFICIT_US: u64 = 40_000_000;
+pub(super) const MAX_DEFICIT_US: u64 = 40_000_000;
 /// Time that a byte may take. Blocks that arrive at 8 Mbit/s never stall, because later ones may be smaller.
 const ALLOWED_US_PER_BYTE: u64 = 1;
 /// Time that a block may take, as a percentage of a slot.

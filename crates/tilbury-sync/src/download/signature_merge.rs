@@ -49,8 +49,8 @@ impl SignatureMerge {
 
     pub(super) fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Response(_, _, Response::Terms { records, .. }) => self.pages.push(records),
-            Event::Loss(..) => {}
+            Event::Direct(_, _, Some(Response::Terms { records, .. })) => self.pages.push(records),
+            Event::Direct(..) => {}
             _ => return,
         }
         self.open_query_count -= 1;

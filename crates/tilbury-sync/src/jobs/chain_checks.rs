@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use tilbury_ledger::SnapshotError;
 use tilbury_light::VerifyError;
 use tilbury_storage::StorageError;
 use tilbury_types::merkle::{compute_root_from_path, hash_history_leaf};
@@ -25,6 +26,8 @@ pub(crate) enum InvalidResponse {
     Block(#[from] BlockStructureError),
     #[error(transparent)]
     Batch(#[from] BatchError),
+    #[error(transparent)]
+    Chunk(#[from] SnapshotError),
     #[error("the response has {count} {item_name}, which is not the requested number")]
     WrongCount { item_name: &'static str, count: u64 },
     #[error("the {0} is not the requested one")]

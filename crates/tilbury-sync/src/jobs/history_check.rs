@@ -106,19 +106,36 @@ pub(super) fn check_handoffs(
 ) -> CheckResult<Response> {
     check_signer_terms(checker, &handoffs, (query.first_term, query.last_term))?;
     let first = query.trusted.clone().map_or_else(|| checker.read_trusted_term(query.first_term), Ok)?;
-    let Some(proof) = &query.last_proof else {
-        let sets = checker.verifier.verify_proofs(&first, &handoffs, None)?;
-        let header = handoffs.last().expect("a query without a proof has handoffs").finality.get_proven_header();
-        // A handoff can prove any block from the election on, so the open term after one handoff can be the first.
-        let set_index = (checker.parameters.get_open_term(header.height).0 - query.first_term.0).checked_sub(1);
-        let set = set_index.map_or(first.set, |index| sets[index as usize].clone());
-        return Ok(Response::TrustedTerm(Box::new(TrustedTerm { header: header.clone(), set })));
+    let sets = checker.verifier.verify_proofs(&first, &handoffs, None)?;
+    let Some(proof) = query.last_proofs.first() else {
+        let (trusted, _) = find_last_trusted_term(checker, (first, query.first_term), &handoffs, &sets);
+        return Ok(Response::TrustedTerm(Box::new(trusted)));
     };
-    if checker.verifier.verify_proofs(&first, &handoffs, Some(proof)).is_err() {
-        checker.verifier.verify_proofs(&first, &handoffs, None)?;
-        return Ok(Response::OfferVerdict { is_valid: false });
-    }
-    Ok(Response::OfferVerdict { is_valid: agrees_with_store(checker, proof)? })
+    // The last two handoffs lead from a verified set to that of the proofs, so a false proof costs few signatures.
+    let skipped_count = handoffs.len().saturating_sub(2);
+    let (start, start_term) =
+        find_last_trusted_term(checker, (first, query.first_term), &handoffs[..skipped_count], &sets);
+    let last_handoffs = &handoffs[(start_term.0 - query.first_term.0) as usize..];
+    let is_valid =
+        |proof: &Arc<FinalityProof>| checker.verifier.verify_proofs(&start, last_handoffs, Some(proof)).is_ok();
+    let valid_index = agrees_with_store(checker, proof)?.then(|| query.last_proofs.iter().position(is_valid)).flatten();
+    Ok(Response::OfferVerdict { valid_index })
+}
+
+/// Returns the header that the last of the verified `handoffs` proves, with its open term. They start at `first`, and prove `sets`.
+fn find_last_trusted_term(
+    checker: &Checker,
+    (first, first_term): (TrustedTerm, Term),
+    handoffs: &[HandoffProof],
+    sets: &[Arc<ValidatorSet>],
+) -> (TrustedTerm, Term) {
+    let Some(header) = handoffs.last().map(|handoff| handoff.finality.get_proven_header()) else {
+        return (first, first_term);
+    };
+    // A handoff can prove any block from the election on, so the open term after one handoff can be the first.
+    let term = checker.parameters.get_open_term(header.height);
+    let set = (term.0 - first_term.0).checked_sub(1).map_or(first.set, |index| sets[index as usize].clone());
+    (TrustedTerm { header: header.clone(), set }, term)
 }
 
 fn agrees_with_store(checker: &Checker, proof: &FinalityProof) -> CheckResult<bool> {

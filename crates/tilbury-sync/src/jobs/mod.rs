@@ -8,16 +8,16 @@ mod serve;
 
 use std::sync::Arc;
 
-use tilbury_ledger::SnapshotError;
+use tilbury_ledger::ChunkSpec;
 use tilbury_storage::{StorageError, StoredBlock, TermRecord};
 use tilbury_types::merkle::MerkleFrontier;
-use tilbury_types::{ChainParameters, FinalityProof, Header, NetworkKey, Outbound, Term};
+use tilbury_types::{ChainParameters, FinalityProof, Hash, Header, Height, NetworkKey, Outbound, Term};
 
 pub(crate) use self::chain_checks::InvalidResponse;
 use self::chain_checks::{CheckError, Checker};
 pub(crate) use self::history_gaps::HistoryRange;
 use crate::protocol::{Request, SyncMessage};
-use crate::query::{Query, Response};
+use crate::query::{Query, Response, VerifiedChunk};
 use crate::store::{StoreResult, SyncStore, VerifiedSnapshot};
 use crate::verifier::ProofVerifier;
 
@@ -37,6 +37,7 @@ pub struct SyncJobResult(pub(crate) Outcome);
 pub(crate) enum Task {
     Serve { peer: NetworkKey, id: u64, request: Request },
     Check { query: Query, fragments: Vec<Vec<u8>> },
+    CheckStoredChunk(ChunkSpec),
     Write(Write),
 }
 
@@ -61,16 +62,17 @@ pub(crate) enum Write {
         first_term: Term,
         records: Vec<TermRecord>,
     },
-    BeginSnapshot(Box<Header>),
-    AppendSnapshot(Vec<u8>),
-    FinishSnapshot,
-    DiscardSnapshot,
+    ListDownloads,
+    OpenDownload(Box<Header>),
+    FinishDownload,
 }
 
 #[derive(Debug)]
 pub(crate) enum Outcome {
     Served(Vec<Outbound>),
     Checked(Result<Response, Box<InvalidResponse>>),
+    /// A damaged chunk has no result.
+    StoredChunk(ChunkSpec, Option<VerifiedChunk>),
     Written(Written),
 }
 
@@ -81,9 +83,10 @@ pub(crate) enum Written {
     /// The query for the highest blocks that an archive lacks.
     MissingBlocks(Option<Box<Query>>),
     UnreadableHistory,
-    Chunk,
-    Snapshot(VerifiedSnapshot),
-    InvalidSnapshot(SnapshotError),
+    Downloads(Vec<Height>),
+    /// The IDs of its stored chunks.
+    OpenedDownload(Vec<Hash>),
+    Snapshot(Option<VerifiedSnapshot>),
     Nothing,
 }
 
@@ -108,12 +111,21 @@ impl SyncJob {
                 Outcome::Served(messages.iter().map(|message| message.to_outbound(peer)).collect())
             }
             Task::Check { query, fragments } => {
-                let checker = Checker { parameters, store, verifier };
-                Outcome::Checked(match response_check::check_response(&checker, &query, fragments.concat()) {
+                let (checker, bytes) = (Checker { parameters, store, verifier }, fragments.concat());
+                drop(fragments);
+                Outcome::Checked(match response_check::check_response(&checker, &query, bytes) {
                     Ok(response) => Ok(response),
                     Err(CheckError::Invalid(reason)) => Err(reason),
                     Err(CheckError::Storage(error)) => return Err(error),
                 })
+            }
+            Task::CheckStoredChunk(spec) => {
+                let bytes = match store.read_downloaded_chunk(&spec.get_id()) {
+                    Err(StorageError::Corrupt { .. }) => None,
+                    result => result?,
+                };
+                let chunk = bytes.and_then(|bytes| response_check::verify_chunk(store, &spec, &bytes).ok());
+                Outcome::StoredChunk(spec, chunk)
             }
             Task::Write(write) => Outcome::Written(run_write(parameters, store, write)?),
         }))
@@ -144,14 +156,8 @@ fn run_write(parameters: &ChainParameters, store: &dyn SyncStore, write: Write) 
         Write::InsertTerms { first_term, records } => {
             store.insert_terms(first_term, &records).map(|()| Written::Nothing)?
         }
-        Write::BeginSnapshot(trusted) => store.begin_snapshot(&trusted).map(|()| Written::Nothing)?,
-        Write::AppendSnapshot(bytes) => {
-            store.append_snapshot(bytes)?.map_or_else(Written::InvalidSnapshot, |()| Written::Chunk)
-        }
-        Write::FinishSnapshot => store.finish_snapshot()?.map_or_else(Written::InvalidSnapshot, Written::Snapshot),
-        Write::DiscardSnapshot => {
-            store.discard_snapshot();
-            Written::Nothing
-        }
+        Write::ListDownloads => Written::Downloads(store.list_downloads()?),
+        Write::OpenDownload(trusted) => Written::OpenedDownload(store.open_download(&trusted)?),
+        Write::FinishDownload => Written::Snapshot(store.finish_download()?),
     })
 }

@@ -2,24 +2,32 @@
 
 use std::sync::Arc;
 
+use tilbury_ledger::{ChunkSpec, SnapshotError};
 use tilbury_types::{Batch, BlockId, Hash, Header, ValidatorSet};
 
-use super::chain_checks::{CheckResult, Checker, InvalidResponse, check_connection, check_count, decode_response};
+use super::chain_checks::{
+    CheckError, CheckResult, Checker, InvalidResponse, check_connection, check_count, decode_response,
+};
 use super::history_check::{check_handoffs, check_headers, check_set, check_terms};
 use crate::protocol::{
-    BatchPage, BlockRange, Inventory, MAX_RANGE_LENGTH, MAX_SNAPSHOT_COUNT, MIN_BATCH_PAGE_SIZE, SnapshotOffer,
-    TermPage,
+    BatchPage, BlockRange, Catalog, Inventory, MAX_OFFER_COUNT, MAX_RANGE_LENGTH, MIN_BATCH_PAGE_SIZE, TermPage,
 };
-use crate::query::{Query, Response};
+use crate::query::{Query, Response, VerifiedChunk};
+use crate::store::SyncStore;
 use crate::verifier::TrustedTerm;
 
 pub(super) fn check_response(checker: &Checker, query: &Query, bytes: Vec<u8>) -> CheckResult<Response> {
     match query {
-        Query::Inventory => {
-            let inventory: Inventory = decode_response(&bytes)?;
-            let count = inventory.snapshot_heights.len();
-            check_count("snapshots", count, count <= MAX_SNAPSHOT_COUNT)?;
-            Ok(Response::Inventory(inventory))
+        Query::Catalog { is_legacy: true } => {
+            let Inventory { first_height, finalized_height, .. } = decode_response(&bytes)?;
+            Ok(Response::Catalog(Catalog { first_height, finalized_height, offers: Vec::new() }))
+        }
+        Query::Catalog { is_legacy: false } => {
+            let catalog: Catalog = decode_response(&bytes)?;
+            let heights = Vec::from_iter(catalog.offers.iter().map(|offer| offer.proof.get_proven_header().height));
+            let is_descending = heights.is_sorted_by(|first, second| first > second);
+            check_count("distinct offers", heights.len(), heights.len() <= MAX_OFFER_COUNT && is_descending)?;
+            Ok(Response::Catalog(catalog))
         }
         Query::Range { parent, anchor, set, .. } => {
             check_range(checker, parent, *anchor, set.clone(), decode_response(&bytes)?)
@@ -37,13 +45,6 @@ pub(super) fn check_response(checker: &Checker, query: &Query, bytes: Vec<u8>) -
             let page: BatchPage = decode_response(&bytes)?;
             Ok(Response::Batches { block: None, batches: check_batches(checker, digests, page.batches)? })
         }
-        Query::Offer(height) => {
-            let offer: SnapshotOffer = decode_response(&bytes)?;
-            if offer.proof.get_proven_header().height != *height {
-                return Err(InvalidResponse::WrongItem("snapshot").into());
-            }
-            Ok(Response::Offer(Box::new(offer)))
-        }
         Query::Handoffs(query) => check_handoffs(checker, query, decode_response(&bytes)?),
         &Query::Headers { first_height, last_height, anchor } => {
             check_headers((first_height, last_height), anchor, decode_response(&bytes)?)
@@ -51,11 +52,20 @@ pub(super) fn check_response(checker: &Checker, query: &Query, bytes: Vec<u8>) -
         &Query::Terms { first_term, last_term, min_signed_slot } => {
             check_terms(checker, (first_term, last_term), min_signed_slot, decode_response(&bytes)?)
         }
-        Query::Chunk { size, .. } => {
-            check_count("bytes", bytes.len(), bytes.len() == *size)?;
-            Ok(Response::Chunk(bytes))
+        Query::Chunk { height, spec } => {
+            let chunk = verify_chunk(checker.store, spec, &bytes)?;
+            checker.store.append_chunk(*height, spec.get_id(), bytes).map_err(CheckError::Storage)?;
+            Ok(Response::Chunk(chunk))
         }
     }
+}
+
+pub(super) fn verify_chunk(
+    store: &dyn SyncStore,
+    spec: &ChunkSpec,
+    bytes: &[u8],
+) -> Result<VerifiedChunk, SnapshotError> {
+    Ok(VerifiedChunk { size: bytes.len() as u64, children: spec.verify_chunk(store.get_genesis(), bytes)? })
 }
 
 fn check_range(

@@ -1,10 +1,11 @@
 //! Reads the response to a peer's request. Every function returns `None` if the store lacks a part of it.
 
-use tilbury_types::{HandoffProof, Header, Height, MAX_BATCH_SIZE, Slot, Term, encode};
+use tilbury_types::merkle::{compute_root_from_path, hash_history_leaf};
+use tilbury_types::{FinalityProof, HandoffProof, Header, Height, MAX_BATCH_SIZE, Slot, Term, encode};
 
 use crate::protocol::{
-    BatchPage, BlockRange, HeaderPage, Inventory, Link, MAX_HANDOFF_COUNT, MAX_HEADER_COUNT, MAX_RANGE_LENGTH,
-    MAX_SIGNATURE_COUNT, MAX_SNAPSHOT_COUNT, MAX_TERM_COUNT, MIN_BATCH_PAGE_SIZE, Request, SnapshotOffer, TermPage,
+    BatchPage, BlockRange, Catalog, HeaderPage, Inventory, Link, MAX_HANDOFF_COUNT, MAX_HEADER_COUNT, MAX_OFFER_COUNT,
+    MAX_RANGE_LENGTH, MAX_SIGNATURE_COUNT, MAX_TERM_COUNT, MIN_BATCH_PAGE_SIZE, Request, SnapshotOffer, TermPage,
 };
 use crate::store::{StoreResult, SyncStore};
 
@@ -22,9 +23,14 @@ pub(super) fn read_response(store: &dyn SyncStore, request: Request) -> StoreRes
     Ok(Some(match request {
         Request::Inventory => {
             let (first_height, finalized_height) = require!(store.get_retained_range()).into_inner();
-            let usable_heights = store.list_snapshots()?.into_iter().filter(|height| *height <= finalized_height);
-            let snapshot_heights = usable_heights.rev().take(MAX_SNAPSHOT_COUNT).collect();
-            encode(&Inventory { first_height, finalized_height, snapshot_heights })
+            encode(&Inventory { first_height, finalized_height, snapshot_heights: Vec::new() })
+        }
+        Request::Catalog => {
+            let (first_height, finalized_height) = require!(store.get_retained_range()).into_inner();
+            let heights =
+                store.list_snapshots()?.into_iter().rev().filter(|it| (first_height..=finalized_height).contains(it));
+            let offers = heights.filter_map(|height| read_offer(store, height).transpose()).take(MAX_OFFER_COUNT);
+            encode(&Catalog { first_height, finalized_height, offers: offers.collect::<StoreResult<_>>()? })
         }
         Request::Range { first_height, last_height, anchor_height } => {
             encode(&require!(read_range(store, first_height, last_height, anchor_height)?))
@@ -41,10 +47,7 @@ pub(super) fn read_response(store: &dyn SyncStore, request: Request) -> StoreRes
             batches.truncate(batches.iter().take(batch_count as usize).take_while(is_needed).count());
             encode(&BatchPage { block, batches })
         }
-        Request::Offer { height } => {
-            let proof = require!(store.read_proof(height)?.filter(|proof| proof.get_proven_header().height == height));
-            encode(&SnapshotOffer { proof, size: require!(store.get_snapshot_size(height)?) })
-        }
+        Request::LegacyOffer { .. } | Request::LegacyChunk { .. } => return Ok(None),
         Request::Handoffs { first_term, last_term } => {
             encode(&require!(read_handoffs(store, first_term, last_term, MAX_HANDOFF_COUNT)?))
         }
@@ -57,11 +60,25 @@ pub(super) fn read_response(store: &dyn SyncStore, request: Request) -> StoreRes
         Request::Terms { first_term, last_term, min_signed_slot } => {
             encode(&require!(read_terms(store, first_term, last_term, min_signed_slot)?))
         }
-        Request::Chunk { height, index } => require!(store.read_snapshot_chunk(height, index)?),
+        Request::Chunk { height, id, .. } => require!(store.read_snapshot_chunk(height, &id)?),
         Request::Receipts { first_height, first_index } => {
             require!(store.read_receipt_page(first_height, first_index)?)
         }
     }))
+}
+
+/// A block that became final together with a descendant is proven as an ancestor of that one.
+fn read_offer(store: &dyn SyncStore, height: Height) -> StoreResult<Option<SnapshotOffer>> {
+    let (mut proof, size) = (require!(store.read_proof(height)?), require!(store.get_snapshot_size(height)?));
+    if proof.get_proven_header().height != height {
+        let ancestor = require!(store.build_ancestry_proof(height, proof.header.height)?);
+        // A certified header above its term's last block is not final, so it can have another history.
+        let leaf = hash_history_leaf(&ancestor.header.compute_hash());
+        let root = compute_root_from_path(leaf, height.0, proof.header.height.0, &ancestor.path);
+        require!((root == Ok(proof.header.history_root)).then_some(()));
+        proof = FinalityProof { ancestor: Some(Box::new(ancestor)), ..proof };
+    }
+    Ok(Some(SnapshotOffer { proof, size }))
 }
 
 fn read_range(

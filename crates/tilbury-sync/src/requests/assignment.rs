@@ -9,7 +9,7 @@
 use tilbury_types::{NetworkKey, Outbound};
 
 use super::attempt::Attempt;
-use super::{HEDGE_DELAY_US, MIN_LINK_LOAD_SIZE, PeerRecord, Requests, SILENCE_TIMEOUT_US, Target};
+use super::{HEDGE_DELAY_US, PeerRecord, Requests, SILENCE_TIMEOUT_US, Target, compute_hedge_delay_us};
 use crate::protocol::{MAX_OPEN_REQUEST_COUNT, Request, SyncMessage};
 
 /// Number of sources that share the queries. The others only hedge.
@@ -32,9 +32,14 @@ impl Requests {
     pub(crate) fn send_requests(&mut self, now_us: u64, messages: &mut Vec<Outbound>) -> Option<u64> {
         let silent_peers: Vec<_> = self.iterate_timeouts().filter(|(_, time_us)| *time_us <= now_us).collect();
         silent_peers.into_iter().for_each(|(peer, _)| self.abandon_peer(peer, "the peer is silent"));
-        let (sources, mut hedge_deadline_us, mut is_blocked) = (self.select_sources(), None, false);
-        let query_ids: Vec<u64> =
-            self.queries.iter().filter(|(_, open)| !open.is_answered).map(|(id, _)| *id).collect();
+        let (sources, (mut hedge_deadline_us, mut is_blocked)) =
+            (self.select_sources(), self.send_chunk_requests(now_us, messages));
+        let query_ids: Vec<u64> = self
+            .queries
+            .iter()
+            .filter(|(_, open)| !open.is_answered && open.target != Target::ChunkHolders)
+            .map(|(id, _)| *id)
+            .collect();
         let mut are_holders_occupied = false;
         for query_id in query_ids {
             let open = &self.queries[&query_id];
@@ -94,7 +99,7 @@ impl Requests {
         let has_room = |record: &PeerRecord| record.attempt_count < MAX_OPEN_REQUEST_COUNT;
         let is_idle = |(_, record): &(NetworkKey, PeerRecord)| record.attempt_count == 0;
         let last_sent_us = self.iterate_attempts(query_id).map(|attempt| attempt.sent_us).max();
-        if let Some(peer) = open.target.get_peer() {
+        if let Target::Peer(peer) = open.target {
             return (last_sent_us.is_none() && has_room(&self.get_record(&peer))).then_some((peer, 0));
         }
         let mut idle_holders = self.iterate_candidates(query_id, &sources.holders).filter(is_idle);
@@ -112,11 +117,8 @@ impl Requests {
         {
             return Some((peer, 0));
         }
-        // Peers that are sending may be limited by this node's own link, which further attempts would only load.
-        let is_sending =
-            |attempt: &&Attempt| self.get_received_size(&attempt.peer) >= attempt.initial_size + MIN_LINK_LOAD_SIZE;
-        let sending_count = self.iterate_attempts(query_id).filter(is_sending).count().min(8);
-        let late_us = last_sent_us + (HEDGE_DELAY_US << (2 * sending_count));
+        let sending_count = self.iterate_attempts(query_id).filter(|attempt| self.is_sending(attempt)).count();
+        let late_us = last_sent_us + compute_hedge_delay_us(sending_count);
         let get_time_us = |record: PeerRecord| {
             let readmission_us = record.lacked_us.map_or(0, |lacked_us| lacked_us + SILENCE_TIMEOUT_US);
             // A duration within a round trip says nothing about bandwidth, and must not favour peers that never answer.
@@ -155,10 +157,10 @@ impl Requests {
         self.peers.iter_mut().filter(|(_, record)| record.attempt_count > 0).map(send_probe).min()
     }
 
+    /// The holders of a snapshot have no timeout. Hedges replace a silent one, and many of them can share a slow link.
     fn iterate_timeouts(&self) -> impl Iterator<Item = (NetworkKey, u64)> {
-        let has_timeout = |peer| self.queries.values().all(|open| open.target != Target::PeerWithRetries(peer));
         let busy_peers =
-            self.peers.iter().filter(move |(peer, record)| record.attempt_count > 0 && has_timeout(**peer));
+            self.peers.iter().filter(|(peer, record)| record.attempt_count > 0 && !self.chunk_holders.contains(peer));
         busy_peers.map(|(peer, record)| (*peer, record.active_us + SILENCE_TIMEOUT_US))
     }
 
@@ -166,18 +168,17 @@ impl Requests {
         self.attempts.values().filter(move |attempt| attempt.query_id == query_id && !attempt.is_overdue)
     }
 
-    fn start_attempt(&mut self, query_id: u64, peer: NetworkKey, now_us: u64) -> Outbound {
+    pub(super) fn start_attempt(&mut self, query_id: u64, peer: NetworkKey, now_us: u64) -> Outbound {
         let request = self.queries[&query_id].request;
         let record = self.peers.entry(peer).or_default();
         if record.attempt_count == 0 {
             record.active_us = now_us - record.carried_silence_us;
+            record.service_start_us = now_us;
         }
         record.attempt_count += 1;
         self.last_id += 1;
-        self.attempts.insert(
-            self.last_id,
-            Attempt::new(query_id, peer, now_us, record.received_size, request.get_max_fragment_count()),
-        );
+        self.attempts.insert(self.last_id, Attempt::new(query_id, peer, now_us, record.received_size, &request));
+        tracing::debug!(id = self.last_id, query_id, %peer, ?request, "sending a sync request");
         SyncMessage::Request { id: self.last_id, request }.to_outbound(peer)
     }
 }

@@ -19,18 +19,13 @@ pub(crate) struct PeerRanking {
     pub(crate) seat_round_trips_us: BTreeMap<NetworkKey, Option<u64>>,
     /// The peers that were overtaken since they last answered first.
     pub(crate) slow_peers: BTreeSet<NetworkKey>,
-    /// The peers that have sent a verified sample of the current stage's data.
+    /// The peers that have sent a verified sample of the current stage's data, or are among most seats in claiming it.
     pub(crate) proven_peers: BTreeSet<NetworkKey>,
 }
 
 impl PeerRanking {
     pub(crate) fn is_seated(&self, peer: &NetworkKey) -> bool {
         self.seat_round_trips_us.contains_key(peer)
-    }
-
-    /// Returns whether unverified data from `peer` may end a download from `source`. Only a seat replaces one of several seats.
-    pub(crate) fn may_replace_source(&self, peer: &NetworkKey, source: &NetworkKey) -> bool {
-        peer != source && (self.is_seated(peer) || !self.is_seated(source) || self.seat_round_trips_us.len() == 1)
     }
 
     pub(super) fn get_class(&self, peer: &NetworkKey) -> PeerClass {

@@ -1,6 +1,6 @@
 //! Catching up with honest peers.
 
-use tilbury_sync::{ChainSync, Inventory, Request, SyncConfig, SyncInput, SyncStore};
+use tilbury_sync::{Catalog, ChainSync, Request, SyncConfig, SyncInput, SyncStore};
 use tilbury_types::{Height, Term, encode};
 
 use crate::chain::{Chain, EPOCH_LENGTH, SLOT_MS};
@@ -19,7 +19,7 @@ fn downloads_blocks_across_terms_from_several_peers() {
     let mut cluster = Cluster::new(&node, &[&chain, &chain]);
     assert_eq!((cluster.run_sync(), &cluster.snapshot_heights), (vec![], &vec![]));
     cluster.assert_equals_chain(&chain);
-    assert!(cluster.peers.iter().all(|peer| peer.requests.len() > 20 && !peer.requests.contains(&Request::Inventory)));
+    assert!(cluster.peers.iter().all(|peer| peer.requests.len() > 20 && !peer.requests.contains(&Request::Catalog)));
 }
 
 #[test]
@@ -178,8 +178,8 @@ fn blocks_that_every_peer_prunes_during_their_download_cost_few_round_trips() {
     cluster.start_sync();
     cluster.run_until(|cluster| !cluster.peers[0].requests.is_empty());
     cluster.peers.iter_mut().for_each(|peer| peer.chain = pruned.clone());
-    cluster.run_until(|cluster| cluster.peers[0].requests.contains(&Request::Inventory));
-    // A round trip takes 60 ms. The headers and the survey take one each, and asking two peers at a time takes six.
+    cluster.run_until(|cluster| cluster.peers[0].requests.contains(&Request::Catalog));
+    // A round trip takes 60 ms. The headers and the catalogs take one each, and asking two peers at a time takes six.
     assert!(cluster.get_elapsed_ms() < 6 * 60, "{} ms", cluster.get_elapsed_ms());
     assert_eq!((cluster.wait_for_end(), &cluster.snapshot_heights), (vec![], &vec![30]));
 }
@@ -190,7 +190,7 @@ fn count_range_requests(cluster: &Cluster) -> usize {
 }
 
 #[test]
-fn blocks_that_their_last_holder_prunes_after_the_survey_are_requested_from_no_other_peer() {
+fn blocks_that_their_last_holder_prunes_after_its_catalog_are_requested_from_no_other_peer() {
     let (node, chain) = build_chains(&[30]);
     let pruned = chain.prune_blocks(30);
     let mut cluster = build_cluster(&node, &[[&pruned; 11].as_slice(), &[&chain]].concat(), 100, false);
@@ -252,8 +252,8 @@ fn majority_of_false_heights_does_not_make_a_gateway_skip_blocks() {
     for peer in &mut cluster.peers[1..] {
         peer.tamper = Box::new(|request, response| {
             let (first_height, finalized_height) = (Height(1_000_000), Height(1_000_000));
-            let inventory = Inventory { first_height, finalized_height, snapshot_heights: Vec::new() };
-            *response = (*request == Request::Inventory).then(|| encode(&inventory));
+            let catalog = Catalog { first_height, finalized_height, offers: Vec::new() };
+            *response = (*request == Request::Catalog).then(|| encode(&catalog));
             true
         });
     }

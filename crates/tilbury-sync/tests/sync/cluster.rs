@@ -180,6 +180,16 @@ impl Cluster {
         self.sync.set_seated_peers(indexes.map(|index| (get_key(index), None)));
     }
 
+    pub(crate) fn disconnect_peer(&mut self, index: usize) {
+        self.peers[index].tamper = Box::new(|_, _| false);
+        self.peers[index].outbox.clear();
+        self.push_input(SyncInput::PeerDisconnected(get_key(index)));
+    }
+
+    pub(crate) fn sum_sent_sizes(&self) -> u64 {
+        self.peers.iter().map(|peer| peer.sent_size).sum()
+    }
+
     /// Advances only the slot clock.
     pub(crate) fn advance_clock(&mut self, duration_ms: u64) {
         self.start_ms += duration_ms;
@@ -219,10 +229,21 @@ impl Cluster {
         }
     }
 
+    /// Returns the share of the node's link for each sending peer that is not slower by itself.
+    fn compute_fair_rate(&self) -> u64 {
+        let mut rates =
+            Vec::from_iter(self.peers.iter().filter(|it| !it.outbox.is_empty()).map(|it| it.bytes_per_second));
+        rates.sort_unstable();
+        let share_rest = |index: usize| {
+            self.bytes_per_second.saturating_sub(rates[..index].iter().sum()) / (rates.len() - index) as u64
+        };
+        (0..rates.len()).map(share_rest).max().unwrap_or(self.bytes_per_second)
+    }
+
     fn run_tick(&mut self) {
         self.now_us += TICK_US;
         let time = Time { monotonic_us: self.now_us, slot_clock_ms: self.start_ms + self.now_us / 1000 };
-        let sender_count = self.peers.iter().filter(|peer| !peer.outbox.is_empty()).count().max(1) as u64;
+        let fair_rate = self.compute_fair_rate();
         for (index, peer) in self.peers.iter_mut().enumerate() {
             if self.is_link_down {
                 peer.inbox.clear();
@@ -231,7 +252,7 @@ impl Cluster {
             while let Some((_, payload)) = peer.delayed_refusals.pop_front_if(|entry| entry.0 <= self.now_us) {
                 peer.outbox.push_back((payload.len() as u64, payload));
             }
-            let budget = peer.bytes_per_second.min(self.bytes_per_second / sender_count) * TICK_US / 1_000_000;
+            let budget = peer.bytes_per_second.min(fair_rate) * TICK_US / 1_000_000;
             let payloads = peer.transmit_messages(budget).into_iter();
             self.inputs.extend(payloads.map(|payload| SyncInput::Received(get_key(index), payload)));
             while let Some((_, payload)) = peer.inbox.pop_front_if(|entry| entry.0 <= self.now_us) {

@@ -1,8 +1,8 @@
-//! Peers whose inventories, offers or lists are false, and who serve slowly or not at all.
+//! Peers whose catalogs or lists are false, and who serve slowly or not at all.
 
 use std::ops::Range;
 
-use tilbury_sync::{ChainSync, Inventory, Request, SnapshotOffer, SyncInput, SyncStore};
+use tilbury_sync::{Catalog, ChainSync, Request, SnapshotOffer, SyncInput, SyncStore};
 use tilbury_types::{BlsPublicKey, BlsSignature, HandoffProof, Height, Seat, Term, decode, encode};
 
 use crate::catch_up::{build_chains, build_cluster};
@@ -14,20 +14,22 @@ const REPLAY_BLOCK_COUNTS: [u64; 2] = [0, 1000];
 const FALSE_PEER_COUNT: usize = 100;
 const HONEST_PEERS: Range<usize> = FALSE_PEER_COUNT..FALSE_PEER_COUNT + 3;
 
-fn build_inventory(first_height: u64, finalized_height: u64, snapshot_heights: &[u64]) -> Inventory {
-    let snapshot_heights = snapshot_heights.iter().copied().map(Height).collect();
-    Inventory { first_height: Height(first_height), finalized_height: Height(finalized_height), snapshot_heights }
+fn build_catalog(first_height: u64, finalized_height: u64, offers: &[SnapshotOffer]) -> Catalog {
+    Catalog { first_height: Height(first_height), finalized_height: Height(finalized_height), offers: offers.to_vec() }
 }
 
-/// Makes `peer` send `inventory` and `offer`, and refuse every other request just before its timeout.
-fn set_false_claims(peer: &mut Peer, inventory: Inventory, offer: Option<SnapshotOffer>) {
+/// Returns an offer at `height`, with the certificate of the block of `chain` at `proven_height`.
+fn build_offer(chain: &Chain, proven_height: u64, height: u64) -> SnapshotOffer {
+    let mut proof = chain.store.read_proof(Height(proven_height)).unwrap().unwrap();
+    proof.header.height = Height(height);
+    SnapshotOffer { proof, size: 1 }
+}
+
+/// Makes `peer` send `catalog`, and refuse every other request just before its timeout.
+fn set_false_claims(peer: &mut Peer, catalog: Catalog) {
     peer.refusal_delay_us = 3_500_000;
     peer.tamper = Box::new(move |request, response| {
-        *response = match request {
-            Request::Inventory => Some(encode(&inventory)),
-            Request::Offer { .. } => offer.as_ref().map(encode),
-            _ => None,
-        };
+        *response = (*request == Request::Catalog).then(|| encode(&catalog));
         true
     });
 }
@@ -46,14 +48,12 @@ fn catch_up_with(cluster: &mut Cluster, chain: &Chain) {
 fn hundred_false_claims_with_slow_refusals_cost_at_most_one_timeout() {
     let (node, chain) = build_chains(&[45]);
     let pruned = chain.prune_blocks(45);
-    let mut invalid_proof = chain.store.read_proof(Height(45)).unwrap().unwrap();
-    invalid_proof.header.height = Height(4);
-    let claims = [
-        (build_inventory(1, 45, &[]), None),
-        (build_inventory(4, 45, &[4]), None),
-        (build_inventory(4, 45, &[4]), Some(SnapshotOffer { proof: invalid_proof, size: 1 })),
+    let catalogs = [
+        build_catalog(1, 45, &[]),
+        build_catalog(6, 45, &[build_offer(&chain, 6, 6)]),
+        build_catalog(4, 45, &[build_offer(&chain, 45, 4)]),
     ];
-    for (inventory, offer) in claims {
+    for catalog in catalogs {
         // A gateway waits 2.5 s for a holder of its blocks. A node that knows no seat first asks the false peers.
         for (replay_block_count, seats, max_duration_ms) in
             [(0, HONEST_PEERS, 1000), (1000, HONEST_PEERS, 3000), (0, 0..0, 4500), (1000, 0..0, 5500)]
@@ -61,29 +61,27 @@ fn hundred_false_claims_with_slow_refusals_cost_at_most_one_timeout() {
             let mut cluster = build_cluster(&node, &[&pruned; HONEST_PEERS.end], replay_block_count, false);
             cluster.seat_peers(seats.clone());
             for peer in &mut cluster.peers[..FALSE_PEER_COUNT] {
-                set_false_claims(peer, inventory.clone(), offer.clone());
+                set_false_claims(peer, catalog.clone());
             }
             catch_up_with(&mut cluster, &chain);
             let duration_ms = cluster.get_elapsed_ms();
             assert!(
                 duration_ms < max_duration_ms,
-                "{duration_ms} ms for {inventory:?}, {replay_block_count}, {seats:?}"
+                "{duration_ms} ms for blocks from {}, {replay_block_count}, {seats:?}",
+                catalog.first_height
             );
         }
     }
 }
 
-/// Such a node cannot verify an offer during its survey.
 #[test]
 fn node_without_a_ledger_takes_the_offer_of_a_seat_before_false_ones() {
     let (node, chain) = build_chains(&[45]);
     let create_sync = |time| ChainSync::without_ledger(build_config(&node, None), node.get_tip(), Height(1), time);
     let mut cluster = Cluster::with_sync(&node, &[&chain; HONEST_PEERS.end], create_sync);
     cluster.seat_peers(HONEST_PEERS);
-    let mut offer = SnapshotOffer { proof: chain.store.read_proof(Height(45)).unwrap().unwrap(), size: 1 };
-    offer.proof.header.height = Height(1000);
     for peer in &mut cluster.peers[..FALSE_PEER_COUNT] {
-        set_false_claims(peer, build_inventory(1000, 1000, &[1000]), Some(offer.clone()));
+        set_false_claims(peer, build_catalog(1000, 1000, &[build_offer(&chain, 45, 1000)]));
     }
     cluster.run_until(|cluster| cluster.imported_block_count > 0 || cluster.get_elapsed_ms() >= 1000);
     assert_eq!(cluster.snapshot_heights, [45]);
@@ -96,7 +94,7 @@ fn gateway_finds_the_only_holder_among_false_claimants() {
     let mut cluster = build_cluster(&node, &[[&pruned; HONEST_PEERS.end].as_slice(), &[&chain]].concat(), 1000, false);
     cluster.seat_peers(HONEST_PEERS);
     for peer in &mut cluster.peers[..FALSE_PEER_COUNT] {
-        set_false_claims(peer, build_inventory(1, 45, &[]), None);
+        set_false_claims(peer, build_catalog(1, 45, &[]));
     }
     catch_up_with(&mut cluster, &chain);
     assert_eq!(cluster.imported_block_count, 45);
@@ -104,22 +102,22 @@ fn gateway_finds_the_only_holder_among_false_claimants() {
 }
 
 #[test]
-fn withheld_offer_of_a_costlier_snapshot_does_not_delay_sampled_blocks() {
+fn withheld_costlier_snapshot_does_not_delay_sampled_blocks() {
     let (node, chain) = build_chains(&[45]);
     for replay_block_count in REPLAY_BLOCK_COUNTS {
-        let measure_catch_up_ms = |withholds_offer: bool| {
+        let measure_catch_up_ms = |withholds_snapshot: bool| {
             let pruned = chain.prune_blocks(45);
             let mut cluster = build_cluster(&node, &[&pruned, &chain, &pruned], replay_block_count, false);
             cluster.seat_peers(0..2);
-            if withholds_offer {
-                set_false_claims(&mut cluster.peers[2], build_inventory(4, 45, &[4]), None);
+            if withholds_snapshot {
+                set_false_claims(&mut cluster.peers[2], build_catalog(6, 45, &[build_offer(&chain, 6, 6)]));
             }
             catch_up_with(&mut cluster, &chain);
             assert_eq!(cluster.imported_block_count, 45);
             cluster.get_elapsed_ms()
         };
         let [baseline_ms, duration_ms] = [false, true].map(measure_catch_up_ms);
-        assert!(duration_ms < baseline_ms + 100, "{duration_ms} ms with a withheld offer, {baseline_ms} ms without");
+        assert!(duration_ms < baseline_ms + 100, "{duration_ms} ms with a withheld snapshot, {baseline_ms} ms without");
     }
 }
 
@@ -183,7 +181,7 @@ fn majority_of_low_heights_changes_no_choice_of_a_snapshot() {
     let (node, chain) = build_chains(&[100, 600]);
     for (replay_block_count, first_height, expected_height) in [(0, 1, 600), (1000, 100, 100)] {
         let mut cluster = build_cluster(&node, &[&chain.prune_blocks(first_height); 3], replay_block_count, false);
-        cluster.peers[1..].iter_mut().for_each(|peer| set_false_claims(peer, build_inventory(2, 2, &[]), None));
+        cluster.peers[1..].iter_mut().for_each(|peer| set_false_claims(peer, build_catalog(2, 2, &[])));
         catch_up_with(&mut cluster, &chain);
         assert_eq!(cluster.snapshot_heights, [expected_height]);
     }
@@ -195,7 +193,7 @@ fn majority_of_high_heights_after_a_halt_does_not_make_a_gateway_skip_blocks() {
     chain.skip_slots(1500);
     chain.extend_to(400);
     let mut cluster = build_cluster(&node, &[&chain; 3], 1000, false);
-    cluster.peers[1..].iter_mut().for_each(|peer| set_false_claims(peer, build_inventory(1900, 1900, &[]), None));
+    cluster.peers[1..].iter_mut().for_each(|peer| set_false_claims(peer, build_catalog(1900, 1900, &[])));
     catch_up_with(&mut cluster, &chain);
     assert_eq!(cluster.imported_block_count, 400);
 }

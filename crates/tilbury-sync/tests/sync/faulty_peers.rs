@@ -5,9 +5,9 @@ use std::mem::discriminant;
 use std::rc::Rc;
 
 use tilbury_light::LightClient;
-use tilbury_sync::{Inventory, Request, SnapshotOffer, SyncInput, SyncStore};
+use tilbury_sync::{Catalog, Request, SnapshotOffer, SyncInput, SyncStore};
 use tilbury_types::fixtures::derive_vote_key;
-use tilbury_types::{BlsSignature, Height, Term, decode, encode};
+use tilbury_types::{BlsSignature, Hash, Height, Term, decode, encode};
 
 use crate::catch_up::build_chains;
 use crate::chain::Chain;
@@ -52,17 +52,29 @@ fn sole_claimant_that_sends_slowly_is_overtaken_by_other_peers() {
 }
 
 #[test]
-fn empty_snapshot_fails_only_its_peer() {
+fn false_size_or_false_proof_of_a_true_snapshot_delays_nothing() {
     let (node, chain) = build_chains(&[30]);
-    let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(30); 2]);
-    cluster.peers[0].tamper = Box::new(|request, response| {
-        if let (Request::Offer { .. }, Some(bytes)) = (request, response) {
-            *bytes = encode(&SnapshotOffer { size: 0, ..decode(bytes).unwrap() });
-        }
-        true
-    });
-    assert_eq!(cluster.run_sync(), [0]);
-    cluster.assert_equals_chain(&chain);
+    let other_certificate = chain.store.read_proof(Height(27)).unwrap().unwrap().certificate;
+    let run_sync = |edit_offer: Box<dyn Fn(&mut SnapshotOffer)>| {
+        let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(30); 2]);
+        cluster.peers[0].tamper = Box::new(move |request, response| {
+            if let (Request::Catalog, Some(bytes)) = (request, response) {
+                let mut catalog: Catalog = decode(bytes).unwrap();
+                edit_offer(&mut catalog.offers[0]);
+                *bytes = encode(&catalog);
+            }
+            true
+        });
+        let result = (cluster.run_sync(), cluster.get_elapsed_ms());
+        cluster.assert_equals_chain(&chain);
+        result
+    };
+    let (_, baseline_ms) = run_sync(Box::new(|_| {}));
+    assert_eq!(run_sync(Box::new(|offer| offer.size = 0)), (vec![], baseline_ms));
+    assert_eq!(
+        run_sync(Box::new(move |offer| offer.proof.certificate = other_certificate.clone())),
+        (vec![0], baseline_ms)
+    );
 }
 
 #[test]
@@ -116,12 +128,11 @@ fn no_changed_byte_of_any_response_reaches_the_store() {
     );
     check_changed_responses(&node, &chain, Request::Batches { height, first_index: 0, batch_count: 0 });
     for kind in [
-        Request::Inventory,
-        Request::Offer { height },
+        Request::Catalog,
         Request::Handoffs { first_term: term, last_term: term },
         Request::Headers { first_height: height, last_height: height, anchor_height: height },
         Request::Terms { first_term: term, last_term: term, min_signed_slot: Default::default() },
-        Request::Chunk { height, index: 0 },
+        Request::Chunk { height, id: Hash::ZERO, max_size: 0 },
     ] {
         check_changed_responses(&node, &chain.prune_blocks(12), kind);
     }
@@ -189,10 +200,9 @@ fn catches_up_within_60_s_if_14_peers_that_withhold_their_snapshots_connect_firs
 
 /// The limit is the simulator's for a restart.
 #[test]
-#[should_panic(expected = "known issue: the catch-up takes")]
-fn known_issue_withholding_snapshot_sources_cost_one_timeout_each() {
+fn withholding_snapshot_sources_cost_no_timeout() {
     let duration_ms = (0..10).map(|index| measure_catch_up_ms(4, 3, 10 * index)).max().unwrap();
-    assert!(duration_ms <= 6000, "known issue: the catch-up takes {duration_ms} ms");
+    assert!(duration_ms <= 6000, "the catch-up takes {duration_ms} ms");
 }
 
 #[test]
@@ -231,10 +241,11 @@ fn false_offer_with_trickling_handoffs_is_overtaken_by_a_peer_that_connects_late
     let mut cluster = Cluster::new(&node, &[&chain, &chain]);
     cluster.peers[0].bytes_per_second = 22_000;
     cluster.peers[0].tamper = Box::new(move |request, response| {
-        let (first_height, finalized_height, snapshot_heights) = (false_height, false_height, vec![false_height]);
+        let offers = vec![SnapshotOffer { proof: proof.clone(), size: 1 }];
         *response = match request {
-            Request::Inventory => Some(encode(&Inventory { first_height, finalized_height, snapshot_heights })),
-            Request::Offer { .. } => Some(encode(&SnapshotOffer { proof: proof.clone(), size: 1 })),
+            Request::Catalog => {
+                Some(encode(&Catalog { first_height: false_height, finalized_height: false_height, offers }))
+            }
             Request::Handoffs { .. } => Some(vec![0; 9 << 20]),
             _ => None,
         };

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod chain;
+mod chunks;
 mod cluster;
 mod false_claims;
 mod faulty_peers;

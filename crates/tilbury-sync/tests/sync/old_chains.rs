@@ -46,7 +46,8 @@ fn download_before_a_node_has_caught_up_does_not_depend_on_the_age_of_the_chain(
         let [young, old] = CHAINS.each_ref().map(|chain| {
             let cluster = join_chain(&[&prune_history(chain)], age, 0);
             let snapshot_size = chain.store.get_snapshot_size(chain.get_tip().height).unwrap().unwrap();
-            (cluster.peers[0].requests.len(), cluster.peers[0].sent_size - snapshot_size)
+            let other_requests = cluster.peers[0].requests.iter().filter(|it| !matches!(it, Request::Chunk { .. }));
+            (other_requests.count(), cluster.peers[0].sent_size - snapshot_size)
         });
         assert_eq!(young.0, old.0);
         assert!(old.1 < young.1 + 1000 && old.1 < 30_000, "{young:?} and {old:?}");

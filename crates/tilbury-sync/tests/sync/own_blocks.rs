@@ -39,7 +39,7 @@ fn trusted_block_of_another_fork_deletes_no_block() {
     let config = build_config(&node, Some(long_fork.get_id(50)));
     let mut cluster = Cluster::with_sync(&node, &[&long_fork], |time| ChainSync::new(config, node.get_tip(), time));
     cluster.run_for(3000);
-    assert!(cluster.peers[0].requests.iter().any(|request| matches!(request, Request::Offer { .. })));
+    assert!(cluster.peers[0].requests.iter().any(|request| matches!(request, Request::Headers { .. })));
     assert_stores_nothing_above(&cluster, 20);
 }
 

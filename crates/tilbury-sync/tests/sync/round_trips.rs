@@ -17,15 +17,15 @@ fn each_term_of_blocks_costs_one_round_trip() {
     assert!(cluster.get_elapsed_ms() < 14 * STEP_MS, "{} ms", cluster.get_elapsed_ms());
 }
 
-/// They are the refused range, the inventory, the offer, its check and the chunk.
+/// They are the refused range, the catalog, the check of its offer and the chunk.
 #[test]
-fn snapshot_costs_five_round_trips() {
+fn snapshot_costs_four_round_trips() {
     let (_, node) = build_chains(&[5]);
     let (_, chain) = build_chains(&[5, 60]);
     let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(60); 4]);
     assert_eq!((cluster.run_sync(), cluster.node.get_tip()), (vec![], chain.get_tip()));
     // The jobs that verify and store the responses in order take two further steps.
-    assert!(cluster.get_elapsed_ms() < 8 * STEP_MS, "{} ms", cluster.get_elapsed_ms());
+    assert!(cluster.get_elapsed_ms() < 7 * STEP_MS, "{} ms", cluster.get_elapsed_ms());
 }
 
 #[test]

@@ -31,13 +31,13 @@ fn start_join(peer_count: usize, bytes_per_second: u64) -> Cluster {
 }
 
 #[test]
-fn snapshot_completes_from_its_first_source_on_every_link() {
+fn snapshot_completes_on_every_link() {
     for bytes_per_second in [2_500_000, 625_000, 60_000] {
         let mut cluster = start_join(4, bytes_per_second);
         assert_eq!(cluster.wait_for_end(), []);
         cluster.assert_equals_chain(&CHAINS.1);
         let min_duration_ms = get_snapshot_size() * 1000 / bytes_per_second;
-        assert!(cluster.peers[0].sent_size >= get_snapshot_size());
+        assert!(cluster.sum_sent_sizes() >= get_snapshot_size());
         assert!(cluster.get_elapsed_ms() < min_duration_ms * 3 / 2 + 1000, "{} ms", cluster.get_elapsed_ms());
     }
 }
@@ -45,7 +45,7 @@ fn snapshot_completes_from_its_first_source_on_every_link() {
 #[test]
 fn snapshot_resumes_in_a_later_sync_although_another_peer_returns_first() {
     let mut cluster = start_join(2, 625_000);
-    cluster.run_until(|cluster| cluster.peers[0].sent_size > get_snapshot_size() * 3 / 4);
+    cluster.run_until(|cluster| cluster.sum_sent_sizes() > get_snapshot_size() * 3 / 4);
     cluster.is_link_down = true;
     (0..2).for_each(|index| cluster.push_input(SyncInput::PeerDisconnected(get_key(index))));
     cluster.wait_for_end();
@@ -56,8 +56,7 @@ fn snapshot_resumes_in_a_later_sync_although_another_peer_returns_first() {
     cluster.push_input(SyncInput::PeerConnected(get_key(0)));
     cluster.wait_for_end();
     cluster.assert_equals_chain(&CHAINS.1);
-    assert!(cluster.peers[0].sent_size < get_snapshot_size() + (2 << 20), "{} bytes", cluster.peers[0].sent_size);
-    assert!(cluster.peers[1].sent_size < 4 << 20, "{} bytes", cluster.peers[1].sent_size);
+    assert!(cluster.sum_sent_sizes() < get_snapshot_size() + (2 << 20), "{} bytes", cluster.sum_sent_sizes());
 }
 
 #[test]
@@ -68,9 +67,13 @@ fn stopped_source_is_replaced_by_a_snapshot_that_is_newer_than_the_survey() {
     chain.extend_to(SNAPSHOT_HEIGHT + 5);
     (cluster.peers[0].bytes_per_second, cluster.peers[1].chain) = (0, chain.prune_blocks(SNAPSHOT_HEIGHT + 5));
     let stop_ms = cluster.get_elapsed_ms();
-    cluster
-        .run_until(|it| it.peers[1].requests.iter().any(|request| matches!(request, Request::Chunk { index: 1, .. })));
-    // One hedge delay, a probe, and the check of the new offer.
+    cluster.run_until(|it| {
+        it.peers[1]
+            .requests
+            .iter()
+            .any(|request| matches!(request, Request::Chunk { height, .. } if height.0 > SNAPSHOT_HEIGHT))
+    });
+    // One hedge delay, a catalog, and the check of the new offer.
     assert!(cluster.get_elapsed_ms() < stop_ms + 1500, "{} ms", cluster.get_elapsed_ms() - stop_ms);
     assert_eq!((cluster.wait_for_end(), cluster.node.get_tip()), (vec![0], chain.get_tip()));
 }
@@ -78,7 +81,7 @@ fn stopped_source_is_replaced_by_a_snapshot_that_is_newer_than_the_survey() {
 #[test]
 fn snapshot_resumes_after_an_outage() {
     let mut cluster = start_join(2, 625_000);
-    cluster.run_until(|cluster| cluster.peers[0].sent_size > get_snapshot_size() * 3 / 4);
+    cluster.run_until(|cluster| cluster.sum_sent_sizes() > get_snapshot_size() * 3 / 4);
     cluster.is_link_down = true;
     (0..2).for_each(|index| cluster.push_input(SyncInput::PeerDisconnected(get_key(index))));
     cluster.run_for(15_000);
@@ -86,8 +89,7 @@ fn snapshot_resumes_after_an_outage() {
     (0..2).for_each(|index| cluster.push_input(SyncInput::PeerConnected(get_key(index))));
     cluster.wait_for_end();
     cluster.assert_equals_chain(&CHAINS.1);
-    assert!(cluster.peers[0].sent_size < get_snapshot_size() + (2 << 20), "{} bytes", cluster.peers[0].sent_size);
-    assert!(cluster.peers[1].sent_size < 3 << 20, "{} bytes", cluster.peers[1].sent_size);
+    assert!(cluster.sum_sent_sizes() < get_snapshot_size() + (2 << 20), "{} bytes", cluster.sum_sent_sizes());
 }
 
 #[test]
@@ -96,7 +98,7 @@ fn slow_or_stopped_source_of_a_snapshot_is_replaced() {
         let mut cluster = start_join(2, 10_000_000);
         cluster.run_until(|cluster| cluster.peers[0].sent_size > 1 << 20);
         cluster.peers[0].bytes_per_second = bytes_per_second;
-        assert_eq!(cluster.wait_for_end(), [0]);
+        cluster.wait_for_end();
         cluster.assert_equals_chain(&CHAINS.1);
         assert!(cluster.get_elapsed_ms() < 9000, "{} ms", cluster.get_elapsed_ms());
     }
@@ -123,22 +125,21 @@ fn large_blocks_complete_on_a_slow_link_with_few_duplicates() {
     cluster.bytes_per_second = 625_000;
     assert_eq!(cluster.run_sync(), []);
     cluster.assert_equals_chain(&chain);
-    let sent_size: u64 = cluster.peers.iter().map(|peer| peer.sent_size).sum();
+    let sent_size = cluster.sum_sent_sizes();
     assert!(sent_size < 2 * needed_size, "{sent_size} bytes for {needed_size}");
 }
 
 /// TCP flows can share a slow link that unfairly.
 #[test]
-fn source_that_each_probe_starves_is_kept_and_sends_no_chunk_twice() {
+fn source_that_another_starves_is_kept_and_sends_no_chunk_twice() {
     let mut cluster = start_join(2, 125_000);
     while cluster.snapshot_heights.is_empty() {
-        let probe_size = cluster.peers[1].sent_size;
+        let other_size = cluster.peers[1].sent_size;
         cluster.run_for(10);
-        cluster.peers[0].bytes_per_second = if cluster.peers[1].sent_size > probe_size { 0 } else { 125_000 };
-        // The model gives half of the link to a source that does not use it.
-        cluster.bytes_per_second = 250_000 - cluster.peers[0].bytes_per_second;
+        cluster.peers[0].bytes_per_second = if cluster.peers[1].sent_size > other_size { 0 } else { 125_000 };
     }
     assert_eq!(cluster.wait_for_end(), []);
-    let chunk_count = cluster.peers[0].requests.iter().filter(|it| matches!(it, Request::Chunk { .. })).count();
-    assert_eq!(chunk_count as u64, get_snapshot_size().div_ceil(1 << 20));
+    let requests = Vec::from_iter(cluster.peers[0].requests.iter().filter(|it| matches!(it, Request::Chunk { .. })));
+    assert!((1..requests.len()).all(|index| !requests[..index].contains(&requests[index])));
+    assert!(cluster.sum_sent_sizes() < get_snapshot_size() + (2 << 20), "{} bytes", cluster.sum_sent_sizes());
 }

@@ -2,6 +2,7 @@
 
 mod memory;
 mod own_files;
+mod repair;
 mod restored_copy;
 mod skipped_history;
 
@@ -42,7 +43,7 @@ fn assert_loads_peer_snapshot(node: &mut Node) {
     node.start_process();
     node.wait_for_status("is caught up", |status| status.is_caught_up);
     node.wait_for_blocks(2);
-    assert_ne!(node.find_log_entries("downloading a snapshot").len(), 0);
+    assert_ne!(node.find_log_entries("downloaded a snapshot").len(), 0);
     assert_eq!(node.fetch_metric("tilbury_needs_trusted_block"), 0.0);
 }
 

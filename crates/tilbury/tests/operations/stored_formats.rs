@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 use tilbury_devnet::PortLease;
-use tilbury_ledger::Ledger;
 use tilbury_node::{ChainWriter, read_genesis_file};
 use tilbury_types::{Height, Term};
 use walkdir::WalkDir;
@@ -78,7 +77,9 @@ fn read_whole_chain(workspace: &Workspace, node: &Node) -> Value {
     let snapshot_heights = stores.snapshots.list_heights().unwrap();
     for height in &snapshot_heights {
         let header = stores.history.read_header(*height).unwrap().unwrap();
-        Ledger::from_snapshot(&genesis, stores.snapshots.open_reader(*height).unwrap().unwrap(), &header).unwrap();
+        tilbury_node::load_snapshot_file(&genesis, &stores.snapshots.open_reader(*height).unwrap().unwrap(), &header)
+            .unwrap()
+            .unwrap();
     }
     json!({
         "finalized": parent.compute_id(), "batch_count": batch_count,

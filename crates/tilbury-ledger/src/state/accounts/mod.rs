@@ -65,7 +65,6 @@ impl AccountStore {
 
     /// Builds a store from about `account_count` accounts. `read_shard` runs in parallel, and returns those of one shard
     /// in any order. An account replaces an earlier one with the same address.
-    #[cfg_attr(not(test), expect(dead_code, reason = "snapshot chunks will be loaded with it"))]
     pub(crate) fn from_shards<E: Send>(
         account_count: usize,
         read_shard: impl Fn(usize) -> Result<Vec<Account>, E> + Sync,
@@ -120,11 +119,6 @@ impl AccountStore {
             self.versions.push_back(version);
         }
         Arc::clone(self.get_newest())
-    }
-
-    /// Keeps only the hashes of the shards before that of `prefix`. Their accounts must not be read or changed again.
-    pub(crate) fn drop_shards_before(&mut self, prefix: PathPrefix) {
-        self.get_newest().store[..prefix.get_shard_index()].iter().for_each(Shard::drop_content);
     }
 
     /// Undoes the commits after `version`. Their versions must not be read again.

@@ -75,12 +75,6 @@ impl Shard {
         self.rows.write().set_capacity(capacity);
     }
 
-    /// Frees the memory of all versions.
-    pub(super) fn drop_content(&self) {
-        *self.tree.lock() = HashTree::default();
-        *self.rows.write() = Rows::default();
-    }
-
     /// Fills this empty shard with `accounts`, and returns its version with its hash. `merge_accounts` combines an
     /// account with a later one of the same address.
     pub(super) fn load_accounts<E>(

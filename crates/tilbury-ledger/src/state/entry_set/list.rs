@@ -36,16 +36,14 @@ impl Default for EntryList {
 }
 
 impl EntryList {
-    /// Reads and hashes `length` entries. Without `keeps_entries`, the result is an empty list with their hash.
-    pub(crate) fn read_from(reader: &mut impl Read, length: u32, keeps_entries: bool) -> io::Result<Self> {
+    /// Reads and hashes `length` entries.
+    pub(crate) fn read_from(reader: &mut impl Read, length: u32) -> io::Result<Self> {
         let (mut list, mut buffer) = (Self::default(), vec![[0; 16]; length.min(CHUNK_LENGTH) as usize]);
         for first_index in (0..length).step_by(CHUNK_LENGTH as usize) {
             let chunk = &mut buffer[..(length - first_index).min(CHUNK_LENGTH) as usize];
             reader.read_exact(chunk.as_flattened_mut())?;
             list.hasher.update(chunk.as_flattened());
-            if keeps_entries {
-                chunk.iter().for_each(|bytes| list.push_entry(Entry::from_bytes(bytes)));
-            }
+            chunk.iter().for_each(|bytes| list.push_entry(Entry::from_bytes(bytes)));
         }
         (list.hashed_length, list.hash) = (list.length, list.hasher.clone().finalize());
         Ok(list)

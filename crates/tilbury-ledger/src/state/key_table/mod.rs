@@ -5,14 +5,14 @@
 //! One more bucket never expires, and counts against no quota. It marks the accounts that have used a key.
 
 use std::collections::BTreeMap;
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{AssetId, Domain, Hash, hash_value};
 
 pub(crate) use super::entry_set::Entry as KeyEntry;
 use super::entry_set::{EntryList, EntrySet, LIST_ID_COUNT, ListId};
-use super::snapshot_sections::{SnapshotError, check_section};
+use super::snapshot_sections::{ListDigest, SectionReader, SectionWriter, SnapshotError, check_section};
 
 /// An entry is short if its deadline is at most this far ahead, and long otherwise.
 const MAX_SHORT_LIFETIME_MS: u64 = 15 * 60_000;
@@ -175,25 +175,17 @@ impl KeyTable {
     }
 
     /// Writes the digests of the buckets, and then their entries.
-    pub(crate) fn write_snapshot(&self, writer: &mut impl Write) -> io::Result<()> {
+    pub(crate) fn write_snapshot(&self, writer: &mut impl SectionWriter) -> io::Result<()> {
         self.list_digests().serialize(writer)?;
-        self.iterate_lists().try_for_each(|list| list.write_to(writer))
+        self.iterate_lists().try_for_each(|list| writer.write_list(list))
     }
 
-    /// Reads and verifies the table with `expected_hash`. Without `keeps_entries`, the result is unusable.
-    pub(crate) fn read_snapshot(
-        expected_hash: &Hash,
-        keeps_entries: bool,
-        reader: &mut impl Read,
-    ) -> Result<Self, SnapshotError> {
+    /// Reads and verifies the table with `expected_hash`.
+    pub(crate) fn read_snapshot(expected_hash: &Hash, reader: &mut impl SectionReader) -> Result<Self, SnapshotError> {
         let digests = Vec::<BucketDigest>::deserialize_reader(&mut reader.take(MAX_DIGESTS_SIZE))?;
         check_section("key table", hash_value(Domain::ReplayBucket, &digests) == *expected_hash)?;
-        let mut lists = Vec::new();
-        for digest in &digests {
-            let list = EntryList::read_from(reader, digest.entry_count, keeps_entries)?;
-            check_section("key table", list.get_hash() == digest.entries_hash)?;
-            lists.push(list);
-        }
+        let list_digests = digests.iter().map(|it| ListDigest { length: it.entry_count, hash: it.entries_hash });
+        let lists = reader.read_lists("key table", &Vec::from_iter(list_digests))?;
         Ok(Self::from_buckets(digests, lists))
     }
 
@@ -205,7 +197,7 @@ impl KeyTable {
     /// Returns the table of `carried`, or `None` if its buckets are too many, unordered, or differ from their digests.
     pub(crate) fn from_carried(CarriedKeys { digests, entry_bytes }: &CarriedKeys) -> Option<Self> {
         let read_list = |(digest, entries): (&BucketDigest, &Vec<[u8; 16]>)| {
-            let list = EntryList::read_from(&mut entries.as_flattened(), entries.len() as u32, true).ok()?;
+            let list = EntryList::read_from(&mut entries.as_flattened(), entries.len() as u32).ok()?;
             (list.get_length() == digest.entry_count && list.get_hash() == digest.entries_hash).then_some(list)
         };
         let lists = digests.iter().zip(entry_bytes).map(read_list).collect::<Option<_>>()?;

@@ -71,8 +71,9 @@ fn reverted_blocks_leave_no_entry_and_no_used_slot() {
 fn snapshot_and_export_continue_with_the_same_hash() {
     let deadlines_ms = (0..40_000).chain([HOUR_MS, DAY_MS]);
     let (table, mut bytes) = (add_entries(&KeyTable::default(), 0, deadlines_ms.clone()), Vec::new());
-    table.write_snapshot(&mut bytes).unwrap();
-    let from_snapshot = KeyTable::read_snapshot(&table.compute_hash(), true, &mut &bytes[..]).unwrap();
+    table.write_snapshot(&mut std::io::BufWriter::new(&mut bytes)).unwrap();
+    let from_snapshot =
+        KeyTable::read_snapshot(&table.compute_hash(), &mut std::io::BufReader::new(&bytes[..])).unwrap();
     let from_export = KeyTable::from_carried(&table.export_keys()).unwrap();
     let expected = add_entries(&table, 2 * HOUR_MS, [DAY_MS - 1]);
     for loaded in [from_snapshot, from_export] {
@@ -86,11 +87,11 @@ fn snapshot_and_export_continue_with_the_same_hash() {
 #[test]
 fn rejects_a_snapshot_with_any_changed_byte_and_an_export_with_a_changed_entry() {
     let (table, mut bytes) = (add_entries(&KeyTable::default(), 0, [1, 2, DAY_MS]), Vec::new());
-    table.write_snapshot(&mut bytes).unwrap();
-    for (index, keeps_entries) in (0..bytes.len()).flat_map(|index| [(index, false), (index, true)]) {
+    table.write_snapshot(&mut std::io::BufWriter::new(&mut bytes)).unwrap();
+    for index in 0..bytes.len() {
         let mut changed = bytes.clone();
         changed[index] ^= 1;
-        assert!(KeyTable::read_snapshot(&table.compute_hash(), keeps_entries, &mut &changed[..]).is_err());
+        assert!(KeyTable::read_snapshot(&table.compute_hash(), &mut std::io::BufReader::new(&changed[..])).is_err());
     }
     let mut carried = table.export_keys();
     carried.entry_bytes[0][0][0] ^= 1;

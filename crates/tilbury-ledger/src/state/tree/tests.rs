@@ -10,7 +10,7 @@ use tilbury_types::{Domain, Hash, hash_value};
 use super::{Leaf, Located, Tree, TreeDigest};
 
 /// A leaf whose key is its path, so that a test can choose the tree's shape.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub(crate) struct TestLeaf {
     pub(crate) path: Hash,
     pub(crate) value: u64,

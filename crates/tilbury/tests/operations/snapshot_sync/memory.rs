@@ -6,7 +6,8 @@ use super::{assert_loads_peer_snapshot, wait_for_pruning};
 use crate::network::{Network, SHORT_RETENTION};
 use crate::workspace::{Workspace, wait_until};
 
-const ACCOUNT_COUNT: usize = 490_000;
+/// A fifth of the memory must exceed the buffers of the download, which take about 40 MB for any state.
+const ACCOUNT_COUNT: usize = 1_200_000;
 
 #[test]
 fn snapshot_of_a_peer_is_not_loaded_beside_the_ledger() {

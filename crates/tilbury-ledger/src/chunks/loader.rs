@@ -1,0 +1,170 @@
+//! Builds a state from stored chunks, on the worker threads.
+//!
+//! Building a tree or a list hashes it, and the result is compared with the authenticated digest. So no chunk is verified by
+//! itself, and nothing is hashed twice.
+
+use std::collections::VecDeque;
+use std::io::{self, Cursor, Read};
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use tilbury_types::{Genesis, Hash, Header};
+
+use super::layout::Layout;
+use super::list_page::ListPage;
+use super::subtree::{DecodedPart, Subtree, compute_leaf_path, get_slot_index};
+use super::{ChunkSpec, compute_chunk_id, split_parts};
+use crate::SnapshotError;
+use crate::account::Account;
+use crate::parallel::map_tasks;
+use crate::state::State;
+use crate::state::accounts::AccountStore;
+use crate::state::entry_set::EntryList;
+use crate::state::snapshot::read_state;
+use crate::state::snapshot_sections::{ListDigest, SectionReader, StoredLeaf, check_section, read_list};
+use crate::state::tree::{Located, Tree, TreeDigest};
+
+/// Number of path bits that select a shard of the accounts.
+const SHARD_DEPTH: usize = 8;
+
+type ReadChunk<'a> = &'a (dyn Fn(&Hash) -> io::Result<Vec<u8>> + Sync);
+
+/// Reads the state that `trusted` commits to from the chunks that `read_chunk` returns by ID.
+pub(crate) fn load_state(
+    genesis: &Genesis,
+    trusted: &Header,
+    read_chunk: ReadChunk<'_>,
+) -> Result<(State, AccountStore), SnapshotError> {
+    let head = read_chunk(&ChunkSpec::for_head(trusted).get_id())?;
+    let encodings = split_parts(&head)?;
+    let mut top_parts = VecDeque::from_iter(encodings[1..].iter().map(|encoding| encoding.to_vec()));
+    for group in Layout::from_values(genesis, trusted, encodings[0])?.groups {
+        top_parts.extend(split_parts(&read_chunk(&compute_chunk_id(&group))?)?.into_iter().map(<[u8]>::to_vec));
+    }
+    read_state(genesis, &mut ChunkLoader { read_chunk, values: encodings[0], top_parts }, trusted)
+}
+
+struct ChunkLoader<'a> {
+    read_chunk: ReadChunk<'a>,
+    values: &'a [u8],
+    /// The encodings of the remaining sections' top parts.
+    top_parts: VecDeque<Vec<u8>>,
+}
+
+/// Appends the leaves of `subtrees` to `leaves`.
+fn collect_leaves<L: StoredLeaf>(
+    read_chunk: ReadChunk<'_>,
+    subtrees: &[Subtree],
+    leaves: &mut Vec<L>,
+) -> Result<(), SnapshotError> {
+    for subtree in subtrees {
+        let part = subtree.decode_part(split_parts(&read_chunk(&subtree.compute_id())?)?[0])?;
+        leaves.extend::<Vec<L>>(part.leaves);
+        collect_leaves(read_chunk, &part.children, leaves)?;
+    }
+    Ok(())
+}
+
+/// Returns the indexes of those `items` whose first `depth` path bits are `prefix`. Their paths ascend.
+fn find_prefix<T>(items: &[T], depth: usize, prefix: usize, get_path: impl Fn(&T) -> Hash) -> Range<usize> {
+    let start = items.partition_point(|item| get_slot_index(&get_path(item), depth) < prefix);
+    start..start + items[start..].partition_point(|item| get_slot_index(&get_path(item), depth) == prefix)
+}
+
+impl ChunkLoader<'_> {
+    fn take_top_part(&mut self) -> Result<Vec<u8>, SnapshotError> {
+        self.top_parts.pop_front().ok_or(SnapshotError::Mismatch("part count"))
+    }
+
+    fn decode_top_part<L: StoredLeaf>(&mut self, tree: Option<Subtree>) -> Result<DecodedPart<L>, SnapshotError> {
+        match tree {
+            Some(tree) => tree.decode_part(&self.take_top_part()?),
+            None => Ok(DecodedPart { leaves: Vec::new(), children: Vec::new() }),
+        }
+    }
+}
+
+impl Read for ChunkLoader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.values.read(buffer)
+    }
+}
+
+impl SectionReader for ChunkLoader<'_> {
+    fn read_tree<L: StoredLeaf>(&mut self, name: &'static str, digest: TreeDigest) -> Result<Tree<L>, SnapshotError> {
+        let DecodedPart { leaves, children } = self.decode_top_part(Subtree::for_tree::<L>(name, digest))?;
+        let mut tree = Tree::default();
+        let mut insert_leaves = |leaves: Vec<L>| {
+            let leaves = Vec::from_iter(leaves.into_iter().map(Located::new));
+            let is_ascending = leaves.is_sorted_by(|first, second| first.compare_paths(second).is_lt());
+            check_section(name, is_ascending).map(|()| tree.update_sorted(&leaves))
+        };
+        insert_leaves(leaves)?;
+        for child in children {
+            let mut leaves = Vec::new();
+            collect_leaves(self.read_chunk, &[child], &mut leaves)?;
+            insert_leaves(leaves)?;
+        }
+        check_section(name, tree.get_digest() == digest).map(|()| tree)
+    }
+
+    fn read_accounts(&mut self, digest: TreeDigest) -> Result<AccountStore, SnapshotError> {
+        let (tree, read_chunk) = (Subtree::for_tree::<Account>("accounts", digest), self.read_chunk);
+        let DecodedPart { leaves: top_accounts, children } = self.decode_top_part::<Account>(tree)?;
+        // In a small tree, a slot spans several shards. The first of them decodes it, and each removes its own accounts.
+        let range_depth = tree.map_or(0, |tree| tree.index_depth.min(SHARD_DEPTH));
+        let ranges = Vec::from_iter((0..1 << range_depth).map(|_| Mutex::new(None)));
+        let store = AccountStore::from_shards(digest.leaf_count as usize, |shard_index| {
+            let range_index = shard_index >> (SHARD_DEPTH - range_depth);
+            let mut range = ranges[range_index].lock();
+            let range_accounts = match &mut *range {
+                Some(accounts) => accounts,
+                None => {
+                    let (slots, mut accounts) =
+                        (find_prefix(&children, range_depth, range_index, |it| it.path), Vec::new());
+                    collect_leaves(read_chunk, &children[slots], &mut accounts)?;
+                    range.insert(accounts)
+                }
+            };
+            let find_shard = |accounts: &[Account]| find_prefix(accounts, SHARD_DEPTH, shard_index, compute_leaf_path);
+            let mut accounts = match range_depth {
+                SHARD_DEPTH => std::mem::take(range_accounts),
+                _ => range_accounts.drain(find_shard(range_accounts)).collect(),
+            };
+            range_accounts.shrink_to_fit();
+            accounts.extend_from_slice(&top_accounts[find_shard(&top_accounts)]);
+            Ok::<_, SnapshotError>(accounts)
+        })?;
+        check_section("accounts", store.get_newest().get_digest() == digest).map(|()| store)
+    }
+
+    fn read_lists(&mut self, name: &'static str, digests: &[ListDigest]) -> Result<Vec<EntryList>, SnapshotError> {
+        let tasks: Vec<_> = digests.iter().map(|digest| Ok((*digest, self.take_top_part()?))).collect();
+        let (read_chunk, entry_count) = (self.read_chunk, digests.iter().map(|digest| digest.length as usize).sum());
+        let load_list = |task: Result<(ListDigest, Vec<u8>), SnapshotError>| {
+            let (digest, last_encoding) = task?;
+            let read_page = |(id, _)| Ok(split_parts(&read_chunk(&id)?).map_err(io::Error::other)?[0].to_vec());
+            let last_page = ListPage::for_list(name, digest);
+            let encodings = last_page.iterate_earlier_pages().rev().map(read_page).chain([Ok(last_encoding)]);
+            read_list(name, digest, &mut EntryStream { encodings, entries: Cursor::default() })
+        };
+        map_tasks(tasks, entry_count, load_list).into_iter().collect()
+    }
+}
+
+/// The entries of consecutive pages.
+struct EntryStream<I> {
+    encodings: I,
+    entries: Cursor<Vec<u8>>,
+}
+
+impl<I: Iterator<Item = io::Result<Vec<u8>>>> Read for EntryStream<I> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.entries.position() == self.entries.get_ref().len() as u64
+            && let Some(encoding) = self.encodings.next()
+        {
+            self.entries = Cursor::new(ListPage::strip_midstate(&encoding?).to_vec());
+        }
+        self.entries.read(buffer)
+    }
+}
