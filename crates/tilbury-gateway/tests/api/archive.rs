@@ -171,3 +171,19 @@ async fn default_archive_is_a_directory_whose_indexes_are_merged() {
     chain.produce_blocks(1024, 0).await;
     wait_for_objects(&chain.directory.path().join("archive"), "/catalog/0000/0/0/0.complete", 2).await;
 }
+
+#[tokio::test]
+async fn directory_at_its_share_of_the_disk_stops_growing_and_pruning_continues() {
+    let directory = TempDir::new().unwrap();
+    let statistics = rustix::fs::statvfs(directory.path()).unwrap();
+    let sparse_file = std::fs::File::create(directory.path().join("earlier-objects")).unwrap();
+    sparse_file.set_len(statistics.f_blocks * statistics.f_frsize / 8).unwrap();
+    let mut chain = ScriptedChain::start_with(configure_directory(&directory, false));
+    chain.produce_blocks(80, 1).await;
+    let deadline = Instant::now() + TIMEOUT;
+    while fetch_first_stored_height(&chain).await <= 64 {
+        assert!(Instant::now() < deadline, "the full archive prevents pruning");
+        chain.produce_blocks(1, 0).await;
+    }
+    assert_eq!(list_objects(directory.path(), "").len(), 1);
+}

@@ -8,6 +8,7 @@ mod edge;
 mod forks;
 mod keys;
 mod load_balancers;
+mod lookup_floods;
 mod lying_proxy;
 mod multiplexing;
 mod proofs;
