@@ -96,7 +96,7 @@ fn measure_cold_lookups(size_mb: usize, run_count: usize) {
         if generator.random.random_range(0..block_count) < SAMPLE_COUNT / 2 {
             samples.push(receipts[generator.random.random_range(0..block_size)].clone());
         }
-        store.append_block(BlockReceipts { height, timestamp_ms: 0, receipts: &receipts, tree: &tree }).unwrap();
+        store.append_block(BlockReceipts { height, timestamp_ms: height.0, receipts: &receipts, tree: &tree }).unwrap();
     }
     store.sync().unwrap();
     let paths = walkdir::WalkDir::new(directory.path()).into_iter().map(|entry| entry.unwrap().into_path());
