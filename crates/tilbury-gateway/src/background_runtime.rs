@@ -7,16 +7,9 @@ pub(crate) struct BackgroundRuntime(Option<Runtime>);
 
 impl BackgroundRuntime {
     pub(crate) fn start(thread_name: &str, thread_count: usize) -> std::io::Result<Self> {
-        Self::build_runtime(&mut Builder::new_multi_thread(), thread_name, thread_count)
-    }
-
-    pub(crate) fn start_at_low_priority(thread_name: &str, thread_count: usize) -> std::io::Result<Self> {
-        let mut builder = Builder::new_multi_thread();
-        Self::build_runtime(builder.on_thread_start(tilbury_node::lower_thread_priority), thread_name, thread_count)
-    }
-
-    fn build_runtime(builder: &mut Builder, thread_name: &str, thread_count: usize) -> std::io::Result<Self> {
-        Ok(Self(Some(builder.worker_threads(thread_count).thread_name(thread_name).enable_all().build()?)))
+        let runtime =
+            Builder::new_multi_thread().worker_threads(thread_count).thread_name(thread_name).enable_all().build()?;
+        Ok(Self(Some(runtime)))
     }
 
     pub(crate) fn get_handle(&self) -> &Handle {

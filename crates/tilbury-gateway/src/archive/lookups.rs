@@ -25,7 +25,8 @@ pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_CONCURRENT_SEARCH_COUNT: usize = 16;
 const MAX_CACHED_MISS_COUNT: usize = 65_536;
-const THREAD_COUNT: usize = 2;
+/// It bounds the CPU time of a flood. A low priority would instead add a scheduling delay to every round trip.
+const THREAD_COUNT: usize = 1;
 
 /// The archived receipts that this process has seen. It never shrinks, so lost objects cause errors and not misses.
 #[derive(Default)]
@@ -84,8 +85,7 @@ impl ArchiveLookups {
             selector_searches: create_pool()?,
             stream_searches: create_pool()?,
             misses: Cache::new(MAX_CACHED_MISS_COUNT),
-            runtime: BackgroundRuntime::start_at_low_priority("archive-read", THREAD_COUNT)
-                .map_err(GatewayError::Thread)?,
+            runtime: BackgroundRuntime::start("archive-read", THREAD_COUNT).map_err(GatewayError::Thread)?,
         })
     }
 
