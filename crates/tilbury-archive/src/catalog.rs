@@ -34,6 +34,11 @@ impl Coverage {
         &self.0
     }
 
+    /// Returns the union with `other`.
+    pub fn join_spans(&self, other: &Self) -> Self {
+        self.0.iter().chain(&other.0).copied().collect()
+    }
+
     /// Returns the maximal ranges of consecutive heights.
     pub fn list_ranges(&self) -> Vec<HeightRange> {
         let join_ranges = |lower: HeightRange, upper: HeightRange| match lower.last_height.next() == upper.first_height

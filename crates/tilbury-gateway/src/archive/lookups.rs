@@ -28,7 +28,7 @@ const MAX_CACHED_MISS_COUNT: usize = 65_536;
 /// It bounds the CPU time of a flood. A low priority would instead add a scheduling delay to every round trip.
 const THREAD_COUNT: usize = 1;
 
-/// The archived receipts that this process has seen. It never shrinks, so lost objects cause errors and not misses.
+/// The archived receipts that this gateway has seen. It never shrinks, so lost objects cause errors and not misses.
 #[derive(Default)]
 pub(crate) struct Catalog {
     pub(crate) listed: Coverage,
@@ -102,9 +102,8 @@ impl ArchiveLookups {
     }
 
     pub(super) fn extend_catalog(&self, listed: &Coverage, readable: &Coverage) {
-        let join = |old: &Coverage, new: &Coverage| old.get_spans().iter().chain(new.get_spans()).copied().collect();
         let old = self.get_catalog();
-        let catalog = Catalog { listed: join(&old.listed, listed), readable: join(&old.readable, readable) };
+        let catalog = Catalog { listed: old.listed.join_spans(listed), readable: old.readable.join_spans(readable) };
         self.catalog.send_replace(Some(Arc::new(catalog)));
     }
 

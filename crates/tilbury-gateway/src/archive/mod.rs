@@ -4,6 +4,7 @@ mod config;
 mod disk_share;
 mod fallback;
 mod lookups;
+mod seen_spans;
 mod segment_upload;
 mod uploader;
 

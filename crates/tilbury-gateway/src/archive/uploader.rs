@@ -1,6 +1,6 @@
 //! The tasks that list the archive, upload the segments that it lacks, and merge its indexes.
 //!
-//! They keep no state on disk: each round compares the archive's catalog with what the gateway has.
+//! They record no progress: each round compares the archive's catalog with what the gateway has.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use tilbury_types::{ChainId, Height};
 use tokio::sync::watch;
 
 use super::disk_share::DiskShare;
+use super::seen_spans::SeenSpans;
 use super::segment_upload::{LocalChain, UploadError};
 use super::{ArchiveLookups, ArchiveStoreConfig};
 use crate::GatewayError;
@@ -29,6 +30,7 @@ pub(crate) struct Uploader {
     is_read_only: bool,
     chain: LocalChain,
     headers: Arc<HeaderSource>,
+    seen_spans: SeenSpans,
     pub(crate) lookups: Arc<ArchiveLookups>,
 }
 
@@ -49,19 +51,20 @@ impl Uploader {
         config: &ArchiveStoreConfig,
         chain_id: &ChainId,
         chain: LocalChain,
-        data_directory: &Path,
+        receipt_directory: &Path,
     ) -> Result<Self, GatewayError> {
         let (location, headers) = (config.to_location(), chain.create_header_source());
         let mut archive = Archive::open(&location, chain_id)?;
         if let Some(directory) = location.get_directory() {
-            archive.set_space_limit(Arc::new(DiskShare::new(directory, data_directory)));
+            archive.set_space_limit(Arc::new(DiskShare::new(directory, receipt_directory)));
         }
         if !config.is_read_only {
             chain.retain_heights(Series::Blocks, Height(0));
         }
         metrics::counter!("tilbury_gateway_archive_failures_total").increment(0);
         let lookups = Arc::new(ArchiveLookups::start(&location, chain_id, &headers)?);
-        Ok(Self { archive, is_read_only: config.is_read_only, chain, headers, lookups })
+        let seen_spans = SeenSpans::open(receipt_directory)?;
+        Ok(Self { archive, is_read_only: config.is_read_only, chain, headers, seen_spans, lookups })
     }
 
     /// Never returns, and is safe to cancel. It blocks its thread on the disk.
@@ -140,15 +143,21 @@ impl Uploader {
         result
     }
 
-    async fn publish_catalog(&self, listed: &Coverage, headers: HeightRange) -> Result<(), ArchiveError> {
+    async fn publish_catalog(&self, listed: &Coverage, headers: HeightRange) -> Result<(), UploadError> {
         let heights = headers.first_height..=headers.last_height;
         let has_headers =
             |range: &HeightRange| heights.contains(&range.first_height) && heights.contains(&range.last_height);
         let readable = match listed.list_ranges().iter().all(has_headers) {
             true => listed,
-            false => &self.archive.list_coverage(Series::Receipts, heights).await?,
+            false => &self.archive.list_coverage(Series::Receipts, heights.clone()).await?,
         };
-        self.lookups.extend_catalog(listed, readable);
+        let seen = self.seen_spans.add_spans(listed)?;
+        if let Some(loss) = self.seen_spans.describe_loss(listed) {
+            report_failure(Series::Receipts, &loss);
+        }
+        let seen_with_headers =
+            seen.get_spans().iter().copied().filter(|span| has_headers(&span.get_range())).collect();
+        self.lookups.extend_catalog(&seen, &readable.join_spans(&seen_with_headers));
         Ok(())
     }
 

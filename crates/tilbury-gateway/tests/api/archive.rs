@@ -136,6 +136,9 @@ async fn damaged_or_lost_archive_denies_no_receipt() {
     chain.produce_blocks(64, 0).await;
     wait_for_objects(directory.path(), "receipts/catalog", 1).await;
     assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
+    chain.restart_gateway().await;
+    chain.produce_blocks(1, 0).await;
+    assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
 }
 
 #[tokio::test]
