@@ -123,7 +123,7 @@ impl MultiplexedReply {
 /// A request for the records of several accounts.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountsRequest {
-    /// The lowest acceptable height of the header. The server waits briefly for it.
+    /// The height that the server must have finalized. It waits briefly for that, and its state can still trail it.
     pub min_height: Height,
     /// At most [`crate::MAX_PROVEN_ACCOUNT_COUNT`] accounts.
     pub addresses: Vec<Address>,

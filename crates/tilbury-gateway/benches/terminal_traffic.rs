@@ -1,7 +1,7 @@
 //! Gives a running edge or gateway the traffic of 250,000 terminals, of which 2% have an open invoice, on 18,000 sockets.
 //!
 //! `cargo bench -p tilbury-gateway --bench terminal_traffic -- SERVER PID OTHER_SERVER` (Linux), beside a `tilbury bench
-//! --multiplexed --terminals 104000`. It subscribes to every eighth of those accounts at `SERVER`, a `HOST:PORT` whose
+//! --multiplexed --terminals 104000`. It subscribes to every eighth of those accounts at `SERVER`, a loopback `IP:PORT` whose
 //! process is `PID`, and verifies nothing. Some are subscribed at `OTHER_SERVER` too, to compare their payments' arrival.
 
 use std::collections::HashMap;
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tilbury_api::{ClientMessage, ServerMessage, paths};
 use tilbury_ledger::fixture::derive_account_key;
 use tilbury_types::{Address, Height, decode, encode};
+use tokio::net::TcpSocket;
 use tokio::time::{Instant, interval_at, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
@@ -56,9 +57,11 @@ impl Terminal {
             format!("ws://{server}{}?{query}", paths::SUBSCRIPTION),
             WebSocketConfig::default().read_buffer_size(2048),
         );
-        let (mut socket, _) = tokio_tungstenite::connect_async_with_config(url, Some(config), true).await.unwrap();
-        // A closed socket would hold its port for a minute.
-        socket.get_ref().get_ref().set_zero_linger().unwrap();
+        // With one source address, the kernel's search for a free port would take most of this process's time.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, rand::random_range(2..250)], 0).into()).unwrap();
+        let stream = socket.connect(server.parse().unwrap()).await.unwrap();
+        let (mut socket, _) = tokio_tungstenite::client_async_with_config(url, stream, Some(config)).await.unwrap();
         CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed);
         let audit = Message::binary(encode(&ClientMessage::Audit));
         socket.send(audit.clone()).await.unwrap();

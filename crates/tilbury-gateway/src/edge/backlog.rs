@@ -33,8 +33,8 @@ impl BacklogQuery {
         let (proof, paths) = proofs.prove_accounts(vec![address]).await?;
         let counter = self.stream.get_counter(paths[0].get_record(&address));
         // The counter includes every block below its header.
-        let is_tip_known = searched_count > 0 || proof.get_proven_header().height > tip_height;
-        if counter < self.from_sequence && is_tip_known {
+        let is_covered = proof.get_proven_header().height.0 + searched_count > tip_height.0;
+        if counter < self.from_sequence && is_covered {
             return Ok(page);
         } else if self.anchor_height > tip_height.next() {
             return Ok(BacklogPage { unproven_height: Some(tip_height), ..page });

@@ -123,7 +123,6 @@ impl UpstreamProofs {
         self.ancestry_proofs.get_or_insert_async(&(height, anchor_height), fetch_proof).await
     }
 
-    /// The header is not below the finalized tip at the time of the call.
     pub(super) async fn prove_accounts(&self, addresses: Vec<Address>) -> Result<(Arc<FinalityProof>, Vec<StatePath>)> {
         self.accounts.process_items(addresses).await
     }
@@ -156,12 +155,13 @@ async fn request_accounts(
             return Err(GatewayError::Malformed("the proof of the accounts has no certificate".into()));
         };
         let header = proof.get_proven_header();
+        // A node publishes its tip before its state, so the header can be below `min_height`.
+        let is_on_chain =
+            || tips.find_header(header.height.next()).is_some_and(|child| child.parent_hash == header.compute_hash());
         match tips.wait_for_tip(FinalityMode::DirectChild, header.height).await.and_then(|tip| tip.get_proof().cloned())
         {
             Ok(tip_proof) if tip_proof.get_proven_header() == header => Ok((tip_proof, accounts.paths)),
-            Ok(_) if header.height >= query.min_height && tips.find_header(header.height).as_ref() == Some(header) => {
-                Ok((Arc::new(proof), accounts.paths))
-            }
+            Ok(_) if is_on_chain() => Ok((Arc::new(proof), accounts.paths)),
             _ => Err(GatewayError::Malformed(format!(
                 "block {} is not a current block of the edge's chain",
                 header.height

@@ -252,3 +252,18 @@ async fn edge_stops_when_its_gateways_prove_different_forks() {
     let error = tokio::time::timeout(TIMEOUT, first.edge.as_mut().unwrap().wait_for_failure()).await.unwrap();
     assert!(matches!(error, EdgeError::Fork(VerifyError::ConflictDetected { .. })), "{error}");
 }
+
+/// A node reports a final block before it publishes the state of that block.
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_succeeds_while_the_state_of_the_gateway_trails_its_tip() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(20, 1).await;
+    let earlier_state = chain.node.state.lock().clone();
+    chain.produce_blocks(1, 0).await;
+    *chain.node.state.lock() = earlier_state;
+    chain.start_edge(&[&chain.address.clone()]);
+    let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 20).await;
+    subscriber.assert_backlog(&["catch-up to 2", "receipts 20..=20 at 20 by ancestry"]).await;
+    subscriber.request_audit().await;
+    subscriber.assert_messages(&["counter 19 at 20"]).await;
+}
