@@ -1,6 +1,6 @@
 //! Submission of transactions, and the look-up of their states.
 //!
-//! "Accepted" means that the gateway verified the transaction and passed it to its peers. Only a receipt's proof shows
+//! "Accepted" means that the gateway verified the transaction and will pass it to its peers. Only a receipt's proof shows
 //! that it executed. Resubmitting the same signed bytes, to any gateway, is accepted and executes at most once.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,6 +12,9 @@ use crate::ApiError;
 
 /// The header in which the answer to a submission over HTTP has [`crate::Status::delivery_delay_ms`].
 pub const DELIVERY_DELAY_HEADER: &str = "tilbury-delivery-delay-ms";
+
+/// The header and the value with which a look-up accepts the state `queued` (RFC 7240). Other look-ups get `unknown`.
+pub const QUEUED_PREFERENCE: (&str, &str) = ("prefer", "queued");
 
 /// The refusal of one transaction of a binary submission. Transactions without a refusal are accepted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -107,4 +110,6 @@ pub enum TransactionState {
         /// The receipt's result.
         code: ResultCode,
     },
+    /// This gateway has accepted it, and offers it to the validators until it expires. See [`QUEUED_PREFERENCE`].
+    Queued,
 }

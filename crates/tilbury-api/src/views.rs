@@ -185,6 +185,8 @@ pub struct LaneView {
 pub enum TransactionStatus {
     /// No retained block has a receipt for it. It may still be waiting for a block.
     Unknown,
+    /// This gateway has accepted it, and offers it to the validators until it expires. See [`crate::QUEUED_PREFERENCE`].
+    Queued,
     /// It executed in a block that is not final yet.
     Pending,
     /// It executed in a final block.

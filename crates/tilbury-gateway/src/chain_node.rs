@@ -46,6 +46,8 @@ pub trait ChainNode: Send + Sync {
     fn list_seat_health(&self) -> Vec<SeatHealth>;
     /// Verifies `transactions` and passes the valid ones to peers. Returns one result per transaction.
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<TransactionId, SubmitError>>>;
+    /// Returns for each of `ids` whether the node has accepted it and still holds it, or `None` if it cannot tell.
+    fn find_queued(&self, ids: Vec<TransactionId>) -> BoxFuture<'_, Option<Vec<bool>>>;
     /// Verifies `evidence` and passes it to peers.
     fn submit_evidence(&self, evidence: Evidence) -> BoxFuture<'_, Result<(), SubmitError>>;
     /// Returns the proof of the finalized header, and the path of `address` to that header's state root.
@@ -92,6 +94,10 @@ impl ChainNode for NodeHandle {
 
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<TransactionId, SubmitError>>> {
         Box::pin(NodeHandle::submit(self, transactions))
+    }
+
+    fn find_queued(&self, ids: Vec<TransactionId>) -> BoxFuture<'_, Option<Vec<bool>>> {
+        Box::pin(NodeHandle::find_queued(self, ids))
     }
 
     fn submit_evidence(&self, evidence: Evidence) -> BoxFuture<'_, Result<(), SubmitError>> {

@@ -32,7 +32,8 @@ export function describeFailure({ code }) {
 export async function fetchResponse(path, readBody) {
   let code = null;
   try {
-    const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+    const response = await fetch(path, { cache: "no-store", headers: { prefer: "queued" }, signal });
     if (response.ok) return { body: await readBody(response), headers: response.headers };
     code = response.status === 429 ? "rate_limited" : "unavailable";
     code = (await response.json()).code ?? code;

@@ -115,7 +115,7 @@ async function lookUpTransaction(typedId, trust) {
   const client = await createLightClient(trust);
   const status = await fetchJson(`v1/transactions/${id}`);
   if (status.state === "unknown") return describeUnknownTransaction();
-  if (status.state === "pending") {
+  if (status.state === "queued" || status.state === "pending") {
     return { level: "warning", title: "Not final yet", detail: "Wait: the result will appear here.", isProvisional: true };
   }
   return describeReceipt(client ? await verifyReceipt(client, id) : { receipt: status.receipt, block: status }, !!client);

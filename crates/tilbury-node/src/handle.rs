@@ -89,6 +89,11 @@ impl NodeHandle {
         self.submitter.submit_transactions(transactions).await
     }
 
+    /// Returns for each of `ids` whether this node has accepted it and still holds it, or `None` unless it is caught up.
+    pub async fn find_queued(&self, ids: Vec<TransactionId>) -> Option<Vec<bool>> {
+        if self.view.get_status().is_caught_up { self.submitter.find_queued(ids).await } else { None }
+    }
+
     /// Verifies `evidence` and broadcasts it.
     ///
     /// # Errors

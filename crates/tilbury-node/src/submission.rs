@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
-use tilbury_mempool::{SubmissionId, SubmitError, SubmitResult};
+use tilbury_mempool::{Mempool, SubmissionId, SubmitError, SubmitResult};
 use tilbury_replica::ReplicaInput;
-use tilbury_types::{BatchEntry, ChainId, Evidence, Transaction};
+use tilbury_types::{BatchEntry, ChainId, Evidence, Transaction, TransactionId};
 use tokio::sync::{mpsc, oneshot};
 
 /// Number of transactions that are verified together. Submissions take turns at this granularity.
@@ -15,7 +15,11 @@ const QUEUE_LENGTH: usize = 256;
 pub(crate) enum ClientRequest {
     Transactions(Vec<BatchEntry>, oneshot::Sender<Vec<SubmitResult>>),
     Evidence(Box<Evidence>, oneshot::Sender<Result<(), SubmitError>>),
+    Lookup(Lookup),
 }
+
+/// Asks which of these transactions the mempool holds.
+pub(crate) struct Lookup(Vec<TransactionId>, oneshot::Sender<Vec<bool>>);
 
 /// The clients' end. A node that stops before it replies counts as not caught up, so that clients use another.
 #[derive(Clone)]
@@ -50,6 +54,10 @@ impl Submitter {
         reply.unwrap_or(Err(SubmitError::NotCaughtUp))
     }
 
+    pub(crate) async fn find_queued(&self, ids: Vec<TransactionId>) -> Option<Vec<bool>> {
+        self.send_request(|reply| ClientRequest::Lookup(Lookup(ids, reply))).await
+    }
+
     async fn send_request<T>(&self, build_request: impl FnOnce(oneshot::Sender<T>) -> ClientRequest) -> Option<T> {
         let (sender, reply) = oneshot::channel();
         self.requests.send(build_request(sender)).await.ok()?;
@@ -63,6 +71,7 @@ pub(crate) struct PendingReplies {
     request_count: u64,
     transactions: HashMap<SubmissionId, oneshot::Sender<Vec<SubmitResult>>>,
     evidence: HashMap<SubmissionId, oneshot::Sender<Result<(), SubmitError>>>,
+    lookup: Option<Lookup>,
 }
 
 impl PendingReplies {
@@ -78,6 +87,18 @@ impl PendingReplies {
                 self.evidence.insert(id, reply);
                 ReplicaInput::SubmitEvidence(id, *evidence)
             }
+            // A look-up changes nothing, and an early timer is harmless.
+            ClientRequest::Lookup(lookup) => {
+                self.lookup = Some(lookup);
+                ReplicaInput::Timer
+            }
+        }
+    }
+
+    /// Must be called after each [`Self::register_request`].
+    pub(crate) fn answer_lookup(&mut self, mempool: &Mempool) {
+        if let Some(Lookup(ids, reply)) = self.lookup.take() {
+            drop(reply.send(ids.iter().map(|id| mempool.holds_transaction(id)).collect()));
         }
     }
 

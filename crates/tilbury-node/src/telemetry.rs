@@ -64,6 +64,7 @@ fn record_sample(ReplicaSample { consensus: status, mempool, clock_offset_ms }: 
         ("tilbury_total_stake", status.total_stake.0),
         ("tilbury_yielding", status.is_yielding.into()),
         ("tilbury_mempool_backlog_transactions", mempool.backlog_count),
+        ("tilbury_mempool_queued_transactions", mempool.queued_count),
         ("tilbury_mempool_block_limit_transactions", mempool.block_limit),
     ] {
         gauge!(name).set(value as f64);

@@ -276,7 +276,7 @@ impl Tracker {
                 }
                 // It stays without an outcome, and counts as unresolved.
                 TransactionState::Unknown if is_expired => {}
-                TransactionState::Unknown | TransactionState::Pending => {
+                TransactionState::Unknown | TransactionState::Queued | TransactionState::Pending => {
                     // A gateway answers for its newest blocks from memory.
                     open_transfer.from_height = open_transfer.from_height.max(height.next());
                     open_transfer.lookup_us =

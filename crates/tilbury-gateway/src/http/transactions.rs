@@ -2,8 +2,10 @@
 
 use axum::Json;
 use axum::extract::Extension;
+use axum::http::HeaderMap;
 use tilbury_api::{
-    ErrorCode, LookupRequest, MAX_LOOKUP_ID_COUNT, ReceiptView, TransactionState, TransactionStatus, paths,
+    ErrorCode, LookupRequest, MAX_LOOKUP_ID_COUNT, QUEUED_PREFERENCE, ReceiptView, TransactionState, TransactionStatus,
+    paths,
 };
 use tilbury_archive::ReceiptSelector;
 use tilbury_types::{Height, Receipt, ReceiptPrefix, TransactionId, decode};
@@ -20,14 +22,39 @@ const LOOKUP_CHUNK_SIZE: usize = 512;
 
 enum Outcome {
     Unknown,
+    Queued,
     Pending,
     Final(Height, Box<Receipt>),
+}
+
+fn prefers_queued(headers: &HeaderMap) -> bool {
+    let values = headers.get_all(QUEUED_PREFERENCE.0).into_iter().filter_map(|value| value.to_str().ok());
+    values.flat_map(|value| value.split(',')).any(|item| item.trim().eq_ignore_ascii_case(QUEUED_PREFERENCE.1))
+}
+
+/// Replaces each unknown one of `outcomes` whose selector is the ID of a transaction that the node holds.
+async fn mark_queued(state: &NodeBackend, outcomes: &mut [Outcome], selectors: &[ReceiptSelector]) {
+    let unknown = outcomes.iter_mut().zip(selectors).filter_map(|pair| match pair {
+        (outcome @ Outcome::Unknown, ReceiptSelector::Id(id)) => Some((outcome, *id)),
+        _ => None,
+    });
+    let (unknown, ids): (Vec<_>, Vec<_>) = unknown.unzip();
+    if !ids.is_empty()
+        && let Some(are_queued) = state.prover.node.find_queued(ids).await
+    {
+        unknown
+            .into_iter()
+            .zip(are_queued)
+            .filter(|(_, is_queued)| *is_queued)
+            .for_each(|(it, _)| *it = Outcome::Queued);
+    }
 }
 
 async fn find_transactions(
     state: &NodeBackend,
     selectors: Vec<ReceiptSelector>,
     from_height: Height,
+    reports_queued: bool,
 ) -> Result<Vec<Outcome>> {
     // A block leaves this list only after it is final, so reading the list first cannot miss it.
     let pending_blocks = state.prover.tips.pending_blocks.borrow().clone();
@@ -54,6 +81,9 @@ async fn find_transactions(
         Ok((selectors.iter().copied().map(find_outcome).collect::<Result<Vec<_>>>()?, selectors))
     });
     let (mut outcomes, selectors) = outcomes.await?;
+    if reports_queued {
+        mark_queued(state, &mut outcomes, &selectors).await;
+    }
     // A payer looks up its keys before it pays, so those must not wait for the archive.
     let unknown =
         outcomes.iter_mut().zip(selectors).filter(|pair| matches!(pair, (Outcome::Unknown, ReceiptSelector::Id(_))));
@@ -68,15 +98,20 @@ async fn find_transactions(
 }
 
 /// Returns what the gateway knows about a transaction. Only its payment proof is verifiable. A transaction that has used an
-/// idempotency key is found by its `receipt_id`.
+/// idempotency key is found by its `receipt_id`. With the header `Prefer: queued`, the `id` of one that this gateway
+/// holds has the state `queued` instead of `unknown`.
 #[utoipa::path(get, path = paths::TRANSACTION, tag = "transactions", params(("id" = String, Path)),
     responses((status = 200, description = "The transaction's state", body = TransactionStatus)))]
 pub(super) async fn get_transaction(
     Extension(state): NodeState,
     Path(id): Path<TransactionId>,
+    headers: HeaderMap,
 ) -> Result<Json<TransactionStatus>> {
-    Ok(Json(match find_transactions(&state, vec![ReceiptSelector::Id(id)], Height(0)).await?.remove(0) {
+    let mut outcomes =
+        find_transactions(&state, vec![ReceiptSelector::Id(id)], Height(0), prefers_queued(&headers)).await?;
+    Ok(Json(match outcomes.remove(0) {
         Outcome::Unknown => TransactionStatus::Unknown,
+        Outcome::Queued => TransactionStatus::Queued,
         Outcome::Pending => TransactionStatus::Pending,
         Outcome::Final(height, receipt) => {
             let history = state.prover.get_history();
@@ -92,9 +127,20 @@ pub(super) async fn get_transaction(
 #[utoipa::path(post, path = paths::TRANSACTION_LOOKUP, tag = "transactions",
     request_body(description = "Borsh `LookupRequest`", content = BinaryBody, content_type = "application/octet-stream"),
     responses((status = 200, description = "Borsh `Vec<TransactionState>`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn look_up_transactions(Extension(state): NodeState, body: BufferedBody) -> Result<Binary> {
+pub(super) async fn look_up_transactions(
+    Extension(state): NodeState,
+    headers: HeaderMap,
+    body: BufferedBody,
+) -> Result<Binary> {
     let LookupRequest { from_height, ids } = decode(body.get_bytes())?;
-    look_up_states(&state, body, ids.into_iter().map(ReceiptSelector::Id).collect(), from_height).await
+    look_up_states(
+        &state,
+        body,
+        ids.into_iter().map(ReceiptSelector::Id).collect(),
+        from_height,
+        prefers_queued(&headers),
+    )
+    .await
 }
 
 /// Returns the state of the first receipt of each of up to 8,192 idempotency keys, from this gateway's own store.
@@ -103,7 +149,7 @@ pub(super) async fn look_up_transactions(Extension(state): NodeState, body: Buff
     responses((status = 200, description = "Borsh `Vec<TransactionState>`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn look_up_keys(Extension(state): NodeState, body: BufferedBody) -> Result<Binary> {
     let prefixes: Vec<ReceiptPrefix> = decode(body.get_bytes())?;
-    look_up_states(&state, body, prefixes.into_iter().map(ReceiptSelector::Key).collect(), Height(0)).await
+    look_up_states(&state, body, prefixes.into_iter().map(ReceiptSelector::Key).collect(), Height(0), false).await
 }
 
 /// Answers the look-up of `selectors`, which were decoded from `body`.
@@ -112,14 +158,16 @@ async fn look_up_states(
     body: BufferedBody,
     selectors: Vec<ReceiptSelector>,
     from_height: Height,
+    reports_queued: bool,
 ) -> Result<Binary> {
     check_item_count("IDs", selectors.len(), MAX_LOOKUP_ID_COUNT)?;
     let _reservation = body.into_read_reservation(&state.limits)?;
     let mut states = Vec::with_capacity(selectors.len());
     for chunk in selectors.chunks(LOOKUP_CHUNK_SIZE) {
-        let outcomes = find_transactions(state, chunk.to_vec(), from_height).await?;
+        let outcomes = find_transactions(state, chunk.to_vec(), from_height, reports_queued).await?;
         states.extend(outcomes.into_iter().map(|outcome| match outcome {
             Outcome::Unknown => TransactionState::Unknown,
+            Outcome::Queued => TransactionState::Queued,
             Outcome::Pending => TransactionState::Pending,
             Outcome::Final(height, receipt) => TransactionState::Final { height, code: receipt.code },
         }));

@@ -97,6 +97,12 @@ impl ChainNode for ScriptedNode {
         Box::pin(std::future::ready(transactions.into_iter().map(accept_transaction).collect()))
     }
 
+    fn find_queued(&self, ids: Vec<TransactionId>) -> BoxFuture<'_, Option<Vec<bool>>> {
+        let accepted_ids =
+            Vec::from_iter(self.accepted_transactions.lock().iter().map(|it| it.body.compute_id(&self.chain_id)));
+        Box::pin(std::future::ready(Some(ids.iter().map(|id| accepted_ids.contains(id)).collect())))
+    }
+
     fn submit_evidence(&self, _: Evidence) -> BoxFuture<'_, Result<(), SubmitError>> {
         Box::pin(async { Err(SubmitError::InvalidEvidence("no offender".into())) })
     }

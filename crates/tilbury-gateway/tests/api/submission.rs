@@ -109,3 +109,23 @@ async fn lookup_distinguishes_final_pending_and_unknown() {
     let failed = TransactionState::Final { height: Height(1), code: ResultCode::INSUFFICIENT_FUNDS };
     assert_eq!(states, [failed, TransactionState::Pending, TransactionState::Unknown].repeat(100));
 }
+
+#[tokio::test]
+async fn accepted_transaction_is_queued_only_for_a_client_that_prefers_that_state() {
+    let mut chain = ScriptedChain::start();
+    let transactions = chain.sign_payments(2);
+    chain.execute_block(&transactions[..1]).await;
+    chain.node.accepted_transactions.lock().extend(transactions.clone());
+    let ids = vec![chain.get_id(&transactions[0]), TransactionId::ZERO, chain.get_id(&transactions[1])];
+    for (preference, expected_state, expected_name) in
+        [("wait=5, Queued", TransactionState::Queued, "queued"), ("wait=5", TransactionState::Unknown, "unknown")]
+    {
+        let body = encode(&LookupRequest { from_height: Height(0), ids: ids.clone() });
+        let request = chain.build_binary_post(paths::TRANSACTION_LOOKUP, body).header("Prefer", preference);
+        let states: Vec<TransactionState> = decode(&send_request(request).await.unwrap()).unwrap();
+        assert_eq!(states, [TransactionState::Pending, TransactionState::Unknown, expected_state]);
+        let request = chain.build_get(&format!("{}/{}", paths::TRANSACTIONS, ids[2])).header("Prefer", preference);
+        let status: serde_json::Value = serde_json::from_slice(&send_request(request).await.unwrap()).unwrap();
+        assert_eq!(status, json!({ "state": expected_name }));
+    }
+}

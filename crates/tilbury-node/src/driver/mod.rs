@@ -61,6 +61,7 @@ impl Driver {
             }
             let timeout = Duration::from_micros(self.replica.get_next_deadline_us().saturating_sub(now_us));
             let input = self.inbox.receive_input(timeout).await?;
+            self.inbox.replies.answer_lookup(self.replica.get_mempool());
             self.submit_input(input).await?;
         }
     }

@@ -61,7 +61,7 @@ fn sign_transfer(network: &Network, chain_id: &ChainId, recipient: Address) -> T
     Transaction::sign(chain_id, &key, 0, get_unix_time_ms() + 240_000, Action::Transfer(transfer))
 }
 
-fn sign_transaction(network: &Network, chain_id: &ChainId) -> Transaction {
+pub(crate) fn sign_transaction(network: &Network, chain_id: &ChainId) -> Transaction {
     sign_transfer(network, chain_id, network.merchant.parse().unwrap())
 }
 

@@ -20,6 +20,7 @@ mod new_network;
 mod node;
 mod old_proofs;
 mod payer_history;
+mod queued_state;
 mod saturation;
 mod seaweedfs_server;
 mod signer_recovery;
