@@ -51,7 +51,7 @@ impl DeliveryLimit {
     }
 
     /// Describes a batch that leaves behind `undelivered_weight`.
-    pub(super) fn record_departure(&self, undelivered_weight: usize) -> Departure {
+    pub(super) fn describe_departure(&self, undelivered_weight: usize) -> Departure {
         Departure { is_at_minimum: undelivered_weight < MIN_WEIGHT && self.weight == MIN_WEIGHT }
     }
 
@@ -82,5 +82,34 @@ impl DeliveryLimit {
     fn lower_limit(&mut self, decrement: usize, undelivered_weight: usize) {
         let used_weight = self.weight.min(INITIAL_WEIGHT.max(2 * undelivered_weight));
         self.weight = used_weight.saturating_sub(decrement).max(MIN_WEIGHT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Keeps `limit` full for 400 echoes, on links that take `base_delay_us` and `weight_delay_us` per queued unit.
+    fn fill_links(limit: &mut DeliveryLimit, base_delay_us: u64, weight_delay_us: u64) -> usize {
+        for _ in 0..400 {
+            let (weight, batch_weight) = (limit.get_weight(), limit.get_batch_weight());
+            let departure = limit.describe_departure(weight - batch_weight);
+            limit.record_echo(departure, batch_weight, weight, base_delay_us + weight_delay_us * weight as u64);
+        }
+        limit.get_weight()
+    }
+
+    #[test]
+    fn limit_follows_what_the_links_carry_in_the_target_delay() {
+        let mut limit = DeliveryLimit::default();
+        for (weight_delay_us, expected_weight) in [(10, 15_000), (300, 500), (50, 3000)] {
+            let weight = fill_links(&mut limit, 0, weight_delay_us);
+            assert!(weight.abs_diff(expected_weight) <= expected_weight / 20, "{weight} at {weight_delay_us} us");
+        }
+    }
+
+    #[test]
+    fn delay_that_batches_do_not_cause_does_not_keep_the_limit_at_its_minimum() {
+        assert!(fill_links(&mut DeliveryLimit::default(), 400_000, 10) > 10_000);
     }
 }

@@ -140,7 +140,7 @@ impl Relays {
     ) {
         let round_trip_us = environment.find_peer(&relay).and_then(|peer| peer.round_trip_us).unwrap_or(0);
         let earliest_us = environment.time.monotonic_us + round_trip_us;
-        let departure = self.limit.record_departure(self.count_in_flight());
+        let departure = self.limit.describe_departure(self.count_in_flight());
         self.awaited.push(AwaitedEcho {
             batch: batch.clone(),
             relay,

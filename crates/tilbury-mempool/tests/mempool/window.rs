@@ -1,7 +1,8 @@
 //! The send window of a gateway, and the queue behind it.
 
-use tilbury_mempool::{Gossip, SubmitError};
-use tilbury_types::TransactionId;
+use tilbury_fetch::PeerInfo;
+use tilbury_mempool::{Gossip, MempoolInput, SubmitError};
+use tilbury_types::{Stake, TransactionId};
 
 use crate::node::*;
 
@@ -77,6 +78,24 @@ fn full_links_raise_the_delivery_delay_at_once_and_cause_refusals_only_after_a_s
     assert_eq!(node.mempool.get_metrics().delivery_delay_us, 500_000);
     node.advance_time(SLOT_MS / 3);
     assert_eq!(node.submit_entries(&build_entries(1, 0..1)), [Err(SubmitError::Overloaded)]);
+}
+
+#[test]
+fn many_peers_delay_small_batches_but_neither_full_ones_nor_a_large_sender() {
+    let mut node = Node::start_gateway();
+    let build_peer =
+        |index| PeerInfo { key: get_peer(index), stake: Stake(u64::from(index < 3)), round_trip_us: Some(0) };
+    node.submit_input(MempoolInput::Peers((0..250).map(build_peer).collect()));
+    node.advance_time(2 * SLOT_MS);
+    let sent_counts = [1, 1, 255].map(|count| {
+        submit_from_all(&mut node, count);
+        node.advance_time(70);
+        node.count_sent_transactions()
+    });
+    assert_eq!(sent_counts, [8, 0, 2048]);
+    node.submit_entries(&build_entries(1, 0..2000));
+    node.advance_time(SLOT_MS / 3);
+    assert_eq!(node.count_sent_transactions(), 2000);
 }
 
 #[test]
