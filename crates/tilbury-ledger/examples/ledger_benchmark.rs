@@ -56,6 +56,9 @@ struct Arguments {
     /// Signs compound transactions, each with an idempotency key and this many of the transfers.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=MAX_LEG_COUNT as i64))]
     keyed_legs: Option<u16>,
+    /// Makes each of those legs pay an invoice that expires with its key.
+    #[arg(long, requires = "keyed_legs")]
+    invoices: bool,
     /// Distance from a block's timestamp to the deadline of its keys.
     #[arg(long, default_value_t = 60)]
     key_lifetime_s: u32,
@@ -142,9 +145,13 @@ fn generate_batches(
         let action = if arguments.keyed_legs.is_some() {
             let deadline_s = (time_ms / 1000) as u32 + arguments.key_lifetime_s;
             let key = IdempotencyKey { id: KeyId(random_source.random()), deadline_s };
+            let to_leg = |transfer| match arguments.invoices {
+                true => Leg::PayInvoice { transfer, expiry_s: deadline_s },
+                false => Leg::Transfer(transfer),
+            };
             let legs = (first_index..arguments.transfers)
                 .take(leg_count)
-                .map(|_| generate_transfer(random_source).map(Leg::Transfer));
+                .map(|_| generate_transfer(random_source).map(to_leg));
             Compound::new(Some(key), legs.collect::<Result<_>>()?).into()
         } else {
             Action::Transfer(generate_transfer(random_source)?)

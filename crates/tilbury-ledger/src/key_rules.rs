@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{
-    Address, AssetId, Compound, Domain, Hash, Instruction, KeyId, MAX_KEY_LIFETIME_S, ResultCode, SkipReason,
-    TransactionId, Transfer, hash_value,
+    Address, AssetId, BatchEntry, Compound, Domain, Hash, Instruction, KeyId, MAX_KEY_LIFETIME_S, ResultCode,
+    SkipReason, TransactionId, Transfer, hash_bytes, hash_value,
 };
 
 use crate::error::check_condition;
@@ -50,6 +50,13 @@ impl EntryRequest {
     pub(crate) fn from_invoice(transfer: &Transfer, expiry_s: u32) -> Self {
         let digest = hash_value(Domain::InvoiceEntry, &(transfer, expiry_s));
         Self { digest, asset: transfer.asset, deadline_s: expiry_s }
+    }
+
+    /// As [`Self::from_invoice`], if `entry` is a plain transfer that pays an invoice.
+    pub(crate) fn from_plain_invoice(entry: &BatchEntry) -> Option<Self> {
+        let (expiry_s, transfer) = (entry.get_plain_invoice_expiry_s()?, entry.get_plain_transfer_bytes()?);
+        let digest = hash_bytes(Domain::InvoiceEntry, &[transfer, &expiry_s.to_le_bytes()]);
+        Some(Self { digest, asset: entry.get_fee_asset(), deadline_s: expiry_s })
     }
 
     #[inline]

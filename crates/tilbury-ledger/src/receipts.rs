@@ -140,9 +140,13 @@ impl Receipts {
         bytes.extend_from_slice(&outcome.outgoing_sequence.to_le_bytes());
         bytes.extend_from_slice(&outcome.fee.0.to_le_bytes());
         bytes.extend_from_slice(&outcome.code.0.to_le_bytes());
-        let action = entry.get_plain_transfer_bytes().unwrap_or_else(|| entry.get_action_bytes());
-        bytes.extend_from_slice(if action[0] == STAKING_TAG { &[STAKING_TAG] } else { action });
-        if action[0] == TRANSFER_TAG {
+        let (tag, fields) = match entry.get_plain_transfer_bytes() {
+            Some(transfer) => (TRANSFER_TAG, transfer),
+            None => (entry.get_action_bytes()[0], &entry.get_action_bytes()[1..]),
+        };
+        bytes.push(tag);
+        bytes.extend_from_slice(if tag == STAKING_TAG { &[] } else { fields });
+        if tag == TRANSFER_TAG {
             bytes.extend_from_slice(&outcome.incoming_sequence.to_le_bytes());
         }
     }

@@ -80,8 +80,8 @@ pub(crate) enum Task {
 pub(crate) enum Outcome {
     Batches {
         job_id: u64,
-        /// Number of signatures that were checked.
-        signature_count: usize,
+        /// The weight of the transactions whose signatures were checked.
+        weight: usize,
         verdicts: Vec<BatchVerdict>,
     },
     /// The height of the final state that the job has read, and the transactions of each submission.
@@ -127,8 +127,8 @@ impl VerificationJob {
     pub fn run(self, verifier: &dyn Verifier) -> VerificationResult {
         VerificationResult(match self.0 {
             Task::Batches { job_id, tasks, fee_check } => {
-                let (signature_count, verdicts) = verify_batches(verifier, &tasks, &fee_check);
-                Outcome::Batches { job_id, signature_count, verdicts }
+                let (weight, verdicts) = verify_batches(verifier, &tasks, &fee_check);
+                Outcome::Batches { job_id, weight, verdicts }
             }
             Task::Submissions(view, submissions) => {
                 Outcome::Submissions(view.state.get_header().height, check_submissions(verifier, &view, submissions))
@@ -172,7 +172,7 @@ fn check_submissions(
     checked
 }
 
-/// Returns the number of signatures that were checked, and the verdicts.
+/// Returns the weight of the transactions whose signatures were checked, and the verdicts.
 fn verify_batches(verifier: &dyn Verifier, tasks: &[BatchTask], fee_check: &FeeCheck) -> (usize, Vec<BatchVerdict>) {
     let check_fees = |task: &BatchTask| BatchVerdict {
         digest: task.batch.get_digest(),
@@ -189,7 +189,7 @@ fn verify_batches(verifier: &dyn Verifier, tasks: &[BatchTask], fee_check: &FeeC
     for (verdict, is_valid) in unverified.into_iter().zip(verify_groups(verifier, &groups)) {
         verdict.has_valid_signatures = Some(is_valid);
     }
-    (groups.into_iter().flatten().map(BatchEntry::count_signatures).sum(), verdicts)
+    (groups.into_iter().flatten().map(BatchEntry::get_weight).sum(), verdicts)
 }
 
 /// Returns the validity of each group. It verifies all together, which is cheaper, and one by one if that fails.

@@ -2,7 +2,7 @@
 //!
 //! Nearly every transaction is a *plain transfer*: a transfer with one `Ed25519` signature that is not an offline one.
 //! It is either an `Action::Transfer`, or the only leg of the sender's keyed instruction in a compound without options.
-//! Its fields are read at fixed offsets. Any other transaction is decoded when its fields are needed.
+//! That leg may pay an invoice. Its fields are read at fixed offsets. Any other transaction is decoded when needed.
 
 use alloc::string::ToString;
 
@@ -23,6 +23,7 @@ const EXPIRY_OFFSET: usize = 44;
 /// The offset of the action's tag, or of [`OFFLINE_TAG`].
 const TAG_OFFSET: usize = 52;
 const COMPOUND_TAG: u8 = 3;
+const PAY_INVOICE_TAG: u8 = 3;
 /// The start of a keyed plain transfer's action: the tag, no flags, one instruction, no other owner, and `Some` key.
 const KEYED_HEADER: [u8; 6] = [COMPOUND_TAG, 0, 1, 0, 0, 1];
 const KEY_OFFSET: usize = TAG_OFFSET + KEYED_HEADER.len();
@@ -109,11 +110,13 @@ impl EntryLayout {
             [3, _] => 33,
             _ => return None,
         };
-        let body_length = offset + REFERENCE_OFFSET + reference_length;
+        let is_invoice = is_keyed && bytes[offset] == PAY_INVOICE_TAG;
+        let body_length = offset + REFERENCE_OFFSET + reference_length + usize::from(is_invoice) * size_of::<u32>();
         let length = body_length + SINGLE_AUTHORIZATION_SIZE;
         let is_plain_transfer = bytes.len() >= length
             && read_array(bytes, 0) == chain_id.get_prefix()
-            && (bytes[offset], bytes[body_length]) == (0, 0)
+            && (bytes[offset] == 0 || is_invoice)
+            && bytes[body_length] == 0
             && u16::from_le_bytes(read_array(bytes, offset + LANE_OFFSET)) < MAX_LANE_COUNT;
         let layout = Self {
             authorization_length: SINGLE_AUTHORIZATION_SIZE as u16,
@@ -210,9 +213,23 @@ impl BatchEntry {
         &self.layout.get_body(&self.bytes)[offset..]
     }
 
-    /// Returns the encoding of the transfer, as an [`Action`] or a [`crate::Leg`], if the transaction is a plain transfer.
+    /// Returns the encoding of the [`Transfer`] if the transaction is a plain transfer.
     #[inline]
     pub fn get_plain_transfer_bytes(&self) -> Option<&[u8]> {
+        let (tag, fields) = self.get_plain_leg_bytes()?.split_first()?;
+        Some(&fields[..fields.len() - usize::from(*tag == PAY_INVOICE_TAG) * size_of::<u32>()])
+    }
+
+    /// Returns the `expiry_s` if the transaction is a plain transfer that pays an invoice.
+    #[inline]
+    pub fn get_plain_invoice_expiry_s(&self) -> Option<u32> {
+        let leg = self.get_plain_leg_bytes().filter(|leg| leg[0] == PAY_INVOICE_TAG)?;
+        leg.last_chunk().copied().map(u32::from_le_bytes)
+    }
+
+    /// Returns the encoding of the [`Action`] or the [`crate::Leg`] if the transaction is a plain transfer.
+    #[inline]
+    fn get_plain_leg_bytes(&self) -> Option<&[u8]> {
         let offset = usize::from(self.layout.transfer_offset);
         (offset > 0).then(|| &self.layout.get_body(&self.bytes)[offset..])
     }
@@ -220,14 +237,14 @@ impl BatchEntry {
     /// Returns the recipient if the transaction is a plain transfer or any other [`Action::Transfer`].
     #[inline]
     pub fn get_recipient(&self) -> Option<Address> {
-        let action = self.get_plain_transfer_bytes().unwrap_or_else(|| self.get_action_bytes());
-        (action[0] == 0).then(|| Address(read_array(action, RECIPIENT_OFFSET)))
+        let action = self.get_plain_leg_bytes().or_else(|| Some(self.get_action_bytes()).filter(|it| it[0] == 0))?;
+        Some(Address(read_array(action, RECIPIENT_OFFSET)))
     }
 
     /// Returns the transfer if the transaction is a plain transfer, with or without a key.
     #[inline]
     pub fn get_plain_transfer(&self) -> Option<PlainTransfer> {
-        self.get_plain_transfer_bytes().map(|bytes| PlainTransfer {
+        self.get_plain_leg_bytes().map(|bytes| PlainTransfer {
             lane: Lane(u16::from_le_bytes(read_array(bytes, LANE_OFFSET))),
             asset: self.layout.fee_asset,
             amount: Amount(u64::from_le_bytes(read_array(bytes, AMOUNT_OFFSET))),

@@ -14,6 +14,7 @@ use super::transactions::Executor;
 use crate::error::check_condition;
 use crate::governance::{CompoundFees, FeeTerms, Governance};
 use crate::key_rules::{EntryRequest, INVOICE_CODES, StagedEntries, to_completion_key};
+use crate::parallel::WARM_GROUP_LENGTH;
 use crate::receipts::get_entry;
 use crate::state::accounts::AccountIndex;
 
@@ -134,6 +135,12 @@ impl Executor<'_> {
     fn execute_separately(&mut self, execution: &mut Execution, instruction: &Instruction) {
         let owner = execution.get_owner_index(instruction);
         for leg in &instruction.legs {
+            // The first legs are warm already.
+            if execution.results.len() % WARM_GROUP_LENGTH == 2 {
+                self.warm_accounts(
+                    execution.recipient_indices[execution.results.len()..].iter().take(WARM_GROUP_LENGTH),
+                );
+            }
             let mut invoices = StagedEntries::default();
             match self.execute_next_leg(execution, owner, leg, &mut invoices) {
                 Ok(()) => invoices.commit_entries(&mut self.keys),

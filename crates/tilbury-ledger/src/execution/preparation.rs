@@ -15,7 +15,7 @@ use crate::receipts::EntryPosition;
 use crate::state::accounts::AddressGroup;
 use crate::state::replay::ReplayKey;
 
-/// Number of transactions from which consecutive batches form one task.
+/// Weight from which consecutive batches form one task.
 const MIN_TASK_LENGTH: usize = 4096;
 
 /// The execution path of a transaction. A [`PlainTransfer`] is a copy, so that the sequential part of execution does not
@@ -25,6 +25,8 @@ pub(super) enum PreparedAction {
     PlainTransfer(PlainTransfer),
     /// A plain transfer, with the index of its key in [`PreparedRun::key_requests`].
     KeyedTransfer(u32, PlainTransfer),
+    /// The same for an invoice payment, with the index of that invoice in [`PreparedRun::invoice_requests`].
+    InvoicePayment(u32, u32, PlainTransfer),
     /// An index in [`PreparedRun::compounds`].
     Compound(u32),
     /// Execution decodes the transaction.
@@ -78,6 +80,7 @@ pub(super) struct PreparedRun {
     /// The sender and the recipient of each entry. The recipient of any other action than a transfer is its sender.
     pub(super) parties: AddressGroup,
     pub(super) key_requests: Vec<EntryRequest>,
+    pub(super) invoice_requests: Vec<EntryRequest>,
     pub(super) compounds: Vec<PreparedCompound>,
     /// The accounts of `compounds`, if there are any.
     pub(super) compound_parties: Option<AddressGroup>,
@@ -89,16 +92,17 @@ pub(super) struct PreparedRun {
 pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, rules: ProtocolRules) -> Vec<PreparedRun> {
     let (mut ranges, mut total_count) = (Vec::<(Range<usize>, usize)>::new(), 0);
     for (index, batch) in batches.iter().enumerate() {
-        let count = batch.get_entries().len();
+        let count = batch.get_weight();
         match ranges.last_mut().filter(|(_, range_count)| *range_count < MIN_TASK_LENGTH) {
             Some((range, range_count)) => (range.end, *range_count) = (index + 1, *range_count + count),
             None => ranges.push((index..index + 1, count)),
         }
         total_count += count;
     }
-    map_tasks(ranges, total_count, |(range, count)| {
+    map_tasks(ranges, total_count, |(range, _)| {
+        let count = batches[range.clone()].iter().map(|batch| batch.get_entries().len()).sum();
         let (mut entries, mut addresses) = (Vec::with_capacity(count), Vec::with_capacity(2 * count));
-        let (mut key_counts, mut keys) = (BTreeMap::new(), Vec::new());
+        let (mut key_counts, mut keys, mut invoice_requests) = (BTreeMap::new(), Vec::new(), Vec::new());
         let (mut compounds, mut compound_addresses) = (Vec::new(), Vec::new());
         for batch_index in range {
             for (entry_index, entry) in (0..).zip(batches[batch_index].get_entries()) {
@@ -124,7 +128,11 @@ pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, rules: Protocol
                     (Some(transfer), None) => PreparedAction::PlainTransfer(transfer),
                     (Some(transfer), Some(key)) => {
                         keys.push((sender, key, transfer.asset));
-                        PreparedAction::KeyedTransfer(keys.len() as u32 - 1, transfer)
+                        let (key_index, invoice_index) = (keys.len() as u32 - 1, invoice_requests.len() as u32);
+                        match EntryRequest::from_plain_invoice(entry).map(|request| invoice_requests.push(request)) {
+                            Some(()) => PreparedAction::InvoicePayment(key_index, invoice_index, transfer),
+                            None => PreparedAction::KeyedTransfer(key_index, transfer),
+                        }
                     }
                     (None, _) if entry.is_compound() => {
                         compounds.push(PreparedCompound::new(entry.to_transaction(), &mut compound_addresses));
@@ -142,7 +150,7 @@ pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, rules: Protocol
         }
         let compound_parties = (!compounds.is_empty()).then(|| AddressGroup::new(&compound_addresses));
         let (parties, key_requests) = (AddressGroup::new(&addresses), build_key_requests(&keys));
-        PreparedRun { entries, parties, key_requests, compounds, compound_parties, key_counts }
+        PreparedRun { entries, parties, key_requests, invoice_requests, compounds, compound_parties, key_counts }
     })
 }
 

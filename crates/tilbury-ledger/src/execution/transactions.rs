@@ -13,7 +13,7 @@ use super::preparation::{PreparedAction, PreparedEntry, PreparedRun};
 use crate::Receipts;
 use crate::error::check_condition;
 use crate::governance::{FeeTerms, Governance};
-use crate::key_rules::{EntryRequest, KEY_CODES, KeyChecker, to_upgrade_entry};
+use crate::key_rules::{EntryRequest, INVOICE_CODES, KEY_CODES, KeyChecker, to_upgrade_entry};
 use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
 use crate::receipts::{Outcome, get_entry};
 use crate::staking::{ActionContext, Staking};
@@ -46,7 +46,7 @@ impl Executor<'_> {
             let indices = run.parties.list_indices();
             let compound_indices = run.compound_parties.as_ref().map(|group| group.list_indices()).unwrap_or_default();
             for (entries, indices) in run.entries.chunks(WARM_GROUP_LENGTH).zip(indices.chunks(2 * WARM_GROUP_LENGTH)) {
-                warm_cache(indices.iter().map(|index| self.accounts[*index].is_controlled.into()));
+                self.warm_accounts(indices.iter());
                 warm_cache(entries.iter().map(|entry| self.replay.load_slot(&entry.replay_key)));
                 let items = entries.iter().zip(indices.as_chunks().0);
                 if !run.key_requests.is_empty() {
@@ -62,6 +62,13 @@ impl Executor<'_> {
         }
     }
 
+    /// Loads the accounts of `indices` into the cache, and then the records of those with several assets or lanes.
+    #[inline]
+    pub(super) fn warm_accounts<'a>(&self, indices: impl Iterator<Item = &'a AccountIndex> + Clone) {
+        warm_cache(indices.clone().map(|index| self.accounts[*index].is_controlled.into()));
+        warm_cache(indices.map(|index| self.accounts[*index].get_account().record.load_heap_byte()));
+    }
+
     /// Loads the first legs, accounts and key of each compound transaction of `entries` into the cache.
     fn warm_compounds(&self, run: &PreparedRun, entries: &[PreparedEntry], compound_indices: &[AccountIndex]) {
         let compounds = entries.iter().filter_map(|entry| match entry.action {
@@ -72,7 +79,7 @@ impl Executor<'_> {
         warm_cache(legs.map(|(_, leg)| leg.get_fee_asset().0.into()));
         let indices =
             compounds.clone().flat_map(|it| compound_indices[it.address_range.clone()].iter().take(WARM_LEG_COUNT));
-        warm_cache(indices.map(|index| self.accounts[*index].is_controlled.into()));
+        self.warm_accounts(indices);
         let requests = compounds.filter_map(|compound| compound.key_requests[0]);
         self.keys.warm_entries(requests.map(|request| request.get_entry()));
     }
@@ -84,11 +91,16 @@ impl Executor<'_> {
         run: &PreparedRun,
         entry: &PreparedEntry,
         sender: AccountIndex,
-    ) -> [Option<KeyEntry>; 2] {
-        let PreparedAction::KeyedTransfer(index, _) = entry.action else { return [None; 2] };
+    ) -> [Option<KeyEntry>; 3] {
+        let (index, invoice_index) = match entry.action {
+            PreparedAction::KeyedTransfer(index, _) => (index, None),
+            PreparedAction::InvoicePayment(index, invoice_index, _) => (index, Some(invoice_index)),
+            _ => return [None; 3],
+        };
         let sender = Some(&self.accounts[sender]).filter(|sender| !sender.has_upgrade_entry);
         [
             Some(run.key_requests[index as usize].get_entry()),
+            invoice_index.map(|index| run.invoice_requests[index as usize].get_entry()),
             sender.map(|it| to_upgrade_entry(&it.get_account().address)),
         ]
     }
@@ -115,7 +127,11 @@ impl Executor<'_> {
             }
             PreparedAction::PlainTransfer(_) | PreparedAction::Other => self.execute_decoded(entry, parties),
             PreparedAction::KeyedTransfer(index, transfer) => {
-                self.execute_keyed_transfer(entry, parties, transfer, &run.key_requests[index as usize])
+                self.execute_keyed_transfer(entry, parties, transfer, &run.key_requests[index as usize], None)
+            }
+            PreparedAction::InvoicePayment(index, invoice_index, transfer) => {
+                let invoice = Some(&run.invoice_requests[invoice_index as usize]);
+                self.execute_keyed_transfer(entry, parties, transfer, &run.key_requests[index as usize], invoice)
             }
             PreparedAction::Compound(index) => {
                 let compound = &run.compounds[index as usize];
@@ -135,6 +151,7 @@ impl Executor<'_> {
         parties @ [sender, _]: [AccountIndex; 2],
         transfer: PlainTransfer,
         request: &EntryRequest,
+        invoice: Option<&EntryRequest>,
     ) -> Option<Outcome> {
         if self.accounts[sender].is_controlled {
             self.governance.check_controls(&get_entry(self.batches, entry.position).to_transaction()).ok()?;
@@ -143,7 +160,14 @@ impl Executor<'_> {
         let outcome = self.charge_and_run(entry, sender, terms, |it, fee| {
             it.get_key_checker().check_request(request, None, &KEY_CODES)?;
             it.use_key(request, sender);
-            it.execute_transfer(transfer, parties, sender, fee, terms)
+            invoice
+                .into_iter()
+                .try_for_each(|invoice| it.get_key_checker().check_request(invoice, None, &INVOICE_CODES))?;
+            let sequence = it.execute_transfer(transfer, parties, sender, fee, terms)?;
+            if let Some(invoice) = invoice.filter(|_| !mutation::is_enabled(Mutation::SkipInvoiceEntry)) {
+                invoice.insert_entry(&mut it.keys);
+            }
+            Ok(sequence)
         })?;
         let key_prefix =
             (!outcome.code.is_refusal()).then(|| ReceiptPrefix::from_digest(&self.chain_id, &request.digest));

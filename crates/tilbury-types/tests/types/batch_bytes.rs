@@ -36,7 +36,7 @@ fn build_transactions() -> Vec<Transaction> {
     actions.into_iter().flat_map(sign_variants).chain(compounds).collect()
 }
 
-/// Returns each of `actions` with a key, and then variants of the first one that are not plain transfers.
+/// Returns each of `actions` and an invoice payment with a key, and then variants of the first one that are not plain transfers.
 fn build_compounds(actions: &[Action], owner: Address) -> Vec<Compound> {
     let key = Some(IdempotencyKey { id: KeyId([5; 16]), deadline_s: 77 });
     let legs = Vec::from_iter(actions.iter().map(|action| Leg::try_from(action.clone()).unwrap()));
@@ -46,11 +46,12 @@ fn build_compounds(actions: &[Action], owner: Address) -> Vec<Compound> {
     let (previous, max_fees) = (Some(TransactionId([4; 32])), vec![(AssetId(1), Amount(9))]);
     let variants = [
         Compound::new(None, legs[..1].to_vec()),
-        Compound::new(key, vec![legs[0].clone(), invoice, legs[1].clone()]),
+        Compound::new(None, vec![invoice.clone()]),
+        Compound::new(key, vec![legs[0].clone(), invoice.clone(), legs[1].clone()]),
         Compound { is_atomic: true, instructions: vec![cancellation, plain.instructions[0].clone()], ..plain.clone() },
         Compound { is_offline: true, previous, max_fees, ..plain },
     ];
-    legs.into_iter().map(|leg| Compound::new(key, vec![leg])).chain(variants).collect()
+    legs.into_iter().chain([invoice]).map(|leg| Compound::new(key, vec![leg])).chain(variants).collect()
 }
 
 /// Returns the transfer and the key of `transaction` if it is a plain transfer.
@@ -61,7 +62,7 @@ fn decode_plain_transfer(transaction: &Transaction) -> Option<(&Transfer, Option
         Action::Compound(compound) if is_single => {
             let (instruction, leg) = compound.iterate_legs().next()?;
             let (transfer, key) = (leg.get_transfer()?, Some(instruction.key?));
-            (**compound == Compound::new(key, vec![Leg::Transfer(transfer.clone())])).then_some((transfer, key))
+            (**compound == Compound::new(key, vec![leg.clone()])).then_some((transfer, key))
         }
         _ => None,
     }
@@ -93,6 +94,14 @@ fn assert_matches_decoding(bytes: Vec<u8>) -> bool {
         let transfer = if let Action::Transfer(transfer) = &body.action { Some(transfer) } else { None };
         let (plain, key) = decode_plain_transfer(transaction).unzip();
         assert_eq!(entry.get_recipient(), transfer.or(plain).map(|transfer| transfer.recipient));
+        assert_eq!(entry.get_plain_transfer_bytes(), plain.map(encode).as_deref());
+        let expiry_s = match &body.action {
+            Action::Compound(compound) if let Leg::PayInvoice { expiry_s, .. } = compound.instructions[0].legs[0] => {
+                plain.and(Some(expiry_s))
+            }
+            _ => None,
+        };
+        assert_eq!(entry.get_plain_invoice_expiry_s(), expiry_s);
         let leg_count = if let Action::Compound(compound) = &body.action { compound.count_legs() } else { 1 };
         assert_eq!(
             (entry.get_plain_key(), entry.is_offline(), entry.get_min_version(), entry.get_weight()),
