@@ -16,14 +16,15 @@ transfers/s. Proofs by ID shared their queue with the backlog of every new subsc
 
 These are three alternating rounds on one store of 4 GB and 85 runs (`receipt_store cold 4000 85`), with 122 samples each for the first two options and 975 for the third.
 The build had optimization level 1, and the machine a load average of 110 on 32 cores, so the tails include waits for a core. The page cache
-was dropped before each look-up, but the hypervisor's cache was not. With the page cache, an absent ID takes 0.19 ms.
+was dropped before each look-up, but the hypervisor's cache was not. With the page cache, an absent ID takes 0.19 ms. One run with 2 GB in 260 runs had a cold p50 of 3 ms
+for all three, and p99s of 4, 5 and 14 ms.
 
 The filter follows the pages in the run's own file. A separate file could be stale after a restore, and would then deny receipts. Earlier releases ignore the
 added records, so the format's version stays. Old runs are not converted: they expire within the retention period.
 
 ## Rebuilds
 
-Without its index, that store opened in 55 ms, and the rebuild ended after 30 s. The first figure grows with the newest log file, which a start still indexes.
+Without its index, that store opened in 55 ms, and the rebuild ended after 30 s. The first figure grows with the newest log file, which a start still indexes: it was 966 ms for the store of 2 GB.
 Rebuilding oldest first would refuse yesterday's receipts for hours. One segment at a time from the newest would leave runs of unequal levels, which never merge. So
 the parts grow 16-fold with age. A search that finds nothing fails while a part above its `from_height` is missing.
 
