@@ -175,6 +175,8 @@ pub enum Effect {
         /// The peers that name the block: its sender, and then those that have acked it.
         peers: Vec<NetworkKey>,
     },
+    /// Request no further batch for an [`Effect::FetchBatches`], until that is repeated. Batches that still arrive count.
+    SuspendBatchFetch(Hash),
     /// Verify the transactions and operations of `block`, and execute it. Its parent is executed and its batches are
     /// available.
     ExecuteBlock {

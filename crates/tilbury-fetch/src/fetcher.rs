@@ -45,7 +45,10 @@ struct Fetch {
 #[derive(Debug)]
 struct OpenRequest {
     target: Target,
+    /// When it stops counting against the limit of its target.
     expiry_us: u64,
+    /// When its peer can be asked again. A request to a peer that is still sending would only repeat the queued batches.
+    release_us: u64,
 }
 
 /// Requests missing blocks and batches until they arrive or are cancelled.
@@ -86,6 +89,11 @@ impl Fetcher {
             }
             FetchInput::Received(Item::Block(hash)) => drop(self.fetches.remove(&Target::Block(hash))),
             FetchInput::Received(Item::Batch(digest)) => self.receive_batch(&digest),
+            FetchInput::ResponseContinued(peer) => {
+                if let Some(request) = self.open_requests.get_mut(&peer) {
+                    request.release_us = request.release_us.max(self.now_us + REQUEST_LIFETIME_US);
+                }
+            }
             FetchInput::ResponseEnded(peer) => self.close_request(&peer),
             FetchInput::Cancelled(hash) => {
                 self.fetches.remove(&Target::Block(hash));
@@ -98,7 +106,8 @@ impl Fetcher {
     /// Returns the [`Time::monotonic_us`] at which [`FetchInput::Timer`] is due, or `None` if nothing is missing.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
         // A fetch that is overdue waits for a peer or for the end of an open request.
-        let first_expiry_us = self.open_requests.values().map(|request| request.expiry_us).min();
+        let expiries_us = self.open_requests.values().flat_map(|request| [request.expiry_us, request.release_us]);
+        let first_expiry_us = expiries_us.filter(|time_us| *time_us > self.now_us).min();
         let get_deadline_us = |fetch: &Fetch| Some(fetch.due_us).filter(|due_us| *due_us > self.now_us);
         self.fetches.values().filter_map(|fetch| get_deadline_us(fetch).or(first_expiry_us)).min()
     }
@@ -124,7 +133,10 @@ impl Fetcher {
     }
 
     fn count_open_requests(&self, target: Target) -> usize {
-        self.open_requests.values().filter(|request| request.target == target).count()
+        self.open_requests
+            .values()
+            .filter(|request| request.target == target && request.expiry_us > self.now_us)
+            .count()
     }
 
     /// Ends the request to `peer`, which had no more. The next attempt need not wait for the more distant peers.
@@ -137,7 +149,7 @@ impl Fetcher {
     }
 
     fn start_due_attempts(&mut self) -> Vec<FetchEffect> {
-        self.open_requests.retain(|_, request| request.expiry_us > self.now_us);
+        self.open_requests.retain(|_, request| request.release_us > self.now_us);
         let due_fetches = self.fetches.iter().filter(|(_, fetch)| fetch.due_us <= self.now_us);
         // The fetch that has waited longest gets a peer first.
         let due_targets: BTreeSet<_> = due_fetches.map(|(target, fetch)| (fetch.due_us, *target)).collect();
@@ -161,7 +173,7 @@ impl Fetcher {
             Target::Block(hash) => FetchEffect::RequestBlock(peer.key, hash),
             Target::Batches(_) => {
                 let expiry_us = get_response_time_us(peer) + REQUEST_LIFETIME_US;
-                self.open_requests.insert(peer.key, OpenRequest { target, expiry_us });
+                self.open_requests.insert(peer.key, OpenRequest { target, expiry_us, release_us: expiry_us });
                 FetchEffect::RequestBatches(peer.key, fetch.missing_digests.iter().copied().collect())
             }
         };

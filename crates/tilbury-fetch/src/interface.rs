@@ -59,6 +59,8 @@ pub enum FetchInput {
     },
     /// The item has arrived, with or without a request.
     Received(Item),
+    /// The peer has sent a batch of its response to [`FetchEffect::RequestBatches`].
+    ResponseContinued(NetworkKey),
     /// The peer has sent the end marker of its response to [`FetchEffect::RequestBatches`].
     ResponseEnded(NetworkKey),
     /// The node no longer needs the block with this hash, or its batches.

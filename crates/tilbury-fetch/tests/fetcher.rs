@@ -172,3 +172,18 @@ fn bulk_is_requested_only_when_it_stops_arriving() {
     harness.submit_input(FetchInput::Received(Item::Batch(Hash([1; 32]))));
     assert_eq!((harness.run_timer(), harness.now_us), (vec![0, 1], 150_000));
 }
+
+/// Four responses of 3.4 MB that share 60 Mbit/s take 1.8 s.
+#[test]
+fn peer_is_not_asked_again_while_its_response_arrives_and_does_not_block_other_peers() {
+    let mut harness = Harness::new(4);
+    let mut asked_peers = harness.submit_input(build_batch_input(BLOCK_HASH, &[1], 1));
+    for _ in 0..40 {
+        harness.now_us += 50_000;
+        for peer_index in BTreeSet::from_iter(asked_peers.clone()) {
+            asked_peers.extend(harness.submit_input(FetchInput::ResponseContinued(NetworkKey([peer_index; 32]))));
+        }
+    }
+    assert_eq!(asked_peers, [1, 0, 2, 3]);
+    assert_eq!((harness.run_timer(), harness.now_us), (vec![1, 0], 2_800_000));
+}

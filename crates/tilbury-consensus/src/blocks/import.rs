@@ -121,6 +121,11 @@ impl Fetches {
         self.batch_peers.clear();
     }
 
+    /// Suspends the running batch fetches, whose batches a sync downloads. [`Self::update`] resumes those that a plan names.
+    pub(crate) fn suspend_batch_fetches(&mut self) -> impl Iterator<Item = Effect> {
+        std::mem::take(&mut self.batch_peers).into_keys().map(Effect::SuspendBatchFetch)
+    }
+
     /// Starts, updates and cancels fetches. `missing_proposals` are the blocks whose proposals are requested.
     pub(crate) fn update(
         &mut self,

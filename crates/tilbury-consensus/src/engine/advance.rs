@@ -293,6 +293,7 @@ impl Consensus {
         if self.sync.is_replacing_fetches(&self.build_sync_view()) {
             plan.missing_blocks.clear();
             plan.missing_batches.clear();
+            self.effects.extend(self.fetches.suspend_batch_fetches());
         }
         let round = self.rounds.get_id();
         // The fetcher also asks the nearest other peers, which it can tell only from those that are not listed here.

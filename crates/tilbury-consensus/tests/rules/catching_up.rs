@@ -150,3 +150,28 @@ fn sync_replaces_the_fetches_of_a_node_that_is_far_behind_until_it_has_failed() 
     node.wait_until(1000);
     assert!(node.get_status().is_syncing && is_fetching(&node));
 }
+
+#[test]
+fn sync_suspends_a_running_fetch_of_batches_until_it_has_failed() {
+    let (mut node, chain) = (TestNode::new(0), build_chain(6));
+    let block = TestBlock::from_genesis().build_child(1, &[]).edit_block(|it| it.body.batch_digests.push(Hash::ZERO));
+    let is_fetching = |node: &TestNode| {
+        let mut changes = node.select_effects(|effect| match effect {
+            Effect::FetchBatches { .. } => Some(true),
+            Effect::SuspendBatchFetch(_) => Some(false),
+            _ => None,
+        });
+        changes.pop().unwrap()
+    };
+    node.wait_until(SLOT_MS);
+    node.send_proposal(block.to_proposal(1, None));
+    node.send_quorum(block.to_certificate(1));
+    node.send_quorum(chain[6].to_attestation());
+    assert!(is_fetching(&node));
+    node.edit_status = Box::new(|_, status| status.progress.finalized_height = Height(5));
+    node.wait_until(SLOT_MS + 500);
+    assert!(node.get_status().is_syncing && !is_fetching(&node));
+    node.submit_input(Input::SyncFinished { failed_peers: vec![] });
+    node.wait_until(SLOT_MS + 1000);
+    assert!(node.get_status().is_syncing && is_fetching(&node));
+}

@@ -53,7 +53,7 @@ fn settled_batch_that_a_block_names_is_fetched_verified_and_served() {
     node.submit_input(MempoolInput::Executed { executed, busy_us: 1 });
     assert!(matches!(
         &node.fetch_inputs[..],
-        [FetchInput::BatchesNeeded { digests, .. }, FetchInput::Received(Item::Batch(digest))]
+        [FetchInput::BatchesNeeded { digests, .. }, FetchInput::ResponseContinued(_), FetchInput::Received(Item::Batch(digest))]
             if *digests == [missing_digest] && *digest == missing_digest
     ));
     assert!(matches!(

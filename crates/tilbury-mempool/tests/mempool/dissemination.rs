@@ -186,7 +186,9 @@ fn response_ends_only_when_the_batches_that_its_marker_overtook_have_arrived() {
     node.receive_message(1, Gossip::ResponseEnd(1));
     assert!(node.fetch_inputs.is_empty());
     node.receive_message(1, Gossip::BatchResponse(batch));
-    assert!(matches!(node.fetch_inputs[..], [FetchInput::ResponseEnded(peer)] if peer == get_peer(1)));
+    assert!(
+        matches!(node.fetch_inputs[..], [FetchInput::ResponseContinued(sender), FetchInput::ResponseEnded(peer)] if [sender, peer] == [get_peer(1); 2])
+    );
 }
 
 #[test]

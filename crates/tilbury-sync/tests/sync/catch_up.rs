@@ -198,7 +198,7 @@ fn blocks_that_their_last_holder_prunes_after_its_catalog_are_requested_from_no_
     cluster.run_until(|cluster| cluster.peers[11].sent_size > 0);
     cluster.peers[11].chain = pruned.clone();
     assert_eq!((cluster.wait_for_end(), &cluster.snapshot_heights), (vec![], &vec![30]));
-    assert_eq!(count_range_requests(&cluster), 2, "one before the survey, and one to the last holder");
+    assert_eq!(count_range_requests(&cluster), 2, "one before the catalogs, and one to the last holder");
 }
 
 #[test]

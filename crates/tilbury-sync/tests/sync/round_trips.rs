@@ -65,7 +65,7 @@ fn blocks_follow_a_snapshot_whose_download_lasts_over_500_slots() {
     cluster.peers[0].chain = chain.clone();
     assert_eq!((cluster.wait_for_end(), cluster.node.get_tip()), (vec![], chain.get_tip()));
 
-    // The next survey prices a snapshot at the measured rate.
+    // The next sync prices a snapshot at the measured rate.
     chain.extend_to(1700);
     cluster.peers[0].chain = chain.clone();
     cluster.advance_clock(590 * SLOT_MS);

@@ -60,7 +60,7 @@ fn snapshot_resumes_in_a_later_sync_although_another_peer_returns_first() {
 }
 
 #[test]
-fn stopped_source_is_replaced_by_a_snapshot_that_is_newer_than_the_survey() {
+fn stopped_source_is_replaced_by_a_snapshot_that_is_newer_than_the_first_catalogs() {
     let mut cluster = start_join(2, 10_000_000);
     cluster.run_until(|cluster| cluster.peers[0].sent_size > 2 << 20);
     let mut chain = CHAINS.1.clone();
