@@ -1,5 +1,7 @@
 # Planning a sync from verified samples and measured prices
 
+The samples of blocks and the prices still apply. [snapshot-chunks.md](snapshot-chunks.md) has replaced the plans and offers of single peers.
+
 ## Problem
 
 A sync chose its plan from inventories, which are claims, and priced every snapshot at 250 blocks.

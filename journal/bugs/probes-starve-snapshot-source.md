@@ -14,6 +14,6 @@ long.
 
 **Cost.** A slow source is replaced later on a slow link.
 
-**Test.** `source_that_each_probe_starves_is_kept_and_sends_no_chunk_twice`.
+**Test.** `source_that_another_starves_is_kept_and_sends_no_chunk_twice`.
 
 **Wrong guesses.** That flows share a link equally, as they do in the tests' model.

@@ -13,7 +13,7 @@ silence, so a short pause does not discard a nearly complete download.
 
 **Cost.** One more round trip per probe.
 
-**Test.** `stopped_source_is_replaced_by_a_snapshot_that_is_newer_than_the_survey`.
+**Test.** `stopped_source_is_replaced_by_a_snapshot_that_is_newer_than_the_first_catalogs`.
 
 **Wrong guesses.** Postponing a probe until a peer connects sent one at the end of every outage, and an existing test caught the
 extra chunk.

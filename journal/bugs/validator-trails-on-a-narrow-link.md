@@ -1,19 +1,36 @@
-# A paused validator on a narrow link sometimes trails for 16 to 19 s (open)
+# A paused validator on a narrow link sometimes trailed for 16 to 22 s
 
-- **Setup:** 4 seats on the reference network carry 3,000 transfers/s, and 30,000/s for 30 s. One has 100 Mbit/s (`limit_download`), and is paused for 5 s,
-  2 s into the burst. The measure is how long it stays more than 3 blocks behind. The limit is 12 s.
-- **Symptom:** A regression of the pipelined catch-up. It has two modes:
+**How it showed.** 4 seats on the reference network carry 3,000 transfers/s, and 30,000/s for 30 s. One has 100 Mbit/s, and is paused for 5 s
+in the burst. It must be within 3 blocks after 12 s. The time had two modes:
 
-  | commit | runs | seconds |
-  |---|--:|---|
-  | e9de842 | 8 | 7.0 to 9.2 |
-  | b22a8fe and d15afc3 | 6 | 6.0 to 7.7 |
-  | b22a8fe and d15afc3 | 3 | 16.0, 16.1, 18.9 |
+| commit | runs | seconds |
+|---|--:|---|
+| e9de842 | 8 | 7.0 to 9.2 |
+| b22a8fe and d15afc3 | 6 | 6.0 to 7.7 |
+| b22a8fe and d15afc3 | 3 | 16.0, 16.1, 18.9 |
 
-  One slow run had the machine to itself. Most others ran 8 or 12 at once on 32 cores.
-- **What the logs show:** The first two ranges of four blocks are requested together. The third follows after 3.4 s in a fast run, and after 6.4 s in a slow one.
-  The node is then 15 blocks behind, where e9de842 never exceeds 10, and later ranges stay slow.
-- **Tried, one run each:** One range at a time took 14.0 and 15.1 s, so the pipeline cannot simply go. No request for blocks above the target, and no batches with
-  the first request, each took 6.0 s, which says nothing about a mode that occurs in a third of the runs.
-- **Untested guesses:** Hedges duplicate the second range, which queues behind the first. Or a node that far behind discards gossiped batches, and must download them again.
-- **Test:** None yet.
+**How it was found.** A log of the sync's requests showed 78 MB in a slow run, and 26 to 32 MB in six fast ones: the node also lacked the batches of the
+blocks *after* its pause. A log of every received batch, by channel, then showed why. In MB/s, in a run of 22.4 s:
+
+| seconds after the pause | responses to fetches | of those, duplicates | sync | gossip, of 5.2 sent |
+|---|--:|--:|--:|--:|
+| 1 to 5 | 6.4 | 3.8 | 4.4 | 0.05 |
+| 5 to 11 | 7.0 | 6.9 | 3.5 | 0.07 |
+| 13 to 20 | 0 | 0 | 3.9 | 6.2 |
+
+**Cause.** Two faults, and a race that triggers them. The proposals that were queued during the pause can start fetches of their batches just before the sync starts.
+
+1. A sync stopped new fetches of batches, but did not end the running ones. They lasted until the import of their blocks.
+2. The fetcher asked a peer again 800 ms after the round trip, even while that peer's response was arriving. Four peers each queued a block of 3.4 MB
+   per second. Fetches precede gossip on their connection, so all gossip expired, and the queues took 5 s more to drain.
+
+Both faults are in e9de842. Its first import came sooner, because it had one range in flight, which probably ended the fetches in time. That was not verified.
+
+**Fix.** The sync suspends the running fetches, and a peer is asked again only 800 ms after the latest batch of its response. Such a
+peer stops counting against the block's limit of three requests as before, so a trickling one blocks nobody else.
+
+**Tests.** `sync_suspends_a_running_fetch_of_batches_until_it_has_failed` and
+`peer_is_not_asked_again_while_its_response_arrives_and_does_not_block_other_peers`. A scaled-down simulation did not show the slow mode, with or without
+lost gossip. Its links serve the classes by strict priority, and real connections share a link.
+
+**Wrong guesses.** Hedges duplicated only 5 of the 78 MB. The mempool discarded nothing. One range at a time took 14.0 and 15.1 s.

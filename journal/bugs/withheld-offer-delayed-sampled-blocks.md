@@ -19,5 +19,5 @@ and not to the 6 s of a catch-up. Changing that would have relaxed a check and h
 **Limit.** A peer that withholds its inventory, or the sample of blocks that it claims, still delays a survey by 500 ms. If the last holder prunes
 the next block in that time, the node needs a snapshot.
 
-**Tests.** `withheld_offer_of_a_costlier_snapshot_does_not_delay_sampled_blocks`, and the seed in `passes_the_seeds_that_once_failed`.
+**Tests.** `withheld_costlier_snapshot_does_not_delay_sampled_blocks`, and the seed in `passes_the_seeds_that_once_failed`.
 Both fail without the fix.
