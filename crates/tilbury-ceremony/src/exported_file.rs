@@ -124,8 +124,8 @@ mod tests {
     fn file_keeps_the_key_state() {
         let (genesis, allocations) = GenesisBuilder::new(1, 0, 1).build();
         let mut state = Ledger::from_genesis(&genesis, &allocations).unwrap().get_finalized_state().export_state();
-        // A quota of 7 for asset 1, their sum, and a table without buckets.
-        let key_state = decode(&tilbury_types::encode(&(vec![(1u16, 7u32)], 7u32, [0u32; 2]))).unwrap();
+        // A quota of 7 for asset 1, their sum, a table without buckets, and no holdings.
+        let key_state = decode(&tilbury_types::encode(&(vec![(1u16, 7u32)], 7u32, [0u32; 3]))).unwrap();
         state.initial_state.carried.as_mut().unwrap().key_state = key_state;
         assert_eq!(decode_exported_state(&encode_exported_state(&state)).unwrap(), state);
     }

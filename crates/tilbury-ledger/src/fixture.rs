@@ -40,6 +40,20 @@ pub fn derive_keyless_address(index: usize) -> Address {
     Address(hash_value(Domain::Ceremony, &("keyless", index as u64)).0)
 }
 
+/// Returns a state for the chain of `genesis` with about `key_count` keys in the staking asset, which expire over a week.
+pub fn build_carried_keys(genesis: &Genesis, key_count: u32) -> crate::CarriedState {
+    const HOUR_COUNT: u64 = 168;
+    /// Multiplying by an odd number permutes the integers, and fills their upper bits.
+    const MULTIPLIER: u128 = 0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645;
+    let (mut key_state, length) = (crate::CarriedKeyState::default(), u64::from(key_count).div_ceil(HOUR_COUNT));
+    for hour in 1..=HOUR_COUNT {
+        let entries = (hour * length..(hour + 1) * length).map(|it| MULTIPLIER.wrapping_mul(it.into()).to_le_bytes());
+        let expiry_second = (genesis.parameters.genesis_time_ms / 3_600_000 + hour) * 3600;
+        key_state.keys.push_bucket(expiry_second, STAKING_ASSET, entries.collect());
+    }
+    crate::CarriedState { account_prices: vec![Amount(0); genesis.assets.len()], controls: Vec::new(), key_state }
+}
+
 /// Returns vote key `key_index` with its proof of possession for `owner`, for `Register` and `RotateVoteKey`.
 pub fn prove_vote_key(chain_id: &ChainId, owner: &Address, key_index: usize) -> ProvenVoteKey {
     let key = derive_vote_key(key_index);

@@ -46,7 +46,7 @@ pub fn export_state(config: &NodeConfig, height: Option<Height>) -> Result<(Expo
     let load_snapshot = |height: Height| -> Result<Ledger, NodeError> {
         let to_error = |reason: String| NodeError::from_file(&snapshots.get_path(height), reason);
         let reader = snapshots.open_reader(height)?.ok_or_else(|| to_error("the file is missing".into()))?;
-        crate::load_snapshot_file(&genesis, &reader, &read_block(height)?.block.header)?
+        crate::load_snapshot_file(&genesis, reader, &read_block(height)?.block.header)
             .map_err(|error| to_error(error.to_string()))
     };
     let mut snapshot_error = None;

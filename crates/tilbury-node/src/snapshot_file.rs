@@ -1,47 +1,42 @@
 //! Moves a ledger's state to and from a snapshot file.
 
 use std::io;
+use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tilbury_ledger::{Ledger, Snapshot, SnapshotError};
-use tilbury_storage::{SnapshotReader, SnapshotWriter, StorageError};
+use tilbury_ledger::{Ledger, Snapshot, StateDelta};
+use tilbury_replica::{ChunkFile, LoadError, StateLoad};
+use tilbury_storage::{SnapshotWriter, StorageError};
 use tilbury_types::{Genesis, Hash, Header};
 
-/// The outer error is a failure of the disk or of a checksum. The inner one means that the content is not the trusted state.
-pub type LoadResult = Result<Result<Ledger, SnapshotError>, StorageError>;
+/// Stores the chunks that `write_chunks` passes to its argument in `writer`.
+fn append_chunks(
+    writer: &mut SnapshotWriter,
+    write_chunks: impl FnOnce(&mut dyn FnMut(Hash, &[u8]) -> io::Result<()>) -> io::Result<()>,
+) -> Result<(), StorageError> {
+    let result = write_chunks(&mut |id, bytes| writer.append_chunk(id, bytes).map_err(io::Error::other));
+    result.map_err(|error| error.downcast().expect("only the writer fails"))
+}
 
 /// Stores the chunks of `snapshot` in `writer`.
 ///
 /// # Errors
 /// Returns the first error of `writer`.
 pub fn write_snapshot_file(snapshot: &Snapshot, writer: &mut SnapshotWriter) -> Result<(), StorageError> {
-    let result = snapshot.write_chunks(|id, bytes| writer.append_chunk(id, bytes).map_err(io::Error::other));
-    result.map_err(|error| error.downcast().expect("only the writer fails"))
+    append_chunks(writer, |write_chunk| snapshot.write_chunks(write_chunk))
 }
 
-/// Loads the ledger for the final header `trusted` from `reader`, in any format.
+pub(crate) fn write_delta_file(delta: &StateDelta, writer: &mut SnapshotWriter) -> Result<(), StorageError> {
+    append_chunks(writer, |write_chunk| delta.write_chunks(write_chunk))
+}
+
+/// Loads the ledger for the final header `trusted` from `file`, in any format.
 ///
 /// # Errors
-/// See [`LoadResult`].
-pub fn load_snapshot_file(genesis: &Genesis, reader: &SnapshotReader, trusted: &Header) -> LoadResult {
-    let Some(mut stream) = reader.open_stream() else {
-        return load_chunks(genesis, |id| reader.read_chunk(id), trusted);
-    };
-    let result = Ledger::from_snapshot(genesis, &mut stream, trusted);
-    stream.take_failure().map_or(Ok(result), Err)
-}
-
-/// `read_chunk` returns `None` for a missing chunk.
-pub(crate) fn load_chunks(
+/// Returns [`LoadError`] if `file` is unreadable, or is not the trusted state.
+pub fn load_snapshot_file(
     genesis: &Genesis,
-    read_chunk: impl Fn(&Hash) -> Result<Option<Vec<u8>>, StorageError> + Sync,
+    file: impl ChunkFile + 'static,
     trusted: &Header,
-) -> LoadResult {
-    let failure = Mutex::new(None);
-    let read_chunk = |id: &Hash| match read_chunk(id) {
-        Ok(bytes) => bytes.ok_or_else(|| io::Error::other(format!("chunk {id} is missing"))),
-        Err(error) => Err(io::Error::other(failure.lock().insert(error).to_string())),
-    };
-    let result = Ledger::from_chunks(genesis, &read_chunk, trusted);
-    failure.into_inner().map_or(Ok(result), Err)
+) -> Result<Ledger, LoadError> {
+    StateLoad { snapshot: (Arc::new(file), trusted.clone()), deltas: Vec::new() }.load_ledger(genesis)
 }

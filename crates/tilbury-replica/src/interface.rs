@@ -7,9 +7,7 @@ use tilbury_consensus::StatementSignature;
 use tilbury_ledger::{ExecutedBlock, FinalizedState, LedgerError};
 use tilbury_mempool::{Gossip, InvalidBlock, SubmissionId, SubmitError, SubmitResult};
 use tilbury_storage::StoredBlock;
-use tilbury_types::{
-    BatchEntry, BlsPublicKey, Evidence, FinalityProof, Genesis, Hash, Height, NetworkKey, Outbound, Slot,
-};
+use tilbury_types::{BatchEntry, BlsPublicKey, Evidence, FinalityProof, Genesis, Hash, NetworkKey, Outbound, Slot};
 
 use crate::{Finalization, Job, JobResult};
 
@@ -62,8 +60,8 @@ pub struct RestoredChain {
     pub state: FinalizedState,
     /// The stored descendants of that block, which the engine was restored with.
     pub blocks: Vec<StoredBlock>,
-    /// The height of the snapshot that the ledger was loaded from, or zero.
-    pub snapshot_height: Height,
+    /// The snapshot and the deltas that the ledger was loaded from.
+    pub stored: crate::StoredState,
 }
 
 /// An event for the replica.

@@ -8,6 +8,7 @@
 
 #![forbid(unsafe_code)]
 
+mod delta_schedule;
 mod finalization;
 mod finalizer;
 mod interface;
@@ -16,6 +17,7 @@ mod ledger_time;
 mod lookahead;
 mod peers;
 mod replica;
+mod restore;
 mod router;
 mod snapshot_schedule;
 
@@ -23,3 +25,4 @@ pub use finalization::*;
 pub use interface::*;
 pub use jobs::*;
 pub use replica::Replica;
+pub use restore::*;

@@ -1,6 +1,6 @@
 //! Decides which states become snapshots, and when they are written. A node writes one at a time.
 //!
-//! A restart executes every block since the last snapshot. So one is due at each multiple of the interval, and also at every 125th
+//! A peer that downloads a snapshot then executes every block since. So one is due at each multiple of the interval, and also at every 125th
 //! block after it once the log has grown by the size of the last snapshot. The second rule writes no more bytes than the log does.
 //!
 //! Both rules depend only on the chain, so nodes hold the same snapshots, and a peer can download one from all of them. Each node
@@ -10,7 +10,9 @@ use std::collections::VecDeque;
 
 use tilbury_types::Height;
 
-/// Least growth of the log that causes a snapshot. A restart executes its 750,000 transfers in about 2 s.
+use crate::delta_schedule::{DeltaBase, DeltaSchedule};
+
+/// Least growth of the log that causes a snapshot. A peer executes its 750,000 transfers in about 2 s.
 const MIN_LOG_GROWTH_BYTES: u64 = 128 << 20;
 /// Distance of the heights at which the log's growth can cause a snapshot. It bounds their cost at full blocks.
 const EARLY_INTERVAL_BLOCKS: u64 = 125;
@@ -28,9 +30,10 @@ pub(crate) struct SnapshotSchedule<S> {
     /// The state at `last_height`, until its write starts.
     waiting_state: Option<S>,
     is_writing: bool,
+    pub(crate) deltas: DeltaSchedule<S>,
 }
 
-impl<S> SnapshotSchedule<S> {
+impl<S: Clone> SnapshotSchedule<S> {
     pub(crate) fn new(interval_blocks: u64, random_value: u64, last_height: Height) -> Self {
         Self {
             interval_blocks,
@@ -42,7 +45,13 @@ impl<S> SnapshotSchedule<S> {
             finalized_height: last_height,
             waiting_state: None,
             is_writing: false,
+            deltas: DeltaSchedule::new(interval_blocks, None),
         }
+    }
+
+    /// Continues from a stored snapshot of `last_size` bytes, and from the state of its last delta.
+    pub(crate) fn with_stored_state(self, last_size: u64, delta_base: Option<DeltaBase<S>>) -> Self {
+        Self { last_size, deltas: DeltaSchedule::new(self.interval_blocks, delta_base), ..self }
     }
 
     /// Records that the final block at `height` adds `size` bytes to the log.
@@ -58,6 +67,7 @@ impl<S> SnapshotSchedule<S> {
             if let Some(state) = self.is_due(height).then(|| take_state(height)).flatten() {
                 (self.last_height, self.log_growth_bytes, self.waiting_state) = (height, 0, Some(state));
             }
+            self.deltas.record_block(size, self.last_height == height, || take_state(height));
         }
     }
 
@@ -78,15 +88,17 @@ impl<S> SnapshotSchedule<S> {
         (self.last_size, self.is_writing) = (size, false);
     }
 
-    /// Records that sync has stored a downloaded snapshot at `height`.
-    pub(crate) fn record_download(&mut self, height: Height) {
+    /// Records that sync has stored a downloaded snapshot of `state` at `height`.
+    pub(crate) fn record_download(&mut self, height: Height, state: Option<S>) {
         (self.last_height, self.log_growth_bytes) = (height, 0);
         self.new_blocks.clear();
-        self.release_state();
+        self.waiting_state = None;
+        self.deltas.restart_from(state);
     }
 
-    /// Drops the state that waits for its write, so that the ledger can free its accounts.
+    /// Drops the states that are not being written, so that the ledger can free its accounts.
     pub(crate) fn release_state(&mut self) {
+        self.deltas.restart_from(None);
         self.waiting_state = None;
     }
 }

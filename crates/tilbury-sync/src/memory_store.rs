@@ -126,6 +126,11 @@ impl MemoryStore {
         }
     }
 
+    /// Passes the snapshots, by height, to `edit_files`.
+    pub fn edit_snapshots<T>(&self, edit_files: impl FnOnce(&mut BTreeMap<Height, Chunks>) -> T) -> T {
+        edit_files(&mut self.content.write().snapshots)
+    }
+
     /// Stops listing the snapshots below `first_height`. They stay readable, as an open file does after its removal.
     pub fn unlist_snapshots(&self, first_height: Height) {
         self.content.write().first_listed_snapshot_height = first_height;

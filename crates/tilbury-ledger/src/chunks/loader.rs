@@ -17,36 +17,20 @@ use super::{ChunkSpec, compute_chunk_id, split_parts};
 use crate::SnapshotError;
 use crate::account::Account;
 use crate::parallel::map_tasks;
-use crate::state::State;
 use crate::state::accounts::AccountStore;
 use crate::state::entry_set::EntryList;
-use crate::state::snapshot::read_state;
 use crate::state::snapshot_sections::{ListDigest, SectionReader, StoredLeaf, check_section, read_list};
 use crate::state::tree::{Located, Tree, TreeDigest};
 
 /// Number of path bits that select a shard of the accounts.
 const SHARD_DEPTH: usize = 8;
 
-type ReadChunk<'a> = &'a (dyn Fn(&Hash) -> io::Result<Vec<u8>> + Sync);
+/// Returns a stored chunk by its ID. It is called on several threads.
+pub type ReadChunk<'a> = &'a (dyn Fn(&Hash) -> io::Result<Vec<u8>> + Sync);
 
-/// Reads the state that `trusted` commits to from the chunks that `read_chunk` returns by ID.
-pub(crate) fn load_state(
-    genesis: &Genesis,
-    trusted: &Header,
-    read_chunk: ReadChunk<'_>,
-) -> Result<(State, AccountStore), SnapshotError> {
-    let head = read_chunk(&ChunkSpec::for_head(trusted).get_id())?;
-    let encodings = split_parts(&head)?;
-    let mut top_parts = VecDeque::from_iter(encodings[1..].iter().map(|encoding| encoding.to_vec()));
-    for group in Layout::from_values(genesis, trusted, encodings[0])?.groups {
-        top_parts.extend(split_parts(&read_chunk(&compute_chunk_id(&group))?)?.into_iter().map(<[u8]>::to_vec));
-    }
-    read_state(genesis, &mut ChunkLoader { read_chunk, values: encodings[0], top_parts }, trusted)
-}
-
-struct ChunkLoader<'a> {
+pub(crate) struct ChunkLoader<'a> {
     read_chunk: ReadChunk<'a>,
-    values: &'a [u8],
+    values: Cursor<Vec<u8>>,
     /// The encodings of the remaining sections' top parts.
     top_parts: VecDeque<Vec<u8>>,
 }
@@ -71,7 +55,56 @@ fn find_prefix<T>(items: &[T], depth: usize, prefix: usize, get_path: impl Fn(&T
     start..start + items[start..].partition_point(|item| get_slot_index(&get_path(item), depth) == prefix)
 }
 
-impl ChunkLoader<'_> {
+impl<'a> ChunkLoader<'a> {
+    /// Reads the head and the top parts of the snapshot for `trusted`.
+    pub(crate) fn open(genesis: &Genesis, trusted: &Header, read_chunk: ReadChunk<'a>) -> Result<Self, SnapshotError> {
+        let head = read_chunk(&ChunkSpec::for_head(trusted).get_id())?;
+        let encodings = split_parts(&head)?;
+        let mut top_parts = VecDeque::from_iter(encodings[1..].iter().map(|encoding| encoding.to_vec()));
+        for group in Layout::from_values(genesis, trusted, encodings[0])?.groups {
+            top_parts.extend(split_parts(&read_chunk(&compute_chunk_id(&group))?)?.into_iter().map(<[u8]>::to_vec));
+        }
+        Ok(Self { read_chunk, values: Cursor::new(encodings[0].to_vec()), top_parts })
+    }
+
+    /// Builds the next section, which has the accounts with `digest`, and does not check it. `add_changes` appends newer
+    /// accounts to those of a shard.
+    pub(crate) fn build_accounts(
+        &mut self,
+        digest: TreeDigest,
+        add_changes: impl Fn(usize, &mut Vec<Account>) -> io::Result<()> + Sync,
+    ) -> Result<AccountStore, SnapshotError> {
+        let (tree, read_chunk) = (Subtree::for_tree::<Account>("accounts", digest), self.read_chunk);
+        let DecodedPart { leaves: top_accounts, children } = self.decode_top_part::<Account>(tree)?;
+        // In a small tree, a slot spans several shards. The first of them decodes it, and each removes its own accounts.
+        let range_depth = tree.map_or(0, |tree| tree.index_depth.min(SHARD_DEPTH));
+        // The capacity beyond the mean is for the changes.
+        let capacity = (digest.leaf_count as usize >> range_depth) * 3 / 2;
+        let ranges = Vec::from_iter((0..1 << range_depth).map(|_| Mutex::new(None)));
+        AccountStore::from_shards(digest.leaf_count as usize, |shard_index| {
+            let range_index = shard_index >> (SHARD_DEPTH - range_depth);
+            let mut range = ranges[range_index].lock();
+            let range_accounts = match &mut *range {
+                Some(accounts) => accounts,
+                None => {
+                    let (slots, mut accounts) =
+                        (find_prefix(&children, range_depth, range_index, |it| it.path), Vec::with_capacity(capacity));
+                    collect_leaves(read_chunk, &children[slots], &mut accounts)?;
+                    range.insert(accounts)
+                }
+            };
+            let find_shard = |accounts: &[Account]| find_prefix(accounts, SHARD_DEPTH, shard_index, compute_leaf_path);
+            let mut accounts = match range_depth {
+                SHARD_DEPTH => std::mem::take(range_accounts),
+                _ => range_accounts.drain(find_shard(range_accounts)).collect(),
+            };
+            range_accounts.shrink_to_fit();
+            accounts.extend_from_slice(&top_accounts[find_shard(&top_accounts)]);
+            add_changes(shard_index, &mut accounts)?;
+            Ok(accounts)
+        })
+    }
+
     fn take_top_part(&mut self) -> Result<Vec<u8>, SnapshotError> {
         self.top_parts.pop_front().ok_or(SnapshotError::Mismatch("part count"))
     }
@@ -93,48 +126,25 @@ impl Read for ChunkLoader<'_> {
 impl SectionReader for ChunkLoader<'_> {
     fn read_tree<L: StoredLeaf>(&mut self, name: &'static str, digest: TreeDigest) -> Result<Tree<L>, SnapshotError> {
         let DecodedPart { leaves, children } = self.decode_top_part(Subtree::for_tree::<L>(name, digest))?;
-        let mut tree = Tree::default();
-        let mut insert_leaves = |leaves: Vec<L>| {
-            let leaves = Vec::from_iter(leaves.into_iter().map(Located::new));
-            let is_ascending = leaves.is_sorted_by(|first, second| first.compare_paths(second).is_lt());
-            check_section(name, is_ascending).map(|()| tree.update_sorted(&leaves))
-        };
-        insert_leaves(leaves)?;
-        for child in children {
+        let (read_chunk, mut tree) = (self.read_chunk, Tree::default());
+        let mut located = Vec::with_capacity(digest.leaf_count as usize);
+        let locate_child = |child: &Subtree| {
             let mut leaves = Vec::new();
-            collect_leaves(self.read_chunk, &[child], &mut leaves)?;
-            insert_leaves(leaves)?;
+            collect_leaves(read_chunk, &[*child], &mut leaves)
+                .map(|()| Vec::from_iter(leaves.into_iter().map(Located::new)))
+        };
+        for result in map_tasks(&children, digest.leaf_count as usize, locate_child) {
+            located.extend(result?);
+        }
+        for leaves in [located, leaves.into_iter().map(Located::new).collect()] {
+            check_section(name, leaves.is_sorted_by(|first, second| first.compare_paths(second).is_lt()))?;
+            tree.update_sorted(&leaves);
         }
         check_section(name, tree.get_digest() == digest).map(|()| tree)
     }
 
     fn read_accounts(&mut self, digest: TreeDigest) -> Result<AccountStore, SnapshotError> {
-        let (tree, read_chunk) = (Subtree::for_tree::<Account>("accounts", digest), self.read_chunk);
-        let DecodedPart { leaves: top_accounts, children } = self.decode_top_part::<Account>(tree)?;
-        // In a small tree, a slot spans several shards. The first of them decodes it, and each removes its own accounts.
-        let range_depth = tree.map_or(0, |tree| tree.index_depth.min(SHARD_DEPTH));
-        let ranges = Vec::from_iter((0..1 << range_depth).map(|_| Mutex::new(None)));
-        let store = AccountStore::from_shards(digest.leaf_count as usize, |shard_index| {
-            let range_index = shard_index >> (SHARD_DEPTH - range_depth);
-            let mut range = ranges[range_index].lock();
-            let range_accounts = match &mut *range {
-                Some(accounts) => accounts,
-                None => {
-                    let (slots, mut accounts) =
-                        (find_prefix(&children, range_depth, range_index, |it| it.path), Vec::new());
-                    collect_leaves(read_chunk, &children[slots], &mut accounts)?;
-                    range.insert(accounts)
-                }
-            };
-            let find_shard = |accounts: &[Account]| find_prefix(accounts, SHARD_DEPTH, shard_index, compute_leaf_path);
-            let mut accounts = match range_depth {
-                SHARD_DEPTH => std::mem::take(range_accounts),
-                _ => range_accounts.drain(find_shard(range_accounts)).collect(),
-            };
-            range_accounts.shrink_to_fit();
-            accounts.extend_from_slice(&top_accounts[find_shard(&top_accounts)]);
-            Ok::<_, SnapshotError>(accounts)
-        })?;
+        let store = self.build_accounts(digest, |_, _| Ok(()))?;
         check_section("accounts", store.get_newest().get_digest() == digest).map(|()| store)
     }
 

@@ -21,7 +21,8 @@ use tilbury_types::{Genesis, Hash, Header, encode};
 
 use self::layout::Layout;
 use self::list_page::ListPage;
-pub(crate) use self::loader::load_state;
+pub(crate) use self::loader::ChunkLoader;
+pub use self::loader::ReadChunk;
 use self::subtree::Subtree;
 pub(crate) use self::writer::ChunkWriter;
 use crate::SnapshotError;
@@ -140,7 +141,7 @@ fn compute_chunk_id(parts: &[Part]) -> Hash {
     }
 }
 
-fn hash_id(kind: &str, fields: &impl BorshSerialize) -> Hash {
+pub(crate) fn hash_id(kind: &str, fields: &impl BorshSerialize) -> Hash {
     Hash(Sha256::digest(encode(&(kind, fields))).into())
 }
 

@@ -61,4 +61,8 @@ impl Leaf for HoldingRecord {
     fn is_removal(&self) -> bool {
         self.value.is_none()
     }
+
+    fn to_removal(&self) -> Option<Self> {
+        Some(Self::new(self.key, None))
+    }
 }

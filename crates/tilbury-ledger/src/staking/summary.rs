@@ -11,9 +11,7 @@ use super::records::{Candidate, Table};
 use super::terms::OpenTerm;
 use super::{Settings, Staking};
 use crate::chain::Chain;
-use crate::state::snapshot_sections::{
-    SectionReader, SectionWriter, SnapshotError, check_section, read_value, write_tree,
-};
+use crate::state::snapshot_sections::{SectionReader, SectionWriter, SnapshotError, check_section, read_value};
 use crate::state::tree::TreeDigest;
 
 /// The fields of [`Staking`], with each set and table replaced by its hash.
@@ -53,11 +51,11 @@ impl Staking {
     pub(crate) fn write_snapshot(&self, writer: &mut impl SectionWriter) -> io::Result<()> {
         let mut sets = self.previous_set.iter().chain([&self.validator_set, &self.elected_set]);
         sets.try_for_each(|set| set.serialize(writer))?;
-        write_tree(&self.candidates, writer)?;
-        write_tree(&self.vote_keys, writer)?;
-        write_tree(&self.network_keys, writer)?;
-        write_tree(&self.terms, writer)?;
-        write_tree(&self.fence_nonces, writer)
+        writer.write_tree(&self.candidates)?;
+        writer.write_tree(&self.vote_keys)?;
+        writer.write_tree(&self.network_keys)?;
+        writer.write_tree(&self.terms)?;
+        writer.write_tree(&self.fence_nonces)
     }
 
     /// Reads what [`Staking::write_snapshot`] wrote, and checks it against the authenticated `summary`.

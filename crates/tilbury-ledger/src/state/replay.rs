@@ -12,7 +12,7 @@ use tilbury_types::{
     Address, BatchEntry, Domain, Hash, MAX_OFFLINE_VALIDITY_MS, SINGLE_USE_SALT_LIFETIME_MS, hash_value,
 };
 
-use super::entry_set::{Entry, EntrySet, ListId};
+use super::entry_set::{Entry, EntryList, EntrySet, ListId};
 use super::snapshot_sections::{ListDigest, SectionReader, SectionWriter, SnapshotError};
 use crate::parallel::map_tasks;
 
@@ -144,6 +144,16 @@ impl ReplayWindow {
         })
     }
 
+    /// Iterates over the lists, each after that of its bucket in the window of an `older` block.
+    pub(crate) fn pair_lists<'a>(
+        &'a self,
+        older: &'a Self,
+    ) -> impl Iterator<Item = (Option<&'a EntryList>, &'a EntryList)> {
+        self.buckets.iter().map(|(second, bucket)| {
+            (older.buckets.get(second).map(|it| it.get_list(LIST_ID)), bucket.get_list(LIST_ID))
+        })
+    }
+
     /// Writes the keys of each bucket in ascending order of expiry.
     pub(crate) fn write_snapshot(&self, writer: &mut impl SectionWriter) -> io::Result<()> {
         self.buckets.values().try_for_each(|bucket| writer.write_list(bucket.get_list(LIST_ID)))
@@ -157,7 +167,8 @@ impl ReplayWindow {
         let list_digests =
             digests.iter().map(|digest| ListDigest { length: digest.id_count as u32, hash: digest.hash });
         let lists = reader.read_lists("replay window", &Vec::from_iter(list_digests))?;
-        let buckets = lists.into_iter().map(|list| Arc::new(EntrySet::from_lists(vec![list])));
+        let entry_count = digests.iter().map(|digest| digest.id_count as usize).sum();
+        let buckets = map_tasks(lists, entry_count, |list| Arc::new(EntrySet::from_lists(vec![list])));
         Ok(Self { buckets: digests.iter().map(|digest| digest.expiry_second).zip(buckets).collect() })
     }
 }

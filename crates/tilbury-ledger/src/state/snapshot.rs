@@ -22,7 +22,7 @@ use crate::state::finalized::ProvableState;
 use crate::state::key_table::KeyTable;
 use crate::state::replay::ReplayWindow;
 use crate::state::snapshot_sections::{
-    MAX_SNAPSHOT_FORMAT_VERSION, SectionReader, SectionWriter, SnapshotError, check_section, read_value, write_tree,
+    MAX_SNAPSHOT_FORMAT_VERSION, SectionReader, SectionWriter, SnapshotError, check_section, read_value,
 };
 use crate::state::tree::TreeDigest;
 use crate::state::{State, StateCache, SystemSummary, Version2Summary};
@@ -74,7 +74,11 @@ impl Snapshot {
         writer.flush()
     }
 
-    fn write_sections(&self, writer: &mut impl SectionWriter) -> io::Result<()> {
+    pub(crate) fn get_state(&self) -> &State {
+        &self.provable.state
+    }
+
+    pub(crate) fn write_sections(&self, writer: &mut impl SectionWriter) -> io::Result<()> {
         let ProvableState { header, state } = &*self.provable;
         let extension = state.build_version_2_summary();
         let keys = extension.as_ref().and_then(|extension| extension.keys.as_ref());
@@ -87,8 +91,8 @@ impl Snapshot {
         fee_caps.map_or(Ok(()), |caps| caps.serialize(writer))?;
         keys.map_or(Ok(()), |keys| keys.serialize(writer))?;
         state.staking.write_snapshot(writer)?;
-        write_tree(&state.governance.controls, writer)?;
-        write_tree(state.governance.holdings.get_tree(), writer)?;
+        writer.write_tree(&state.governance.controls)?;
+        writer.write_tree(state.governance.holdings.get_tree())?;
         let list_siblings = |account: &Account| state.accounts.prove_account(&account.address).1;
         writer.write_leaves(state.accounts.get_digest(), state.accounts.iterate_accounts(), list_siblings)?;
         state.replay.write_snapshot(writer)?;

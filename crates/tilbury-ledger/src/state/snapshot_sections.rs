@@ -74,6 +74,10 @@ pub(crate) trait SectionWriter: Write {
         list_siblings: impl Fn(&L) -> Vec<Hash>,
     ) -> io::Result<()>;
 
+    fn write_tree<L: StoredLeaf>(&mut self, tree: &Tree<L>) -> io::Result<()> {
+        self.write_leaves(tree.get_digest(), tree.iter(), |leaf: &L| tree.prove(leaf.get_key()).1)
+    }
+
     fn write_list(&mut self, list: &EntryList) -> io::Result<()>;
 }
 
@@ -84,10 +88,6 @@ pub(crate) trait SectionReader: Read {
     fn read_accounts(&mut self, digest: TreeDigest) -> Result<AccountStore, SnapshotError>;
 
     fn read_lists(&mut self, name: &'static str, digests: &[ListDigest]) -> Result<Vec<EntryList>, SnapshotError>;
-}
-
-pub(crate) fn write_tree<L: StoredLeaf>(tree: &Tree<L>, writer: &mut impl SectionWriter) -> io::Result<()> {
-    writer.write_leaves(tree.get_digest(), tree.iter(), |leaf: &L| tree.prove(leaf.get_key()).1)
 }
 
 /// Reads the entries of the list with `digest` from `reader`.

@@ -47,6 +47,7 @@ pub(crate) fn assert_skipped(chain: &mut TestChain, transaction: Transaction, re
 }
 
 pub(crate) fn load_snapshot(chain: &TestChain) -> Ledger {
+    crate::deltas::assert_deltas_restore(chain);
     let header = chain.get_header(chain.get_height());
     Ledger::from_snapshot(&chain.genesis, &chain.write_snapshot()[..], &header).unwrap()
 }

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod chunks;
+mod deltas;
 mod election;
 mod forks;
 mod genesis;

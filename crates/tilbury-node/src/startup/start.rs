@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use tilbury_consensus::{Consensus, RecoveryObstacle, RecoveryRequest, RestoredState};
-use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, Role};
+use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, RestoredLedger, Role};
 use tilbury_storage::{RecoveredLog, SignerFile, StorageError};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{BlsSecretKey, Header, Height};
@@ -16,7 +16,7 @@ use crate::mesh::Mesh;
 use crate::signer::copies::SignerCopies;
 use crate::signer::key_check;
 use crate::startup::loading_server::{LoadingServer, announce_decisions};
-use crate::startup::restore::{RestoredLedger, Restorer, count_replayable_blocks, may_replay_from_genesis};
+use crate::startup::restore::{Restorer, count_replayable_blocks, may_replay_from_genesis};
 use crate::state_record::UnfinalizedChain;
 use crate::submission::{ClientRequest, Submitter};
 use crate::supervisor::Supervisor;
@@ -195,7 +195,12 @@ impl Launcher {
         let _announcement_guard = announce_decisions(&node, &chain.record, self.finalized.height);
         let sync_runner =
             SyncRunner::new(genesis.clone(), &self.writer, self.export_receipts, node.supervisor.runtime.clone());
-        let mut restorer = Restorer { node: &node, writer: &mut self.writer, events: &self.events };
+        let mut restorer = Restorer {
+            genesis: &genesis,
+            supervisor: &node.supervisor,
+            writer: &mut self.writer,
+            events: &self.events,
+        };
         let needs_genesis = may_replay_from_genesis(&self.sync_config, self.config.storage.snapshot_interval_blocks);
         let allocations_file = self.config.allocations_file.as_deref().filter(|_| needs_genesis);
         let replay_limit = count_replayable_blocks(&self.sync_config, self.config.storage.snapshot_interval_blocks);
@@ -209,12 +214,13 @@ impl Launcher {
             Some(base) => base,
             None => {
                 *node.view.recovery_outcome.lock() = self.recovery.map(|_| Err(RecoveryObstacle::MissingSnapshot));
-                let base = restorer.download_base_state(self.sync_config, &sync_runner, &mut self.inbound.sync)?;
+                let base =
+                    restorer.download_base_state(&node, self.sync_config, &sync_runner, &mut self.inbound.sync)?;
                 *node.view.recovery_outcome.lock() = None;
                 base
             }
         };
-        let RestoredLedger { ledger, snapshot_height } =
+        let RestoredLedger { ledger, stored } =
             server.serve_during(&mut self.inbound.sync, || restorer.replay_blocks(base))?;
         let state = ledger.get_finalized_state();
         let (header, proof) = (state.get_header(), node.stores.read_exact_proof(state.get_header().height)?);
@@ -224,7 +230,7 @@ impl Launcher {
         publisher.publish_state(state.clone(), proof.clone().map(Arc::new));
         publisher.publish_finalized_header(header);
         self.trace.record_event(TraceEvent::Started { finalized: header.compute_id() });
-        tracing::info!(height = %header.height, %snapshot_height, "loaded the ledger");
+        tracing::info!(height = %header.height, snapshot_height = %stored.snapshot_height, "loaded the ledger");
         // This converts a file of an earlier release, so it follows the checks that can refuse the start.
         let signer = self.signer_file.map(|file| signer::load_signer(&self.config, file));
         let (signer_file, signer_state) = signer.transpose()?.unzip();
@@ -261,7 +267,7 @@ impl Launcher {
             snapshot_interval_blocks: self.config.storage.snapshot_interval_blocks,
             random_seed: rand::random(),
         };
-        let replica = Replica::new(replica_config, consensus, sync, RestoredChain { state, blocks, snapshot_height });
+        let replica = Replica::new(replica_config, consensus, sync, RestoredChain { state, blocks, stored });
 
         let snapshots = SnapshotWorker::new(&self.config, &self.writer, self.events);
         let mut storage = StorageWorker::new(self.writer, signer_file, &self.config.storage, self.faults.clone());

@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use parking_lot::{Condvar, Mutex};
-use tilbury_ledger::SnapshotError;
+use tilbury_ledger::Ledger;
+use tilbury_replica::{ChunkFile, LoadError};
 use tilbury_storage::{IoContext, SnapshotReader, SnapshotStore, SnapshotWriter, ignore_not_found};
 use tilbury_sync::{StoreResult, VerifiedSnapshot};
 use tilbury_types::{Genesis, Hash, Header};
 
-use crate::snapshot_file::{LoadResult, load_chunks, load_snapshot_file};
+use crate::snapshot_file::load_snapshot_file;
+
+type LoadResult = Result<Ledger, LoadError>;
 
 /// Wakes the threads that wait for a chunk.
 #[derive(Default)]
@@ -19,16 +22,27 @@ struct Progress {
     change: Condvar,
 }
 
-impl Progress {
-    /// Returns the chunk `id` once `reader` has it, or `None` if the download ends without it.
-    fn wait_for_chunk(&self, reader: &SnapshotReader, id: &Hash) -> StoreResult<Option<Vec<u8>>> {
+/// A download, whose reader waits for each chunk.
+struct GrowingFile {
+    reader: SnapshotReader,
+    progress: Arc<Progress>,
+}
+
+impl ChunkFile for GrowingFile {
+    fn get_size(&self) -> u64 {
+        self.reader.get_size()
+    }
+
+    /// Returns the chunk `id` once it has arrived, or `None` if the download ends without it.
+    fn read_chunk(&self, id: &Hash) -> StoreResult<Option<Vec<u8>>> {
+        let Self { reader, progress } = self;
         loop {
-            let state @ (_, has_ended) = *self.state.lock();
+            let state @ (_, has_ended) = *progress.state.lock();
             let bytes = reader.read_chunk(id)?;
             if bytes.is_some() || has_ended {
                 return Ok(bytes);
             }
-            self.change.wait_while(&mut self.state.lock(), |current| *current == state);
+            progress.change.wait_while(&mut progress.state.lock(), |current| *current == state);
         }
     }
 }
@@ -74,7 +88,7 @@ impl SnapshotDownload {
     fn spawn_loader(&self) -> std::io::Result<JoinHandle<LoadResult>> {
         let (genesis, trusted) = (self.genesis.clone(), self.trusted.clone());
         let (reader, progress) = (self.writer.create_reader(), self.progress.0.clone());
-        let load_ledger = move || load_chunks(&genesis, |id| progress.wait_for_chunk(&reader, id), &trusted);
+        let load_ledger = move || load_snapshot_file(&genesis, GrowingFile { reader, progress }, &trusted);
         std::thread::Builder::new().name("snapshot-load".into()).spawn(load_ledger)
     }
 
@@ -93,9 +107,9 @@ impl SnapshotDownload {
         let load_ledger = Box::new(move || {
             let result = match loader {
                 Some(loader) => loader.join().expect("the loader does not panic"),
-                None => load_snapshot_file(&genesis, &reader, &trusted),
+                None => load_snapshot_file(&genesis, reader, &trusted),
             };
-            result.map_err(|error| SnapshotError::Read(error.to_string()))?
+            Ok(result?)
         });
         Ok(ignore_not_found(writer.publish())?.map(|()| VerifiedSnapshot { load_ledger }))
     }

@@ -12,7 +12,7 @@ mod verifiers;
 use std::thread::JoinHandle;
 
 use flume::{Sender, bounded, unbounded};
-use tilbury_ledger::Snapshot;
+use tilbury_ledger::{Snapshot, StateDelta};
 use tilbury_replica::{Finalization, Job, JobResult, LedgerJob, StorageJob};
 use tilbury_types::ChainId;
 use tokio::sync::mpsc;
@@ -49,6 +49,7 @@ pub(crate) struct Workers {
     archive: Sender<Finalization>,
     writer_threads: [JoinHandle<()>; 2],
     snapshots: Sender<Snapshot>,
+    deltas: Sender<StateDelta>,
     verifiers: VerifierPool,
     sync_runner: SyncRunner,
 }
@@ -66,6 +67,8 @@ impl Workers {
         // Consensus bounds the number of blocks for which ledger jobs exist, and at most one snapshot is outstanding.
         let ((ledger, jobs), sender) = (unbounded(), results.clone());
         supervisor.spawn_thread("ledger", move || ledger_worker.run_jobs(&jobs, &sender))?;
+        let ((deltas, jobs), sender, delta_worker) = (unbounded(), results.clone(), snapshot_worker.clone());
+        supervisor.spawn_thread("delta", move || delta_worker.run_delta_jobs(&jobs, &sender))?;
         let ((snapshots, jobs), sender) = (unbounded(), results.clone());
         supervisor.spawn_thread("snapshot", move || snapshot_worker.run_jobs(&jobs, &sender))?;
         let ((archive, jobs), sender) = (bounded(STORAGE_QUEUE_LENGTH), results.clone());
@@ -77,7 +80,18 @@ impl Workers {
         let verifiers = VerifierPool::start(supervisor, chain_id, &results)?;
         let (supervisor, writer_threads) = (supervisor.clone(), [storage_thread, archive_thread]);
         Ok((
-            Self { supervisor, results, ledger, storage, archive, writer_threads, snapshots, verifiers, sync_runner },
+            Self {
+                supervisor,
+                results,
+                ledger,
+                storage,
+                archive,
+                writer_threads,
+                snapshots,
+                deltas,
+                verifiers,
+                sync_runner,
+            },
             receiver,
         ))
     }
@@ -88,6 +102,7 @@ impl Workers {
             Job::Storage(job) => self.storage.send(job).is_ok(),
             Job::Archive(finalization) => self.archive.send(finalization).is_ok(),
             Job::Snapshot(snapshot) => self.snapshots.send(snapshot).is_ok(),
+            Job::Delta(delta) => self.deltas.send(delta).is_ok(),
             Job::Verify(job) => self.verifiers.queue_job(job),
             Job::Sync(id, job) => {
                 let (supervisor, results) = (self.supervisor.clone(), self.results.clone());

@@ -1,8 +1,8 @@
-//! The thread that writes snapshots, which bound the time of a restart and allow pruning.
+//! The threads that write snapshots, which allow pruning, and deltas, which bound the time of a restart.
 
 use flume::Receiver;
 use futures_executor::block_on;
-use tilbury_ledger::Snapshot;
+use tilbury_ledger::{Snapshot, StateDelta};
 use tilbury_replica::JobResult;
 use tilbury_storage::StorageError;
 use tilbury_sync::HistoryRetention;
@@ -10,15 +10,17 @@ use tilbury_types::Height;
 
 use super::ResultSender;
 use crate::events::EventSender;
+use crate::snapshot_file::write_delta_file;
 use crate::{ChainStores, ChainWriter, NodeConfig, NodeError, write_snapshot_file};
 
 /// Number of snapshots on disk. The older one survives damage to the newer.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
 
+#[derive(Clone)]
 pub(crate) struct SnapshotWorker {
-    stores: ChainStores,
-    events: EventSender,
-    retention: HistoryRetention,
+    pub(crate) stores: ChainStores,
+    pub(crate) events: EventSender,
+    pub(crate) retention: HistoryRetention,
 }
 
 impl SnapshotWorker {
@@ -44,7 +46,20 @@ impl SnapshotWorker {
         Ok(())
     }
 
-    fn write_snapshot(&self, snapshot: Snapshot) -> Result<(), NodeError> {
+    pub(super) fn run_delta_jobs(self, jobs: &Receiver<StateDelta>, results: &ResultSender) -> Result<(), NodeError> {
+        crate::lower_thread_priority();
+        jobs.iter().try_for_each(|delta| self.write_delta(delta).map(|()| results.send_result(JobResult::Delta)))
+    }
+
+    pub(crate) fn write_delta(&self, delta: StateDelta) -> Result<(), NodeError> {
+        let mut writer = self.stores.snapshots.create_delta_writer(delta.get_header().height)?;
+        write_delta_file(&delta, &mut writer)?;
+        drop(delta);
+        self.flush_derived_data()?;
+        Ok(writer.publish()?)
+    }
+
+    pub(crate) fn write_snapshot(&self, snapshot: Snapshot) -> Result<(), NodeError> {
         let height = snapshot.get_header().height;
         let mut writer = self.stores.snapshots.create_writer(height)?;
         write_snapshot_file(&snapshot, &mut writer)?;
@@ -55,7 +70,7 @@ impl SnapshotWorker {
         Ok(())
     }
 
-    /// A restart repeats only the blocks from a snapshot on, so what earlier blocks produced must be durable.
+    /// A restart repeats only the blocks from a snapshot or a delta on, so what earlier blocks produced must be durable.
     fn flush_derived_data(&self) -> Result<(), NodeError> {
         self.stores.sync_archives()?;
         block_on(self.events.flush_gateway())
@@ -63,7 +78,7 @@ impl SnapshotWorker {
 
     /// Removes snapshots below `flushed_height`, and returns the height of the oldest that remains. An archive keeps a few of every age,
     /// from which a new gateway can replay just the blocks whose receipts it retains.
-    fn prune_snapshots(&self, flushed_height: Height) -> Result<Height, StorageError> {
+    pub(crate) fn prune_snapshots(&self, flushed_height: Height) -> Result<Height, StorageError> {
         let store = &self.stores.snapshots;
         let finalized_height = self.stores.blocks.get_retained_range().map_or(Height(0), |range| *range.end());
         let max_height = finalized_height.min(flushed_height);

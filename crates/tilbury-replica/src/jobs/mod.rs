@@ -5,7 +5,7 @@ mod storage;
 
 pub use ledger::*;
 pub use storage::*;
-use tilbury_ledger::Snapshot;
+use tilbury_ledger::{Snapshot, StateDelta};
 use tilbury_mempool::{VerificationJob, VerificationResult};
 use tilbury_sync::{SyncJob, SyncJobId, SyncJobResult};
 use tilbury_types::Height;
@@ -30,6 +30,8 @@ pub enum Job {
     ///
     /// A restart repeats only later blocks, so everything that is derived from earlier ones must be durable first.
     Snapshot(Snapshot),
+    /// Write the delta, under the same condition. At most one is outstanding, and it must not wait for a snapshot.
+    Delta(StateDelta),
 }
 
 /// The result of a [`Job`] of the same name.
@@ -55,6 +57,8 @@ pub enum JobResult {
     },
     /// The result of a job of sync.
     Sync(SyncJobId, SyncJobResult),
+    /// The delta is durable.
+    Delta,
     /// The snapshot is durable.
     Snapshot {
         /// The height of the oldest snapshot that the node retains.

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use rand::RngExt;
 use tilbury_consensus::SignerState;
 use tilbury_consensus::StateRecord;
-use tilbury_ledger::{Ledger, Snapshot};
-use tilbury_replica::{Storage, StorageJob, run_storage_jobs};
+use tilbury_ledger::{Ledger, Snapshot, StateDelta};
+use tilbury_replica::{RestoredLedger, Storage, StorageJob, run_storage_jobs};
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_sync::{MemoryStore, SyncStore};
 use tilbury_types::{Batch, BlockId, FinalityProof, Genesis, Hash, Height, decode, encode};
 
+use super::state_files::{ChunkFiles, MemoryFiles, damage_files, write_delta};
 use crate::{DamagedFiles, DiskDamage, Random};
 
 /// Number of snapshots that a node keeps.
@@ -30,6 +31,9 @@ enum Record {
 struct DataDirectory {
     /// The final blocks, the headers, the terms and the snapshots.
     store: MemoryStore,
+    deltas: ChunkFiles,
+    /// Whether a fault has changed a snapshot or a delta.
+    may_be_damaged: bool,
     unfinalized_blocks: BTreeMap<Hash, Arc<StoredBlock>>,
     state: Option<Vec<u8>>,
 }
@@ -37,7 +41,13 @@ struct DataDirectory {
 impl DataDirectory {
     fn new(genesis: &Arc<Genesis>) -> Self {
         let store = MemoryStore::new(genesis.clone());
-        Self { store, unfinalized_blocks: BTreeMap::new(), state: None }
+        Self {
+            store,
+            deltas: ChunkFiles::new(),
+            may_be_damaged: false,
+            unfinalized_blocks: BTreeMap::new(),
+            state: None,
+        }
     }
 
     fn get_finalized_height(&self) -> Height {
@@ -70,12 +80,11 @@ struct SignerDirectory {
 }
 
 /// What a process starts from.
-pub(super) struct RestoredLedger {
-    pub(super) ledger: Ledger,
+pub(super) struct RestoredFiles {
+    pub(super) base: RestoredLedger,
     pub(super) proof: Option<FinalityProof>,
     /// The stored descendants of the finalized block.
     pub(super) blocks: Vec<StoredBlock>,
-    pub(super) snapshot_height: Height,
 }
 
 pub(crate) struct Disk {
@@ -137,19 +146,27 @@ impl Disk {
     /// Stores `snapshot`, and returns the height of the oldest one that the node must keep.
     pub(super) fn write_snapshot(&mut self, snapshot: &Snapshot) -> Height {
         self.data.store.write_snapshot(snapshot);
+        self.data.deltas.retain(|height, _| *height > snapshot.get_header().height);
         let heights = self.data.store.list_snapshots().expect("memory is readable");
         let oldest_height = heights[heights.len().saturating_sub(RETAINED_SNAPSHOT_COUNT)];
         self.data.store.unlist_snapshots(oldest_height);
         oldest_height
     }
 
-    /// Interrupts `running_jobs` at a random operation, and keeps a random prefix of the unsynced records.
+    pub(super) fn write_delta(&mut self, delta: &StateDelta) {
+        write_delta(&mut self.data.deltas, delta);
+    }
+
+    /// Interrupts `running_jobs` at a random operation, and keeps a random prefix of the unsynced records. It may also
+    /// damage a snapshot or a delta.
     pub(super) fn cut_power(&mut self, running_jobs: Vec<StorageJob>, random: &mut Random) {
         self.remaining_operation_count = Some(random.random_range(0..=4 * running_jobs.len()));
         drop(run_storage_jobs(self, running_jobs));
         self.remaining_operation_count = None;
         self.unsynced_records.truncate(random.random_range(0..=self.unsynced_records.len()));
         self.sync_log().expect("the power is back");
+        // A copy of `random` keeps the later faults of a seed independent of the number of files.
+        self.data.may_be_damaged |= damage_files(&self.data.store, &mut self.data.deltas, &mut random.clone());
         // Each chunk of a download is kept, damaged or lost.
         self.data.store.edit_download(|bytes| {
             bytes[random.random_range(0..bytes.len())] ^= u8::from(random.random_bool(0.2));
@@ -179,34 +196,31 @@ impl Disk {
     }
 
     /// Executes and archives the final blocks from the newest usable snapshot on, or from `genesis_ledger`.
-    pub(super) fn restore_chain(&mut self, genesis_ledger: &Ledger) -> RestoredLedger {
-        let DataDirectory { store, unfinalized_blocks, .. } = &self.data;
-        let load_snapshot = |height: Height| {
-            let header = &store.read_stored_block(height)?.block.header;
-            Some((height, store.load_snapshot(header).expect("the snapshot is intact")))
-        };
-        let snapshot = store.list_snapshots().expect("memory is readable").into_iter().rev().find_map(load_snapshot);
-        let (snapshot_height, mut ledger) = snapshot.unwrap_or_else(|| (Height(0), genesis_ledger.clone()));
-        ledger.set_max_protocol_version(genesis_ledger.get_max_protocol_version());
+    pub(super) fn restore_chain(&mut self, genesis_ledger: &Ledger) -> RestoredFiles {
+        let finalized_height = self.get_finalized_height();
+        let DataDirectory { ref store, ref mut deltas, may_be_damaged, ref unfinalized_blocks, .. } = self.data;
+        let files = MemoryFiles { store, deltas: deltas.into(), genesis_ledger, may_be_damaged };
+        let base = RestoredLedger::load(&files, &(Height(0)..=finalized_height)).expect("memory is readable");
+        let mut base = base.expect("every node has the genesis state");
+        base.ledger.set_max_protocol_version(genesis_ledger.get_max_protocol_version());
         let mut proof = None;
-        for height in (snapshot_height.0.max(1)..=self.get_finalized_height().0).map(Height) {
+        for height in (base.get_next_height().0..=finalized_height.0).map(Height) {
             let stored = store.read_stored_block(height).expect("the blocks from the snapshot on are retained");
-            let executed = ledger.execute_block(&stored.block, &stored.batches).expect("the log continues the ledger");
-            ledger.finalize(&executed.id.hash).expect("the block is executed");
+            let executed = base.replay_block(&stored).expect("the log continues the ledger");
             proof = store.read_proof(height).expect("memory is readable");
             let exact_proof = proof.as_ref().filter(|proof| proof.get_proven_header().height == height);
             store.archive_block(&executed, exact_proof).expect("the block continues the archive");
         }
         let mut blocks: Vec<_> = unfinalized_blocks.iter().collect();
         blocks.sort_by_key(|(_, stored)| stored.block.header.height);
-        let mut connected_hashes = vec![ledger.get_finalized_header().compute_hash()];
+        let mut connected_hashes = vec![base.ledger.get_finalized_header().compute_hash()];
         blocks.retain(|(hash, stored)| {
             let is_connected = connected_hashes.contains(&stored.block.header.parent_hash);
             connected_hashes.extend(is_connected.then_some(**hash));
             is_connected
         });
         let blocks = blocks.into_iter().map(|(_, stored)| (**stored).clone()).collect();
-        RestoredLedger { ledger, proof, blocks, snapshot_height }
+        RestoredFiles { base, proof, blocks }
     }
 
     /// Fails once the power has failed.

@@ -8,6 +8,7 @@ mod faults;
 mod network;
 mod process;
 mod queue;
+mod state_files;
 mod transport;
 mod workers;
 

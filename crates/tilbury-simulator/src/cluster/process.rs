@@ -80,8 +80,8 @@ impl Process {
         let clock_error_ms = hardware.clock_skew_ms + environment.faults.get_clock_offset_ms(id.node);
         let time = read_time(&mut clock, now_us, clock_error_ms);
         let mut restored = hardware.disk.restore_chain(&environment.genesis_ledger);
-        restored.ledger.set_max_protocol_version(environment.get_max_protocol_version(id));
-        let state = restored.ledger.get_finalized_state();
+        restored.base.ledger.set_max_protocol_version(environment.get_max_protocol_version(id));
+        let state = restored.base.ledger.get_finalized_state();
         let signature_scheme = Arc::new(MeteredScheme::default());
         let engine_config = Config {
             signature_scheme: signature_scheme.clone(),
@@ -115,14 +115,14 @@ impl Process {
             snapshot_interval_blocks: environment.scenario.snapshot_interval_blocks,
             random_seed: environment.random.random(),
         };
-        let chain = RestoredChain { state, blocks: restored.blocks, snapshot_height: restored.snapshot_height };
+        let chain = RestoredChain { state, blocks: restored.blocks, stored: restored.base.stored };
         environment.schedule_event(now_us, id, ProcessEvent::Timer(now_us));
         Self {
             id,
             status: engine.get_status(),
             replica: Replica::new(config, engine, sync, chain),
             clock_error_ms,
-            workers: Workers::new(id, restored.ledger),
+            workers: Workers::new(id, restored.base.ledger),
             peers: vec![None; node_count],
             deferred_events: Vec::new(),
             clock,

@@ -88,6 +88,10 @@ impl Workers {
                     .try_for_each(|(block, proof)| disk.get_store().archive_block(block, proof));
                 (result.map(|()| JobResult::Archive(finalization)).map_err(|error| error.to_string()), start_us)
             }
+            Job::Delta(delta) => {
+                disk.write_delta(&delta);
+                (Ok(JobResult::Delta), start_us)
+            }
             Job::Snapshot(snapshot) => {
                 let oldest_height = disk.write_snapshot(&snapshot);
                 (Ok(JobResult::Snapshot { oldest_height, size: 0 }), start_us + environment.draw_sync_us(self.id.node))

@@ -1,4 +1,6 @@
-//! One snapshot: its chunks in any order, then their index, then the offset of that index.
+//! One snapshot or delta: its chunks in any order, then their index, then a footer.
+//!
+//! A snapshot can omit the chunks of its *base*: a hard link to an earlier snapshot's file that omits none.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -9,7 +11,7 @@ use tilbury_types::{Hash, encode};
 
 use super::migrations::{self, StreamReader};
 use crate::directory::{get_temporary_path, remove_file, sync_parent};
-use crate::error::{IoContext, Result};
+use crate::error::{IoContext, Result, ignore_not_found};
 use crate::{FIRST_RECORD_OFFSET, FileFormat, RECORD_HEADER_SIZE, RecordFile, RecordReader, StorageError};
 
 pub(super) const FORMAT: FileFormat = FileFormat { magic: *b"TLBYSNAP", version: 2 };
@@ -17,16 +19,39 @@ pub(super) const FORMAT: FileFormat = FileFormat { magic: *b"TLBYSNAP", version:
 const CHUNK_KIND: u8 = 0;
 const INDEX_KIND: u8 = 1;
 const FOOTER_KIND: u8 = 2;
-const FOOTER_SIZE: u64 = RECORD_HEADER_SIZE + size_of::<u64>() as u64;
+const FOOTER_SIZE: u64 = RECORD_HEADER_SIZE + size_of::<Footer>() as u64;
+/// What a chunk adds to a file besides its bytes: the record's header, its ID, and its entry of the index.
+const CHUNK_OVERHEAD_SIZE: u64 = RECORD_HEADER_SIZE + size_of::<(Hash, Hash, u64)>() as u64;
+/// A smaller chunk costs less to write than to read from the base.
+const MIN_OMITTED_SIZE: usize = 4096;
+pub(super) const BASE_EXTENSION: &str = "base";
 /// Unsynced data delays the fsync of other files on the same file system, so the writer syncs after this many bytes.
 const SYNC_INTERVAL_SIZE: usize = 8 << 20;
 
 /// The offset of each chunk's record, by the chunk's ID.
 type Index = BTreeMap<Hash, u64>;
 
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(super) struct Footer {
+    index_offset: u64,
+    /// The size that the omitted chunks would add to the file.
+    pub(super) omitted_size: u64,
+}
+
+pub(super) fn read_footer(file: &RecordReader) -> Result<Footer> {
+    file.read_value(file.get_length().saturating_sub(FOOTER_SIZE))
+}
+
 fn read_index(file: &RecordReader) -> Result<Index> {
-    let footer = file.read(file.get_length().saturating_sub(FOOTER_SIZE))?;
-    file.read_value(file.decode(&footer)?)
+    file.read_value(read_footer(file)?.index_offset)
+}
+
+/// Returns `None` if the file at `path` is missing or damaged, or has no chunks.
+pub(super) fn open_base(path: &Path) -> Result<Option<Arc<SnapshotReader>>> {
+    match ignore_not_found(SnapshotReader::open_alone(path)) {
+        Err(StorageError::Corrupt { .. }) => Ok(None),
+        result => Ok(result?.filter(|base| base.index.is_some()).map(Arc::new)),
+    }
 }
 
 /// Indexes the chunks before the first damaged record, and truncates `file` there.
@@ -51,13 +76,25 @@ pub struct SnapshotWriter {
     published_path: PathBuf,
     index: Arc<RwLock<Index>>,
     unsynced_size: usize,
+    base: Option<Arc<SnapshotReader>>,
+    /// The chunks that were appended, but that `base` has already.
+    omitted_ids: Vec<Hash>,
+    omitted_size: u64,
 }
 
 impl SnapshotWriter {
-    /// `private_path` belongs to this writer alone.
-    pub(super) fn create(private_path: &Path, published_path: PathBuf) -> Result<Self> {
-        let file = RecordFile::open(&get_temporary_path(private_path), FORMAT)?;
-        Ok(Self { file, published_path, index: Arc::default(), unsynced_size: 0 })
+    fn new(file: RecordFile, published_path: PathBuf, index: Index, base: Option<Arc<SnapshotReader>>) -> Self {
+        let index = Arc::new(index.into());
+        Self { file, published_path, index, unsynced_size: 0, base, omitted_ids: Vec::new(), omitted_size: 0 }
+    }
+
+    /// `private_path` belongs to this writer alone. It omits the chunks of `base` if it needs half of that file.
+    pub(super) fn create(
+        private_path: &Path,
+        published_path: PathBuf,
+        base: Option<Arc<SnapshotReader>>,
+    ) -> Result<Self> {
+        Ok(Self::new(RecordFile::open(&get_temporary_path(private_path), FORMAT)?, published_path, Index::new(), base))
     }
 
     /// Opens or creates the download at `download_path`.
@@ -73,17 +110,26 @@ impl SnapshotWriter {
             Err(StorageError::Corrupt { .. }) => rebuild_index(&mut file)?,
             result => result?,
         };
-        Ok(Self { file, published_path, index: Arc::new(index.into()), unsynced_size: 0 })
+        // Only a download that was a snapshot has a base.
+        let base = open_base(&published_path.with_extension(BASE_EXTENSION))?;
+        let measure_base =
+            |base: &Arc<SnapshotReader>| read_footer(file.get_reader()).map_or(base.get_size(), |it| it.omitted_size);
+        let omitted_size = base.as_ref().map_or(0, measure_base);
+        let mut writer = Self::new(file, published_path, index, base);
+        writer.omitted_size = omitted_size;
+        Ok(writer)
     }
 
     /// Returns a reader that also sees the chunks that are appended later.
     pub fn create_reader(&self) -> SnapshotReader {
-        SnapshotReader { file: self.file.get_reader().clone(), index: Some(self.index.clone()) }
+        let (file, index) = (self.file.get_reader().clone(), Some(self.index.clone()));
+        SnapshotReader { file, index, base: self.base.clone(), omitted_size: self.omitted_size }
     }
 
     /// Returns the IDs of the stored chunks, which may be damaged.
     pub fn list_chunk_ids(&self) -> Vec<Hash> {
-        self.index.read().keys().copied().collect()
+        let indexes = [&self.index].into_iter().chain(self.base.iter().flat_map(|base| &base.index));
+        indexes.flat_map(|index| Vec::from_iter(index.read().keys().copied())).collect()
     }
 
     /// Stores `bytes` as the chunk `id`, in place of any earlier one.
@@ -91,6 +137,17 @@ impl SnapshotWriter {
     /// # Errors
     /// Returns [`StorageError`] if this or an earlier write failed.
     pub fn append_chunk(&mut self, id: Hash, bytes: &[u8]) -> Result<()> {
+        // Reading the chunk shows that the base is still intact.
+        let base = self.base.as_ref().filter(|_| bytes.len() >= MIN_OMITTED_SIZE);
+        if base.is_some_and(|base| base.read_chunk(&id).is_ok_and(|it| it.as_deref() == Some(bytes))) {
+            self.omitted_ids.push(id);
+            self.omitted_size += CHUNK_OVERHEAD_SIZE + bytes.len() as u64;
+            return Ok(());
+        }
+        self.write_chunk(id, bytes)
+    }
+
+    fn write_chunk(&mut self, id: Hash, bytes: &[u8]) -> Result<()> {
         let offset = self.file.append(CHUNK_KIND, &[bytes, &id.0].concat())?;
         self.index.write().insert(id, offset);
         self.unsynced_size += bytes.len();
@@ -101,13 +158,31 @@ impl SnapshotWriter {
         Ok(())
     }
 
+    /// Links `base`, or else copies the omitted chunks: if it is mostly obsolete, or the file system has no hard links.
+    fn attach_base(&mut self, base: &SnapshotReader) -> Result<()> {
+        let (base_path, link_path) = (base.file.get_path(), self.published_path.with_extension(BASE_EXTENSION));
+        if base_path == link_path {
+            return Ok(());
+        }
+        ignore_not_found(remove_file(&link_path))?;
+        if 2 * self.omitted_size >= base.get_size() && std::fs::hard_link(base_path, &link_path).is_ok() {
+            return sync_parent(&link_path);
+        }
+        self.omitted_size = 0;
+        for id in std::mem::take(&mut self.omitted_ids) {
+            self.write_chunk(id, &base.read_chunk(&id)?.expect("the base has each omitted chunk"))?;
+        }
+        Ok(())
+    }
+
     /// Makes the snapshot durable and visible atomically.
     ///
     /// # Errors
     /// Returns [`StorageError`] if this or an earlier write failed.
     pub fn publish(mut self) -> Result<()> {
+        self.base.take().map_or(Ok(()), |base| self.attach_base(&base))?;
         let index_offset = self.file.append(INDEX_KIND, &encode(&*self.index.read()))?;
-        self.file.append(FOOTER_KIND, &encode(&index_offset))?;
+        self.file.append(FOOTER_KIND, &encode(&Footer { index_offset, omitted_size: self.omitted_size }))?;
         self.file.sync()?;
         self.file.sync_header()?;
         let private_path = self.file.get_reader().get_path();
@@ -132,19 +207,32 @@ pub struct SnapshotReader {
     file: RecordReader,
     /// A file of format 1 has none.
     index: Option<Arc<RwLock<Index>>>,
+    base: Option<Arc<Self>>,
+    omitted_size: u64,
 }
 
 impl SnapshotReader {
     pub(super) fn open(path: &Path) -> Result<Self> {
+        Ok(Self { base: open_base(&path.with_extension(BASE_EXTENSION))?, ..Self::open_alone(path)? })
+    }
+
+    /// Opens the file at `path` without a base.
+    pub(super) fn open_alone(path: &Path) -> Result<Self> {
         match RecordReader::open(path, FORMAT) {
-            Ok(file) => Ok(Self { index: Some(Arc::new(read_index(&file)?.into())), file }),
-            Err(error) => Ok(Self { file: migrations::open_stream_file(path, error)?, index: None }),
+            Ok(file) => {
+                let (index, omitted_size) =
+                    (Some(Arc::new(read_index(&file)?.into())), read_footer(&file)?.omitted_size);
+                Ok(Self { file, index, base: None, omitted_size })
+            }
+            Err(error) => {
+                Ok(Self { file: migrations::open_stream_file(path, error)?, index: None, base: None, omitted_size: 0 })
+            }
         }
     }
 
-    /// Returns the file's size in bytes.
+    /// Returns the size in bytes of a file with all chunks. It is the same on all nodes.
     pub fn get_size(&self) -> u64 {
-        self.file.get_length()
+        self.file.get_length() + self.omitted_size
     }
 
     /// Returns the ledger's stream if the file has format 1, which has no chunks.
@@ -157,7 +245,9 @@ impl SnapshotReader {
     /// # Errors
     /// Returns [`StorageError`] if the chunk is unreadable.
     pub fn read_chunk(&self, id: &Hash) -> Result<Option<Vec<u8>>> {
-        let Some(offset) = self.index.as_ref().and_then(|index| index.read().get(id).copied()) else { return Ok(None) };
+        let Some(offset) = self.index.as_ref().and_then(|index| index.read().get(id).copied()) else {
+            return self.base.as_ref().map_or(Ok(None), |base| base.read_chunk(id));
+        };
         let mut bytes = self.file.read(offset)?.payload;
         bytes.truncate(bytes.len().saturating_sub(id.0.len()));
         Ok(Some(bytes))

@@ -1,4 +1,4 @@
-//! Ledger snapshots, one file per height, and the downloads that become snapshots.
+//! Ledger snapshots, one file per height, the deltas that continue them, and the downloads that become snapshots.
 
 mod file;
 mod migrations;
@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tilbury_types::Height;
 
-use self::file::FORMAT;
+use self::file::{BASE_EXTENSION, FORMAT, open_base, read_footer};
 pub use self::file::{SnapshotReader, SnapshotWriter};
 pub use self::migrations::StreamReader;
 use crate::directory::{get_numbered_path, list_file_numbers, lock_directory, remove_file, sync_parent};
@@ -20,6 +20,7 @@ use crate::error::{IoContext, Result, ignore_not_found};
 use crate::{FileLock, RecordReader, StorageError};
 
 const EXTENSION: &str = "snapshot";
+const DELTA_EXTENSION: &str = "delta";
 const DOWNLOAD_EXTENSION: &str = "download";
 /// Time without a read after which a prune closes a shared reader.
 const SHARED_READER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -56,13 +57,52 @@ impl SnapshotStore {
 
     /// Returns the heights of the published snapshots in ascending order.
     pub fn list_heights(&self) -> Result<Vec<Height>> {
-        Ok(list_file_numbers(&self.directory, EXTENSION)?.into_iter().map(Height).collect())
+        self.list_file_heights(EXTENSION)
     }
 
     /// Starts a snapshot for `height`. Each writer has a file of its own, so writers of one height do not interfere.
+    ///
+    /// It shares unchanged chunks with the last snapshot but one, so that no damage affects two consecutive snapshots.
     pub fn create_writer(&self, height: Height) -> Result<SnapshotWriter> {
-        let (path, writer_number) = (self.get_path(height), self.writer_count.fetch_add(1, Ordering::Relaxed));
-        SnapshotWriter::create(&path.with_added_extension(writer_number.to_string()), path)
+        let open_source = |source: &Height| {
+            let (path, base_path) = (self.get_path(*source), self.get_path(*source).with_extension(BASE_EXTENSION));
+            open_base(if base_path.exists() { &base_path } else { &path }).ok().flatten()
+        };
+        let base = self.list_heights_up_to(height)?.iter().nth_back(1).and_then(open_source);
+        self.create_file(self.get_path(height), base)
+    }
+
+    fn create_file(&self, path: PathBuf, base: Option<Arc<SnapshotReader>>) -> Result<SnapshotWriter> {
+        let writer_number = self.writer_count.fetch_add(1, Ordering::Relaxed);
+        SnapshotWriter::create(&path.with_added_extension(writer_number.to_string()), path, base)
+    }
+
+    fn get_delta_path(&self, height: Height) -> PathBuf {
+        get_numbered_path(&self.directory, height.0, DELTA_EXTENSION)
+    }
+
+    /// Starts the delta that ends at `height`.
+    pub fn create_delta_writer(&self, height: Height) -> Result<SnapshotWriter> {
+        self.create_file(self.get_delta_path(height), None)
+    }
+
+    /// Returns the heights at which the published deltas end, in ascending order.
+    pub fn list_delta_heights(&self) -> Result<Vec<Height>> {
+        self.list_file_heights(DELTA_EXTENSION)
+    }
+
+    /// Opens the delta that ends at `height`, or returns `None` if it does not exist.
+    pub fn open_delta(&self, height: Height) -> Result<Option<SnapshotReader>> {
+        ignore_not_found(SnapshotReader::open_alone(&self.get_delta_path(height)))
+    }
+
+    /// Removes the delta that ends at `height`, if it exists.
+    pub fn remove_delta(&self, height: Height) -> Result<()> {
+        self.remove_files(DELTA_EXTENSION, |other| *other == height)
+    }
+
+    fn list_file_heights(&self, extension: &str) -> Result<Vec<Height>> {
+        Ok(list_file_numbers(&self.directory, extension)?.into_iter().map(Height).collect())
     }
 
     fn get_download_path(&self, height: Height) -> PathBuf {
@@ -71,19 +111,20 @@ impl SnapshotStore {
 
     /// Returns the heights of the unfinished downloads in ascending order.
     pub fn list_download_heights(&self) -> Result<Vec<Height>> {
-        Ok(list_file_numbers(&self.directory, DOWNLOAD_EXTENSION)?.into_iter().map(Height).collect())
+        self.list_file_heights(DOWNLOAD_EXTENSION)
     }
 
     /// Creates or resumes the download for `height`, and removes every other. Its chunks outlast the writer and the process.
     /// The caller must hold no other writer of a download.
     pub fn open_download(&self, height: Height) -> Result<SnapshotWriter> {
-        self.remove_downloads(|other| *other != height)?;
+        self.remove_files(DOWNLOAD_EXTENSION, |other| *other != height)?;
         SnapshotWriter::resume(&self.get_download_path(height), self.get_path(height))
     }
 
-    fn remove_downloads(&self, is_selected: impl Fn(&Height) -> bool) -> Result<()> {
-        let mut heights = self.list_download_heights()?.into_iter().filter(is_selected);
-        heights.try_for_each(|height| ignore_not_found(remove_file(&self.get_download_path(height))).map(drop))
+    fn remove_files(&self, extension: &str, is_selected: impl Fn(&Height) -> bool) -> Result<()> {
+        let heights = self.list_file_heights(extension)?.into_iter().filter(is_selected);
+        let mut paths = heights.map(|height| get_numbered_path(&self.directory, height.0, extension));
+        paths.try_for_each(|path| ignore_not_found(remove_file(&path)).map(drop))
     }
 
     /// Turns the damaged snapshot of `height` into a download, so that peers supply only its damaged chunks.
@@ -96,9 +137,10 @@ impl SnapshotStore {
 
     /// Returns the size of the snapshot of `height`, if it exists and consists of chunks.
     pub fn read_served_size(&self, height: Height) -> Result<Option<u64>> {
-        match ignore_not_found(RecordReader::open(&self.get_path(height), FORMAT)) {
+        let read_size = |file: RecordReader| Ok(file.get_length() + read_footer(&file)?.omitted_size);
+        match ignore_not_found(RecordReader::open(&self.get_path(height), FORMAT).and_then(read_size)) {
             Err(StorageError::UnsupportedVersion { .. } | StorageError::Corrupt { .. }) => Ok(None),
-            result => Ok(result?.map(|file| file.get_length())),
+            result => result,
         }
     }
 
@@ -131,7 +173,7 @@ impl SnapshotStore {
     }
 
     /// Removes all but the `retained_count` highest of the snapshots up to `max_height`. A higher snapshot stays, and
-    /// replaces no other, because the node may lack its block. Downloads up to `max_height` are removed too.
+    /// replaces no other, because the node may lack its block. Downloads and deltas up to `max_height` are removed too.
     pub fn prune(&self, retained_count: usize, max_height: Height) -> Result<()> {
         self.remove_all(self.list_heights_up_to(max_height)?.into_iter().rev().skip(retained_count), max_height)
     }
@@ -148,9 +190,11 @@ impl SnapshotStore {
         )
     }
 
-    fn remove_all(&self, mut heights: impl Iterator<Item = Height>, max_download_height: Height) -> Result<()> {
-        self.remove_downloads(|height| *height <= max_download_height)?;
+    fn remove_all(&self, mut heights: impl Iterator<Item = Height>, max_height: Height) -> Result<()> {
+        self.remove_files(DOWNLOAD_EXTENSION, |height| *height <= max_height)?;
         self.shared_readers.lock().retain(|_, (_, used_time)| used_time.elapsed() < SHARED_READER_TIMEOUT);
-        heights.try_for_each(|height| self.remove(height))
+        heights.try_for_each(|height| self.remove(height))?;
+        self.remove_files(DELTA_EXTENSION, |height| *height <= max_height)?;
+        self.remove_files(BASE_EXTENSION, |height| *height <= max_height && !self.get_path(*height).exists())
     }
 }

@@ -4,6 +4,7 @@ mod block_log;
 mod files;
 mod fixtures;
 mod history;
+mod shared_chunks;
 mod signer_file;
 mod snapshot;
 mod term_archive;

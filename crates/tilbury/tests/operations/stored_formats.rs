@@ -77,8 +77,7 @@ fn read_whole_chain(workspace: &Workspace, node: &Node) -> Value {
     let snapshot_heights = stores.snapshots.list_heights().unwrap();
     for height in &snapshot_heights {
         let header = stores.history.read_header(*height).unwrap().unwrap();
-        tilbury_node::load_snapshot_file(&genesis, &stores.snapshots.open_reader(*height).unwrap().unwrap(), &header)
-            .unwrap()
+        tilbury_node::load_snapshot_file(&genesis, stores.snapshots.open_reader(*height).unwrap().unwrap(), &header)
             .unwrap();
     }
     json!({

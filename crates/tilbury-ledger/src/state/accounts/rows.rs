@@ -106,28 +106,17 @@ impl Rows {
         Account { address: self.get_newest(row_index).address, record: self.get_record(row_index, version).clone() }
     }
 
-    /// Appends [`Self::read_account`] of each of `row_indices` to `accounts`.
-    pub(super) fn copy_accounts(
-        &self,
-        row_indices: impl Iterator<Item = u32> + Clone,
-        version: RowsVersion,
-        accounts: &mut Vec<Account>,
-    ) {
+    /// Loads the newest accounts of `row_indices` into the CPU cache.
+    pub(super) fn warm_rows(&self, row_indices: impl Iterator<Item = u32> + Clone) {
         warm_cache(row_indices.clone().map(|row_index| self.load_row(row_index)));
-        accounts.extend(row_indices.map(|row_index| self.read_account(row_index, version)));
+        warm_cache(row_indices.map(|row_index| self.get_newest(row_index).record.load_heap_byte()));
     }
 
-    /// Iterates over the replacements between `older` and `newer`. An item has the index of its row if it is the first
-    /// replacement of a row of `older`.
-    pub(super) fn iterate_replaced_rows(
-        &self,
-        older: RowsVersion,
-        newer: RowsVersion,
-    ) -> impl Iterator<Item = Option<u32>> {
+    /// Returns each row of `older` that was replaced up to `newer`, once.
+    pub(super) fn list_replaced_rows(&self, older: RowsVersion, newer: RowsVersion) -> Vec<u32> {
         let [start, end] = [older, newer].map(|version| (version.undo_position - self.dropped_count) as usize);
-        self.undo_log.range(start..end).map(move |entry| {
-            (entry.undo_position <= older.undo_position && entry.row_index < older.row_count).then_some(entry.row_index)
-        })
+        let first_entries = self.undo_log.range(start..end).filter(|entry| entry.undo_position <= older.undo_position);
+        first_entries.map(|entry| entry.row_index).filter(|row_index| *row_index < older.row_count).collect()
     }
 
     pub(super) fn get_capacity(&self) -> usize {

@@ -54,8 +54,7 @@ impl LeafSource for RowSource<'_> {
 
     fn hash_leaves(&self, keys: &[LeafKey]) -> Vec<Hash> {
         let (Self { rows, version }, leaves) = (self, keys.iter().map(|key| key.get_leaf()));
-        warm_cache(leaves.clone().map(|leaf| rows.load_row(leaf)));
-        warm_cache(leaves.clone().map(|leaf| rows.get_newest(leaf).record.load_heap_byte()));
+        rows.warm_rows(leaves.clone());
         let mut messages = MessageList::with_capacity(keys.len());
         for leaf in leaves {
             let (address, record) = (&rows.get_newest(leaf).address, rows.get_record(leaf, *version));
@@ -147,7 +146,7 @@ impl Shard {
     /// Restores `version`, and returns its hash.
     pub(super) fn revert_to(&self, version: ShardVersion) -> Hash {
         let (mut tree, rows) = (self.tree.lock(), self.rows.read());
-        let changed_rows = Vec::from_iter(rows.iterate_replaced_rows(version.rows, rows.get_version()).flatten());
+        let changed_rows = rows.list_replaced_rows(version.rows, rows.get_version());
         let hash = tree.revert_to(version.tree, &changed_rows, &RowSource { rows: &rows, version: version.rows });
         drop(rows);
         self.rows.write().revert_to(version.rows);
@@ -182,9 +181,22 @@ impl Shard {
             keys.extend((first_index..row_count).take(ROW_GROUP_LENGTH).map(|leaf| tree.get_leaf_key(leaf)));
         }
         sort_keys(&mut keys, |leaf| compute_account_path(&self.rows.read().get_newest(leaf).address));
-        let mut accounts = Vec::with_capacity(keys.len());
-        for group in keys.chunks(ROW_GROUP_LENGTH) {
-            self.rows.read().copy_accounts(group.iter().map(|key| key.get_leaf()), version.rows, &mut accounts);
+        self.copy_accounts(&Vec::from_iter(keys.iter().map(|key| key.get_leaf())), version.rows)
+    }
+
+    /// Returns the accounts of `newer` that were created or changed after `older`.
+    pub(super) fn list_changed_accounts(&self, older: RowsVersion, newer: RowsVersion) -> Vec<Account> {
+        let mut row_indices = self.rows.read().list_replaced_rows(older, newer);
+        row_indices.extend(older.row_count..newer.row_count);
+        self.copy_accounts(&row_indices, newer)
+    }
+
+    fn copy_accounts(&self, row_indices: &[u32], version: RowsVersion) -> Vec<Account> {
+        let mut accounts = Vec::with_capacity(row_indices.len());
+        for group in row_indices.chunks(ROW_GROUP_LENGTH) {
+            let rows = self.rows.read();
+            rows.warm_rows(group.iter().copied());
+            accounts.extend(group.iter().map(|row_index| rows.read_account(*row_index, version)));
         }
         accounts
     }

@@ -96,6 +96,12 @@ impl AccountsVersion {
         self.store[shard_index].list_accounts(self.shards[shard_index])
     }
 
+    /// Returns the accounts of the shard `shard_index` that were created or changed after `older`, in any order.
+    pub(crate) fn list_changed_accounts(&self, older: &Self, shard_index: usize) -> Vec<Account> {
+        assert!(Arc::ptr_eq(&self.store, &older.store), "the versions belong to different stores");
+        self.store[shard_index].list_changed_accounts(older.shards[shard_index].rows, self.shards[shard_index].rows)
+    }
+
     /// Iterates over the accounts in ascending order of path. It copies one shard at a time.
     pub(crate) fn iterate_accounts(&self) -> impl Iterator<Item = Account> {
         (0..SHARD_COUNT).flat_map(|shard_index| self.list_shard_accounts(shard_index))

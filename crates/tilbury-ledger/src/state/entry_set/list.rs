@@ -42,11 +42,17 @@ impl EntryList {
         for first_index in (0..length).step_by(CHUNK_LENGTH as usize) {
             let chunk = &mut buffer[..(length - first_index).min(CHUNK_LENGTH) as usize];
             reader.read_exact(chunk.as_flattened_mut())?;
-            list.hasher.update(chunk.as_flattened());
-            chunk.iter().for_each(|bytes| list.push_entry(Entry::from_bytes(bytes)));
+            list.append_encoded(chunk);
         }
-        (list.hashed_length, list.hash) = (list.length, list.hasher.clone().finalize());
+        list.hash = list.hasher.clone().finalize();
         Ok(list)
+    }
+
+    /// Appends and hashes `entries`. The list has no unhashed entry.
+    pub(crate) fn append_encoded(&mut self, entries: &[[u8; 16]]) {
+        self.hasher.update(entries.as_flattened());
+        entries.iter().for_each(|bytes| self.push_entry(Entry::from_bytes(bytes)));
+        (self.hashed_length, self.hash) = (self.length, self.hasher.clone().finalize());
     }
 
     #[inline]
@@ -95,7 +101,7 @@ impl EntryList {
     }
 
     /// Copies the page to which the next entry goes, so that this list and its clones can append independently.
-    pub(super) fn unshare_last_page(&mut self) {
+    pub(crate) fn unshare_last_page(&mut self) {
         let (page_index, offset) = (self.length as usize / PAGE_LENGTH, self.length as usize % PAGE_LENGTH);
         if offset > 0 {
             self.pages[page_index] = self.copy_page(page_index, offset, offset);

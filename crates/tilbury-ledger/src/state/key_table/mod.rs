@@ -78,6 +78,14 @@ pub struct CarriedKeys {
 }
 
 impl CarriedKeys {
+    /// Appends a bucket of long `entries` in `asset`. It must expire after the earlier ones.
+    pub(crate) fn push_bucket(&mut self, expiry_second: u64, asset: AssetId, entries: Vec<[u8; 16]>) {
+        let (id, entry_count) = (BucketId { expiry_second, is_long: true }, entries.len() as u32);
+        let entries_hash = tilbury_types::hash_bytes(Domain::ReplayBucket, &[entries.as_flattened()]);
+        self.digests.push(BucketDigest { id, entry_count, asset_counts: [(asset, entry_count)].into(), entries_hash });
+        self.entry_bytes.push(entries);
+    }
+
     /// Returns whether the table has no entry.
     pub fn is_empty(&self) -> bool {
         self.digests.is_empty()
@@ -157,6 +165,15 @@ impl KeyTable {
 
     fn iterate_lists(&self) -> impl Iterator<Item = &EntryList> {
         self.buckets.values().map(|bucket| self.entries.get_list(bucket.list_id))
+    }
+
+    /// Iterates over the lists, each after that of its bucket in the table of an `older` block.
+    pub(crate) fn pair_lists<'a>(
+        &'a self,
+        older: &'a Self,
+    ) -> impl Iterator<Item = (Option<&'a EntryList>, &'a EntryList)> {
+        let find_older = |id| older.buckets.get(id).map(|bucket: &Bucket| older.entries.get_list(bucket.list_id));
+        self.buckets.keys().map(find_older).zip(self.iterate_lists())
     }
 
     fn list_digests(&self) -> Vec<BucketDigest> {

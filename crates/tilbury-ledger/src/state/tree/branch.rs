@@ -10,6 +10,7 @@ use tilbury_types::state::hash_account_node;
 
 use super::bucket::{self, MAX_BUCKET_LENGTH};
 use super::{Leaf, Located, Node, UpdatedNode};
+use crate::parallel::map_tasks;
 
 /// Number of binary levels in a branch.
 pub(super) const BRANCH_DEPTH: usize = 4;
@@ -49,7 +50,13 @@ impl<L: Leaf> Branch<L> {
         };
         let update_child =
             |(index, group): (usize, &[Located<L>])| (index, self.children[index].update(depth + BRANCH_DEPTH, group));
-        group_by_child(changes, depth).map(update_child).for_each(&mut store_child);
+        if depth == 0 {
+            map_tasks(group_by_child(changes, depth), changes.len(), update_child)
+                .into_iter()
+                .for_each(&mut store_child);
+        } else {
+            group_by_child(changes, depth).map(update_child).for_each(&mut store_child);
+        }
         for index in (0..CHILD_COUNT).filter(|index| changed_mask >> (CHILD_COUNT + index) & 1 == 0) {
             branch.children[index] = self.children[index].clone();
         }

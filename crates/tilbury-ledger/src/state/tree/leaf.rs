@@ -23,6 +23,11 @@ pub(crate) trait Leaf: Clone + Send + Sync + 'static {
     fn is_removal(&self) -> bool {
         false
     }
+
+    /// Returns the change that removes this leaf, or `None` if its table has no removals.
+    fn to_removal(&self) -> Option<Self> {
+        None
+    }
 }
 
 /// A leaf with the first bits of its path.

@@ -5,6 +5,7 @@
 
 mod branch;
 mod bucket;
+mod difference;
 mod leaf;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -53,6 +54,19 @@ impl<L> Node<L> {
             Self::Bucket(entries) => entries.len().min(2),
             Self::Branch(_) => 2,
         }
+    }
+
+    /// Iterates over the leaves in ascending order of path.
+    fn iterate_leaves(&self) -> impl Iterator<Item = &Located<L>> {
+        let mut stack = vec![self];
+        let nodes = std::iter::from_fn(move || {
+            let node = stack.pop()?;
+            if let Node::Branch(branch) = node {
+                stack.extend(branch.get_children().iter().rev());
+            }
+            Some(node)
+        });
+        nodes.flat_map(Node::get_entries).map(|entry| &entry.located)
     }
 
     /// Returns the entries if this node is a bucket, and none otherwise.
@@ -134,14 +148,6 @@ impl<L: Leaf> Tree<L> {
 
     /// Iterates over the leaves in ascending order of path.
     pub(crate) fn iter(&self) -> impl Iterator<Item = &L> {
-        let mut stack = vec![&self.top];
-        let nodes = std::iter::from_fn(move || {
-            let node = stack.pop()?;
-            if let Node::Branch(branch) = node {
-                stack.extend(branch.get_children().iter().rev());
-            }
-            Some(node)
-        });
-        nodes.flat_map(Node::get_entries).map(|entry| &entry.located.leaf)
+        self.top.iterate_leaves().map(|located| &located.leaf)
     }
 }

@@ -122,7 +122,7 @@ impl Harness {
             snapshot_interval_blocks,
             random_seed: 0,
         };
-        let restored = RestoredChain { state, blocks: Vec::new(), snapshot_height: Height(0) };
+        let restored = RestoredChain { state, blocks: Vec::new(), stored: Default::default() };
         Self {
             replica: Replica::new(config, consensus, sync, restored),
             consensus_inputs: Vec::new(),

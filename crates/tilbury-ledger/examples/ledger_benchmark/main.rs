@@ -7,9 +7,11 @@
 //! Senders and recipients follow Zipf's law with exponent 1. Transfers are unsigned, because the ledger does not verify
 //! signatures. Finality lags by two blocks.
 
+mod state_files;
+
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::Seek;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -18,7 +20,7 @@ use clap::Parser;
 use cpu_time::ProcessTime;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_keyless_address};
+use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, build_carried_keys, derive_keyless_address};
 use tilbury_ledger::{InitialState, Ledger};
 use tilbury_types::{
     Action, Address, Allocation, Amount, Attestation, Authorization, Batch, BatchEntry, BlockId, BlockTemplate,
@@ -26,6 +28,8 @@ use tilbury_types::{
     Leg, MAX_LEG_COUNT, QuorumSignature, Reference, STAKING_ASSET, SeatIndex, ShortBytes, SignerBitmap, Slot,
     Transaction, TransactionBody, Transfer, Vote, allow_vector_hashing,
 };
+
+use crate::state_files::StateFiles;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -71,9 +75,15 @@ struct Arguments {
     /// Hashes as a CPU without AVX-512 does.
     #[arg(long)]
     scalar: bool,
-    /// Skips writing and loading a snapshot.
+    /// Skips writing and loading a snapshot and deltas.
     #[arg(long)]
     skip_snapshot: bool,
+    /// Number of keys in the genesis state, in 168 buckets.
+    #[arg(long, default_value_t = 0)]
+    keys: u32,
+    /// Keeps the snapshot and the deltas in this directory. If it has a snapshot already, only their load is measured.
+    #[arg(long)]
+    directory: Option<PathBuf>,
 }
 
 /// The wall time and the CPU time of each run of each stage, in milliseconds.
@@ -175,7 +185,13 @@ fn build_attestation(genesis: &Genesis, ids: &[BlockId]) -> Attestation {
     Attestation { vote: Vote { term: genesis.parameters.get_term(source.height), source, target }, signature }
 }
 
-fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, timings: &mut Timings) -> Result<()> {
+fn run_blocks(
+    arguments: &Arguments,
+    genesis: &Genesis,
+    mut ledger: Ledger,
+    mut files: StateFiles,
+    timings: &mut Timings,
+) -> Result<()> {
     let (chain_id, mut random_source) = (genesis.compute_chain_id(), StdRng::seed_from_u64(0));
     let mut ids = vec![genesis.build_header().compute_id(); FINALITY_LAG];
     for slot in (1..=arguments.blocks).map(Slot) {
@@ -201,6 +217,9 @@ fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, tim
         timings.measure_stage("finalize", || ledger.finalize(&ids[ids.len() - FINALITY_LAG].hash))??;
         timings.sum_stages("whole block", &["execute", "state root", "finalize"]);
         ids.push(executed.id);
+        if let Some(state) = ledger.take_snapshot().filter(|_| !arguments.skip_snapshot) {
+            files.write_state(genesis, state, timings)?;
+        }
         if slot.0 == arguments.blocks {
             ensure!(executed.receipts.iter().all(|receipt| receipt.get_payment().is_some()));
             let (state, addresses) =
@@ -214,42 +233,36 @@ fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, tim
     Ok(())
 }
 
-fn main() -> Result<()> {
-    let (arguments, mut timings) = (Arguments::parse(), Timings::default());
+fn run_chain(arguments: &Arguments, files: StateFiles, timings: &mut Timings) -> Result<()> {
     let mut builder = GenesisBuilder::new(45, 15, 0);
     builder.parameters.max_block_transaction_count = 1 << 20;
     builder.parameters.genesis_time_ms = 1000 * arguments.start_time_s;
-    allow_vector_hashing(!arguments.scalar);
     builder.keyless_account_count = arguments.accounts;
     let (mut genesis, mut allocations) = builder.build();
     for index in (0..arguments.accounts).step_by(5).filter(|_| arguments.second_asset) {
         allocations.push(Allocation { asset: STAKING_ASSET, amount: Amount(1), ..allocations[index] });
         genesis.assets[usize::from(STAKING_ASSET.0)].supply.0 += 1;
     }
-    let mut file = tempfile::tempfile()?;
-    let initial_state = InitialState { allocations, carried: None };
+    let carried = (arguments.keys > 0).then(|| build_carried_keys(&genesis, arguments.keys));
+    let initial_state = InitialState { allocations, carried };
     genesis.allocations_hash = initial_state.compute_hash();
-    initial_state.write_to(&file)?;
+    let ledger = timings.measure_stage("load genesis", || Ledger::from_initial_state(&genesis, &initial_state))??;
     drop(initial_state);
-    file.rewind()?;
-    print_peak_memory("generating genesis")?;
-
-    let mut ledger = timings.measure_stage("load genesis", || Ledger::from_genesis_file(&genesis, file))??;
     print_peak_memory("loading genesis")?;
-    run_blocks(&arguments, &genesis, &mut ledger, &mut timings)?;
-    print_peak_memory("executing blocks")?;
+    run_blocks(arguments, &genesis, ledger, files, timings)?;
+    print_peak_memory("executing blocks")
+}
 
+fn main() -> Result<()> {
+    let (arguments, mut timings, temporary_directory) = (Arguments::parse(), Timings::default(), tempfile::tempdir()?);
+    allow_vector_hashing(!arguments.scalar);
+    let directory = arguments.directory.as_deref().unwrap_or(temporary_directory.path());
+    if !directory.join("headers").exists() {
+        run_chain(&arguments, StateFiles::open(directory)?, &mut timings)?;
+    }
     if !arguments.skip_snapshot {
-        let mut file = tempfile::tempfile()?;
-        let snapshot =
-            timings.measure_stage("take snapshot", || ledger.take_snapshot())?.context("no block is final")?;
-        timings.measure_stage("write snapshot", || snapshot.write_to(&file))??;
-        println!("snapshot: {} bytes", file.stream_position()?);
-        print_peak_memory("writing a snapshot")?;
-        let header = snapshot.get_header().clone();
-        drop((ledger, snapshot));
-        file.rewind()?;
-        timings.measure_stage("load snapshot", || Ledger::from_snapshot(&genesis, file, &header))??;
+        timings.measure_stage("load state", || StateFiles::open(directory)?.load_ledger().map(std::mem::forget))??;
+        print_peak_memory("loading the state")?;
     }
     timings.print();
     Ok(())
