@@ -17,6 +17,16 @@ pub(super) enum List {
     Lanes,
 }
 
+pub(super) type EncodedEntry = [u8; ENTRY_SIZE];
+
+/// Splits the list at the start of `bytes` from the bytes after it.
+#[inline]
+pub(super) fn split_list(bytes: &[u8]) -> Option<(&[EncodedEntry], &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (entries, rest) = rest.split_at_checked(ENTRY_SIZE.checked_mul(u32::from_le_bytes(*length) as usize)?)?;
+    Some((entries.as_chunks().0, rest))
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct EncodedRecord(Box<[u8]>);
 

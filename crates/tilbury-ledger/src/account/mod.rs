@@ -5,11 +5,10 @@ mod encoded_record;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use smallvec::SmallVec;
 use tilbury_types::state::{StateLeaf, compute_account_path};
 use tilbury_types::{AccountRecord, Address, Amount, AssetId, Domain, Hash, Lane, encode, hash_value};
 
-use self::encoded_record::{EncodedRecord, List};
+use self::encoded_record::{EncodedEntry, EncodedRecord, List, split_list};
 use crate::state::tree::Leaf;
 
 /// The kind tag of [`StateLeaf::Account`].
@@ -87,10 +86,12 @@ pub(crate) struct CompactRecord {
 
 impl CompactRecord {
     #[inline]
-    fn from_fields(outgoing_sequence: u64, balances: &[(u16, u64)], lanes: &[(u16, u64)]) -> Option<Self> {
-        let find_only_entry = |entries: &[(u16, u64)]| match *entries {
+    fn from_fields(outgoing_sequence: u64, balances: &[EncodedEntry], lanes: &[EncodedEntry]) -> Option<Self> {
+        let find_only_entry = |entries: &[EncodedEntry]| match *entries {
             [] => Some((0, 0)),
-            [entry @ (_, 1..)] => Some(entry),
+            [[low, high, value @ ..]] if value != [0; 8] => {
+                Some((u16::from_le_bytes([low, high]), u64::from_le_bytes(value)))
+            }
             _ => None,
         };
         let ((asset, balance), (lane, incoming_sequence)) = (find_only_entry(balances)?, find_only_entry(lanes)?);
@@ -227,30 +228,29 @@ impl BorshSerialize for Account {
     }
 }
 
-/// Reads the balances or the lanes of an [`AccountRecord`]. A short list needs no allocation.
-#[inline]
-fn read_entries(reader: &mut impl Read, entries: &mut SmallVec<[(u16, u64); 4]>) -> io::Result<()> {
-    for _ in 0..u32::deserialize_reader(reader)? {
-        entries.push(BorshDeserialize::deserialize_reader(reader)?);
-    }
-    Ok(())
+/// Decodes the account at the start of `bytes`, and advances `bytes`. A compact record needs no allocation.
+#[inline(always)]
+fn decode_leaf(bytes: &mut &[u8]) -> Option<Account> {
+    let (address, record_bytes) = bytes.strip_prefix(&[ACCOUNT_LEAF_TAG])?.split_first_chunk()?;
+    let (outgoing_sequence, rest) = record_bytes.split_first_chunk()?;
+    let (balances, rest) = split_list(rest)?;
+    let (lanes, rest) = split_list(rest)?;
+    let record = match CompactRecord::from_fields(u64::from_le_bytes(*outgoing_sequence), balances, lanes) {
+        Some(compact) => Record::Compact(compact),
+        None => Record::Encoded(EncodedRecord::from_bytes(&record_bytes[..record_bytes.len() - rest.len()])),
+    };
+    *bytes = rest;
+    Some(Account { address: Address(*address), record })
 }
 
 impl BorshDeserialize for Account {
     #[inline]
+    fn deserialize(bytes: &mut &[u8]) -> io::Result<Self> {
+        decode_leaf(bytes).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "an account is malformed"))
+    }
+
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (tag, address, outgoing_sequence): (u8, Address, u64) = BorshDeserialize::deserialize_reader(reader)?;
-        if tag != ACCOUNT_LEAF_TAG {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("unknown kind tag {tag} of a state leaf")));
-        }
-        let (mut balances, mut lanes) = (SmallVec::new(), SmallVec::new());
-        read_entries(reader, &mut balances)?;
-        read_entries(reader, &mut lanes)?;
-        let record = match CompactRecord::from_fields(outgoing_sequence, &balances, &lanes) {
-            Some(compact) => Record::Compact(compact),
-            None => Record::Encoded(EncodedRecord::from_bytes(&encode(&(outgoing_sequence, &*balances, &*lanes)))),
-        };
-        Ok(Self { address, record })
+        Self::deserialize(&mut &encode(&StateLeaf::deserialize_reader(reader)?)[..])
     }
 }
 

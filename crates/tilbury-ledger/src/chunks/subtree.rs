@@ -205,7 +205,8 @@ impl Subtree {
     }
 
     fn decode_leaves<L: StoredLeaf>(&self, bytes: &[u8]) -> Result<DecodedPart<L>, SnapshotError> {
-        let (mut leaves, mut rest) = (Vec::new(), bytes);
+        let (mut leaves, mut rest) =
+            (Vec::with_capacity(bytes.len() / size_of::<L>().max(ESTIMATED_LEAF_SIZE / 2)), bytes);
         while leaves.is_empty() || (!rest.is_empty() && bytes.len() - rest.len() < LEAVES_SIZE_LIMIT) {
             leaves.push(L::deserialize(&mut rest)?);
         }

@@ -8,6 +8,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
+
 /// The secret keys of all tables. They affect the layout of a table, and no result.
 static HASH_KEYS: LazyLock<[u64; 2]> = LazyLock::new(|| [0u8, 1].map(|index| RandomState::new().hash_one(index)));
 
@@ -35,10 +37,13 @@ impl Clone for IndexTable {
 
 impl IndexTable {
     /// Returns a table for `capacity` indices, which holds one for each of `hashes`. At most two thirds of it fill.
-    pub(crate) fn new(capacity: usize, hashes: impl IntoIterator<Item = u64>) -> Self {
+    pub(crate) fn new(capacity: usize, hashes: &[u64]) -> Self {
         let slots = (0..=capacity * 3 / 2).map(|_| AtomicU32::new(0)).collect();
         let table = Self { slots, index_mask: ((capacity + 1).next_power_of_two() - 1) as u32 };
-        (0..).zip(hashes).for_each(|(index, hash)| table.push_index(index, hash));
+        for (first_index, group) in (0..).step_by(WARM_GROUP_LENGTH).zip(hashes.chunks(WARM_GROUP_LENGTH)) {
+            warm_cache(group.iter().map(|hash| table.load_slot(*hash)));
+            (first_index..).zip(group).for_each(|(index, hash)| table.push_index(index, *hash));
+        }
         table
     }
 

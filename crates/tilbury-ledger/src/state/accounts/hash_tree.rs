@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use tilbury_types::Hash;
 
 use super::drop_oldest;
+use super::paged_list::PagedList;
 use super::path::LeafKey;
 
 /// Longer buckets trade hashing for memory: see `journal/account-memory.md`.
@@ -79,10 +80,11 @@ pub(super) struct TreeVersion {
 /// It has no node until its first update.
 #[derive(Clone, Debug, Default)]
 pub(super) struct HashTree {
-    pub(super) pairs: Vec<HashPair>,
-    pub(super) nodes: Vec<NodeLink>,
-    pub(super) leaves: Vec<LeafLink>,
-    capacity: usize,
+    pub(super) pairs: PagedList<HashPair>,
+    pub(super) nodes: PagedList<NodeLink>,
+    pub(super) leaves: PagedList<LeafLink>,
+    /// The number of leaves that the shard expects.
+    pub(super) capacity: usize,
     pub(super) update_number: u32,
     /// The hashes that updates replaced in nodes above [`LOGGED_DEPTH`].
     undo_log: VecDeque<(u32, [Hash; 2])>,
@@ -153,15 +155,6 @@ impl HashTree {
 
     pub(super) fn get_max_bucket_length(&self) -> usize {
         MAX_BUCKET_LENGTH - usize::from(self.capacity < LONG_BUCKET_CAPACITY)
-    }
-
-    /// Reserves memory for `capacity` leaves in all. Random paths need one node per `max_bucket_length * ln(2)` leaves.
-    pub(super) fn set_capacity(&mut self, capacity: usize) {
-        self.capacity = capacity;
-        let added_node_count = (capacity * 3 / (2 * self.get_max_bucket_length())).saturating_sub(self.nodes.len());
-        self.pairs.reserve_exact(added_node_count);
-        self.nodes.reserve_exact(added_node_count);
-        self.leaves.reserve_exact(capacity - self.leaves.len());
     }
 
     /// Drops the undo entries that only versions before `oldest` need.

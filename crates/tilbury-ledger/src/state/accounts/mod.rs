@@ -4,6 +4,7 @@
 //! [`AccountsVersion`]. The hashes are those of the binary tree of [`tilbury_types::state`].
 
 mod hash_tree;
+mod paged_list;
 mod path;
 mod rows;
 mod shard;
@@ -28,9 +29,9 @@ use crate::account::Account;
 use crate::parallel::map_tasks;
 use crate::state::tree::TreeDigest;
 
-/// Returns the room that a shard of `length` accounts adds when it is full: 6 to 19%.
+/// Returns the capacity that the index of a shard of `length` accounts adds when it is full: 6 to 19%.
 ///
-/// Shards grow at the same rate, so equal margins would make one block copy all of them.
+/// Shards grow at the same rate, so equal margins would make one block rebuild all of them.
 fn compute_margin(shard_index: usize, length: usize) -> usize {
     length * (SHARD_COUNT / 2 + shard_index) / (8 * SHARD_COUNT)
 }

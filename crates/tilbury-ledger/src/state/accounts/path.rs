@@ -45,7 +45,7 @@ impl PathPrefix {
 
     #[inline]
     pub(super) fn compute_table_hash(self) -> u64 {
-        hash_words(self.0, self.0.swap_bytes())
+        self.to_leaf_key(0).compute_table_hash()
     }
 }
 
@@ -77,12 +77,25 @@ impl LeafKey {
     pub(super) fn get_leaf(self) -> u32 {
         self.0 as u32
     }
+
+    #[inline]
+    pub(super) fn has_same_bits(&self, other: &Self) -> bool {
+        self.get_path_bits() == other.get_path_bits()
+    }
+
+    /// It needs no further path bits, so that an index grows without hashing addresses. Each further account with the
+    /// same table hash costs its creator up to 2^40 hashes.
+    #[inline]
+    pub(super) fn compute_table_hash(self) -> u64 {
+        let bits = u64::from(self.get_path_bits());
+        hash_words(bits << 32 | bits, (bits << 32 | bits).swap_bytes())
+    }
 }
 
 /// Sorts `keys` by path, and then by leaf index. It merges the runs that are already sorted.
 pub(super) fn sort_keys(keys: &mut [LeafKey], compute_path: impl Fn(u32) -> Hash) {
     keys.sort();
-    for ties in keys.chunk_by_mut(|first, second| first.get_path_bits() == second.get_path_bits()) {
+    for ties in keys.chunk_by_mut(LeafKey::has_same_bits) {
         if ties.len() > 1 {
             ties.sort_by_cached_key(|key| compute_path(key.get_leaf()));
         }

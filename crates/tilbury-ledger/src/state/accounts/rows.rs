@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use tilbury_types::Address;
 
 use super::drop_oldest;
-use super::path::{PathPrefix, compute_path_prefixes};
+use super::paged_list::PagedList;
+use super::path::{LeafKey, PathPrefix, compute_path_prefixes};
 use crate::account::{Account, Record};
 use crate::parallel::warm_cache;
 use crate::state::index_table::IndexTable;
@@ -43,7 +44,7 @@ impl RowsVersion {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Rows {
-    rows: Vec<Row>,
+    rows: PagedList<Row>,
     row_indices: IndexTable,
     /// The number of indices that `row_indices` can hold.
     capacity: usize,
@@ -123,21 +124,25 @@ impl Rows {
         self.capacity
     }
 
-    /// Makes room for `capacity` rows in all.
-    pub(super) fn set_capacity(&mut self, capacity: usize) {
-        self.rows.reserve_exact(capacity - self.rows.len());
-        let prefixes = compute_path_prefixes(self.rows.iter().map(|row| row.account.address));
-        let hashes = prefixes.into_iter().map(PathPrefix::compute_table_hash);
-        (self.row_indices, self.capacity) = (IndexTable::new(capacity, hashes), capacity);
+    /// Replaces the index with `row_indices`, which has every row and can hold `capacity` of them.
+    pub(super) fn set_index(&mut self, row_indices: IndexTable, capacity: usize) {
+        (self.row_indices, self.capacity) = (row_indices, capacity);
     }
 
-    /// Appends `account`, for which room is reserved, and returns its row index.
-    pub(super) fn push_row(&mut self, account: Account, prefix: PathPrefix) -> u32 {
-        let row_index = self.rows.len() as u32;
-        assert!(self.rows.len() < self.capacity, "row {row_index} is not reserved");
-        self.row_indices.push_index(row_index, prefix.compute_table_hash());
+    /// Appends `account` without indexing it, and returns its row index. [`Self::set_index`] must follow.
+    #[inline]
+    pub(super) fn push_unindexed_row(&mut self, account: Account) -> u32 {
         self.rows.push(Row { account, undo_position: 0 });
-        row_index
+        self.rows.len() as u32 - 1
+    }
+
+    /// Appends `account`, whose path has `path_bits` and for which the index has capacity. Returns the key of its row.
+    #[inline]
+    pub(super) fn push_row(&mut self, account: Account, path_bits: u32) -> LeafKey {
+        assert!(self.rows.len() < self.capacity, "the index is full");
+        let key = LeafKey::new(path_bits, self.push_unindexed_row(account));
+        self.row_indices.push_index(key.get_leaf(), key.compute_table_hash());
+        key
     }
 
     #[inline]
@@ -156,8 +161,9 @@ impl Rows {
             let row = &mut self.rows[entry.row_index as usize];
             (row.account.record, row.undo_position) = (entry.record, entry.undo_position);
         }
-        let prefixes =
-            compute_path_prefixes(self.rows.drain(version.row_count as usize..).map(|row| row.account.address));
+        let new_rows = version.row_count as usize..self.rows.len();
+        let prefixes = compute_path_prefixes(new_rows.map(|index| self.rows[index].account.address));
+        self.rows.truncate(version.row_count as usize);
         for (offset, prefix) in prefixes.into_iter().enumerate().rev() {
             self.row_indices.pop_index(version.row_count + offset as u32, prefix.compute_table_hash());
         }

@@ -3,6 +3,7 @@
 //! Only the ledger changes a shard, and only one of its threads at a time. Looking up an account waits at most for the
 //! rows of one block to be stored, and never for hashing. The lock of the tree is always taken first.
 
+use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use tilbury_types::state::compute_account_path;
 use tilbury_types::{Address, Domain, Hash, MessageList};
@@ -14,8 +15,9 @@ use super::rows::{Rows, RowsVersion};
 use super::tree_reader::TreeReader;
 use super::tree_update::LeafSource;
 use super::working_set::{NEW_ROW, WorkingShard};
-use crate::account::{Account, encode_leaf};
+use crate::account::{Account, Record, encode_leaf};
 use crate::parallel::warm_cache;
+use crate::state::index_table::IndexTable;
 
 /// Number of rows that are copied under one lock, or loaded into the tree together. They stay in the second-level cache.
 const ROW_GROUP_LENGTH: usize = 1024;
@@ -64,14 +66,46 @@ impl LeafSource for RowSource<'_> {
     }
 }
 
-fn take_account(accounts: &mut [Account], key: LeafKey) -> Account {
-    std::mem::replace(&mut accounts[key.get_leaf() as usize], Account::new(Address([0; 32])))
+/// Moves the `accounts` that the sorted `keys` refer to into `rows`, and returns the rows' keys in ascending order of path.
+fn append_rows<E>(
+    keys: &mut [LeafKey],
+    accounts: &mut [Account],
+    merge_accounts: impl Fn(&mut Account, Account) -> Result<(), E>,
+    rows: &mut Rows,
+) -> Result<Vec<LeafKey>, E> {
+    let mut row_keys = Vec::with_capacity(keys.len());
+    // An account can span two cache lines.
+    let load_account = |it: &Account| u64::from(it.address.0[0]) + u64::from(matches!(it.record, Record::Compact(_)));
+    warm_cache(keys.iter().map(|key| &accounts[key.get_leaf() as usize]).map(load_account));
+    for ties in keys.chunk_by_mut(LeafKey::has_same_bits) {
+        let get_address = |key: &LeafKey| accounts[key.get_leaf() as usize].address;
+        // Most ties are records of one account, whose order needs no path.
+        if ties.len() > 1 && !ties.iter().map(get_address).all_equal() {
+            ties.sort_by_cached_key(|key| compute_account_path(&get_address(key)));
+        }
+        let mut take_account =
+            |key: &LeafKey| std::mem::replace(&mut accounts[key.get_leaf() as usize], Account::new(Address([0; 32])));
+        let mut push_row =
+            |account| row_keys.push(LeafKey::new(ties[0].get_path_bits(), rows.push_unindexed_row(account)));
+        let mut account = take_account(&ties[0]);
+        for later in ties[1..].iter().map(take_account) {
+            match later.address == account.address {
+                true => merge_accounts(&mut account, later)?,
+                false => push_row(std::mem::replace(&mut account, later)),
+            }
+        }
+        push_row(account);
+    }
+    Ok(row_keys)
 }
 
 impl Shard {
     pub(super) fn set_capacity(&self, capacity: usize) {
-        self.tree.lock().set_capacity(capacity);
-        self.rows.write().set_capacity(capacity);
+        let mut tree = self.tree.lock();
+        tree.capacity = capacity;
+        let hashes = (0..tree.leaves.len() as u32).map(|leaf| tree.get_leaf_key(leaf).compute_table_hash());
+        let row_indices = IndexTable::new(capacity, &Vec::from_iter(hashes));
+        self.rows.write().set_index(row_indices, capacity);
     }
 
     /// Fills this empty shard with `accounts`, and returns its version with its hash. `merge_accounts` combines an
@@ -84,31 +118,32 @@ impl Shard {
     ) -> Result<(ShardVersion, Hash), E> {
         let prefixes = compute_path_prefixes(accounts.iter().map(|account| account.address));
         let mut order = Vec::from_iter(prefixes.iter().zip(0..).map(|(prefix, index)| prefix.to_leaf_key(index)));
-        sort_keys(&mut order, |index| compute_account_path(&accounts[index as usize].address));
-        let mut result = Ok(());
-        order.dedup_by(|later, earlier| {
-            let get_address = |key: &LeafKey| &accounts[key.get_leaf() as usize].address;
-            let is_equal =
-                later.get_path_bits() == earlier.get_path_bits() && get_address(later) == get_address(earlier);
-            if is_equal && result.is_ok() {
-                let later_account = take_account(&mut accounts, *later);
-                result = merge_accounts(&mut accounts[earlier.get_leaf() as usize], later_account);
-            }
-            is_equal
-        });
-        result?;
-
-        self.set_capacity(order.len() + compute_margin(shard_index, order.len()) / 8);
-        let (mut tree, mut rows, mut hash) = (self.tree.lock(), self.rows.write(), Hash::ZERO);
-        for keys in order.chunks_mut(ROW_GROUP_LENGTH) {
-            for key in keys.iter_mut() {
-                let prefix = prefixes[key.get_leaf() as usize];
-                *key = prefix.to_leaf_key(rows.push_row(take_account(&mut accounts, *key), prefix));
-            }
+        order.sort();
+        let length = order.chunk_by(LeafKey::has_same_bits).count();
+        let (mut tree, mut rows) = (self.tree.lock(), self.rows.write());
+        let (mut remaining, mut hash) = (&mut order[..], Hash::ZERO);
+        tree.capacity = length;
+        while !remaining.is_empty() {
+            let mut ends = ROW_GROUP_LENGTH..remaining.len();
+            let length =
+                ends.find(|end| !remaining[end - 1].has_same_bits(&remaining[*end])).unwrap_or(remaining.len());
+            let group_keys = remaining.split_off_mut(..length).expect("the keys exist");
+            let keys = append_rows(group_keys, &mut accounts, &merge_accounts, &mut rows)?;
             let source = RowSource { rows: &rows, version: rows.get_version() };
-            hash = tree.update_leaves(keys, source.version.row_count, &source);
+            hash = tree.update_leaves(&keys, source.version.row_count, &source);
         }
-        Ok((ShardVersion { rows: rows.get_version(), tree: tree.get_version() }, hash))
+        let version = ShardVersion { tree: tree.get_version(), rows: rows.get_version() };
+        drop((tree, rows));
+        self.set_capacity(version.rows.row_count as usize + compute_margin(shard_index, length) / 8);
+        Ok((version, hash))
+    }
+
+    /// Grows the index if it cannot hold `new_count` more rows.
+    fn reserve_rows(&self, shard_index: usize, new_count: usize) {
+        let row_count = self.rows.read().get_version().row_count as usize + new_count;
+        if row_count > self.rows.read().get_capacity() {
+            self.set_capacity(row_count + compute_margin(shard_index, row_count));
+        }
     }
 
     /// Stores the modified accounts of `changes`, and returns the new version with its hash.
@@ -117,22 +152,20 @@ impl Shard {
     pub(super) fn commit_changes(&self, changes: WorkingShard, oldest: ShardVersion) -> (ShardVersion, Hash) {
         let iterate_modified = || changes.accounts.iter().filter(|working| working.is_modified);
         let new_count = iterate_modified().filter(|working| working.row_index == NEW_ROW).count();
-        let row_count = self.rows.read().get_version().row_count as usize + new_count;
-        if row_count > self.rows.read().get_capacity() {
-            self.set_capacity(row_count + compute_margin(changes.shard_index, row_count));
-        }
+        self.reserve_rows(changes.shard_index, new_count);
 
         let (mut tree, mut rows) = (self.tree.lock(), self.rows.write());
         rows.release_before(oldest.rows);
         warm_cache(iterate_modified().map(|working| rows.load_row(working.row_index)));
         let mut keys = Vec::with_capacity(changes.accounts.len());
         for (working, prefix) in changes.accounts.into_iter().zip(changes.prefixes).filter(|it| it.0.is_modified) {
-            keys.push(prefix.to_leaf_key(if working.row_index == NEW_ROW {
-                rows.push_row(working.account, prefix)
+            let key = prefix.to_leaf_key(working.row_index);
+            keys.push(if working.row_index == NEW_ROW {
+                rows.push_row(working.account, key.get_path_bits())
             } else {
                 rows.replace_record(working.row_index, working.account.record);
-                working.row_index
-            }));
+                key
+            });
         }
         let rows = parking_lot::RwLockWriteGuard::downgrade(rows);
 

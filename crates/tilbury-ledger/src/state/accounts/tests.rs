@@ -68,7 +68,7 @@ fn tree_matches_reference_in_all_versions_after_updates_and_reverts() {
                 let mut keys = Vec::from_iter(list_changed_leaves(&leaves, &newest).into_iter().map(to_key));
                 sort_keys(&mut keys, |leaf| leaves.compute_path(leaf));
                 max_leaf_count = leaves.len().max(max_leaf_count);
-                tree.set_capacity(max_leaf_count);
+                tree.capacity = max_leaf_count;
                 let hash = tree.update_leaves(&keys, leaves.len() as u32, &leaves);
                 models.push((tree.get_version(), leaves));
                 hash

@@ -26,11 +26,11 @@ impl HashTree {
     /// Creates a version in which the leaves of `keys` have changed, and returns the hash of the shard. `keys` are in
     /// ascending order of path. They include every new leaf, up to `leaf_count`.
     pub(super) fn update_leaves(&mut self, keys: &[LeafKey], leaf_count: u32, source: &impl LeafSource) -> Hash {
-        if self.nodes.is_empty() {
+        if self.nodes.len() == 0 {
             self.push_node();
         }
         let base = self.get_version();
-        self.leaves.resize(leaf_count as usize, LeafLink { path_bits: 0, next: Child::EMPTY });
+        (base.leaf_count..leaf_count).for_each(|_| self.leaves.push(LeafLink { path_bits: 0, next: Child::EMPTY }));
         TreeUpdate::new(self, source, base, false).apply_changes(keys)
     }
 
@@ -91,7 +91,7 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
             self.build_subtree(slot, depth, &keys[range.clone()], &hashes[range]);
         }
         self.hash_stale_subtrees();
-        self.tree.pairs.first().map_or(Hash::ZERO, |pair| pair.0[0])
+        self.tree.pairs.get(0).map_or(Hash::ZERO, |pair| pair.0[0])
     }
 
     /// Marks the nodes above `keys` as stale, and returns the buckets below them.
@@ -136,10 +136,13 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
 
     fn warm_children(&self, subtrees: &[Subtree]) {
         let HashTree { pairs, nodes, .. } = &*self.tree;
-        warm_cache(subtrees.iter().map(|subtree| {
+        let locate_node = |subtree: &Subtree| {
             let node = subtree.child.find_node(self.base.node_count).unwrap_or(0) as usize;
-            u64::from(pairs[node].0[0].0[0]) + u64::from(nodes[node].update_number)
-        }));
+            (&pairs[node], &nodes[node])
+        };
+        // A shorter loop overlaps more cache misses, so the addresses are computed first.
+        let addresses = Vec::from_iter(subtrees.iter().map(locate_node));
+        warm_cache(addresses.iter().map(|(pair, link)| u64::from(pair.0[0].0[0]) + u64::from(link.update_number)));
     }
 
     /// Appends to `keys` the leaves that the bucket `child` has after the change of `changed_keys`.
