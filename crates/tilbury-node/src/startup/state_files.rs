@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures_executor::block_on;
 use tilbury_ledger::{Ledger, SnapshotError};
 use tilbury_replica::{ChunkFile, LoadError, StateFiles, StateLoad};
-use tilbury_storage::{SnapshotReader, StorageError};
+use tilbury_storage::{IoContext, SnapshotReader, StorageError};
 use tilbury_types::{Genesis, Header, Height};
 use tokio::sync::oneshot;
 
@@ -50,7 +50,9 @@ impl StateFiles for DiskFiles<'_> {
     }
 
     fn open_snapshot(&self, height: Height) -> Result<Option<Arc<dyn ChunkFile>>, StorageError> {
-        Ok(self.stores.snapshots.open_reader(height)?.map(share_reader))
+        let (store, path) = (self.stores.snapshots.clone(), self.stores.snapshots.get_path(height));
+        let result = self.load_until_stopped(move |_| store.open_reader(height));
+        Ok(result.map_err(std::io::Error::other).add_context("open", &path)??.map(share_reader))
     }
 
     /// A corrupt snapshot becomes a download, which peers complete if the node has no other state.
