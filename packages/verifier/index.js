@@ -12,6 +12,9 @@ const MODULE_TIMEOUT_MS = 600_000;
 const CATCH_UP_TIMEOUT_MS = 15_000;
 /** Time that a new client has at least for the catch-up from its checkpoint. */
 const CHECKPOINT_MARGIN_MS = 3_600_000;
+/** The backoff after status 429 without `Retry-After`, and the range of the jitter that is added to every backoff. */
+const BASE_BACKOFF_MS = 500;
+const MAX_BACKOFF_MS = 60_000;
 const MIN_PAGE_LENGTH = 16;
 const MAX_PAGE_LENGTH = 256;
 /** Number of hexadecimal digits that the IDs of all receipts of an idempotency key share. */
@@ -74,9 +77,29 @@ async function postJson(url, body, { headers, signal }) {
   return sendRequest(new URL(response.url));
 }
 
+/** @type {Map<string, { endTimeMs: number, message: string, code: string }>} By gateway URL, for all clients of this process. */
+const backoffs = new Map();
+
+/**
+ * Returns the delay that `response` requests, or `null`. `Retry-After` is a number of seconds or a date (RFC 9110, section 10.2.3).
+ * @param {Response} response
+ */
+function parseBackoffMs({ status, headers }) {
+  if (status !== 429 && status !== 503) return null;
+  const text = headers.get("retry-after") ?? "";
+  const delayMs = /^\d+$/.test(text) ? 1000 * Number(text) : Date.parse(text) - Date.now();
+  if (delayMs >= 0) return Math.min(delayMs, MAX_BACKOFF_MS);
+  return status === 429 ? BASE_BACKOFF_MS : null;
+}
+
 /** Sends a `GET` request or, with `jsonBody`, a `POST` request. */
 async function fetchBytes(url, maxSize, { jsonBody, timeoutMs = RESPONSE_TIMEOUT_MS } = {}) {
   const { publicUrl, headers } = splitCredentials(url);
+  const gatewayUrl = publicUrl.origin + publicUrl.pathname.replace(/(.*)\/v1\/.*/, "$1");
+  const backoff = backoffs.get(gatewayUrl);
+  // The refusal is repeated without waiting, so that the caller can use another gateway.
+  if (backoff && performance.now() < backoff.endTimeMs) throw buildGatewayError(backoff.message, backoff.code);
+  backoffs.delete(gatewayUrl);
   const controller = new AbortController();
   let timer;
   const deadlineError = new Error(`the response is incomplete after ${timeoutMs} ms`);
@@ -109,7 +132,12 @@ async function fetchBytes(url, maxSize, { jsonBody, timeoutMs = RESPONSE_TIMEOUT
   const body = new Blob(chunks);
   if (response.ok) return new Uint8Array(await body.arrayBuffer());
   const message = `${publicUrl} answered ${response.status}: ${await body.slice(0, 500).text()}`;
-  throw buildGatewayError(message, await readErrorCode(body));
+  const [bodyCode, delayMs] = [await readErrorCode(body), parseBackoffMs(response)];
+  if (delayMs === null) throw buildGatewayError(message, bodyCode);
+  // The refusal of a proxy has no code.
+  const code = bodyCode ?? (response.status === 429 ? "rate_limited" : "overloaded");
+  backoffs.set(gatewayUrl, { endTimeMs: performance.now() + delayMs + BASE_BACKOFF_MS * Math.random(), message, code });
+  throw buildGatewayError(message, code);
 }
 
 /** Returns `block`, unless it has a receipt that is not a payment that was made. */
