@@ -4,26 +4,19 @@ import { subtractRange } from "./search.js";
 
 /**
  * @typedef {import("./till.js").Payment} Payment
- * @typedef {object} State
- * @property {import("./watch.js").Position} position
- * @property {Payment[]} payments
- * @property {number} nextOutgoingSequence The first outgoing receipt that no audit has counted.
- * @property {[number, number, number][]} unexaminedRanges The first and last of counted receipts that no gateway has
- *   proven yet, and the latest time that their blocks can have.
- * @property {{ id: string, paymentId: string, recipient: string, asset: string, amount: string }[]} unmatchedRefunds
- *   Refunds whose payment can be in a gap.
+ * @typedef {import("./store.js").TillStore} TillStore
  */
 
-/** Returns the fields of a state whose search starts at the first outgoing receipt. */
-export const createRefundState = () => ({ nextOutgoingSequence: 1, unexaminedRanges: [], unmatchedRefunds: [] });
+/** Returns the progress of a search that starts at the first outgoing receipt. */
+export const createRefundSearch = () => ({ nextOutgoingSequence: 1, unexaminedRanges: [] });
 
 /**
  * Returns an unexamined range that can include a refund of `payment`.
- * @param {State} state
+ * @param {TillStore} store
  * @param {Payment} payment
  */
-export function findUnexaminedRange({ unexaminedRanges }, { timestampMs }) {
-  return unexaminedRanges.find(([, , untilMs]) => timestampMs <= untilMs);
+export function findUnexaminedRange({ progress }, { timestampMs }) {
+  return progress.unexaminedRanges.find(([, , untilMs]) => timestampMs <= untilMs);
 }
 
 /** @param {import("./till.js").Refund[]} refunds */
@@ -45,61 +38,77 @@ export function sumRefunds({ amount, refunds }) {
 }
 
 /**
- * Records the refunds of known payments, and then forgets what can refund no other.
- * @param {State} state
+ * Moves the unmatched refunds of `paymentId` to that payment, if it is stored.
+ * @param {TillStore} store
+ * @param {string} paymentId
  */
-export function matchRefunds(state) {
-  const payments = new Map(state.payments.map((payment) => [payment.id, payment]));
-  state.unmatchedRefunds = state.unmatchedRefunds.filter(({ id, paymentId, recipient, asset, amount }) => {
-    const payment = payments.get(paymentId);
-    if (payment?.sender === recipient && payment.asset === asset) {
-      // A search that has started again finds the stored refunds too.
-      const index = payment.refunds.findIndex((refund) => refund.id === id);
-      payment.refunds[index < 0 ? payment.refunds.length : index] = { id, amount };
-    }
-    return !payment;
-  });
-  if (state.position.gaps.length > 0) return;
-  const sinceMs = state.payments.filter(isRefundable).reduce((timeMs, it) => Math.min(timeMs, it.timestampMs), Infinity);
-  state.unexaminedRanges = state.unexaminedRanges.filter(([, , untilMs]) => sinceMs <= untilMs);
-  state.unmatchedRefunds = [];
+export function matchRefunds({ payments, unmatchedRefunds }, paymentId) {
+  for (const refund of unmatchedRefunds.findRows("paymentId", paymentId)) {
+    const [[payment], { id, recipient, asset, amount }] = [payments.findRows("id", paymentId), refund];
+    if (!payment) return;
+    unmatchedRefunds.deleteRow(refund);
+    if (payment.sender !== recipient || payment.asset !== asset) continue;
+    // A search that has started again finds the stored refunds too.
+    const index = payment.refunds.findIndex((stored) => stored.id === id);
+    payments.putRow({ ...payment, refunds: payment.refunds.toSpliced(index < 0 ? Infinity : index, 1, { id, amount }) });
+  }
+}
+
+/**
+ * @param {TillStore} store
+ * @param {number} untilMs
+ */
+function hasRefundablePayment({ payments }, untilMs) {
+  for (const { timestampMs } of payments.iterateIndex("refundable")) if (timestampMs <= untilMs) return true;
+  return false;
+}
+
+/**
+ * Deletes the ranges and the unmatched refunds that can refund no payment.
+ * @param {TillStore} store
+ */
+export function pruneRefundSearch(store) {
+  const { progress, unmatchedRefunds } = store;
+  if (progress.position.gaps.length > 0) return;
+  progress.unexaminedRanges = progress.unexaminedRanges.filter(([, , untilMs]) => hasRefundablePayment(store, untilMs));
+  for (const refund of unmatchedRefunds.listRows()) unmatchedRefunds.deleteRow(refund);
 }
 
 /**
  * Deletes each refund from before a freeze that a complete search has not found again. An audit must have followed that freeze.
- * @param {State} state
+ * @param {TillStore} store
  */
-export function deleteAbandonedRefunds(state) {
-  for (const payment of state.payments) {
-    if (!findUnexaminedRange(state, payment)) payment.refunds = payment.refunds.filter((refund) => !refund.precedesFreeze);
+export function deleteAbandonedRefunds(store) {
+  for (const payment of store.payments.findRows("refundedBeforeFreeze")) {
+    if (findUnexaminedRange(store, payment)) continue;
+    store.payments.putRow({ ...payment, refunds: payment.refunds.filter((refund) => !refund.precedesFreeze) });
   }
 }
 
 /**
  * Adds the outgoing receipts that `audit` is the first to count. The payments that they can refund precede the audit.
- * @param {State} state
+ * @param {TillStore} store
  * @param {{ timestampMs: number, outgoingSequence: number }} audit
  */
-export function countOutgoingReceipts(state, { timestampMs, outgoingSequence }) {
-  if (outgoingSequence < state.nextOutgoingSequence) return;
+export function countOutgoingReceipts({ progress }, { timestampMs, outgoingSequence }) {
+  if (outgoingSequence < progress.nextOutgoingSequence) return;
   // The audited state excludes its own block.
-  state.unexaminedRanges.push([state.nextOutgoingSequence, outgoingSequence, timestampMs - 1]);
-  state.nextOutgoingSequence = outgoingSequence + 1;
+  progress.unexaminedRanges = [...progress.unexaminedRanges, [progress.nextOutgoingSequence, outgoingSequence, timestampMs - 1]];
+  progress.nextOutgoingSequence = outgoingSequence + 1;
 }
 
 /**
- * @param {State} state
+ * @param {TillStore} store
  * @param {import("./search.js").Page} page
  */
-export function examinePage(state, page) {
-  state.unexaminedRanges = subtractRange(state.unexaminedRanges, page.fromSequence, page.receipts.length);
-  for (const range of state.unexaminedRanges) {
-    if (range[1] < page.fromSequence) range[2] = Math.min(range[2], page.receipts[0].timestamp_ms);
-  }
+export function examinePage(store, page) {
+  const limitTime = ([first, last, untilMs]) => [first, last, last < page.fromSequence ? Math.min(untilMs, page.receipts[0].timestamp_ms) : untilMs];
+  store.progress.unexaminedRanges = subtractRange(store.progress.unexaminedRanges, page.fromSequence, page.receipts.length).map(limitTime);
   for (const { id, result, transfer } of page.receipts) {
     if (result !== "success" || transfer?.reference?.kind !== "refund") continue;
     const { recipient, amount, reference } = transfer;
-    state.unmatchedRefunds.push({ id, paymentId: reference.hex, recipient, asset: amount.asset, amount: amount.value });
+    store.unmatchedRefunds.putRow({ id, paymentId: reference.hex, recipient, asset: amount.asset, amount: amount.value });
+    matchRefunds(store, reference.hex);
   }
-  matchRefunds(state);
+  pruneRefundSearch(store);
 }

@@ -3,15 +3,22 @@ import type { LightClient, VerifierError } from "./index.js";
 /** An operation on an invoice is refused, and has changed nothing. */
 export class InvoiceError extends Error {}
 
+/** A key and its value, which is plain JSON data. The value `null` deletes the key. Keys are case-sensitive. */
+export type StoredRecord = [key: string, value: object | null];
+
 export interface TillOptions {
   /** The text of the genesis document. Invoices can be in its assets and, while `followLane` runs, in later ones. */
   genesis: string;
   address: string;
   lane: number;
-  /** The last value that `saveState` stored. With an older one, the till can release and accept payments again. */
+  /** Every record that `saveRecords` has stored, in any order. With older ones, the till can release and accept payments again. */
+  records?: Iterable<StoredRecord>;
+  /** Stores the changed records and the client's state, atomically and durably. It must not modify the values. It requires `records`. */
+  saveRecords?(changedRecords: StoredRecord[], clientState: Uint8Array): void | Promise<void>;
+  /** The last value that `saveState` stored, never an older one. It is ignored once there are `records`. */
   state?: object;
-  /** Stores the till's state, which is plain JSON data, and the client's, atomically and durably. */
-  saveState(state: object, clientState: Uint8Array): void | Promise<void>;
+  /** In place of `saveRecords`: stores the till's whole state, which is plain JSON data, and the client's, under the same conditions. */
+  saveState?(state: object, clientState: Uint8Array): void | Promise<void>;
 }
 
 export interface Refund {
@@ -86,6 +93,7 @@ export class Till {
   acceptPayments(reference: string, sequences?: number[], options?: { timeoutMs?: number }): Promise<Invoice>;
   /** Ends the search for refunds in outgoing receipts that no gateway retains. First check in your own records that they have none. */
   skipOutgoingReceipts(firstSequence: number, lastSequence: number): Promise<void>;
+  /** Returns the payments in sequence order. */
   listPayments(period?: Period): Payment[];
   /** Returns the first and last sequence number of each range that no gateway has served. Lists and totals lack those payments. */
   listGaps(): [number, number][];

@@ -2,9 +2,10 @@
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
 import { ChainClock } from "./clock.js";
 import { VerifierError } from "./index.js";
-import { convertBaseUnits, migrateState } from "./migrations.js";
-import { countOutgoingReceipts, createRefundState, deleteAbandonedRefunds, examinePage, findUnexaminedRange, isRefundable, matchRefunds, sumRefunds } from "./refunds.js";
+import { convertBaseUnits } from "./migrations.js";
+import { countOutgoingReceipts, createRefundSearch, deleteAbandonedRefunds, examinePage, findUnexaminedRange, isRefundable, matchRefunds, pruneRefundSearch, sumRefunds } from "./refunds.js";
 import { ReceiptSearch, isGatewayError, sleep, subtractRange, tryGateways } from "./search.js";
+import { TillStore, isUnresolved } from "./store.js";
 import { watchPayments } from "./watch.js";
 
 const MAX_REFERENCE_SIZE = 64;
@@ -25,7 +26,7 @@ export class InvoiceError extends Error {
   name = "InvoiceError";
 }
 
-const isUnresolved = (payment) => payment.parkedReason !== null && !payment.acceptedFor && payment.refunds.length === 0;
+const compareSequences = (first, second) => first.sequence - second.sequence;
 
 /** Returns the public form of the stored `payment`. */
 const copyPayment = (payment) => ({ ...structuredClone(payment), ...(payment.refunds.length > 0 && { refund: sumRefunds(payment) }) });
@@ -35,8 +36,7 @@ export class Till {
   #lane;
   #assets;
   #genesisAssets;
-  #saveState;
-  #state;
+  #store;
   #lastChange = Promise.resolve();
   #clock = new ChainClock();
   /** The gateways of `followLane` while it runs. */
@@ -49,36 +49,31 @@ export class Till {
   /** The monotonic time until which `#provenCount` is awaited. */
   #firstCountDeadline = 0;
 
-  constructor(client, { genesis, address, lane, state, saveState }) {
-    [this.#client, this.#lane, this.#saveState] = [client, { address: address.toLowerCase(), lane }, saveState];
+  constructor(client, options) {
+    const { genesis, address, lane } = options;
+    [this.#client, this.#lane] = [client, { address: address.toLowerCase(), lane }];
     this.#assets = this.#genesisAssets = JSON.parse(genesis).assets;
-    const identity = `${client.getStatus().chain_id}/${this.#lane.address}/${lane}`;
-    const position = { fromSequence: 1, gaps: [] };
-    this.#state = state ? migrateState(state) : { identity, position, invoices: [], payments: [], listedSinceMs: 0, ...createRefundState() };
-    if (this.#state.identity !== identity) throw new RangeError(`state is of ${state.identity}, expected ${identity}`);
+    this.#store = new TillStore(`${client.getStatus().chain_id}/${this.#lane.address}/${lane}`, options);
   }
 
-  /** Applies `change` to a copy of the state, which takes effect once it is saved. Changes run one at a time. */
+  /** Runs `change` in a transaction of the store. Changes run one at a time. */
   #changeState(change) {
-    const result = this.#lastChange.then(async () => {
-      const state = structuredClone(this.#state);
-      const value = change(state);
+    const applyChange = () => {
+      const value = change(this.#store);
       if (this.#client.getStatus().is_frozen) {
-        recordFreeze(state);
+        recordFreeze(this.#store);
         this.#assets = this.#genesisAssets;
       }
-      await this.#saveState(state, this.#client.getState());
-      this.#state = state;
       return value;
-    });
+    };
+    const result = this.#lastChange.then(() => this.#store.runTransaction(applyChange, this.#client.getState()));
     this.#lastChange = result.catch(() => {});
     return result;
   }
 
   async *followLane(gatewayUrls) {
-    const isOverdue = ({ status, expiresMs, firstSequence }) =>
-      status === "open" && (expiresMs ?? Infinity) < this.#clock.estimateTimeMs() && isCompleteFrom(this.#state, firstSequence);
-    const isAuditDue = () => this.#waitingAcceptanceCount > 0 || this.#state.invoices.some(isOverdue);
+    const isOverdue = ({ expiresMs, firstSequence }) => expiresMs < this.#clock.estimateTimeMs() && isCompleteFrom(this.#store, firstSequence);
+    const isAuditDue = () => this.#waitingAcceptanceCount > 0 || this.#store.invoices.findRows("expiring").some(isOverdue);
     const search = new ReceiptSearch(this.#client, gatewayUrls, { address: this.#lane.address });
     const task = { search, errors: [], isRunning: false, isStopped: false };
     [this.#gatewayUrls, this.#activeTask] = [gatewayUrls, task];
@@ -86,18 +81,18 @@ export class Till {
     let updateCount = 0;
     try {
       await this.#lastChange;
-      for await (const update of watchPayments(this.#client, gatewayUrls, { ...this.#lane, ...this.#state.position, isAuditDue })) {
+      for await (const update of watchPayments(this.#client, gatewayUrls, { ...this.#lane, ...this.#store.progress.position, isAuditDue })) {
         const { payments, position, provenCount, audit, error } = update;
         [this.#provenCount, updateCount] = [provenCount ?? 0, updateCount + 1];
         // Each update before the first count is the failure of a gateway.
         if (provenCount !== undefined || updateCount === gatewayUrls.length) this.#firstCountDeadline = 0;
-        const records = await this.#changeState((state) => {
+        const records = await this.#changeState((store) => {
           if (this.#client.getStatus().is_frozen) throw new VerifierError({ message: FROZEN_MESSAGE, recovery: "import_checkpoint" });
           if (this.#activeTask !== task) throw new Error("a later call of followLane has replaced this one");
-          state.position = position;
-          const newRecords = payments.map((receipt) => applyPayment(state, receipt));
-          if (audit) applyAudit(state, audit);
-          matchRefunds(state);
+          store.progress.position = position;
+          const newRecords = payments.map((receipt) => applyPayment(store, receipt));
+          if (audit) applyAudit(store, audit);
+          pruneRefundSearch(store);
           return newRecords;
         });
         this.#clock.recordUpdate(update, gatewayUrls.length);
@@ -121,15 +116,15 @@ export class Till {
   async #searchRefunds(task) {
     task.isRunning = true;
     try {
-      if (this.#state.payments.some(({ asset }) => asset.startsWith("#"))) {
+      if (this.#store.payments.findRows("inBaseUnits").length > 0) {
         await this.#fetchAssets();
-        if (!task.isStopped) await this.#changeState((state) => convertBaseUnits(state, this.#assets));
+        if (!task.isStopped) await this.#changeState((store) => convertBaseUnits(store, this.#assets));
       }
       while (!task.isStopped) {
         // The newest ranges come first, because a new payment waits only for them.
-        const page = await task.search.findPage(this.#state.unexaminedRanges.toReversed(), (error) => task.errors.push(error));
+        const page = await task.search.findPage(this.#store.progress.unexaminedRanges.toReversed(), (error) => task.errors.push(error));
         if (!page || task.isStopped) break;
-        await this.#changeState((state) => examinePage(state, page));
+        await this.#changeState((store) => examinePage(store, page));
       }
     } catch (error) {
       task.errors.push(error);
@@ -176,13 +171,13 @@ export class Till {
     }
     // A payer's transfer is valid until a whole second.
     const expiresMs = expiresInS ? (Math.ceil(this.#clock.estimateTimeMs() / 1000) + expiresInS) * 1000 : null;
-    await this.#changeState((state) => {
+    await this.#changeState((store) => {
       this.#checkUnfrozen();
-      if (!state.invoices.some((invoice) => invoice.reference === terms.reference)) {
-        const firstSequence = Math.max(state.position.fromSequence, isGenerated ? this.#provenCount + 1 : 1);
-        state.invoices.push({ ...terms, expiresMs, status: "open", firstSequence });
+      if (!store.invoices.getRow(terms.reference)) {
+        const firstSequence = Math.max(store.progress.position.fromSequence, isGenerated ? this.#provenCount + 1 : 1);
+        store.invoices.putRow({ ...terms, expiresMs, status: "open", firstSequence });
       }
-      const invoice = findOpenInvoice(state, reference);
+      const invoice = findOpenInvoice(store, reference);
       if (invoice.asset !== terms.asset || invoice.amount !== terms.amount || !invoice.expiresMs !== !expiresMs) {
         throw new InvoiceError(`invoice "${reference}" is already open with other terms`);
       }
@@ -191,19 +186,19 @@ export class Till {
   }
 
   getInvoice(text) {
-    const { firstSequence, ...invoice } = findInvoice(this.#state, text);
+    const { firstSequence, ...invoice } = findInvoice(this.#store, text);
     const { reference, asset, amount, expiresMs } = invoice;
     const fields = { chain: this.#client.getStatus().chain_id, lane: this.#lane.lane, asset, amount, reference };
     const entries = Object.entries(expiresMs === null ? fields : { ...fields, expires_ms: expiresMs });
     invoice.request = `tilbury:${this.#lane.address}?${entries.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
-    invoice.parkedPayments = this.#state.payments.filter((it) => it.reference === reference && isUnresolved(it)).map(copyPayment);
+    invoice.parkedPayments = this.#store.payments.findRows("unresolvedReference", reference).sort(compareSequences).map(copyPayment);
     if (invoice.status !== "open") return invoice;
-    if (!this.#clock.isCurrent() || !isCompleteFrom(this.#state, firstSequence)) return { ...invoice, status: "unknown" };
+    if (!this.#clock.isCurrent() || !isCompleteFrom(this.#store, firstSequence)) return { ...invoice, status: "unknown" };
     return { ...invoice, unpaidUntilMs: this.#clock.blockTimeMs };
   }
 
   async waitForOutcome(reference, { signal } = {}) {
-    while (findInvoice(this.#state, reference).status === "open") {
+    while (findInvoice(this.#store, reference).status === "open") {
       signal?.throwIfAborted();
       await sleep(POLL_INTERVAL_MS);
     }
@@ -211,8 +206,9 @@ export class Till {
   }
 
   async cancelInvoice(reference) {
-    await this.#changeState((state) => {
-      if (["open", "paid"].includes(findInvoice(state, reference).status)) findOpenInvoice(state, reference).status = "cancelled";
+    await this.#changeState((store) => {
+      if (["cancelled", "expired"].includes(findInvoice(store, reference).status)) return;
+      store.invoices.putRow({ ...findOpenInvoice(store, reference), status: "cancelled" });
     });
     return this.getInvoice(reference);
   }
@@ -231,11 +227,11 @@ export class Till {
   }
 
   /** Returns why a refund of one of `payments` in a block up to `untilMs`, or below `minHeight`, could be unknown. */
-  #findMissingProof(state, payments, untilMs, minHeight) {
+  #findMissingProof(store, payments, untilMs, minHeight) {
     if (this.#clock.blockTimeMs <= untilMs || this.#auditedHeight < minHeight) {
       return "followLane has no proof of a block after this call: its gateways fail or lag, or the local clock is ahead";
     }
-    const range = payments.map((payment) => findUnexaminedRange(state, payment)).find(Boolean);
+    const range = payments.map((payment) => findUnexaminedRange(store, payment)).find(Boolean);
     return range && `no gateway has proven the account's outgoing receipts ${range[0]} to ${range[1]}`;
   }
 
@@ -244,27 +240,27 @@ export class Till {
     // An estimate below the local clock can come from gateways that all lag.
     const untilMs = Math.max(this.#clock.estimateTimeMs(), Date.now() + CLOCK_MARGIN_MS);
     let minHeight = 0;
-    const findRefusal = (state) => {
+    const findRefusal = (store) => {
       this.#checkUnfrozen();
-      return this.#findMissingProof(state, selectPayments(state, reference, sequences), untilMs, minHeight);
+      return this.#findMissingProof(store, selectPayments(store, reference, sequences), untilMs, minHeight);
     };
     this.#waitingAcceptanceCount += 1;
     try {
       await this.#lastChange;
       // It throws for a refusal that no proof can lift.
-      findRefusal(this.#state);
+      findRefusal(this.#store);
       // A local clock that is behind hides the lag of the followed gateway.
       minHeight = (await this.#fetchNewestHeight(startTimeMs + Math.min(timeoutMs, NEWEST_BLOCK_TIMEOUT_MS))) + SETTLEMENT_BLOCK_COUNT;
-      while (findRefusal(this.#state) && performance.now() < startTimeMs + timeoutMs) await sleep(POLL_INTERVAL_MS);
+      while (findRefusal(this.#store) && performance.now() < startTimeMs + timeoutMs) await sleep(POLL_INTERVAL_MS);
     } finally {
       this.#waitingAcceptanceCount -= 1;
     }
-    await this.#changeState((state) => {
-      const refusal = findRefusal(state);
+    await this.#changeState((store) => {
+      const refusal = findRefusal(store);
       if (refusal) throw new InvoiceError(`the payments may be refunded: ${refusal}`);
-      const [invoice, payments] = [findOpenInvoice(state, reference), selectPayments(state, reference, sequences)];
-      for (const payment of payments) payment.acceptedFor = invoice.reference;
-      Object.assign(invoice, { status: "paid", sequence: payments.at(-1).sequence });
+      const [invoice, payments] = [findOpenInvoice(store, reference), selectPayments(store, reference, sequences)];
+      for (const payment of payments) store.payments.putRow({ ...payment, acceptedFor: invoice.reference });
+      store.invoices.putRow({ ...invoice, status: "paid", sequence: payments.at(-1).sequence });
     });
     return this.getInvoice(reference);
   }
@@ -273,19 +269,19 @@ export class Till {
     if (![firstSequence, lastSequence].every(Number.isSafeInteger) || firstSequence > lastSequence) {
       throw new RangeError(`${firstSequence} to ${lastSequence} is not a range of sequence numbers`);
     }
-    return this.#changeState((state) => {
-      state.unexaminedRanges = subtractRange(state.unexaminedRanges, firstSequence, lastSequence + 1 - firstSequence);
+    return this.#changeState((store) => {
+      store.progress.unexaminedRanges = subtractRange(store.progress.unexaminedRanges, firstSequence, lastSequence + 1 - firstSequence);
     });
   }
 
   listPayments({ untilMs = Infinity, sinceMs = untilMs < Infinity ? 0 : undefined } = {}) {
-    const { listedSinceMs, payments } = this.#state;
+    const [{ listedSinceMs }, payments] = [this.#store.progress, this.#store.payments.listRows()];
     if (sinceMs < listedSinceMs) throw new RangeError(`sinceMs ${sinceMs} is below ${listedSinceMs}, before which payments are pruned`);
-    return payments.filter(({ timestampMs }) => timestampMs >= (sinceMs ?? 0) && timestampMs < untilMs).map(copyPayment);
+    return payments.filter(({ timestampMs }) => timestampMs >= (sinceMs ?? 0) && timestampMs < untilMs).sort(compareSequences).map(copyPayment);
   }
 
   listGaps() {
-    return structuredClone(this.#state.position.gaps);
+    return structuredClone(this.#store.progress.position.gaps);
   }
 
   computeTotals(period) {
@@ -301,34 +297,35 @@ export class Till {
   }
 
   prunePayments(beforeMs) {
-    return this.#changeState((state) => {
+    return this.#changeState((store) => {
       const isSettled = (payment) => payment.parkedReason === null || payment.acceptedFor || !isRefundable(payment);
       const isPruned = (payment) => payment.timestampMs < beforeMs && isSettled(payment);
-      const pruned = state.payments.filter(isPruned);
-      state.listedSinceMs = pruned.reduce((timeMs, it) => Math.max(timeMs, it.timestampMs + 1), state.listedSinceMs);
-      state.payments = state.payments.filter((payment) => !isPruned(payment));
+      const pruned = store.payments.listRows().filter(isPruned);
+      store.progress.listedSinceMs = pruned.reduce((timeMs, it) => Math.max(timeMs, it.timestampMs + 1), store.progress.listedSinceMs);
+      for (const payment of pruned) store.payments.deleteRow(payment);
       return pruned.length;
     });
   }
 }
 
 function findInvoice({ invoices }, reference) {
-  const invoice = invoices.find((candidate) => candidate.reference === reference.normalize("NFC"));
+  const invoice = invoices.getRow(reference.normalize("NFC"));
   if (!invoice) throw new InvoiceError(`no invoice has the reference "${reference}"`);
   return invoice;
 }
 
-function findOpenInvoice(state, reference) {
-  const invoice = findInvoice(state, reference);
+function findOpenInvoice(store, reference) {
+  const invoice = findInvoice(store, reference);
   if (invoice.status === "open") return invoice;
   throw new InvoiceError(`invoice "${reference}" is already ${invoice.status}; a new sale needs a new reference`);
 }
 
 /** Returns the parked payments `sequences`, or else those with `reference`, if they can settle that invoice. */
-function selectPayments(state, reference, sequences) {
-  const invoice = findOpenInvoice(state, reference);
-  const isSelected = (it) => (sequences.length > 0 ? sequences.includes(it.sequence) : it.reference === invoice.reference);
-  const payments = state.payments.filter((it) => isSelected(it) && isUnresolved(it) && it.asset === invoice.asset);
+function selectPayments(store, reference, sequences) {
+  const invoice = findOpenInvoice(store, reference);
+  const namedPayments = [...new Set(sequences)].flatMap((sequence) => store.payments.getRow(sequence) ?? []);
+  const candidates = sequences.length > 0 ? namedPayments.filter(isUnresolved) : store.payments.findRows("unresolvedReference", invoice.reference);
+  const payments = candidates.filter(({ asset }) => asset === invoice.asset).sort(compareSequences);
   const unusable = sequences.find((sequence) => !payments.some((payment) => payment.sequence === sequence));
   if (unusable !== undefined) throw new InvoiceError(`payment ${unusable} is not parked in ${invoice.asset}, or is resolved`);
   if (payments.some((it) => it.precedesFreeze)) throw new InvoiceError("a payment was parked before a freeze, and can be of an abandoned fork");
@@ -339,17 +336,20 @@ function selectPayments(state, reference, sequences) {
 }
 
 /** The chain that continues after a freeze can have other payments below the position, and other outgoing receipts. */
-function recordFreeze(state) {
-  for (const payment of state.payments) {
-    if (payment.parkedReason !== null && !payment.acceptedFor) payment.precedesFreeze = true;
-    for (const refund of payment.refunds) refund.precedesFreeze = true;
+function recordFreeze(store) {
+  const markRow = (row) => ({ ...row, precedesFreeze: true });
+  for (const payment of store.payments.listRows()) {
+    const isParked = payment.parkedReason !== null && !payment.acceptedFor;
+    if (!isParked && payment.refunds.length === 0) continue;
+    store.payments.putRow({ ...(isParked ? markRow(payment) : payment), refunds: payment.refunds.map(markRow) });
   }
-  for (const invoice of state.invoices.filter(({ status }) => status === "open")) invoice.firstSequence = 0;
-  Object.assign(state, createRefundState());
+  for (const invoice of store.invoices.listRows()) if (invoice.status === "open") store.invoices.putRow({ ...invoice, firstSequence: 0 });
+  for (const refund of store.unmatchedRefunds.listRows()) store.unmatchedRefunds.deleteRow(refund);
+  Object.assign(store.progress, createRefundSearch());
 }
 
 /** An invoice that was open at a freeze has the `sequence` 0. */
-const isCompleteFrom = ({ position }, sequence) => sequence > 0 && position.gaps.every(([, last]) => last < sequence);
+const isCompleteFrom = ({ progress }, sequence) => sequence > 0 && progress.position.gaps.every(([, last]) => last < sequence);
 
 function findParkedReason(invoice, { reference, asset, amount, timestampMs }) {
   if (!invoice) return reference === null ? "no_invoice_reference" : "unknown_invoice";
@@ -360,22 +360,22 @@ function findParkedReason(invoice, { reference, asset, amount, timestampMs }) {
   return invoice.amount === amount ? null : "wrong_amount";
 }
 
-function applyPayment(state, { id, sender, timestamp_ms: timestampMs, transfer }) {
+function applyPayment(store, { id, sender, timestamp_ms: timestampMs, transfer }) {
   const reference = transfer.reference?.kind === "invoice" ? transfer.reference.text : null;
   const { asset, value: amount } = transfer.amount;
   const payment = { sequence: transfer.incoming_sequence, id, sender, asset, amount, reference, timestampMs, refunds: [] };
-  const invoice = state.invoices.find((candidate) => candidate.reference === reference);
+  const invoice = store.invoices.getRow(reference);
   payment.parkedReason = findParkedReason(invoice, payment);
-  if (payment.parkedReason === null) Object.assign(invoice, { status: "paid", sequence: payment.sequence });
-  state.payments.push(payment);
-  return payment;
+  if (payment.parkedReason === null) store.invoices.putRow({ ...invoice, status: "paid", sequence: payment.sequence });
+  store.payments.putRow(payment);
+  matchRefunds(store, id);
+  return store.payments.getRow(payment.sequence);
 }
 
-function applyAudit(state, audit) {
-  for (const invoice of state.invoices) {
-    const hasExpired = invoice.status === "open" && (invoice.expiresMs ?? Infinity) < audit.timestampMs;
-    if (hasExpired && isCompleteFrom(state, invoice.firstSequence)) invoice.status = "expired";
+function applyAudit(store, audit) {
+  for (const invoice of store.invoices.findRows("expiring")) {
+    if (invoice.expiresMs < audit.timestampMs && isCompleteFrom(store, invoice.firstSequence)) store.invoices.putRow({ ...invoice, status: "expired" });
   }
-  countOutgoingReceipts(state, audit);
-  deleteAbandonedRefunds(state);
+  countOutgoingReceipts(store, audit);
+  deleteAbandonedRefunds(store);
 }

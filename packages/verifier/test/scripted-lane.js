@@ -82,10 +82,10 @@ export function createLane(context, jitterSeed = 0) {
   return {
     lane,
     advanceTime,
-    /** @param {Gateway[]} gateways @param {object} [state] @param {(error: Error) => void} [onError] */
-    startTill(gateways, state, onError) {
+    /** @param {Gateway[]} gateways @param {object} [state] @param {(error: Error) => void} [onError] @param {object} [storage] */
+    startTill(gateways, state, onError, storage) {
       const saveState = (value) => void (lane.savedState = JSON.parse(JSON.stringify(value)));
-      const till = new Till(createClient(lane), { genesis, address: "til1shop", lane: 0, state, saveState });
+      const till = new Till(createClient(lane), { genesis, address: "til1shop", lane: 0, state, ...(storage ?? { saveState }) });
       (async (updates) => {
         while (!(await updates.next()).done);
       })(till.followLane(gateways)).catch(onError);

@@ -1,0 +1,110 @@
+// The state of a till, and its transactions. It is internal to the package.
+import { migrateState } from "./migrations.js";
+import { createRefundSearch, isRefundable } from "./refunds.js";
+import { Table } from "./table.js";
+
+/**
+ * @typedef {object} Progress The part of the state that does not grow with the number of sales.
+ * @property {string} identity The chain, the account and the lane.
+ * @property {import("./watch.js").Position} position
+ * @property {number} listedSinceMs The time after the last pruned payment.
+ * @property {number} nextOutgoingSequence The first outgoing receipt that no audit has counted.
+ * @property {[number, number, number][]} unexaminedRanges The first and last of counted receipts that no gateway has
+ *   proven yet, and the latest time that their blocks can have.
+ */
+
+const PROGRESS_KEY = "progress";
+const TABLE_NAMES = ["invoices", "payments", "unmatchedRefunds"];
+
+export class TillStore {
+  /** @type {Progress} A transaction replaces its fields, and never changes their content. */
+  progress;
+  invoices = new Table("reference", { expiring: ({ status, expiresMs }) => status === "open" && expiresMs !== null });
+  /** @type {Table<import("./till.js").Payment>} */
+  payments = new Table("sequence", {
+    id: ({ id }) => id,
+    unresolvedReference: (payment) => isUnresolved(payment) && payment.reference,
+    refundable: isRefundable,
+    refundedBeforeFreeze: ({ refunds }) => refunds.some((refund) => refund.precedesFreeze),
+    inBaseUnits: ({ asset }) => asset.startsWith("#"),
+  });
+  /** Refunds whose payment can be in a gap. */
+  unmatchedRefunds = new Table("id", { paymentId: ({ paymentId }) => paymentId });
+  #saveState;
+  #saveRecords;
+  /** @type {import("./till.js").StoredRecord[]} The rows of the option `state`, until `saveRecords` has stored them. */
+  #importedRecords = [];
+
+  /**
+   * @param {string} identity
+   * @param {import("./till.js").TillOptions} options
+   */
+  constructor(identity, { state, saveState, records, saveRecords }) {
+    if (saveRecords ? saveState || !records : records) throw new TypeError("records and saveRecords must be passed together, and without saveState");
+    [this.#saveState, this.#saveRecords] = [saveState, saveRecords];
+    this.progress = { identity, position: { fromSequence: 1, gaps: [] }, listedSinceMs: 0, ...createRefundSearch() };
+    const storedRecords = new Map(records);
+    if (storedRecords.size > 0) this.#loadRecords(storedRecords);
+    else if (state) this.#importState(migrateState(state));
+    if (this.progress.identity !== identity) throw new RangeError(`state is of ${this.progress.identity}, expected ${identity}`);
+  }
+
+  /** @param {Map<string, object>} records */
+  #loadRecords(records) {
+    if (!records.get(PROGRESS_KEY)?.rowCounts) throw new RangeError(`records lack the object with the key "${PROGRESS_KEY}"`);
+    const { rowCounts, ...progress } = records.get(PROGRESS_KEY);
+    this.progress = progress;
+    for (const name of TABLE_NAMES) {
+      for (const [key, row] of records) if (row && key.startsWith(`${name}/`)) this[name].commitRow(row);
+      const rowCount = this[name].countRows();
+      if (rowCount !== rowCounts[name]) throw new RangeError(`records have ${rowCount} ${name}, expected ${rowCounts[name]}`);
+    }
+  }
+
+  /** @param {object} state */
+  #importState(state) {
+    this.progress = Object.fromEntries(Object.entries(state).filter(([name]) => !TABLE_NAMES.includes(name)));
+    for (const name of TABLE_NAMES) for (const row of state[name]) this[name].commitRow(row);
+    if (this.#saveRecords) this.#importedRecords = formatRecords(this.#mapTables((table) => table.listEntries()));
+  }
+
+  /** @param {(table: Table<object>) => unknown} getValue */
+  #mapTables(getValue) {
+    return Object.fromEntries(TABLE_NAMES.map((name) => [name, getValue(this[name])]));
+  }
+
+  /**
+   * Runs `change`, whose writes become visible once they are saved. The previous transaction must have ended.
+   * @template T
+   * @param {() => T} change
+   * @param {Uint8Array} clientState
+   * @returns {Promise<T>}
+   */
+  async runTransaction(change, clientState) {
+    const [previousProgress, progress] = [this.progress, { ...this.progress }];
+    let result, summary, changes;
+    try {
+      this.progress = progress;
+      result = change();
+      summary = this.#saveRecords ? { rowCounts: this.#mapTables((table) => table.countRows()) } : this.#mapTables((table) => table.listRows());
+    } finally {
+      this.progress = previousProgress;
+      changes = this.#mapTables((table) => table.rollBack());
+    }
+    const root = { ...progress, ...summary };
+    if (this.#saveRecords) await this.#saveRecords([...new Map([...this.#importedRecords, ...formatRecords(changes), [PROGRESS_KEY, root]])], clientState);
+    else await this.#saveState(root, clientState);
+    [this.progress, this.#importedRecords] = [progress, []];
+    for (const name of TABLE_NAMES) for (const [key, row] of changes[name]) this[name].commitRow(row, key);
+    return result;
+  }
+}
+
+/** @param {import("./till.js").Payment} payment */
+export const isUnresolved = (payment) => payment.parkedReason !== null && !payment.acceptedFor && payment.refunds.length === 0;
+
+/**
+ * @param {Record<string, [string | number, object | undefined][]>} rowsByTable
+ * @returns {import("./till.js").StoredRecord[]}
+ */
+const formatRecords = (rowsByTable) => TABLE_NAMES.flatMap((name) => rowsByTable[name].map(([key, row]) => [`${name}/${key}`, row ?? null]));

@@ -1,0 +1,74 @@
+// Tests what a till saves and loads.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { createLane } from "./scripted-lane.js";
+
+/** Returns a key-value store that lists its records in reverse order. */
+function createDatabase() {
+  const database = { values: new Map(), writtenKeys: [], isFull: false };
+  const saveRecords = async (records) => {
+    await database.writeDelay;
+    if (database.isFull) throw new Error("disk is full");
+    for (const [key, value] of records) {
+      database.writtenKeys.push(key);
+      if (value === null) database.values.delete(key);
+      else database.values.set(key, JSON.stringify(value));
+    }
+  };
+  const openStorage = () => ({ records: [...database.values].reverse().map(([key, text]) => [key, JSON.parse(text)]), saveRecords });
+  return Object.assign(database, { openStorage });
+}
+
+const openInvoice = (till, reference) => till.openInvoice({ asset: "USD", amount: "5", reference });
+
+test("a sale saves only its own records, and a restart loads all", async (context) => {
+  const [{ startTill, payInvoice, refundPayment, advanceTime }, database, gateway] = [createLane(context), createDatabase(), {}];
+  const till = startTill([gateway], undefined, undefined, database.openStorage());
+  for (let sequence = 1; sequence <= 12; sequence += 1) {
+    database.writtenKeys = [];
+    await openInvoice(till, `I${sequence}`);
+    payInvoice(`I${sequence}`, "5.00");
+    await advanceTime(1_000);
+    assert.deepEqual(new Set(database.writtenKeys), new Set(["progress", `invoices/I${sequence}`, `payments/${sequence}`]));
+  }
+  refundPayment(7, "1.00");
+  await advanceTime(10_000);
+  assert.equal(await till.prunePayments(till.listPayments()[2].timestampMs), 2);
+  gateway.isDown = true;
+  const restartedTill = startTill([{}], undefined, undefined, database.openStorage());
+  assert.deepEqual(restartedTill.listPayments(), till.listPayments());
+  assert.deepEqual(restartedTill.computeTotals(), { USD: { released: "50.00", parked: "0.00", refunded: "1.00" } });
+  await assert.rejects(openInvoice(restartedTill, "I1"), /already paid/);
+
+  database.values.delete("invoices/I3");
+  assert.throws(() => startTill([{}], undefined, undefined, database.openStorage()), /records have 11 invoices, expected 12/);
+  database.values.delete("progress");
+  assert.throws(() => startTill([{}], undefined, undefined, database.openStorage()), /records lack/);
+  assert.throws(() => startTill([{}], undefined, undefined, { saveRecords() {} }), /must be passed together/);
+});
+
+test("a change is invisible until it is saved, and a failed save changes nothing", async (context) => {
+  const [{ startTill, payInvoice, advanceTime }, database, errors] = [createLane(context), createDatabase(), []];
+  const till = startTill([{}], undefined, (error) => errors.push(error.message), database.openStorage());
+  await openInvoice(till, "A");
+  await advanceTime(1_000);
+  Object.assign(database, { isFull: true, writeDelay: new Promise((resolve) => setTimeout(resolve, 1_500)) });
+  payInvoice("A", "5.00");
+  for (const expectedErrors of [[], ["disk is full"]]) {
+    await advanceTime(1_000);
+    assert.deepEqual([till.getInvoice("A").status, till.listPayments(), errors], ["open", [], expectedErrors]);
+  }
+});
+
+test("a whole state moves to records with the first successful save, and is then ignored", async (context) => {
+  const [{ startTill }, database] = [createLane(context), createDatabase()];
+  const state = JSON.parse(readFileSync(new URL("till-7d4f95d.json", import.meta.url)));
+  const till = startTill([{}], state, undefined, database.openStorage());
+  database.isFull = true;
+  await assert.rejects(till.cancelInvoice("A"), /disk is full/);
+  database.isFull = false;
+  await till.cancelInvoice("A");
+  const restartedTill = startTill([{}], state, undefined, database.openStorage());
+  assert.deepEqual([restartedTill.getInvoice("A").status, restartedTill.listPayments().length], ["cancelled", 2]);
+});
