@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::{MatchedPath, Request};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, header};
 use axum::response::{IntoResponse, Response};
@@ -10,6 +11,7 @@ use tilbury_api::paths;
 use tilbury_types::Height;
 
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
+use super::stream_ranges::merge_stream_ranges;
 use super::upstream::{RequestKind, Upstream};
 use crate::failure::Result;
 use crate::http::BufferedBody;
@@ -46,6 +48,9 @@ impl Forwarder {
         // A URL parser reads a backslash as a slash, which would lead to another route than the admitted one.
         let mut forwarded = UpstreamRequest::new_get(path_and_query.replace('\\', "%5C"));
         forwarded.headers = select_headers(request.headers(), REQUEST_HEADERS);
+        if request.uri().path() == paths::STREAM_RANGE {
+            return Ok(Json(merge_stream_ranges(self.upstream.ask_every_gateway(&forwarded).await?)).into_response());
+        }
         let response = if request.method() == Method::POST {
             let body = BufferedBody::read_request(request, &self.limits).await?;
             (forwarded.method, forwarded.body) = (Method::POST, body.get_bytes().to_vec().into());

@@ -13,6 +13,7 @@ mod follower;
 mod forwarding;
 mod gateway_link;
 mod proofs;
+mod stream_ranges;
 mod submissions;
 mod upstream;
 

@@ -5,7 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use itertools::Itertools;
+use serde::de::DeserializeOwned;
 use tilbury_api::{ApiError, ErrorCode, MAX_RESPONSE_BODY_SIZE, Status};
 use tilbury_client::{GatewayConfigError, GatewayError, GatewayPool};
 use tokio::sync::Semaphore;
@@ -77,6 +80,10 @@ fn rank_error(error: &GatewayError) -> ErrorRank {
         _ if code.is_retryable() => ErrorRank::Temporary,
         _ => ErrorRank::Permanent,
     }
+}
+
+fn select_error(errors: Vec<GatewayError>) -> GatewayError {
+    errors.into_iter().max_by_key(rank_error).unwrap_or_else(|| GatewayError::Transport("no feed is connected".into()))
 }
 
 fn to_failure(error: GatewayError) -> Failure {
@@ -158,11 +165,35 @@ impl Upstream {
         request: &UpstreamRequest,
         parse_response: impl Fn(UpstreamResponse) -> F,
     ) -> Result<T> {
-        let race = async {
-            let _permit = self.queues[kind as usize].permits.acquire().await;
-            self.race_gateways(kind, request, &parse_response).await.map_err(to_failure)
+        self.run_in_queue(kind, self.race_gateways(kind, request, &parse_response)).await
+    }
+
+    /// Returns the JSON answers of all usable gateways to `request`, of which there is at least one.
+    pub(super) async fn ask_every_gateway<T: DeserializeOwned>(&self, request: &UpstreamRequest) -> Result<Vec<T>> {
+        let fetch_answer = |index: usize| async move {
+            let response = self.links[index].send_request(request, false, MAX_RESPONSE_BODY_SIZE).await?;
+            serde_json::from_slice(&response.body).map_err(|error| GatewayError::Malformed(error.to_string()))
         };
-        timeout(REQUEST_TIMEOUT, race).await.map_err(|_| {
+        let fetch_answers = async {
+            let indices = (0..self.links.len()).filter(|index| !self.links[*index].state.read().is_silent());
+            let (answers, errors): (Vec<T>, Vec<_>) =
+                join_all(indices.map(fetch_answer)).await.into_iter().partition_result();
+            let error = select_error(errors);
+            if answers.is_empty() || rank_error(&error) > ErrorRank::Missing { Err(error) } else { Ok(answers) }
+        };
+        self.run_in_queue(RequestKind::Forwarded, fetch_answers).await
+    }
+
+    async fn run_in_queue<T>(
+        &self,
+        kind: RequestKind,
+        request: impl Future<Output = std::result::Result<T, GatewayError>>,
+    ) -> Result<T> {
+        let queued_request = async {
+            let _permit = self.queues[kind as usize].permits.acquire().await;
+            request.await.map_err(to_failure)
+        };
+        timeout(REQUEST_TIMEOUT, queued_request).await.map_err(|_| {
             Failure::new(
                 ErrorCode::Overloaded,
                 format!("no gateway answered the edge within {} s", REQUEST_TIMEOUT.as_secs()),
@@ -198,8 +229,7 @@ impl Upstream {
                 || (errors.iter().any(|error| rank_error(error) > ErrorRank::Unusable)
                     && awaited_indices.iter().all(|index| self.links[*index].state.read().is_silent()))
             {
-                let error = errors.into_iter().max_by_key(rank_error);
-                return Err(error.unwrap_or_else(|| GatewayError::Transport("no feed is connected".into())));
+                return Err(select_error(errors));
             }
             let Ok(Some((index, result, start_time))) = timeout(hedge_delay, attempts.next()).await else { continue };
             match result {

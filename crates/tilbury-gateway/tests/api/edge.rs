@@ -267,3 +267,27 @@ async fn audit_succeeds_while_the_state_of_the_gateway_trails_its_tip() {
     subscriber.request_audit().await;
     subscriber.assert_messages(&["counter 19 at 20"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edge_has_every_receipt_that_either_gateway_retains() {
+    let (mut first, mut second) = (ScriptedChain::start(), ScriptedChain::start());
+    for (chain, skipped_heights) in [(&mut first, [1, 2, 3, 4, 5]), (&mut second, [1, 4, 6, 7, 8])] {
+        for height in 1..=10 {
+            chain.sends_events = !skipped_heights.contains(&height);
+            chain.produce_blocks(1, 1).await;
+        }
+    }
+    // Readiness then shows that the second gateway is connected.
+    first.node.is_seat_reachable.store(false, Ordering::Relaxed);
+    first.produce_blocks(1, 0).await;
+    first.start_edge(&[&first.address.clone(), &second.address]);
+    wait_for_height(&first, 11).await;
+    first.wait_for_status(|status| status.first_receipt_height == Height(6)).await;
+    second.produce_blocks(1, 0).await;
+    let range: StreamRange =
+        first.get_json(&format!("{}?address={}&lane=0", paths::STREAM_RANGE, get_address(1))).await;
+    let earlier_ranges = vec![SequenceRange { first_sequence: 2, last_sequence: 3 }];
+    assert_eq!(range, StreamRange { first_sequence: 5, last_sequence: 10, earlier_ranges });
+    Subscriber::connect(&first, get_lane_stream(1), 2).await.verify_through(3).await;
+    Subscriber::connect(&first, get_lane_stream(1), 5).await.verify_through(10).await;
+}
