@@ -24,8 +24,8 @@ use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, build_carried_keys,
 use tilbury_ledger::{InitialState, Ledger};
 use tilbury_types::{
     Action, Address, Allocation, Amount, Attestation, Authorization, Batch, BatchEntry, BlockId, BlockTemplate,
-    BlsSignature, ChainId, Compound, Ed25519Signature, Genesis, IdempotencyKey, KeyId, LATEST_PROTOCOL_VERSION, Lane,
-    Leg, MAX_LEG_COUNT, QuorumSignature, Reference, STAKING_ASSET, SeatIndex, ShortBytes, SignerBitmap, Slot,
+    BlsSignature, ChainId, Compound, Ed25519Signature, Genesis, Hold, IdempotencyKey, KeyId, LATEST_PROTOCOL_VERSION,
+    Lane, Leg, MAX_LEG_COUNT, QuorumSignature, Reference, STAKING_ASSET, SeatIndex, ShortBytes, SignerBitmap, Slot,
     Transaction, TransactionBody, Transfer, Vote, allow_vector_hashing,
 };
 
@@ -66,6 +66,9 @@ struct Arguments {
     /// Distance from a block's timestamp to the deadline of its keys.
     #[arg(long, default_value_t = 60)]
     key_lifetime_s: u32,
+    /// Places holds with this lifetime instead of the transfers.
+    #[arg(long, requires = "keyed_legs")]
+    hold_lifetime_s: Option<u32>,
     /// The genesis time. Keys that last over 15 minutes expire together at each multiple of 3,600.
     #[arg(long, default_value_t = 0)]
     start_time_s: u64,
@@ -155,9 +158,10 @@ fn generate_batches(
         let action = if arguments.keyed_legs.is_some() {
             let deadline_s = (time_ms / 1000) as u32 + arguments.key_lifetime_s;
             let key = IdempotencyKey { id: KeyId(random_source.random()), deadline_s };
-            let to_leg = |transfer| match arguments.invoices {
-                true => Leg::PayInvoice { transfer, expiry_s: deadline_s },
-                false => Leg::Transfer(transfer),
+            let to_leg = |transfer| match arguments.hold_lifetime_s.map(|it| (time_ms / 1000) as u32 + it) {
+                Some(expiry_s) => Hold { transfer, expiry_s, hash_lock: None, request_expiry_s: None }.into(),
+                None if arguments.invoices => Leg::PayInvoice { transfer, expiry_s: deadline_s },
+                None => Leg::Transfer(transfer),
             };
             let legs = (first_index..arguments.transfers)
                 .take(leg_count)
@@ -212,7 +216,8 @@ fn run_blocks(
         };
         let (_, executed) =
             timings.measure_stage("execute", || ledger.build_block(template.clone(), Vec::new(), &batches))??;
-        ensure!(executed.receipts.len() == arguments.transfers);
+        let is_leg = |id: &_| tilbury_types::HoldId::from_receipt_id(id).is_none();
+        ensure!(executed.receipts.iterate_ids().filter(is_leg).count() == arguments.transfers);
         timings.measure_stage("state root", || ledger.prepare_state_root(&executed.id.hash))?;
         timings.measure_stage("finalize", || ledger.finalize(&ids[ids.len() - FINALITY_LAG].hash))??;
         timings.sum_stages("whole block", &["execute", "state root", "finalize"]);
@@ -221,7 +226,7 @@ fn run_blocks(
             files.write_state(genesis, state, timings)?;
         }
         if slot.0 == arguments.blocks {
-            ensure!(executed.receipts.iter().all(|receipt| receipt.get_payment().is_some()));
+            ensure!(executed.receipts.iter().all(|receipt| receipt.code.is_effective() || !is_leg(&receipt.id)));
             let (state, addresses) =
                 (ledger.get_finalized_state(), Vec::from_iter((0..1000).map(derive_keyless_address)));
             let prove_accounts = || addresses.iter().all(|address| state.prove_account(address).is_some());
