@@ -7,7 +7,7 @@ from typing import NamedTuple
 from .actions import STAKING_ASSET, StakingAction, Transfer, read_action, read_valid_transfer
 from .encoding import Domain, Reader, compute_hash, require
 from .governance_actions import GovernanceKind, GovernanceRequest
-from .hold_legs import HoldingLeg, read_holding_leg
+from .hold_legs import Capture, Hold, HoldingLeg, Release, SetAdmission, read_holding_leg
 from .settings import Configure, read_configure_leg
 
 MAX_LEG_COUNT = 16_384
@@ -92,6 +92,14 @@ def get_fee_asset(leg: Leg) -> int:
     return leg.asset if isinstance(leg, Transfer) else leg.fee_asset
 
 
+def get_leg_weight(leg: Leg) -> int:
+    if isinstance(leg, Hold | Capture | Release):
+        return 16
+    freeze_kinds = (GovernanceKind.FREEZE, GovernanceKind.UNFREEZE)
+    is_freeze = isinstance(leg, GovernanceRequest) and leg.kind in freeze_kinds
+    return 4 if is_freeze or isinstance(leg, SetAdmission) else 1
+
+
 def _is_combinable(leg: Leg) -> bool:
     if isinstance(leg, GovernanceRequest):
         return leg.kind in (
@@ -149,7 +157,8 @@ def read_compound(reader: Reader, sender: bytes) -> Compound:
         is_atomic, is_offline, previous, dict(max_fees), unless_digest, instructions
     )
     legs, size = compound.list_legs(), reader.offset - start
-    require(1 <= len(legs) <= MAX_LEG_COUNT, f"the transaction has {len(legs)} legs")
+    weight = sum(map(get_leg_weight, legs))
+    require(1 <= weight <= MAX_LEG_COUNT, f"the legs have a weight of {weight}")
     require(size <= MAX_COMPOUND_SIZE, f"the instructions have {size} bytes")
     require(len(compound.collect_owners() | {sender}) <= MAX_PARTY_COUNT, "too many parties")
     require(len(legs) == 1 or all(map(_is_combinable, legs)), "a leg must be the only one")

@@ -30,7 +30,7 @@ from .transactions import Receipt, ResultCode
 TABLE_TAG = b"\6"
 MAX_LIFETIME_S = 92 * 86_400
 MAX_FULL_QUOTA_LIFETIME_S = 2 * 86_400
-MAX_EXPIRY_COUNT = 2048
+MAX_EXPIRY_COUNT = 1024
 
 
 def _find_failure(*checks: tuple[bool, ResultCode]) -> ResultCode | None:

@@ -5,7 +5,15 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from .actions import Action, StakingAction, Transfer, read_action, read_transfer
-from .compound import MAX_PARTY_COUNT, Compound, Leg, PayInvoice, compute_receipt_id, read_compound
+from .compound import (
+    MAX_PARTY_COUNT,
+    Compound,
+    Leg,
+    PayInvoice,
+    compute_receipt_id,
+    get_leg_weight,
+    read_compound,
+)
 from .encoding import Domain, Reader, compute_hash, require
 from .governance_actions import (
     MAX_SIGNER_COUNT,
@@ -118,7 +126,8 @@ class Transaction(NamedTuple):
         return self.action.list_legs() if isinstance(self.action, Compound) else [self.action]
 
     def get_weight(self) -> int:
-        return max(len(self.signatures), len(self.list_legs()))
+        legs = self.action.list_legs() if isinstance(self.action, Compound) else []
+        return max(len(self.signatures), sum(map(get_leg_weight, legs)))
 
     def collect_parties(self) -> set[bytes]:
         owners = self.action.collect_owners() if isinstance(self.action, Compound) else set()

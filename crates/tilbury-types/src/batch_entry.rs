@@ -63,7 +63,7 @@ impl From<&Transfer> for PlainTransfer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct EntryLayout {
     authorization_length: u16,
-    leg_count: u16,
+    leg_weight: u16,
     fee_asset: AssetId,
     min_version: u8,
     /// The offset of the transfer's tag, or zero unless the transaction is a plain transfer.
@@ -84,7 +84,7 @@ impl EntryLayout {
         let action = &transaction.body.action;
         let layout = Self {
             authorization_length: encode(&transaction.authorization).len() as u16,
-            leg_count: if let Action::Compound(compound) = action { compound.count_legs() as u16 } else { 1 },
+            leg_weight: if let Action::Compound(compound) = action { compound.sum_weights() as u16 } else { 1 },
             fee_asset: action.get_fee_asset(),
             min_version: transaction.get_min_version() as u8,
             transfer_offset: 0,
@@ -120,7 +120,7 @@ impl EntryLayout {
             && u16::from_le_bytes(read_array(bytes, offset + LANE_OFFSET)) < MAX_LANE_COUNT;
         let layout = Self {
             authorization_length: SINGLE_AUTHORIZATION_SIZE as u16,
-            leg_count: 1,
+            leg_weight: 1,
             fee_asset: AssetId(u16::from_le_bytes(read_array(bytes, offset + ASSET_OFFSET))),
             min_version: min_version as u8,
             transfer_offset: offset as u8,
@@ -315,7 +315,7 @@ impl BatchEntry {
     /// Returns the number of legs or of signatures, whichever is higher. The limits of batches and blocks count this.
     #[inline]
     pub fn get_weight(&self) -> usize {
-        self.count_signatures().max(self.layout.leg_count.into())
+        self.count_signatures().max(self.layout.leg_weight.into())
     }
 
     /// Verifies every signature. The ledger checks that their keys authorize the sender's account.

@@ -13,7 +13,7 @@ use crate::{
     Action, Address, Amount, AssetId, IdempotencyKey, KeyId, Leg, MAX_SIGNER_COUNT, TransactionError, TransactionId,
 };
 
-/// Maximum number of legs of a transaction.
+/// Maximum number of legs of a transaction, and maximum sum of their weights.
 pub const MAX_LEG_COUNT: usize = 16_384;
 /// Maximum number of distinct accounts that authorize a transaction: its sender and the owners of its instructions.
 pub const MAX_PARTY_COUNT: usize = 8;
@@ -69,6 +69,9 @@ pub enum CompoundError {
     /// There are no legs or too many.
     #[error("transaction has {0} legs, expected 1 to {MAX_LEG_COUNT}")]
     LegCount(usize),
+    /// The legs weigh too much.
+    #[error("the legs have a weight of {0}, above the limit of {MAX_LEG_COUNT}")]
+    LegWeight(usize),
     /// An instruction is empty.
     #[error("an instruction has no legs")]
     EmptyInstruction,
@@ -117,6 +120,11 @@ impl Compound {
         self.instructions.iter().map(|instruction| instruction.legs.len()).sum()
     }
 
+    /// Returns the sum of [`Leg::get_weight`] over all legs.
+    pub fn sum_weights(&self) -> usize {
+        self.iterate_legs().map(|(_, leg)| leg.get_weight()).sum()
+    }
+
     /// Iterates over all legs in execution order, each with its instruction.
     pub fn iterate_legs(&self) -> impl Iterator<Item = (&Instruction, &Leg)> {
         self.instructions.iter().flat_map(|instruction| instruction.legs.iter().map(move |leg| (instruction, leg)))
@@ -144,6 +152,8 @@ impl Compound {
         let check_condition = |is_valid: bool, error: CompoundError| is_valid.then_some(()).ok_or(error);
         let leg_count = self.count_legs();
         check_condition((1..=MAX_LEG_COUNT).contains(&leg_count), CompoundError::LegCount(leg_count))?;
+        let weight = self.sum_weights();
+        check_condition(weight <= MAX_LEG_COUNT, CompoundError::LegWeight(weight))?;
         check_condition(self.instructions.iter().all(|it| !it.legs.is_empty()), CompoundError::EmptyInstruction)?;
         check_condition(self.list_parties(sender).len() <= MAX_PARTY_COUNT, CompoundError::TooManyParties)?;
         check_condition(self.is_offline || self.previous.is_none(), CompoundError::PreviousWithoutOffline)?;

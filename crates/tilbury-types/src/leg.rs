@@ -103,6 +103,17 @@ impl Leg {
         }
     }
 
+    /// Returns the leg's share of the limits of a transaction, a batch and a block, which reflects its execution time.
+    pub fn get_weight(&self) -> usize {
+        use GovernanceAction::{Freeze, Unfreeze};
+        match self {
+            Self::Hold(_) | Self::Capture(_) | Self::Release { .. } => 16,
+            Self::SetAdmission { .. } => 4,
+            Self::Governance(request) if matches!(request.action, Freeze(..) | Unfreeze(..)) => 4,
+            _ => 1,
+        }
+    }
+
     /// Returns whether the leg's transaction can have other legs.
     pub fn is_combinable(&self) -> bool {
         match self {

@@ -92,7 +92,7 @@ pub enum SkipReason {
         current: u16,
     },
     /// No block can hold the transaction.
-    #[error("transaction has {weight} legs, above the block limit {limit}")]
+    #[error("transaction has a weight of {weight}, above the block limit {limit}")]
     AboveBlockLimit {
         /// The transaction's weight.
         weight: usize,

@@ -9,8 +9,8 @@ use crate::FinalizedState;
 use crate::account::Account;
 use crate::state::accounts::PathPrefix;
 
-/// Maximum number of holds that one block ends because of their expiry. It bounds that work to a few milliseconds.
-const MAX_EXPIRY_COUNT: usize = 2048;
+/// Maximum number of holds that one block ends because of their expiry. journal/holds.md has their cost.
+const MAX_EXPIRY_COUNT: usize = 1024;
 
 impl Holdings {
     pub(crate) fn get_hold(&self, id: HoldId) -> Option<&OpenHold> {

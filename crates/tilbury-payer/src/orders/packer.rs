@@ -46,11 +46,14 @@ impl OrderClient {
             let is_full = queue.recv_many(&mut entries, max_count).await == max_count;
             // The ledger skips a whole transaction if the account cannot pay its fees in one asset.
             let mut groups = BTreeMap::<_, Vec<_>>::new();
-            entries
-                .into_iter()
-                .for_each(|entry| groups.entry(entry.order.leg.get_fee_asset()).or_default().push(entry));
-            for entries in groups.into_values() {
-                tasks.spawn(self.clone().send_entries(entries, submitter.clone(), refusals.subscribe()));
+            entries.into_iter().for_each(|entry| {
+                groups.entry((entry.order.leg.get_fee_asset(), entry.order.leg.get_weight())).or_default().push(entry)
+            });
+            for ((_, weight), mut entries) in groups {
+                while !entries.is_empty() {
+                    let part = entries.drain(..entries.len().min((max_count / weight).max(1))).collect();
+                    tasks.spawn(self.clone().send_entries(part, submitter.clone(), refusals.subscribe()));
+                }
             }
             while tasks.try_join_next().is_some() {}
             if !is_full {

@@ -28,7 +28,7 @@ pub(super) struct Part {
 }
 
 impl Run<'_> {
-    /// Divides the due rows into at most `max_count` transactions of `max_leg_count` legs. Only refunds share a
+    /// Divides the due rows into at most `max_count` transactions with the weight of `max_leg_count` transfers. Only refunds share a
     /// transaction, because the ledger does not tell a later transaction that one of several instructions was refused.
     pub(super) fn split_due_rows(&self, max_count: usize, max_leg_count: usize) -> Vec<Vec<Part>> {
         let (mut transactions, mut leg_count, mut size, mut is_shared) = (Vec::<Vec<Part>>::new(), 0, 0, false);
@@ -38,7 +38,9 @@ impl Run<'_> {
             for (position, &row_index) in active.decision.due_rows.iter().enumerate() {
                 let row_size =
                     borsh::object_length(&active.batch.rows[row_index].leg).expect("a leg's size fits in usize");
-                let is_full = leg_count >= max_leg_count || size + INSTRUCTION_SIZE + row_size > MAX_COMPOUND_SIZE;
+                let weight = active.batch.rows[row_index].leg.get_weight();
+                let is_full =
+                    leg_count + weight > max_leg_count || size + INSTRUCTION_SIZE + row_size > MAX_COMPOUND_SIZE;
                 if is_full || (position == 0 && !(is_refund && is_shared)) {
                     if transactions.len() == max_count {
                         return transactions;
@@ -54,7 +56,7 @@ impl Run<'_> {
                         (part_index, size) = (part_index + 1, size + INSTRUCTION_SIZE);
                     }
                 }
-                (leg_count, size) = (leg_count + 1, size + row_size);
+                (leg_count, size) = (leg_count + weight, size + row_size);
             }
         }
         transactions

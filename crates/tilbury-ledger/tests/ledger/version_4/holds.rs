@@ -141,7 +141,9 @@ fn block_ends_a_bounded_number_of_expired_holds_and_none_can_be_captured() {
     let mut builder = crate::test_chain::describe_network(6, 3);
     builder.account_balance = Amount(100_000);
     let mut chain = TestChain::from_version_4_builder(&builder);
-    chain.execute_legs(0, None, &vec![build_hold(1, 1, 50).into(); 3500]);
+    for _ in 0..2 {
+        chain.execute_legs(0, None, &vec![build_hold(1, 1, 50).into(); 1000]);
+    }
     let id = chain.place_hold(&build_hold(1, 1, 51));
     chain.next_slot = 50;
     let mut other_asset = build_hold(1, 1, 52);
@@ -150,10 +152,20 @@ fn block_ends_a_bounded_number_of_expired_holds_and_none_can_be_captured() {
     assert_eq!(chain.execute_transactions(&[transaction]).len(), 2);
     chain.next_slot = 53;
     let codes = chain.execute_legs(1, None, &[build_capture(id, 1, b"")]);
-    assert_eq!(codes, [vec![Code::HOLD_EXPIRED; 1 + 1024], vec![Code::UNKNOWN_HOLD]].concat());
-    assert_eq!([(); 3].map(|()| chain.execute_transactions(&[]).len()), [2048, 429, 0]);
+    assert_eq!(codes, [vec![Code::HOLD_EXPIRED; 1 + 512], vec![Code::UNKNOWN_HOLD]].concat());
+    assert_eq!([(); 3].map(|()| chain.execute_transactions(&[]).len()), [1024, 465, 0]);
     let key = HoldingKey::Holder(get_address(0));
     assert_eq!((chain.prove_holding(key).verify_path(&key), chain.prove_holding(key).path.leaf), (Ok(None), None));
+}
+
+#[test]
+fn hold_weighs_as_much_as_sixteen_transfers() {
+    let mut chain = TestChain::with_version_4_genesis();
+    let weights = [1, 1024, 1025].map(|count| {
+        let transaction = chain.sign_compound(&[0], Compound::new(None, vec![build_hold(1, 1, 50).into(); count]));
+        BatchEntry::new(&chain.chain_id, transaction).map(|entry| entry.get_weight())
+    });
+    assert_eq!(weights, [Ok(16), Ok(16_384), Err(tilbury_types::CompoundError::LegWeight(16_400).into())]);
 }
 
 #[test]
