@@ -3,7 +3,8 @@
 use serde::Serialize;
 use tilbury_api::{AmountView, ReferenceView};
 use tilbury_types::{
-    Address, AssetRecord, Hash, Height, Hold, HoldId, Lane, Receipt, ReceiptDetail, ResultCode, TransactionId, Transfer,
+    Address, Amount, AssetRecord, Hash, Height, Hold, HoldId, HoldTerms, Lane, Receipt, ReceiptDetail, ResultCode,
+    TransactionId, Transfer,
 };
 
 /// The stage of a hold. Every one but `Open` is final.
@@ -49,6 +50,8 @@ pub struct HoldState {
     pub status: HoldStatus,
     /// The block that has ended the hold, or one after which it was open.
     pub height: Height,
+    /// The amount and the terms with which it was placed, unless it has ended and no gateway serves its terms receipt.
+    pub placement: Option<(Amount, HoldTerms)>,
 }
 
 /// The JSON form of a [`HoldState`].
@@ -65,6 +68,7 @@ pub struct HoldView {
     lane: Lane,
     asset: String,
     amount: String,
+    authorized_amount: Option<String>,
     reference: Option<String>,
     expires_ms: Option<u64>,
     #[schema(value_type = Option<String>)]
@@ -80,7 +84,14 @@ impl HoldState {
     /// Returns the state of `hold`, which is open after the block at `height`.
     pub fn from_open_hold(id: HoldId, holder: Address, hold: &Hold, height: Height) -> Self {
         let status = HoldStatus::Open { expiry_s: hold.expiry_s, hash_lock: hold.hash_lock };
-        Self { id, holder, transfer: hold.transfer.clone(), status, height }
+        Self {
+            id,
+            holder,
+            transfer: hold.transfer.clone(),
+            status,
+            height,
+            placement: Some((hold.transfer.amount, hold.to_terms())),
+        }
     }
 
     /// Returns the state that `receipt` of the block at `height` shows, if it is an end receipt.
@@ -92,12 +103,19 @@ impl HoldState {
             ResultCode::HOLD_EXPIRED => HoldStatus::Expired,
             _ => return None,
         };
-        Some(Self { id: HoldId::from_receipt_id(&receipt.id)?, holder: receipt.sender, transfer, status, height })
+        Some(Self {
+            id: HoldId::from_receipt_id(&receipt.id)?,
+            holder: receipt.sender,
+            transfer,
+            status,
+            height,
+            placement: None,
+        })
     }
 
     /// Returns the JSON form on a chain with `assets`.
     pub fn to_view(&self, assets: &[AssetRecord]) -> HoldView {
-        let Self { id, holder, ref transfer, status, height } = *self;
+        let Self { id, holder, ref transfer, status, height, placement } = *self;
         let AmountView { asset, value: amount } = AmountView::new(assets, transfer.asset, transfer.amount);
         let (expires_ms, hash_lock) = match status {
             HoldStatus::Open { expiry_s, hash_lock } => (Some(u64::from(expiry_s) * 1000), hash_lock),
@@ -111,6 +129,7 @@ impl HoldState {
             lane: transfer.lane,
             asset,
             amount,
+            authorized_amount: placement.map(|(amount, _)| AmountView::new(assets, transfer.asset, amount).value),
             reference: ReferenceView::new(&transfer.reference).map(|view| view.text.unwrap_or(view.hex)),
             expires_ms,
             hash_lock,

@@ -73,25 +73,30 @@ impl HoldEnd {
     /// Returns [`HoldError`] if the leg would fail.
     pub fn to_leg(&self, state: &HoldState, account: &Address) -> Result<Option<Leg>, HoldError> {
         let (hold_id, transfer) = (state.id, &state.transfer);
+        let whole_amount = state.placement.map_or(transfer.amount, |(amount, _)| amount);
+        let hash_lock = state.placement.and_then(|(_, terms)| terms.hash_lock);
         match (self, state.status) {
             _ if transfer.recipient != *account => Err(HoldError::NotRecipient(transfer.recipient)),
+            (Self::Capture { preimage, .. }, _)
+                if hash_lock.is_some_and(|it| it != compute_hash_lock(preimage.as_slice())) =>
+            {
+                Err(HoldError::WrongPreimage)
+            }
             (Self::Release, HoldStatus::Open { .. }) => Ok(Some(Leg::Release { hold_id, asset: transfer.asset })),
             (Self::Release, HoldStatus::Released | HoldStatus::Expired) => Ok(None),
-            (Self::Capture { amount, preimage }, HoldStatus::Open { hash_lock, .. }) => {
+            (Self::Capture { amount, preimage }, HoldStatus::Open { .. }) => {
                 let amount = amount.unwrap_or(transfer.amount);
-                if hash_lock.is_some_and(|lock| lock != compute_hash_lock(preimage.as_slice())) {
-                    return Err(HoldError::WrongPreimage);
-                }
                 if !(Amount(1)..=transfer.amount).contains(&amount) {
                     return Err(HoldError::AmountAboveHold);
                 }
                 Ok(Some(Leg::Capture(Capture { hold_id, asset: transfer.asset, amount, preimage: preimage.clone() })))
             }
-            (Self::Capture { amount, .. }, HoldStatus::Captured) => match amount.is_none_or(|it| it == transfer.amount)
-            {
-                true => Ok(None),
-                false => Err(HoldError::HoldEnded(hold_id, "captured with another amount")),
-            },
+            (Self::Capture { amount, .. }, HoldStatus::Captured) => {
+                match amount.unwrap_or(whole_amount) == transfer.amount {
+                    true => Ok(None),
+                    false => Err(HoldError::HoldEnded(hold_id, "captured with another amount")),
+                }
+            }
             (_, status) => Err(HoldError::HoldEnded(hold_id, status.get_name())),
         }
     }
@@ -218,10 +223,8 @@ impl Payer {
             return Err(HoldError::OtherHold(receipt.id).into());
         }
         let state = self.fetch_hold(hold.compute_id(&receipt.id)).await?;
-        match state.status {
-            HoldStatus::Open { hash_lock, .. } if hash_lock != hold.hash_lock => {
-                Err(HoldError::OtherHold(receipt.id).into())
-            }
+        match state.placement {
+            Some((_, terms)) if terms.hash_lock != hold.hash_lock => Err(HoldError::OtherHold(receipt.id).into()),
             _ => Ok(HoldResult { state, is_from_earlier_run: true }),
         }
     }

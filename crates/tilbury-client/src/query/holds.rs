@@ -5,7 +5,9 @@ use std::time::Duration;
 use futures_util::future::select_ok;
 use tilbury_api::paths;
 use tilbury_light::{Verified, VerifiedAccount, VerifiedHeader};
-use tilbury_types::{Address, Amount, AssetId, Height, HoldId, HoldingKey, HoldingProof, HoldingValue, Proof};
+use tilbury_types::{
+    Address, Amount, AssetId, Height, HoldId, HoldTerms, HoldingKey, HoldingProof, HoldingValue, Proof,
+};
 use tokio::time::{Instant, sleep};
 
 use super::{POLL_INTERVAL, QueryClient};
@@ -73,7 +75,11 @@ impl QueryClient {
         loop {
             let (open_state, block) = self.fetch_open_hold(id).await?;
             if let Some(end) = self.find_receipt(&id.to_end_id()).await? {
-                return Ok(HoldState::from_end_receipt(&end.get_receipts()[0], end.get_block().get_height()));
+                let state = HoldState::from_end_receipt(&end.get_receipts()[0], end.get_block().get_height());
+                let terms = self.find_receipt(&id.to_terms_id()).await?;
+                let terms = terms.as_ref().and_then(|it| HoldTerms::from_receipt(&it.get_receipts()[0]));
+                let placement = terms.map(|(transfer, terms)| (transfer.amount, terms));
+                return Ok(state.map(|state| HoldState { placement, ..state }));
             }
             if open_state.is_some() {
                 return Ok(open_state);

@@ -15,7 +15,7 @@ use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, send_request};
 const SLOT_S: u32 = 20;
 
 /// Starts a version 4 chain an hour ago, and returns it with its genesis time in seconds.
-fn start_chain() -> (ScriptedChain, u32) {
+pub(crate) fn start_chain() -> (ScriptedChain, u32) {
     let start_s = get_unix_time_ms() / 1000 - 3600;
     let mut chain = ScriptedChain::start_with_genesis(GatewayConfig::default(), |genesis| {
         genesis.parameters.genesis_time_ms = 1000 * start_s;

@@ -7,8 +7,8 @@ use tilbury_ledger::fixture::{derive_authority_key, derive_owner_key};
 use tilbury_light::{CatchUpPage, LightClient};
 use tilbury_types::fixtures::derive_account_key;
 use tilbury_types::{
-    Action, Amount, AssetFees, AssetId, Genesis, GovernanceAction, Lane, PROTOCOL_VERSION_2, Reference, Stake,
-    StakingAction, Transaction, Transfer,
+    Action, Amount, AssetFees, AssetId, Capture, Compound, Genesis, GovernanceAction, Hold, Lane, Leg,
+    PROTOCOL_VERSION_2, Reference, Stake, StakingAction, Transaction, Transfer,
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -151,4 +151,31 @@ async fn browser_shows_the_verified_amount_of_a_new_asset() {
         "genesis_file": genesis_file,
     });
     follow_script(&mut chain, "new_asset.js", &scenario, &[]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Chromium and `npm ci`"]
+async fn browser_shows_only_the_capture_of_a_hold_as_paid() {
+    let ((mut chain, start_s), asset) = (crate::keys::start_chain(), AssetId(1));
+    let holds = [0, 1, 2].map(|lane| {
+        let transfer = Transfer {
+            recipient: get_address(1),
+            lane: Lane(lane),
+            asset,
+            amount: Amount(9000),
+            reference: Reference::None,
+        };
+        Hold { transfer, expiry_s: start_s + 7200, hash_lock: None, request_expiry_s: Some(start_s + 600) }
+    });
+    let hold_ids = holds.each_ref().map(|hold| hold.compute_requested_id().unwrap());
+    let capture = Capture { hold_id: hold_ids[1], asset, amount: Amount(6120), preimage: Default::default() };
+    let ends = vec![Leg::Capture(capture), Leg::Release { hold_id: hold_ids[2], asset }];
+    let transactions = [(0, holds.map(Leg::from).to_vec()), (1, ends)]
+        .map(|(index, legs)| chain.sign_action(derive_account_key(index), Compound::new(None, legs).into()));
+    chain.execute_block(&transactions).await;
+    chain.finalize_blocks(1).await;
+    let url = format!("http://{}/", chain.address);
+    let scenario =
+        json!({ "url": url, "width": WIDTHS[1], "now_ms": 1000 * u64::from(start_s + 60), "hold_ids": hold_ids });
+    follow_script(&mut chain, "holds.js", &scenario, &[]).await;
 }

@@ -165,8 +165,9 @@ fn print_state(
     assets: &AssetList,
     output: Output,
 ) -> anyhow::Result<()> {
-    let HoldState { id, holder, transfer: Transfer { recipient, lane, asset, amount, reference }, status, height } =
-        state;
+    let HoldState {
+        id, holder, transfer: Transfer { recipient, lane, asset, amount, reference }, status, height, ..
+    } = state;
     let (amount, mut fields) =
         (describe_amount(&assets.records, *asset, *amount), json!(state.to_view(&assets.records)));
     is_from_earlier_run.inspect(|is_earlier| fields["is_from_earlier_run"] = (*is_earlier).into());

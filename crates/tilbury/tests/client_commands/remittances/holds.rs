@@ -34,6 +34,7 @@ fn locked_hold_is_placed_and_captured_once_and_others_end_unpaid() {
     });
     corridor.assert_error(&format!("{capture} --secret @code --amount 1"), 1, "hold_ended");
     corridor.assert_error(&format_end("release", &hold), 1, "hold_ended");
+    corridor.assert_error(&format!("{capture} --secret @other-code"), 1, "wrong_preimage");
     assert_eq!(corridor.run_command(&format!("{pick_up} --amount 900 --secret-file code"))["status"], "captured");
 
     let expiring = corridor.run_command(&format!("{create} --amount 40 --expires-in-s 8 --batch expiring"));
@@ -71,6 +72,7 @@ fn terminal_verifies_a_requested_hold_and_reports_its_capture_and_refund() {
     assert_eq!((pump.poll_success(), &workspace.read_output("pump.out")[1]["holder"]), (Some(true), &json!(alice)));
 
     let capture = corridor.run_command(&format!("hold capture --key bob.key --hold {id} --amount 61.20"));
+    corridor.assert_error(&format!("hold capture --key bob.key --hold {id}"), 1, "hold_ended");
     let payment_id = get_text(&capture, "payment_id");
     corridor
         .run_command(&format!("transfer --key bob.key --to {alice} --asset KES --amount 1.20 --refund {payment_id}"));
