@@ -86,7 +86,7 @@ struct Offer {
     terms: QuoteTerms,
     /// Set if the quote outlasts the validity window of an ordinary transaction.
     is_offline: bool,
-    max_fees: BTreeMap<AssetId, Amount>,
+    max_fees: Vec<(AssetId, Amount)>,
 }
 
 /// An offer with the dealer's signatures. Its JSON is a quote file.
@@ -113,7 +113,7 @@ impl Quote {
     ) -> Result<(Self, QuoteView), PayError> {
         let governance = fetch_governance(client, &terms).await?;
         let is_offline = terms.expiry_ms > get_unix_time_ms() + MAX_VALIDITY_MS - CLOCK_MARGIN_MS;
-        let offer = Offer { dealer: signer.get_address(), terms, is_offline, max_fees: BTreeMap::new() };
+        let offer = Offer { dealer: signer.get_address(), terms, is_offline, max_fees: Vec::new() };
         let (chain_id, signatures) = (*client.get_light_client().get_chain_id(), BTreeMap::new());
         let mut quote = Self { format_version: FORMAT_VERSION, chain_id, offer, signatures };
         let (fees, mut max_fees) = (Fees::from_state(&governance, config), BTreeMap::<_, Amount>::new());
@@ -123,7 +123,7 @@ impl Quote {
             let Amount(total) = max_fees.entry(transfer.asset).or_default();
             *total = total.saturating_add(fee.fee.0).saturating_add(prices);
         }
-        quote.offer.max_fees = max_fees;
+        quote.offer.max_fees = Vec::from_iter(max_fees);
         quote.check_terms()?;
         quote.check_expiry(get_unix_time_ms())?;
         quote.list_requirements(&governance, false).check_accounts(client.get_pool(), &governance.assets).await?;
@@ -202,7 +202,7 @@ impl Quote {
             terms.payout.map(|transfer| Instruction { owner: None, key: None, legs: vec![Leg::Transfer(transfer)] });
         let legs = [terms.payment].into_iter().chain(terms.commission).map(Leg::Transfer).collect();
         let payment = Instruction { owner: Some(terms.customer), key: Some(self.derive_key()), legs };
-        let (instructions, max_fees) = (payout.into_iter().chain([payment]).collect(), Vec::from_iter(max_fees));
+        let instructions = payout.into_iter().chain([payment]).collect();
         let compound = Compound { is_atomic: true, is_offline, max_fees, instructions, ..Compound::default() };
         TransactionBody::new(&self.chain_id, dealer, 0, terms.expiry_ms, compound.into())
     }

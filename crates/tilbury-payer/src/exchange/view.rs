@@ -81,7 +81,7 @@ impl Quote {
             let reference = ReferenceView::new(&transfer.reference).map(|view| view.text.unwrap_or(view.hex));
             LegView { role, from, to: transfer.recipient, lane: transfer.lane, amount, reference, fee, id }
         };
-        let [customer_pays, max_fees] = [&totals, max_fees]
+        let [customer_pays, max_fees] = [&Vec::from_iter(totals), max_fees]
             .map(|amounts| amounts.iter().map(|(asset, amount)| AmountView::new(assets, *asset, *amount)).collect());
         QuoteView {
             order: terms.order.clone(),
