@@ -111,10 +111,6 @@ pub struct HoldResult {
     pub is_from_earlier_run: bool,
 }
 
-pub(crate) fn derive_hold_key_id(name: &str, part_index: u32) -> KeyId {
-    KeyId::derive(format!("tilbury:hold:{name}").as_bytes(), part_index)
-}
-
 impl Payer {
     /// Places `hold` unless `name` has placed one. A repeated call can have another expiry, and that of the first stands.
     /// A failed hold is sent again, unless [`PayerConfig::is_failure_final`] is set.
@@ -129,7 +125,7 @@ impl Payer {
     ) -> Result<HoldResult, PayError> {
         let (history, config, mut part_index) = (self.read_history().await?, self.sender.config, 0);
         loop {
-            let key_id = derive_hold_key_id(name, part_index);
+            let key_id = crate::OrderName::Hold(name).derive_key_id(part_index);
             let receipt = match self.list_key_receipts(key_id, config.deadline_s.is_some()).await?.pop() {
                 Some(receipt) => receipt,
                 None => {

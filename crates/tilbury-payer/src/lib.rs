@@ -51,7 +51,7 @@ pub use exchange::{ExchangeResult, LegRole, LegView, MAX_QUOTE_LIFETIME_MS, Quot
 use gateway_chain::GatewayChain;
 pub use hold::{HoldEnd, HoldError, HoldResult};
 pub use journal::{Journal, JournalLocation};
-pub use orders::{Order, OrderClient, OrderError};
+pub use orders::{Order, OrderClient, OrderError, OrderName};
 pub use outcome::{Fate, Progress, RowResult};
 pub use result_file::{BYTE_ORDER_MARK, escape_formulas, format_results};
 pub use row::{BatchName, Row, build_deposit_rows};

@@ -49,8 +49,8 @@ impl From<OrderError> for ServiceError {
             "deadline_passed" | "quote_expired" => StatusCode::GONE,
             "unknown_hold" => StatusCode::NOT_FOUND,
             "refused" | "small_order_key" | "distant_deadline" | "invalid_refund" | "high_fee" | "unknown_fee"
-            | "invalid_quote" | "frozen" | "not_admitted" | "insufficient_funds" | "not_recipient"
-            | "amount_above_hold" | "wrong_preimage" | "failed" => StatusCode::UNPROCESSABLE_ENTITY,
+            | "invalid_quote" | "invalid_expiry" | "frozen" | "not_admitted" | "insufficient_funds"
+            | "not_recipient" | "amount_above_hold" | "wrong_preimage" | "failed" => StatusCode::UNPROCESSABLE_ENTITY,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         // An order is the only row of its batch.

@@ -5,12 +5,12 @@ use axum::extract::State;
 use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tilbury_client::get_unix_time_ms;
-use tilbury_payer::{OrderClient, PayError, Quote, QuoteTerms, QuoteView};
-use tilbury_types::{Address, ResultCode, TransactionId};
+use tilbury_payer::{OrderClient, PayError, Quote, QuoteError, QuoteTerms, QuoteView};
+use tilbury_types::{Address, KeyedReceiptId, ResultCode, TransactionId};
 use utoipa::ToSchema;
 
 use crate::error::{Result, ServiceError};
-use crate::input::{Body, Path, load_asset, parse_time_s};
+use crate::input::{Body, Path, check_key, load_asset, parse_time_s};
 use crate::transfers::TransferFields;
 use crate::views::Status;
 
@@ -119,10 +119,16 @@ pub(crate) async fn put_exchange(
     Body(Acceptance { quote, deadline }): Body<Acceptance>,
 ) -> Result<Json<ExchangeOutcome>> {
     let order = &quote.get_terms().order;
-    if *order != key {
+    if order != check_key(&key)? {
         return Err(ServiceError::from_invalid_input(format_args!("the quote is for order {order:?}, not {key:?}")));
     }
-    let (id, code) = match client.accept_quote(&quote, parse_time_s("deadline", &deadline)?).await {
+    let deadline_s = parse_time_s("deadline", &deadline)?;
+    let (id, code) = match client.accept_quote(&quote, deadline_s).await {
+        Err(PayError::Quote(QuoteError::OtherQuote(id, code @ ResultCode::CANCELLED)))
+            if KeyedReceiptId::from_id(&id).deadline_s >= deadline_s =>
+        {
+            (id, code)
+        }
         Err(PayError::Failed(id, code)) => (id, code),
         result => (result?.id, ResultCode::SUCCESS),
     };

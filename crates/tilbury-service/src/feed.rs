@@ -8,16 +8,19 @@ use axum::Extension;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Fuse, FusedFuture};
 use serde::{Deserialize, Serialize};
 use tilbury_api::{ReceiptStream, StreamStart};
 use tilbury_client::{MultiplexedConfig, MultiplexedEvent, MultiplexedSubscription};
 use tilbury_payer::{FinalReceipt, OrderClient};
-use tilbury_types::{Address, Lane};
+use tilbury_types::Address;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use utoipa::ToSchema;
 
 use crate::error::{Result, ServiceError};
 use crate::input::Body;
+use crate::positions::{Position, check_positions};
 use crate::views::Outcome;
 
 /// Maximum number of open feeds. Each has its own connection to a gateway.
@@ -41,24 +44,6 @@ pub(crate) struct FeedRequest {
     /// Whether the feed ends with its first event `current` after the time of the request.
     #[serde(default)]
     until_current: bool,
-}
-
-/// One receipt of one stream.
-#[derive(Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct Position {
-    #[schema(value_type = String)]
-    account: Address,
-    /// The lane that has received a payment, or null for the account's outgoing receipts.
-    lane: Option<u8>,
-    /// The position in the stream, from 1.
-    sequence: u64,
-}
-
-impl Position {
-    fn new(stream: ReceiptStream, sequence: u64) -> Self {
-        Self { account: stream.get_address(), lane: stream.get_lane().map(|lane| lane.0 as u8), sequence }
-    }
 }
 
 /// One line of a feed.
@@ -86,12 +71,17 @@ struct Feed {
     subscription: MultiplexedSubscription,
     /// The feed ends when it is complete up to this Unix time.
     end_time_ms: u64,
+    /// No event `current` precedes its success.
+    position_check: Fuse<BoxFuture<'static, Result<()>>>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Feed {
     async fn receive_events(&mut self) -> Result<Vec<FeedEvent>> {
-        let event = self.subscription.receive_event().await;
+        let event = tokio::select! {
+            result = &mut self.position_check => return result.map(|()| Vec::new()),
+            event = self.subscription.receive_event() => event,
+        };
         self.client.merge_light_client(self.subscription.get_light_client())?;
         Ok(vec![match event? {
             MultiplexedEvent::Receipts(receipts) => {
@@ -104,6 +94,7 @@ impl Feed {
                 }
                 return Ok(events);
             }
+            MultiplexedEvent::Audited(_) if !self.position_check.is_terminated() => return Ok(Vec::new()),
             MultiplexedEvent::Audited(block) => {
                 FeedEvent::Current { height: block.get_height().0, timestamp_ms: block.get_timestamp_ms() }
             }
@@ -142,10 +133,9 @@ fn list_starts(FeedRequest { mut accounts, mut positions, .. }: FeedRequest) -> 
     if let Some(Position { account, .. }) = positions.iter().find(|it| accounts.binary_search(&it.account).is_err()) {
         return Err(ServiceError::from_invalid_input(format_args!("positions has {account}, but accounts does not")));
     }
-    let resumed_streams = positions.into_iter().map(|Position { account, lane, sequence }| StreamStart::Stream {
-        stream: ReceiptStream::new(account, lane.map(|lane| Lane(lane.into()))),
-        from_sequence: sequence.saturating_add(1),
-    });
+    let resumed_streams = positions
+        .into_iter()
+        .map(|it| StreamStart::Stream { stream: it.to_stream(), from_sequence: it.sequence.saturating_add(1) });
     let other_streams = accounts.into_iter().flat_map(|address| {
         [
             StreamStart::AllLanes(address),
@@ -170,12 +160,14 @@ pub(crate) async fn open_feed(
             format_args!("{MAX_FEED_COUNT} feeds are open"),
         )
     })?;
-    let end_time_ms = if request.until_current { tilbury_client::get_unix_time_ms() } else { u64::MAX };
+    let time_ms = tilbury_client::get_unix_time_ms();
+    let position_check = check_positions(client.clone(), request.positions.clone(), time_ms).boxed().fuse();
+    let end_time_ms = if request.until_current { time_ms } else { u64::MAX };
     let audit_interval = MIN_AUDIT_INTERVAL.max(AUDIT_INTERVAL_PER_ACCOUNT * request.accounts.len() as u32);
     let config = MultiplexedConfig { audit_interval, ..MultiplexedConfig::default() };
     let mut subscription = MultiplexedSubscription::new(client.get_pool().clone(), client.get_light_client(), config);
     subscription.add_streams(list_starts(request)?);
-    let feed = Some(Box::new(Feed { client, subscription, end_time_ms, _permit }));
+    let feed = Some(Box::new(Feed { client, subscription, end_time_ms, position_check, _permit }));
     let lines = futures_util::stream::unfold(feed, |feed| async move {
         let (lines, feed) = feed?.read_lines().await;
         Some((Ok::<_, Infallible>(lines), feed))

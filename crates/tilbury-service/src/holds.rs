@@ -5,7 +5,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tilbury_client::{HoldState, HoldView};
 use tilbury_payer::{HoldEnd, OrderClient};
-use tilbury_types::{Hash, Hold, HoldId, ResultCode, ShortBytes};
+use tilbury_types::{Hash, Hold, HoldId, ShortBytes};
 use utoipa::ToSchema;
 
 use crate::error::{Result, ServiceError};
@@ -39,15 +39,6 @@ pub(crate) struct Capture {
     preimage: Option<String>,
 }
 
-#[derive(Serialize, ToSchema)]
-pub(crate) struct AuthorizationOutcome {
-    #[serde(flatten)]
-    outcome: Outcome,
-    /// It is set if the status is `held`.
-    #[schema(value_type = Option<String>)]
-    hold_id: Option<HoldId>,
-}
-
 /// The verified state of a hold.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct HoldOutcome {
@@ -71,17 +62,16 @@ async fn end_hold(client: &OrderClient, state: HoldState, end: HoldEnd) -> Resul
 
 /// Places a hold once per key.
 #[utoipa::path(put, path = "/v1/authorizations/{key}", params(("key" = String, Path)), request_body = Authorization,
-    responses((status = 200, description = "The key's final receipt", body = AuthorizationOutcome)))]
+    responses((status = 200, description = "The key's final receipt", body = Outcome)))]
 pub(crate) async fn put_authorization(
     State(client): State<OrderClient>,
     Path(key): Path<String>,
     Body(Authorization { transfer, deadline, expires, hash_lock }): Body<Authorization>,
-) -> Result<Json<AuthorizationOutcome>> {
+) -> Result<Json<Outcome>> {
     let (deadline_s, expiry_s) = (parse_time_s("deadline", &deadline)?, parse_time_s("expires", &expires)?);
     let hold = Hold { transfer: transfer.parse_transfer(&client).await?, expiry_s, hash_lock, request_expiry_s: None };
     let receipt = client.place_hold(check_key(&key)?, deadline_s, &hold).await?;
-    let hold_id = (receipt.receipt.code == ResultCode::HELD).then(|| hold.compute_id(&receipt.receipt.id));
-    Ok(Json(AuthorizationOutcome { outcome: Outcome::describe_receipt(&client, &receipt).await?.0, hold_id }))
+    Outcome::describe_order(&client, &receipt).await
 }
 
 /// Returns whether any hold is `open`, `captured`, `released` or `expired`.

@@ -12,7 +12,9 @@ mod feed;
 mod holds;
 mod input;
 mod openapi;
+mod orders;
 mod payouts;
+mod positions;
 mod queries;
 mod transfers;
 mod views;
@@ -59,12 +61,14 @@ pub async fn serve_requests(listener: TcpListener, client: OrderClient, config: 
     let feed_limits =
         (DefaultBodyLimit::max(feed::MAX_REQUEST_SIZE), Extension(Arc::new(Semaphore::new(feed::MAX_FEED_COUNT))));
     let router = Router::new()
-        .route("/v1/payouts/{key}", put(payouts::put_payout).get(payouts::get_payout))
-        .route("/v1/payouts/{key}/cancellation", put(payouts::put_cancellation))
+        .route("/v1/payouts/{key}", put(payouts::put_payout).get(orders::get_order))
+        .route("/v1/payouts/{key}/cancellation", put(orders::put_cancellation))
         .route("/v1/quotes", post(exchanges::create_quote))
         .route("/v1/quote-reviews", post(exchanges::review_quote))
-        .route("/v1/exchanges/{key}", put(exchanges::put_exchange))
-        .route("/v1/authorizations/{key}", put(holds::put_authorization))
+        .route("/v1/exchanges/{key}", put(exchanges::put_exchange).get(orders::get_order))
+        .route("/v1/exchanges/{key}/cancellation", put(orders::put_cancellation))
+        .route("/v1/authorizations/{key}", put(holds::put_authorization).get(orders::get_order))
+        .route("/v1/authorizations/{key}/cancellation", put(orders::put_cancellation))
         .route("/v1/holds/{id}", get(holds::get_hold))
         .route("/v1/holds/{id}/capture", put(holds::put_capture))
         .route("/v1/holds/{id}/release", put(holds::put_release))

@@ -2,18 +2,18 @@
 
 use axum::Json;
 use utoipa::OpenApi;
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, HttpMethod, Paths, Ref, ResponseBuilder};
 
 use crate::error::ServiceError;
-use crate::{exchanges, feed, holds, payouts, queries};
+use crate::{exchanges, feed, holds, orders, payouts, queries};
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tilbury payment service", description = "Pays from one account, and answers only with what it has verified."),
     paths(
         payouts::put_payout,
-        payouts::get_payout,
-        payouts::put_cancellation,
+        orders::get_order,
+        orders::put_cancellation,
         payouts::put_refund,
         exchanges::create_quote,
         exchanges::review_quote,
@@ -34,10 +34,22 @@ use crate::{exchanges, feed, holds, payouts, queries};
 )]
 struct Document;
 
+/// Gives `collection` the look-up and the cancellation of payouts.
+fn copy_order_requests(paths: &mut Paths, collection: &str) {
+    let lookup = (HttpMethod::Get, "", paths.paths["/v1/payouts/{key}"].get.clone());
+    let cancellation = (HttpMethod::Put, "/cancellation", paths.paths["/v1/payouts/{key}/cancellation"].put.clone());
+    for (method, suffix, operation) in [lookup, cancellation] {
+        let mut operation = operation.expect("payouts have the request");
+        operation.operation_id = operation.operation_id.map(|id| format!("{id}_of_{collection}"));
+        paths.add_path_operation(format!("/v1/{collection}/{{key}}{suffix}"), vec![method], operation);
+    }
+}
+
 pub(crate) async fn get_document() -> Json<utoipa::openapi::OpenApi> {
     use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
     let mut document = Document::openapi();
     document.info.license = None;
+    orders::OTHER_COLLECTIONS.into_iter().for_each(|collection| copy_order_requests(&mut document.paths, collection));
     let components = document.components.get_or_insert_default();
     components.add_security_scheme("token", SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
     let content = Content::new(Some(Ref::from_schema_name("ServiceError")));

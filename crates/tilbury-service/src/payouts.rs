@@ -1,16 +1,16 @@
-//! Payouts, their look-ups and cancellations, and refunds.
+//! Payouts and refunds.
 
 use std::num::NonZeroU32;
 
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
-use tilbury_payer::{Order, OrderClient};
-use tilbury_types::{KeyId, Leg, TransactionId};
+use tilbury_payer::{OrderClient, OrderName};
+use tilbury_types::{Leg, TransactionId};
 use utoipa::ToSchema;
 
-use crate::error::{Result, ServiceError};
-use crate::input::{Body, Path, check_key, load_asset, parse_amount, parse_time_s, resolve_asset};
+use crate::error::Result;
+use crate::input::{Body, Path, check_key, load_asset, parse_amount, parse_time_s};
 use crate::transfers::TransferFields;
 use crate::views::Outcome;
 
@@ -27,27 +27,11 @@ pub(crate) struct Payout {
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct Cancellation {
-    /// The asset of the fee.
-    asset: String,
-    /// The payout's deadline.
-    deadline: String,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
 pub(crate) struct Refund {
     /// The amount, in the payment's asset.
     amount: String,
     /// As that of a payout.
     deadline: String,
-}
-
-/// Executes `leg` as the order `key`.
-pub(crate) async fn execute_leg(client: &OrderClient, key: &str, deadline: &str, leg: Leg) -> Result<Json<Outcome>> {
-    let order = Order::new(check_key(key)?, parse_time_s("deadline", deadline)?, leg);
-    let receipt = client.execute_order(&order).await?;
-    Outcome::describe_receipt(client, &receipt).await
 }
 
 /// Pays once per key, and answers when the outcome is proven. The same key with other content gets status 409.
@@ -59,27 +43,9 @@ pub(crate) async fn put_payout(
     Body(payout): Body<Payout>,
 ) -> Result<Json<Outcome>> {
     let transfer = payout.transfer.parse_transfer(&client).await?;
-    execute_leg(&client, &key, &payout.deadline, Leg::Transfer(transfer)).await
-}
-
-/// Returns the receipt of a key, and sends nothing. Status 404 does not prove that the key is unused.
-#[utoipa::path(get, path = "/v1/payouts/{key}", params(("key" = String, Path)),
-    responses((status = 200, description = "The key's final receipt", body = Outcome)))]
-pub(crate) async fn get_payout(State(client): State<OrderClient>, Path(key): Path<String>) -> Result<Json<Outcome>> {
-    let receipt = client.find_receipt(&KeyId::derive(check_key(&key)?.as_bytes(), 0)).await?;
-    let receipt = receipt.ok_or_else(ServiceError::from_absent_receipt)?;
+    let (name, deadline_s) = (OrderName::Payout(check_key(&key)?), parse_time_s("deadline", &payout.deadline)?);
+    let receipt = client.execute_named_order(name, deadline_s, Leg::Transfer(transfer)).await?;
     Outcome::describe_receipt(&client, &receipt).await
-}
-
-/// Makes sure that a key pays nothing from now on. The status is `cancelled`, or that of the payout if it came first.
-#[utoipa::path(put, path = "/v1/payouts/{key}/cancellation", params(("key" = String, Path)), request_body = Cancellation,
-    responses((status = 200, description = "The key's final receipt", body = Outcome)))]
-pub(crate) async fn put_cancellation(
-    State(client): State<OrderClient>,
-    Path(key): Path<String>,
-    Body(Cancellation { asset, deadline }): Body<Cancellation>,
-) -> Result<Json<Outcome>> {
-    execute_leg(&client, &key, &deadline, Leg::Cancel { fee_asset: resolve_asset(&client, &asset).await? }).await
 }
 
 /// Returns a part of a received payment to its sender. Each number, from 1, executes once and after the lower ones.

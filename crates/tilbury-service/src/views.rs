@@ -4,7 +4,7 @@ use axum::Json;
 use serde::Serialize;
 use tilbury_api::ReceiptView;
 use tilbury_payer::{FinalReceipt, OrderClient};
-use tilbury_types::ResultCode;
+use tilbury_types::{HoldId, ResultCode};
 use utoipa::ToSchema;
 
 use crate::error::Result;
@@ -49,17 +49,27 @@ pub(crate) struct Outcome {
     height: u64,
     /// The Unix time of that block.
     timestamp_ms: u64,
+    /// The hold that an authorization has placed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    hold_id: Option<HoldId>,
     #[serde(flatten)]
     receipt: ReceiptView,
 }
 
 impl Outcome {
+    /// Describes the receipt of a key. A hold with a key has no request, so its ID follows from the receipt's.
+    pub(crate) async fn describe_order(client: &OrderClient, receipt: &FinalReceipt) -> Result<Json<Self>> {
+        let hold_id = (receipt.receipt.code == ResultCode::HELD).then(|| HoldId::derive(&receipt.receipt.id));
+        Ok(Json(Self { hold_id, ..Self::describe_receipt(client, receipt).await?.0 }))
+    }
+
     pub(crate) async fn describe_receipt(client: &OrderClient, receipt: &FinalReceipt) -> Result<Json<Self>> {
         let &FinalReceipt { ref receipt, height, timestamp_ms } = receipt;
         load_asset(client, receipt.get_fee_asset()).await?;
         let is_other_action = receipt.code == ResultCode::SUCCESS && receipt.get_payment().is_none();
         let status = if is_other_action { Status::Recorded } else { receipt.code.into() };
         let receipt = ReceiptView::new(&client.get_governance().assets, receipt);
-        Ok(Json(Self { status, height: height.0, timestamp_ms, receipt }))
+        Ok(Json(Self { status, height: height.0, timestamp_ms, hold_id: None, receipt }))
     }
 }

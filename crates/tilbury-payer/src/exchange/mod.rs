@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use tilbury_client::{QueryClient, get_unix_time_ms};
 use tilbury_types::{
     Address, Amount, AssetId, Authorization, ChainId, Compound, Ed25519Signature, GovernanceState, IdempotencyKey,
-    Instruction, KeyId, Leg, MAX_OFFLINE_VALIDITY_MS, MAX_VALIDITY_MS, PROTOCOL_VERSION_4, TransactionBody,
-    TransactionId, Transfer,
+    Instruction, Leg, MAX_OFFLINE_VALIDITY_MS, MAX_VALIDITY_MS, PROTOCOL_VERSION_4, TransactionBody, TransactionId,
+    Transfer,
 };
 pub use view::{LegRole, LegView, QuoteView};
 
@@ -192,7 +192,7 @@ impl Quote {
     fn derive_key(&self) -> IdempotencyKey {
         let QuoteTerms { order, expiry_ms, deadline_s, .. } = self.get_terms();
         let default_deadline_s = expiry_ms.saturating_add(MAX_OFFLINE_VALIDITY_MS).div_ceil(1000) as u32;
-        let id = KeyId::derive(format!("tilbury:exchange:{order}").as_bytes(), 0);
+        let id = crate::OrderName::Exchange(order).derive_key_id(0);
         IdempotencyKey { id, deadline_s: deadline_s.unwrap_or(default_deadline_s) }
     }
 

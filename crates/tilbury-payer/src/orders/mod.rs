@@ -6,6 +6,7 @@
 
 mod error;
 mod follower;
+mod names;
 mod packer;
 mod refunds;
 mod remittances;
@@ -14,6 +15,7 @@ mod tracker;
 use std::sync::Arc;
 
 pub use error::OrderError;
+pub use names::OrderName;
 use tilbury_client::{ClientError, GatewayPool, QueryClient, get_unix_time_ms};
 use tilbury_light::LightClient;
 use tilbury_types::{
@@ -40,13 +42,6 @@ pub struct Order {
     pub key: IdempotencyKey,
     /// The action.
     pub leg: Leg,
-}
-
-impl Order {
-    /// Returns the order that has the key of the first part of the batch `name`.
-    pub fn new(name: &str, deadline_s: u32, leg: Leg) -> Self {
-        Self { key: IdempotencyKey { id: KeyId::derive(name.as_bytes(), 0), deadline_s }, leg }
-    }
 }
 
 /// What the client has proven of the chain.

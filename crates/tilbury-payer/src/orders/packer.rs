@@ -9,13 +9,14 @@ use tilbury_api::{ErrorCode, TransactionState, paths};
 use tilbury_client::{
     GatewayError, Refusal, RefusalReason, Submitter, SubmitterConfig, get_unix_time_ms, limit_response_time,
 };
-use tilbury_types::{Compound, Instruction, ReceiptPrefix, Transaction, TransactionBody, encode};
+use tilbury_types::{Action, Compound, Instruction, ReceiptPrefix, Transaction, TransactionBody, encode};
 use tokio::sync::{broadcast, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::tracker::Outcome;
 use super::{Order, OrderClient, Shared};
+use crate::controls::Requirements;
 
 /// Minimum time between two partly filled transactions. An order after a longer gap is sent at once.
 const PACKING_INTERVAL: Duration = Duration::from_millis(10);
@@ -129,6 +130,16 @@ impl OrderClient {
         }
     }
 
+    /// Returns the reason for which the gateways expect the ledger to skip `transaction`.
+    async fn find_exclusion(&self, transaction: &Transaction) -> Option<String> {
+        let Action::Compound(compound) = &transaction.body.action else { return None };
+        let (governance, mut requirements) = (self.get_governance(), Requirements::default());
+        for asset in compound.iterate_legs().map(|(_, leg)| leg.get_fee_asset()) {
+            requirements.add_debit(self.0.account, asset, governance.assets.get(usize::from(asset.0))?.fee);
+        }
+        requirements.check_accounts(&self.0.pool, &governance.assets).await.err().map(|error| error.to_string())
+    }
+
     /// Submits `transaction` while `is_needed`, and returns the outcome of the attempts that no receipt has ended.
     async fn submit_repeatedly(
         &self,
@@ -140,6 +151,11 @@ impl OrderClient {
         let (tag, expiry_time) = (transaction.body.salt, Instant::now() + self.0.config.validity);
         let (mut gateway_index, mut delay) = (0, FIRST_RESUBMISSION_DELAY);
         while Instant::now() < expiry_time && is_needed() {
+            if gateway_index == 1
+                && let Some(cause) = self.find_exclusion(transaction).await
+            {
+                return Outcome::NotSent(cause);
+            }
             if let Err(error) = submitter.submit_transaction(transaction, gateway_index, tag) {
                 return Outcome::NotSent(error.to_string());
             }
@@ -149,7 +165,11 @@ impl OrderClient {
                     Some(RefusalReason::Gateway(error)) if error.code == ErrorCode::KeyUsed => {
                         return Outcome::ClaimedUsed;
                     }
-                    Some(reason @ RefusalReason::Gateway(_)) => return Outcome::NotSent(reason.to_string()),
+                    Some(reason @ RefusalReason::Gateway(_)) => {
+                        return Outcome::NotSent(
+                            self.find_exclusion(transaction).await.unwrap_or_else(|| reason.to_string()),
+                        );
+                    }
                     Some(RefusalReason::Expired) | None => {}
                 }
             }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use tilbury_client::{HoldState, QueryClient, get_unix_time_ms};
-use tilbury_types::{Hold, HoldId, IdempotencyKey, KeyId, Leg, ResultCode};
+use tilbury_types::{Amount, Hold, HoldId, IdempotencyKey, KeyId, Leg, MAX_HOLD_LIFETIME_S, ResultCode};
 
-use super::{Order, OrderClient, OrderError, Shared};
+use super::{Order, OrderClient, OrderError, OrderName, Shared};
+use crate::controls::Requirements;
 use crate::{
     ExchangeResult, FinalReceipt, HoldEnd, HoldError, HoldResult, PayError, PayerConfig, Quote, QuoteTerms, QuoteView,
 };
@@ -19,8 +20,13 @@ impl OrderClient {
     /// # Errors
     /// As [`Self::execute_order`].
     pub async fn place_hold(&self, name: &str, deadline_s: u32, hold: &Hold) -> Result<Arc<FinalReceipt>, OrderError> {
-        let key = IdempotencyKey { id: crate::hold::derive_hold_key_id(name, 0), deadline_s };
-        let receipt = self.execute_order(&Order { key, leg: hold.clone().into() }).await?;
+        let (name, lifetime_s) =
+            (OrderName::Hold(name), u64::from(hold.expiry_s).checked_sub(get_unix_time_ms() / 1000));
+        let receipt = if lifetime_s.is_some_and(|it| it <= MAX_HOLD_LIFETIME_S.into()) {
+            self.execute_named_order(name, deadline_s, hold.clone().into()).await?
+        } else {
+            self.find_named_receipt(name).await?.ok_or(PayError::from(HoldError::InvalidExpiry))?
+        };
         // Only the terms receipt has the expiry and the hash lock.
         if receipt.receipt.code == ResultCode::HELD {
             let terms_id = hold.compute_id(&receipt.receipt.id).to_terms_id();
@@ -48,6 +54,11 @@ impl OrderClient {
     pub async fn end_hold(&self, state: HoldState, end: &HoldEnd) -> Result<HoldResult, OrderError> {
         let build_leg = |state: &HoldState| end.to_leg(state, &self.0.account).map_err(PayError::from);
         let Some(leg) = build_leg(&state)? else { return Ok(HoldResult { state, is_from_earlier_run: true }) };
+        if let Leg::Capture(capture) = &leg {
+            let mut requirements = Requirements::default();
+            requirements.add_debit(state.holder, capture.asset, Amount(0));
+            requirements.check_accounts(&self.0.pool, &self.get_governance().assets).await.map_err(PayError::from)?;
+        }
         let key = IdempotencyKey {
             id: KeyId(rand::random()),
             deadline_s: (get_unix_time_ms() / 1000 + END_KEY_LIFETIME_S) as u32,

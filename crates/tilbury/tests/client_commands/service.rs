@@ -200,7 +200,7 @@ fn feed_resumes_each_stream_after_its_position() {
         let request = replica.client.post(format!("{}/v1/feed", replica.url)).bearer_auth(TOKEN).json(&body);
         let text = replica.runtime.block_on(async { request.send().await?.text().await }).unwrap();
         let events = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-        Vec::from_iter(events.filter(|event| event["event"] == "receipt"))
+        Vec::from_iter(events.filter(|event| event["event"] == "receipt" || event["event"] == "error"))
     };
     let summarize_events = |events: &[Value]| {
         let summarize_event = |it: &Value| {
@@ -217,6 +217,8 @@ fn feed_resumes_each_stream_after_its_position() {
     ["--amount 2", "--amount 3 --lane 7"].iter().for_each(|it| _ = sender.run_transfer(&format!("--to TO {it}")));
     let later_events = read_feed(&Vec::from_iter(events.iter().map(|event| event["position"].clone())));
     assert_eq!(summarize_events(&later_events), ["0 2 2.00", "7 1 3.00", "null 2 2.00", "null 3 3.00"]);
+    let position = json!({ "account": sender.recipient, "lane": 7, "sequence": 2 });
+    assert_eq!(read_feed(&[position]).last().unwrap()["code"], "position_ahead");
 }
 
 #[test]
@@ -259,6 +261,11 @@ fn hold_is_placed_once_and_ends_once() {
         let path = format!("/v1/holds/{}/{action}", outcome["hold_id"].as_str().unwrap());
         assert_eq!(summarize_response(recipient.put_json(&path, &body)), expected, "{action} with {body}");
     }
+    assert_eq!(holder.fetch_json("/v1/authorizations/pump").1, outcome);
+    holder.put_json("/v1/authorizations/other/cancellation", &json!({ "asset": "USD", "deadline": deadline }));
+    assert_eq!(summarize_response(holder.put_json("/v1/authorizations/other", &authorization)), "200 cancelled");
+    authorization["expires"] = format_deadline(93 * 86_400).into();
+    assert_eq!(summarize_response(holder.put_json("/v1/authorizations/long", &authorization)), "422 invalid_expiry");
     assert_eq!(sender.fetch_balance(), "61.20");
 }
 
@@ -268,9 +275,13 @@ fn one_quote_per_order_executes() {
     sender.run_transfer("--to TO --amount 100");
     let [customer, dealer] =
         ["", "--key recipient.key"].map(|key| Replica::start(&sender, &sender.get_gateway_url(), key));
-    for (amount, expected) in [("30", "200 paid"), ("31", "409 conflict")] {
+    let cancellation = json!({ "asset": "USD", "deadline": deadline });
+    customer.put_json("/v1/exchanges/school/cancellation", &cancellation);
+    for (order, amount, expected) in
+        [("rent", "30", "200 paid"), ("rent", "31", "409 conflict"), ("school", "30", "200 cancelled")]
+    {
         let offer = json!({
-            "customer": sender.address, "order": "rent", "deadline": deadline,
+            "customer": sender.address, "order": order, "deadline": deadline,
             "payment": { "to": sender.recipient, "amount": amount, "asset": "USD" },
             "payout": { "to": sender.address, "amount": "20", "asset": "USD" },
         });
@@ -281,9 +292,27 @@ fn one_quote_per_order_executes() {
         let review = customer.start_request(Method::POST, "/v1/quote-reviews", TOKEN, quote.to_string());
         assert_eq!(customer.runtime.block_on(review).unwrap().1["customer_pays"][0]["value"], format!("{amount}.00"));
         let acceptance = json!({ "quote": quote["quote"], "deadline": deadline });
-        for (key, expected) in [("food", "400 invalid_request"), ("rent", expected), ("rent", expected)] {
+        for (key, expected) in [("food", "400 invalid_request"), (order, expected), (order, expected)] {
             assert_eq!(summarize_response(customer.put_json(&format!("/v1/exchanges/{key}"), &acceptance)), expected);
         }
     }
+    assert_eq!(summarize_response(customer.put_json("/v1/exchanges/rent/cancellation", &cancellation)), "200 paid");
     assert_eq!(sender.fetch_balance(), "110.00");
+}
+
+#[test]
+fn retry_of_a_failure_by_the_command_is_reported_or_cancelled() {
+    let (sender, deadline) = (Sender::create(), format_deadline(600));
+    let (replica, payout) =
+        (Replica::start(&sender, &sender.get_gateway_url(), ""), build_payout(&sender, "2000", &deadline));
+    sender.run_transfer("--to TO --amount 9000");
+    for key in ["retried", "cancelled"] {
+        assert_eq!(summarize_response(replica.put_json(&format!("/v1/payouts/{key}"), &payout)), "200 failed");
+    }
+    replica.put_json("/v1/payouts/cancelled/cancellation", &json!({ "asset": "USD", "deadline": deadline }));
+    sender.run_transfer(&format!("--key recipient.key --to {} --amount 9000", sender.address));
+    sender.assert_refused(&format!("--to TO --amount 2000 --batch cancelled --deadline {deadline}"), "cancelled");
+    sender.run_transfer(&format!("--to TO --amount 2000 --batch retried --deadline {deadline}"));
+    assert_eq!(summarize_response(replica.put_json("/v1/payouts/retried", &payout)), "200 paid");
+    assert_eq!(summarize_response(replica.fetch_json("/v1/payouts/retried")), "200 paid");
 }

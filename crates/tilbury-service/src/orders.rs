@@ -1,0 +1,60 @@
+//! Look-ups and cancellations of the keys of payouts, authorizations and exchanges.
+
+use axum::Json;
+use axum::extract::{MatchedPath, State};
+use serde::Deserialize;
+use tilbury_payer::{OrderClient, OrderName};
+use tilbury_types::Leg;
+use utoipa::ToSchema;
+
+use crate::error::{Result, ServiceError};
+use crate::input::{Body, Path, check_key, parse_time_s, resolve_asset};
+use crate::views::Outcome;
+
+/// The collections whose keys have these requests, beside `payouts`.
+pub(crate) const OTHER_COLLECTIONS: [&str; 2] = ["authorizations", "exchanges"];
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Cancellation {
+    /// The asset of the fee.
+    asset: String,
+    /// The order's deadline.
+    deadline: String,
+}
+
+fn parse_name<'a>(path: &MatchedPath, key: &'a str) -> Result<OrderName<'a>> {
+    check_key(key).map(match path.as_str().split('/').nth(2) {
+        Some("authorizations") => OrderName::Hold,
+        Some("exchanges") => OrderName::Exchange,
+        _ => OrderName::Payout,
+    })
+}
+
+/// Returns the receipt of a key, and sends nothing. Status 404 does not prove that the key is unused.
+#[utoipa::path(get, path = "/v1/payouts/{key}", params(("key" = String, Path)),
+    responses((status = 200, description = "The key's final receipt", body = Outcome)))]
+pub(crate) async fn get_order(
+    State(client): State<OrderClient>,
+    path: MatchedPath,
+    Path(key): Path<String>,
+) -> Result<Json<Outcome>> {
+    let receipt =
+        client.find_named_receipt(parse_name(&path, &key)?).await?.ok_or_else(ServiceError::from_absent_receipt)?;
+    Outcome::describe_order(&client, &receipt).await
+}
+
+/// Makes sure that a key of this collection executes nothing from now on. The status is `cancelled`, or that of the order.
+#[utoipa::path(put, path = "/v1/payouts/{key}/cancellation", params(("key" = String, Path)), request_body = Cancellation,
+    responses((status = 200, description = "The key's final receipt", body = Outcome)))]
+pub(crate) async fn put_cancellation(
+    State(client): State<OrderClient>,
+    path: MatchedPath,
+    Path(key): Path<String>,
+    Body(Cancellation { asset, deadline }): Body<Cancellation>,
+) -> Result<Json<Outcome>> {
+    let leg = Leg::Cancel { fee_asset: resolve_asset(&client, &asset).await? };
+    let receipt =
+        client.execute_named_order(parse_name(&path, &key)?, parse_time_s("deadline", &deadline)?, leg).await?;
+    Outcome::describe_order(&client, &receipt).await
+}
