@@ -1,43 +1,18 @@
-// Estimates the chain's time from audits and the local clocks. It is internal to the package.
+// Passes the local clocks and a watcher's audits to the estimate of the chain's time. It is internal to the package.
+import { applyRule } from "./index.js";
 
-/** The usual age of the latest final block. */
-const FINALITY_DELAY_MS = 1_500;
-/** Age of the latest audit above which it is not current. */
-const MAX_AUDIT_AGE_MS = 9_500;
-/** The difference up to which two clocks have advanced equally. */
-const TOLERANCE_MS = 1_500;
-/** The lowest rate of the chain's time, relative to the monotonic clock. */
-const MIN_CLOCK_RATE = 0.9999;
+export const readLocalTime = () => ({ unixMs: Date.now(), monotonicMs: Math.floor(performance.now()) });
 
-const readWallOffsetMs = () => Date.now() - performance.now();
-
-/**
- * An old block can mean a stall, a lagging gateway or a local clock that is ahead. So the estimate is below the local clock
- * only after every gateway has been asked, and the newest block has advanced as the monotonic clock did.
- */
 export class ChainClock {
-  /** The time of the newest audited block. */
-  blockTimeMs = 0;
-  /** The audit that gives the highest lower bound of the chain's time. */
-  #bestAudit = { timestampMs: -Infinity, arrivalTimeMs: 0 };
-  /** The first of the latest stale audits that have advanced steadily, and the number of gateways left since. */
-  #staleRun = null;
-  #isLocalClockAhead = false;
-  /** The sum of the wall clock's forward steps that were too small to make an audit stale, and that the chain did not make. */
-  #stepErrorMs = 0;
-  /** Whether `#bestAudit` is known not to be from a stall. */
-  #isCalibrated = false;
-  /** It changes with a step of the wall clock, and with a suspension, in which the monotonic clock stops. */
-  #wallOffsetMs = readWallOffsetMs();
+  #clock;
+  /** @type {{ blockTimeMs: number }} It has the time of the newest audited block. */
+  auditRecord;
+  /** The number of gateways that the watcher has left since the first of the latest stale audits. */
+  #staleTurnCount = 0;
 
-  /** @param {number} monotonicTimeMs */
-  #getLowerBoundMs(monotonicTimeMs) {
-    const { timestampMs, arrivalTimeMs } = this.#bestAudit;
-    return timestampMs + (monotonicTimeMs - arrivalTimeMs) * MIN_CLOCK_RATE;
-  }
-
-  #hasStepped() {
-    return Math.abs(readWallOffsetMs() - this.#wallOffsetMs) > TOLERANCE_MS;
+  /** @param {number} slotDurationMs */
+  constructor(slotDurationMs) {
+    [this.#clock, this.auditRecord] = applyRule("create_clock", { slotDurationMs, pollingDelayMs: slotDurationMs, stopsInSuspension: true });
   }
 
   /**
@@ -45,40 +20,21 @@ export class ChainClock {
    * @param {number} gatewayCount
    */
   recordUpdate({ audit, error }, gatewayCount) {
-    if (error && this.#staleRun) this.#staleRun.failureCount += 1;
+    if (audit && !audit.isStale) this.#staleTurnCount = 0;
+    else if (audit || (error && this.#staleTurnCount > 0)) this.#staleTurnCount += 1;
     if (!audit) return;
-    const { timestampMs, arrivalTimeMs, isStale } = audit;
-    const hasChainStepped = timestampMs > this.#getLowerBoundMs(arrivalTimeMs) + TOLERANCE_MS;
-    if (this.#hasStepped()) {
-      this.#stepErrorMs = isStale ? 0 : Math.max(this.#stepErrorMs + readWallOffsetMs() - this.#wallOffsetMs, 0);
-      [this.#staleRun, this.#isLocalClockAhead, this.#isCalibrated] = [null, false, false];
-    }
-    if (hasChainStepped) this.#stepErrorMs = 0;
-    this.#wallOffsetMs = readWallOffsetMs();
-    if (timestampMs > this.#getLowerBoundMs(arrivalTimeMs)) this.#bestAudit = audit;
-    if (!isStale) {
-      [this.#staleRun, this.#isLocalClockAhead, this.#isCalibrated] = [null, false, true];
-    } else if (timestampMs > this.blockTimeMs) {
-      const run = this.#staleRun;
-      const elapsedMs = run && arrivalTimeMs - run.arrivalTimeMs;
-      if (!run || Math.abs(timestampMs - run.timestampMs - elapsedMs) > TOLERANCE_MS) {
-        this.#staleRun = { timestampMs, arrivalTimeMs, failureCount: 1 };
-      } else if (elapsedMs >= 2 * TOLERANCE_MS && run.failureCount >= gatewayCount) {
-        this.#isLocalClockAhead = this.#isCalibrated = true;
-      }
-    }
-    this.blockTimeMs = Math.max(this.blockTimeMs, timestampMs);
+    const staleAge = this.#staleTurnCount >= gatewayCount ? "old" : "old_at_one_gateway";
+    const arrivalTime = { unixMs: audit.localTimeMs, monotonicMs: audit.arrivalTimeMs };
+    [this.#clock, this.auditRecord] = applyRule("record_audit", this.#clock, this.auditRecord, audit.timestampMs, audit.isStale ? staleAge : "recent", arrivalTime);
   }
 
+  /** @returns {number} */
   estimateTimeMs() {
-    const timeMs = this.#getLowerBoundMs(performance.now()) + FINALITY_DELAY_MS;
-    if (this.#hasStepped()) return Math.max(timeMs, Date.now());
-    return this.#isLocalClockAhead ? timeMs : Math.max(timeMs, Date.now() - this.#stepErrorMs);
+    return applyRule("estimate_time", this.#clock, readLocalTime());
   }
 
-  /** Returns whether the newest audited block is recent. */
-  isCurrent() {
-    const ageMs = this.#getLowerBoundMs(performance.now()) - this.blockTimeMs;
-    return this.#isCalibrated && !this.#hasStepped() && ageMs <= MAX_AUDIT_AGE_MS;
+  /** @returns {number} The earliest time of a block whose audit counts every refund that is final now. */
+  computeLaterBlockTimeMs() {
+    return applyRule("compute_later_block_time", this.#clock, this.auditRecord, readLocalTime());
   }
 }

@@ -54,6 +54,10 @@ export interface Receipt {
   timestamp_ms?: number;
   /** Every value except `success` means "not paid". */
   result: string;
+  /** Set for a refund, a capture, or another step of a hold. */
+  purpose?: "refund" | "capture" | "hold";
+  /** The ID of that hold, or of the refunded payment. */
+  related_id?: string;
   transfer: {
     recipient: string;
     lane: number;

@@ -31,11 +31,50 @@ export class VerifierError extends Error {
 }
 
 let compiledModule;
+/** The exports of the instance that applies rules. It holds no state. */
+let ruleExports;
 
 async function compileModule() {
   const url = new URL("verifier.wasm", import.meta.url);
   if (url.protocol === "file:") return WebAssembly.compile(await (await import("node:fs/promises")).readFile(url));
   return WebAssembly.compile(await fetchBytes(url, MAX_RESPONSE_SIZE, { timeoutMs: MODULE_TIMEOUT_MS }));
+}
+
+/** Prepares the module for clients and for `applyRule`. It is internal to the package. */
+export async function loadModule() {
+  compiledModule ??= await compileModule();
+  ruleExports ??= (await WebAssembly.instantiate(compiledModule)).exports;
+}
+
+/**
+ * @param {WebAssembly.Exports} exports
+ * @param {string} method
+ * @param {ArrayBuffer | ArrayLike<number>} input
+ * @param {number} nowMs
+ */
+function callMethod(exports, method, input, nowMs) {
+  const resizeBuffer = (length) => {
+    // The call can grow the memory, which replaces `memory.buffer`.
+    const address = exports.resize_buffer(length);
+    return new Uint8Array(exports.memory.buffer, address, length);
+  };
+  const [name, inputBytes] = [new TextEncoder().encode(method), new Uint8Array(input)];
+  const request = resizeBuffer(name.length + inputBytes.length);
+  request.set(name);
+  request.set(inputBytes, name.length);
+  const signedLength = exports.call_method(name.length, BigInt(nowMs));
+  const output = resizeBuffer(Math.abs(signedLength)).slice();
+  if (signedLength < 0) throw new VerifierError(JSON.parse(new TextDecoder().decode(output)));
+  return output;
+}
+
+/**
+ * Returns the result of the function `name` in crates/tilbury-wasm/src/rules.rs. It is internal to the package.
+ * @param {string} name
+ * @param {...unknown} values
+ */
+export function applyRule(name, ...values) {
+  return JSON.parse(new TextDecoder().decode(callMethod(ruleExports, name, new TextEncoder().encode(JSON.stringify(values)), 0)));
 }
 
 function buildGatewayError(message, code) {
@@ -170,7 +209,7 @@ export class LightClient {
   }
 
   static async create({ state, ...options }) {
-    compiledModule ??= await compileModule();
+    await loadModule();
     const client = new LightClient(await WebAssembly.instantiate(compiledModule));
     client.#callJson("create", new TextEncoder().encode(JSON.stringify(options)));
     if (state) client.#callJson("restore_state", state);
@@ -408,20 +447,6 @@ export class LightClient {
 
   #call(method, input = [], nowMs = Date.now()) {
     if (!Number.isSafeInteger(nowMs) || nowMs < 0) throw new RangeError(`nowMs ${nowMs} is not a Unix time in ms`);
-    const name = new TextEncoder().encode(method);
-    const inputBytes = new Uint8Array(input);
-    const request = this.#resizeBuffer(name.length + inputBytes.length);
-    request.set(name);
-    request.set(inputBytes, name.length);
-    const signedLength = this.#exports.call_method(name.length, BigInt(nowMs));
-    const output = this.#resizeBuffer(Math.abs(signedLength)).slice();
-    if (signedLength < 0) throw new VerifierError(JSON.parse(new TextDecoder().decode(output)));
-    return output;
-  }
-
-  #resizeBuffer(length) {
-    // The call can grow the memory, which replaces `memory.buffer`.
-    const address = this.#exports.resize_buffer(length);
-    return new Uint8Array(this.#exports.memory.buffer, address, length);
+    return callMethod(this.#exports, method, input, nowMs);
   }
 }

@@ -1,80 +1,59 @@
-// Checks the position at which a watcher starts. It is internal to the package.
-import { VerifierError } from "./index.js";
+// Fetches what the check of a watcher's first position needs. It is internal to the package.
+import { readLocalTime } from "./clock.js";
+import { VerifierError, applyRule } from "./index.js";
 import { ReceiptSearch } from "./search.js";
 
-/** A position is correct if the payment before it precedes the start. Otherwise that payment would be skipped. */
 export class PositionCheck {
   #client;
   #search;
   /** The sequence number before the position. */
   #sequence;
-  #isProven;
-  /** The block time of that payment, once a gateway has served it. */
-  #paymentTimeMs;
-  #monotonicStartMs = performance.now();
-  /** The lower bound that final blocks give for the time of the start. */
-  #minStartTimeMs;
-  #refutingUrls = new Set();
+  #check;
+  #verdict;
 
   /**
    * @param {import("./index.js").LightClient} client
    * @param {(string | URL)[]} gatewayUrls
    * @param {{ address: string, lane: number }} lane
    * @param {number} fromSequence
+   * @param {{ finalizedTimeMs: number, monotonicMs: number }} start
    */
-  constructor(client, gatewayUrls, lane, fromSequence) {
-    [this.#client, this.#search] = [client, new ReceiptSearch(client, gatewayUrls, lane)];
-    [this.#sequence, this.#isProven] = [fromSequence - 1, fromSequence <= 1];
-    this.#minStartTimeMs = client.getStatus().finalized_timestamp_ms;
-  }
-
-  /** It counts back from now, because the local clock can have been corrected since the start. */
-  #estimateStartTimeMs() {
-    const { finalized_timestamp_ms: blockTimeMs, slot_duration_ms: slotDurationMs } = this.#client.getStatus();
-    const elapsedMs = performance.now() - this.#monotonicStartMs;
-    // A block is final after its child's slot has begun.
-    this.#minStartTimeMs = Math.max(this.#minStartTimeMs, blockTimeMs + slotDurationMs - elapsedMs);
-    return Math.max(this.#minStartTimeMs, Date.now() - elapsedMs);
+  constructor(client, gatewayUrls, lane, fromSequence, start) {
+    [this.#client, this.#search, this.#sequence] = [client, new ReceiptSearch(client, gatewayUrls, lane), fromSequence - 1];
+    const slotDurationMs = client.getStatus().slot_duration_ms;
+    this.#check = applyRule("create_start_check", fromSequence, gatewayUrls.length, slotDurationMs, start.finalizedTimeMs, start.monotonicMs);
   }
 
   /**
-   * Returns whether the payment precedes the start. If no gateway retains it, its existence suffices.
    * @param {string | URL} gatewayUrl
    * @param {boolean} isCounted Whether that gateway's account proof counts the payment.
    */
-  async #provePayment(gatewayUrl, isCounted) {
-    if (this.#paymentTimeMs === undefined) {
-      let receipts = await this.#search.fetchRetained(gatewayUrl, this.#sequence, this.#sequence);
-      if (!receipts && isCounted) {
-        receipts = (await this.#search.findPage([[this.#sequence, this.#sequence]]))?.receipts;
-        if (!receipts) return true;
-      }
-      this.#paymentTimeMs = receipts?.[0]?.timestamp_ms;
-    }
-    return (this.#paymentTimeMs ?? Infinity) <= this.#estimateStartTimeMs();
+  async #fetchPreviousPayment(gatewayUrl, isCounted) {
+    let receipts = await this.#search.fetchRetained(gatewayUrl, this.#sequence, this.#sequence);
+    if (!receipts && isCounted) receipts = (await this.#search.findPage([[this.#sequence, this.#sequence]]))?.receipts;
+    if (!receipts) return "pruned";
+    return receipts.length > 0 ? { verified: receipts[0].timestamp_ms } : "absent";
   }
 
   /**
-   * Throws a gateway error unless the position is proven, and a `RangeError` if `gatewayUrl` refutes it for the second time.
-   * Every other gateway has then had a turn.
+   * Throws a gateway error unless the position is proven, and a `RangeError` if it is refuted.
    * @param {string | URL} gatewayUrl
-   * @param {{ timestampMs: number, counter: number, isNewBlock: boolean }} audit `counter` counts the payments of earlier blocks.
-   *   `isNewBlock` is whether the block follows those that the client had verified.
+   * @param {{ blockTimeMs: number, paymentCount: number, isNewBlock: boolean, turnIndex: number }} audit
    */
-  async checkAudit(gatewayUrl, { timestampMs, counter, isNewBlock }) {
-    if (this.#isProven) return;
-    const [isCounted, followsStart] = [counter >= this.#sequence, timestampMs > this.#estimateStartTimeMs()];
-    this.#isProven = (isCounted && !followsStart) || (await this.#provePayment(gatewayUrl, isCounted));
-    if (this.#isProven) return;
-    const buildError = (message) => new VerifierError({ message, recovery: "change_gateway" });
-    const isLater = this.#paymentTimeMs !== undefined;
-    if (isCounted && !isLater) throw buildError(`gateway withheld payment ${this.#sequence}`);
-    const finding = isLater ? `that payment ${this.#sequence} follows the start` : `only ${counter} payments`;
-    if (isNewBlock && followsStart) {
-      const causes = `fromSequence ${this.#sequence + 1} is too high or of another fork, or the gateways lag and the local clock is behind`;
-      if (this.#refutingUrls.has(gatewayUrl)) throw new RangeError(`gateways prove ${finding}: ${causes}`);
-      this.#refutingUrls.add(gatewayUrl);
-    }
-    throw buildError(`gateway proves ${finding}, so fromSequence ${this.#sequence + 1} is unconfirmed`);
+  async checkAudit(gatewayUrl, audit) {
+    if (this.#verdict === "proven") return;
+    const isCounted = audit.paymentCount >= this.#sequence;
+    const updateVerdict = (payment) => {
+      const finalizedTimeMs = this.#client.getStatus().finalized_timestamp_ms;
+      [this.#verdict, this.#check] = applyRule("check_start_audit", this.#check, { ...audit, finalizedTimeMs }, payment, readLocalTime());
+    };
+    updateVerdict("unrequested");
+    if (this.#verdict === "needs_payment") updateVerdict(await this.#fetchPreviousPayment(gatewayUrl, isCounted));
+    if (this.#verdict === "proven") return;
+    const countFinding = isCounted ? `a payment ${this.#sequence} that it has withheld` : `only ${audit.paymentCount} payments`;
+    const finding = this.#check.paymentTimeMs === null ? countFinding : `that payment ${this.#sequence} follows the start`;
+    const causes = `fromSequence ${this.#sequence + 1} is too high or of another fork, or the gateways lag and the local clock is behind`;
+    if (this.#verdict === "refuted") throw new RangeError(`gateways prove ${finding}: ${causes}`);
+    throw new VerifierError({ message: `gateway proves ${finding}, so fromSequence ${this.#sequence + 1} is unconfirmed`, recovery: "change_gateway" });
   }
 }

@@ -1,5 +1,5 @@
 // Searches gateways for the receipts of missing ranges. It is internal to the package.
-import { VerifierError } from "./index.js";
+import { VerifierError, applyRule } from "./index.js";
 
 /**
  * @typedef {import("./index.js").LightClient} LightClient
@@ -9,7 +9,7 @@ import { VerifierError } from "./index.js";
  */
 
 /** An honest gateway's page has fewer receipts only if it has no more. */
-export const MIN_FULL_PAGE_LENGTH = 16;
+const MIN_FULL_PAGE_LENGTH = 16;
 
 /** The codes of a gateway that is starting, was paused or is busy. */
 const TEMPORARY_CODES = ["no_answer", "not_caught_up", "overloaded", "rate_limited"];
@@ -57,11 +57,8 @@ export async function tryGateways(client, gatewayUrls, request, timeoutMs = 0) {
  * @returns {Range[]}
  */
 export function subtractRange(ranges, fromSequence, count) {
-  const splitRange = ([first, last, ...values]) => [
-    [first, Math.min(last, fromSequence - 1), ...values],
-    [Math.max(first, fromSequence + count), last, ...values],
-  ];
-  return ranges.flatMap(splitRange).filter(([first, last]) => first <= last);
+  const removed = [fromSequence, fromSequence + count - 1].map((sequence) => Math.max(sequence, 0));
+  return ranges.flatMap(([first, last, ...values]) => applyRule("subtract_range", [first, last], removed).map((part) => [...part, ...values]));
 }
 
 /** The search in one stream: a lane or, without `lane`, an account's outgoing receipts. */

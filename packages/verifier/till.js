@@ -1,11 +1,12 @@
 // Runs the sales of one lane. till.d.ts documents it, and docs/checkout.md has the rules.
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
 import { ChainClock } from "./clock.js";
-import { VerifierError } from "./index.js";
+import { VerifierError, applyRule, loadModule } from "./index.js";
 import { convertBaseUnits } from "./migrations.js";
-import { countOutgoingReceipts, createRefundSearch, deleteAbandonedRefunds, examinePage, findUnexaminedRange, isRefundable, matchRefunds, pruneRefundSearch, sumRefunds } from "./refunds.js";
+import { examinePage, findUnexaminedRange, isRefundable, pruneRefundSearch, sumRefunds } from "./refunds.js";
+import { InvoiceError, applyAudit, applyPayment, compareSequences, findExpiredInvoices, findInvoice, findOpenInvoice, recordFreeze, selectPayments } from "./sales.js";
 import { ReceiptSearch, isGatewayError, sleep, subtractRange, tryGateways } from "./search.js";
-import { TillStore, isUnresolved } from "./store.js";
+import { TillStore } from "./store.js";
 import { watchPayments } from "./watch.js";
 
 const MAX_REFERENCE_SIZE = 64;
@@ -17,16 +18,10 @@ const NEWEST_BLOCK_TIMEOUT_MS = 3_000;
 const FIRST_COUNT_TIMEOUT_MS = 5_000;
 /** Two blocks after a final one can have commit certificates, and an audit omits its own block. */
 const SETTLEMENT_BLOCK_COUNT = 3;
-/** Time by which a correct local clock can be behind the chain's. */
-const CLOCK_MARGIN_MS = 1_000;
 const POLL_INTERVAL_MS = 25;
 const FROZEN_MESSAGE = "two conflicting proofs have frozen the client";
 
-export class InvoiceError extends Error {
-  name = "InvoiceError";
-}
-
-const compareSequences = (first, second) => first.sequence - second.sequence;
+export { InvoiceError };
 
 /** Returns the public form of the stored `payment`. */
 const copyPayment = (payment) => ({ ...structuredClone(payment), ...(payment.refunds.length > 0 && { refund: sumRefunds(payment) }) });
@@ -37,8 +32,9 @@ export class Till {
   #assets;
   #genesisAssets;
   #store;
-  #lastChange = Promise.resolve();
-  #clock = new ChainClock();
+  #lastChange;
+  /** It exists before the first change. */
+  #clock;
   /** The gateways of `followLane` while it runs. */
   #gatewayUrls = null;
   /** The search of the latest `followLane`. Only that call may apply payments. */
@@ -54,6 +50,7 @@ export class Till {
     [this.#client, this.#lane] = [client, { address: address.toLowerCase(), lane }];
     this.#assets = this.#genesisAssets = JSON.parse(genesis).assets;
     this.#store = new TillStore(`${client.getStatus().chain_id}/${this.#lane.address}/${lane}`, options);
+    this.#lastChange = loadModule().then(() => (this.#clock = new ChainClock(client.getStatus().slot_duration_ms)));
   }
 
   /** Runs `change` in a transaction of the store. Changes run one at a time. */
@@ -72,8 +69,7 @@ export class Till {
   }
 
   async *followLane(gatewayUrls) {
-    const isOverdue = ({ expiresMs, firstSequence }) => expiresMs < this.#clock.estimateTimeMs() && isCompleteFrom(this.#store, firstSequence);
-    const isAuditDue = () => this.#waitingAcceptanceCount > 0 || this.#store.invoices.findRows("expiring").some(isOverdue);
+    const isAuditDue = () => this.#waitingAcceptanceCount > 0 || findExpiredInvoices(this.#store, this.#clock.estimateTimeMs()).length > 0;
     const search = new ReceiptSearch(this.#client, gatewayUrls, { address: this.#lane.address });
     const task = { search, errors: [], isRunning: false, isStopped: false };
     [this.#gatewayUrls, this.#activeTask] = [gatewayUrls, task];
@@ -169,10 +165,9 @@ export class Till {
     if (expiresInS !== undefined && !(Number.isSafeInteger(expiresInS) && expiresInS > 0)) {
       throw new InvoiceError(`expiresInS ${expiresInS} is not a positive integer`);
     }
-    // A payer's transfer is valid until a whole second.
-    const expiresMs = expiresInS ? (Math.ceil(this.#clock.estimateTimeMs() / 1000) + expiresInS) * 1000 : null;
     await this.#changeState((store) => {
       this.#checkUnfrozen();
+      const expiresMs = expiresInS ? applyRule("compute_expiry", this.#clock.estimateTimeMs(), expiresInS * 1000) : null;
       if (!store.invoices.getRow(terms.reference)) {
         const firstSequence = Math.max(store.progress.position.fromSequence, isGenerated ? this.#provenCount + 1 : 1);
         store.invoices.putRow({ ...terms, expiresMs, status: "open", firstSequence });
@@ -193,8 +188,9 @@ export class Till {
     invoice.request = `tilbury:${this.#lane.address}?${entries.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
     invoice.parkedPayments = this.#store.payments.findRows("unresolvedReference", reference).sort(compareSequences).map(copyPayment);
     if (invoice.status !== "open") return invoice;
-    if (!this.#clock.isCurrent() || !isCompleteFrom(this.#store, firstSequence)) return { ...invoice, status: "unknown" };
-    return { ...invoice, unpaidUntilMs: this.#clock.blockTimeMs };
+    const [lifetime, { position }] = [{ firstSequence, expiresMs }, this.#store.progress];
+    const unpaidUntilMs = this.#clock && applyRule("find_unpaid_time", lifetime, position, this.#clock.auditRecord, Date.now());
+    return unpaidUntilMs ? { ...invoice, unpaidUntilMs } : { ...invoice, status: "unknown" };
   }
 
   async waitForOutcome(reference, { signal } = {}) {
@@ -228,7 +224,7 @@ export class Till {
 
   /** Returns why a refund of one of `payments` in a block up to `untilMs`, or below `minHeight`, could be unknown. */
   #findMissingProof(store, payments, untilMs, minHeight) {
-    if (this.#clock.blockTimeMs <= untilMs || this.#auditedHeight < minHeight) {
+    if (this.#clock.auditRecord.blockTimeMs < untilMs || this.#auditedHeight < minHeight) {
       return "followLane has no proof of a block after this call: its gateways fail or lag, or the local clock is ahead";
     }
     const range = payments.map((payment) => findUnexaminedRange(store, payment)).find(Boolean);
@@ -237,8 +233,8 @@ export class Till {
 
   async acceptPayments(reference, sequences = [], { timeoutMs = ACCEPTANCE_TIMEOUT_MS } = {}) {
     const startTimeMs = performance.now();
-    // An estimate below the local clock can come from gateways that all lag.
-    const untilMs = Math.max(this.#clock.estimateTimeMs(), Date.now() + CLOCK_MARGIN_MS);
+    await this.#lastChange;
+    const untilMs = this.#clock.computeLaterBlockTimeMs();
     let minHeight = 0;
     const findRefusal = (store) => {
       this.#checkUnfrozen();
@@ -246,7 +242,6 @@ export class Till {
     };
     this.#waitingAcceptanceCount += 1;
     try {
-      await this.#lastChange;
       // It throws for a refusal that no proof can lift.
       findRefusal(this.#store);
       // A local clock that is behind hides the lag of the followed gateway.
@@ -306,76 +301,4 @@ export class Till {
       return pruned.length;
     });
   }
-}
-
-function findInvoice({ invoices }, reference) {
-  const invoice = invoices.getRow(reference.normalize("NFC"));
-  if (!invoice) throw new InvoiceError(`no invoice has the reference "${reference}"`);
-  return invoice;
-}
-
-function findOpenInvoice(store, reference) {
-  const invoice = findInvoice(store, reference);
-  if (invoice.status === "open") return invoice;
-  throw new InvoiceError(`invoice "${reference}" is already ${invoice.status}; a new sale needs a new reference`);
-}
-
-/** Returns the parked payments `sequences`, or else those with `reference`, if they can settle that invoice. */
-function selectPayments(store, reference, sequences) {
-  const invoice = findOpenInvoice(store, reference);
-  const namedPayments = [...new Set(sequences)].flatMap((sequence) => store.payments.getRow(sequence) ?? []);
-  const candidates = sequences.length > 0 ? namedPayments.filter(isUnresolved) : store.payments.findRows("unresolvedReference", invoice.reference);
-  const payments = candidates.filter(({ asset }) => asset === invoice.asset).sort(compareSequences);
-  const unusable = sequences.find((sequence) => !payments.some((payment) => payment.sequence === sequence));
-  if (unusable !== undefined) throw new InvoiceError(`payment ${unusable} is not parked in ${invoice.asset}, or is resolved`);
-  if (payments.some((it) => it.precedesFreeze)) throw new InvoiceError("a payment was parked before a freeze, and can be of an abandoned fork");
-  if (payments.reduce((sum, { amount }) => sum + toBaseUnits(amount), 0n) < toBaseUnits(invoice.amount)) {
-    throw new InvoiceError(`the parked payments are below the price of ${invoice.amount}`);
-  }
-  return payments;
-}
-
-/** The chain that continues after a freeze can have other payments below the position, and other outgoing receipts. */
-function recordFreeze(store) {
-  const markRow = (row) => ({ ...row, precedesFreeze: true });
-  for (const payment of store.payments.listRows()) {
-    const isParked = payment.parkedReason !== null && !payment.acceptedFor;
-    if (!isParked && payment.refunds.length === 0) continue;
-    store.payments.putRow({ ...(isParked ? markRow(payment) : payment), refunds: payment.refunds.map(markRow) });
-  }
-  for (const invoice of store.invoices.listRows()) if (invoice.status === "open") store.invoices.putRow({ ...invoice, firstSequence: 0 });
-  for (const refund of store.unmatchedRefunds.listRows()) store.unmatchedRefunds.deleteRow(refund);
-  Object.assign(store.progress, createRefundSearch());
-}
-
-/** An invoice that was open at a freeze has the `sequence` 0. */
-const isCompleteFrom = ({ progress }, sequence) => sequence > 0 && progress.position.gaps.every(([, last]) => last < sequence);
-
-function findParkedReason(invoice, { reference, asset, amount, timestampMs }) {
-  if (!invoice) return reference === null ? "no_invoice_reference" : "unknown_invoice";
-  if (invoice.status === "paid") return "invoice_already_paid";
-  if (invoice.status !== "open") return `invoice_${invoice.status}`;
-  if (timestampMs > (invoice.expiresMs ?? Infinity)) return "invoice_expired";
-  if (invoice.asset !== asset) return "wrong_asset";
-  return invoice.amount === amount ? null : "wrong_amount";
-}
-
-function applyPayment(store, { id, sender, timestamp_ms: timestampMs, transfer }) {
-  const reference = transfer.reference?.kind === "invoice" ? transfer.reference.text : null;
-  const { asset, value: amount } = transfer.amount;
-  const payment = { sequence: transfer.incoming_sequence, id, sender, asset, amount, reference, timestampMs, refunds: [] };
-  const invoice = store.invoices.getRow(reference);
-  payment.parkedReason = findParkedReason(invoice, payment);
-  if (payment.parkedReason === null) store.invoices.putRow({ ...invoice, status: "paid", sequence: payment.sequence });
-  store.payments.putRow(payment);
-  matchRefunds(store, id);
-  return store.payments.getRow(payment.sequence);
-}
-
-function applyAudit(store, audit) {
-  for (const invoice of store.invoices.findRows("expiring")) {
-    if (invoice.expiresMs < audit.timestampMs && isCompleteFrom(store, invoice.firstSequence)) store.invoices.putRow({ ...invoice, status: "expired" });
-  }
-  countOutgoingReceipts(store, audit);
-  deleteAbandonedRefunds(store);
 }

@@ -11,7 +11,7 @@ export interface Position {
 export interface WatchOptions extends Partial<Position> {
   address: string;
   lane: number;
-  /** The age of a gateway's finalized block at which the next gateway is tried. The default is 8,000. */
+  /** The age of a gateway's finalized block at which the next gateway is tried. The default is 5,000 plus four slots. */
   maxAgeMs?: number;
   /** Asked twice a second whether to audit at once, instead of every 5 s. */
   isAuditDue?: () => boolean;
@@ -24,8 +24,8 @@ export interface Update {
   position: Position;
   /** The highest number of payments that an account proof has counted, once there is one. */
   provenCount?: number;
-  /** A proof that every payment of a block before `timestampMs` has been yielded, or is in a gap. `arrivalTimeMs` is by `performance.now`. */
-  audit?: { height: number; timestampMs: number; arrivalTimeMs: number; outgoingSequence: number; isStale: boolean };
+  /** A proof that every payment of a block before `timestampMs` has been yielded, or is in a gap. It arrived at `arrivalTimeMs` by `performance.now`, and at `localTimeMs` by `Date.now`. */
+  audit?: { height: number; timestampMs: number; arrivalTimeMs: number; localTimeMs: number; outgoingSequence: number; isStale: boolean };
   /** Why a gateway was left. */
   error?: VerifierError;
 }

@@ -1,13 +1,13 @@
 // Follows a lane across gateways. watch.d.ts documents it.
-import { VerifierError } from "./index.js";
+import { readLocalTime } from "./clock.js";
+import { VerifierError, applyRule, loadModule } from "./index.js";
 import { PositionCheck } from "./position.js";
-import { MIN_FULL_PAGE_LENGTH, ReceiptSearch, isGatewayError, sleep, subtractRange } from "./search.js";
+import { ReceiptSearch, isGatewayError, sleep } from "./search.js";
 
 const POLL_INTERVAL_MS = 500;
 const AUDIT_INTERVAL_MS = 5_000;
 /** Time in which a gateway must serve the payments that its audit counts. The next gateway then continues. */
 const BACKLOG_TIMEOUT_MS = 30_000;
-const DEFAULT_MAX_AGE_MS = 8_000;
 /** Range of the delay after every gateway has failed, before jitter. */
 const MIN_ROUND_DELAY_MS = 100;
 const MAX_ROUND_DELAY_MS = 1_500;
@@ -26,8 +26,9 @@ class Watcher {
   #gatewayUrls;
   #lane;
   #maxAgeMs;
-  #fromSequence;
-  #gaps;
+  #position;
+  #start;
+  #turnIndex = 0;
   #isAuditDue;
   #gapSearch;
   #positionCheck;
@@ -36,27 +37,31 @@ class Watcher {
   #gapTask = null;
 
   constructor(client, gatewayUrls, options) {
-    const { address, lane, fromSequence = 1, gaps = [], maxAgeMs = DEFAULT_MAX_AGE_MS } = options;
+    const { address, lane, fromSequence = 1, gaps = [], maxAgeMs } = options;
     this.#isAuditDue = options.isAuditDue ?? (() => false);
     if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
     [this.#client, this.#gatewayUrls, this.#lane] = [client, gatewayUrls, { address, lane }];
-    [this.#maxAgeMs, this.#fromSequence, this.#gaps] = [maxAgeMs, fromSequence, gaps];
+    [this.#maxAgeMs, this.#position] = [maxAgeMs, { fromSequence, gaps }];
     this.#gapSearch = new ReceiptSearch(client, gatewayUrls, this.#lane);
-    this.#positionCheck = new PositionCheck(client, gatewayUrls, this.#lane, fromSequence);
+    this.#start = { finalizedTimeMs: client.getStatus().finalized_timestamp_ms, monotonicMs: readLocalTime().monotonicMs };
   }
 
   async *watchLane() {
+    await loadModule();
+    this.#maxAgeMs ??= applyRule("compute_max_block_age", this.#client.getStatus().slot_duration_ms);
+    this.#positionCheck = new PositionCheck(this.#client, this.#gatewayUrls, this.#lane, this.#position.fromSequence, this.#start);
     const gatewayCount = this.#gatewayUrls.length;
     let [failureCount, prunedUrls] = [0, []];
-    for (let index = 0; ; index = (index + 1) % gatewayCount) {
+    for (; ; this.#turnIndex += 1) {
+      const gatewayUrl = this.#gatewayUrls[this.#turnIndex % gatewayCount];
       try {
-        for await (const update of this.#followGateway(this.#gatewayUrls[index])) {
+        for await (const update of this.#followGateway(gatewayUrl)) {
           [failureCount, prunedUrls] = [0, []];
           yield update;
         }
       } catch (error) {
         if (!isGatewayError(error)) throw error;
-        if (error.code === "pruned") prunedUrls.push(this.#gatewayUrls[index]);
+        if (error.code === "pruned") prunedUrls.push(gatewayUrl);
         yield { ...this.#buildUpdate([]), audit: error.audit, error };
       }
       failureCount += 1;
@@ -73,22 +78,21 @@ class Watcher {
     await this.#client.startFromCheckpoint(gatewayUrl);
     for (let auditTimeMs = 0; ; ) {
       const hasFilledGap = yield* this.#fillGap();
-      const fromSequence = this.#fromSequence;
+      const fromSequence = this.#position.fromSequence;
       if (performance.now() >= auditTimeMs || this.#isAuditDue()) {
         auditTimeMs = performance.now() + AUDIT_INTERVAL_MS;
         yield* this.#auditGateway(gatewayUrl);
       } else {
         yield* this.#readPage(gatewayUrl);
       }
-      if (fromSequence === this.#fromSequence && !hasFilledGap) await sleep(POLL_INTERVAL_MS);
+      if (fromSequence === this.#position.fromSequence && !hasFilledGap) await sleep(POLL_INTERVAL_MS);
     }
   }
 
   /** Yields the next page of payments, and returns its length. */
   async *#readPage(gatewayUrl) {
-    const payments = await this.#fetchPayments(gatewayUrl, this.#fromSequence);
-    this.#fromSequence += payments.length;
-    if (payments.length > 0) yield this.#buildUpdate(payments);
+    const payments = await this.#fetchPayments(gatewayUrl, this.#position.fromSequence);
+    if (payments.length > 0) yield this.#recordPayments(this.#position.fromSequence, payments);
     return payments.length;
   }
 
@@ -96,22 +100,20 @@ class Watcher {
   async *#auditGateway(gatewayUrl) {
     const { finalized_height: knownHeight, finalized_timestamp_ms: knownTimeMs } = this.#client.getStatus();
     const { account, height, timestamp_ms: timestampMs } = await this.#client.fetchAccount(gatewayUrl, this.#lane.address);
-    const [ageMs, arrivalTimeMs] = [Math.max(Date.now(), knownTimeMs) - timestampMs, performance.now()];
+    const { unixMs: localTimeMs, monotonicMs: arrivalTimeMs } = readLocalTime();
+    const [ageMs, isNewBlock] = [Math.max(localTimeMs, knownTimeMs) - timestampMs, knownHeight > 0 && timestampMs > knownTimeMs];
     const counter = account.lanes.find(({ lane }) => lane === this.#lane.lane)?.incoming_sequence ?? 0;
-    await this.#positionCheck.checkAudit(gatewayUrl, { timestampMs, counter, isNewBlock: knownHeight > 0 && timestampMs > knownTimeMs });
+    await this.#positionCheck.checkAudit(gatewayUrl, { blockTimeMs: timestampMs, paymentCount: counter, isNewBlock, turnIndex: this.#turnIndex });
     this.#provenCount = Math.max(this.#provenCount ?? 0, counter);
-    // A page can end early at a range that the gateway lacks. The next request then gets `pruned`.
-    for (let isShort = false; ; ) {
+    let [status, backlog] = ["incomplete", { paymentCount: counter, deadlineMs: arrivalTimeMs + BACKLOG_TIMEOUT_MS, hasShortPage: false }];
+    while (status === "incomplete") {
       const length = yield* this.#readPage(gatewayUrl);
-      if (this.#fromSequence > counter) break;
-      if (length === 0 || isShort || performance.now() > arrivalTimeMs + BACKLOG_TIMEOUT_MS) {
-        throw buildError(`gateway withheld or delayed payments ${this.#fromSequence} to ${counter}`);
-      }
-      isShort = length < MIN_FULL_PAGE_LENGTH;
+      [status, backlog] = applyRule("record_backlog_page", backlog, length, this.#position.fromSequence, readLocalTime().monotonicMs);
     }
+    if (status === "withheld") throw buildError(`gateway withheld or delayed payments ${this.#position.fromSequence} to ${counter}`);
     this.#startGapSearch();
     const isStale = ageMs > this.#maxAgeMs;
-    const audit = { height, timestampMs, arrivalTimeMs, outgoingSequence: account.outgoing_sequence, isStale };
+    const audit = { height, timestampMs, arrivalTimeMs, localTimeMs, outgoingSequence: account.outgoing_sequence, isStale };
     // An old block still proves the lane up to its own time.
     if (isStale) throw Object.assign(buildError(`gateway's finalized block is ${ageMs} ms old`), { audit });
     yield { ...this.#buildUpdate([]), audit };
@@ -119,23 +121,21 @@ class Watcher {
 
   /** Moves to the lowest payment that one of `prunedUrls` serves, or else past all that they prove to exist. */
   async #recordGap(prunedUrls) {
-    const [stream, servedSequences, claimedSequences] = [{ ...this.#lane, fromSequence: this.#fromSequence }, [], []];
+    const [stream, servedSequences, claimedSequences] = [{ ...this.#lane, fromSequence: this.#position.fromSequence }, [], []];
     for (const gatewayUrl of prunedUrls) {
       const sequence = await ignoreGatewayError(this.#client.fetchFirstRetainedSequence(gatewayUrl, stream));
-      if (!(sequence > this.#fromSequence)) continue;
+      if (!(sequence > this.#position.fromSequence)) continue;
       const payments = await ignoreGatewayError(this.#fetchPayments(gatewayUrl, sequence));
       (payments?.length > 0 ? servedSequences : claimedSequences).push(sequence);
     }
     const firstSequence = servedSequences.length > 0 ? Math.min(...servedSequences) : Math.max(...claimedSequences);
-    if (firstSequence === -Infinity) return;
-    this.#gaps = [...this.#gaps, [this.#fromSequence, firstSequence - 1]];
-    this.#fromSequence = firstSequence;
+    if (firstSequence > -Infinity) this.#position = applyRule("skip_to_sequence", this.#position, firstSequence);
   }
 
   #startGapSearch() {
-    if (this.#gapTask || this.#gaps.length === 0) return;
+    if (this.#gapTask || this.#position.gaps.length === 0) return;
     const task = (this.#gapTask = {});
-    this.#gapSearch.findPage(this.#gaps).then(
+    this.#gapSearch.findPage(this.#position.gaps).then(
       (page) => (page ? (task.page = page) : (this.#gapTask = null)),
       (error) => (task.error = error),
     );
@@ -147,8 +147,8 @@ class Watcher {
     if (error) throw error;
     // The next request of a frozen client throws.
     if (!page || this.#client.getStatus().is_frozen) return false;
-    [this.#gaps, this.#gapTask] = [subtractRange(this.#gaps, page.fromSequence, page.receipts.length), null];
-    yield this.#buildUpdate(page.receipts);
+    this.#gapTask = null;
+    yield this.#recordPayments(page.fromSequence, page.receipts);
     this.#startGapSearch();
     return true;
   }
@@ -157,8 +157,15 @@ class Watcher {
     return this.#client.fetchPayments(gatewayUrl, { ...this.#lane, fromSequence });
   }
 
+  #recordPayments(firstSequence, payments) {
+    const position = applyRule("record_payments", this.#position, [firstSequence, firstSequence + payments.length - 1]);
+    if (!position) throw new Error(`the page from payment ${firstSequence} repeats a yielded payment`);
+    this.#position = position;
+    return this.#buildUpdate(payments);
+  }
+
   #buildUpdate(payments) {
-    return { payments, position: { fromSequence: this.#fromSequence, gaps: this.#gaps }, provenCount: this.#provenCount };
+    return { payments, position: { ...this.#position }, provenCount: this.#provenCount };
   }
 }
 

@@ -23,7 +23,7 @@
 
 #include "tilbury_verifier.h"
 
-enum { PAYMENT_CAPACITY = 16, SLOT_DURATION_MS = 750, MAX_BLOCK_AGE_MS = 30000 };
+enum { PAYMENT_CAPACITY = 16, MAX_STALENESS_MS = 27000 };
 enum { MAX_SEARCH_INTERVAL_MS = 640000, HTTP_STATUS_PRUNED = 410 };
 /* The time for one response, and after which the next gateway continues a catch-up, a backlog or a search. */
 #ifndef GATEWAY_TIMEOUT_MS
@@ -47,21 +47,15 @@ typedef struct {
     uint64_t sequence_check;
 } Progress;
 
-/* Unprocessed payments. An unused entry is zero. */
-typedef struct {
-    uint64_t first_sequence, last_sequence;
-} Gap;
-
 static const char *state_path;
 static Progress progress;
-static Gap gaps[GAP_CAPACITY];
+static TilburyGap gaps[GAP_CAPACITY];
 static TilburyLane lane;
 static TilburyClient *client;
 static uint8_t buffer[TILBURY_MAX_INPUT_SIZE];
 static size_t buffer_size;
 static uint64_t search_time_ms, search_interval_ms;
-/* The start by the monotonic clock, and the lower bound that final blocks give for its Unix time. */
-static uint64_t start_uptime_ms, min_start_time_ms;
+static TilburyStartCheck *start_check;
 static bool is_position_proven;
 
 static uint64_t read_clock_ms(clockid_t clock_id) {
@@ -185,6 +179,12 @@ static TilburyStatus get_status(void) {
     return status;
 }
 
+static bool is_block_recent(TilburyBlock block, uint64_t time_ms) {
+    uint64_t max_age_ms;
+    check_code(tilbury_compute_max_block_age(client, MAX_STALENESS_MS, &max_age_ms));
+    return block.timestamp_ms + max_age_ms > time_ms;
+}
+
 /* Sets is_current if the gateway proves a recent block in time, and the later set that it has claimed. */
 static TilburyCode catch_up(CURL *curl, const char *gateway, bool *is_current) {
     TilburyCode code = TILBURY_CODE_OK;
@@ -200,8 +200,8 @@ static TilburyCode catch_up(CURL *curl, const char *gateway, bool *is_current) {
         code = tilbury_verify_catch_up_page(client, buffer, buffer_size, get_time_ms(), &is_complete);
     }
     TilburyStatus new_status = get_status();
-    *is_current = is_complete && new_status.known_term > known_term &&
-                  new_status.finalized.timestamp_ms + MAX_BLOCK_AGE_MS > start_time_ms;
+    *is_current =
+        is_complete && new_status.known_term > known_term && is_block_recent(new_status.finalized, start_time_ms);
     return code;
 }
 
@@ -229,23 +229,23 @@ static long fetch_page(CURL *curl, const char *gateway, uint64_t sequence) {
     return fetch_url(curl, url);
 }
 
-static Gap *find_unused_gap(void) {
-    for (Gap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
-        if (gap->first_sequence == 0) return gap;
-    return NULL;
+static bool has_unused_gap(void) {
+    for (const TilburyGap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
+        if (gap->first_sequence == 0) return true;
+    return false;
 }
 
 /* Processes the next payments of gap or, if that is NULL, of the lane. With may_skip, it starts after those that the
  * gateway lacks. They become a new gap only once a later payment is verified, which proves that they exist. */
-static TilburyCode process_payments(CURL *curl, const char *gateway, Gap *gap, bool may_skip, size_t *count) {
+static TilburyCode process_payments(CURL *curl, const char *gateway, const TilburyGap *gap, bool may_skip,
+                                    size_t *count) {
     TilburyPayment payments[PAYMENT_CAPACITY];
-    Gap range = gap != NULL ? *gap : (Gap){lane.next_sequence, UINT64_MAX - PAYMENT_CAPACITY};
-    Gap *new_gap = find_unused_gap();
+    TilburyGap range = gap != NULL ? *gap : (TilburyGap){lane.next_sequence, UINT64_MAX - PAYMENT_CAPACITY};
     TilburyLane cursor = lane;
     cursor.next_sequence = range.first_sequence;
     *count = 0;
     if (fetch_page(curl, gateway, cursor.next_sequence) == HTTP_STATUS_PRUNED) {
-        if (may_skip && new_gap != NULL) {
+        if (may_skip && has_unused_gap()) {
             cursor.next_sequence = fetch_retained_sequence(curl, gateway, range.first_sequence);
             if (cursor.next_sequence > range.last_sequence) return TILBURY_CODE_OK;
             fetch_page(curl, gateway, cursor.next_sequence);
@@ -258,13 +258,8 @@ static TilburyCode process_payments(CURL *curl, const char *gateway, Gap *gap, b
         tilbury_verify_payments(client, buffer, buffer_size, get_time_ms(), &cursor, payments, capacity, count);
     exit_if_unusable(code);
     if (*count == 0) return code;
-    if (cursor.next_sequence > range.first_sequence) {
-        *new_gap = (Gap){range.first_sequence, cursor.next_sequence - 1};
-        search_time_ms = search_interval_ms = 0;
-    }
-    range.first_sequence = cursor.next_sequence + *count;
-    if (gap == NULL) lane.next_sequence = range.first_sequence;
-    else *gap = range.first_sequence <= range.last_sequence ? range : (Gap){0, 0};
+    if (cursor.next_sequence > range.first_sequence) search_time_ms = search_interval_ms = 0;
+    check_code(tilbury_record_payments(&lane, gaps, GAP_CAPACITY, cursor.next_sequence, *count));
     /* A real terminal stores its release of the goods in this same write. */
     save_state();
     for (size_t index = 0; index < *count; index++) {
@@ -273,7 +268,7 @@ static TilburyCode process_payments(CURL *curl, const char *gateway, Gap *gap, b
                (unsigned)payment->asset);
     }
     if (fflush(stdout) || ferror(stdout))
-        err(1, "cannot print payments %" PRIu64 " to %" PRIu64, cursor.next_sequence, range.first_sequence - 1);
+        err(1, "cannot print payments %" PRIu64 " to %" PRIu64, cursor.next_sequence, payments[*count - 1].sequence);
     return code;
 }
 
@@ -281,7 +276,7 @@ static TilburyCode process_payments(CURL *curl, const char *gateway, Gap *gap, b
 static size_t fill_gaps(CURL *curl, const char *gateway) {
     uint64_t deadline_ms = get_uptime_ms() + GATEWAY_TIMEOUT_MS;
     size_t total_count = 0, count;
-    for (Gap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
+    for (const TilburyGap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
         while (gap->first_sequence != 0 && get_uptime_ms() < deadline_ms &&
                process_payments(curl, gateway, gap, true, &count) == TILBURY_CODE_OK && count > 0)
             total_count += count;
@@ -295,7 +290,7 @@ static void search_gaps(CURL *curl, char **gateways, int gateway_count) {
     for (int index = 0; index < gateway_count; index++)
         if (fill_gaps(curl, gateways[index]) > 0) search_interval_ms = 0;
     search_time_ms = get_uptime_ms() + search_interval_ms;
-    for (const Gap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
+    for (const TilburyGap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
         if (gap->first_sequence != 0)
             warnx("no gateway serves payments %" PRIu64 " to %" PRIu64, gap->first_sequence, gap->last_sequence);
 }
@@ -310,63 +305,61 @@ static TilburyCode fetch_payment_count(CURL *curl, const char *gateway, uint64_t
     return code;
 }
 
-/* It counts back from now, because the clock can have been corrected. A block is final one slot after its time. */
-static uint64_t estimate_start_time_ms(void) {
-    uint64_t elapsed_ms = get_uptime_ms() - start_uptime_ms, time_ms = get_time_ms();
-    uint64_t chain_time_ms = get_status().finalized.timestamp_ms + SLOT_DURATION_MS;
-    min_start_time_ms = MAX(min_start_time_ms + elapsed_ms, chain_time_ms) - elapsed_ms;
-    return MAX(min_start_time_ms + elapsed_ms, time_ms) - elapsed_ms;
+/* Requests the payment before next_sequence, and writes the answer to audit. */
+static TilburyCode fetch_previous_payment(CURL *curl, const char *gateway, uint64_t gateway_count,
+                                          TilburyStartAudit *audit) {
+    TilburyLane cursor = lane;
+    TilburyPayment payment;
+    size_t count;
+    cursor.next_sequence--;
+    audit->payment = TILBURY_PREVIOUS_PAYMENT_ABSENT;
+    if (fetch_page(curl, gateway, cursor.next_sequence) == HTTP_STATUS_PRUNED) {
+        if (audit->turn_index + 1 >= gateway_count) audit->payment = TILBURY_PREVIOUS_PAYMENT_PRUNED;
+        return TILBURY_CODE_OK;
+    }
+    TilburyCode code =
+        tilbury_verify_payments(client, buffer, buffer_size, get_time_ms(), &cursor, &payment, 1, &count);
+    if (code != TILBURY_CODE_OK || count == 0) return code;
+    audit->payment = TILBURY_PREVIOUS_PAYMENT_VERIFIED;
+    audit->payment_time_ms = payment.block.timestamp_ms;
+    return code;
 }
 
-/* Sets is_position_proven if the payment before next_sequence precedes the start, or exists and every gateway has
- * failed to serve it. Exits if new blocks refute the position before and after a turn of every gateway. */
+/* Sets is_position_proven if the gateway proves the position, and exits if that is refuted. */
 static TilburyCode check_position(CURL *curl, const char *gateway, uint64_t turn_index, uint64_t gateway_count) {
-    static uint64_t payment_time_ms = UINT64_MAX, verdict_turn_index = UINT64_MAX;
-    uint64_t payment_count;
-    TilburyBlock block, known_block = get_status().finalized;
-    TilburyCode code = fetch_payment_count(curl, gateway, &payment_count, &block);
-    if (code != TILBURY_CODE_OK) return code;
-    TilburyLane cursor = lane;
-    cursor.next_sequence--;
-    bool is_counted = payment_count >= cursor.next_sequence;
-    bool follows_start = block.timestamp_ms > estimate_start_time_ms();
-    is_position_proven = is_counted && !follows_start;
-    if (!is_position_proven && payment_time_ms == UINT64_MAX) {
-        if (fetch_page(curl, gateway, cursor.next_sequence) == HTTP_STATUS_PRUNED) {
-            is_position_proven = is_counted && turn_index + 1 >= gateway_count;
-        } else {
-            TilburyPayment payment;
-            size_t count;
-            code = tilbury_verify_payments(client, buffer, buffer_size, get_time_ms(), &cursor, &payment, 1, &count);
-            if (code != TILBURY_CODE_OK) return code;
-            if (count > 0) payment_time_ms = payment.block.timestamp_ms;
-        }
+    TilburyStartAudit audit = {.turn_index = turn_index, .known_height = get_status().finalized.height};
+    TilburyStartVerdict verdict = TILBURY_START_VERDICT_UNCONFIRMED;
+    TilburyCode code = fetch_payment_count(curl, gateway, &audit.payment_count, &audit.block);
+    while (code == TILBURY_CODE_OK) {
+        check_code(tilbury_check_start(start_check, client, &audit, get_time_ms(), get_uptime_ms(), &verdict));
+        if (verdict != TILBURY_START_VERDICT_NEEDS_PAYMENT) break;
+        code = fetch_previous_payment(curl, gateway, gateway_count, &audit);
     }
-    is_position_proven = is_position_proven || payment_time_ms <= estimate_start_time_ms();
-    bool is_new_block = follows_start && known_block.height > 0 && block.height > known_block.height;
-    if (is_position_proven || !is_new_block || (is_counted && payment_time_ms == UINT64_MAX)) return code;
-    verdict_turn_index = MIN(verdict_turn_index, turn_index + gateway_count);
-    if (turn_index >= verdict_turn_index)
+    if (verdict == TILBURY_START_VERDICT_REFUTED)
         errx(1,
              "payment %" PRIu64 " did not exist at the start: FIRST_SEQUENCE is too high, the state is of another "
              "fork, or the gateways lag and the clock is behind",
-             cursor.next_sequence);
+             lane.next_sequence - 1);
+    is_position_proven = verdict == TILBURY_START_VERDICT_PROVEN;
     return code;
 }
 
 /* Sets is_current if the gateway withholds neither blocks nor payments. */
 static TilburyCode audit_gateway(CURL *curl, const char *gateway, bool may_skip, bool *is_current) {
-    uint64_t payment_count;
+    TilburyBacklog backlog = {0};
     TilburyBlock block;
-    size_t count = PAYMENT_CAPACITY;
-    TilburyCode code = fetch_payment_count(curl, gateway, &payment_count, &block);
+    TilburyCode code = fetch_payment_count(curl, gateway, &backlog.payment_count, &block);
     if (code != TILBURY_CODE_OK) return code;
-    bool is_recent = block.timestamp_ms + MAX_BLOCK_AGE_MS > get_time_ms();
-    uint64_t deadline_ms = get_uptime_ms() + GATEWAY_TIMEOUT_MS;
-    while (code == TILBURY_CODE_OK && count == PAYMENT_CAPACITY && payment_count >= lane.next_sequence &&
-           get_uptime_ms() < deadline_ms)
+    *is_current = is_block_recent(block, get_time_ms());
+    if (backlog.payment_count < lane.next_sequence) return code;
+    backlog.deadline_ms = get_uptime_ms() + GATEWAY_TIMEOUT_MS;
+    TilburyBacklogStatus status = TILBURY_BACKLOG_STATUS_INCOMPLETE;
+    while (code == TILBURY_CODE_OK && status == TILBURY_BACKLOG_STATUS_INCOMPLETE) {
+        size_t count;
         code = process_payments(curl, gateway, NULL, may_skip, &count);
-    *is_current = payment_count < lane.next_sequence && is_recent;
+        check_code(tilbury_record_backlog_page(&backlog, count, lane.next_sequence, get_uptime_ms(), &status));
+    }
+    if (status != TILBURY_BACKLOG_STATUS_COMPLETE) *is_current = false;
     return code;
 }
 
@@ -381,8 +374,8 @@ static void run_terminal(char **gateways, int gateway_count) {
     curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, 10L);
     curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 1L);
     curl_easy_setopt(curl, CURLOPT_MAXREDIRS, 5L);
-    start_uptime_ms = get_uptime_ms();
-    min_start_time_ms = get_status().finalized.timestamp_ms;
+    check_code(
+        tilbury_create_start_check(client, lane.next_sequence, (uint64_t)gateway_count, get_uptime_ms(), &start_check));
     is_position_proven = lane.next_sequence == 1;
     /* A payment is skipped only after every gateway has failed to serve it. */
     uint64_t audit_time_ms = 0, failure_count = 0;

@@ -64,6 +64,68 @@ typedef enum TilburyCode {
 } TilburyCode;
 
 /**
+ * The state of a backlog.
+ */
+typedef enum TilburyBacklogStatus {
+  /**
+   * Every counted payment is processed or in a gap.
+   */
+  TILBURY_BACKLOG_STATUS_COMPLETE = 0,
+  /**
+   * Request the next page.
+   */
+  TILBURY_BACKLOG_STATUS_INCOMPLETE = 1,
+  /**
+   * The gateway withholds or delays payments. Ask another.
+   */
+  TILBURY_BACKLOG_STATUS_WITHHELD = 2,
+} TilburyBacklogStatus;
+
+/**
+ * The answer to a request for the payment before `next_sequence`.
+ */
+typedef enum TilburyPreviousPayment {
+  /**
+   * It has not been requested in this turn.
+   */
+  TILBURY_PREVIOUS_PAYMENT_UNREQUESTED = 0,
+  /**
+   * It is verified, and its block has the time `payment_time_ms`.
+   */
+  TILBURY_PREVIOUS_PAYMENT_VERIFIED = 1,
+  /**
+   * The gateway has not served it.
+   */
+  TILBURY_PREVIOUS_PAYMENT_ABSENT = 2,
+  /**
+   * The gateway has pruned it, and every other gateway has failed to serve it.
+   */
+  TILBURY_PREVIOUS_PAYMENT_PRUNED = 3,
+} TilburyPreviousPayment;
+
+/**
+ * What the terminal does after `tilbury_check_start`.
+ */
+typedef enum TilburyStartVerdict {
+  /**
+   * Process payments.
+   */
+  TILBURY_START_VERDICT_PROVEN = 0,
+  /**
+   * Request the payment before `next_sequence`, and repeat the call with the answer.
+   */
+  TILBURY_START_VERDICT_NEEDS_PAYMENT = 1,
+  /**
+   * Ask the next gateway.
+   */
+  TILBURY_START_VERDICT_UNCONFIRMED = 2,
+  /**
+   * Stop: `next_sequence` is too high or of another fork, or all gateways lag and the clock is behind.
+   */
+  TILBURY_START_VERDICT_REFUTED = 3,
+} TilburyStartVerdict;
+
+/**
  * What a payment's reference is.
  */
 typedef enum TilburyReferenceKind {
@@ -89,6 +151,11 @@ typedef enum TilburyReferenceKind {
  * A verifier of proofs from untrusted gateways.
  */
 typedef struct TilburyClient TilburyClient;
+
+/**
+ * The check that the payment before a lane's `next_sequence` precedes the start of the terminal.
+ */
+typedef struct TilburyStartCheck TilburyStartCheck;
 
 /**
  * An account.
@@ -183,6 +250,68 @@ typedef struct TilburyLane {
    */
   uint64_t next_sequence;
 } TilburyLane;
+
+/**
+ * Payments that exist, and that the terminal has not processed. An unused entry is zero.
+ */
+typedef struct TilburyGap {
+  /**
+   * The first sequence number.
+   */
+  uint64_t first_sequence;
+  /**
+   * The last sequence number.
+   */
+  uint64_t last_sequence;
+} TilburyGap;
+
+/**
+ * The download of the payments that `tilbury_verify_lane` has counted, in pages of at least 16.
+ */
+typedef struct TilburyBacklog {
+  /**
+   * The counted payments.
+   */
+  uint64_t payment_count;
+  /**
+   * The monotonic time after which another gateway continues.
+   */
+  uint64_t deadline_ms;
+  /**
+   * Whether the previous page was not full. It starts as false.
+   */
+  bool has_short_page;
+} TilburyBacklog;
+
+/**
+ * What one gateway has shown in its turn. The terminal asks its gateways in a fixed cycle.
+ */
+typedef struct TilburyStartAudit {
+  /**
+   * The number of earlier turns.
+   */
+  uint64_t turn_index;
+  /**
+   * The client's finalized height before this turn.
+   */
+  uint64_t known_height;
+  /**
+   * The result of `tilbury_verify_lane`.
+   */
+  uint64_t payment_count;
+  /**
+   * The block of that result.
+   */
+  struct TilburyBlock block;
+  /**
+   * The answer to the request that `TILBURY_START_VERDICT_NEEDS_PAYMENT` asks for.
+   */
+  enum TilburyPreviousPayment payment;
+  /**
+   * The block time of that payment, if it is verified.
+   */
+  uint64_t payment_time_ms;
+} TilburyStartAudit;
 
 /**
  * A final, successful transfer to the watched lane.
@@ -302,6 +431,60 @@ enum TilburyCode tilbury_import_checkpoint(struct TilburyClient *client,
                                            const uint8_t *data,
                                            size_t size,
                                            uint64_t now_ms);
+
+/**
+ * Records `count` verified payments from `first_sequence` in `lane` and `gaps`. The payments that they pass become a gap.
+ *
+ * It fails if one of them is already processed, or if the gaps would exceed `gap_capacity`.
+ *
+ * # Safety
+ * `gaps` must point to `gap_capacity` initialized, writable entries.
+ */
+enum TilburyCode tilbury_record_payments(struct TilburyLane *lane,
+                                         struct TilburyGap *gaps,
+                                         size_t gap_capacity,
+                                         uint64_t first_sequence,
+                                         size_t count);
+
+/**
+ * Records a page of `page_length` payments, after which the lane continues at `next_sequence`.
+ */
+enum TilburyCode tilbury_record_backlog_page(struct TilburyBacklog *backlog,
+                                             size_t page_length,
+                                             uint64_t next_sequence,
+                                             uint64_t monotonic_ms,
+                                             enum TilburyBacklogStatus *status);
+
+/**
+ * Writes the age of a final block that exceeds the chain's normal finality lag by `max_staleness_ms`.
+ */
+enum TilburyCode tilbury_compute_max_block_age(const struct TilburyClient *client,
+                                               uint64_t max_staleness_ms,
+                                               uint64_t *max_age_ms);
+
+/**
+ * Creates the check of a terminal that starts at `next_sequence`, at the monotonic time `monotonic_ms`.
+ */
+enum TilburyCode tilbury_create_start_check(const struct TilburyClient *client,
+                                            uint64_t next_sequence,
+                                            uint64_t gateway_count,
+                                            uint64_t monotonic_ms,
+                                            struct TilburyStartCheck **check);
+
+/**
+ * Writes what `audit` shows of the position at the start.
+ */
+enum TilburyCode tilbury_check_start(struct TilburyStartCheck *check,
+                                     const struct TilburyClient *client,
+                                     const struct TilburyStartAudit *audit,
+                                     uint64_t now_ms,
+                                     uint64_t monotonic_ms,
+                                     enum TilburyStartVerdict *verdict);
+
+/**
+ * Frees `check`, which can be null.
+ */
+void tilbury_destroy_start_check(struct TilburyStartCheck *check);
 
 /**
  * Verifies a page of `/v1/proofs/catch-up`. Request further pages until `is_complete` is true.

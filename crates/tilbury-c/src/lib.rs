@@ -7,11 +7,13 @@
 
 mod boundary;
 mod client;
+mod terminal;
 mod values;
 mod verification;
 
 pub use boundary::{TilburyCode, tilbury_get_error_message};
 pub use client::*;
+pub use terminal::*;
 pub use values::*;
 pub use verification::*;
 

@@ -1,4 +1,4 @@
-//! The light client as a WebAssembly module. `packages/verifier/index.js` is its only caller.
+//! The light client and the terminal's rules as a WebAssembly module. `packages/verifier/index.js` is its only caller.
 //!
 //! The module has no imports, and one instance holds one client. The caller writes a call's input to the buffer from
 //! [`resize_buffer`], invokes [`call_method`], and reads the output from the same buffer. Rust code never dereferences
@@ -8,6 +8,7 @@
 
 mod error;
 mod payment;
+mod rules;
 mod session;
 mod state;
 
@@ -36,7 +37,9 @@ pub extern "C" fn resize_buffer(length: usize) -> *mut u8 {
 pub extern "C" fn call_method(name_length: usize, now_ms: u64) -> isize {
     let request = BUFFER.take();
     let (name, input) = request.split_at(name_length);
-    let (output, sign) = match SESSION.with_borrow_mut(|session| session::call_method(session, name, input, now_ms)) {
+    let result = rules::apply_rule(name, input)
+        .unwrap_or_else(|| SESSION.with_borrow_mut(|session| session::call_method(session, name, input, now_ms)));
+    let (output, sign) = match result {
         Ok(output) => (output, 1),
         Err(error) => (serde_json::to_vec(&error).expect("an error has only strings"), -1),
     };

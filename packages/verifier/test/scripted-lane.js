@@ -1,6 +1,6 @@
 // A till that follows a scripted chain in virtual time.
 import { setImmediate } from "node:timers/promises";
-import { VerifierError } from "@tilbury/verifier";
+import { VerifierError, loadModule } from "@tilbury/verifier";
 import { Till } from "@tilbury/verifier/till";
 
 /**
@@ -13,6 +13,9 @@ import { Till } from "@tilbury/verifier/till";
  * @property {number[]} [missingOutgoing]
  * @property {boolean} [claimsNextReceipt] It claims to retain the receipt after any that it refuses.
  */
+
+// The compilation takes real time, which must not pass as virtual time.
+await loadModule();
 
 const STEP_MS = 25;
 const SLOT_DURATION_MS = 750;
@@ -33,17 +36,17 @@ function createClient(lane) {
     return receipts.slice(fromSequence - 1, Math.min(fromSequence + pageLength, ...missing.filter((it) => it > fromSequence)) - 1);
   };
   return {
-    getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: SLOT_DURATION_MS, is_frozen: lane.isFrozen }),
+    getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: lane.chainSlotDurationMs, is_frozen: lane.isFrozen }),
     getState: () => new Uint8Array(),
     startFromCheckpoint: async () => {},
     fetchGovernance: answer(() => ({ governance: { assets: [...JSON.parse(genesis).assets, { code: "EUR", decimals: 2 }] } })),
     fetchAccount: answer(({ lagMs = 0 }) => {
       const slotStartMs = lane.timeMs - (lane.timeMs % (lane.slotDurationMs ?? 1));
-      const timeMs = (lane.stallTimeMs ?? slotStartMs) - 1_500 - lagMs;
+      const timeMs = (lane.stallTimeMs ?? slotStartMs) - 2 * lane.chainSlotDurationMs - lagMs;
       const countReceipts = (receipts) => receipts.filter((it) => it.timestamp_ms < timeMs).length;
       const lanes = [{ lane: 0, incoming_sequence: countReceipts(lane.incoming) }];
       const account = { outgoing_sequence: countReceipts(lane.outgoing), lanes };
-      return { height: Math.floor(timeMs / SLOT_DURATION_MS), timestamp_ms: timeMs, account };
+      return { height: Math.floor(timeMs / lane.chainSlotDurationMs), timestamp_ms: timeMs, account };
     }),
     fetchPayments: answer((it, { fromSequence }) => readPage(lane.incoming, it.missingIncoming, fromSequence, it.pageLength)),
     fetchOutgoingReceipts: answer((it, { fromSequence }) => readPage(lane.outgoing, it.missingOutgoing, fromSequence)),
@@ -66,7 +69,7 @@ function createClient(lane) {
  * @param {number} [jitterSeed]
  */
 export function createLane(context, jitterSeed = 0) {
-  const lane = { timeMs: 1_800_000_000_000, clockErrorMs: 0, suspendedMs: 0, incoming: [], outgoing: [] };
+  const lane = { timeMs: 1_800_000_000_000, chainSlotDurationMs: SLOT_DURATION_MS, clockErrorMs: 0, suspendedMs: 0, incoming: [], outgoing: [] };
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(Date, "now", () => lane.timeMs + lane.clockErrorMs);
   context.mock.method(performance, "now", () => lane.timeMs - lane.suspendedMs);

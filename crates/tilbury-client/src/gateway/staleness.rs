@@ -2,22 +2,21 @@
 
 use std::time::Duration;
 
+use tilbury_terminal::audit::{DEFAULT_MAX_STALENESS_MS, compute_max_block_age_ms};
 use tilbury_types::{ChainParameters, Height};
 
 use crate::GatewayError;
 
-/// Number of slots that a current gateway's finalized header can be old.
-const NORMAL_LAG_SLOT_COUNT: u64 = 4;
 /// Number of blocks by which the finalized heights of two current gateways can differ.
 const NORMAL_LEAD_BLOCK_COUNT: u64 = 2;
 
 /// Default limit of the age of a gateway's latest final block.
-pub const DEFAULT_MAX_STALENESS: Duration = Duration::from_secs(5);
+pub const DEFAULT_MAX_STALENESS: Duration = Duration::from_millis(DEFAULT_MAX_STALENESS_MS);
 
 /// Checks that a finalized header that is `age_ms` old exceeds the normal finality lag by at most `max_staleness`.
 pub fn check_age(parameters: &ChainParameters, age_ms: u64, max_staleness: Duration) -> Result<(), GatewayError> {
     let max_staleness_ms = u64::try_from(max_staleness.as_millis()).unwrap_or(u64::MAX);
-    let max_age_ms = max_staleness_ms.saturating_add(NORMAL_LAG_SLOT_COUNT * parameters.slot_duration_ms);
+    let max_age_ms = compute_max_block_age_ms(parameters.slot_duration_ms, max_staleness_ms);
     if age_ms <= max_age_ms { Ok(()) } else { Err(GatewayError::Stale { age_ms, max_age_ms }) }
 }
 

@@ -8,7 +8,7 @@ use tilbury_files::FileLock;
 use tilbury_light::{LightClient, Settings};
 use tilbury_types::{Address, Lane};
 
-use super::audit_record::AuditRecord;
+use super::audit_record::read_audit_record;
 use super::effects::{check_checksum, record_unknown_acceptances};
 use super::payment::PaymentHandler;
 use super::position::decision::{StartAction, StartDecision, StartRequest};
@@ -133,7 +133,7 @@ impl ConsumerDatabase {
         database.markers.prepare_directory()?;
         let has_history = is_copy
             || ranges::read_next_sequence(&transaction)? > 1
-            || AuditRecord::read(&transaction)?.block_time_ms > 0;
+            || read_audit_record(&transaction)?.block_time_ms > 0;
         let mut evidence = database.markers.collect_evidence(&transaction)?;
         evidence.own_markers.extend(previous_markers);
         let skipped_ranges = ranges::read_ranges(&transaction, SKIPPED)?;

@@ -22,7 +22,7 @@ mod start;
 
 use std::time::Duration;
 
-pub(crate) use audit_record::AuditRecord;
+pub(crate) use audit_record::{read_audit_record, request_later_audit};
 pub use database::{ConsumerDatabase, ConsumerSetup};
 pub use effects::add_to_checksum;
 pub(crate) use effects::{is_acceptance_unknown, raise_revision};

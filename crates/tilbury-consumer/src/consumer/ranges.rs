@@ -7,6 +7,7 @@
 use std::ops::RangeInclusive;
 
 use rusqlite::{Connection, OptionalExtension, params};
+use tilbury_terminal::gaps::subtract_range;
 
 use tilbury_client::{PositionError, StorageError};
 
@@ -87,9 +88,11 @@ pub(super) fn remove_missing(database: &Connection, range: &Range) -> Result<(),
     let delete = "DELETE FROM gaps WHERE status = ? AND first_sequence <= ? AND last_sequence >= ? \
                   RETURNING first_sequence, last_sequence";
     let gap = database.query_row(delete, params![MISSING, range.start(), range.end()], |row| row.try_into());
-    let (first, last): (u64, u64) = gap.optional()?.ok_or(StorageError::Corrupt("a filled payment is in no gap"))?;
-    insert_range(database, &(first..=range.start() - 1), MISSING)?;
-    Ok(insert_range(database, &(range.end() + 1..=last), MISSING)?)
+    let gap = gap.optional()?.ok_or(StorageError::Corrupt("a filled payment is in no gap"))?;
+    for (first, last) in subtract_range(gap, range.clone().into_inner()) {
+        insert_range(database, &(first..=last), MISSING)?;
+    }
+    Ok(())
 }
 
 /// Marks the missing range that starts at `first_sequence` as skipped. It may be skipped already.

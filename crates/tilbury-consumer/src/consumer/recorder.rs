@@ -6,10 +6,12 @@
 
 use rusqlite::params;
 use tilbury_light::{LightClient, VerifiedAccount, VerifiedHeader, VerifiedReceipts};
+use tilbury_terminal::audit::AuditRecord;
+use tilbury_terminal::clock::MIN_CLOCK_OFFSET_MS;
 use tilbury_types::{Height, Receipt, encode};
 
-use super::audit_record::AuditRecord;
-use super::chain_clock::{ChainClock, MIN_CLOCK_OFFSET_MS};
+use super::audit_record::{read_audit_record, read_pending_request, write_audit_record};
+use super::chain_clock::ChainClock;
 use super::database::{ConsumerDatabase, Origin};
 use super::payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, list_payments};
 use super::position::identity::mark_as_copy;
@@ -52,8 +54,10 @@ impl<H: PaymentHandler> Recorder<H> {
         let next_sequence = ranges::read_first_unprocessed_sequence(&database.connection)?;
         let light_client = database.load_light_client()?;
         let finalized_height = light_client.get_finalized_height();
-        let clock =
-            ChainClock::new(*light_client.get_parameters(), AuditRecord::read(&database.connection)?.clock_offset_ms);
+        let clock = ChainClock::new(
+            light_client.get_parameters().slot_duration_ms,
+            read_audit_record(&database.connection)?.clock_offset_ms,
+        );
         // The last skipped payment shows whether it precedes the start.
         let first_requested =
             next_sequence - u64::from(database.pending_skip.is_some() && Guard::SkippedPayment.is_enabled());
@@ -119,8 +123,7 @@ impl<H: PaymentHandler> Recorder<H> {
     pub(super) fn read_demand(&self) -> Result<(Demand, u64), StorageError> {
         let transaction = self.database.connection.unchecked_transaction()?;
         let (mut demand, time_ms) = (self.handler.read_demand(&transaction)?, self.clock.estimate_time_ms());
-        demand.deadline_ms =
-            AuditRecord::read_pending_request(&transaction)?.filter(|it| *it <= time_ms).or(demand.deadline_ms);
+        demand.deadline_ms = read_pending_request(&transaction)?.filter(|it| *it <= time_ms).or(demand.deadline_ms);
         demand.is_expecting = demand.is_expecting
             || refunds::has_recent_parked_payment(&transaction, time_ms.saturating_sub(REFUND_WAIT_MS))?;
         Ok((demand, time_ms))
@@ -128,11 +131,11 @@ impl<H: PaymentHandler> Recorder<H> {
 
     /// Stores the offset of the local clock for other processes, and returns whether it has changed.
     pub(super) fn update_clock_offset(&self) -> Result<bool, StorageError> {
-        let (record, clock_offset_ms) = (AuditRecord::read(&self.database.connection)?, self.clock.compute_offset_ms());
+        let (record, clock_offset_ms) = (read_audit_record(&self.database.connection)?, self.clock.compute_offset_ms());
         let has_changed =
             record.clock_offset_ms.abs_diff(clock_offset_ms) > MIN_CLOCK_OFFSET_MS && Guard::ClockStep.is_enabled();
         if has_changed {
-            AuditRecord { clock_offset_ms, ..record }.write(&self.database.connection)?;
+            write_audit_record(&self.database.connection, AuditRecord { clock_offset_ms, ..record })?;
         }
         Ok(has_changed)
     }
@@ -353,16 +356,13 @@ impl<H: PaymentHandler> Recorder<H> {
     ) -> rusqlite::Result<()> {
         let (database, block_time_ms) = (&self.database.connection, account.get_block().get_timestamp_ms());
         let mut record =
-            AuditRecord { clock_offset_ms: self.clock.compute_offset_ms(), ..AuditRecord::read(database)? };
+            AuditRecord { clock_offset_ms: self.clock.compute_offset_ms(), ..read_audit_record(database)? };
         // The account can count payments after the window.
         if !is_position_proven || self.get_payment_count(account) >= ranges::read_next_sequence(database)? {
-            return record.write(database);
+            return write_audit_record(database, record);
         }
-        record.block_time_ms = record.block_time_ms.max(block_time_ms);
-        if is_current {
-            record.local_time_ms = get_unix_time_ms();
-        }
-        record.write(database)?;
+        record.record_audit(block_time_ms, is_current, get_unix_time_ms());
+        write_audit_record(database, record)?;
         refunds::record_outgoing_counter(database, account)?;
         let until_ms = if Guard::BlockTime.is_enabled() { block_time_ms } else { get_unix_time_ms() };
         let first_sequence = ranges::read_first_complete_sequence(database)?;

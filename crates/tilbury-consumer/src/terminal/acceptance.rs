@@ -6,20 +6,19 @@ use std::time::Duration;
 use rusqlite::Connection;
 use rusqlite::types::Type;
 use tilbury_api::ReceiptStream;
+use tilbury_terminal::audit::MAX_AUDIT_AGE_MS;
+use tilbury_terminal::invoice::{self, AssetAmount, SelectionError, UnresolvedPayment};
 use tilbury_types::{Address, Height, Receipt, Reference, decode};
 
 use super::invoices::Invoice;
 use crate::Payment;
 use crate::consumer::create_query_client;
 use crate::consumer::{
-    AuditRecord, is_acceptance_unknown, is_refund_of, read_lane_id, read_next_outgoing_sequence, read_refund_gaps,
-    read_unrefunded_payments,
+    is_acceptance_unknown, is_refund_of, read_audit_record, read_lane_id, read_next_outgoing_sequence,
+    read_refund_gaps, read_unrefunded_payments,
 };
 use crate::guard::Guard;
-use tilbury_client::{InvoiceError, QueryClient, ReceiptsResult, StorageError};
-
-/// Age of the latest audit above which the lane's state is unknown. It exceeds the longest time between two audits.
-pub(super) const MAX_AUDIT_AGE_MS: u64 = 9_500;
+use tilbury_client::{InvoiceError, QueryClient, ReceiptsResult, StorageError, get_unix_time_ms};
 
 /// Returns the parked payments `sequences`, or all that name `invoice` if that is empty. They cover its price.
 pub(super) fn select_payments(
@@ -29,18 +28,20 @@ pub(super) fn select_payments(
 ) -> Result<Vec<Payment>, StorageError> {
     let records = read_unrefunded_payments(database)?.into_iter().filter(|record| record.accepted_reference.is_none());
     let mut payments: Vec<_> = records.map(|record| record.payment).collect();
-    payments.retain(|payment| {
-        let is_selected = sequences.contains(&payment.sequence)
-            || (sequences.is_empty() && payment.transfer.reference == Reference::Invoice(invoice.reference.clone()));
-        is_selected && payment.transfer.asset == invoice.asset
+    let reference = Reference::Invoice(invoice.reference.clone());
+    let candidates = payments.iter().map(|Payment { sequence, transfer, .. }| UnresolvedPayment {
+        sequence: *sequence,
+        value: AssetAmount { asset: transfer.asset, base_units: transfer.amount.0 },
+        names_invoice: transfer.reference == reference,
     });
-    if let Some(sequence) = sequences.iter().find(|sequence| payments.iter().all(|it| it.sequence != **sequence)) {
-        return Err(InvoiceError::Unacceptable(*sequence).into());
-    }
-    let parked_amount = payments.iter().map(|payment| payment.transfer.amount.0).fold(0, u64::saturating_add);
-    if payments.is_empty() || parked_amount < invoice.amount.0 {
-        return Err(InvoiceError::Underpaid { parked_amount, amount: invoice.amount.0 }.into());
-    }
+    let selected =
+        invoice::select_payments(&invoice.get_price(), candidates, sequences).map_err(|error| match error {
+            SelectionError::Unacceptable(sequence) => InvoiceError::Unacceptable(sequence),
+            SelectionError::Underpaid(parked_amount) => {
+                InvoiceError::Underpaid { parked_amount, amount: invoice.amount.0 }
+            }
+        })?;
+    payments.retain(|payment| selected.contains(&payment.sequence));
     for Payment { sequence, .. } in &payments {
         if is_acceptance_unknown(database, *sequence)? {
             return Err(InvoiceError::UnknownAcceptance(*sequence).into());
@@ -74,9 +75,9 @@ pub(super) fn check_unrefunded(database: &Connection, payment: &Payment) -> Resu
             InvoiceError::RefundGap { sequence, first_sequence: *first.start(), last_sequence: *last.end() }.into()
         );
     }
-    let audit = AuditRecord::read(database)?;
+    let audit = read_audit_record(database)?;
     let known_until_ms = audit.block_time_ms.max(payment.timestamp_ms.unwrap_or(0));
-    if audit.estimate_chain_time_ms() > known_until_ms + MAX_AUDIT_AGE_MS {
+    if audit.estimate_chain_time_ms(get_unix_time_ms()) > known_until_ms + MAX_AUDIT_AGE_MS {
         return Err(InvoiceError::NoCurrentAudit(sequence).into());
     }
     Ok(())

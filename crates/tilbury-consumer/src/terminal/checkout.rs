@@ -5,15 +5,18 @@ use std::time::Duration;
 
 use rusqlite::{Connection, params};
 use tilbury_light::LightClient;
+use tilbury_terminal::audit::MAX_AUDIT_AGE_MS;
+use tilbury_terminal::invoice::{Phase, compute_expiry_ms};
 use tilbury_types::{Address, Lane, Reference, ShortBytes};
 use tokio::time::Instant;
 
 use super::Terminal;
-use super::acceptance::{MAX_AUDIT_AGE_MS, RefundSearch, check_unrefunded, select_payments};
-use super::invoices::{Invoice, Phase, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
+use super::acceptance::{RefundSearch, check_unrefunded, select_payments};
+use super::invoices::{Invoice, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
 use crate::consumer::{
-    AuditRecord, ConsumerState, add_to_checksum, commit_shared_write, open_shared_database, raise_revision,
+    ConsumerState, add_to_checksum, commit_shared_write, open_shared_database, raise_revision, read_audit_record,
     read_first_complete_sequence, read_first_unprocessed_sequence, read_light_client, read_unrefunded_payments,
+    request_later_audit,
 };
 use crate::migrations::DatabaseReader;
 use crate::{Payment, PaymentRecord};
@@ -120,13 +123,12 @@ impl Checkout {
             check_unfrozen(transaction)?;
             if let Some(stored) = read_invoice(transaction, &invoice.reference)? {
                 check_open(&stored)?;
-                if stored.expiry_ms.is_some() != validity.is_some() {
+                if stored.lifetime.expiry_ms.is_some() != validity.is_some() {
                     return Err(InvoiceError::ExpiryConflict(describe_reference(&invoice.reference)).into());
                 }
             }
-            let time_ms = AuditRecord::read(transaction)?.estimate_chain_time_ms();
-            // A payer's transfer is valid until a whole second.
-            let expiry_ms = validity.map(|validity| (time_ms + validity.as_millis() as u64).next_multiple_of(1000));
+            let time_ms = read_audit_record(transaction)?.estimate_chain_time_ms(get_unix_time_ms());
+            let expiry_ms = validity.map(|validity| compute_expiry_ms(time_ms, validity.as_millis() as u64));
             insert_invoice(transaction, invoice, expiry_ms, read_first_unprocessed_sequence(transaction)?)?;
             Ok(read_state(transaction, &invoice.reference)?.request)
         })
@@ -243,7 +245,7 @@ impl Checkout {
     ) -> Result<InvoiceState, StorageError> {
         let (payments, chain_time_ms) = self.commit_write(|transaction| {
             let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
-            Ok((payments, AuditRecord::request_later_audit(transaction)?))
+            Ok((payments, request_later_audit(transaction)?))
         })?;
         let sequences: Vec<_> = payments.iter().map(|payment| payment.sequence).collect();
         let slot_duration =
@@ -263,7 +265,7 @@ impl Checkout {
         }
         let (deadline, mut error) = (Instant::now() + timeout, InvoiceError::NoCurrentAudit(sequences[0]));
         while !is_stopped && Instant::now() < deadline {
-            if AuditRecord::read(&self.reader.stored)?.block_time_ms >= chain_time_ms {
+            if read_audit_record(&self.reader.stored)?.block_time_ms >= chain_time_ms {
                 match self.commit_acceptance(reference, &sequences, check_unrefunded) {
                     Err(StorageError::Invoice(gap_error @ InvoiceError::RefundGap { .. })) => error = gap_error,
                     result => return result,
@@ -340,14 +342,10 @@ fn read_status(database: &Connection, stored: &StoredInvoice) -> Result<InvoiceS
         Phase::Paid(sequence) => InvoiceStatus::Paid { sequence },
         Phase::Cancelled => InvoiceStatus::Cancelled,
         Phase::Expired => InvoiceStatus::Expired,
-        Phase::Open if stored.first_sequence == 0 => InvoiceStatus::Unknown,
         Phase::Open => {
-            let audit = AuditRecord::read(database)?;
-            let is_current = get_unix_time_ms().abs_diff(audit.local_time_ms) <= MAX_AUDIT_AGE_MS;
-            match is_current && read_first_complete_sequence(database)? <= stored.first_sequence {
-                true => InvoiceStatus::Open { unpaid_until_ms: audit.block_time_ms },
-                false => InvoiceStatus::Unknown,
-            }
+            let (first_sequence, audit) = (read_first_complete_sequence(database)?, read_audit_record(database)?);
+            let time_ms = stored.lifetime.find_unpaid_time_ms(first_sequence, audit, get_unix_time_ms());
+            time_ms.map_or(InvoiceStatus::Unknown, |unpaid_until_ms| InvoiceStatus::Open { unpaid_until_ms })
         }
     })
 }
@@ -362,6 +360,6 @@ fn read_state(database: &Connection, reference: &ShortBytes) -> Result<InvoiceSt
         record.accepted_reference.is_none()
             && record.payment.transfer.reference == Reference::Invoice(reference.clone())
     });
-    let request = PaymentRequest { recipient, lane, asset, amount, reference, expiry_ms: stored.expiry_ms };
+    let request = PaymentRequest { recipient, lane, asset, amount, reference, expiry_ms: stored.lifetime.expiry_ms };
     Ok(InvoiceState { request, status, parked_payments })
 }

@@ -1,6 +1,7 @@
 //! The table of a terminal's invoices.
 
 use rusqlite::{Connection, OptionalExtension, params};
+use tilbury_terminal::invoice::{AssetAmount, Lifetime, Phase};
 use tilbury_types::{Amount, AssetId, ShortBytes};
 
 use crate::consumer::add_to_checksum;
@@ -27,32 +28,16 @@ pub struct Invoice {
     pub amount: Amount,
 }
 
-/// The stored status of an invoice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Phase {
-    Open,
-    /// It holds the payment that released the goods.
-    Paid(u64),
-    Cancelled,
-    Expired,
-}
-
-impl Phase {
-    pub(super) fn get_name(self) -> &'static str {
-        match self {
-            Self::Open => "open",
-            Self::Paid(_) => "paid",
-            Self::Cancelled => "cancelled",
-            Self::Expired => "expired",
-        }
+impl Invoice {
+    pub(super) fn get_price(&self) -> AssetAmount<AssetId> {
+        AssetAmount { asset: self.asset, base_units: self.amount.0 }
     }
 }
 
 pub(super) struct StoredInvoice {
     pub(super) invoice: Invoice,
     pub(super) phase: Phase,
-    pub(super) expiry_ms: Option<u64>,
-    pub(super) first_sequence: u64,
+    pub(super) lifetime: Lifetime,
     pub(super) opening_time_ms: u64,
 }
 
@@ -75,8 +60,7 @@ pub(super) fn read_invoice(database: &Connection, reference: &ShortBytes) -> rus
         Ok(StoredInvoice {
             invoice,
             phase,
-            expiry_ms: row.get(4)?,
-            first_sequence: row.get(5)?,
+            lifetime: Lifetime { expiry_ms: row.get(4)?, first_sequence: row.get(5)? },
             opening_time_ms: row.get(6)?,
         })
     });
@@ -109,6 +93,25 @@ pub(super) fn insert_invoice(
             Ok(true)
         }
     }
+}
+
+/// Ends the open invoices that [`Lifetime::has_expired`] selects, and returns their number.
+pub(super) fn expire_invoices(
+    database: &Connection,
+    first_complete_sequence: u64,
+    until_ms: u64,
+) -> rusqlite::Result<usize> {
+    let query = "SELECT reference, first_sequence, expiry_ms FROM invoices WHERE status = 'open' AND expiry_ms <= ?";
+    let candidates: Vec<(Vec<u8>, _, _)> =
+        database.prepare_cached(query)?.query_map([until_ms], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    let mut update = database.prepare_cached("UPDATE invoices SET status = 'expired' WHERE reference = ?")?;
+    let mut expired_count = 0;
+    for (reference, first_sequence, expiry_ms) in candidates {
+        if (Lifetime { first_sequence, expiry_ms }).has_expired(first_complete_sequence, until_ms) {
+            expired_count += update.execute([reference])?;
+        }
+    }
+    Ok(expired_count)
 }
 
 /// Ends the open invoice `reference`.

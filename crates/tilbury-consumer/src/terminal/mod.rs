@@ -11,8 +11,9 @@ use std::path::Path;
 
 pub use checkout::{Checkout, InvoiceState, InvoiceStatus, generate_reference};
 pub use invoices::Invoice;
-use invoices::{Phase, insert_invoice, read_invoice};
+use invoices::{expire_invoices, insert_invoice, read_invoice};
 use rusqlite::{Connection, params};
+use tilbury_terminal::invoice::{ALREADY_PAID_REASON, AssetAmount, IncomingPayment, NamedInvoice, Phase};
 use tilbury_types::{HoldId, Reference, Transfer};
 
 use crate::consumer::{
@@ -24,7 +25,6 @@ use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, RepeatRule};
 use tilbury_client::StorageError;
 
 const POSSIBLY_PAID_REASON: &str = "invoice_possibly_paid";
-const ALREADY_PAID_REASON: &str = "invoice_already_paid";
 
 /// The [`PaymentHandler`] of a merchant terminal. A release is the payment's record with [`Outcome::Fulfilled`].
 /// [`Checkout`] runs its sales.
@@ -91,28 +91,34 @@ impl PaymentHandler for Terminal {
     const SCHEMA: &str = invoices::SCHEMA;
 
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
-        let park_payment = |reason: &str| Ok(Outcome::Parked(reason.into()));
-        // Only the merchant's own key can capture a hold, so it has already accepted that sale.
-        let is_capture = HoldId::from_receipt_id(&payment.id).is_some();
-        let handle_unknown =
-            |reason| if self.accepts_any_invoice || is_capture { Ok(Outcome::Fulfilled) } else { park_payment(reason) };
-        let Reference::Invoice(reference) = &payment.transfer.reference else {
-            return handle_unknown("no_invoice_reference");
+        let Transfer { asset, amount, reference, .. } = &payment.transfer;
+        let reference = if let Reference::Invoice(reference) = reference { Some(reference) } else { None };
+        let incoming = IncomingPayment {
+            value: AssetAmount { asset: *asset, base_units: amount.0 },
+            timestamp_ms: payment.timestamp_ms.unwrap_or(0),
+            has_invoice_reference: reference.is_some(),
+            is_capture: HoldId::from_receipt_id(&payment.id).is_some(),
         };
-        let Some(stored) = read_invoice(database, reference)? else { return handle_unknown("unknown_invoice") };
-        let is_late = stored.expiry_ms.is_some_and(|expiry_ms| payment.timestamp_ms > Some(expiry_ms));
-        match stored.phase {
-            Phase::Paid(_) => park_payment(ALREADY_PAID_REASON),
-            Phase::Cancelled if Guard::Cancellation.is_enabled() => park_payment("invoice_cancelled"),
-            Phase::Expired => park_payment("invoice_expired"),
-            _ if is_late && Guard::LatePayment.is_enabled() => park_payment("invoice_expired"),
-            _ if stored.invoice.asset != payment.transfer.asset => park_payment("wrong_asset"),
-            _ if stored.invoice.amount != payment.transfer.amount => park_payment("wrong_amount"),
-            _ if stored.first_sequence == 0 && acceptance::is_possibly_settled(database, &stored.invoice)? => {
-                park_payment(POSSIBLY_PAID_REASON)
-            }
-            _ => invoices::set_phase(database, reference, Phase::Paid(payment.sequence)).map(|()| Outcome::Fulfilled),
+        let Some(stored) = reference.map_or(Ok(None), |reference| read_invoice(database, reference))? else {
+            let reason = incoming.find_parked_reason(None).filter(|_| !self.accepts_any_invoice);
+            return Ok(reason.map_or(Outcome::Fulfilled, |reason| Outcome::Parked(reason.into())));
+        };
+        let mut invoice =
+            NamedInvoice { price: stored.invoice.get_price(), phase: stored.phase, lifetime: stored.lifetime };
+        if invoice.phase == Phase::Cancelled && !Guard::Cancellation.is_enabled() {
+            invoice.phase = Phase::Open;
         }
+        if !Guard::LatePayment.is_enabled() {
+            invoice.lifetime.expiry_ms = None;
+        }
+        if let Some(reason) = incoming.find_parked_reason(Some(&invoice)) {
+            return Ok(Outcome::Parked(reason.into()));
+        }
+        if stored.lifetime.first_sequence == 0 && acceptance::is_possibly_settled(database, &stored.invoice)? {
+            return Ok(Outcome::Parked(POSSIBLY_PAID_REASON.into()));
+        }
+        invoices::set_phase(database, &stored.invoice.reference, Phase::Paid(payment.sequence))
+            .map(|()| Outcome::Fulfilled)
     }
 
     fn find_repeat_rule(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Option<RepeatRule>> {
@@ -122,7 +128,7 @@ impl PaymentHandler for Terminal {
         Ok(read_invoice(database, reference)?
             .filter(|it| it.phase == Phase::Open && (it.invoice.asset, it.invoice.amount) == (*asset, *amount))
             .map(|stored| RepeatRule {
-                first_sequence: stored.first_sequence,
+                first_sequence: stored.lifetime.first_sequence,
                 parked_reason: ALREADY_PAID_REASON,
                 uncertain_reason: POSSIBLY_PAID_REASON,
             }))
@@ -130,9 +136,7 @@ impl PaymentHandler for Terminal {
 
     fn handle_audit(&self, database: &Connection, completeness: Completeness) -> rusqlite::Result<()> {
         let first_sequence = if Guard::ExpiryAfterGap.is_enabled() { completeness.first_sequence } else { 0 };
-        let update =
-            "UPDATE invoices SET status = 'expired' WHERE status = 'open' AND expiry_ms < ? AND first_sequence >= ?";
-        match database.prepare_cached(update)?.execute(params![completeness.until_ms, first_sequence])? {
+        match expire_invoices(database, first_sequence, completeness.until_ms)? {
             0 => Ok(()),
             expired_count => add_to_checksum(database, expired_count as u64).and_then(|()| raise_revision(database)),
         }

@@ -7,7 +7,7 @@ use tilbury_types::{Amount, AssetId, Reference, Transfer};
 
 use super::chain::{Chain, LANE};
 use super::process::Process;
-use crate::consumer::AuditRecord;
+use crate::consumer::request_later_audit;
 use crate::{Checkout, Invoice, PaymentRecord, generate_reference};
 use tilbury_client::internal::SIMULATED_TIMES_MS;
 use tilbury_client::{InvoiceError, PositionError, StorageError};
@@ -187,7 +187,7 @@ fn audit_for_an_acceptance_is_later_than_the_request_on_a_clock_that_is_slightly
     set_clock(&chain, -900);
     let mut process = Process::start(&chain, &directory.path().join("till.db"), Some(1)).unwrap();
     audit_later_block(&mut process, &mut chain, -900);
-    let time_ms = AuditRecord::request_later_audit(&process.recorder.database.connection).unwrap();
+    let time_ms = request_later_audit(&process.recorder.database.connection).unwrap();
     assert!(time_ms >= chain.get_time_ms());
 }
 
@@ -195,7 +195,7 @@ fn audit_for_an_acceptance_is_later_than_the_request_on_a_clock_that_is_slightly
 fn audit_for_an_acceptance_is_later_than_the_request_although_all_gateways_lag() {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
     let (process, _) = start_with_old_audits(&mut chain, &directory.path().join("till.db"));
-    let time_ms = AuditRecord::request_later_audit(&process.recorder.database.connection).unwrap();
+    let time_ms = request_later_audit(&process.recorder.database.connection).unwrap();
     assert!(time_ms > tilbury_client::get_unix_time_ms());
 }
 

@@ -1,0 +1,106 @@
+//! The functions of `tilbury-terminal`. The input is a JSON array of the arguments. The caller holds all state, so a
+//! function that changes its first argument returns it.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tilbury_terminal::audit::{AuditRecord, Backlog, DEFAULT_MAX_STALENESS_MS, compute_max_block_age_ms};
+use tilbury_terminal::clock::{ChainClock, TimeSample};
+use tilbury_terminal::gaps::{Position, subtract_range};
+use tilbury_terminal::invoice::{
+    AssetAmount, IncomingPayment, Lifetime, NamedInvoice, UnresolvedPayment, compute_expiry_ms, select_payments,
+};
+use tilbury_terminal::start::StartCheck;
+
+use crate::error::CallError;
+
+/// JavaScript identifies an asset by its code.
+type AssetCode = String;
+
+fn call_with_json<A: DeserializeOwned, R: Serialize>(input: &[u8], function: fn(A) -> R) -> Result<Vec<u8>, CallError> {
+    let arguments = serde_json::from_slice(input).map_err(CallError::from_input)?;
+    serde_json::to_vec(&function(arguments)).map_err(CallError::from_input)
+}
+
+/// Runs the function `name`, if there is one.
+pub(crate) fn apply_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallError>> {
+    [apply_clock_rule, apply_lane_rule, apply_invoice_rule].into_iter().find_map(|apply| apply(name, input))
+}
+
+fn apply_clock_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallError>> {
+    Some(match name {
+        b"create_clock" => call_with_json(input, |(settings,)| (ChainClock::new(settings, 0), AuditRecord::default())),
+        b"estimate_time" => call_with_json(input, |(clock, now): (ChainClock, _)| clock.estimate_time_ms(now)),
+        b"record_audit" => call_with_json(
+            input,
+            |(mut clock, mut record, block_time_ms, age, now): (ChainClock, AuditRecord, _, _, TimeSample)| {
+                record.record_audit(block_time_ms, clock.record_audit(block_time_ms, age, now), now.unix_ms);
+                (clock, record)
+            },
+        ),
+        b"compute_later_block_time" => {
+            call_with_json(input, |(clock, record, now): (ChainClock, AuditRecord, TimeSample)| {
+                AuditRecord { clock_offset_ms: clock.compute_offset_ms(now), ..record }
+                    .compute_later_block_time_ms(now.unix_ms)
+            })
+        }
+        _ => return None,
+    })
+}
+
+fn apply_lane_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallError>> {
+    Some(match name {
+        b"compute_max_block_age" => call_with_json(input, |(slot_duration_ms,)| {
+            compute_max_block_age_ms(slot_duration_ms, DEFAULT_MAX_STALENESS_MS)
+        }),
+        b"record_backlog_page" => {
+            call_with_json(input, |(mut backlog, page_length, next_sequence, now_ms): (Backlog, _, _, _)| {
+                (backlog.record_page(page_length, next_sequence, now_ms), backlog)
+            })
+        }
+        b"subtract_range" => {
+            call_with_json(input, |(range, removed)| subtract_range(range, removed).collect::<Vec<_>>())
+        }
+        b"skip_to_sequence" => call_with_json(input, |(mut position, sequence): (Position, _)| {
+            position.skip_to_sequence(sequence);
+            position
+        }),
+        b"record_payments" => call_with_json(input, |(mut position, range): (Position, _)| {
+            position.record_payments(range).then_some(position)
+        }),
+        b"create_start_check" => {
+            call_with_json(input, |(sequence, gateway_count, slot_duration_ms, finalized_time_ms, now_ms)| {
+                StartCheck::new(sequence, gateway_count, slot_duration_ms, finalized_time_ms, now_ms)
+            })
+        }
+        b"check_start_audit" => call_with_json(input, |(mut check, audit, payment, now): (StartCheck, _, _, _)| {
+            (check.check_audit(audit, payment, now), check)
+        }),
+        _ => return None,
+    })
+}
+
+fn apply_invoice_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallError>> {
+    Some(match name {
+        b"compute_expiry" => call_with_json(input, |(time_ms, validity_ms)| compute_expiry_ms(time_ms, validity_ms)),
+        b"has_expired" => call_with_json(input, |(lifetime, position, until_ms): (Lifetime, Position, _)| {
+            lifetime.has_expired(position.get_first_complete_sequence(), until_ms)
+        }),
+        b"find_unpaid_time" => {
+            call_with_json(input, |(lifetime, position, record, now_ms): (Lifetime, Position, _, _)| {
+                lifetime.find_unpaid_time_ms(position.get_first_complete_sequence(), record, now_ms)
+            })
+        }
+        b"find_parked_reason" => {
+            call_with_json(input, |(payment, invoice): (IncomingPayment<AssetCode>, Option<NamedInvoice<_>>)| {
+                payment.find_parked_reason(invoice.as_ref())
+            })
+        }
+        b"select_payments" => call_with_json(
+            input,
+            |(price, candidates, sequences): (AssetAmount<AssetCode>, Vec<UnresolvedPayment<_>>, Vec<_>)| {
+                select_payments(&price, candidates, &sequences)
+            },
+        ),
+        _ => return None,
+    })
+}
