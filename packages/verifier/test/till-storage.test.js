@@ -72,3 +72,14 @@ test("a whole state moves to records with the first successful save, and is then
   const restartedTill = startTill([{}], state, undefined, database.openStorage());
   assert.deepEqual([restartedTill.getInvoice("A").status, restartedTill.listPayments().length], ["cancelled", 2]);
 });
+
+test("a state of release e9de842 keeps its invoices, totals, gap and unmatched refund as records", async (context) => {
+  const [{ startTill }, database, gateways] = [createLane(context), createDatabase(), [{ isDown: true }]];
+  const { state, totals } = JSON.parse(readFileSync(new URL("till-e9de842.json", import.meta.url)));
+  await openInvoice(startTill(gateways, state, undefined, database.openStorage()), "new");
+  const till = startTill(gateways, undefined, undefined, database.openStorage());
+  const statuses = ["paid", "cancelled", "expired", "open"].map((reference) => till.getInvoice(reference).status);
+  assert.deepEqual([statuses, till.computeTotals(), till.listGaps()], [["paid", "cancelled", "expired", "unknown"], totals, [[1, 1]]]);
+  assert.deepEqual(till.getInvoice("open").parkedPayments.map(({ amount }) => amount), ["7.00"]);
+  assert.ok(database.values.has("unmatchedRefunds/refund"));
+});
