@@ -24,6 +24,8 @@ A key signs for every party whose signer it is. A dishonest co-signer could name
 The dealer chooses the expiry, and with it the deadline of the customer's key. A short deadline would let a second quote execute after the first one's key had expired. So the deadline is either the customer's own `--deadline`, or
 seven days after the expiry, which no quote signed in the meantime can outlast.
 
+The separate names had a cost that a trial found: `batch cancel` reported an order as cancelled, and its quote then executed. That command now takes `--kind`, and the other commands sign nothing for a name whose batch of transfers is cancelled.
+
 Fuzzing found that the map of maximum fees decoded in any order, which gave a quote several encodings. It is now a list, whose order the transaction checks.
 
 ## Result

@@ -5,18 +5,16 @@
 
 use tilbury_client::{HoldRequest, HoldState, HoldStatus};
 use tilbury_types::{
-    Address, Amount, Capture, Compound, Hold, HoldId, IdempotencyKey, KeyId, KeyedReceiptId, Leg, MAX_HOLD_LIFETIME_S,
-    ResultCode, ShortBytes, Transaction, TransactionBody, TransactionId, compute_hash_lock,
+    Address, Amount, Capture, Hold, HoldId, KeyId, KeyedReceiptId, Leg, MAX_HOLD_LIFETIME_S, ResultCode, ShortBytes,
+    TransactionId, compute_hash_lock,
 };
 
 use crate::chain::{Chain, FinalReceipt};
 use crate::controls::Requirements;
-use crate::funds::Fees;
 use crate::history::History;
 use crate::journal::StoredReceipt;
-use crate::single_action::{fetch_history, send_transaction};
-use crate::validity::{choose_deadline, limit_expiry};
-use crate::{BatchName, PayError, Payer, PayerConfig, Progress};
+use crate::single_action::fetch_history;
+use crate::{PayError, Payer, Progress};
 
 /// A hold cannot be placed or ended as requested. Nothing was sent for it, or what was sent has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
@@ -91,6 +89,10 @@ impl HoldEnd {
                 }
                 Ok(Some(Leg::Capture(Capture { hold_id, asset: transfer.asset, amount, preimage: preimage.clone() })))
             }
+            (Self::Capture { .. }, HoldStatus::Captured) if state.placement.is_none() => Err(HoldError::HoldEnded(
+                hold_id,
+                "captured, and no gateway serves the terms with which to compare a secret",
+            )),
             (Self::Capture { amount, .. }, HoldStatus::Captured) => {
                 match amount.unwrap_or(whole_amount) == transfer.amount {
                     true => Ok(None),
@@ -113,7 +115,7 @@ pub struct HoldResult {
 
 impl Payer {
     /// Places `hold` unless `name` has placed one. A repeated call can have another expiry, and that of the first stands.
-    /// A failed hold is sent again, unless [`PayerConfig::is_failure_final`] is set.
+    /// A failed hold is sent again, unless [`crate::PayerConfig::is_failure_final`] is set.
     ///
     /// # Errors
     /// Returns [`PayError`] if the hold has failed or has no proven fate, or if `name` has placed a different one.
@@ -130,6 +132,7 @@ impl Payer {
                 Some(receipt) => receipt,
                 None => {
                     history.check_gap()?;
+                    self.check_batch_cancellation(name).await?;
                     match self.send_hold(&history, Some(key_id), hold, &mut report_progress).await? {
                         Some(result) => return Ok(result),
                         None => self.list_key_receipts(key_id, true).await?.pop().ok_or(PayError::KeyUsed)?,
@@ -142,7 +145,10 @@ impl Payer {
             if receipt.code == ResultCode::HELD {
                 return self.report_earlier_hold(hold, receipt).await;
             }
-            if config.is_failure_final || receipt.code == ResultCode::CANCELLED {
+            if receipt.code == ResultCode::CANCELLED {
+                return Err(PayError::Cancelled(receipt.id));
+            }
+            if config.is_failure_final {
                 return Err(PayError::Failed(receipt.id, receipt.code));
             }
             part_index += 1;
@@ -254,37 +260,5 @@ impl Payer {
             }
         }
         Ok(Some(HoldResult { state, is_from_earlier_run: false }))
-    }
-
-    /// Checks the fee and `requirements`, signs `leg`, and returns the result of [`send_transaction`].
-    async fn send_leg(
-        &mut self,
-        history: &History,
-        key_id: Option<KeyId>,
-        leg: Leg,
-        mut requirements: Requirements,
-        report_progress: &mut impl FnMut(Progress),
-    ) -> Result<Option<FinalReceipt>, PayError> {
-        self.check_refusal()?;
-        let (sender, chain, journal) = (&self.sender, &mut self.chain, &self.sender.journal);
-        let request_expiry_s = if let Leg::Hold(hold) = &leg { hold.request_expiry_s } else { None };
-        let config = PayerConfig { expiry_ms: request_expiry_s.map(|it| u64::from(it) * 1000 + 999), ..sender.config };
-        let (limits, now_ms) = ((&BatchName::Unnamed, &config), chain.get_time_ms() + history.clock_lag_ms);
-        let preferred_ms = now_ms + config.validity.as_millis() as u64;
-        let valid_until_ms = limit_expiry(limits, preferred_ms, now_ms, history.audit.timestamp_ms)?;
-        let fees = Fees::fetch(chain, sender).await?;
-        requirements.add_debit(journal.sender, leg.get_fee_asset(), fees.approve_fee(&leg, &config)?.fee);
-        requirements.check_accounts(chain.end_settlement().get_pool(), fees.get_assets()).await?;
-
-        let key = key_id.map(|id| IdempotencyKey { id, deadline_s: choose_deadline(limits, &leg, valid_until_ms) });
-        let action = Compound::new(key, vec![leg]).into();
-        let body = TransactionBody::new(&journal.chain_id, journal.sender, rand::random(), valid_until_ms, action);
-        body.check_structure(&journal.chain_id)
-            .and(body.check_keys())
-            .map_err(|it| PayError::Refused(it.to_string()))?;
-        let id = body.compute_id(&journal.chain_id);
-        let awaited_ids = key.map(|key| journal.compute_first_receipt_id(key, 1)).into_iter().chain([id]).collect();
-        let authorization = sender.signer.sign_id(&id).map_err(PayError::Signer)?;
-        send_transaction(chain, history, Transaction { body, authorization }, awaited_ids, report_progress).await
     }
 }

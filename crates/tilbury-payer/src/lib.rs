@@ -205,8 +205,7 @@ impl Payer {
         fee_asset: Option<AssetId>,
         report_progress: impl FnMut(Progress),
     ) -> Result<(RowResult, usize), PayError> {
-        let balances = self.chain.fetch_audit(false).await?.record.balances;
-        let default_asset = balances.into_iter().max_by_key(|(_, amount)| *amount).map_or(STAKING_ASSET, |it| it.0);
+        let default_asset = choose_fee_asset(&self.chain.fetch_audit(false).await?.record);
         let rows = [Row::from(Leg::Cancel { fee_asset: fee_asset.unwrap_or(default_asset) })];
         let (name, deadline_s) = (BatchName::Explicit(name.into()), self.sender.config.deadline_s);
         // A cancellation cannot have a past deadline, and a signed file of the batch can have a later one.
@@ -250,4 +249,9 @@ impl Payer {
             None => Ok(()),
         }
     }
+}
+
+/// Returns the asset of which `record` has most base units.
+fn choose_fee_asset(record: &tilbury_types::AccountRecord) -> AssetId {
+    record.balances.iter().max_by_key(|(_, amount)| *amount).map_or(STAKING_ASSET, |it| it.0)
 }

@@ -1,13 +1,19 @@
 //! The steps of a hold or an exchange: one transaction, which the ledger executes once without the journal's attempts.
 
-use tilbury_types::{KeyId, PROTOCOL_VERSION_4, Transaction, TransactionId};
+use tilbury_types::{
+    AssetId, Compound, IdempotencyKey, KeyId, Leg, PROTOCOL_VERSION_4, ResultCode, Transaction, TransactionBody,
+    TransactionId,
+};
 
 use crate::chain::{Chain, FinalReceipt, Submission};
+use crate::controls::Requirements;
 use crate::forks::check_stored_receipts;
+use crate::funds::Fees;
 use crate::gateway_chain::GatewayChain;
 use crate::history::History;
 use crate::journal::StoredReceipt;
-use crate::{PayError, Payer, Progress};
+use crate::validity::{choose_deadline, limit_expiry};
+use crate::{BatchName, OrderName, PayError, Payer, PayerConfig, Progress};
 
 /// Proves the account of `chain`, and fails unless the chain executes compound transactions.
 pub(crate) async fn fetch_history(chain: &mut GatewayChain) -> Result<History, PayError> {
@@ -79,5 +85,87 @@ impl Payer {
     /// Fails with the argument of [`Self::refuse_signing`].
     pub(crate) fn check_refusal(&self) -> Result<(), PayError> {
         self.sender.refusal.clone().map_or(Ok(()), |reason| Err(PayError::Refused(reason)))
+    }
+
+    /// Fails if the batch of transfers with `name` is cancelled, which its user can have meant for a hold or an exchange.
+    pub(crate) async fn check_batch_cancellation(&mut self, name: &str) -> Result<(), PayError> {
+        let (key_id, asks_gateways) =
+            (OrderName::Payout(name).derive_key_id(0), self.sender.config.deadline_s.is_some());
+        let receipt = self.list_key_receipts(key_id, asks_gateways).await?.pop();
+        receipt.filter(|it| it.code == ResultCode::CANCELLED).map_or(Ok(()), |it| Err(PayError::Cancelled(it.id)))
+    }
+
+    /// Uses the next key of the hold or exchange `name`, so that no transaction executes it, even if it is already signed.
+    /// Returns the receipt that has ended the name: a cancellation, or the failure of an exchange.
+    ///
+    /// # Errors
+    /// Returns [`PayError::Refused`] if the name has succeeded first, and otherwise the errors of [`Self::place_hold`].
+    pub async fn cancel_order(
+        &mut self,
+        name: OrderName<'_>,
+        fee_asset: Option<AssetId>,
+        mut report_progress: impl FnMut(Progress),
+    ) -> Result<TransactionId, PayError> {
+        let (history, mut part_index) = (self.read_history().await?, 0);
+        let leg =
+            Leg::Cancel { fee_asset: fee_asset.unwrap_or_else(|| crate::choose_fee_asset(&history.audit.record)) };
+        loop {
+            let key_id = name.derive_key_id(part_index);
+            let mut receipts = self.list_key_receipts(key_id, self.sender.config.deadline_s.is_some()).await?;
+            if receipts.is_empty() {
+                history.check_gap()?;
+                let sent = self
+                    .send_leg(&history, Some(key_id), leg.clone(), Requirements::default(), &mut report_progress)
+                    .await?;
+                if let Some(FinalReceipt { receipt, .. }) =
+                    sent.filter(|it| it.receipt.code.is_refusal() && it.receipt.code != ResultCode::KEY_USED)
+                {
+                    return Err(PayError::RefusedByLedger(receipt.id, receipt.code));
+                }
+                receipts = self.list_key_receipts(key_id, true).await?;
+            }
+            let StoredReceipt { id, code, .. } = receipts.pop().ok_or(PayError::KeyUsed)?;
+            if code.is_effective() {
+                return Err(PayError::Refused(format!(
+                    "transaction {id} has already executed this name, with the result {code}"
+                )));
+            }
+            if code == ResultCode::CANCELLED || matches!(name, OrderName::Exchange(_)) {
+                return Ok(id);
+            }
+            part_index += 1;
+        }
+    }
+
+    /// Checks the fee and `requirements`, signs `leg`, and returns the result of [`send_transaction`].
+    pub(crate) async fn send_leg(
+        &mut self,
+        history: &History,
+        key_id: Option<KeyId>,
+        leg: Leg,
+        mut requirements: Requirements,
+        report_progress: &mut impl FnMut(Progress),
+    ) -> Result<Option<FinalReceipt>, PayError> {
+        self.check_refusal()?;
+        let (sender, chain, journal) = (&self.sender, &mut self.chain, &self.sender.journal);
+        let request_expiry_s = if let Leg::Hold(hold) = &leg { hold.request_expiry_s } else { None };
+        let config = PayerConfig { expiry_ms: request_expiry_s.map(|it| u64::from(it) * 1000 + 999), ..sender.config };
+        let (limits, now_ms) = ((&BatchName::Unnamed, &config), chain.get_time_ms() + history.clock_lag_ms);
+        let preferred_ms = now_ms + config.validity.as_millis() as u64;
+        let valid_until_ms = limit_expiry(limits, preferred_ms, now_ms, history.audit.timestamp_ms)?;
+        let fees = Fees::fetch(chain, sender).await?;
+        requirements.add_debit(journal.sender, leg.get_fee_asset(), fees.approve_fee(&leg, &config)?.fee);
+        requirements.check_accounts(chain.end_settlement().get_pool(), fees.get_assets()).await?;
+
+        let key = key_id.map(|id| IdempotencyKey { id, deadline_s: choose_deadline(limits, &leg, valid_until_ms) });
+        let action = Compound::new(key, vec![leg]).into();
+        let body = TransactionBody::new(&journal.chain_id, journal.sender, rand::random(), valid_until_ms, action);
+        body.check_structure(&journal.chain_id)
+            .and(body.check_keys())
+            .map_err(|it| PayError::Refused(it.to_string()))?;
+        let id = body.compute_id(&journal.chain_id);
+        let awaited_ids = key.map(|key| journal.compute_first_receipt_id(key, 1)).into_iter().chain([id]).collect();
+        let authorization = sender.signer.sign_id(&id).map_err(PayError::Signer)?;
+        send_transaction(chain, history, Transaction { body, authorization }, awaited_ids, report_progress).await
     }
 }

@@ -135,6 +135,10 @@ impl Quote {
         let position = if self.get_terms().payout.is_some() { 0 } else { self.iterate_legs().count() };
         let witness = chain.end_settlement().find_receipt(&self.compute_id().to_receipt_id(position)).await?;
         let (receipt_id, height, code) = receipts[0];
+        let deadline_s = u64::from(KeyedReceiptId::from_id(&receipt_id).deadline_s);
+        if code == ResultCode::CANCELLED && deadline_s >= self.get_terms().expiry_ms / 1000 {
+            return Err(PayError::Cancelled(receipt_id));
+        }
         let Some(witness) = witness.as_ref().map(|it| &it.get_receipts()[0]).filter(|it| !it.code.is_refusal()) else {
             return Err(QuoteError::OtherQuote(receipt_id, code).into());
         };
@@ -167,6 +171,7 @@ impl Payer {
             let receipts = receipts.iter().map(|it| (it.id, it.height, it.code)).collect();
             return quote.report_result(&mut self.chain, receipts, true).await;
         }
+        self.check_batch_cancellation(&quote.get_terms().order).await?;
         history.check_gap().and_then(|()| self.check_refusal())?;
         quote.send_quote(&mut self.chain, &history, &self.sender.signer, confirm_quote, &mut report_progress).await
     }

@@ -45,6 +45,31 @@ fn remittance_executes_whole_and_once_per_order() {
 }
 
 #[test]
+fn cancelled_name_executes_no_exchange_or_hold() {
+    let corridor @ Corridor { alice, bob, .. } = &Corridor::start();
+    let payment = format!("--to {bob} --amount 10 --asset KES");
+    let format_commands = |name: &str| {
+        corridor.run_command(&format!(
+            "exchange sponsor --key issuer.key --customer {alice} {payment} --batch {name} --output {name}"
+        ));
+        [
+            format!("exchange accept --key alice.key --yes {name}"),
+            format!("hold create --key alice.key {payment} --expires-in-s 600 --batch {name}"),
+        ]
+    };
+    corridor.run_command("batch cancel --key alice.key --batch A");
+    format_commands("A").iter().for_each(|command| corridor.assert_error(command, 1, "cancelled"));
+    for ((cancelled, executed), kind) in format_commands("B").iter().zip(format_commands("C")).zip(["exchange", "hold"])
+    {
+        let cancel = format!("batch cancel --key alice.key --kind {kind} --batch");
+        assert_eq!(corridor.run_command(&format!("{cancel} B")), corridor.run_command(&format!("{cancel} B")));
+        corridor.assert_error(cancelled, 1, "cancelled");
+        corridor.run_command(&executed);
+        corridor.assert_error(&format!("{cancel} C"), 1, "refused");
+    }
+}
+
+#[test]
 fn sponsor_lets_a_customer_spend_a_whole_balance() {
     let corridor @ Corridor { cluster, alice, bob, .. } = &Corridor::start();
     let (recipient, deadline) =
