@@ -26,3 +26,18 @@ The first version reported a refusal of the original as "perhaps accepted" whene
 of the overload test stayed unresolved. A copy that is in flight now takes a refused original's place, and its own answer decides.
 
 [second-subscription.md](second-subscription.md) has the measurements of both mechanisms.
+
+## Large senders
+
+At 20,000 transfers/s, a sender always has more than 8,192 pending, so the exemptions above switched hedging off for most of the traffic. With one
+degraded region, e9de842 refused 0.6 to 0.8% of the transfers. Reading the code showed three more delays:
+
+| delay | change |
+|---|---|
+| A refusal waited 200 ms before the next gateway. | Only a retry after all gateways have refused waits. Repeating whole rounds at once would multiply an overload by the number of gateways. |
+| Behind 64 unanswered requests, the queue waited for the timeout of 1.5 s. | It moves to timely gateways as soon as its own counts as slow. |
+| A timely status made a late submission count as a lost packet, although the gateway answers a status without its node. A test with a hung submission path found it. | Only a timely submission counts. |
+
+A request is now exempt only if it is large *and* full, which marks an upload that its own link limits. A large sender copies what the slow gateway already
+has, and moves its new transfers to random timely gateways. Copying those too would double the load of the largest payer, and the nearest gateway alone would
+get two gateways' load; neither was measured. These changes were measured only together with the [send window](send-window.md#real-processes).

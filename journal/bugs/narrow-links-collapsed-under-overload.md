@@ -1,4 +1,4 @@
-# Narrow links collapsed under overload (partly open)
+# Narrow links collapsed under overload
 
 **Found by:** the project's own records.
 
@@ -47,14 +47,17 @@ Now each relay whose echo arrives late adds 100 ms to the lowest timeout; a dead
 Over 53 s, both give 9,900 instead of 8,800 to 9,200 (two seeds). Refusing after 150 instead of 300 ms gained a little more. We left it
 out, because an eager refusal had [already cost more elsewhere](slow-recovery-counted-as-a-full-upload.md).
 
-**What remains:** No variant reached 9,300 in the first 18 s, since no node knows the links' capacity before they are full. If the
+**What remained:** No variant reached 9,300 in the first 18 s, since no node knows the links' capacity before they are full. If the
 overload starts at genesis, the first block can become final later than P4's 3 s: in seeds 15, 22 and 23 of 32 before, and still in
 seed 15. After a stall of 30 s at 3,000 transfers/s, such links need over 30 s for the backlog, before and after the change.
 
+The [send window](../send-window.md) replaced the refusal by late echoes. It carries 9,700 to 10,300 transfers/s in the first 18 s, and the first
+block is timely in all of the seeds 15 to 299. A stall on such links was not measured again.
+
 **Cost:** A slow gateway adds the hop to a relay. Each slow relay delays the replacement of a dead one by 100 ms.
 
-**Test:** `excess_over_the_links_capacity_is_refused`, `known_issue_overloaded_links_carry_most_of_their_capacity` and
-`known_issue_overloaded_links_delay_the_first_final_block`.
+**Test:** `excess_over_the_links_capacity_is_refused`, `overloaded_links_carry_most_of_their_capacity` and
+`overloaded_links_do_not_delay_the_first_final_block`.
 
 **Wrong guesses:** One seed suggested a third more throughput, which was noise. A limit on relayed repetitions changed nothing.
 Counting echoes made a slow but idle gateway refuse, because its batches of one transfer now had echoes. A limit of 1,024
