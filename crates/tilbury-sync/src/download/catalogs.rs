@@ -2,6 +2,7 @@
 //!
 //! A claim of blocks counts once the peer has sent their first range, from which the download then starts.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tilbury_types::{BlockId, FinalityProof, Height, NetworkKey};
@@ -79,6 +80,8 @@ pub(super) struct Catalogs {
     has_requested_handoffs: bool,
     /// In order of preference.
     entries: Vec<Entry>,
+    /// The peers of `entries`.
+    asked_peers: BTreeSet<NetworkKey>,
 }
 
 impl Catalogs {
@@ -102,7 +105,7 @@ impl Catalogs {
         let last_event_us = session.time.monotonic_us;
         let is_awaited = last_event_us < self.connection_deadline_us;
         for peer in session.list_sources(preferred_peers) {
-            if self.entries.iter().all(|entry| entry.peer != peer) {
+            if self.asked_peers.insert(peer) {
                 let (is_sampling, heights, offers, first_range, open_query_count) = Default::default();
                 let mut entry = Entry {
                     peer,
@@ -126,8 +129,8 @@ impl Catalogs {
         for entry in &mut self.entries {
             let is_idle = entry.open_query_count == 0 && !session.requests.is_excluded(&entry.peer);
             if is_idle
-                && session.connected_peers.contains(&entry.peer)
                 && session.wait_until(entry.last_event_us + max_age_us)
+                && session.connected_peers.contains(&entry.peer)
             {
                 entry.request_catalog(session);
             }

@@ -70,6 +70,10 @@ pub(super) fn review_snapshot(
     are_blocks_stalled: bool,
 ) -> Option<Plan> {
     let (price, delay) = (download.price, download.measure_delay(session)?);
+    let now_us = session.time.monotonic_us;
+    let elapsed_us = now_us - session.stage_start.monotonic_us;
+    // Further holders connect, or finish their write.
+    catalogs.refresh_entries(session, SILENCE_TIMEOUT_US.max(elapsed_us / 2));
     if download.is_tentative {
         catalogs.refresh_entries(session, HEDGE_DELAY_US);
         let best_plan = find_best_plan(session, catalogs, &[], DEFAULT_BLOCK_US, are_blocks_stalled);
@@ -84,8 +88,6 @@ pub(super) fn review_snapshot(
     if !delay.is_waiting_for_peers || session.requests.are_most_seats(holders.iter().copied()) {
         return None;
     }
-    let (now_us, elapsed_us) =
-        (session.time.monotonic_us, session.time.monotonic_us - session.stage_start.monotonic_us);
     session.wait_until((now_us + 1).next_multiple_of(HEDGE_DELAY_US / 4));
     if delay.silence_us.max(delay.remaining_us) <= HEDGE_DELAY_US {
         return None;

@@ -162,9 +162,14 @@ impl Requests {
                 && !refusers.contains(&holder.peer)
                 && attempts.requests.iter().all(|(peer, _)| *peer != holder.peer)
         };
-        // Network keys are free, so trying each peer without a seat could take any time.
+        // Network keys are free, so peers without a seat are tried one at a time while a seat can serve.
+        let is_unknown = |holder: &Holder| !holder.is_seated && !holder.is_measured;
         let has_seat = holders.iter().any(|holder| holder.is_seated && !holder.is_slow && is_candidate(holder));
-        let candidates = holders.iter_mut().filter(|holder| (holder.is_seated || !has_seat) && is_candidate(holder));
+        let has_trial = holders.iter().any(|holder| is_unknown(holder) && !holder.is_slow && holder.queue_length > 0);
+        let allows_unknown =
+            !has_seat || (!has_trial && attempts.requests.is_empty() && self.chunk_service_us.is_some());
+        let candidates =
+            holders.iter_mut().filter(|holder| (allows_unknown || !is_unknown(holder)) && is_candidate(holder));
         let is_untried = |holder: &Holder| !holder.is_measured && !holder.is_slow && holder.queue_length == 0;
         candidates.min_by_key(|holder| (!is_untried(holder), holder.estimate_next_us(), holder.distance_us))
     }

@@ -107,6 +107,18 @@ fn holders_that_disconnect_cost_no_timeout() {
 }
 
 #[test]
+fn holders_that_connect_after_the_only_seed_share_the_download() {
+    let mut cluster = start_join(&CHAINS.0, 10_000_000);
+    cluster.seat_peers(0..1);
+    cluster.peers[0].bytes_per_second = 1_250_000;
+    cluster.retain_inputs(|input| !matches!(input, SyncInput::PeerConnected(peer) if *peer != get_key(0)));
+    cluster.run_for(500);
+    (1..PEER_COUNT).for_each(|index| cluster.push_input(SyncInput::PeerConnected(get_key(index))));
+    let duration_ms = finish_join(&mut cluster);
+    assert!(duration_ms < get_snapshot_size() / 10_000 + 3000, "{duration_ms} ms");
+}
+
+#[test]
 fn pages_of_a_list_take_no_round_trip_each() {
     let duration_ms = finish_join(&mut start_join(&CHAINS.0, crate::cluster::UNLIMITED_RATE));
     assert!(duration_ms < 850, "{duration_ms} ms");

@@ -199,6 +199,10 @@ impl Cluster {
         self.inputs.push_back(input);
     }
 
+    pub(crate) fn retain_inputs(&mut self, is_retained: impl Fn(&SyncInput) -> bool) {
+        self.inputs.retain(is_retained);
+    }
+
     /// Starts a sync from all peers in order, to the height of the first.
     pub(crate) fn start_sync(&mut self) {
         let (peers, target_height) =
