@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use siphasher::sip::SipHasher13;
 use tilbury_types::{NetworkKey, Outbound};
 
 use super::attempt::Attempt;
@@ -171,7 +172,12 @@ impl Requests {
         let candidates =
             holders.iter_mut().filter(|holder| (allows_unknown || !is_unknown(holder)) && is_candidate(holder));
         let is_untried = |holder: &Holder| !holder.is_measured && !holder.is_slow && holder.queue_length == 0;
-        candidates.min_by_key(|holder| (!is_untried(holder), holder.estimate_next_us(), holder.distance_us))
+        // The nearest holder gets the head. Later ties are pseudorandom, so that near faulty ones cannot fill the first window.
+        let hasher = SipHasher13::new_with_keys(query_id, self.last_chunk_fragment_us);
+        let break_tie = |holder: &Holder| {
+            if self.last_chunk_fragment_us == 0 { holder.distance_us } else { hasher.hash(&holder.peer.0) }
+        };
+        candidates.min_by_key(|holder| (!is_untried(holder), holder.estimate_next_us(), break_tie(holder)))
     }
 
     /// Records the service time of `attempt`, which has ended, if it carries a large chunk.
