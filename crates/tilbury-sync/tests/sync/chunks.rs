@@ -144,6 +144,26 @@ fn restarted_node_requests_only_the_missing_and_the_damaged_chunks() {
 }
 
 #[test]
+fn stored_chunks_are_kept_although_a_peer_with_another_snapshot_connects_first() {
+    let node = Chain::with_genesis(|builder| builder.keyless_account_count = 40_000);
+    let mut chain = node.clone();
+    chain.extend_to(SNAPSHOT_HEIGHT);
+    let holder = chain.prune_blocks(SNAPSHOT_HEIGHT);
+    chain.extend_to(2 * SNAPSHOT_HEIGHT);
+    let mut cluster = Cluster::new(&node, &[&holder]);
+    cluster.start_sync();
+    cluster.run_until(|cluster| count_requested_chunks(&cluster.peers) > 3);
+
+    let mut cluster = Cluster::new(&cluster.node, &[&chain.prune_blocks(2 * SNAPSHOT_HEIGHT), &holder]);
+    cluster.push_input(SyncInput::PeerDisconnected(get_key(1)));
+    cluster.push_input(SyncInput::Start { peers: Vec::new(), target_height: chain.get_tip().height });
+    cluster.run_for(1500);
+    cluster.push_input(SyncInput::PeerConnected(get_key(1)));
+    cluster.run_until(|cluster| !cluster.snapshot_heights.is_empty());
+    assert_eq!((&cluster.snapshot_heights[..], count_requested_chunks(&cluster.peers)), (&[SNAPSHOT_HEIGHT][..], 2));
+}
+
+#[test]
 fn validator_ignores_a_newer_snapshot_that_only_a_minority_of_seats_offers() {
     let (node, mut chain) = build_chains(&[30]);
     let common = chain.prune_blocks(30);

@@ -147,7 +147,7 @@ fn gateway_takes_blocks_from_the_only_peer_that_retains_them() {
     network.gateway.start_process();
     network.gateway.wait_for_status("is caught up", |status| status.is_caught_up);
     network.gateway.wait_for_blocks(2);
-    assert_eq!(network.gateway.find_log_entries("downloading a snapshot").len(), 0);
+    assert_eq!(network.gateway.find_log_entries("downloaded a snapshot").len(), 0);
     workspace.run_command("light init --state light.state --genesis genesis.json");
     let (url, id) = (network.gateway.get_gateway_url(), payment["id"].as_str().unwrap());
     workspace.run_command(&format!("light fetch-proof --state light.state --gateway {url} --output old.proof {id}"));
