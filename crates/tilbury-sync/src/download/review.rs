@@ -85,7 +85,11 @@ pub(super) fn review_snapshot(
         download.is_tentative = !catalogs.is_search_over(session);
     }
     let holders = download.list_holders(session);
-    if !delay.is_waiting_for_peers || session.requests.are_most_seats(holders.iter().copied()) {
+    if !delay.is_waiting_for_peers {
+        return None;
+    }
+    if session.requests.are_most_seats(holders.iter().copied()) {
+        download.record_link_rate(session);
         return None;
     }
     session.wait_until((now_us + 1).next_multiple_of(HEDGE_DELAY_US / 4));

@@ -143,3 +143,15 @@ fn source_that_another_starves_is_kept_and_sends_no_chunk_twice() {
     assert!((1..requests.len()).all(|index| !requests[..index].contains(&requests[index])));
     assert!(cluster.sum_sent_sizes() < get_snapshot_size() + (2 << 20), "{} bytes", cluster.sum_sent_sizes());
 }
+
+#[test]
+fn slow_link_does_not_make_a_node_leave_the_last_holder_of_its_snapshot() {
+    let mut cluster = start_join(3, 625_000);
+    cluster.seat_peers(0..3);
+    cluster.run_until(|cluster| cluster.sum_sent_sizes() > get_snapshot_size() / 2);
+    let mut chain = CHAINS.1.clone();
+    chain.extend_to(SNAPSHOT_HEIGHT + 5);
+    cluster.peers[1..].iter_mut().for_each(|peer| peer.chain = chain.prune_blocks(SNAPSHOT_HEIGHT + 5));
+    cluster.run_until(|cluster| !cluster.snapshot_heights.is_empty());
+    assert_eq!(cluster.snapshot_heights, [SNAPSHOT_HEIGHT]);
+}
