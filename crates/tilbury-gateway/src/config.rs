@@ -2,12 +2,15 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tilbury_types::{Address, ChainParameters};
+use tokio_rustls::TlsAcceptor;
 
-use crate::ArchiveStoreConfig;
 use crate::receipts::store::ReceiptRetention;
+use crate::watched_files::WatchedFiles;
+use crate::{ArchiveStoreConfig, TlsConfig};
 
 /// Upper bound of the size at which a segment ends. With the largest block, a segment stays below 4 GiB.
 const MAX_SEGMENT_SIZE: u64 = 2 << 30;
@@ -22,6 +25,8 @@ const MAX_DEFAULT_WORKER_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwra
 pub struct GatewayConfig {
     /// Where the gateway accepts clients.
     pub listen_address: SocketAddr,
+    /// The certificate with which it terminates TLS. Without one, it serves plain HTTP.
+    pub tls: Option<TlsConfig>,
     /// Maximum number of client connections. The open-file limit can lower it. A terminal with an open invoice has two.
     pub max_connections: NonZeroUsize,
     /// Maximum rate, and burst, of requests and WebSocket messages from one IP address.
@@ -53,6 +58,7 @@ impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
             listen_address: (Ipv4Addr::LOCALHOST, 7402).into(),
+            tls: None,
             max_connections: const { NonZeroUsize::new(131_072).unwrap() },
             max_requests_per_second: const { NonZeroU32::new(50_000).unwrap() },
             max_buffered_bytes: const { NonZeroUsize::new(256 << 20).unwrap() },
@@ -81,28 +87,31 @@ impl GatewayConfig {
         }
     }
 
-    pub(crate) fn to_server_config(&self) -> ServerConfig {
-        let Self {
-            listen_address,
-            max_connections,
-            max_requests_per_second,
-            max_buffered_bytes,
-            worker_thread_count,
-            ..
-        } = *self;
-        ServerConfig {
-            listen_address,
-            max_connections,
-            max_requests_per_second,
-            max_buffered_bytes,
-            worker_thread_count,
-        }
+    pub(crate) fn load_server_config(&self) -> Result<ServerConfig, ServerConfigError> {
+        Ok(ServerConfig {
+            listen_address: self.listen_address,
+            tls: self.tls.as_ref().map(TlsConfig::open_files).transpose()?.map(Arc::new),
+            max_connections: self.max_connections,
+            max_requests_per_second: self.max_requests_per_second,
+            max_buffered_bytes: self.max_buffered_bytes,
+            worker_thread_count: self.worker_thread_count,
+        })
     }
 }
 
+/// The settings of the API server are unusable.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ServerConfigError {
+    /// The files with these paths are unreadable or invalid, for this cause.
+    #[error("cannot use {0}: {1}")]
+    File(String, String),
+}
+
 /// The settings of the API server, which gateways and edges share. [`GatewayConfig`] describes them.
+#[derive(Clone)]
 pub(crate) struct ServerConfig {
     pub(crate) listen_address: SocketAddr,
+    pub(crate) tls: Option<Arc<WatchedFiles<TlsAcceptor>>>,
     pub(crate) max_connections: NonZeroUsize,
     pub(crate) max_requests_per_second: NonZeroU32,
     pub(crate) max_buffered_bytes: NonZeroUsize,

@@ -18,6 +18,7 @@ use crate::archive::{ArchiveLookups, ArchiveStoreConfig, LocalChain, Uploader};
 use crate::background_runtime::BackgroundRuntime;
 use crate::chain_tips::{ChainTips, Tip};
 use crate::checkpoint_store::CheckpointStore;
+use crate::config::ServerConfig;
 use crate::limits::Limits;
 use crate::node_backend::NodeBackend;
 use crate::node_events::consume_events;
@@ -52,6 +53,9 @@ pub enum GatewayError {
     /// The receipts are not of the node's side of a fork.
     #[error("{} holds the receipts of another fork, whose block {} differs from this node's; move it away", .0.display(), .1)]
     ForkedReceipts(PathBuf, Height),
+    /// The settings of the API server are unusable.
+    #[error(transparent)]
+    Server(#[from] crate::ServerConfigError),
     /// The listening socket cannot be opened.
     #[error("cannot listen on gateway.listen_address {0}: {1}")]
     Listen(SocketAddr, io::Error),
@@ -78,6 +82,7 @@ impl From<tilbury_archive::ArchiveError> for GatewayError {
 /// A running gateway. Open it, start the node with [`Gateway::create_role`], then call [`Gateway::serve`].
 pub struct Gateway {
     config: GatewayConfig,
+    server_config: ServerConfig,
     genesis: Arc<Genesis>,
     tips: Arc<ChainTips>,
     subscribers: Arc<SubscriberRegistry>,
@@ -110,6 +115,8 @@ impl Gateway {
     /// # Errors
     /// Returns [`GatewayError`] if the store is locked or damaged.
     pub fn open(mut config: GatewayConfig, genesis: Arc<Genesis>, data_directory: &Path) -> Result<Self, GatewayError> {
+        // An error must precede the migrations, so that the previous release can still start.
+        let server_config = config.load_server_config()?;
         let receipt_directory = data_directory.join("receipts");
         if config.max_receipt_bytes.is_none() && !config.archive {
             if config.archive_store.is_none() && config.receipt_retention_s.is_none() {
@@ -164,6 +171,7 @@ impl Gateway {
         spawn_thread("gateway-push", move || consume_events(event_receiver, dispatcher, &commands, &stop_flag))?;
         Ok(Self {
             config,
+            server_config,
             genesis,
             tips,
             subscribers,
@@ -221,7 +229,7 @@ impl Gateway {
         crate::telemetry::describe_metrics();
         let archive = self.start_uploader(&*node)?;
         self.start_importer(&*node, archive.clone())?;
-        let (parameters, config) = (self.genesis.parameters, self.config.to_server_config());
+        let (parameters, config) = (self.genesis.parameters, self.server_config.clone());
         let thread_count = config.get_worker_thread_count();
         let queues = Arc::new(ReadQueues::start(thread_count).map_err(GatewayError::Thread)?);
         let prover = Prover {

@@ -41,12 +41,15 @@ mod receipts;
 mod recent_blocks;
 mod service;
 mod telemetry;
+mod tls;
+mod watched_files;
 mod websocket;
 
 pub use archive::ArchiveStoreConfig;
 pub use chain_node::{ChainNode, NodeProgress};
-pub use config::GatewayConfig;
+pub use config::{GatewayConfig, ServerConfigError};
 pub use edge::{Edge, EdgeConfig, EdgeError};
 pub use gateway::{Gateway, GatewayError};
 pub use receipts::store as receipt_store;
 pub use tilbury_archive::ReceiptSelector;
+pub use tls::TlsConfig;

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 
 use crate::buffer_pool::{BufferPool, EvictableBuffer};
 use crate::failure::{Failure, Result};
+use crate::tls::ClientStream;
 
 pub(crate) struct ReadMeter {
     pool: Arc<BufferPool>,
@@ -50,7 +50,7 @@ impl ReadMeter {
 
 /// A read fails when `meter` loses its memory.
 pub(crate) struct MeteredStream {
-    pub(crate) connection: TcpStream,
+    pub(crate) connection: ClientStream,
     pub(crate) meter: Option<Box<ReadMeter>>,
 }
 

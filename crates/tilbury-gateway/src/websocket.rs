@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use tilbury_api::ErrorCode;
-use tokio::net::TcpStream;
+use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
@@ -21,6 +21,7 @@ use tokio_tungstenite::tungstenite::{Error, Message};
 
 use crate::buffer_pool::BufferPool;
 use crate::metered_stream::{MeteredStream, ReadMeter};
+use crate::tls::{ClientStream, get_socket};
 
 /// Maximum time for which a client may leave its socket's buffer full.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -92,7 +93,7 @@ pub(crate) struct Socket {
 impl Socket {
     /// Wraps `stream` after its handshake. `read_bytes` were received after the request.
     pub(crate) async fn new(
-        stream: TcpStream,
+        stream: ClientStream,
         read_bytes: Vec<u8>,
         limits: ReadLimits,
         write_buffers: Arc<BufferPool>,
@@ -134,7 +135,9 @@ impl Socket {
         // A pong may be partly written, and must end first.
         if futures_util::poll!(self.stream.flush()).is_ready() {
             let written_size = self.write_bytes(&bytes)?;
-            if written_size == bytes.len() {
+            if written_size == bytes.len()
+                && matches!(self.stream.get_mut().connection.flush().now_or_never(), Some(Ok(())))
+            {
                 return Ok(());
             }
             bytes = bytes[written_size..].to_vec();
@@ -142,9 +145,13 @@ impl Socket {
         Box::pin(self.send_remainder(bytes)).await
     }
 
-    /// Writes as much of `bytes` as the socket takes now, and returns that size.
-    fn write_bytes(&self, bytes: &[u8]) -> Result<usize, Closure> {
-        match self.stream.get_ref().connection.try_write(bytes) {
+    /// Writes as much of `bytes` as the connection takes now, and returns that size.
+    fn write_bytes(&mut self, bytes: &[u8]) -> Result<usize, Closure> {
+        let result = match &mut self.stream.get_mut().connection {
+            ClientStream::Left(socket) => socket.try_write(bytes),
+            ClientStream::Right(stream) => stream.write(bytes).now_or_never().unwrap_or(Ok(0)),
+        };
+        match result {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
             result => result.map_err(|_| Closure::Aborted),
         }
@@ -153,9 +160,10 @@ impl Socket {
     async fn send_remainder(&mut self, bytes: Vec<u8>) -> Result<(), Closure> {
         let (size, mut offset) = (bytes.len(), 0);
         let mut buffer = self.write_buffers.insert_buffer(bytes).map_err(|_| Closure::Aborted)?;
-        while offset < size {
+        loop {
             let wait_until_writable = async {
-                self.stream.flush().await.is_ok() && self.stream.get_ref().connection.writable().await.is_ok()
+                self.stream.flush().await.is_ok()
+                    && (offset == size || get_socket(&self.stream.get_ref().connection).writable().await.is_ok())
             };
             tokio::select! {
                 result = timeout(WRITE_TIMEOUT, wait_until_writable) => if result != Ok(true) {
@@ -166,10 +174,12 @@ impl Socket {
                     return Err(Closure::Aborted);
                 }
             }
+            if offset == size {
+                return Ok(());
+            }
             let chunk: Bytes = buffer.copy_chunk(offset, WRITE_CHUNK_SIZE).map_err(|_| Closure::Aborted)?;
             offset += self.write_bytes(&chunk)?;
         }
-        Ok(())
     }
 
     /// Ends the connection, with the closing handshake unless it is aborted.
@@ -177,7 +187,7 @@ impl Socket {
         let frame = match closure {
             Closure::Aborted => {
                 // The reset frees the kernel's unsent bytes too.
-                let _ = self.stream.get_ref().connection.set_zero_linger();
+                let _ = get_socket(&self.stream.get_ref().connection).set_zero_linger();
                 return;
             }
             Closure::ByClient => None,
@@ -193,7 +203,7 @@ impl Socket {
         let _ = timeout(WRITE_TIMEOUT, send_close).await;
         // Closing with unread bytes would send a reset, which can discard the last messages at the client.
         let stream = &mut self.stream.get_mut().connection;
-        let _ = tokio::io::AsyncWriteExt::shutdown(stream).await;
+        let _ = stream.shutdown().await;
         let _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(stream, &mut tokio::io::sink())).await;
     }
 }

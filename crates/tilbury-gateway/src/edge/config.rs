@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::GatewayConfig;
 use crate::config::ServerConfig;
+use crate::{GatewayConfig, ServerConfigError, TlsConfig};
 
 /// The configuration of an edge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +22,8 @@ pub struct EdgeConfig {
     pub metrics_address: Option<SocketAddr>,
     /// See [`GatewayConfig::listen_address`].
     pub listen_address: SocketAddr,
+    /// See [`GatewayConfig::tls`].
+    pub tls: Option<TlsConfig>,
     /// See [`GatewayConfig::max_connections`].
     pub max_connections: NonZeroUsize,
     /// See [`GatewayConfig::max_requests_per_second`].
@@ -43,6 +46,7 @@ impl Default for EdgeConfig {
             metrics_address: None,
             simulated_delays_us: Vec::new(),
             listen_address: gateway.listen_address,
+            tls: None,
             // 250,000 terminals, and those of a failed edge.
             max_connections: const { NonZeroUsize::new(524_288).unwrap() },
             max_requests_per_second: gateway.max_requests_per_second,
@@ -53,13 +57,14 @@ impl Default for EdgeConfig {
 }
 
 impl EdgeConfig {
-    pub(super) fn to_server_config(&self) -> ServerConfig {
-        ServerConfig {
+    pub(super) fn load_server_config(&self) -> Result<ServerConfig, ServerConfigError> {
+        Ok(ServerConfig {
             listen_address: self.listen_address,
+            tls: self.tls.as_ref().map(TlsConfig::open_files).transpose()?.map(Arc::new),
             max_connections: self.max_connections,
             max_requests_per_second: self.max_requests_per_second,
             max_buffered_bytes: self.max_buffered_bytes,
             worker_thread_count: self.worker_thread_count,
-        }
+        })
     }
 }

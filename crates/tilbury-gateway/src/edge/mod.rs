@@ -52,6 +52,9 @@ pub enum EdgeError {
     /// The genesis document is unusable.
     #[error("invalid genesis document: {0}")]
     Genesis(GenesisError),
+    /// The settings of the API server are unusable.
+    #[error(transparent)]
+    Server(#[from] crate::ServerConfigError),
     /// A listening socket cannot be opened.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
@@ -76,7 +79,7 @@ impl Edge {
     /// # Errors
     /// Returns [`EdgeError`] if `config` or `genesis` is invalid, or an address is unavailable.
     pub fn start(config: &EdgeConfig, genesis: Arc<Genesis>) -> Result<Self, EdgeError> {
-        let server_config = config.to_server_config();
+        let server_config = config.load_server_config()?;
         // Certificates have their own threads, so that they never queue behind reconnecting clients.
         let feed_runtime = BackgroundRuntime::start("edge-feed", FEED_THREAD_COUNT).map_err(EdgeError::Thread)?;
         let runtime = BackgroundRuntime::start("edge-http", server_config.get_worker_thread_count())

@@ -13,6 +13,7 @@ use tilbury_network::socket::{create_socket, has_spare_descriptors};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use super::admission::Client;
@@ -22,6 +23,8 @@ use crate::background_runtime::BackgroundRuntime;
 use crate::config::ServerConfig;
 use crate::failure::{Failure, Result};
 use crate::service::ApiService;
+use crate::tls::accept_stream;
+use crate::watched_files::WatchedFiles;
 
 /// Number of connections that wait for `accept`. The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -34,6 +37,8 @@ const MAX_REFUSAL_COUNT: usize = 64;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+type Tls = Option<Arc<WatchedFiles<TlsAcceptor>>>;
 
 /// Starts to serve `service` on `runtime`, and returns the bound address.
 pub(crate) fn start_server(
@@ -57,7 +62,8 @@ pub(crate) fn start_server(
     let listener = socket.listen(LISTEN_BACKLOG)?;
     let bound_address = listener.local_addr()?;
     tokio::spawn(run_maintenance(service.clone()));
-    tokio::spawn(accept_connections(listener, service));
+    tokio::spawn(watch_files(config.tls.clone()));
+    tokio::spawn(accept_connections(listener, config.tls.clone(), service));
     Ok(bound_address)
 }
 
@@ -69,7 +75,14 @@ async fn run_maintenance(service: Arc<ApiService>) {
     }
 }
 
-async fn accept_connections(listener: TcpListener, service: Arc<ApiService>) {
+async fn watch_files<T: Send + Sync + 'static>(files: Option<Arc<WatchedFiles<T>>>) {
+    while let Some(files) = files.clone() {
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        let _ = tokio::task::spawn_blocking(move || files.reload_files()).await;
+    }
+}
+
+async fn accept_connections(listener: TcpListener, tls: Tls, service: Arc<ApiService>) {
     let router = build_router(service.clone());
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSAL_COUNT));
     let idle_connections = Arc::new(IdleConnections::default());
@@ -90,12 +103,12 @@ async fn accept_connections(listener: TcpListener, service: Arc<ApiService>) {
             Ok(permit) => {
                 let client = Client::new(peer_address.ip(), permit);
                 let tracker = Arc::new(IdleTracker::new(idle_connections.clone(), number));
-                tokio::spawn(serve_connection(stream, client, tracker, router.clone()));
+                tokio::spawn(serve_connection(stream, tls.clone(), client, tracker, router.clone()));
             }
             Err(failure) => {
-                let permit = refusal_permits.clone().acquire_owned().await;
+                let (permit, tls) = (refusal_permits.clone().acquire_owned().await, tls.clone());
                 tokio::spawn(async move {
-                    let _ = tokio::time::timeout(REFUSAL_TIMEOUT, refuse_connection(stream, failure)).await;
+                    let _ = tokio::time::timeout(REFUSAL_TIMEOUT, refuse_connection(stream, tls, failure)).await;
                     drop(permit);
                 });
             }
@@ -113,11 +126,15 @@ async fn reserve_connection(service: &ApiService, idle_connections: &IdleConnect
     }
 }
 
-async fn serve_connection(stream: TcpStream, client: Client, tracker: Arc<IdleTracker>, router: Router) {
-    if stream.set_nodelay(true).is_err() {
-        return;
-    }
+async fn serve_connection(socket: TcpStream, tls: Tls, client: Client, tracker: Arc<IdleTracker>, router: Router) {
     let close_request = tracker.close_request.clone();
+    let stream = tokio::select! {
+        result = accept_stream(tls.as_deref(), socket) => match result {
+            Ok(stream) => stream,
+            Err(error) => return tracing::debug!(%error, "client handshake failed"),
+        },
+        () = close_request.notified() => return,
+    };
     let service = hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(client.clone());
         request.extensions_mut().insert(tracker.clone());
@@ -140,14 +157,16 @@ async fn serve_connection(stream: TcpStream, client: Client, tracker: Arc<IdleTr
 }
 
 /// Answers the first request with `failure`, and reads until the client closes, so that no reset discards the answer.
-async fn refuse_connection(mut stream: TcpStream, failure: Failure) -> io::Result<u64> {
+async fn refuse_connection(socket: TcpStream, tls: Tls, failure: Failure) -> io::Result<u64> {
     let body = serde_json::to_string(&failure.record_refusal())?;
     let response = format!(
         "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\ncontent-type: application/json\r\n\
          cache-control: no-store\r\naccess-control-allow-origin: *\r\ncontent-length: {}\r\n\r\n{body}",
         body.len()
     );
+    let mut stream = accept_stream(tls.as_deref(), socket).await?;
     stream.read_u8().await?;
     stream.write_all(response.as_bytes()).await?;
+    stream.flush().await?;
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
 }

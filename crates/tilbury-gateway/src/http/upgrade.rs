@@ -10,11 +10,11 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use hyper_util::rt::TokioIo;
 use tilbury_api::ErrorCode;
-use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 
 use crate::buffer_pool::BufferPool;
 use crate::failure::Failure;
+use crate::tls::ClientStream;
 use crate::websocket::{ReadLimits, Socket};
 
 /// Number of random bytes in a `Sec-WebSocket-Key`.
@@ -35,7 +35,7 @@ pub(super) fn upgrade_connection<F: Future<Output = ()> + Send + 'static>(
     };
     let upgrade = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
-        let Ok(Ok(parts)) = upgrade.await.map(|upgraded| upgraded.downcast::<TokioIo<TcpStream>>()) else { return };
+        let Ok(Ok(parts)) = upgrade.await.map(|upgraded| upgraded.downcast::<TokioIo<ClientStream>>()) else { return };
         // The copy releases the HTTP read buffer.
         let (stream, read_bytes) = (parts.io.into_inner(), parts.read_buf.to_vec());
         drop(parts.read_buf);

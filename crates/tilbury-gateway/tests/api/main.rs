@@ -21,6 +21,7 @@ mod submission;
 mod subscriber;
 mod subscriptions;
 mod through_edge;
+mod tls;
 mod views;
 mod websocket;
 

@@ -25,6 +25,7 @@ pub(crate) struct Arguments {
 fn read_config(path: &Path) -> anyhow::Result<EdgeConfig> {
     let mut config: EdgeConfig = toml::from_str(&std::fs::read_to_string(path)?)?;
     config.genesis_file = path.with_file_name(&config.genesis_file);
+    config.tls.iter_mut().for_each(|tls| tls.resolve_paths(path.parent().unwrap_or(path)));
     read_secret_urls(&mut config.gateways, path).context("invalid `gateways`")?;
     Ok(config)
 }
