@@ -1,8 +1,8 @@
-//! Input: the number of decimal places, then the text of an amount, an address or a hash.
+//! Input: the number of decimal places, then the text of an amount, an address, a hash, an access token or a read request.
 
 #![no_main]
 
-use tilbury_api::{format_amount, parse_amount};
+use tilbury_api::{AccessToken, ReadRequest, format_amount, parse_amount};
 use tilbury_types::{Address, Hash};
 
 /// Returns `text` with a decimal point and without leading and trailing zeros.
@@ -19,6 +19,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
     if let Ok(address) = text.parse::<Address>() {
         assert_eq!(address.to_string(), text.to_ascii_lowercase());
+    }
+    if let Ok(token) = text.parse::<AccessToken>() {
+        assert_eq!(token.to_string(), text);
+    }
+    if let Ok(request) = text.parse::<ReadRequest>() {
+        assert_eq!(request.to_string(), text);
     }
     if let Ok(hash) = text.parse::<Hash>() {
         assert_eq!(hash.to_string(), text.to_ascii_lowercase());

@@ -49,6 +49,10 @@ pub enum ErrorCode {
     InvalidDeadline,
     /// The asset's quota of idempotency keys is used up.
     QuotaExceeded,
+    /// The gateway is restricted, and the request has no valid access token.
+    Unauthorized,
+    /// The access token does not permit the request.
+    Forbidden,
 }
 
 impl ErrorCode {
@@ -56,6 +60,8 @@ impl ErrorCode {
     pub fn get_http_status(self) -> u16 {
         match self {
             Self::MalformedRequest => 400,
+            Self::Unauthorized => 401,
+            Self::Forbidden => 403,
             Self::NotFound | Self::NotFinal => 404,
             Self::Pruned => 410,
             Self::RequestTooLarge => 413,
@@ -144,7 +150,7 @@ mod tests {
             names.join(" "),
             "malformed_request request_too_large not_found not_final pruned not_caught_up overloaded rate_limited \
              internal foreign_chain invalid_transaction invalid_signature expired validity_too_long invalid_evidence \
-             key_used invalid_deadline quota_exceeded"
+             key_used invalid_deadline quota_exceeded unauthorized forbidden"
         );
         let json = serde_json::to_string(&ApiError::new(ErrorCode::NotCaughtUp, "syncing")).unwrap();
         assert_eq!(json, r#"{"code":"not_caught_up","message":"syncing"}"#);

@@ -100,6 +100,12 @@ pub struct ControlsView {
     /// Each non-zero balance without its open holds.
     #[serde(default)]
     pub available: Vec<AmountView>,
+    /// Whether `held` and `available` are empty because the client's access token does not cover the account.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hides_amounts: bool,
+    /// Whether the address has no account, so that a payment to it costs the account price.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_absent: bool,
 }
 
 /// Returns `amount` of `asset` with its code. An asset outside `assets` is shown in base units, and says so.

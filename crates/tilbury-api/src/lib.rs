@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod access;
 mod amount;
 mod block_feed;
 mod error;
@@ -22,6 +23,7 @@ mod submission;
 mod subscription;
 mod views;
 
+pub use access::*;
 pub use amount::*;
 pub use block_feed::*;
 pub use error::*;

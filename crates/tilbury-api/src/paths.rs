@@ -55,7 +55,7 @@ pub const HANDOFF_PROOF: &str = "/v1/proofs/handoff/{term}";
 pub const ANCESTRY_PROOF: &str = "/v1/proofs/ancestry/{height}";
 /// `GET` with a [`crate::CatchUpQuery`]: binary `tilbury_light::CatchUpPage`.
 pub const CATCH_UP: &str = "/v1/proofs/catch-up";
-/// `GET` with an [`crate::AnchorQuery`]: binary `Proof::Payment` for the receipt `id`.
+/// `GET` with a [`crate::PaymentQuery`]: binary `Proof::Payment` for the receipt `id`.
 pub const PAYMENT_PROOF: &str = "/v1/proofs/payment/{id}";
 /// `GET` with an [`crate::AnchorQuery`]: binary `Proof::Payment` for the first receipt of the latest execution of the
 /// idempotency key whose [`tilbury_types::ReceiptPrefix`] is `prefix`.

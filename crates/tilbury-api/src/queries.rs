@@ -104,6 +104,19 @@ pub struct AnchorQuery {
     pub anchor_height: Option<Height>,
 }
 
+/// The query of the proof of a receipt by its ID.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PaymentQuery {
+    /// The height of the client's finalized header. Blocks up to it get an ancestry proof to it.
+    #[param(value_type = Option<u64>)]
+    pub anchor_height: Option<Height>,
+    /// The hexadecimal `TransactionBody` of the receipt's compound transaction. With it, a restricted gateway serves the
+    /// receipt to each party of that transaction.
+    pub transaction: Option<String>,
+}
+
 /// Selects consecutive receipts of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

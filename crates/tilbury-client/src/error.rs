@@ -119,6 +119,14 @@ pub(crate) fn describe_refusal(error: &ApiError) -> String {
     format!("{}: {}", error.code, printable_characters.take(MAX_QUOTED_MESSAGE_LENGTH).collect::<String>())
 }
 
+impl ClientError {
+    /// Returns whether no gateway has served the request, and one has answered that the client's access token does not
+    /// permit it.
+    pub fn is_forbidden(&self) -> bool {
+        matches!(self, Self::Unavailable(failures) if failures.iter().any(|it| it.1.is_forbidden()))
+    }
+}
+
 impl GatewayError {
     /// Describes `error` by its root cause.
     pub(crate) fn from_transport(error: &dyn std::error::Error) -> Self {
@@ -130,6 +138,11 @@ impl GatewayError {
     pub(crate) fn is_missing_item(&self) -> bool {
         use ErrorCode::{NotFinal, NotFound, Pruned};
         matches!(self, Self::Refused(ApiError { code: NotFinal | NotFound | Pruned, .. }) | Self::InvalidCheckpoint(_))
+    }
+
+    /// Returns whether the client's access token does not permit the request. It may well permit others.
+    pub(crate) fn is_forbidden(&self) -> bool {
+        matches!(self, Self::Refused(ApiError { code: ErrorCode::Forbidden, .. }))
     }
 
     /// Returns whether the gateway claims that it no longer retains the requested item.

@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 use tilbury_types::{Address, ChainParameters};
 use tokio_rustls::TlsAcceptor;
 
+use crate::access::TokenVerifier;
 use crate::receipts::store::ReceiptRetention;
 use crate::watched_files::WatchedFiles;
-use crate::{ArchiveStoreConfig, TlsConfig};
+use crate::{AccessConfig, ArchiveStoreConfig, TlsConfig};
 
 /// Upper bound of the size at which a segment ends. With the largest block, a segment stays below 4 GiB.
 const MAX_SEGMENT_SIZE: u64 = 2 << 30;
@@ -25,6 +26,8 @@ const MAX_DEFAULT_WORKER_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwra
 pub struct GatewayConfig {
     /// Where the gateway accepts clients.
     pub listen_address: SocketAddr,
+    /// Who may use the API. Only a loopback `listen_address` has a default, which is open.
+    pub access: Option<AccessConfig>,
     /// The certificate with which it terminates TLS. Without one, it serves plain HTTP.
     pub tls: Option<TlsConfig>,
     /// Maximum number of client connections. The open-file limit can lower it. A terminal with an open invoice has two.
@@ -58,6 +61,7 @@ impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
             listen_address: (Ipv4Addr::LOCALHOST, 7402).into(),
+            access: None,
             tls: None,
             max_connections: const { NonZeroUsize::new(131_072).unwrap() },
             max_requests_per_second: const { NonZeroU32::new(50_000).unwrap() },
@@ -90,6 +94,7 @@ impl GatewayConfig {
     pub(crate) fn load_server_config(&self) -> Result<ServerConfig, ServerConfigError> {
         Ok(ServerConfig {
             listen_address: self.listen_address,
+            tokens: TokenVerifier::load(self.access.as_ref(), self.listen_address)?,
             tls: self.tls.as_ref().map(TlsConfig::open_files).transpose()?.map(Arc::new),
             max_connections: self.max_connections,
             max_requests_per_second: self.max_requests_per_second,
@@ -105,12 +110,22 @@ pub enum ServerConfigError {
     /// The files with these paths are unreadable or invalid, for this cause.
     #[error("cannot use {0}: {1}")]
     File(String, String),
+    /// Other machines can reach this address, and the operator has not chosen who may use it.
+    #[error(
+        "listen_address {0} is not a loopback address, so `access` is required. Beside it, set access = \"open\" to let \
+         anyone read every account and transfer, or access.restricted.operators = [\"ADDRESS\"] to require tokens (docs/access.md)"
+    )]
+    MissingAccess(SocketAddr),
+    /// No key can sign a token.
+    #[error("access.restricted.operators is empty")]
+    MissingOperator,
 }
 
 /// The settings of the API server, which gateways and edges share. [`GatewayConfig`] describes them.
 #[derive(Clone)]
 pub(crate) struct ServerConfig {
     pub(crate) listen_address: SocketAddr,
+    pub(crate) tokens: Option<Arc<TokenVerifier>>,
     pub(crate) tls: Option<Arc<WatchedFiles<TlsAcceptor>>>,
     pub(crate) max_connections: NonZeroUsize,
     pub(crate) max_requests_per_second: NonZeroU32,

@@ -41,7 +41,10 @@ impl IntoResponse for Failure {
         let status = StatusCode::from_u16(self.0.code.get_http_status()).expect("every code has a valid status");
         // A load balancer chooses a gateway per connection, so the client's retry needs a new one.
         let closure = (self.0.code == ErrorCode::NotCaughtUp).then_some([(header::CONNECTION, "close")]);
-        (status, closure, Json(self.record_refusal())).into_response()
+        // After a `Basic` challenge, a browser would add the token to the WebSockets of any other page.
+        let challenge = (self.0.code == ErrorCode::Unauthorized)
+            .then_some([(header::WWW_AUTHENTICATE, "Bearer realm=\"tilbury\"")]);
+        (status, closure, challenge, Json(self.record_refusal())).into_response()
     }
 }
 

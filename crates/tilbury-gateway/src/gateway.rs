@@ -251,7 +251,8 @@ impl Gateway {
             queues,
         });
         let (genesis, tips, subscribers) = (self.genesis.clone(), self.tips.clone(), self.subscribers.clone());
-        let service = ApiService { genesis, chain_id, tips, subscribers, limits, backend };
+        let service =
+            ApiService { genesis, chain_id, tips, subscribers, limits, tokens: config.tokens.clone(), backend };
         let runtime = BackgroundRuntime::start("gateway-http", thread_count).map_err(GatewayError::Thread)?;
         let address = http::start_server(self.server.insert(runtime), &config, service)
             .map_err(|error| GatewayError::Listen(config.listen_address, error))?;

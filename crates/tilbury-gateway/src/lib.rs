@@ -16,6 +16,7 @@
 
 #![forbid(unsafe_code)]
 
+mod access;
 mod archive;
 mod backend;
 mod background_runtime;
@@ -45,6 +46,7 @@ mod tls;
 mod watched_files;
 mod websocket;
 
+pub use access::{AccessConfig, RestrictedAccess};
 pub use archive::ArchiveStoreConfig;
 pub use chain_node::{ChainNode, NodeProgress};
 pub use config::{GatewayConfig, ServerConfigError};

@@ -7,6 +7,7 @@ use governor::{DefaultKeyedRateLimiter, Quota};
 use tilbury_api::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::access::TransferQuotas;
 use crate::buffer_pool::BufferPool;
 use crate::config::ServerConfig;
 use crate::failure::{Failure, Result};
@@ -59,6 +60,13 @@ impl Capacity {
     }
 }
 
+/// Whose request rate a client uses.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum RateKey {
+    Address(IpAddr),
+    Customer(Arc<str>),
+}
+
 pub(crate) struct Limits {
     pub(crate) connections: Capacity,
     pub(crate) subscriptions: Capacity,
@@ -72,7 +80,8 @@ pub(crate) struct Limits {
     pub(crate) read_buffers: Arc<BufferPool>,
     /// WebSocket messages that the socket has not taken yet.
     pub(crate) write_buffers: Arc<BufferPool>,
-    request_rates: DefaultKeyedRateLimiter<IpAddr>,
+    pub(crate) transfer_quotas: TransferQuotas,
+    request_rates: DefaultKeyedRateLimiter<RateKey>,
     max_requests_per_second: u32,
 }
 
@@ -94,14 +103,19 @@ impl Limits {
             request_buffers: BufferPool::new("request bodies", pool_size),
             read_buffers: BufferPool::new("responses and look-ups", pool_size),
             write_buffers: BufferPool::new("unsent messages", pool_size),
+            transfer_quotas: TransferQuotas::default(),
             request_rates: DefaultKeyedRateLimiter::keyed(Quota::per_second(config.max_requests_per_second)),
             max_requests_per_second: config.max_requests_per_second.get(),
         }
     }
 
     /// Counts one request or message of `client`.
-    pub(crate) fn check_request_rate(&self, client: IpAddr) -> Result<()> {
-        self.request_rates.check_key(&client).map_err(|_| {
+    pub(crate) fn check_request_rate(&self, key: &RateKey) -> Result<()> {
+        self.request_rates.check_key(key).map_err(|_| {
+            let client = match key {
+                RateKey::Address(address) => address.to_string(),
+                RateKey::Customer(name) => format!("{name:?}"),
+            };
             let message = format!("{client} exceeds {} requests per second", self.max_requests_per_second);
             Failure::new(ErrorCode::RateLimited, message)
         })
@@ -110,6 +124,7 @@ impl Limits {
     /// Forgets the clients that are below their rate, which bounds the table by the clients of about one second.
     pub(crate) fn prune_request_rates(&self) {
         self.request_rates.retain_recent();
+        self.transfer_quotas.prune_customers(std::time::Instant::now());
     }
 }
 

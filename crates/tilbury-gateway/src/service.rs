@@ -6,6 +6,7 @@ use tilbury_api::{FinalityMode, Status};
 use tilbury_types::state::StatePath;
 use tilbury_types::{Address, ChainId, FinalityProof, Genesis};
 
+use crate::access::TokenVerifier;
 use crate::backend::Backend;
 use crate::chain_tips::ChainTips;
 use crate::failure::Result;
@@ -18,6 +19,8 @@ pub(crate) struct ApiService {
     pub(crate) tips: Arc<ChainTips>,
     pub(crate) subscribers: Arc<SubscriberRegistry>,
     pub(crate) limits: Arc<Limits>,
+    /// It is `None` if access is open.
+    pub(crate) tokens: Option<Arc<TokenVerifier>>,
     pub(crate) backend: Arc<dyn Backend>,
 }
 

@@ -110,7 +110,7 @@ impl Requirements {
                 view.and_then(|view| parse_amount(&view.value, *decimals).ok()).map_or(0, |amount| amount.0)
             };
             let (available, held) = (find_amount(&view.available), find_amount(&view.held));
-            if required > available && (held > 0 || !self.checks_only_held_balances) {
+            if required > available && !view.hides_amounts && (held > 0 || !self.checks_only_held_balances) {
                 let [required, available, held] =
                     [required, available, held].map(|units| format_amount(Amount(units), *decimals).into());
                 return Err(ControlError::InsufficientFunds {

@@ -1,7 +1,7 @@
 //! The chain as a pool of untrusted gateways proves it.
 
 use futures_util::future::join_all;
-use tilbury_api::ReceiptStream;
+use tilbury_api::{ControlsView, ReceiptStream, paths};
 use tilbury_light::LightClient;
 use tilbury_types::{Address, GovernanceState, Height, KeyId, PROTOCOL_VERSION_2, Receipt, TransactionId};
 use tokio::task::JoinHandle;
@@ -39,6 +39,17 @@ impl GatewayChain {
             self.client = QueryClient::new(self.pool.clone(), settlement.get_light_client().clone(), self.config.query);
         }
         &mut self.client
+    }
+}
+
+/// A restricted gateway proves no other customer's account, so the answer is then its claim.
+async fn is_account_absent(client: &mut QueryClient, address: &Address) -> Result<bool, ClientError> {
+    match client.fetch_account(address).await {
+        Err(error) if error.is_forbidden() => {
+            let view: ControlsView = client.fetch_json(&paths::fill_path(paths::ACCOUNT_CONTROLS, address)).await?;
+            Ok(view.is_absent)
+        }
+        result => Ok(result?.0.get_record().is_none()),
     }
 }
 
@@ -84,12 +95,12 @@ impl Chain for GatewayChain {
         let client = self.end_settlement();
         let requests = addresses.iter().map(|address| {
             let mut client = client.clone_without_store();
-            async move { (client.fetch_account(address).await, client) }
+            async move { (is_account_absent(&mut client, address).await, client) }
         });
         let mut new_count = 0;
         for (result, request_client) in join_all(requests.collect::<Vec<_>>()).await {
             client.adopt_light_client(request_client.get_light_client())?;
-            new_count += usize::from(result?.0.get_record().is_none());
+            new_count += usize::from(result?);
         }
         Ok(new_count)
     }

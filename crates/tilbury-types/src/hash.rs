@@ -119,6 +119,10 @@ pub enum Domain {
     Completion = 42,
     /// An operator's grant of the right to sign checkpoint files.
     CheckpointDelegation = 60,
+    /// An operator's grant of access to its gateways.
+    AccessGrant = 61,
+    /// An account's consent that a customer of a gateway's operator reads it.
+    ReadConsent = 62,
     /// The receipt ID from which a hold's ID is derived.
     HoldId = 48,
     /// A requested hold.

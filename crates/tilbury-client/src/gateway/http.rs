@@ -129,6 +129,11 @@ impl Gateway {
         }
     }
 
+    /// Returns whether its URL has a password, such as an access token.
+    pub(crate) fn has_credentials(&self) -> bool {
+        self.base_url.password().is_some()
+    }
+
     /// Returns the shortest time in which the gateway has answered a request.
     pub(crate) fn get_round_trip(&self) -> Option<Duration> {
         read_min_time(&self.min_response_time_us)

@@ -122,7 +122,7 @@ impl GatewaySelector {
     }
 
     pub(crate) fn record_failure(&mut self, error: &GatewayError) {
-        if !error.is_missing_item() {
+        if !error.is_missing_item() && !error.is_forbidden() {
             self.pool.set_available(self.gateway_index, false);
         }
         let order = self.list_indices();

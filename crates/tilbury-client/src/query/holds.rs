@@ -93,7 +93,7 @@ impl QueryClient {
     }
 
     /// Waits until an account has placed the hold of `request`. Returns `None` once a block after the request's expiry
-    /// proves that the hold is not open.
+    /// proves that the hold is not open. Restricted gateways prove no such absence, so it is then their claim.
     ///
     /// # Errors
     /// As [`QueryClient::catch_up`]. The hold can still be placed, so call it again.
@@ -132,7 +132,21 @@ impl QueryClient {
     }
 
     async fn fetch_open_hold(&mut self, id: HoldId) -> Result<(Option<HoldState>, VerifiedHeader), ClientError> {
-        let (value, block) = self.fetch_holding(&paths::fill_path(paths::HOLD_PROOF, id), HoldingKey::Hold(id)).await?;
+        let (path, mut earlier_block) = (paths::fill_path(paths::HOLD_PROOF, id), None);
+        let has_tokens = self.get_pool().get_gateways().iter().all(|gateway| gateway.has_credentials());
+        let (value, block) = loop {
+            match self.fetch_holding(&path, HoldingKey::Hold(id)).await {
+                // A restricted gateway withholds a proof of absence. Its refusal counts for a block that preceded it.
+                Err(error) if has_tokens && error.is_forbidden() => match earlier_block {
+                    Some(block) => break (None, block),
+                    None => {
+                        self.catch_up().await?;
+                        earlier_block = Some(self.light_client.get_finalized().clone());
+                    }
+                },
+                result => break result?,
+            }
+        };
         let Some(HoldingValue::Hold(open)) = value else { return Ok((None, block)) };
         Ok((Some(HoldState::from_open_hold(id, open.holder, &open.hold, get_parent_height(&block))), block))
     }

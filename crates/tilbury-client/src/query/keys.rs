@@ -2,7 +2,7 @@
 
 use tilbury_api::{ApiError, ErrorCode, ReceiptStream, paths};
 use tilbury_light::{Verified, VerifiedHeader, VerifiedReceipts};
-use tilbury_types::{Address, KeyId, KeyedReceiptId, Receipt, TransactionId};
+use tilbury_types::{Address, KeyId, KeyedReceiptId, Receipt, TransactionBody, TransactionId, encode};
 
 use super::QueryClient;
 use crate::error::Failure;
@@ -89,6 +89,21 @@ impl QueryClient {
     /// As [`QueryClient::catch_up`].
     pub async fn find_receipt(&mut self, id: &TransactionId) -> Result<Option<VerifiedReceipts>, ClientError> {
         self.search_gateways(&paths::fill_path(paths::PAYMENT_PROOF, id), |other| other == id).await
+    }
+
+    /// As [`Self::find_receipt`], for the receipt at `position` of the compound transaction `body`. A restricted gateway
+    /// serves it to each party, also if it belongs to another one.
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`].
+    pub async fn find_leg_receipt(
+        &mut self,
+        body: &TransactionBody,
+        position: usize,
+    ) -> Result<Option<VerifiedReceipts>, ClientError> {
+        let id = body.compute_id(self.light_client.get_chain_id()).to_receipt_id(position);
+        let path = format!("{}?transaction={}", paths::fill_path(paths::PAYMENT_PROOF, id), hex::encode(encode(body)));
+        self.search_gateways(&path, |other| *other == id).await
     }
 
     /// Asks each gateway in turn until one proves the receipt, or all were asked and one has denied it.

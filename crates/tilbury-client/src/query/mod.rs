@@ -455,7 +455,11 @@ impl QueryClient {
         }
         attempts.last_errors.insert(gateway_index, (gateway.to_string(), error));
         let has_tried_all = attempts.last_errors.len() == self.selector.get_pool().get_gateways().len();
-        if has_tried_all && attempts.deadline <= Instant::now() {
+        // Without a token, this answer is a fault like any other, and must not end the retries of other gateways.
+        let is_forbidden = attempts.last_errors.iter().any(|(index, (_, error))| {
+            error.is_forbidden() && self.selector.get_pool().get_gateway(*index).has_credentials()
+        });
+        if has_tried_all && (is_forbidden || attempts.deadline <= Instant::now()) {
             return Err(ClientError::Unavailable(std::mem::take(&mut attempts.last_errors).into_values().collect()));
         }
         Ok(None)

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rusqlite::{Connection, Params, Row, params};
+use tilbury_client::GatewayPool;
 use tilbury_types::{Amount, AssetId, BlockId, Hash, Height, Receipt, ShortBytes, decode};
 
 use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund, sum_confirmed_refunds};
@@ -160,6 +161,18 @@ impl PaymentFilter {
         &self,
         path: &Path,
     ) -> Result<(BTreeMap<AssetId, AssetTotals>, Option<String>), StorageError> {
+        self.fetch_totals_from::<H>(path, None).await
+    }
+
+    /// As [`Self::fetch_totals`]. Any `gateways` replace those of the database, which stores no credentials.
+    ///
+    /// # Errors
+    /// As [`Self::compute_totals`].
+    pub async fn fetch_totals_from<H: PaymentHandler>(
+        &self,
+        path: &Path,
+        gateways: Option<&GatewayPool>,
+    ) -> Result<(BTreeMap<AssetId, AssetTotals>, Option<String>), StorageError> {
         let (mut min_height, mut refunds) = (None, RefundReceipts::new());
         let stored_totals = self.sum_records::<H>(path, |payment| {
             min_height.get_or_insert(payment.block.height);
@@ -168,7 +181,8 @@ impl PaymentFilter {
         let Some(min_height) = min_height else { return Ok((stored_totals, None)) };
         let (client, address) = {
             let reader = DatabaseReader::new(open_shared_database::<H>(path)?);
-            (reader.read_snapshot(create_query_client)?, reader.read_snapshot(read_lane_id)?.address)
+            let client = reader.read_snapshot(|database| create_query_client(database, gateways))?;
+            (client, reader.read_snapshot(read_lane_id)?.address)
         };
         let Some(mut client) = client else {
             return Ok((stored_totals, Some(format!("the database names no gateway until the {} starts", H::ROLE))));

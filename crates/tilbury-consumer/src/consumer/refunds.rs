@@ -175,10 +175,13 @@ pub(super) fn has_recent_parked_payment(database: &Connection, since_ms: u64) ->
     database.prepare_cached(query)?.exists([since_ms])
 }
 
-/// Returns a client with the trusted state and the latest gateways of a consumer's `database`, if that names any.
-pub(crate) fn create_query_client(database: &Connection) -> Result<Option<QueryClient>, StorageError> {
+/// Returns a client with the trusted state of a consumer's `database`, and with `gateways` or else any that it names.
+pub(crate) fn create_query_client(
+    database: &Connection,
+    gateways: Option<&GatewayPool>,
+) -> Result<Option<QueryClient>, StorageError> {
     let urls: String = database.query_row("SELECT gateway_urls FROM consumer", [], |row| row.get(0))?;
-    let Ok(pool) = GatewayPool::new(urls.lines()) else { return Ok(None) };
+    let Some(pool) = gateways.cloned().or_else(|| GatewayPool::new(urls.lines()).ok()) else { return Ok(None) };
     // The local clock can be wrong, so the caller decides what is stale.
     Ok(Some(QueryClient::new(pool, read_light_client(database)?, SubscriptionConfig::default().to_query_config())))
 }

@@ -18,7 +18,7 @@ use crate::consumer::{
     read_refund_gaps, read_unrefunded_payments,
 };
 use crate::guard::Guard;
-use tilbury_client::{InvoiceError, QueryClient, ReceiptsResult, StorageError, get_unix_time_ms};
+use tilbury_client::{GatewayPool, InvoiceError, QueryClient, ReceiptsResult, StorageError, get_unix_time_ms};
 
 /// Returns the parked payments `sequences`, or all that name `invoice` if that is empty. They cover its price.
 pub(super) fn select_payments(
@@ -94,9 +94,13 @@ pub(super) struct RefundSearch {
 }
 
 impl RefundSearch {
-    /// Creates a search for the refunds of payments from `height` on, unless `database` names no usable gateway.
-    pub(super) fn create(database: &Connection, height: Height) -> Result<Option<Self>, StorageError> {
-        let Some(client) = create_query_client(database)? else { return Ok(None) };
+    /// Creates a search for the refunds of payments from `height` on, unless neither `gateways` nor `database` has one.
+    pub(super) fn create(
+        database: &Connection,
+        gateways: Option<&GatewayPool>,
+        height: Height,
+    ) -> Result<Option<Self>, StorageError> {
+        let Some(client) = create_query_client(database, gateways)? else { return Ok(None) };
         Ok(Some(Self {
             client,
             address: read_lane_id(database)?.address,

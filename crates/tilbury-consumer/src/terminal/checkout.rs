@@ -21,7 +21,7 @@ use crate::consumer::{
 use crate::migrations::DatabaseReader;
 use crate::{Payment, PaymentRecord};
 use tilbury_client::internal::try_lock_file;
-use tilbury_client::{InvoiceError, PaymentRequest, StateStore, StorageError, get_unix_time_ms};
+use tilbury_client::{GatewayPool, InvoiceError, PaymentRequest, StateStore, StorageError, get_unix_time_ms};
 
 /// Time in which a terminal that was idle notices a new invoice, connects and audits.
 const FIRST_AUDIT_TIMEOUT_MS: u64 = 3_000;
@@ -90,6 +90,7 @@ pub struct Checkout {
     reader: DatabaseReader,
     path: PathBuf,
     marker_directory: Option<PathBuf>,
+    gateways: Option<GatewayPool>,
 }
 
 impl Checkout {
@@ -99,7 +100,12 @@ impl Checkout {
     /// Returns [`StorageError`] if `path` is not a writable database of a terminal.
     pub fn open(path: &Path) -> Result<Self, StorageError> {
         let path = path.canonicalize().map_err(StorageError::from_io(path))?;
-        Ok(Self { reader: DatabaseReader::new(open_shared_database::<Terminal>(&path)?), path, marker_directory: None })
+        Ok(Self {
+            reader: DatabaseReader::new(open_shared_database::<Terminal>(&path)?),
+            path,
+            marker_directory: None,
+            gateways: None,
+        })
     }
 
     /// Sets the absolute directory of [`crate::ConsumerDatabase::open_with_marker_directory`], for a database that does not
@@ -107,6 +113,13 @@ impl Checkout {
     #[must_use]
     pub fn with_marker_directory(self, marker_directory: Option<PathBuf>) -> Self {
         Self { marker_directory, ..self }
+    }
+
+    /// Sets the gateways that an acceptance asks instead of the terminal's, whose credentials the database does not store.
+    /// [`Self::accept_payments`] blocks its thread, so they must share no connection with a client on that thread.
+    #[must_use]
+    pub fn with_gateways(self, gateways: Option<GatewayPool>) -> Self {
+        Self { gateways, ..self }
     }
 
     fn commit_write<T>(&self, write: impl FnOnce(&Connection) -> Result<T, StorageError>) -> Result<T, StorageError> {
@@ -204,7 +217,9 @@ impl Checkout {
     /// Returns [`InvoiceError`] if the invoice is not open, or the payments are unusable, below its price or possibly
     /// refunded.
     pub fn accept_payments(&self, reference: &ShortBytes, sequences: &[u64]) -> Result<InvoiceState, StorageError> {
-        let mut checkout = Self::open(&self.path)?.with_marker_directory(self.marker_directory.clone());
+        let mut checkout = Self::open(&self.path)?
+            .with_marker_directory(self.marker_directory.clone())
+            .with_gateways(self.gateways.clone());
         // The caller's thread can be within a runtime, which forbids a second one.
         let run_acceptance = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
@@ -253,7 +268,8 @@ impl Checkout {
         let (timeout, is_stopped) = (REFUND_AUDIT_TIMEOUT + 4 * slot_duration, try_lock_file(&self.path).is_ok());
         let mut search = None;
         if is_stopped || is_blocking {
-            search = RefundSearch::create(&*self.reader.stored.unchecked_transaction()?, payments[0].block.height)?;
+            let snapshot = self.reader.stored.unchecked_transaction()?;
+            search = RefundSearch::create(&snapshot, self.gateways.as_ref(), payments[0].block.height)?;
         }
         if let Some(mut search) = search {
             let result = search.check_unrefunded(&payments, chain_time_ms, timeout).await;

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::access::TokenVerifier;
 use crate::config::ServerConfig;
-use crate::{GatewayConfig, ServerConfigError, TlsConfig};
+use crate::{AccessConfig, GatewayConfig, ServerConfigError, TlsConfig};
 
 /// The configuration of an edge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,8 @@ pub struct EdgeConfig {
     pub metrics_address: Option<SocketAddr>,
     /// See [`GatewayConfig::listen_address`].
     pub listen_address: SocketAddr,
+    /// See [`GatewayConfig::access`].
+    pub access: Option<AccessConfig>,
     /// See [`GatewayConfig::tls`].
     pub tls: Option<TlsConfig>,
     /// See [`GatewayConfig::max_connections`].
@@ -46,6 +49,7 @@ impl Default for EdgeConfig {
             metrics_address: None,
             simulated_delays_us: Vec::new(),
             listen_address: gateway.listen_address,
+            access: None,
             tls: None,
             // 250,000 terminals, and those of a failed edge.
             max_connections: const { NonZeroUsize::new(524_288).unwrap() },
@@ -60,6 +64,7 @@ impl EdgeConfig {
     pub(super) fn load_server_config(&self) -> Result<ServerConfig, ServerConfigError> {
         Ok(ServerConfig {
             listen_address: self.listen_address,
+            tokens: TokenVerifier::load(self.access.as_ref(), self.listen_address)?,
             tls: self.tls.as_ref().map(TlsConfig::open_files).transpose()?.map(Arc::new),
             max_connections: self.max_connections,
             max_requests_per_second: self.max_requests_per_second,

@@ -102,7 +102,8 @@ impl Edge {
         }
         let (chain_id, limits) = (genesis.compute_chain_id(), Arc::new(Limits::new(&server_config)));
         let backend = Arc::new(EdgeBackend::start(&genesis, upstream, proofs, limits.clone()));
-        let service = ApiService { genesis, chain_id, tips, subscribers, limits, backend };
+        let service =
+            ApiService { genesis, chain_id, tips, subscribers, limits, tokens: server_config.tokens.clone(), backend };
         let address = crate::http::start_server(&runtime, &server_config, service)
             .map_err(|error| EdgeError::Listen(config.listen_address, error))?;
         drop(runtime_context);

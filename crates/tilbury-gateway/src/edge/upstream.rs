@@ -75,7 +75,7 @@ enum ErrorRank {
 fn rank_error(error: &GatewayError) -> ErrorRank {
     let GatewayError::Refused(ApiError { code, .. }) = error else { return ErrorRank::Unusable };
     match code {
-        ErrorCode::NotCaughtUp => ErrorRank::Unusable,
+        ErrorCode::NotCaughtUp | ErrorCode::Unauthorized | ErrorCode::Forbidden => ErrorRank::Unusable,
         ErrorCode::NotFound | ErrorCode::Pruned => ErrorRank::Missing,
         _ if code.is_retryable() => ErrorRank::Temporary,
         _ => ErrorRank::Permanent,
@@ -92,7 +92,10 @@ fn to_failure(error: GatewayError) -> Failure {
         GatewayError::Refused(ApiError { code: ErrorCode::RateLimited, .. }) => {
             Failure::new(ErrorCode::Overloaded, "the edge exceeds its gateway's request rate")
         }
-        GatewayError::Refused(error) => Failure(error),
+        // So is a refused token.
+        GatewayError::Refused(error) if !matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Forbidden) => {
+            Failure(error)
+        }
         error => Failure::new(ErrorCode::NotCaughtUp, format!("the edge has no usable gateway: {error}")),
     }
 }

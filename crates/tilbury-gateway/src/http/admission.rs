@@ -5,40 +5,67 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::extract::{Extension, MatchedPath, Request, State};
+use axum::http::header;
 use axum::middleware::Next;
 use axum::response::Response;
+use tilbury_types::Address;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::response::buffer_response;
+use crate::access::VerifiedGrant;
 use crate::failure::Result;
+use crate::limits::RateKey;
 use crate::service::{ApiService, SharedService};
 
 /// The client of one connection, which counts against the connection limit while any clone exists.
 #[derive(Clone)]
 pub(crate) struct Client {
     address: IpAddr,
+    /// The token of its request. Only the handlers of an open server see none.
+    grant: Option<Arc<VerifiedGrant>>,
     _permit: Arc<OwnedSemaphorePermit>,
 }
 
 impl Client {
     pub(super) fn new(address: IpAddr, permit: OwnedSemaphorePermit) -> Self {
-        Self { address, _permit: Arc::new(permit) }
+        Self { address, grant: None, _permit: Arc::new(permit) }
     }
 
-    /// Counts one request or WebSocket message against the client's rate.
+    pub(super) fn get_grant(&self) -> Option<&VerifiedGrant> {
+        self.grant.as_deref()
+    }
+
+    /// Fails once the client's token has expired or is revoked.
+    pub(crate) fn check_token(&self, service: &ApiService) -> Result<()> {
+        service.tokens.as_ref().zip(self.get_grant()).map_or(Ok(()), |(tokens, grant)| tokens.check_validity(grant))
+    }
+
+    /// Checks that the client may read each of `addresses`.
+    pub(crate) fn check_accounts(&self, addresses: impl IntoIterator<Item = Address>) -> Result<()> {
+        self.get_grant()
+            .map_or(Ok(()), |grant| addresses.into_iter().try_for_each(|address| grant.check_account(address)))
+    }
+
+    /// Counts one request or WebSocket message against the client's rate. Customers can share a proxy's address.
     pub(crate) fn admit_message(&self, service: &ApiService) -> Result<()> {
-        service.limits.check_request_rate(self.address)
+        self.check_token(service)?;
+        let customer = self.get_grant().map(|grant| RateKey::Customer(grant.customer.clone()));
+        service.limits.check_request_rate(&customer.unwrap_or(RateKey::Address(self.address)))
     }
 }
 
-/// Applies the client's rate limit, measures the request, and counts a large response against the shared limit.
+/// Checks the client's token and rate, measures the request, and counts a large response against the shared limit.
 pub(super) async fn admit_request(
     State(service): SharedService,
-    Extension(client): Extension<Client>,
+    Extension(mut client): Extension<Client>,
     path: Option<MatchedPath>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response> {
+    if let Some(tokens) = &service.tokens {
+        client.grant = Some(tokens.verify_header(request.headers().get(header::AUTHORIZATION), service.chain_id)?);
+        request.extensions_mut().insert(client.clone());
+    }
     client.admit_message(&service)?;
     let start_time = Instant::now();
     let response = next.run(request).await;

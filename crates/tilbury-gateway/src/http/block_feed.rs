@@ -53,6 +53,7 @@ async fn serve_block_feed(
     let mut pending = service.tips.pending_blocks.subscribe();
     let (mut finalized_height, mut committed_height, mut announced_ids) = (Height(0), Height(0), Vec::new());
     loop {
+        client.check_token(service).map_err(|failure| failure.record_refusal().code)?;
         // In this order, the committed block is at most the child of the finalized one.
         let (committed_tip, finalized_tip) =
             (committed.borrow_and_update().clone(), finalized.borrow_and_update().clone());

@@ -54,6 +54,8 @@ pub(super) async fn get_controls(
         unadmitted_assets,
         held,
         available,
+        hides_amounts: false,
+        is_absent: ledger.get_account(&address).is_none(),
     }))
 }
 

@@ -63,6 +63,7 @@ pub(crate) fn start_server(
     let bound_address = listener.local_addr()?;
     tokio::spawn(run_maintenance(service.clone()));
     tokio::spawn(watch_files(config.tls.clone()));
+    tokio::spawn(watch_files(config.tokens.as_ref().and_then(|tokens| tokens.revoked_ids.clone())));
     tokio::spawn(accept_connections(listener, config.tls.clone(), service));
     Ok(bound_address)
 }

@@ -1,6 +1,7 @@
 //! The HTTP server: its listener, routes and handlers.
 
 mod admission;
+mod authorization;
 mod block_feed;
 mod chain;
 mod connection;

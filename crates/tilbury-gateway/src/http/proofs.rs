@@ -4,13 +4,14 @@ use axum::extract::{Extension, State};
 use axum::response::IntoResponse;
 use tilbury_api::{
     AccountsProof, AccountsRequest, AnchorQuery, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery,
-    MAX_PROVEN_ACCOUNT_COUNT, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
+    MAX_PROVEN_ACCOUNT_COUNT, PaymentQuery, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
 };
 use tilbury_archive::ReceiptSelector;
 use tilbury_types::{
     AccountProof, Address, HeaderProof, Height, MAX_KEY_LIFETIME_S, Proof, ReceiptPrefix, Term, TransactionId, decode,
 };
 
+use super::admission::Client;
 use super::request::{BufferedBody, Path, Query};
 use super::response::{Binary, BinaryBody, CACHEABLE};
 use crate::chain_tips::Tip;
@@ -97,12 +98,12 @@ pub(super) async fn get_catch_up_page(
 }
 
 /// Proves the receipt of a transaction, whether it succeeded or failed.
-#[utoipa::path(get, path = paths::PAYMENT_PROOF, tag = "proofs", params(("id" = String, Path), AnchorQuery),
+#[utoipa::path(get, path = paths::PAYMENT_PROOF, tag = "proofs", params(("id" = String, Path), PaymentQuery),
     responses((status = 200, description = "Borsh `Proof::Payment`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_payment_proof(
     Extension(state): NodeState,
     Path(id): Path<TransactionId>,
-    Query(AnchorQuery { anchor_height }): Query<AnchorQuery>,
+    Query(PaymentQuery { anchor_height, .. }): Query<PaymentQuery>,
 ) -> Result<Binary> {
     prove_receipt(&state, ReceiptSelector::Id(id), anchor_height).await
 }
@@ -190,9 +191,14 @@ pub(super) async fn get_account_proof(State(service): SharedService, Path(addres
 #[utoipa::path(post, path = paths::ACCOUNT_PROOFS, tag = "proofs",
     request_body(description = "Borsh `AccountsRequest`", content = BinaryBody, content_type = "application/octet-stream"),
     responses((status = 200, description = "Borsh `AccountsProof`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn prove_accounts(State(service): SharedService, body: BufferedBody) -> Result<Binary> {
+pub(super) async fn prove_accounts(
+    State(service): SharedService,
+    Extension(client): Extension<Client>,
+    body: BufferedBody,
+) -> Result<Binary> {
     let AccountsRequest { min_height, addresses } = decode(body.get_bytes())?;
     check_item_count("accounts", addresses.len(), MAX_PROVEN_ACCOUNT_COUNT)?;
+    client.check_accounts(addresses.iter().copied())?;
     let _reservation = body.into_read_reservation(&service.limits)?;
     service.tips.wait_for_tip(FinalityMode::DirectChild, min_height).await?;
     let (proof, paths) = service.prove_accounts(addresses).await?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderValue, Method, Uri, header};
+use axum::http::{HeaderName, HeaderValue, Method, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
@@ -13,6 +13,7 @@ use tower_http::cors::CorsLayer;
 use tower_http::set_header::SetResponseHeaderLayer;
 
 use super::admission::admit_request;
+use super::authorization::authorize_request;
 use super::response::NO_STORE;
 use super::{
     block_feed, chain, governance, holdings, openapi, proofs, retention, status_page, submission, subscription,
@@ -105,11 +106,12 @@ pub(super) fn build_router(service: Arc<ApiService>) -> Router {
         .merge(build_node_routes(&service))
         .route_layer(middleware::from_fn(refuse_unknown_query))
         .merge(status_page::build_routes())
+        .route_layer(middleware::from_fn_with_state(service.clone(), authorize_request))
         .fallback(async |uri: Uri| Failure::new(ErrorCode::NotFound, format!("no such path: {}", uri.path())))
         .method_not_allowed_fallback(refuse_method)
         .layer(middleware::from_fn_with_state(service.clone(), admit_request))
-        // The API is public and uses no credentials, so any web page may call it.
-        .layer(CorsLayer::permissive())
+        // A browser adds no token by itself, so any web page may call the API. The wildcard would exclude `Authorization`.
+        .layer(CorsLayer::permissive().allow_headers([HeaderName::from_static("*"), header::AUTHORIZATION]))
         // No layer above may answer a health check. CORS accepts every OPTIONS request, which is HAProxy's default check,
         // and a balancer shares its rate limit with its clients.
         .route(paths::READINESS, readiness_route)

@@ -1,7 +1,7 @@
 //! Submission of transactions over HTTP and over a WebSocket.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use axum::extract::{Request, State};
@@ -34,10 +34,30 @@ use crate::websocket::{Closure, Frames, ReadLimits, Socket};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const READ_BUFFER_SIZE: usize = 16 << 10;
 
-/// Passes `transactions` to the backend, and returns the refused ones.
-async fn submit_to_backend(service: &ApiService, transactions: Vec<Transaction>) -> Result<Vec<Refusal>> {
+fn count_legs(transaction: &Transaction) -> usize {
+    if let Action::Compound(compound) = &transaction.body.action { compound.count_legs() } else { 1 }
+}
+
+/// Passes `transactions` to the backend until the quota of `client` is used, and returns the refused ones.
+async fn submit_to_backend(
+    service: &ApiService,
+    client: &Client,
+    mut transactions: Vec<Transaction>,
+) -> Result<Vec<Refusal>> {
     let submitted_count = transactions.len();
-    let refusals = service.backend.submit_transactions(transactions).await?;
+    let (quotas, leg_counts) = (&service.limits.transfer_quotas, transactions.iter().map(count_legs));
+    let excess = client.get_grant().and_then(|grant| quotas.charge_transactions(grant, leg_counts, Instant::now()));
+    transactions.truncate(excess.as_ref().map_or(submitted_count, |(index, _)| *index));
+    let mut refusals = match excess {
+        Some((0, _)) => Vec::new(),
+        _ => service.backend.submit_transactions(transactions).await?,
+    };
+    // Status 429 would make the client pause its reads too.
+    if let Some((first_index, failure)) = excess {
+        let error = failure.record_refusal();
+        refusals
+            .extend((first_index..submitted_count).map(|index| Refusal { index: index as u32, error: error.clone() }));
+    }
     metrics::counter!("tilbury_gateway_accepted_transactions_total")
         .increment((submitted_count - refusals.len()) as u64);
     metrics::counter!("tilbury_gateway_refused_transactions_total").increment(refusals.len() as u64);
@@ -45,13 +65,13 @@ async fn submit_to_backend(service: &ApiService, transactions: Vec<Transaction>)
 }
 
 /// Submits the encoded `Vec<Transaction>` in `bytes`.
-async fn submit_binary(service: &ApiService, bytes: &[u8]) -> Result<Vec<Refusal>> {
+async fn submit_binary(service: &ApiService, client: &Client, bytes: &[u8]) -> Result<Vec<Refusal>> {
     let count = bytes.first_chunk().map_or(0, |prefix| u32::from_le_bytes(*prefix));
     check_item_count("transactions", count as usize, MAX_SUBMIT_TRANSACTION_COUNT)?;
-    submit_to_backend(service, decode(bytes)?).await
+    submit_to_backend(service, client, decode(bytes)?).await
 }
 
-async fn submit_json(service: &ApiService, bytes: &[u8]) -> Result<SubmitResponse> {
+async fn submit_json(service: &ApiService, client: &Client, bytes: &[u8]) -> Result<SubmitResponse> {
     let request: SubmitRequest = serde_json::from_slice(bytes)?;
     check_item_count("transactions", request.transactions.len(), MAX_SUBMIT_TRANSACTION_COUNT)?;
     let (mut results, mut transactions, mut result_indices) = (Vec::new(), Vec::new(), Vec::new());
@@ -67,7 +87,7 @@ async fn submit_json(service: &ApiService, bytes: &[u8]) -> Result<SubmitRespons
             Err(error) => SubmitResult { id: None, receipt_id: None, is_accepted: false, error: Some(error) },
         });
     }
-    for Refusal { index, error } in submit_to_backend(service, transactions).await? {
+    for Refusal { index, error } in submit_to_backend(service, client, transactions).await? {
         let result = &mut results[result_indices[index as usize]];
         (result.is_accepted, result.error) = (false, Some(error));
     }
@@ -97,15 +117,16 @@ fn decode_hex_transaction(text: &str) -> std::result::Result<Transaction, ApiErr
         content((SubmitResponse = "application/json"), (BinaryBody = "application/octet-stream")))))]
 pub(super) async fn submit_transactions(
     State(service): SharedService,
+    Extension(client): Extension<Client>,
     headers: HeaderMap,
     body: BufferedBody,
 ) -> Result<Response> {
     let media_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()?.split(';').next());
     let mut response = if media_type.is_some_and(|media_type| media_type.trim().eq_ignore_ascii_case(BINARY_MEDIA_TYPE))
     {
-        Binary::encode(&submit_binary(&service, body.get_bytes()).await?).into_response()
+        Binary::encode(&submit_binary(&service, &client, body.get_bytes()).await?).into_response()
     } else {
-        Json(submit_json(&service, body.get_bytes()).await?).into_response()
+        Json(submit_json(&service, &client, body.get_bytes()).await?).into_response()
     };
     if let Some(delay_ms) = service.backend.get_delivery_delay_ms() {
         response.headers_mut().insert(DELIVERY_DELAY_HEADER, delay_ms.into());
@@ -186,7 +207,7 @@ async fn answer_message(service: Arc<ApiService>, client: Client, bytes: Bytes) 
         client.admit_message(&service)?;
         service.backend.check_ready()?;
         let _reservation = service.limits.request_buffers.reserve_bytes(bytes.len())?;
-        submit_binary(&service, transactions).await
+        submit_binary(&service, &client, transactions).await
     };
     SubmitReply { request_id, result: result.await.map_err(Failure::record_refusal) }
 }

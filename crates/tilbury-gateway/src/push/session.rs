@@ -46,7 +46,7 @@ pub(super) type Result<T> = std::result::Result<T, Ending>;
 pub(crate) struct Session {
     pub(super) service: Arc<ApiService>,
     socket: Socket,
-    client: Client,
+    pub(super) client: Client,
     pub(super) mode: FinalityMode,
     client_state: ClientState,
     /// Number of blocks after an election at which this subscriber gets the handoff.
@@ -102,14 +102,15 @@ impl Session {
             Ending::Closed(closure) => closure,
             Ending::Failed(failure) => {
                 let closure = failure.0.code.into();
-                let sent = self.send_message(&ServerMessage::Error(failure.record_refusal())).await;
-                sent.map_or(Closure::Aborted, |()| closure)
+                let frames = Frames::from_parts(&[&encode(&ServerMessage::Error(failure.record_refusal()))]);
+                self.socket.send_frames(frames).await.map_or(Closure::Aborted, |()| closure)
             }
         };
         self.socket.close_connection(closure).await;
     }
 
     pub(super) async fn send_frames(&mut self, frames: Frames) -> Result<()> {
+        self.client.check_token(&self.service)?;
         SENT_BYTES.increment(frames.get_size() as u64);
         self.socket.send_frames(frames).await.map_err(Ending::Closed)?;
         self.last_send_time = Instant::now();

@@ -1,6 +1,7 @@
 //! Tests of a gateway through its sockets. The chain is scripted: it runs the real ledger and stores without consensus,
 //! and a real light client verifies every proof.
 
+mod access;
 mod archive;
 mod bad_input;
 mod checkpoints;

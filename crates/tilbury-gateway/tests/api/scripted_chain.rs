@@ -213,7 +213,13 @@ impl ScriptedChain {
     /// Starts an edge that follows `gateway_addresses`, makes it the server at `address`, and waits until it is ready.
     pub(crate) fn start_edge(&mut self, gateway_addresses: &[&str]) {
         let gateways = gateway_addresses.iter().map(|address| format!("http://{address}")).collect();
-        let config = EdgeConfig { gateways, listen_address: self.config.listen_address, ..EdgeConfig::default() };
+        let config = EdgeConfig {
+            gateways,
+            listen_address: self.config.listen_address,
+            access: self.config.access.clone(),
+            max_requests_per_second: self.config.max_requests_per_second,
+            ..EdgeConfig::default()
+        };
         self.address = self.edge.insert(Edge::start(&config, self.genesis.clone()).unwrap()).get_address().to_string();
         let is_ready = || {
             let mut stream = std::net::TcpStream::connect(&self.address).unwrap();

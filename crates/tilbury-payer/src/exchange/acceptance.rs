@@ -133,7 +133,7 @@ impl Quote {
     ) -> Result<ExchangeResult, PayError> {
         // Another quote can give the customer the same receipts. The dealer's first has an ID that only this one yields.
         let position = if self.get_terms().payout.is_some() { 0 } else { self.iterate_legs().count() };
-        let witness = chain.end_settlement().find_receipt(&self.compute_id().to_receipt_id(position)).await?;
+        let witness = chain.end_settlement().find_leg_receipt(&self.build_body(), position).await?;
         let (receipt_id, height, code) = receipts[0];
         let deadline_s = u64::from(KeyedReceiptId::from_id(&receipt_id).deadline_s);
         if code == ResultCode::CANCELLED && deadline_s >= self.get_terms().expiry_ms / 1000 {

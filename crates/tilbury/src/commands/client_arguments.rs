@@ -52,7 +52,21 @@ impl GatewayArguments {
     }
 }
 
-/// Parses the address of a key that signs checkpoint files.
+#[derive(clap::Args)]
+pub(super) struct RefundGatewayArguments {
+    /// A gateway to ask for refunds instead of those in the database, which stores no credentials: its URL, or @FILE for
+    /// a private file that holds one with NAME:TOKEN@. Repeat it, or separate values with commas.
+    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',', value_parser = resolve_secret_argument)]
+    urls: Vec<String>,
+}
+
+impl RefundGatewayArguments {
+    pub(super) fn create_pool(&self) -> anyhow::Result<Option<GatewayPool>> {
+        Ok((!self.urls.is_empty()).then(|| GatewayPool::new(&self.urls)).transpose()?)
+    }
+}
+
+/// Parses the address of a key that signs checkpoint files or access tokens.
 pub(super) fn parse_operator(text: &str) -> anyhow::Result<Address> {
     let address: Address = text.parse()?;
     ensure!(!is_small_order_key(&address.0), "anyone can sign for this address, because its key has a small order");

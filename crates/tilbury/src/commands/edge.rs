@@ -14,7 +14,8 @@ use super::node::{listen_for_stop_signals, read_secret_urls};
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  tilbury edge --config edge.toml\n\nedge.toml:\n  genesis_file = \"genesis.json\"\n  \
-                        gateways = [\"http://gateway-1:7402\", \"http://gateway-2:7402\"]\n  listen_address = \"0.0.0.0:7402\""
+                        gateways = [\"http://gateway-1:7402\", \"http://gateway-2:7402\"]\n  listen_address = \"0.0.0.0:7402\"\n  \
+                        access = \"open\""
 )]
 pub(crate) struct Arguments {
     /// The edge's TOML configuration.
@@ -26,6 +27,7 @@ fn read_config(path: &Path) -> anyhow::Result<EdgeConfig> {
     let mut config: EdgeConfig = toml::from_str(&std::fs::read_to_string(path)?)?;
     config.genesis_file = path.with_file_name(&config.genesis_file);
     config.tls.iter_mut().for_each(|tls| tls.resolve_paths(path.parent().unwrap_or(path)));
+    config.access.iter_mut().for_each(|access| access.resolve_paths(path.parent().unwrap_or(path)));
     read_secret_urls(&mut config.gateways, path).context("invalid `gateways`")?;
     Ok(config)
 }

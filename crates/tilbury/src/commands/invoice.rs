@@ -15,7 +15,7 @@ use tilbury_client::{PaymentRequest, parse_reference_text};
 use tilbury_consumer::{Checkout, Invoice, InvoiceState, InvoiceStatus, PaymentHandler, Terminal, generate_reference};
 use tilbury_types::{AssetRecord, ChainId, ShortBytes};
 
-use super::client_arguments::{GenesisArguments, check_chain, create_runtime};
+use super::client_arguments::{GenesisArguments, RefundGatewayArguments, check_chain, create_runtime};
 use super::record_view::RecordView;
 use super::time_arguments::format_time;
 use super::trust_arguments::find_state_directory;
@@ -67,6 +67,8 @@ pub(crate) struct Arguments {
     /// its reference. A proof from the terminal's gateways must show that they have not been refunded.
     #[arg(long, value_name = "N", num_args = 0.., value_delimiter = ',', conflicts_with = "wait")]
     accept: Option<Vec<u64>>,
+    #[command(flatten)]
+    gateways: RefundGatewayArguments,
     /// Wait until the invoice is paid, cancelled or expired, and print each change of its status.
     #[arg(long)]
     wait: bool,
@@ -106,7 +108,9 @@ fn run_action(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let ((genesis, assets), state) = (arguments.genesis.read_chain()?, arguments.state.display());
     ensure!(arguments.state.exists(), "--state {state} does not exist; the first run of `terminal` creates it");
     check_chain(&arguments.state, &genesis)?;
-    let mut checkout = Checkout::open(&arguments.state)?.with_marker_directory(find_state_directory());
+    let mut checkout = Checkout::open(&arguments.state)?
+        .with_marker_directory(find_state_directory())
+        .with_gateways(arguments.gateways.create_pool()?);
     let printer = Printer { chain_id: genesis.compute_chain_id(), assets: &assets.records, output };
     let reference = arguments.reference.unwrap_or_else(generate_reference);
     if let Some(amount) = &arguments.amount {

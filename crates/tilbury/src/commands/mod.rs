@@ -50,6 +50,7 @@ mod staking;
 mod statement;
 mod terminal;
 mod time_arguments;
+mod token;
 mod transaction;
 mod transfer;
 mod trust_arguments;
@@ -94,6 +95,7 @@ pub(crate) enum Command {
     Light(light::Arguments),
     Node(node::Arguments),
     Edge(edge::Arguments),
+    Token(token::Arguments),
     Seats(seats::Arguments),
     Key(key::Arguments),
     Genesis(genesis::Arguments),
@@ -148,6 +150,7 @@ impl Command {
             Self::Light(arguments) => light::run_command(arguments, output),
             Self::Node(arguments) => node::run_command(arguments, output),
             Self::Edge(arguments) => edge::run_command(arguments),
+            Self::Token(arguments) => token::run_command(arguments, output),
             Self::Seats(arguments) => seats::run_command(arguments, output),
             Self::Key(arguments) => key::run_command(arguments, output),
             Self::Genesis(arguments) => genesis::run_command(arguments, output),

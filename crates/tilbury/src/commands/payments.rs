@@ -10,7 +10,7 @@ use tilbury_consumer::{
 };
 use tilbury_types::{AssetId, AssetRecord};
 
-use super::client_arguments::{GenesisArguments, check_chain, create_runtime};
+use super::client_arguments::{GenesisArguments, RefundGatewayArguments, check_chain, create_runtime};
 use super::record_view::{RecordView, print_gap};
 use super::time_arguments::{PeriodArguments, parse_time_ms};
 use crate::output::Output;
@@ -34,6 +34,8 @@ pub(crate) struct Arguments {
     /// Print the totals of the selected payments in each asset instead. It asks the database's gateways for their refunds.
     #[arg(long)]
     totals: bool,
+    #[command(flatten)]
+    gateways: RefundGatewayArguments,
     /// List the balances of the bridge's partner ledger instead.
     #[arg(long, conflicts_with_all = ["from_sequence", "since", "until", "totals"])]
     partner_balances: bool,
@@ -91,7 +93,9 @@ fn print_records<H: PaymentHandler>(
         }
     }
     if arguments.totals {
-        let (all_totals, failure_cause) = create_runtime()?.block_on(filter.fetch_totals::<H>(path))?;
+        let gateways = arguments.gateways.create_pool()?;
+        let (all_totals, failure_cause) =
+            create_runtime()?.block_on(filter.fetch_totals_from::<H>(path, gateways.as_ref()))?;
         return (all_totals.into_iter()).try_for_each(|(asset, totals)| {
             print_totals::<H>(assets, asset, totals, failure_cause.as_deref(), output)
         });

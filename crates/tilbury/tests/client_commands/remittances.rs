@@ -2,6 +2,7 @@
 
 mod exchange;
 mod holds;
+mod restricted_access;
 mod restrictions;
 
 use serde_json::{Value, json};

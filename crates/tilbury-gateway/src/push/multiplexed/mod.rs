@@ -112,6 +112,7 @@ impl MultiplexedSubscription {
     fn handle_request(&mut self, request: MultiplexedRequest) -> Result<()> {
         match request {
             MultiplexedRequest::Add(starts) => {
+                self.session.client.check_accounts(starts.iter().map(|start| start.get_address()))?;
                 self.unchecked_addresses.extend(starts.iter().map(|start| start.get_address()));
                 starts.into_iter().for_each(|start| self.table.add_streams(start));
             }
@@ -121,6 +122,7 @@ impl MultiplexedSubscription {
             }
             MultiplexedRequest::Audit(addresses) => {
                 check_item_count("accounts", addresses.len(), MAX_PROVEN_ACCOUNT_COUNT)?;
+                self.session.client.check_accounts(addresses.iter().copied())?;
                 self.session.service.backend.check_caught_up()?;
                 let is_pending = !self.audit_reads.is_empty() || self.audit_answer.is_some();
                 if self.audit_request.replace(addresses).is_some() || is_pending {

@@ -1,0 +1,145 @@
+//! The access tokens of restricted gateways, and the requests on which an operator issues them (`docs/access.md`).
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use tilbury_types::{Address, ChainId, Domain, Ed25519Signature, Hash, decode, encode, hash_value, is_small_order_key};
+
+/// Number of accounts with which a token still fits the 8 KiB that common proxies allow for a header.
+pub const MAX_TOKEN_ACCOUNT_COUNT: usize = 128;
+
+/// What the holder of an [`AccessToken`] may do.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct AccessGrant {
+    /// The chain of the gateways.
+    pub chain_id: ChainId,
+    /// The holder's name. All tokens with one name share its quota and its request rate.
+    pub customer: String,
+    /// The Unix time at which the token ends.
+    pub expires_ms: u64,
+    /// The rate at which the customer may submit legs and other actions to one server. Zero permits none.
+    pub transfers_per_second: u32,
+    /// Whether it may read every account, and whole blocks.
+    pub is_peer: bool,
+    /// The accounts whose receipts, balances and holds it may read.
+    pub accounts: BTreeSet<Address>,
+}
+
+/// The consent of one of an account's signers that an operator lets a customer read the account.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ReadConsent {
+    /// The account's chain.
+    pub chain_id: ChainId,
+    /// The account.
+    pub account: Address,
+    /// The key that may sign the token.
+    pub operator: Address,
+    /// The [`AccessGrant::customer`] of the token.
+    pub customer: String,
+    /// The latest [`AccessGrant::expires_ms`] of the token.
+    pub expires_ms: u64,
+}
+
+/// The content of a [`SignedText`].
+pub trait SignedContent: BorshSerialize + BorshDeserialize {
+    /// The first byte of the signed message.
+    const DOMAIN: Domain;
+    /// The start of the text, which names its kind and format version.
+    const PREFIX: &'static str;
+}
+
+impl SignedContent for AccessGrant {
+    const DOMAIN: Domain = Domain::AccessGrant;
+    const PREFIX: &'static str = "tiltoken1_";
+}
+
+impl SignedContent for ReadConsent {
+    const DOMAIN: Domain = Domain::ReadConsent;
+    const PREFIX: &'static str = "tilrequest1_";
+}
+
+/// A signed value. Its text is a prefix and its encoding in unpadded Base64url, which needs no escapes in a URL.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedText<T> {
+    content: T,
+    signer: Address,
+    signature: Ed25519Signature,
+}
+
+/// A grant that a gateway's operator has signed. It is a secret of its holder.
+pub type AccessToken = SignedText<AccessGrant>;
+/// A consent that an account's signer has signed.
+pub type ReadRequest = SignedText<ReadConsent>;
+
+/// A [`SignedText`] is invalid. No variant repeats the text, which can be a secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SignedTextError {
+    /// The text lacks this prefix.
+    #[error("it does not start with {0}")]
+    MissingPrefix(&'static str),
+    /// The remainder cannot be decoded.
+    #[error("it is truncated or malformed")]
+    Malformed,
+    /// The signature is not the signer's, or anyone can sign for that key.
+    #[error("its signature is invalid")]
+    InvalidSignature,
+}
+
+impl<T: SignedContent> SignedText<T> {
+    /// Signs `content` as `signer`, whose key `sign_message` uses.
+    ///
+    /// # Errors
+    /// Returns the error of `sign_message`.
+    pub fn sign<E>(
+        content: T,
+        signer: Address,
+        sign_message: impl FnOnce(&[u8]) -> Result<Ed25519Signature, E>,
+    ) -> Result<Self, E> {
+        Ok(Self { signature: sign_message(&Self::build_message(&content))?, content, signer })
+    }
+
+    /// Returns the signer and the content. The caller decides whether that signer counts.
+    ///
+    /// # Errors
+    /// Returns [`SignedTextError::InvalidSignature`].
+    pub fn verify_signature(self) -> Result<(Address, T), SignedTextError> {
+        let Self { content, signer, signature } = self;
+        let is_valid = !is_small_order_key(&signer.0) && signature.is_valid(&signer.0, &Self::build_message(&content));
+        is_valid.then_some((signer, content)).ok_or(SignedTextError::InvalidSignature)
+    }
+
+    fn build_message(content: &T) -> Vec<u8> {
+        encode(&(T::DOMAIN as u8, hash_value(T::DOMAIN, content)))
+    }
+}
+
+impl AccessGrant {
+    /// Returns the ID under which an operator revokes the token. It is not secret.
+    pub fn compute_id(&self) -> Hash {
+        hash_value(Self::DOMAIN, self)
+    }
+}
+
+impl<T: SignedContent> fmt::Display for SignedText<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{}", T::PREFIX, BASE64_URL_SAFE_NO_PAD.encode(encode(self)))
+    }
+}
+
+impl<T: SignedContent> FromStr for SignedText<T> {
+    type Err = SignedTextError;
+
+    fn from_str(text: &str) -> Result<Self, SignedTextError> {
+        let digits = text.strip_prefix(T::PREFIX).ok_or(SignedTextError::MissingPrefix(T::PREFIX))?;
+        BASE64_URL_SAFE_NO_PAD
+            .decode(digits)
+            .ok()
+            .and_then(|bytes| decode(&bytes).ok())
+            .ok_or(SignedTextError::Malformed)
+    }
+}
