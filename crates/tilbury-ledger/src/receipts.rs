@@ -15,6 +15,9 @@ use crate::parallel::map_tasks;
 /// Number of leaves or nodes that one task hashes. It is even.
 const TASK_LENGTH: usize = 2048;
 
+/// The encoded size of the receipt of a payment whose reference has 24 bytes.
+const USUAL_RECEIPT_SIZE: usize = 161;
+
 /// The position of a transaction in a block: the index of its batch, and its index there.
 pub(crate) type EntryPosition = [u16; 2];
 
@@ -70,10 +73,15 @@ pub struct Receipts {
 }
 
 impl Receipts {
-    /// Returns an empty list for the block of `batches`.
-    pub(crate) fn new(batches: &[Arc<Batch>]) -> Self {
+    /// Returns an empty list for the block of `batches`, with room for `leg_count` calls of [`Self::push_receipt`].
+    pub(crate) fn new(batches: &[Arc<Batch>], leg_count: usize) -> Self {
         let items = Vec::with_capacity(batches.iter().map(|batch| batch.get_weight()).sum());
-        Self { batches: batches.to_vec(), items, encodings: Vec::new(), decoded: OnceLock::new() }
+        Self {
+            batches: batches.to_vec(),
+            items,
+            encodings: Vec::with_capacity(leg_count * USUAL_RECEIPT_SIZE),
+            decoded: OnceLock::new(),
+        }
     }
 
     #[inline]

@@ -80,7 +80,7 @@ pub(crate) fn execute_block(
         staking: parent.staking.clone(),
         governance: parent.governance.clone(),
         action_counts: BTreeMap::new(),
-        receipts: Receipts::new(batches),
+        receipts: Receipts::new(batches, runs.iter().map(|run| run.compound_leg_count).sum()),
     };
     executor.staking.rules = rules;
     executor.governance.advance_caps(parent.get_time_ms(), time_ms);

@@ -82,6 +82,8 @@ pub(super) struct PreparedRun {
     pub(super) key_requests: Vec<EntryRequest>,
     pub(super) invoice_requests: Vec<EntryRequest>,
     pub(super) compounds: Vec<PreparedCompound>,
+    /// Number of legs of `compounds`.
+    pub(super) compound_leg_count: usize,
     /// The accounts of `compounds`, if there are any.
     pub(super) compound_parties: Option<AddressGroup>,
     /// The number of keys that the entries can add to each replay bucket.
@@ -148,9 +150,19 @@ pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, rules: Protocol
                 });
             }
         }
+        let compound_leg_count = compounds.iter().map(|it| it.get_compound().count_legs()).sum();
         let compound_parties = (!compounds.is_empty()).then(|| AddressGroup::new(&compound_addresses));
         let (parties, key_requests) = (AddressGroup::new(&addresses), build_key_requests(&keys));
-        PreparedRun { entries, parties, key_requests, invoice_requests, compounds, compound_parties, key_counts }
+        PreparedRun {
+            entries,
+            parties,
+            key_requests,
+            invoice_requests,
+            compounds,
+            compound_leg_count,
+            compound_parties,
+            key_counts,
+        }
     })
 }
 

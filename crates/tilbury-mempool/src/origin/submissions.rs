@@ -14,22 +14,30 @@ use crate::fees::{Holding, get_fee_holding};
 use crate::interface::SubmitResult;
 use crate::verification::{SubmissionId, Task};
 
-/// Number of transactions from which a job starts at once.
+/// The cost from which a job starts at once.
 const FULL_GROUP_SIZE: usize = 512;
-/// Number of transactions in a job that shows a load at which waiting pays.
+/// The cost of a job that shows a load at which waiting pays.
 const MIN_BUSY_GROUP_SIZE: usize = 16;
-/// Time after such a job for which smaller groups accumulate.
-const ACCUMULATION_US: u64 = 3000;
+/// The bounds of the time after such a job for which smaller groups accumulate.
+const MIN_ACCUMULATION_US: u64 = 3000;
+const MAX_ACCUMULATION_US: u64 = 16_000;
+/// Number of legs whose checks cost as much as one signature.
+const LEGS_PER_SIGNATURE: usize = 16;
 /// Number of jobs of full groups per verifier thread: one runs, and one is queued.
 const MAX_JOBS_PER_VERIFIER: usize = 2;
+
+/// Returns the time that the checks of `entries` take, in signatures.
+fn compute_cost(entries: &[BatchEntry]) -> usize {
+    entries.iter().map(|entry| entry.count_signatures().max(entry.get_weight() / LEGS_PER_SIGNATURE)).sum()
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Submissions {
     /// The weight and the results of each submission. A transaction that needs verification has `None`.
     results: BTreeMap<SubmissionId, (usize, Vec<Option<SubmitResult>>)>,
-    /// IDs ascend with the time of arrival.
-    waiting: BTreeMap<SubmissionId, Vec<BatchEntry>>,
-    /// The weight of each waiting submission.
+    /// Each with its cost. IDs ascend with the time of arrival.
+    waiting: BTreeMap<SubmissionId, (usize, Vec<BatchEntry>)>,
+    /// The cost of each waiting submission.
     waiting_sizes: BTreeSet<(usize, SubmissionId)>,
     waiting_count: usize,
     /// The weight of the transactions that wait or are in a job.
@@ -66,21 +74,30 @@ impl Submissions {
         results: Vec<Option<SubmitResult>>,
         entries: Vec<BatchEntry>,
     ) {
-        let weight = sum_weights(&entries);
-        self.waiting_count += weight;
+        let (weight, cost) = (sum_weights(&entries), compute_cost(&entries));
+        self.waiting_count += cost;
         self.unverified_count += weight;
         self.results.insert(id, (weight, results));
-        self.waiting.insert(id, entries);
-        self.waiting_sizes.insert((weight, id));
+        self.waiting.insert(id, (cost, entries));
+        self.waiting_sizes.insert((cost, id));
     }
 
-    pub(super) fn start_due_jobs(&mut self, environment: &mut Environment) {
+    /// No transaction leaves before `next_flush_us`, so groups accumulate for longer while that is far away.
+    pub(super) fn start_due_jobs(&mut self, environment: &mut Environment, next_flush_us: u64) {
         let now_us = environment.time.monotonic_us;
+        let accumulation_us =
+            (next_flush_us.saturating_sub(now_us) / 2).clamp(MIN_ACCUMULATION_US, MAX_ACCUMULATION_US);
         let max_job_count = MAX_JOBS_PER_VERIFIER * environment.config.verifier_count;
         while self.get_next_deadline_us(environment).is_some_and(|deadline_us| deadline_us <= now_us)
             || (self.waiting_count >= FULL_GROUP_SIZE && self.running_job_count < max_job_count)
         {
-            self.next_job_us = now_us + if self.waiting_count >= MIN_BUSY_GROUP_SIZE { ACCUMULATION_US } else { 0 };
+            self.next_job_us = now_us
+                + match self.waiting.len() {
+                    _ if self.waiting_count < MIN_BUSY_GROUP_SIZE => 0,
+                    // A single client may wait for each answer, and then has nothing to add.
+                    1 => MIN_ACCUMULATION_US,
+                    _ => accumulation_us,
+                };
             self.running_job_count += 1;
             let view = Box::new(environment.get_view().clone());
             environment.start_task(Task::Submissions(view, self.take_group()));
@@ -96,10 +113,10 @@ impl Submissions {
         });
         let ids: BTreeSet<_> = self.waiting.keys().take(1).chain(smallest_ids).copied().collect();
         let take_submission = |id| {
-            let size = self.results[&id].0;
+            let (size, entries) = self.waiting.remove(&id)?;
             self.waiting_sizes.remove(&(size, id));
             self.waiting_count -= size;
-            self.waiting.remove_entry(&id)
+            Some((id, entries))
         };
         ids.into_iter().filter_map(take_submission).collect()
     }

@@ -151,6 +151,21 @@ fn submissions_share_a_job_under_load_and_a_forgery_fails_only_itself() {
 }
 
 #[test]
+fn concurrent_submissions_accumulate_for_longer_while_the_next_batch_is_far_away() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..33));
+    node.advance_time(100);
+    node.submit_entries(&entries[..16]);
+    node.submit_input(MempoolInput::Submit(SubmissionId(1), entries[16..24].to_vec()));
+    node.submit_entries(&entries[24..32]);
+    node.submit_input(MempoolInput::Submit(SubmissionId(2), entries[32..].to_vec()));
+    let job_counts = [6, 1].map(|duration_ms| {
+        node.advance_time(duration_ms);
+        node.job_count
+    });
+    assert_eq!(job_counts, [2, 3]);
+}
+
+#[test]
 fn backlog_limit_grows_with_the_age_of_the_newest_block() {
     let entries: Vec<_> = (0..6).flat_map(|sender_index| build_entries(sender_index, 0..1000)).collect();
     for (age_ms, expected_percent) in [(0, 110), (SLOT_MS, 180), (3 * SLOT_MS, 260)] {

@@ -201,3 +201,22 @@ fn transactions_above_a_lowered_block_limit_leave_the_backlog_until_the_limit_is
     let sent_entries = node.take_sent_entries();
     assert_eq!(oversized.map(|entry| sent_entries.contains(&entry)), [true; 3]);
 }
+
+#[test]
+fn legs_do_not_count_as_signatures_in_the_capacity_of_the_verifiers() {
+    let singles = Vec::from_iter(
+        (0..200).map(|salt| sign_compound(1, salt, Compound::new(None, vec![build_leg(PAYMENT_ASSET, 1)]))),
+    );
+    let with_legs = [&singles[..], &[sign_legs(2, 400)]].concat();
+    let block_limits = [singles, with_legs].map(|entries| {
+        let mut node = Node::start_with_genesis(&GENESIS, true);
+        node.held_jobs = Some(Vec::new());
+        node.receive_batch(4, &to_batch(&entries));
+        node.submit_input(MempoolInput::BlockAnnounced);
+        let job = node.held_jobs.take().unwrap().pop().unwrap();
+        let result = job.run(&tilbury_mempool::CryptoVerifier(GENESIS.0.compute_chain_id()));
+        node.submit_input(MempoolInput::Verified { result, duration_us: 57_000 });
+        node.mempool.get_metrics().block_limit
+    });
+    assert_eq!(block_limits, [5000, 15_000]);
+}
