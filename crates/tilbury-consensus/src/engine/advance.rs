@@ -177,6 +177,18 @@ impl Consensus {
         true
     }
 
+    /// On the first seat of a round that has not started, verifies the late votes so far, which would delay its proposal.
+    pub(super) fn prepare_attestations(&mut self) {
+        let own_seat = self.terms.get_set(self.rounds.get_id().term).own_seat;
+        if self.rounds.get_order().first().copied() == own_seat
+            && self.rounds.get_own_proposal() == OwnProposal::None
+            && self.tree.is_executed(self.rounds.get_parent())
+            && let Some(attestations) = select_attestations(&self.votes, &self.tree, self.rounds.get_parent())
+        {
+            self.add_late_votes(&attestations);
+        }
+    }
+
     fn authorize_proposal(&mut self, block: BlockId) -> bool {
         let is_allowed = self.sign_statement(Statement::RoundProposal(self.rounds.get_id().with_block(block)));
         is_allowed.then(|| self.rounds.set_own_proposal(OwnProposal::Authorized(block))).is_some()
@@ -320,7 +332,8 @@ impl Consensus {
     fn execute_block(&mut self, id: BlockId) {
         let entry = self.tree.find_entry(id).expect("the plan names held blocks");
         let verify = |set: &_, quorum: Quorum| {
-            let attestations = self.votes.iterate_attestations().map(|(_, held)| held);
+            let attestations =
+                self.votes.iterate_attestations().map(|(_, held)| held).chain(&self.announced_attestations);
             let held = attestations.chain(self.pending.find_quorum(&quorum.claim)).find(|held| ***held == quorum);
             held.cloned().map_or_else(|| self.verifier.verify_quorum(set, quorum), Ok)
         };

@@ -33,6 +33,7 @@ impl Consensus {
         if is_interval_over {
             self.effects.extend(self.build_retransmission().map(Effect::Broadcast));
             self.resend_repeat();
+            self.prepare_attestations();
             let finalized_height = self.tree.get_finalized().height;
             self.verifier.start_interval(self.time.monotonic_us, finalized_height, self.timeouts.get_stall_us());
             self.peers.reset_response_counts();

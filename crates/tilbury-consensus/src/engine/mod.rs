@@ -14,8 +14,7 @@ use crate::blocks::{BlockTree, Entry, ExecutionTimer, Fetches};
 use crate::interface::{Config, Effect, Input, PersistId, RestoredState};
 use crate::migrations::BaseRound;
 use crate::peers::{Peers, Retransmitter, StatusSchedule, SyncTracker};
-use crate::quorum::Progress;
-use crate::quorum::RoundId;
+use crate::quorum::{Progress, Quorum, RoundId};
 use crate::quorums::{PendingQuorums, SignaturePool};
 use crate::recovery::RecoveryOutcome;
 use crate::rounds::Rounds;
@@ -48,6 +47,8 @@ pub struct Consensus {
     execution_timer: ExecutionTimer,
     /// The latest round for which [`Effect::ExecuteAhead`] was emitted.
     announced_round: Option<RoundId>,
+    /// The valid attestations of that announcement, so that the ack of its block waits for no pairing of theirs.
+    announced_attestations: Vec<Verified<Quorum>>,
     pool: SignaturePool,
     pending: PendingQuorums,
     rounds: Rounds,
@@ -101,6 +102,7 @@ impl Consensus {
             fetches: Fetches::default(),
             execution_timer: ExecutionTimer::default(),
             announced_round: None,
+            announced_attestations: Vec::new(),
             pool: SignaturePool::default(),
             pending: PendingQuorums::default(),
             rounds: Rounds::new(&chain_id, tree.get_open_term(), tree.get_root(), seat_count),

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tilbury_types::{Block, Hash, MAX_BLOCK_BATCH_COUNT, NetworkKey, SeatIndex, Statement};
+use tilbury_types::{
+    Block, Hash, MAX_BLOCK_ATTESTATION_COUNT, MAX_BLOCK_BATCH_COUNT, NetworkKey, SeatIndex, Statement,
+};
 
 use super::Consensus;
 use crate::blocks::{EncodingError, Entry, check_encoding};
@@ -118,6 +120,14 @@ impl Consensus {
             && find_first_seat(&self.rounds, &self.build_round_view()) == proposer
         {
             self.announced_round = Some(round);
+            // The set of a later term depends on the branch.
+            let attestations = announcement.attestations.iter().filter(|it| it.vote.term <= self.tree.get_open_term());
+            let verified = attestations.take(MAX_BLOCK_ATTESTATION_COUNT).map_while(|attestation| {
+                self.verifier
+                    .verify_quorum(&self.terms.find_set(attestation.vote.term)?.set, attestation.clone().into())
+                    .ok()
+            });
+            self.announced_attestations = verified.collect();
             self.effects.push(Effect::ExecuteAhead(announcement));
         }
     }
