@@ -20,4 +20,5 @@ Append and fsync of one block:
 I expected a shorter time as well, as in the prototype. Here it is 1 to 8 ms *longer* at 20 MB, and the gain is only CPU: 0.07 to
 0.14 µs per transfer of 180 bytes. The log already released its pages, which may have taken the rest of the prototype's gain. The
 write overlaps the block's execution, which takes longer, so the CPU time decides. My first threshold of 1 MiB cost time and
-saved nothing; it is 4 MiB, so ordinary blocks are written as before.
+saved nothing, so I chose 4 MiB. It is 1 MiB again since batches are
+[written on arrival](slot-critical-path.md#writes) without an fsync: a buffered write would leave all of them to the fsync before the vote.
