@@ -32,7 +32,8 @@ because it isolates senders and admits nothing. So does the rate above which a g
 
 ## Each part alone
 
-The simulator, 15 seats unless the row says otherwise. "Without" switches that part off in the final code, and restores no old rule. "Before" is 18cb3b5.
+The simulator, 15 seats unless the row says otherwise. "Without" switches that part off in the final code, and restores no old rule. "Before" is 18cb3b5,
+which also lacks the announcement of a block's contents.
 
 | part | measure | before | without | with |
 |---|---|--:|--:|--:|
@@ -41,7 +42,7 @@ The simulator, 15 seats unless the row says otherwise. "Without" switches that p
 | Window of two blocks | batches requested in `stall`, seed 0 | 41,128 | 60,046 | 3,696 |
 | Longer queue in a stall | refused after a stall of 10 s, with 200 ms of extra delay | | 7,524 | 0 |
 | Share of batches | 4 seats, 24 gateways, slots of 8 s | | the backlog grows | p99 of 2.03 slots |
-| Proposals above the verifiers' capacity | 4 seats, transfers final in an overload of the verifiers | 133,000 | 133,000 | 165,000 |
+| Proposals above the verifiers' capacity | 4 seats, transfers final in an overload of the verifiers | 133,000 | | 165,000 |
 
 200 gateways at 30,000/s have a p99 of 1,887 ms. The first version of that scenario passed before the change too, because each gateway got only five
 submissions a second.
@@ -88,4 +89,4 @@ The new builds also have that day's changes to the slot's critical path and to t
 | twice the block limit for 15 s, one run | p99 of the accepted, ms | 2,837 | 2,560 |
 
 The full `national-region-failure`, with 15 seats on 32 idle cores, refused nothing but missed its target: 2,317 ms in one run. The excess is in the first
-2 to 4 s of each episode.
+2 to 4 s of each episode, [probably from the region's proposers](bugs/starved-proposer-wins-with-a-small-block.md).
