@@ -33,3 +33,8 @@ it without `--allow-fewer-seats`.
 The Python checker has its own election, and replays `chain-settings.json` to the same state roots. The simulator checks the turnover of every election of version 4.
 In 16 runs that grew from 7 seats and shrank again, no slot was missed, the longest stall was 1,825 ms and the p99 1,858 ms. The same runs without a change had
 1,825 ms and 1,876 ms. On real processes, terminals of 904d789 and e9de842, and the bridge and npm package of e9de842, followed a chain from 7 to 10 seats under load.
+
+## Who leaves first
+
+An operator raised the minimum stake of 10 seats above that of six, three of them offline. The three that left were taken from the top of the ranking, and were online. The rest had no ready
+quorum, so every election was discarded, and with it each key rotation and removal. Seats that are not ready now leave first.

@@ -63,6 +63,8 @@ def _list_staying(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> lis
     low = {c.owner for c in ranking if c.stake < limits.minimum_stake}
     removed = {c.owner for c in ranking if state.governance.get_controls(c.owner).is_removed} - low
     seated = [c.owner for c in ranking if c.owner in seats_by_owner]
+    if state.governance.protocol_version >= 4:
+        seated.sort(key=lambda owner: state.is_ready(seats_by_owner[owner].vote_key))
     leavers = [o for o in seated if o in removed][: min(limits.max_swap_count, seat_count // 3)]
     leavers += [owner for owner in seated if owner in low]
     departed_count = seat_count - len(seated)

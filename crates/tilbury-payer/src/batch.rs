@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use tilbury_client::StorageError;
-use tilbury_types::{KeyId, KeyedReceiptId, ResultCode, TransactionId};
+use tilbury_types::{KeyId, KeyedReceiptId, Leg, ResultCode, TransactionId};
 
 use crate::journal::{Attempt, Journal, RunRecord, StoredReceipt};
 use crate::migrations;
@@ -42,6 +42,12 @@ pub(crate) struct BatchState {
 impl Batch {
     pub(crate) fn derive_key_id(&self, part_index: u32) -> Option<KeyId> {
         self.record.is_named.then(|| KeyId::derive(self.record.name.as_bytes(), part_index))
+    }
+
+    /// Returns whether the batch needs a compound transaction.
+    pub(crate) fn needs_compound(&self) -> bool {
+        let has_action = |row: &Row| matches!(row.leg, Leg::Transfer(_) | Leg::Staking(_) | Leg::Governance(_));
+        self.record.is_named || self.rows.len() > 1 || !self.rows.iter().all(has_action)
     }
 
     /// Returns the names under which a journal can have the batch's attempts.

@@ -39,6 +39,12 @@ impl SeenSpans {
         Ok(joined)
     }
 
+    /// Returns whether spans were seen and `listed` has none of their heights, so that it is the listing of another store.
+    pub(super) fn is_other_store(&self, listed: &Coverage) -> bool {
+        let ranges = self.coverage.lock().list_ranges();
+        !ranges.is_empty() && ranges.into_iter().all(|range| listed.list_gaps(range).into_iter().eq([range]))
+    }
+
     /// Describes the first heights that were seen and that `listed` lacks.
     pub(super) fn describe_loss(&self, listed: &Coverage) -> Option<String> {
         let HeightRange { first_height, last_height } =

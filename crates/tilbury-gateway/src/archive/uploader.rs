@@ -114,6 +114,15 @@ impl Uploader {
         if self.is_read_only {
             return Ok(());
         }
+        let receipt_coverage = match series {
+            Series::Receipts => &coverage,
+            Series::Blocks => &self.archive.list_coverage(Series::Receipts, Height(1)..=Height(u64::MAX)).await?,
+        };
+        // An upload into an empty mount point would allow pruning, and the next mount would hide it.
+        if self.seen_spans.is_other_store(receipt_coverage) {
+            *first_number = 0;
+            return Ok(());
+        }
         let ranges = self.chain.list_ranges(series).into_iter().map(|range| HeightRange {
             first_height: range.first_height.max(headers.first_height),
             last_height: range.last_height.min(headers.last_height),

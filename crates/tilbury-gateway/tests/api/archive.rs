@@ -131,14 +131,33 @@ async fn damaged_or_lost_archive_denies_no_receipt() {
         std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
     }
     assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
-    std::fs::remove_dir_all(list_objects(directory.path(), "receipts/catalog")[0].parent().unwrap()).unwrap();
+    std::fs::remove_file(list_objects(directory.path(), "receipts/catalog").iter().min().unwrap()).unwrap();
     // The upload of the next segment follows a listing.
     chain.produce_blocks(64, 0).await;
-    wait_for_objects(directory.path(), "receipts/catalog", 1).await;
+    wait_for_objects(directory.path(), "receipts/catalog", 2).await;
     assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
     chain.restart_gateway().await;
     chain.produce_blocks(1, 0).await;
     assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
+}
+
+#[tokio::test]
+async fn unmounted_archive_gets_no_uploads_and_denies_no_receipt() {
+    let (directory, volume) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let mut chain = start_pruned_chain(&directory).await;
+    wait_for_objects(directory.path(), "blocks/catalog", 2).await;
+    let (chain_directory, hidden_directory) =
+        (directory.path().read_dir().unwrap().next().unwrap().unwrap().path(), volume.path().join("chain"));
+    std::fs::rename(&chain_directory, &hidden_directory).unwrap();
+    for _ in 0..2 {
+        chain.produce_blocks(96, 1).await;
+        assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
+        chain.restart_gateway().await;
+    }
+    assert_eq!(list_objects(directory.path(), "").len(), 0);
+    std::fs::rename(&hidden_directory, &chain_directory).unwrap();
+    chain.produce_blocks(32, 0).await;
+    wait_for_objects(directory.path(), "receipts/catalog", 5).await;
 }
 
 #[tokio::test]

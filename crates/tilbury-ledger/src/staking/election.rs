@@ -98,15 +98,22 @@ impl Election {
     fn drop_leavers(&self, ranking: &mut Vec<Ranked>) {
         let (_, mut allowance) = self.divide_incumbents(ranking);
         let mut removal_allowance = self.max_swap_count.min(self.incumbents.len() / 3);
-        ranking.retain(|(contender, index)| {
-            if index.is_none() {
-                return !contender.is_removed && !contender.is_below_minimum;
-            }
+        let mut incumbents =
+            Vec::from_iter(ranking.iter().filter_map(|(contender, index)| Some((*contender, (*index)?))));
+        if self.rules.limits_turnover {
+            // Otherwise the remaining seats can lack a ready quorum, which discards every election.
+            incumbents.sort_by_key(|(_, index)| self.incumbents[*index].is_ready);
+        }
+        incumbents.retain(|(contender, _)| {
             let is_leaving =
                 allowance > 0 && (contender.is_below_minimum || contender.is_removed && removal_allowance > 0);
             allowance -= usize::from(is_leaving);
             removal_allowance -= usize::from(is_leaving && !contender.is_below_minimum);
             !is_leaving
+        });
+        ranking.retain(|(contender, index)| match index {
+            Some(index) => incumbents.iter().any(|(_, staying_index)| staying_index == index),
+            None => !contender.is_removed && !contender.is_below_minimum,
         });
     }
 

@@ -71,6 +71,19 @@ fn higher_minimum_stake_unseats_a_third_per_election() {
 }
 
 #[test]
+fn higher_minimum_stake_first_unseats_those_that_are_not_ready() {
+    let mut chain = create_chain(10, 0);
+    chain.execute_setting(build_schedule(2, 10, HIGH_STAKE));
+    for index in 0..10 {
+        let stake = HIGH_STAKE + 3 - index as u64 - chain.get_candidate(index).stake.0;
+        assert_eq!(chain.execute_action(index, Bond(Stake(stake))), ResultCode::SUCCESS);
+    }
+    chain.advance_to(12);
+    chain.ready_keys.retain(|index| *index < 7);
+    assert_eq!(chain.run_elections(), [(7, 3), (5, 2), (4, 1)]);
+}
+
+#[test]
 fn departures_removals_and_key_rotations_share_one_third() {
     let mut chain = create_chain(9, 0);
     assert_eq!(chain.execute_action(0, Unbond(chain.get_candidate(0).stake)), ResultCode::SUCCESS);

@@ -31,7 +31,7 @@ impl Run<'_> {
             let version = history.audit.protocol_version;
             if version >= PROTOCOL_VERSION_4 {
                 journal.complete_migration()?;
-            } else if self.batches.iter().any(|it| it.batch.record.is_named || it.batch.rows.len() > 1) {
+            } else if self.batches.iter().any(|it| it.batch.needs_compound()) {
                 return Err(PayError::UnsupportedVersion(version));
             }
             self.update_decisions(None)?;

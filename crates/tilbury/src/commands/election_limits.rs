@@ -5,6 +5,9 @@ use tilbury_api::{LimitsView, ValidatorsView, parse_amount};
 use tilbury_payment_file::parse_typed_amount;
 use tilbury_types::{ElectionLimits, Genesis, ScheduledLimits, Stake, Term};
 
+/// The smallest set that tolerates a faulty seat.
+const MIN_TOLERANT_SEAT_COUNT: u16 = 4;
+
 #[derive(clap::Args)]
 pub(super) struct LimitsArguments {
     /// The first term whose set is elected under these limits. `tilbury staking status` shows the current term.
@@ -14,12 +17,12 @@ pub(super) struct LimitsArguments {
     #[arg(long, value_name = "N")]
     seat_count: u16,
     /// The maximum number of new vote keys per election. The default, and the maximum, is a third of the seats.
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     max_swap_count: Option<u16>,
     /// The lowest electable stake, such as 1000.
     #[arg(long, value_name = "AMOUNT")]
     minimum_stake: String,
-    /// Confirm that the set shrinks below --seat-count unless more candidates bond the minimum stake.
+    /// Confirm that the set shrinks below 4 seats, or below --seat-count unless more candidates bond the minimum stake.
     #[arg(long)]
     allow_fewer_seats: bool,
 }
@@ -54,6 +57,11 @@ impl LimitsArguments {
             term > view.elected_term,
             "--term is {term}, but the set of term {} is already elected",
             view.elected_term
+        );
+        ensure!(
+            self.allow_fewer_seats || limits.seat_count >= MIN_TOLERANT_SEAT_COUNT,
+            "with --seat-count {}, one faulty validator stops the chain; pass --allow-fewer-seats to confirm",
+            limits.seat_count
         );
         let mut electable_count = 0;
         for candidate in view.candidates.iter().filter(|candidate| !candidate.is_jailed) {

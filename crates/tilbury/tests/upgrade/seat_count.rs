@@ -22,6 +22,8 @@ fn released_clients_follow_a_chain_that_grows_from_7_to_10_seats_under_load() {
     devnet.run_command(Released, "light init --state offline.state --genesis net/genesis.json");
     assert!(devnet.run_failing_command(&format_command(0, 1)).contains("is already elected"));
     assert!(devnet.run_failing_command(&format_command(9, 1_000_000_000)).contains("only 0 candidates have bonded"));
+    let single_seat = format_command(9, 1).replace("--seat-count 10", "--seat-count 1");
+    assert!(devnet.run_failing_command(&single_seat).contains("one faulty validator"));
     assert_eq!(count_seats(), 7);
 
     let (term, payment_count) = run_with_consumers(&devnet, &[Consumer::FirstTerminal], || {
