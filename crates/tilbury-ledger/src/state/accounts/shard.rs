@@ -186,23 +186,12 @@ impl Shard {
         hash
     }
 
-    /// Calls `read_tree` with `version`, which has an account.
-    fn read_version<T>(&self, version: ShardVersion, read_tree: impl FnOnce(TreeReader<'_, RowSource<'_>>) -> T) -> T {
-        let (tree, rows) = (self.tree.lock(), self.rows.read());
-        let source = &RowSource { rows: &rows, version: version.rows };
-        read_tree(TreeReader { tree: &tree, version: version.tree, source })
-    }
-
     /// As [`TreeReader::follow_path`], in `version`, which has an account.
     pub(super) fn follow_path(&self, version: ShardVersion, path: &Hash, siblings: &mut Vec<Hash>) -> Option<Account> {
-        self.read_version(version, |reader| {
-            reader.follow_path(path, siblings).map(|row_index| reader.source.rows.read_account(row_index, version.rows))
-        })
-    }
-
-    /// As [`TreeReader::compute_subtree_hash`], in `version`, which has an account.
-    pub(super) fn compute_subtree_hash(&self, version: ShardVersion, path: &Hash, depth: usize) -> Hash {
-        self.read_version(version, |reader| reader.compute_subtree_hash(path, depth))
+        let (tree, rows) = (self.tree.lock(), self.rows.read());
+        let source = &RowSource { rows: &rows, version: version.rows };
+        let row_index = TreeReader { tree: &tree, version: version.tree, source }.follow_path(path, siblings)?;
+        Some(rows.read_account(row_index, version.rows))
     }
 
     /// Returns the accounts of `version` in ascending order of path.

@@ -124,9 +124,8 @@ fn loaded_store_equals_one_that_blocks_have_built() {
     assert_eq!(loaded.get_digest(), built.get_digest());
     assert!(built.iterate_accounts().map(|account| Account::compute_path(&account.address)).is_sorted());
     for account in built.iterate_accounts().step_by(100) {
-        let (siblings, prefix) = (built.prove_account(&account.address).1, PathPrefix::from_address(&account.address));
-        let get_sibling =
-            |depth| loaded.get_subtree_hash(depth, (prefix.get_upper_bits() >> (32 - depth) ^ 1) as usize);
-        assert_eq!(Vec::from_iter((1..=siblings.len()).map(get_sibling)), siblings);
+        assert_eq!(loaded.prove_account(&account.address).1, built.prove_account(&account.address).1);
+        let found = loaded.find_account(&account.address, PathPrefix::from_address(&account.address));
+        assert_eq!(found.unwrap().to_record(), account.to_record());
     }
 }

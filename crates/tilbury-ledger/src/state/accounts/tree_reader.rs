@@ -65,12 +65,6 @@ impl<S: LeafSource> TreeReader<'_, S> {
         }
     }
 
-    /// Returns the hash of the subtree at `end_depth` on `path`.
-    pub(super) fn compute_subtree_hash(&self, path: &Hash, end_depth: usize) -> Hash {
-        let descend = |subtree, depth| self.read_half(&subtree, depth, is_right_branch(path, depth));
-        self.compute_hash(&(SHARD_DEPTH..end_depth).fold(self.read_slot(0), descend), end_depth)
-    }
-
     /// Follows `path` to the first subtree with at most one leaf, appends the `siblings` on the way, and returns that leaf.
     pub(super) fn follow_path(&self, path: &Hash, siblings: &mut Vec<Hash>) -> Option<u32> {
         let (mut subtree, mut depth) = (self.read_slot(0), SHARD_DEPTH);

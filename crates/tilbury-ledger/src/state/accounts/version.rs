@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tilbury_types::state::{compute_account_path, hash_account_node, is_right_branch};
 use tilbury_types::{Address, Hash};
 
-use super::path::{PathPrefix, SHARD_COUNT, SHARD_DEPTH};
+use super::path::{PathPrefix, SHARD_COUNT};
 use super::shard::{Shard, ShardVersion};
 use crate::account::Account;
 use crate::state::tree::TreeDigest;
@@ -75,20 +75,6 @@ impl AccountsVersion {
         let (shard, version) = (&self.store[position - SHARD_COUNT], self.shards[position - SHARD_COUNT]);
         let account = if version.rows.row_count > 0 { shard.follow_path(version, &path, &mut siblings) } else { None };
         (account, siblings)
-    }
-
-    /// Returns the hash of the subtree whose paths start with the `depth` bits of `index`. `depth` is at most 32.
-    #[cfg_attr(not(test), expect(dead_code, reason = "snapshot chunks will list these hashes"))]
-    pub(crate) fn get_subtree_hash(&self, depth: usize, index: usize) -> Hash {
-        if depth <= SHARD_DEPTH {
-            return self.subtrees[(1 << depth) + index].root;
-        }
-        let (shard_index, mut path) = (index >> (depth - SHARD_DEPTH), Hash::ZERO);
-        path.0[..8].copy_from_slice(&((index as u64) << (64 - depth)).to_be_bytes());
-        match self.shards[shard_index] {
-            version if version.rows.row_count == 0 => Hash::ZERO,
-            version => self.store[shard_index].compute_subtree_hash(version, &path, depth),
-        }
     }
 
     /// Returns the accounts whose paths start with the byte `shard_index`, in ascending order of path.
