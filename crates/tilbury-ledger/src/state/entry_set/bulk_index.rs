@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::shard::{Shard, Slot};
-use super::{EntryList, EntrySet, ListId, SHARD_LENGTH, add_margin, select_shard};
+use super::{EntryList, EntrySet, ListId, SHARD_LENGTH, compute_margin, select_shard};
 use crate::parallel::map_tasks;
 
 /// Number of entries that one task partitions.
@@ -52,7 +52,9 @@ impl EntrySet {
             }
         }
         let mut shards = map_tasks(used_counts.iter().enumerate(), entry_count, |(shard_index, used_count)| {
-            Shard::new(add_margin(shard_index, *used_count as usize), &[])
+            // A stored table has about its steady size, so it needs less margin than a growing one.
+            let slot_count = *used_count as usize;
+            Shard::new(slot_count + compute_margin(shard_index, slot_count) / 4, &[])
         });
         map_tasks(parts.iter().zip(positions), entry_count, |(part, mut positions)| {
             for (shard_index, slot) in part.iterate_slots(shard_count) {

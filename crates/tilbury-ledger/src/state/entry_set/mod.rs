@@ -91,8 +91,8 @@ fn select_shard(hash: u64, shard_count: usize) -> usize {
 }
 
 /// Shards fill at the same rate. Margins from 1/16 to 9/16 keep them from becoming full in the same block.
-fn add_margin(shard_index: usize, slot_count: usize) -> usize {
-    slot_count + slot_count * (32 + (shard_index * 159 + 255) % 256) / 512
+fn compute_margin(shard_index: usize, slot_count: usize) -> usize {
+    slot_count * (32 + (shard_index * 159 + 255) % 256) / 512
 }
 
 impl EntrySet {
@@ -253,7 +253,8 @@ impl EntrySet {
         let half_count = shard_count.next_power_of_two() / 2;
         let divisor = if shard_index | half_count < shard_count { shard_count.next_power_of_two() } else { half_count };
         let reserved_count = self.reserved_count.saturating_sub(self.entry_count) / divisor;
-        Shard::new(add_margin(shard_index, slots.len() + reserved_count), slots)
+        let expected_count = slots.len() + reserved_count;
+        Shard::new(expected_count + compute_margin(shard_index, expected_count), slots)
     }
 
     #[cold]
