@@ -144,7 +144,7 @@ mod tests {
         let mut random_source = StdRng::seed_from_u64(0);
         let mut paths = [(); 80].map(|()| generate_path(&mut random_source, &[0, 0, 1, 5]));
         paths.sort();
-        let leaves = paths.map(|path| TestLeaf { path, value: 0 });
+        let leaves = paths.map(|path| TestLeaf { path, value: 1 });
         let build_tree = |leaves: &[TestLeaf]| {
             let mut tree = Tree::default();
             tree.update_sorted(&leaves.iter().cloned().map(Located::new).collect::<Vec<_>>());

@@ -126,8 +126,16 @@ fn run_process(
     }
 }
 
-/// Returns the number of starts that loaded a delta.
-fn check_chain(seed: u64) -> usize {
+/// Flips a bit in the first record of the delta at `height`.
+fn damage_delta(data_directory: &Path, height: Height) {
+    let path = tilbury_storage::get_numbered_path(&data_directory.join("snapshots"), height.0, "delta");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[tilbury_storage::FIRST_RECORD_OFFSET as usize + 20] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+}
+
+/// Returns the number of starts that loaded a delta. With `damages_last_delta`, they must use the deltas before the last.
+fn check_chain(seed: u64, damages_last_delta: bool) -> usize {
     let (directory, random) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(seed));
     let (data_directory, allocations_file) = (directory.path().join("data"), directory.path().join("allocations"));
     let (genesis, allocations) =
@@ -139,7 +147,10 @@ fn check_chain(seed: u64) -> usize {
     for _ in 0..=LOSSES_PER_CHAIN {
         let (mut writer, _) = ChainWriter::open(&data_directory, genesis, SEGMENT_SIZE).unwrap();
         let (stores, restorer) = (writer.stores.clone(), Restorer { genesis, supervisor, writer: &mut writer, events });
-        let heights = [stores.snapshots.list_heights().unwrap(), stores.snapshots.list_delta_heights().unwrap()];
+        let mut heights = [stores.snapshots.list_heights().unwrap(), stores.snapshots.list_delta_heights().unwrap()];
+        if let Some(height) = heights[1].pop_if(|_| damages_last_delta) {
+            damage_delta(&data_directory, height);
+        }
         let base = restorer.load_base_state(Some(&allocations_file), &(Height(0)..=Height(u64::MAX))).unwrap().unwrap();
         assert_eq!(base.get_next_height(), heights.concat().into_iter().max().unwrap_or(Height(1)), "seed {seed}");
         delta_start_count += usize::from(heights[1].contains(&base.get_next_height()));
@@ -163,6 +174,13 @@ fn check_chain(seed: u64) -> usize {
 #[tokio::test]
 async fn power_losses_lose_no_final_block_and_no_published_state() {
     let loss_count: u64 = std::env::var("POWER_LOSS_COUNT").map_or(60, |text| text.parse().unwrap());
-    let check_chains = move || (0..loss_count.div_ceil(LOSSES_PER_CHAIN)).map(check_chain).sum::<usize>();
+    let check_chains =
+        move || (0..loss_count.div_ceil(LOSSES_PER_CHAIN)).map(|seed| check_chain(seed, false)).sum::<usize>();
+    assert!(tokio::task::spawn_blocking(check_chains).await.unwrap() > 0);
+}
+
+#[tokio::test]
+async fn damaged_delta_costs_only_the_execution_of_its_blocks() {
+    let check_chains = || (0..2).map(|seed| check_chain(seed, true)).sum::<usize>();
     assert!(tokio::task::spawn_blocking(check_chains).await.unwrap() > 0);
 }
