@@ -14,6 +14,9 @@ use crate::state::State;
 use crate::state::accounts::{AccountStore, WorkingSet};
 use crate::{ExecutedBlock, LedgerError};
 
+/// The applied branch is longer only while the node imports blocks, or finality stalls.
+const USUAL_BRANCH_LENGTH: usize = 3;
+
 #[derive(Clone, Debug)]
 struct UnfinalizedBlock {
     checked: CheckedBlock,
@@ -84,7 +87,8 @@ impl Branches {
     pub(crate) fn commit_block(&mut self, block_hash: &Hash) {
         if let Some(changes) = self.uncommitted.take_if(|_| self.applied_hashes.last() == Some(block_hash)) {
             let state = Arc::make_mut(&mut self.blocks.get_mut(block_hash).expect("an applied block is stored").state);
-            state.accounts = self.store.commit_changes(changes);
+            let backlog_count = self.applied_hashes.len().saturating_sub(USUAL_BRANCH_LENGTH);
+            state.accounts = self.store.commit_with_backlog(changes, backlog_count);
             state.replay.update_digests();
             state.keys.update_digests();
             state.get_system_hash();

@@ -104,10 +104,16 @@ impl AccountStore {
 
     /// Stores the modified accounts of `changes`, and returns the newest version.
     pub(crate) fn commit_changes(&mut self, changes: WorkingSet) -> Arc<AccountsVersion> {
+        self.commit_with_backlog(changes, 0)
+    }
+
+    /// As [`Self::commit_changes`], in a series of `backlog_count` more blocks. Their total work can justify the worker threads.
+    pub(crate) fn commit_with_backlog(&mut self, changes: WorkingSet, backlog_count: usize) -> Arc<AccountsVersion> {
         while self.versions.len() > 1 && Arc::strong_count(&self.versions[0]) == 1 {
             self.versions.pop_front();
         }
-        let (oldest, work_count) = (&self.versions[0], changes.shards.iter().map(|shard| shard.accounts.len()).sum());
+        let account_count: usize = changes.shards.iter().map(|shard| shard.accounts.len()).sum();
+        let (oldest, work_count) = (&self.versions[0], account_count * (1 + backlog_count));
         let shards = Vec::from(changes.shards as Box<[WorkingShard]>).into_iter();
         let tasks = shards.filter(|shard: &WorkingShard| shard.accounts.iter().any(|working| working.is_modified));
         let results = map_tasks(tasks, work_count, |shard| {
