@@ -3,7 +3,7 @@
 use super::blocks::BlockDownload;
 use super::catalogs::Catalogs;
 use super::pace::MAX_DEFICIT_US;
-use super::plan::{DEFAULT_BLOCK_US, Plan, SNAPSHOT_OVERHEAD_US, find_best_plan};
+use super::plan::{DEFAULT_BLOCK_US, Plan, SNAPSHOT_OVERHEAD_US, Support, find_best_plan};
 use super::session::Session;
 use super::snapshot::SnapshotDownload;
 use crate::requests::{HEDGE_DELAY_US, SILENCE_TIMEOUT_US};
@@ -105,6 +105,14 @@ pub(super) fn review_snapshot(
         Plan::Blocks { .. } if are_blocks_stalled => return None,
         Plan::Blocks { .. } => (0, false),
         Plan::Snapshot(other, _) if other.block == price.block => return None,
+        // The holders of the other snapshot may be no faster, and most seats will soon share one.
+        Plan::Snapshot(other, _)
+            if other.support < Support::MostSeats
+                && price.support > Support::NoSeat
+                && delay.silence_us <= HEDGE_DELAY_US =>
+        {
+            return None;
+        }
         Plan::Snapshot(other, _) => (other.cost_us, other.skipped_count > price.skipped_count),
     };
     // The node's own link may be what limits the rate, so receipts get the allowance that slow blocks get.

@@ -155,3 +155,14 @@ fn slow_link_does_not_make_a_node_leave_the_last_holder_of_its_snapshot() {
     cluster.run_until(|cluster| !cluster.snapshot_heights.is_empty());
     assert_eq!(cluster.snapshot_heights, [SNAPSHOT_HEIGHT]);
 }
+
+#[test]
+fn unmeasured_slow_link_does_not_make_a_node_change_between_minorities_of_seats() {
+    let mut chain = CHAINS.1.clone();
+    chain.extend_to(SNAPSHOT_HEIGHT + 5);
+    let mut cluster = start_join(2, 625_000);
+    cluster.seat_peers(0..2);
+    cluster.peers[1].chain = chain.prune_blocks(SNAPSHOT_HEIGHT + 5);
+    cluster.run_until(|cluster| !cluster.snapshot_heights.is_empty());
+    assert_eq!(cluster.snapshot_heights, [SNAPSHOT_HEIGHT + 5]);
+}
