@@ -48,6 +48,34 @@ seven chunks to the last unmeasured holder.
 The window is the number of chunks of the last second, so it needs no estimate of the bandwidth. Without limits on the concurrent verifications, a download and load of 29 MB raised
 the peak memory by 108 MB. Three verifications at a time, and decoding one slot at a time, left 54 MB. Pausing the requests while four chunks wait left 40 MB, and 33 MB for a state four times as large.
 
+Later measurements found four more faults, each now with a test except the first:
+
+| fault | evidence | fix |
+|---|---|---|
+| Holders were first tried in a fixed order. | 14 trickling ones in front: 27.5 s for a download of 11.8 s | a pseudorandom order: 14.7 s. The 11.3 s above became 9.5 s |
+| A single seed counted as most seats, so later peers were never asked. | 15.9 s for a download of 1.9 s | keep asking for catalogs, and try one peer without a seat at a time |
+| The first catalog's snapshot discarded a partial download of another height. | a test | wait 2 s for its holders |
+| Other snapshots were priced at the default rate, so a slow link made a node leave a working minority. | three downloads in 13 s at 4 Mbit/s | measure the link while most seats serve, and leave a slow seat only for most seats |
+
+## Results
+
+Virtual time for 25 million accounts (1,475 MB) from 44 seats at 1 Gbit/s, which needs 11.8 s. It has no CPU time and no later blocks. One run each:
+
+| 14 of the seats | none faulty | withhold | lie | send 150 kB/s | withhold later |
+|---|--:|--:|--:|--:|--:|
+| seconds | 12.6 | 14.6 | 12.9 | 14.7 | 12.6 |
+
+Real processes, all on the same 4 cores of a busy machine. One run each:
+
+| case | seconds until caught up |
+|---|---|
+| 15 million accounts, idle, one peer, loopback, data in memory | 6.6; 0.3.0: 19.1 |
+| 6 million accounts at 20,000/s and an emulated 1 Gbit/s; of three peers none, one lying, one silent | 5.8, 6.2, 5.6 |
+
+In the second case the snapshot alone needs 3.0 to 3.1 s at that rate, and all received bytes 3.7 to 3.9 s. So the goal of 1.5 times the snapshot's time is missed at this size. The chunks
+arrived at 91 to 97 MB/s, the ledger was ready 0.2 to 0.3 s after the last, and about 26 blocks took 1.2 s. **100 million accounts were not run.** They would need 48 s at the link's rate, and up to 23 s for the blocks since a snapshot, which is
+1.5 times at best when that snapshot is an interval old.
+
 ## What remains of the survey
 
 A node must still learn which heights exist. One request per peer returns its offers, which saves a round trip. Plans are per snapshot and not per peer, and one that most seats offer is

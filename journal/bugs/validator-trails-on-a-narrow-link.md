@@ -24,10 +24,22 @@ blocks *after* its pause. A log of every received batch, by channel, then showed
 2. The fetcher asked a peer again 800 ms after the round trip, even while that peer's response was arriving. Four peers each queued a block of 3.4 MB
    per second. Fetches precede gossip on their connection, so all gossip expired, and the queues took 5 s more to drain.
 
-Both faults are in e9de842. Its first import came sooner, because it had one range in flight, which probably ended the fetches in time. That was not verified.
+Both faults are in e9de842. It took 9.0 and 23.1 s in two further runs on a busy machine, without a trace. Why the slow mode was rarer there is unverified: with one range
+in flight, its first import probably ended the fetches sooner.
 
 **Fix.** The sync suspends the running fetches, and a peer is asked again only 800 ms after the latest batch of its response. Such a
 peer stops counting against the block's limit of three requests as before, so a trickling one blocks nobody else.
+
+**After the fix**, on 4 cores of a machine with a load of 50 to 135:
+
+| clusters on those cores | seconds |
+|--:|---|
+| 1 | 7.1 |
+| 2 | 7.1, 7.8, 7.9, 9.0, 9.5, 11.7, 12.1, 12.8, 13.2 |
+| 3 | 8.3, 9.6, 10.1, 10.9, 14.7, 15.8 |
+
+The 13 analysed runs, which include the five above 12 s, synced 17 to 37 MB, so none had the slow mode. Three of those five were inspected, and spend seconds with little or no sync traffic, probably
+for CPU time. Hedges still duplicate up to 14% of the bytes on such a link. No idle machine was measured.
 
 **Tests.** `sync_suspends_a_running_fetch_of_batches_until_it_has_failed` and
 `peer_is_not_asked_again_while_its_response_arrives_and_does_not_block_other_peers`. A scaled-down simulation did not show the slow mode, with or without
