@@ -136,10 +136,38 @@ impl<T: SignedContent> FromStr for SignedText<T> {
 
     fn from_str(text: &str) -> Result<Self, SignedTextError> {
         let digits = text.strip_prefix(T::PREFIX).ok_or(SignedTextError::MissingPrefix(T::PREFIX))?;
-        BASE64_URL_SAFE_NO_PAD
-            .decode(digits)
-            .ok()
-            .and_then(|bytes| decode(&bytes).ok())
-            .ok_or(SignedTextError::Malformed)
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(digits).map_err(|_| SignedTextError::Malformed)?;
+        // Borsh also decodes a set that is unsorted.
+        decode(&bytes).ok().filter(|value| encode(value) == bytes).ok_or(SignedTextError::Malformed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::Ed25519SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn largest_token_fits_a_header_and_has_one_encoding() {
+        let (key, customer) = (Ed25519SecretKey::from_seed([1; 32]), "c".repeat(64));
+        let accounts = (0..MAX_TOKEN_ACCOUNT_COUNT).map(|index| Address([index as u8; 32])).collect();
+        let grant = AccessGrant {
+            chain_id: ChainId([255; 32]),
+            customer,
+            expires_ms: 1,
+            transfers_per_second: 1,
+            is_peer: false,
+            accounts,
+        };
+        let token = AccessToken::sign(grant, key.get_address(), |message| Ok::<_, ()>(key.sign(message))).unwrap();
+        assert!(BASE64_URL_SAFE_NO_PAD.encode(format!("name:{token}")).len() < 8000);
+        assert!(token.to_string().parse() == Ok(token.clone()));
+
+        let mut bytes = encode(&token);
+        let signer_offset = bytes.len() - 96;
+        bytes[signer_offset - 64..signer_offset].rotate_left(32);
+        let unsorted = format!("{}{}", AccessGrant::PREFIX, BASE64_URL_SAFE_NO_PAD.encode(bytes));
+        assert_eq!(unsorted.parse::<AccessToken>().err(), Some(SignedTextError::Malformed));
     }
 }
