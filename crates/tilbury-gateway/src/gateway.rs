@@ -36,6 +36,7 @@ use crate::receipts::store::ReceiptStore;
 use crate::receipts::store_identity::{check_chain, record_chain};
 use crate::receipts::writer::{WRITER_QUEUE_CAPACITY, run_writer};
 use crate::service::ApiService;
+use crate::terminal_list::TerminalList;
 use crate::{ChainNode, GatewayConfig, http};
 
 /// Maximum number of queued chain events.
@@ -83,6 +84,7 @@ impl From<tilbury_archive::ArchiveError> for GatewayError {
 pub struct Gateway {
     config: GatewayConfig,
     server_config: ServerConfig,
+    terminals: Arc<TerminalList>,
     genesis: Arc<Genesis>,
     tips: Arc<ChainTips>,
     subscribers: Arc<SubscriberRegistry>,
@@ -172,6 +174,7 @@ impl Gateway {
         Ok(Self {
             config,
             server_config,
+            terminals: Arc::default(),
             genesis,
             tips,
             subscribers,
@@ -199,7 +202,7 @@ impl Gateway {
     /// Returns the argument of [`tilbury_node::start_node`] that connects the node to this gateway.
     pub fn create_role(&self) -> GatewayRole {
         let (is_listening, tips, fork_check) = (self.is_listening.clone(), self.tips.clone(), self.fork_check.clone());
-        let receipts = self.receipts.clone();
+        let (receipts, terminals) = (self.receipts.clone(), self.terminals.clone());
         GatewayRole {
             events: self.get_event_sender(),
             receipt_retention_ms: self.config.get_retention(&self.genesis.parameters).max_age_ms.unwrap_or(u64::MAX),
@@ -207,6 +210,7 @@ impl Gateway {
             export_receipts: Arc::new(move |from_height, from_index| {
                 receipts.export_page(ExportQuery { from_height, from_index }).map(|page| encode(&page))
             }),
+            list_terminals: Arc::new(move || terminals.render_json()),
             is_serving: Arc::new(move |node_height| {
                 is_listening.load(Ordering::Relaxed) && check_heights(&tips, &fork_check, node_height).is_ok()
             }),
@@ -251,8 +255,8 @@ impl Gateway {
             queues,
         });
         let (genesis, tips, subscribers) = (self.genesis.clone(), self.tips.clone(), self.subscribers.clone());
-        let service =
-            ApiService { genesis, chain_id, tips, subscribers, limits, tokens: config.tokens.clone(), backend };
+        let (terminals, tokens) = (self.terminals.clone(), config.tokens.clone());
+        let service = ApiService { genesis, chain_id, tips, subscribers, limits, terminals, tokens, backend };
         let runtime = BackgroundRuntime::start("gateway-http", thread_count).map_err(GatewayError::Thread)?;
         let address = http::start_server(self.server.insert(runtime), &config, service)
             .map_err(|error| GatewayError::Listen(config.listen_address, error))?;

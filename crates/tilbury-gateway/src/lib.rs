@@ -42,6 +42,7 @@ mod receipts;
 mod recent_blocks;
 mod service;
 mod telemetry;
+mod terminal_list;
 mod tls;
 mod watched_files;
 mod websocket;

@@ -12,12 +12,14 @@ use crate::chain_tips::ChainTips;
 use crate::failure::Result;
 use crate::limits::Limits;
 use crate::push::SubscriberRegistry;
+use crate::terminal_list::TerminalList;
 
 pub(crate) struct ApiService {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) chain_id: ChainId,
     pub(crate) tips: Arc<ChainTips>,
     pub(crate) subscribers: Arc<SubscriberRegistry>,
+    pub(crate) terminals: Arc<TerminalList>,
     pub(crate) limits: Arc<Limits>,
     /// It is `None` if access is open.
     pub(crate) tokens: Option<Arc<TokenVerifier>>,

@@ -19,7 +19,7 @@ pub struct EdgeConfig {
     pub genesis_file: PathBuf,
     /// URLs of the gateways to follow. Requests go to the first one that is healthy.
     pub gateways: Vec<String>,
-    /// Where the edge serves `/metrics`, if anywhere.
+    /// Where the edge serves `/metrics` and `/v1/terminals`, if anywhere.
     pub metrics_address: Option<SocketAddr>,
     /// See [`GatewayConfig::listen_address`].
     pub listen_address: SocketAddr,

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use tilbury_client::GatewayConfigError;
 use tilbury_light::VerifyError;
-use tilbury_node::{METRICS_PATH, METRICS_RECORDER};
+use tilbury_node::{METRICS_PATH, METRICS_RECORDER, build_terminals_route};
 use tilbury_types::{Genesis, GenesisError};
 use tokio::task::JoinSet;
 
@@ -38,6 +38,7 @@ use crate::chain_tips::ChainTips;
 use crate::limits::Limits;
 use crate::push::{Dispatcher, SubscriberRegistry};
 use crate::service::ApiService;
+use crate::terminal_list::TerminalList;
 
 /// One thread can verify a certificate while the other receives the next block.
 const FEED_THREAD_COUNT: usize = 2;
@@ -85,8 +86,9 @@ impl Edge {
         let runtime = BackgroundRuntime::start("edge-http", server_config.get_worker_thread_count())
             .map_err(EdgeError::Thread)?;
         let runtime_context = runtime.get_handle().enter();
+        let (terminals, tokens) = (Arc::<TerminalList>::default(), server_config.tokens.clone());
         if let Some(address) = config.metrics_address {
-            serve_metrics(address).map_err(|error| EdgeError::Listen(address, error))?;
+            serve_metrics(address, terminals.clone()).map_err(|error| EdgeError::Listen(address, error))?;
         }
         let (tips, subscribers) =
             (Arc::new(ChainTips::new(genesis.build_header())), Arc::<SubscriberRegistry>::default());
@@ -102,8 +104,7 @@ impl Edge {
         }
         let (chain_id, limits) = (genesis.compute_chain_id(), Arc::new(Limits::new(&server_config)));
         let backend = Arc::new(EdgeBackend::start(&genesis, upstream, proofs, limits.clone()));
-        let service =
-            ApiService { genesis, chain_id, tips, subscribers, limits, tokens: server_config.tokens.clone(), backend };
+        let service = ApiService { genesis, chain_id, tips, subscribers, limits, terminals, tokens, backend };
         let address = crate::http::start_server(&runtime, &server_config, service)
             .map_err(|error| EdgeError::Listen(config.listen_address, error))?;
         drop(runtime_context);
@@ -124,12 +125,13 @@ impl Edge {
     }
 }
 
-fn serve_metrics(address: SocketAddr) -> io::Result<()> {
+fn serve_metrics(address: SocketAddr, terminals: Arc<TerminalList>) -> io::Result<()> {
     let listener = std::net::TcpListener::bind(address)?;
     listener.set_nonblocking(true)?;
     let recorder = &*METRICS_RECORDER;
     crate::telemetry::describe_metrics();
-    let router = axum::Router::new().route(METRICS_PATH, axum::routing::get(async || recorder.render()));
+    let router = build_terminals_route(Arc::new(move || terminals.render_json()))
+        .route(METRICS_PATH, axum::routing::get(async || recorder.render()));
     tokio::spawn(axum::serve(tokio::net::TcpListener::from_std(listener)?, router).into_future());
     tokio::spawn(async {
         loop {

@@ -8,7 +8,8 @@ use axum::extract::{Extension, MatchedPath, Request, State};
 use axum::http::header;
 use axum::middleware::Next;
 use axum::response::Response;
-use tilbury_types::Address;
+use tilbury_client::get_unix_time_ms;
+use tilbury_types::{Address, Lane};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::response::buffer_response;
@@ -16,6 +17,7 @@ use crate::access::VerifiedGrant;
 use crate::failure::Result;
 use crate::limits::RateKey;
 use crate::service::{ApiService, SharedService};
+use crate::terminal_list::{Contact, SharedContact};
 
 /// The client of one connection, which counts against the connection limit while any clone exists.
 #[derive(Clone)]
@@ -23,12 +25,24 @@ pub(crate) struct Client {
     address: IpAddr,
     /// The token of its request. Only the handlers of an open server see none.
     grant: Option<Arc<VerifiedGrant>>,
+    /// The entry of the lane that it subscribes to.
+    contact: Option<SharedContact>,
     _permit: Arc<OwnedSemaphorePermit>,
 }
 
 impl Client {
     pub(super) fn new(address: IpAddr, permit: OwnedSemaphorePermit) -> Self {
-        Self { address, grant: None, _permit: Arc::new(permit) }
+        Self { address, grant: None, contact: None, _permit: Arc::new(permit) }
+    }
+
+    /// Lists the client as a terminal of this lane until it is dropped.
+    pub(super) fn register_terminal(&mut self, service: &ApiService, address: Address, lane: Lane) {
+        self.contact = Some(service.terminals.register_subscription(address, lane, self.build_contact()));
+    }
+
+    fn build_contact(&self) -> Contact {
+        let customer = self.get_grant().map(|grant| grant.customer[..].into());
+        Contact { last_contact_ms: get_unix_time_ms(), ip_address: self.address, customer }
     }
 
     pub(super) fn get_grant(&self) -> Option<&VerifiedGrant> {
@@ -49,6 +63,7 @@ impl Client {
     /// Counts one request or WebSocket message against the client's rate. Customers can share a proxy's address.
     pub(crate) fn admit_message(&self, service: &ApiService) -> Result<()> {
         self.check_token(service)?;
+        self.contact.iter().for_each(|entry| *entry.lock() = self.build_contact());
         let customer = self.get_grant().map(|grant| RateKey::Customer(grant.customer.clone()));
         service.limits.check_request_rate(&customer.unwrap_or(RateKey::Address(self.address)))
     }

@@ -31,11 +31,14 @@ const MAX_MULTIPLEXED_REQUEST_SIZE: usize = 5 + 44 * MAX_STREAM_CHANGE_COUNT;
     responses((status = 101, description = "The WebSocket is open")))]
 pub(super) async fn open_subscription(
     State(service): SharedService,
-    Extension(client): Extension<Client>,
+    Extension(mut client): Extension<Client>,
     Query(query): Query<SubscriptionQuery>,
     request: Request,
 ) -> Result<Response> {
     check_stream_position(&query.get_stream(), query.from_sequence)?;
+    if let Some(lane) = query.lane {
+        client.register_terminal(&service, query.address, lane);
+    }
     open_session(service, client, query.to_multiplexed_query(), request, CONTROL_READ_LIMITS, move |session| {
         run_subscription(session, query.get_stream(), query.from_sequence)
     })

@@ -21,6 +21,7 @@ mod status_page;
 mod submission;
 mod subscriber;
 mod subscriptions;
+mod terminal_list;
 mod through_edge;
 mod tls;
 mod views;

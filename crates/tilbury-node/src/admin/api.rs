@@ -13,6 +13,8 @@ pub const STAKING_PATH: &str = "/staking";
 pub const HEALTH_PATH: &str = "/health";
 /// `GET` returns 200 while the node is caught up, hears a seat and is neither fenced nor suspended, and 503 with the cause otherwise.
 pub const READINESS_PATH: &str = "/ready";
+/// `GET` returns the JSON list of a gateway's or an edge's terminals.
+pub const TERMINALS_PATH: &str = "/v1/terminals";
 /// `GET` returns Prometheus metrics.
 pub const METRICS_PATH: &str = "/metrics";
 /// `PUT` replaces the [`TestConditions`]. The path exists only with a `[testing]` section.

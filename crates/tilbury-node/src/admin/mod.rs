@@ -3,6 +3,7 @@
 pub(crate) mod api;
 pub(crate) mod listener;
 pub(crate) mod seat_health;
+pub(crate) mod terminals;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -34,10 +35,12 @@ pub(crate) async fn bind_listener(address: SocketAddr) -> Result<TcpListener, No
 pub(crate) fn start_admin_server(
     node: &NodeHandle,
     listener: TcpListener,
-    gateway_check: Option<GatewayCheck>,
+    gateway_callbacks: Option<(GatewayCheck, terminals::TerminalExport)>,
     faults: Option<InjectedFaults>,
 ) {
-    let mut router = Router::new()
+    let (gateway_check, list_terminals) = gateway_callbacks.unzip();
+    let mut router = list_terminals
+        .map_or_else(Router::new, terminals::build_terminals_route)
         .route(STATUS_PATH, get(get_status))
         .route(STAKING_PATH, get(get_staking))
         .route(tilbury_api::paths::SEATS, get(async |State(node): NodeState| Json(node.list_seat_health())))

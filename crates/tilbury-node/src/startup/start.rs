@@ -42,6 +42,8 @@ pub struct GatewayRole {
     pub export_receipts: ReceiptExport,
     /// A condition of the admin API's `/ready`.
     pub is_serving: GatewayCheck,
+    /// Answers the admin API's list of terminals.
+    pub list_terminals: crate::TerminalExport,
 }
 
 /// Returns whether the gateway answers clients while its node is caught up at the given finalized height.
@@ -101,7 +103,7 @@ pub(crate) async fn start_with_recovery(
     }
     let export_receipts = gateway.as_ref().map(|role| role.export_receipts.clone());
     let next_receipt_height = gateway.as_ref().and_then(|role| role.next_receipt_height);
-    let gateway_check = gateway.as_ref().map(|role| role.is_serving.clone());
+    let gateway_callbacks = gateway.as_ref().map(|role| (role.is_serving.clone(), role.list_terminals.clone()));
     let (events, replay_window_ms) = gateway.map(|role| (role.events, role.receipt_retention_ms)).unzip();
     let sync_config = build_sync_config(&config, &genesis, &writer.stores, replay_window_ms.unwrap_or(0))?;
     let trace = TraceFile::open(testing.trace_file.as_deref())?;
@@ -121,7 +123,12 @@ pub(crate) async fn start_with_recovery(
     let stores = writer.stores.clone();
     let node =
         NodeHandle { supervisor, view, stores, network, peer_receipts, submitter, driver_thread: Arc::default() };
-    admin::start_admin_server(&node, admin_listener, gateway_check, config.testing.is_some().then(|| faults.clone()));
+    admin::start_admin_server(
+        &node,
+        admin_listener,
+        gateway_callbacks,
+        config.testing.is_some().then(|| faults.clone()),
+    );
 
     let launcher = Launcher {
         node: node.clone(),

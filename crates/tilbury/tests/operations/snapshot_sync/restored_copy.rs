@@ -26,6 +26,7 @@ fn run_without_flush(network: &Network, height: u64) {
         next_receipt_height: None,
         export_receipts: Arc::new(|_, _| Ok(Vec::new())),
         is_serving: Arc::new(|_| false),
+        list_terminals: Arc::new(String::new),
     };
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let node = runtime.block_on(tilbury_node::start_node(config, Some(role))).unwrap();
