@@ -1,5 +1,6 @@
 //! The subscribers of each stream, and the deliveries that are prepared and queued for them.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
@@ -8,7 +9,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tilbury_api::{FinalityMode, MAX_MESSAGE_RECEIPT_COUNT, ReceiptStream};
 use tilbury_types::{Header, Height, encode_into};
-use tokio::sync::mpsc;
+use tokio::sync::Notify;
 
 use crate::receipt_block::ReceiptBlock;
 
@@ -43,12 +44,33 @@ impl PreparedBlock {
     }
 }
 
+/// The deliveries that wait for one subscriber. A channel would take 1.3 KB while it is empty.
+#[derive(Default)]
+struct DeliveryQueue {
+    /// Each delivery with the time at which its block's proof arrived.
+    deliveries: Mutex<VecDeque<(Arc<Delivery>, Instant)>>,
+    arrival: Notify,
+    /// The highest block whose delivery found the queue full, or zero.
+    dropped_height: AtomicU64,
+}
+
 struct Subscriber {
     mode: FinalityMode,
-    /// Each delivery with the time at which its block's proof arrived.
-    queue: mpsc::Sender<(Arc<Delivery>, Instant)>,
+    queue: Arc<DeliveryQueue>,
     queued_height: Height,
-    dropped_height: Arc<AtomicU64>,
+}
+
+impl Subscriber {
+    fn queue_delivery(&mut self, delivery: &Arc<Delivery>, proof_time: Instant) {
+        let mut deliveries = self.queue.deliveries.lock();
+        if deliveries.len() == SUBSCRIBER_QUEUE_CAPACITY {
+            return self.queue.dropped_height.store(delivery.header.height.0, Ordering::Relaxed);
+        }
+        deliveries.push_back((delivery.clone(), proof_time));
+        drop(deliveries);
+        self.queued_height = delivery.header.height;
+        self.queue.arrival.notify_one();
+    }
 }
 
 struct StreamEntry {
@@ -68,16 +90,24 @@ pub(crate) struct SubscriberRegistry(Mutex<StreamTable>);
 
 /// A subscriber's end of the registry. Dropping it unsubscribes.
 pub(super) struct Registration {
-    pub(super) queue: mpsc::Receiver<(Arc<Delivery>, Instant)>,
-    /// The highest block whose delivery found the queue full, or zero.
-    dropped_height: Arc<AtomicU64>,
+    queue: Arc<DeliveryQueue>,
     stream: ReceiptStream,
     registry: Arc<SubscriberRegistry>,
 }
 
 impl Registration {
+    /// Returns the next delivery, and the time at which its block's proof arrived. It is safe to cancel.
+    pub(super) async fn receive_delivery(&self) -> (Arc<Delivery>, Instant) {
+        loop {
+            if let Some(entry) = self.queue.deliveries.lock().pop_front() {
+                return entry;
+            }
+            self.queue.arrival.notified().await;
+        }
+    }
+
     pub(super) fn get_dropped_height(&self) -> Height {
-        Height(self.dropped_height.load(Ordering::Relaxed))
+        Height(self.queue.dropped_height.load(Ordering::Relaxed))
     }
 }
 
@@ -85,7 +115,7 @@ impl Drop for Registration {
     fn drop(&mut self) {
         let mut table = self.registry.0.lock();
         let entry = table.entries.get_mut(&self.stream).expect("a registered stream has an entry");
-        entry.subscribers.retain(|subscriber| !Arc::ptr_eq(&subscriber.dropped_height, &self.dropped_height));
+        entry.subscribers.retain(|subscriber| !Arc::ptr_eq(&subscriber.queue, &self.queue));
         if entry.subscribers.is_empty() {
             table.entries.remove(&self.stream);
         }
@@ -94,17 +124,15 @@ impl Drop for Registration {
 
 impl SubscriberRegistry {
     pub(super) fn register_subscriber(self: &Arc<Self>, stream: ReceiptStream, mode: FinalityMode) -> Registration {
-        let (sender, queue) = mpsc::channel(SUBSCRIBER_QUEUE_CAPACITY);
-        let dropped_height = Arc::new(AtomicU64::new(0));
-        let subscriber =
-            Subscriber { mode, queue: sender, queued_height: Height(0), dropped_height: dropped_height.clone() };
+        let queue = Arc::<DeliveryQueue>::default();
+        let subscriber = Subscriber { mode, queue: queue.clone(), queued_height: Height(0) };
         let StreamTable { generation, entries } = &mut *self.0.lock();
         let entry = entries.entry(stream).or_insert_with(|| {
             *generation += 1;
             StreamEntry { generation: *generation, subscribers: Vec::with_capacity(1) }
         });
         entry.subscribers.push(subscriber);
-        Registration { queue, dropped_height, stream, registry: self.clone() }
+        Registration { queue, stream, registry: self.clone() }
     }
 
     /// Adds to `block` the deliveries of the streams that were subscribed since its last preparation.
@@ -167,10 +195,7 @@ impl SubscriberRegistry {
             for subscriber in entry.into_iter().flat_map(|entry| &mut entry.subscribers) {
                 let accepts_proof = mode == FinalityMode::DirectChild || subscriber.mode == mode;
                 if accepts_proof && subscriber.queued_height < height {
-                    match subscriber.queue.try_send((delivery.clone(), proof_time)) {
-                        Ok(()) => subscriber.queued_height = height,
-                        Err(_) => subscriber.dropped_height.store(height.0, Ordering::Relaxed),
-                    }
+                    subscriber.queue_delivery(delivery, proof_time);
                 }
             }
         }

@@ -56,7 +56,7 @@ impl Subscription {
         loop {
             tokio::select! {
                 biased;
-                Some((delivery, proof_time)) = self.registration.queue.recv() => {
+                (delivery, proof_time) = self.registration.receive_delivery() => {
                     Box::pin(self.send_delivery(&delivery)).await?;
                     PUSH_DELAY.record(proof_time.elapsed());
                 }
