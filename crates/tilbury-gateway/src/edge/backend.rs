@@ -14,6 +14,7 @@ use tilbury_types::{Address, AncestryProof, ChainId, FinalityProof, Genesis, Han
 use super::backlog::BacklogQuery;
 use super::forwarding::Forwarder;
 use super::proofs::UpstreamProofs;
+use super::retention::intersect_height_ranges;
 use super::submissions::Submissions;
 use super::upstream::{RequestKind, Upstream};
 use crate::backend::{Backend, BacklogPage};
@@ -77,12 +78,17 @@ impl Backend for EdgeBackend {
         let Some(gateway) = self.upstream.get_best_status(RequestKind::Forwarded) else { return own_status };
         let (head_height, head_timestamp_ms) = (gateway.head_height, gateway.head_timestamp_ms)
             .max((own_status.head_height, own_status.head_timestamp_ms));
+        let missing_lists = self.upstream.links.iter().filter_map(|link| {
+            let state = link.state.read();
+            Some(state.status.as_ref().filter(|(status, _)| status.is_caught_up)?.0.missing_receipt_ranges.clone())
+        });
+        let missing_receipt_ranges = missing_lists.fold(gateway.missing_receipt_ranges, intersect_height_ranges);
         Status {
             head_height,
             head_timestamp_ms,
             justified_height: gateway.justified_height.clamp(own_status.finalized_height, head_height),
-            first_receipt_height: gateway.first_receipt_height,
-            missing_receipt_ranges: gateway.missing_receipt_ranges,
+            first_receipt_height: missing_receipt_ranges.last().map_or(Height(1), |range| range.last_height.next()),
+            missing_receipt_ranges,
             ..own_status
         }
     }

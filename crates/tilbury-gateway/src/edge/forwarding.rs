@@ -11,8 +11,9 @@ use tilbury_api::paths;
 use tilbury_types::Height;
 
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
-use super::stream_ranges::merge_stream_ranges;
-use super::upstream::{RequestKind, Upstream};
+use super::lookups::complete_lookup;
+use super::retention::merge_stream_ranges;
+use super::upstream::{RequestKind, Upstream, decode_json};
 use crate::failure::Result;
 use crate::http::BufferedBody;
 use crate::limits::Limits;
@@ -41,15 +42,17 @@ impl Forwarder {
     }
 
     pub(super) async fn forward_request(&self, request: Request) -> Result<Response> {
-        let is_block =
-            request.extensions().get::<MatchedPath>().is_some_and(|path| path.as_str() == paths::BLOCK_CONTENTS);
+        let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
+        let (is_block, is_lookup) =
+            (route == paths::BLOCK_CONTENTS, [paths::TRANSACTION, paths::TRANSACTION_LOOKUP].contains(&route));
         let kind = if is_block { RequestKind::ForwardedBlock } else { RequestKind::Forwarded };
         let path_and_query = request.uri().path_and_query().map(ToString::to_string).unwrap_or_default();
         // A URL parser reads a backslash as a slash, which would lead to another route than the admitted one.
         let mut forwarded = UpstreamRequest::new_get(path_and_query.replace('\\', "%5C"));
         forwarded.headers = select_headers(request.headers(), REQUEST_HEADERS);
         if request.uri().path() == paths::STREAM_RANGE {
-            return Ok(Json(merge_stream_ranges(self.upstream.ask_every_gateway(&forwarded).await?)).into_response());
+            return Ok(Json(merge_stream_ranges(self.upstream.ask_every_gateway(&forwarded, decode_json).await?))
+                .into_response());
         }
         let response = if request.method() == Method::POST {
             let body = BufferedBody::read_request(request, &self.limits).await?;
@@ -64,7 +67,9 @@ impl Forwarder {
             self.reads.remove_if(&key, |_| true);
             result?
         };
-        Ok((select_headers(&response.headers, RESPONSE_HEADERS), response.body).into_response())
+        let headers = select_headers(&response.headers, RESPONSE_HEADERS);
+        let body = if is_lookup { complete_lookup(&self.upstream, &forwarded, response).await? } else { response.body };
+        Ok((headers, body).into_response())
     }
 
     async fn send_request(&self, kind: RequestKind, request: &UpstreamRequest) -> Result<UpstreamResponse> {

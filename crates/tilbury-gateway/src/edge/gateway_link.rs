@@ -76,6 +76,12 @@ impl GatewayLink {
         self.state.write().failure_time = Some(Instant::now());
     }
 
+    pub(super) async fn wait_for_silence(&self) {
+        while !self.state.read().is_silent() {
+            tokio::time::sleep(Duration::from_millis(BLOCK_FEED_HEARTBEAT_MS)).await;
+        }
+    }
+
     /// Sends `request` once, and reads a body of at most `max_size` bytes.
     pub(super) async fn send_request(
         &self,

@@ -12,8 +12,9 @@ mod config;
 mod follower;
 mod forwarding;
 mod gateway_link;
+mod lookups;
 mod proofs;
-mod stream_ranges;
+mod retention;
 mod submissions;
 mod upstream;
 

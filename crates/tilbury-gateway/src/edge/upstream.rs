@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -80,6 +81,10 @@ fn rank_error(error: &GatewayError) -> ErrorRank {
         _ if code.is_retryable() => ErrorRank::Temporary,
         _ => ErrorRank::Permanent,
     }
+}
+
+pub(super) fn decode_json<T: DeserializeOwned>(body: &Bytes) -> std::result::Result<T, GatewayError> {
+    serde_json::from_slice(body).map_err(|error| GatewayError::Malformed(error.to_string()))
 }
 
 fn select_error(errors: Vec<GatewayError>) -> GatewayError {
@@ -171,16 +176,22 @@ impl Upstream {
         self.run_in_queue(kind, self.race_gateways(kind, request, &parse_response)).await
     }
 
-    /// Returns the JSON answers of all usable gateways to `request`, of which there is at least one.
-    pub(super) async fn ask_every_gateway<T: DeserializeOwned>(&self, request: &UpstreamRequest) -> Result<Vec<T>> {
+    /// Returns the decoded answers of all usable gateways to `request`, of which there is at least one.
+    pub(super) async fn ask_every_gateway<T>(
+        &self,
+        request: &UpstreamRequest,
+        decode_body: fn(&Bytes) -> std::result::Result<T, GatewayError>,
+    ) -> Result<Vec<T>> {
         let fetch_answer = |index: usize| async move {
-            let response = self.links[index].send_request(request, false, MAX_RESPONSE_BODY_SIZE).await?;
-            serde_json::from_slice(&response.body).map_err(|error| GatewayError::Malformed(error.to_string()))
+            tokio::select! {
+                biased;
+                () = self.links[index].wait_for_silence() => Err(GatewayError::Transport("its feed is silent".into())),
+                response = self.links[index].send_request(request, false, MAX_RESPONSE_BODY_SIZE) => decode_body(&response?.body),
+            }
         };
         let fetch_answers = async {
-            let indices = (0..self.links.len()).filter(|index| !self.links[*index].state.read().is_silent());
             let (answers, errors): (Vec<T>, Vec<_>) =
-                join_all(indices.map(fetch_answer)).await.into_iter().partition_result();
+                join_all((0..self.links.len()).map(fetch_answer)).await.into_iter().partition_result();
             let error = select_error(errors);
             if answers.is_empty() || rank_error(&error) > ErrorRank::Missing { Err(error) } else { Ok(answers) }
         };

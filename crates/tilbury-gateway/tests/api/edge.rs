@@ -282,12 +282,19 @@ async fn edge_has_every_receipt_that_either_gateway_retains() {
     first.produce_blocks(1, 0).await;
     first.start_edge(&[&first.address.clone(), &second.address]);
     wait_for_height(&first, 11).await;
-    first.wait_for_status(|status| status.first_receipt_height == Height(6)).await;
+    first.wait_for_status(|status| status.first_receipt_height == Height(5)).await;
     second.produce_blocks(1, 0).await;
     let range: StreamRange =
         first.get_json(&format!("{}?address={}&lane=0", paths::STREAM_RANGE, get_address(1))).await;
     let earlier_ranges = vec![SequenceRange { first_sequence: 2, last_sequence: 3 }];
     assert_eq!(range, StreamRange { first_sequence: 5, last_sequence: 10, earlier_ranges });
+    let ids = vec![second.finalizations[1].0[0].receipts[0].id];
+    let status = first.get_json(&paths::fill_path(paths::TRANSACTION, ids[0])).await;
+    assert!(matches!(status, TransactionStatus::Final { height: Height(2), .. }), "{status:?}");
+    let request =
+        first.build_binary_post(paths::TRANSACTION_LOOKUP, encode(&LookupRequest { from_height: Height(1), ids }));
+    let expected = vec![TransactionState::Final { height: Height(2), code: ResultCode::SUCCESS }];
+    assert_eq!(send_request(request).await.unwrap(), encode(&expected));
     Subscriber::connect(&first, get_lane_stream(1), 2).await.verify_through(3).await;
     Subscriber::connect(&first, get_lane_stream(1), 5).await.verify_through(10).await;
 }

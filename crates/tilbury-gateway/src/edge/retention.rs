@@ -1,8 +1,8 @@
-//! The receipts of a stream that any of an edge's gateways retains.
+//! The receipts that any of an edge's gateways retains.
 //!
-//! A client skips what this answer omits, so one gateway's range would hide the receipts that only another has.
+//! A client skips what a stream range omits, so one gateway's range would hide the receipts that only another has.
 
-use tilbury_api::{SequenceRange, StreamRange};
+use tilbury_api::{HeightRange, SequenceRange, StreamRange};
 
 /// Returns the union of `ranges`, which must not be empty.
 pub(super) fn merge_stream_ranges(ranges: Vec<StreamRange>) -> StreamRange {
@@ -21,4 +21,13 @@ pub(super) fn merge_stream_ranges(ranges: Vec<StreamRange>) -> StreamRange {
     });
     let first_sequence = parts.pop().expect("every range has a last part").first_sequence;
     StreamRange { first_sequence, last_sequence, earlier_ranges: parts }
+}
+
+/// Returns the heights that are in both `first` and `second`. All three lists are in ascending order.
+pub(super) fn intersect_height_ranges(first: Vec<HeightRange>, second: Vec<HeightRange>) -> Vec<HeightRange> {
+    let intersect_pair = |(first, second): (&HeightRange, &HeightRange)| HeightRange {
+        first_height: first.first_height.max(second.first_height),
+        last_height: first.last_height.min(second.last_height),
+    };
+    itertools::iproduct!(&first, &second).map(intersect_pair).filter(|it| it.first_height <= it.last_height).collect()
 }
