@@ -22,6 +22,8 @@ use crate::report::{Report, build_report};
 
 /// Time for the nodes to finalize a block, and again for the terminals to subscribe.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
+/// Further time per terminal, each of which verifies a certificate when it connects.
+const TERMINAL_START_TIMEOUT: Duration = Duration::from_millis(2);
 /// Time for the parts to read the start time, and for the load shards to sign their first transfers.
 const START_DELAY_MS: u64 = 1500;
 /// The number of connections from one machine to one port, with Linux's default `ip_local_port_range`.
@@ -196,6 +198,7 @@ impl Run<'_> {
     async fn wait_until_ready(&mut self, phase: BenchPhase, minimum_height: Height) -> Result<()> {
         let deadline = Instant::now()
             + START_TIMEOUT
+            + TERMINAL_START_TIMEOUT * self.plan.workload.get_terminal_count()
             + Duration::from_millis(2 * minimum_height.0 * self.plan.cluster.options.slot_ms);
         loop {
             let total = self.poll_parts(phase).await?;

@@ -37,7 +37,7 @@ use crate::plan::Plan;
 use crate::results::FleetResult;
 
 /// Number of terminals of a shard whose first connection is in progress. More would time out on a busy machine.
-const MAX_CONNECTING_TERMINAL_COUNT: usize = 256;
+const MAX_CONNECTING_TERMINAL_COUNT: usize = 64;
 /// The terminals of `--reconnect-terminals` start to connect within this time.
 const RECONNECTION_PERIOD_US: u64 = 2_000_000;
 /// Open files that a shard needs in addition to one per terminal.

@@ -53,7 +53,7 @@ impl Recorder {
         let disconnection_count = &mut self.result.lock().disconnection_count;
         *disconnection_count += 1;
         if *disconnection_count <= MAX_LOGGED_DISCONNECTION_COUNT {
-            eprintln!("{name} left gateway {gateway_index}: {error}");
+            eprintln!("{name} left server {gateway_index}: {error}");
         }
     }
 

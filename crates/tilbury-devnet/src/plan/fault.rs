@@ -170,7 +170,10 @@ impl Fault {
         let (Some(region), regions) = (self.region.take(), &plan.cluster.regions) else { return Ok(()) };
         let region_index =
             regions.find_region(&region).with_context(|| format!("--network has no region {region:?}"))?;
-        let names = plan.cluster.nodes.iter().map(|node| node.name);
+        let applies_to_edges =
+            matches!(self.action, FaultAction::Kill | FaultAction::Restart | FaultAction::Pause | FaultAction::Resume);
+        let edges = plan.cluster.edges.iter().map(|edge| edge.name).filter(|_| applies_to_edges);
+        let names = plan.cluster.nodes.iter().map(|node| node.name).chain(edges);
         let names = names.filter(|name| name.get_index() % regions.get_count() == region_index);
         self.nodes.extend(names.map(FaultTarget::Process));
         Ok(())
