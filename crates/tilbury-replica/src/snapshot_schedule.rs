@@ -30,6 +30,8 @@ pub(crate) struct SnapshotSchedule<S> {
     /// The state at `last_height`, until its write starts.
     waiting_state: Option<S>,
     is_writing: bool,
+    /// Whether the next final block gets a snapshot, whatever its height and without a delay.
+    is_overdue: bool,
     pub(crate) deltas: DeltaSchedule<S>,
 }
 
@@ -45,13 +47,14 @@ impl<S: Clone> SnapshotSchedule<S> {
             finalized_height: last_height,
             waiting_state: None,
             is_writing: false,
+            is_overdue: false,
             deltas: DeltaSchedule::new(interval_blocks, None),
         }
     }
 
     /// Continues from a stored snapshot of `last_size` bytes, and from the state of its last delta.
-    pub(crate) fn with_stored_state(self, last_size: u64, delta_base: Option<DeltaBase<S>>) -> Self {
-        Self { last_size, deltas: DeltaSchedule::new(self.interval_blocks, delta_base), ..self }
+    pub(crate) fn with_stored_state(self, last_size: u64, is_overdue: bool, delta_base: Option<DeltaBase<S>>) -> Self {
+        Self { last_size, is_overdue, deltas: DeltaSchedule::new(self.interval_blocks, delta_base), ..self }
     }
 
     /// Records that the final block at `height` adds `size` bytes to the log.
@@ -74,14 +77,16 @@ impl<S: Clone> SnapshotSchedule<S> {
     /// A node that stopped before it wrote the snapshot of a multiple takes the next height instead.
     fn is_due(&self, height: Height) -> bool {
         let has_log_grown = self.log_growth_bytes >= MIN_LOG_GROWTH_BYTES.max(self.last_size);
-        height.0 / self.interval_blocks > self.last_height.0 / self.interval_blocks
+        (self.is_overdue && self.waiting_state.is_none())
+            || height.0 / self.interval_blocks > self.last_height.0 / self.interval_blocks
             || (has_log_grown && (height.0 % self.interval_blocks).is_multiple_of(EARLY_INTERVAL_BLOCKS))
     }
 
     /// Returns the state to write now. If there is one, [`Self::end_write`] must follow.
     pub(crate) fn start_write(&mut self) -> Option<S> {
-        let is_ready = !self.is_writing && self.finalized_height.0 >= self.last_height.0 + self.write_delay_blocks;
-        self.waiting_state.take_if(|_| is_ready).inspect(|_| self.is_writing = true)
+        let is_ready = !self.is_writing
+            && (self.is_overdue || self.finalized_height.0 >= self.last_height.0 + self.write_delay_blocks);
+        self.waiting_state.take_if(|_| is_ready).inspect(|_| (self.is_writing, self.is_overdue) = (true, false))
     }
 
     pub(crate) fn end_write(&mut self, size: u64) {
@@ -150,6 +155,12 @@ mod tests {
         schedule.record_block(Height(23), 0);
         schedule.record_states(Height(23), Some);
         assert_eq!(schedule.start_write(), Some(Height(23)));
+    }
+
+    #[test]
+    fn snapshot_of_an_earlier_format_is_replaced_once_at_the_next_block() {
+        let schedule = SnapshotSchedule::new(1000, 9, Height(0)).with_stored_state(0, true, None);
+        assert_eq!(list_writes(schedule, 1, 0, 0), [(1, 1), (1000, 1009)]);
     }
 
     #[test]

@@ -62,6 +62,8 @@ pub struct StoredState {
     pub snapshot_height: Height,
     /// That snapshot's size in bytes.
     pub snapshot_size: u64,
+    /// Whether that snapshot has format 1, which no peer can download and no delta can continue.
+    pub(crate) is_stream: bool,
     pub(crate) delta_base: Option<DeltaBase<Snapshot>>,
 }
 
@@ -78,7 +80,7 @@ impl RestoredLedger {
     /// `ledger` has just been loaded from the chunks of a snapshot with `snapshot_height` and `snapshot_size`.
     pub fn from_snapshot(ledger: Ledger, snapshot_height: Height, snapshot_size: u64) -> Self {
         let delta_base = ledger.take_snapshot().map(DeltaBase::new);
-        Self { ledger, stored: StoredState { snapshot_height, snapshot_size, delta_base } }
+        Self { ledger, stored: StoredState { snapshot_height, snapshot_size, is_stream: false, delta_base } }
     }
 
     /// Loads the newest state in `preferred_heights`, or else the newest. A state that this node has written follows a
@@ -151,6 +153,7 @@ fn load_snapshot<F: StateFiles>(
         match (result, first_delta_height) {
             (Ok(ledger), _) => {
                 let mut restored = RestoredLedger::from_snapshot(ledger, height, size);
+                restored.stored.is_stream = !has_chunks;
                 restored.stored.delta_base.take_if(|_| !has_chunks);
                 return Ok(Some(restored));
             }
