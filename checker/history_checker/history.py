@@ -76,6 +76,8 @@ class History:
         self.vote_delay_ms: int = manifest["vote_delay_ms"]
         self.node_names: list[str] = manifest["nodes"]
         self.consumer_names: list[str] = manifest["consumers"]
+        addresses = manifest.get("terminal_addresses")
+        self.terminal_addresses = None if addresses is None else set(map(bytes.fromhex, addresses))
         self.load_paths, self.fleet_paths = (
             [directory / f"{part}-{i}.records" for i in range(manifest[f"{part}_shard_count"])]
             for part in ("load", "fleet")

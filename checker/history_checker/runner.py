@@ -85,7 +85,7 @@ def _run_checks(
         report.counts[f"{type(statement).__name__.lower()}_certificate_count"] += 1
         statements.add_statement(statement, signers)
     last_sequences = [item for result in fleet_results for item in result.last_sequences]
-    check_fleet_completeness(last_sequences, outcomes, report)
+    check_fleet_completeness(history, last_sequences, outcomes, report)
     statements.check_conflicts(report)
     for task in signature_tasks:
         report.merge_report(task.result())

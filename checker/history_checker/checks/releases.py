@@ -12,14 +12,16 @@ BRIDGE_NAME = "bridge"
 
 
 def check_fleet_completeness(
-    last_sequences: list[tuple[Lane, int]], outcomes: Outcomes, report: Report
+    history: History, last_sequences: list[tuple[Lane, int]], outcomes: Outcomes, report: Report
 ) -> None:
-    """Every paid lane that no consumer process owns needs exactly one terminal that is current."""
+    """Every paid lane of a terminal without a process needs exactly one that is current."""
     for (address, _), count in Counter(lane for lane, _ in last_sequences).items():
         if count > 1 or address in outcomes.consumer_addresses:
             report.add_violation(Rule.DOUBLE_RELEASE, f"several terminals consume {address.hex()}")
     released_counts = dict(last_sequences)
     for lane, count in outcomes.payment_counts.items():
+        if history.terminal_addresses is not None and lane[0] not in history.terminal_addresses:
+            continue
         released_count = released_counts.get(lane, 0)
         if lane[0] not in outcomes.consumer_addresses and released_count < count:
             evidence = f"{lane[0].hex()} has {count} final payments and {released_count} releases"

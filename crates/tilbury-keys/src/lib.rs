@@ -14,7 +14,7 @@ pub mod token;
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use passphrase::{add_passphrase_file, read_new_passphrase};
+pub use passphrase::{add_passphrase_file, has_passphrase, read_new_passphrase};
 pub use secret::{SecretFileCause, SecretFileError, read_secret_file, resolve_secret_argument};
 use serde::{Deserialize, Serialize};
 use tilbury_types::{BlsSecretKey, Ed25519SecretKey};

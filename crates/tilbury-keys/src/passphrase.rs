@@ -70,6 +70,12 @@ impl Keyring {
     }
 }
 
+/// Returns whether `path` is a key file that is encrypted with `passphrase`.
+pub fn has_passphrase(path: &Path, passphrase: &str) -> bool {
+    let keystore = read_secret_file(path).ok().and_then(|text| serde_json::from_str::<Keystore>(&text).ok());
+    keystore.is_some_and(|keystore| matches!(keystore.decrypt_key(passphrase), Ok(Some(_))))
+}
+
 /// Returns the passphrase for a new key file: that of the last passphrase file, or else, if `may_prompt`, one that is
 /// typed twice. It is `None` without either, or if nothing was typed.
 ///

@@ -117,7 +117,7 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
     Ok(FleetResult { cpu_cores, ..std::mem::take(&mut recorder.result.lock()) })
 }
 
-fn derive_addresses(plan: &Plan, terminal_indices: &[u32]) -> Vec<Address> {
+pub(crate) fn derive_addresses(plan: &Plan, terminal_indices: &[u32]) -> Vec<Address> {
     terminal_indices.par_iter().map(|index| AccountKey::derive(plan.get_terminal_account(*index)).address).collect()
 }
 

@@ -224,6 +224,7 @@ impl<'a> Host<'a> {
             std::fs::copy(self.cluster.directory.join(file_name), directory.join(file_name))?;
         }
         write_file(&directory.join("genesis.bin"), &tilbury_types::encode(&plan.cluster.genesis))?;
+        let terminal_addresses = crate::fleet::derive_addresses(plan, &Vec::from_iter(0..plan.workload.terminals));
         let manifest = serde_json::json!({
             "format_version": FORMAT_VERSION,
             "chain_id": plan.cluster.genesis.compute_chain_id(),
@@ -234,6 +235,7 @@ impl<'a> Host<'a> {
             "vote_delay_ms": plan.cluster.options.vote_delay_ms,
             "nodes": plan.cluster.nodes.iter().map(|node| node.name).collect::<Vec<_>>(),
             "consumers": plan.list_consumers(),
+            "terminal_addresses": Vec::from_iter(terminal_addresses.iter().map(|address| tilbury_types::Hash(address.0))),
             "load_shard_count": plan.load_shard_count,
             "fleet_shard_count": plan.fleet_shard_count,
         });

@@ -84,6 +84,11 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         Action::Encrypt { file, output: path } => {
             let key = SecretKey::read_file(&file)?;
             let passphrase = read_new_passphrase(true)?.context("type a new passphrase, or pass --passphrase-file")?;
+            let is_unchanged = !path.exists() && tilbury_keys::has_passphrase(&file, &passphrase);
+            anyhow::ensure!(
+                !is_unchanged,
+                "the key already has this passphrase; the new one is the last --passphrase-file"
+            );
             key.write_encrypted_file(&path, &passphrase)?;
             key
         }

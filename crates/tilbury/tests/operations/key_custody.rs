@@ -67,6 +67,8 @@ fn changed_passphrase_replaces_the_old_one_and_each_failure_names_its_cause() {
         .iter()
         .for_each(|(name, text)| workspace.write_secret_file(name, text));
     let expected = workspace.run_command("key generate --kind account --output old.key --passphrase-file old");
+    let swapped_command = "key encrypt old.key --output new.key --passphrase-file new --passphrase-file old";
+    assert!(workspace.run_failing_command(swapped_command).contains("already has this passphrase"));
     workspace.run_command("key encrypt old.key --output new.key --passphrase-file old --passphrase-file new");
     assert_eq!(workspace.run_command("key show new.key --passphrase-file new"), expected);
     workspace.set_mode("new", 0o644);
