@@ -45,6 +45,9 @@ of released terminals, and without a salt, amounts could be guessed.
 average: 6,000 rows passed in 3.6 s at 300 per second, and 20,000 rows took 133 s at 150 per second. Payers that size their transactions by the quota would
 smooth that. The refusal is per transaction, because status 429 makes a client pause its reads too.
 
+At first, peers had a quota and a request rate too. But an edge is one customer of its gateways: two customers' files of 10,000 rows overdrew its quota, and a third
+customer's transfer expired. With 100 requests per second everywhere, one customer's reads refused 116 of another's 232. So only the server that a customer reaches limits it.
+
 ## Cost
 
 One sequential Python client on loopback, against two gateways of one chain. Development profile, two cores shared with the six nodes, on a busy machine. Ranges of three alternating rounds:

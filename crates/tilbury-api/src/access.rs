@@ -24,7 +24,7 @@ pub struct AccessGrant {
     pub expires_ms: u64,
     /// The rate at which the customer may submit legs and other actions to one server. Zero permits none.
     pub transfers_per_second: u32,
-    /// Whether it may read every account, and whole blocks.
+    /// Whether it may read every account and whole blocks. No quota or request rate applies to a peer.
     pub is_peer: bool,
     /// The accounts whose receipts, balances and holds it may read.
     pub accounts: BTreeSet<Address>,

@@ -196,7 +196,9 @@ impl Gateway {
     pub(crate) async fn post_submission(&self, body: Bytes) -> Result<Vec<tilbury_api::Refusal>, GatewayError> {
         let request =
             self.build_request(Method::POST, paths::TRANSACTIONS).header(header::CONTENT_TYPE, BINARY_MEDIA_TYPE);
-        Ok(decode(&self.send_request(request.body(body), MAX_RESPONSE_BODY_SIZE).await?)?)
+        let refusals: Vec<_> = decode(&self.send_request(request.body(body), MAX_RESPONSE_BODY_SIZE).await?)?;
+        self.throttle.report_quota(&refusals);
+        Ok(refusals)
     }
 
     /// Sends a `GET` request for `path_and_query`, and decodes the JSON response.

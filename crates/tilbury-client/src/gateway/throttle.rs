@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use reqwest::header::{HeaderMap, RETRY_AFTER};
+use tilbury_api::{ErrorCode, Refusal};
 use tokio::time::Instant;
 
 use crate::GatewayError;
@@ -13,10 +14,14 @@ use crate::GatewayError;
 /// sum is the time in which a gateway's rate limit recovers completely.
 const BASE_DELAY: Duration = Duration::from_millis(500);
 const MAX_DELAY: Duration = Duration::from_secs(60);
+const QUOTA_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-/// The end of the backoff, and the refusal that started it.
 #[derive(Default)]
-pub(super) struct Throttle(Mutex<Option<(Instant, GatewayError)>>);
+pub(super) struct Throttle {
+    /// The end of the backoff, and the refusal that started it.
+    backoff: Mutex<Option<(Instant, GatewayError)>>,
+    quota_warning_time: Mutex<Option<Instant>>,
+}
 
 /// Returns the delay of `Retry-After`, which is a number of seconds or a date (RFC 9110, section 10.2.3).
 fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
@@ -28,9 +33,19 @@ fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
 impl Throttle {
     /// Repeats the refusal during a backoff. It does not wait, so that the caller can use another gateway.
     pub(super) fn check_request(&self) -> Result<(), GatewayError> {
-        match &*self.0.lock() {
+        match &*self.backoff.lock() {
             Some((end_time, refusal)) if Instant::now() < *end_time => Err(refusal.clone()),
             _ => Ok(()),
+        }
+    }
+
+    /// Logs an exceeded quota among the `refusals` of a submission. A payer retries those, and would report only an expiry.
+    pub(super) fn report_quota(&self, refusals: &[Refusal]) {
+        let Some(refusal) = refusals.iter().find(|it| it.error.code == ErrorCode::RateLimited) else { return };
+        let mut warning_time = self.quota_warning_time.lock();
+        if warning_time.is_none_or(|time| time.elapsed() >= QUOTA_WARNING_INTERVAL) {
+            *warning_time = Some(Instant::now());
+            tracing::warn!(cause = %GatewayError::Refused(refusal.error.clone()), "a transaction waits for the quota");
         }
     }
 
@@ -39,7 +54,7 @@ impl Throttle {
         let default_delay = (status == StatusCode::TOO_MANY_REQUESTS).then_some(BASE_DELAY);
         if let Some(delay) = parse_retry_after(headers).or(default_delay) {
             let end_time = Instant::now() + delay.min(MAX_DELAY) + BASE_DELAY.mul_f64(rand::random());
-            *self.0.lock() = Some((end_time, refusal.clone()));
+            *self.backoff.lock() = Some((end_time, refusal.clone()));
         }
     }
 }

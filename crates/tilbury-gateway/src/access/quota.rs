@@ -27,6 +27,10 @@ impl TransferQuotas {
         leg_counts: impl IntoIterator<Item = usize>,
         now: Instant,
     ) -> Option<(usize, Failure)> {
+        // An edge has charged its customers, and the overdraft of one must not block the others.
+        if grant.is_peer() {
+            return None;
+        }
         let rate = grant.content.transfers_per_second;
         if rate == 0 {
             return Some((0, grant.forbid_action("submit transactions")));

@@ -64,8 +64,12 @@ impl Client {
     pub(crate) fn admit_message(&self, service: &ApiService) -> Result<()> {
         self.check_token(service)?;
         self.contact.iter().for_each(|entry| *entry.lock() = self.build_contact());
-        let customer = self.get_grant().map(|grant| RateKey::Customer(grant.customer.clone()));
-        service.limits.check_request_rate(&customer.unwrap_or(RateKey::Address(self.address)))
+        match self.get_grant() {
+            // An edge sends the requests of all its customers, each of which it has limited.
+            Some(grant) if grant.is_peer() => Ok(()),
+            Some(grant) => service.limits.check_request_rate(&RateKey::Customer(grant.customer.clone())),
+            None => service.limits.check_request_rate(&RateKey::Address(self.address)),
+        }
     }
 }
 

@@ -45,7 +45,7 @@ fn issue_token(chain: &ScriptedChain, account_index: usize) -> String {
 }
 
 fn issue_peer_token(chain: &ScriptedChain) -> String {
-    sign_grant(OPERATOR, AccessGrant { is_peer: true, ..build_grant(chain, OPERATOR) })
+    sign_grant(OPERATOR, AccessGrant { is_peer: true, transfers_per_second: 0, ..build_grant(chain, OPERATOR) })
 }
 
 /// Starts a restricted gateway with two blocks, and with `has_edge` a restricted edge in front of it.
@@ -327,11 +327,19 @@ async fn quota_counts_the_legs_of_all_tokens_of_a_customer_and_refuses_no_other_
 
 #[tokio::test]
 async fn request_flood_refuses_no_other_customer_at_the_same_address() {
-    let chain = start_chain(false, async |chain| chain.config.max_requests_per_second = 1.try_into().unwrap()).await;
-    let fetch_status = |index| send_request(chain.build_get(paths::STATUS).bearer_auth(issue_token(&chain, index)));
-    let results = join_all([SENDER; 30].into_iter().chain([RECIPIENT, THIRD_PARTY]).map(fetch_status)).await;
-    assert!(results[..30].iter().any(|result| matches!(result, Err(error) if error.code == ErrorCode::RateLimited)));
-    assert!(results[30..].iter().all(Result::is_ok));
+    for has_edge in [false, true] {
+        let chain =
+            start_chain(has_edge, async |chain| chain.config.max_requests_per_second = 1.try_into().unwrap()).await;
+        let fetch_account = |index| {
+            let request = chain.build_get(&paths::fill_path(paths::ACCOUNT, get_address(index)));
+            send_request(request.bearer_auth(issue_token(&chain, index)))
+        };
+        let results = join_all([SENDER; 30].into_iter().chain([RECIPIENT, THIRD_PARTY]).map(fetch_account)).await;
+        assert!(
+            results[..30].iter().any(|result| matches!(result, Err(error) if error.code == ErrorCode::RateLimited))
+        );
+        assert!(results[30..].iter().all(Result::is_ok));
+    }
 }
 
 #[test]

@@ -85,8 +85,8 @@ struct IssueArguments {
     /// A gateway that you trust to name each account's current signers: its URL, or @FILE.
     #[arg(long = "gateway", value_name = "URL", value_delimiter = ',', value_parser = resolve_secret_argument)]
     gateways: Vec<String>,
-    /// Let it read every account and whole blocks, as an edge, another gateway or an auditor does.
-    #[arg(long, conflicts_with = "requests")]
+    /// Let it read every account and whole blocks, and submit without a quota, as an edge does.
+    #[arg(long, conflicts_with_all = ["requests", "transfers_per_second"])]
     peer: bool,
 }
 
@@ -156,12 +156,14 @@ fn print_token(text: &str, output: Output) -> anyhow::Result<()> {
     let (mut fields, id) = (json!(grant), grant.compute_id());
     (fields["id"], fields["operator"]) = (json!(id), json!(operator));
     let mut text = format!(
-        "token {id}\nof {:?}, from operator {operator}, until {}\nsubmits {} transfers per second",
+        "token {id}\nof {:?}, from operator {operator}, until {}",
         grant.customer,
         format_time(grant.expires_ms),
-        grant.transfers_per_second
     );
-    text += if grant.is_peer { "\nreads every account and whole blocks" } else { "" };
+    text += &match grant.is_peer {
+        true => "\nsubmits without a quota, and reads every account and whole blocks".into(),
+        false => format!("\nsubmits {} transfers per second", grant.transfers_per_second),
+    };
     text.extend(grant.accounts.iter().map(|account| format!("\nreads {account}")));
     output.print_result(&fields, text)
 }
