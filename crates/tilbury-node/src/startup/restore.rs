@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use crate::clock::read_time;
 use crate::events::EventSender;
 use crate::startup::archive_repair::{restore_archive_base, restore_logged_headers};
+use crate::startup::migrations::{convert_snapshot, find_stream_snapshot};
 use crate::startup::state_files::DiskFiles;
 use crate::supervisor::Supervisor;
 use crate::sync::{DownloadedSnapshot, SyncRunner, download_snapshot};
@@ -106,6 +107,7 @@ impl Restorer<'_> {
     pub(crate) fn replay_blocks(&self, mut base: RestoredLedger) -> Result<RestoredLedger, NodeError> {
         let stores = self.writer.stores.clone();
         let last_height = stores.blocks.get_retained_range().map_or(0, |range| range.end().0);
+        let stream_snapshot = find_stream_snapshot(&stores.snapshots, &base)?;
         let heights = (base.get_next_height().0..=last_height).map(Height);
         let read_block = move |height| {
             let stored = stores.blocks.read_stored_block(height)?;
@@ -127,6 +129,7 @@ impl Restorer<'_> {
                 self.events.send_event(ChainEvent::Finalized { blocks: vec![executed], proof: proof.map(Arc::new) }),
             )?;
         }
+        stream_snapshot.iter().try_for_each(|snapshot| convert_snapshot(&self.writer.stores.snapshots, snapshot))?;
         Ok(base)
     }
 }

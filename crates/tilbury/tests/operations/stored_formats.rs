@@ -101,6 +101,21 @@ fn opens_and_continues_the_files_of_version_0_3() {
     assert_opens_and_continues("version-0.3.0");
 }
 
+#[test]
+fn snapshot_of_version_0_3_can_be_served_without_a_new_final_block() {
+    let workspace = Workspace::create();
+    copy_files(&get_fixture_directory("version-0.3.0"), &workspace.get_path(""), |_| true);
+    let lease = PortLease::acquire(PORTS_PER_NODE).unwrap();
+    let mut gateway = Node::create(&workspace, "gateway", GATEWAY_CONFIG, select_ports(&lease, 0));
+    gateway.start_process();
+    crate::workspace::wait_until("the gateway has a ledger", || {
+        !gateway.find_log_entries("loaded the ledger").is_empty()
+    });
+    gateway.stop_process();
+    let store = tilbury_storage::SnapshotStore::open(&gateway.get_path("data/snapshots")).unwrap();
+    assert!(store.list_heights().unwrap().into_iter().any(|height| store.read_served_size(height).unwrap().is_some()));
+}
+
 fn assert_opens_and_continues(fixture_name: &str) {
     let workspace = Workspace::create();
     copy_files(&get_fixture_directory(fixture_name), &workspace.get_path(""), |_| true);
