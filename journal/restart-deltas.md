@@ -46,6 +46,14 @@ such a program. Without it, earlier builds took 19 to 24 s for the first row.
 **The target of 15 s is not shown for 100 million accounts**, and is missed with 300 million keys on this machine. Hashing takes 11 s of CPU, so the floor on 4 cores is about 3 s.
 Moving rows, splitting buckets and encoding leaves take another 10 s, and are the next things to improve.
 
+## A validator that is 300 blocks behind
+
+A block of 2,250 transfers is too small for the worker threads, so an import hashed 300 of them on one thread, for 5.6 ms each. The length of the applied branch now multiplies
+the work that decides this, so a node that keeps up is unaffected.
+
+`restart-validator` with 10 seats and all nodes on 4 cores took 7.2 s without that change, and 5.5 and 10.5 s with it, at load averages of 55, 71 and 121. The download and execution
+of the blocks took 5.8, 2.8 and 8.2 s of those. **These runs measure the machine: they show neither a gain nor the target of 4 s.** That node has no snapshot yet, so deltas do not help it.
+
 ## Tests
 
 1,000 power losses on real files lose no final block and no published state. The emulation cuts and tears what lies above each file's `synced_length`, between the steps of a
