@@ -215,7 +215,7 @@ fn legs_do_not_count_as_signatures_in_the_capacity_of_the_verifiers() {
         node.submit_input(MempoolInput::BlockAnnounced);
         let job = node.held_jobs.take().unwrap().pop().unwrap();
         let result = job.run(&tilbury_mempool::CryptoVerifier(GENESIS.0.compute_chain_id()));
-        node.submit_input(MempoolInput::Verified { result, duration_us: 57_000 });
+        node.submit_input(MempoolInput::Verified { result, duration_us: 48_000 });
         node.mempool.get_metrics().block_limit
     });
     assert_eq!(block_limits, [5000, 15_000]);

@@ -28,9 +28,9 @@ fn staking_action_and_pruned_receipt_leave_the_opening_balance_unknown() {
     wait_until("the statement is incomplete", || fetch_exit_code() == Some(3));
     let text = String::from_utf8(workspace.read_file("merchant.csv")).unwrap();
     for expected_row_end in [
-        ",opening_balance,USD,,,,,,,incomplete,,,unknown",
-        ",closing_balance,USD,,,,,,,incomplete,,,1.00",
-        ",missing,,,,,,,receipts 1 to 1 of lane 0 are pruned,incomplete,,,",
+        ",opening_balance,USD,,,,,,,incomplete,,,unknown,,",
+        ",closing_balance,USD,,,,,,,incomplete,,,1.00,,",
+        ",missing,,,,,,,receipts 1 to 1 of lane 0 are pruned,incomplete,,,,,",
     ] {
         assert!(text.lines().any(|row| row.ends_with(expected_row_end)), "{text}");
     }
