@@ -144,3 +144,12 @@ Alternating with e9de842, in order:
 
 `reference` was slower in all three pairs, by 21 to 160 ms. Its proposals leave 2 to 6 ms sooner, and its nodes and fleet use about 5% more CPU of a saturated machine.
 The cause is not traced. The first pair and the run of 2,203 waited up to ten times longer than the others for the host's CPUs.
+
+## After all changes together
+
+Four more alternating pairs of `reference` without IFMA, in order: 2,027, 1,941, 1,971 and 1,958 for e9de842, and 2,272, 2,269, 1,962 and 1,966 for 4b967533. A validator uses 9% more
+CPU, and the ranges do not overlap. The two slow runs lost their time between the proposal and its justification, whose p99 was about 660 ms against 472 for e9de842, and one had 246 disconnections.
+The host's waits do not explain them. The cause is still not traced. The next step is a profile of a validator with 45 seats at 3,000/s, with and without announcements.
+
+With IFMA, 500,000/s on 4 cores refused 2.9% in one run, although validators used only 3.1 cores: 6.4 µs per transfer, for a roofline of about 620,000/s. The p99 of the wait for a slot was
+1,974 ms. So admission or the slot's critical path gives way before the CPU does. The other runs of that machine are in docs/performance.md.
