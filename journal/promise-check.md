@@ -175,7 +175,7 @@ review of a17aa2e measured, and the open seeds of the simulator. The rest of thi
   unchanged. Replayed on ecb12d8, all seven fail P4's 3 s. All have votes 200 ms late, and four stall at genesis.
 - **promises.md dropped two exceptions to P4**: a restart of everyone during a partition, and a backlog on a busy machine. The runs on a17aa2e and
   ecb12d8 support that at up to 3% steal. The earlier misses came at a higher load or steal, and these runs do not cover that.
-- [architecture.md](../docs/architecture.md#recovery-from-a-stall) says that one sender gets at most half, and that waiting transfers count as the
+- The manual says that one sender gets at most half, and that waiting transfers count as the
   gateway's backlog. The first omits the 2,000. The second excludes those that a sender's own rate delays, which have separate limits: 100,000 per
   sender and 400,000 in all.
 
