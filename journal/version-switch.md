@@ -54,12 +54,31 @@ term without a quorum withdraws its signal if its parent's hash is even. A defer
 that defers. With the smallest upgraded quorum and a window of 3 blocks, 12 seats switched in 2 or 3 terms, and without that rule not within 40.
 It costs time where the window rotates anyway: 7 seats took 2 to 11 terms instead of 2 to 4.
 
-**What remains.** A Byzantine seat can give the last signal early, or lie in its handshake. The chain then halts if outdated and Byzantine validators
-also gain a third of the next set, until the outdated ones are upgraded. The switch also waits while only outdated seats propose after the election, which is impossible with the reference parameters: 23 seats do, and at most 14 are outdated. An offline candidate delays the switch like an old one, so each proposer logs the blocking keys.
+## A Byzantine seat's signal, and a window of outdated proposers
+
+Those were rules for proposers, so a Byzantine one could give the last signal before the election, and the outdated seats could then bond a third. And with 12 seats and a
+window of 3 blocks, the switch never happened in the orders in which only outdated seats propose after the election.
+
+| option | result |
+|---|---|
+| Make the early signal invalid | It changes version 3, and an outdated node would then follow another chain. |
+| Leave room for every Byzantine signal: at most a third signals before the election | Over a third must then propose in the window, which no small `switch_delay` allows. |
+| Lose a slot on purpose, which shifts the next term's order | A delay of one slot loses none, because the next round starts at once. Two stall finality for 1.5 s. |
+| **Do not ack the signal, nor an outdated proposer of the term's last block** | chosen |
+
+An ack is no statement of validity, so this changes no version. The seat is removed for the round, as after two proposals, and a backup proposes at once. Unlike the term's last block
+in the table above, a block with the early signal always has a valid replacement. A seat still joins a third of the stake, so nodes that disagree about a peer's version lose at most
+a round. An upgraded proposer of the last block either completes the quorum, or withdraws by the rule above and completes it in a later term.
+At first such a backup could signal again before the deferred seat's turn, and one order of 12 seats still waited. So the root's proposer now gives only a completing signal in the next term, unless the root has one. Fallback rounds skip nobody.
+
+**What no rule can remove.** A seat that reports the version, signals by the rules and then stops looks honest until the switch. So if outdated and faulty seats together
+hold a third of the ending or the next set, the chain halts until the outdated ones are upgraded. That is P4's assumption, with an outdated seat counted as down. Only a switch that waits for every
+seat avoids it, and one seat could then prevent it for ever. A node that has just synced has no restrictions for the child of its final block, and counts as faulty in that round.
+An offline candidate delays the switch like an old one, so each proposer logs the blocking keys.
 
 ## From version 4
 
-The ledger counts the signals in the next set too. The ending set still counts, because it votes for the next term's first block.
+The ledger counts the signals in the next set too, after its election, so the time of a signal does not matter. The ending set still counts, because it votes for the next term's first block.
 A newcomer has proposed nothing, so with a full third swapped at every election, the next set would never have a quorum. Version 4 therefore keeps the signal of a
 former seat while it stays electable. A signal in the checkpoint signature would also cover a standby that never had a seat, but changes a statement that
 released clients verify.

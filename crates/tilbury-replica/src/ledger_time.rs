@@ -17,7 +17,7 @@ pub(crate) struct LedgerTime {
 impl LedgerTime {
     pub(crate) fn record_job(&mut self, result: &LedgerResult, duration_us: u64) {
         match result {
-            LedgerResult::Built(..) | LedgerResult::ExecutedAhead(_) | LedgerResult::Executed(_) => {
+            LedgerResult::Built(..) | LedgerResult::ExecutedAhead(_) | LedgerResult::Executed(..) => {
                 self.execution_us += duration_us
             }
             _ => self.other_us += duration_us,

@@ -162,6 +162,9 @@ impl Consensus {
                 self.execution_timer.record_execution_ahead(self.time.monotonic_us, hash, duration_us);
                 return false;
             }
+            Input::ProposersRestricted { parent, deferring_seats, skipped_seats } => {
+                self.tree.restrict_proposers(parent, deferring_seats, skipped_seats);
+            }
             Input::BlockExecuted { hash, child_elected_set } => {
                 self.execution_timer.record_end(self.time.monotonic_us, &hash);
                 self.tree.record_execution(&hash, child_elected_set);

@@ -12,4 +12,5 @@ mod peers;
 mod recovery;
 mod restart;
 mod rounds;
+mod version_switch;
 mod votes;

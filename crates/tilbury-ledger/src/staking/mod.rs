@@ -29,6 +29,7 @@ use self::records::{Candidate, FenceNonceRecord, NetworkKeyRecord, Table, TermRe
 pub(crate) use self::settings::Settings;
 pub(crate) use self::summary::StakingSummary;
 use self::terms::OpenTerm;
+pub use self::version_support::ProposerRestrictions;
 use crate::chain::Chain;
 use crate::governance::Governance;
 use crate::{CandidateView, StakingView, UnbondingView};

@@ -2,15 +2,28 @@
 //!
 //! Up to version 3, the signals of the ending set alone switch the version, and they outlast an election. So a proposer
 //! must not signal while any later set could be unable to finalize. Stakes can change until the election, so it also
-//! defers the signal that completes a quorum until the next set is known. Neither is a rule of block validity.
+//! defers the signal that completes a quorum until the next set is known. A Byzantine proposer can ignore both rules,
+//! so the other seats refuse to ack such a signal. None of this is a rule of block validity.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tilbury_types::{BlockTemplate, BlsPublicKey, Stake, ValidatorSet, compute_weight_cap, is_quorum};
+use tilbury_types::{
+    BlockTemplate, BlsPublicKey, Hash, Height, ProtocolRules, SeatIndex, Stake, ValidatorSet, VersionSchedule,
+    compute_weight_cap, is_quorum,
+};
 
 use super::Staking;
 use super::records::Candidate;
 use crate::governance::Governance;
+
+/// The proposals for a child of one block that an upgraded seat does not ack, although they are valid.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ProposerRestrictions {
+    /// The seats whose signal would leave a quorum of signals, although the next set may lack an upgraded quorum.
+    pub deferring_seats: Vec<SeatIndex>,
+    /// The outdated seats, if the child is the last block that can complete the quorum in its term.
+    pub skipped_seats: Vec<SeatIndex>,
+}
 
 impl Staking {
     /// Returns whether the registered `vote_key` is the latest key of an electable candidate.
@@ -25,20 +38,56 @@ impl Staking {
         !candidate.is_jailed && last_ready_term.is_some_and(|term| term.next() >= self.open_term.term)
     }
 
+    /// Returns whether the signals hold a quorum of the open term's set once `proposer` has signalled.
+    fn has_quorum_with(&self, governance: &Governance, proposer: SeatIndex) -> bool {
+        let set = &self.validator_set;
+        let signalling_seats = governance.signalling_keys.iter().filter_map(|vote_key| set.find_seat(vote_key));
+        set.is_quorum(set.sum_stake(BTreeSet::from_iter(signalling_seats.chain([proposer]))))
+    }
+
+    /// Returns whether the next set is elected, and `schedule` lets it run the version.
+    fn is_switch_due(&self, schedule: VersionSchedule) -> bool {
+        self.elected_term > self.open_term.term && self.elected_term >= schedule.term
+    }
+
+    /// See [`crate::Ledger::find_proposer_restrictions`]. `child_height` is the height of the restricted proposals.
+    pub(crate) fn find_proposer_restrictions(
+        &self,
+        governance: &Governance,
+        child_height: Height,
+        max_versions: &BTreeMap<BlsPublicKey, u16>,
+    ) -> Option<ProposerRestrictions> {
+        // Release 0.3.0 signals version 3 without deferring, so only a later version is restricted.
+        let schedule = governance.state.schedule.filter(|schedule| {
+            !governance.get_rules().counts_next_set_signals
+                && ProtocolRules::for_version(schedule.version).counts_next_set_signals
+        })?;
+        let seats = (0..).map(SeatIndex).zip(self.validator_set.get_seats());
+        let mut restrictions = ProposerRestrictions::default();
+        if !self.is_switch_due(schedule) || !self.list_keys_blocking_signal(governance, max_versions).is_empty() {
+            let indices = seats.map(|(index, _)| index);
+            restrictions.deferring_seats = indices.filter(|index| self.has_quorum_with(governance, *index)).collect();
+        } else if child_height == self.chain.parameters.get_last_height(self.open_term.term) {
+            let outdated_seats = seats.filter(|(_, seat)| is_outdated(max_versions, &seat.vote_key, schedule));
+            restrictions.skipped_seats = outdated_seats.map(|(index, _)| index).collect();
+        }
+        Some(restrictions)
+    }
+
     /// Returns whether the block of `template` must omit its signal, although no key blocks it.
     pub(crate) fn must_defer_signal(&self, governance: &Governance, template: &BlockTemplate) -> bool {
         let schedule = governance.state.schedule.filter(|_| !governance.get_rules().counts_next_set_signals);
         let Some(schedule) = schedule else { return false };
-        let (set, open_term) = (&self.validator_set, self.open_term.term);
-        let signalling_seats = governance.signalling_keys.iter().filter_map(|vote_key| set.find_seat(vote_key));
-        let seats = BTreeSet::from_iter(signalling_seats.chain([template.proposer]));
-        if set.is_quorum(set.sum_stake(seats)) {
-            return self.elected_term == open_term || self.elected_term < schedule.term;
+        if self.has_quorum_with(governance, template.proposer) {
+            return !self.is_switch_due(schedule);
         }
         // Otherwise the seats that have deferred might never propose after an election. One of them now replaces this
         // signal. The hash keeps that exchange from having the period of the proposers' order.
-        template.parent.height.next() == self.chain.parameters.get_last_height(open_term)
-            && template.parent.hash.0[0].is_multiple_of(2)
+        let is_last_block = template.parent.height.next() == self.chain.parameters.get_last_height(self.open_term.term);
+        // A backup that has withdrawn there can have its next turn before the seat that should replace its signal.
+        let root = &self.open_term.root;
+        let has_withdrawn = root.proposer == template.proposer && root.extension_hash == Hash::ZERO;
+        has_withdrawn || (is_last_block && template.parent.hash.0[0].is_multiple_of(2))
     }
 
     /// See [`crate::Ledger::list_keys_blocking_signal`].
@@ -49,7 +98,7 @@ impl Staking {
     ) -> Vec<BlsPublicKey> {
         let schedule = governance.state.schedule.filter(|_| !governance.get_rules().counts_next_set_signals);
         let Some(schedule) = schedule else { return Vec::new() };
-        let is_outdated = |key: &BlsPublicKey| max_versions.get(key).is_none_or(|version| *version < schedule.version);
+        let is_outdated = |key: &BlsPublicKey| is_outdated(max_versions, key, schedule);
         let seats = self.elected_set.get_seats();
         let seated_keys: BTreeMap<_, _> =
             self.get_owners(&self.elected_set).into_iter().zip(seats.iter().map(|seat| seat.vote_key)).collect();
@@ -82,6 +131,10 @@ impl Staking {
             && has_quorum_in_every_set(self.settings.limits.seat_count.into(), &outdated_stakes, upgraded_stakes);
         if is_safe { Vec::new() } else { outdated_keys.into_iter().collect() }
     }
+}
+
+fn is_outdated(max_versions: &BTreeMap<BlsPublicKey, u16>, vote_key: &BlsPublicKey, schedule: VersionSchedule) -> bool {
+    max_versions.get(vote_key).is_none_or(|version| *version < schedule.version)
 }
 
 /// Returns whether the candidates with `upgraded_stakes` hold a quorum of every set of `seat_count` candidates, or of all

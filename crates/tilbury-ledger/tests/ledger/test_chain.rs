@@ -91,6 +91,8 @@ pub(crate) struct TestChain {
     pub(crate) protocol_version: u16,
     /// If set, only the proposers with these keys signal, by the rules that a node follows.
     pub(crate) upgraded_keys: Option<Range<usize>>,
+    /// With `upgraded_keys`, the proposers that signal in every block.
+    pub(crate) byzantine_keys: Range<usize>,
     salt: u64,
 }
 
@@ -142,6 +144,7 @@ impl TestChain {
             has_attestations: true,
             protocol_version: PROTOCOL_VERSION_1,
             upgraded_keys: None,
+            byzantine_keys: 0..0,
             salt: 0,
             genesis,
             allocations,
@@ -330,14 +333,26 @@ impl TestChain {
     }
 
     fn build_block(&mut self, operations: Vec<Operation>, batches: &[Arc<Batch>]) -> (Block, Arc<ExecutedBlock>) {
-        let template = self.build_template();
+        let mut template = self.build_template();
         let Some(upgraded_keys) = self.upgraded_keys.clone() else {
             return self.ledger.build_block(template, operations, batches).unwrap();
         };
         let versions = upgraded_keys.map(|index| (get_vote_key(index), u16::MAX)).collect();
-        let proposer_key = self.ledger.get_staking_view().validator_set[usize::from(template.proposer.0)].vote_key;
+        let seats = self.ledger.get_staking_view().validator_set.clone();
+        let get_key = |seat: SeatIndex| seats[usize::from(seat.0)].vote_key;
+        let is_byzantine = |seat| self.byzantine_keys.contains(&find_key_index(&get_key(seat)));
+        let restrictions = self.ledger.find_proposer_restrictions(&template.parent.hash, &versions).unwrap_or_default();
+        // A backup replaces a proposer that the upgraded seats do not ack.
+        while restrictions.skipped_seats.contains(&template.proposer)
+            || is_byzantine(template.proposer) && restrictions.deferring_seats.contains(&template.proposer)
+        {
+            template.proposer = SeatIndex((template.proposer.0 + 1) % seats.len() as u16);
+        }
+        if is_byzantine(template.proposer) {
+            return self.ledger.build_block(template, operations, batches).unwrap();
+        }
         let may_signal = self.ledger.list_keys_blocking_signal(&template.parent.hash, &versions).is_empty()
-            && versions.contains_key(&proposer_key);
+            && versions.contains_key(&get_key(template.proposer));
         self.ledger.build_proposal(template, operations, batches, may_signal).unwrap()
     }
 

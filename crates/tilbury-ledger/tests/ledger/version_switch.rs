@@ -86,40 +86,72 @@ fn from_version_4_the_switch_waits_for_the_signals_of_the_next_set() {
 /// Two outdated seats of ten bond enough for over a third of the next set, in the block of the election.
 #[test]
 fn bond_of_outdated_seats_after_the_signals_prevents_the_switch() {
-    for first_slot in 1..=10 {
-        let mut chain = TestChain::from_version_2_builder(&describe_network(10, 0));
-        (chain.upgraded_keys, chain.next_slot) = (Some(0..8), first_slot);
-        execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: 4, term: Term(2) }));
-        chain.advance_to(22);
-        let bonds = [8, 9].map(|index| chain.sign_staking(index, Bond(Stake(9_000_000))));
-        chain.add_block(&bonds, &chain.sign_due_checkpoints());
-        chain.advance_to(27);
-        let next_set = chain.get_set(2);
-        assert!(!next_set.is_quorum(next_set.sum_stake((0..8).map(SeatIndex))));
-        assert_eq!(chain.get_header(27).protocol_version, 2, "first_slot {first_slot}");
+    (1..=10).for_each(|first_slot| check_late_bond(2, first_slot, 0..0));
+}
 
-        chain.upgraded_keys = Some(0..10);
-        wait_for_switch(&mut chain);
+#[test]
+fn byzantine_seat_cannot_complete_the_signals_for_a_set_without_an_upgraded_quorum() {
+    for (version, byzantine_index) in [2, 4].into_iter().flat_map(|version| (0..8).map(move |index| (version, index))) {
+        check_late_bond(version, 1, byzantine_index..byzantine_index + 1);
     }
 }
 
-/// Adds terms until version 4 is in effect, and returns their number.
+fn check_late_bond(version: u16, first_slot: u64, byzantine_keys: Range<usize>) {
+    let mut chain = TestChain::from_version_2_builder(&describe_network(10, 0));
+    let (mut term, mut election_height) = (Term(2), 23);
+    chain.ledger.set_max_protocol_version(u16::MAX);
+    chain.next_slot = first_slot;
+    if version == 4 {
+        execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version, term: Term(1) }));
+        chain.advance_to(15);
+        (term, election_height) = (Term(3), 35);
+    }
+    (chain.upgraded_keys, chain.byzantine_keys) = (Some(0..8), byzantine_keys);
+    execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: version + 2, term }));
+    chain.advance_to(election_height - 1);
+    let bonds = [8, 9].map(|index| chain.sign_staking(index, Bond(Stake(9_000_000))));
+    chain.add_block(&bonds, &chain.sign_due_checkpoints());
+    chain.advance_to(election_height + 4);
+    let next_set = chain.get_set(term.0);
+    assert!(!next_set.is_quorum(next_set.sum_stake((0..8).map(SeatIndex))));
+    let actual_version = chain.get_header(election_height + 4).protocol_version;
+    assert_eq!(actual_version, version, "first_slot {first_slot}, byzantine_keys {:?}", chain.byzantine_keys);
+
+    chain.upgraded_keys = Some(0..10);
+    wait_for_switch(&mut chain);
+}
+
+/// Adds terms until the scheduled version is in effect, and returns their number.
 fn wait_for_switch(chain: &mut TestChain) -> usize {
+    let version = chain.get_governance().schedule.unwrap().version;
     let has_switched = |_: &usize| {
         chain.advance_to(chain.get_height() + chain.genesis.parameters.epoch_length);
-        chain.get_governance().protocol_version == 4
+        chain.get_governance().protocol_version == version
     };
     (1..=40).find(has_switched).expect("the switch takes at most 40 terms")
 }
 
-/// With 12 seats, the first three propose after every election. The height of the schedule selects the seat that defers.
+fn switch_with_smallest_quorum(seat_count: u16, first_slot: u64, schedule_height: u64) {
+    let mut chain = TestChain::from_version_2_builder(&describe_network(seat_count, 0));
+    (chain.upgraded_keys, chain.next_slot) = (Some(0..usize::from(seat_count) * 2 / 3 + 1), first_slot);
+    chain.advance_to(schedule_height);
+    execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: 4, term: Term(1) }));
+    print!("{seat_count} seats, first_slot {first_slot}, schedule_height {schedule_height}: ");
+    println!("{} terms", wait_for_switch(&mut chain));
+}
+
+/// With 6 or 12 seats, the same three seats are first after every election. In one order of 12, all three are outdated.
+#[test]
+fn smallest_upgraded_quorum_switches_whichever_seats_propose_after_the_election() {
+    for seat_count in [6, 7, 12] {
+        (1..=seat_count.into()).for_each(|first_slot| switch_with_smallest_quorum(seat_count, first_slot, 0));
+    }
+}
+
+/// The height of the schedule selects the seat that defers.
 #[test]
 fn smallest_upgraded_quorum_switches_whichever_seat_defers_its_signal() {
-    for (seat_count, height) in [7, 12].into_iter().flat_map(|count| [0, 3, 5, 7].map(|height| (count, height))) {
-        let mut chain = TestChain::from_version_2_builder(&describe_network(seat_count, 0));
-        chain.upgraded_keys = Some(0..usize::from(seat_count) * 2 / 3 + 1);
-        chain.advance_to(height);
-        execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: 4, term: Term(1) }));
-        println!("{seat_count} seats, height {height}: {} terms", wait_for_switch(&mut chain));
+    for seat_count in [6, 7, 12] {
+        [3, 5, 7].into_iter().for_each(|schedule_height| switch_with_smallest_quorum(seat_count, 1, schedule_height));
     }
 }
