@@ -34,6 +34,7 @@ impl Cluster {
             genesis_file = genesis_file
             gateways = gateways
             listen_address = listen_address
+            access = "open"
             metrics_address = metrics_address
             max_requests_per_second = 1_000_000
             simulated_delays_us = delays_us

@@ -132,6 +132,7 @@ impl Cluster {
         // All clients of a benchmark share a few IP addresses.
         toml::toml! {
             listen_address = listen_address
+            access = "open"
             max_receipt_bytes = max_receipt_bytes
             segment_bytes = segment_bytes
             max_requests_per_second = 1_000_000

@@ -122,7 +122,7 @@ pub(crate) fn derive_addresses(plan: &Plan, terminal_indices: &[u32]) -> Vec<Add
 }
 
 fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> Result<Vec<FleetTerminal>> {
-    let (regions, gateway_count) = (&plan.cluster.regions, plan.cluster.get_server_count());
+    let regions = &plan.cluster.regions;
     let light_client = LightClient::from_genesis(&plan.cluster.genesis)?;
     let has_standing_connection = !plan.workload.single_subscription;
     let config =
@@ -132,7 +132,7 @@ fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> R
     let mut pools = HashMap::new();
     let mut terminals = Vec::new();
     for (&index, address) in indices.iter().zip(derive_addresses(plan, indices)) {
-        let gateway_indices = regions.rank_gateways(index as usize, gateway_count);
+        let gateway_indices = plan.rank_terminal_servers(index as usize);
         let pool = match pools.entry((index as usize % regions.get_count(), gateway_indices.clone())) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(build_gateway_pool(&plan.cluster, index as usize, &gateway_indices)?),
