@@ -34,9 +34,8 @@ impl ChainClock {
         self.get_guarded_clock().record_final_block(block.get_timestamp_ms(), read_local_time());
     }
 
-    /// Records an audit of `block`, which `is_old` or not by the local clock, and returns whether it is current.
-    pub(super) fn record_audit(&mut self, block: &VerifiedHeader, is_old: bool) -> bool {
-        let age = if is_old { AuditAge::Old } else { AuditAge::Recent };
+    /// Records an audit of `block`, and returns whether it is current.
+    pub(super) fn record_audit(&mut self, block: &VerifiedHeader, age: AuditAge) -> bool {
         self.get_guarded_clock().record_audit(block.get_timestamp_ms(), age, read_local_time())
     }
 

@@ -96,7 +96,8 @@ pub struct Consumer<H> {
     refund_search: Option<BoxFuture<'static, Finding>>,
     /// Yields the subscription's latest event, which is not committed yet, once a later block has dated it.
     delayed_event: Option<BoxFuture<'static, DelayedEvent>>,
-    /// They date the first start of a new or copied database, whose first gateway can lag. `None` before they are sent.
+    /// They date the first start of a new or copied database, and any start at a gateway whose block is old.
+    /// `None` before they are sent.
     head_requests: Option<HeadRequests>,
     /// The event with the first payment, while it waits for [`Self::head_requests`].
     undated_payment: Option<Event>,
@@ -299,8 +300,13 @@ impl<H: PaymentHandler> Consumer<H> {
     /// Starts [`Self::head_requests`] once an event's `kind` shows that the subscription has caught up, so that they are small.
     fn start_head_requests(&mut self, kind: &EventKind) {
         let has_block = kind.get_audit().is_some() || matches!(kind, EventKind::Receipts(_));
-        if has_block && self.head_requests.is_none() && self.recorder.is_first_start() {
-            self.head_requests = Some(request_heads(&self.subscription.create_query_client()));
+        let is_needed = self.recorder.is_first_start() || matches!(kind, EventKind::Stalled(..));
+        if has_block && self.head_requests.is_none() {
+            // A recent audit dates the process, so a later stall of the chain makes no terminal ask all gateways.
+            self.head_requests = match is_needed {
+                true => Some(request_heads(&self.subscription.create_query_client())),
+                false => kind.get_audit().map(|_| HeadRequests::new()),
+            };
         }
     }
 

@@ -7,7 +7,7 @@
 use rusqlite::params;
 use tilbury_light::{LightClient, VerifiedAccount, VerifiedHeader, VerifiedReceipts};
 use tilbury_terminal::audit::AuditRecord;
-use tilbury_terminal::clock::MIN_CLOCK_OFFSET_MS;
+use tilbury_terminal::clock::{AuditAge, MIN_CLOCK_OFFSET_MS};
 use tilbury_types::{Height, Receipt, encode};
 
 use super::audit_record::{read_audit_record, read_pending_request, write_audit_record};
@@ -38,8 +38,8 @@ pub(super) struct Recorder<H> {
     undated_start: Option<FirstStart>,
     /// See [`Start::compute_min_audit_height`]. `None` before the first audit.
     min_audit_height: Option<Height>,
-    /// Whether a gateway has yet to answer the request that dates the first start. Meanwhile no audit confirms the position,
-    /// or stores that date.
+    /// Whether a gateway has yet to answer the request for its finalized block. Meanwhile no audit confirms the position,
+    /// stores the date of the first start, or shows that the local clock is ahead.
     pub(super) has_pending_heads: bool,
     pub(super) skipped_payments: SkippedPayments,
     clock: ChainClock,
@@ -230,7 +230,12 @@ impl<H: PaymentHandler> Recorder<H> {
         for event in events {
             let is_old = matches!(event.kind, EventKind::Stalled(..));
             let audit = event.kind.get_audit();
-            let is_current = audit.is_some_and(|account| self.clock.record_audit(account.get_block(), is_old));
+            let age = match (is_old, self.has_pending_heads) {
+                (false, _) => AuditAge::Recent,
+                (true, true) => AuditAge::OldAtOneGateway,
+                (true, false) => AuditAge::Old,
+            };
+            let is_current = audit.is_some_and(|account| self.clock.record_audit(account.get_block(), age));
             if let (Some(start), Some(account)) = (unproven_start, audit) {
                 self.min_audit_height.get_or_insert_with(|| start.compute_min_audit_height(account.get_block()));
             }

@@ -56,7 +56,19 @@ fn new_till_whose_clock_is_ahead_takes_its_first_payment() {
     assert_eq!(deliver_first_payment(&mut process, &chain).unwrap().len(), 1);
 }
 
-/// The till has the same inputs as in the test above.
+#[test]
+fn lagging_gateway_shortens_no_invoice_while_another_has_not_answered() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let path = directory.path().join("till.db");
+    set_clock(&chain, 300_000);
+    let mut process = Process::start(&chain, &path, None).unwrap();
+    process.recorder.has_pending_heads = true;
+    (0..3).for_each(|_| audit_later_block(&mut process, &mut chain, 300_000));
+    let request = Checkout::open(&path).unwrap().open_invoice(&create_invoice(), Some(Duration::ZERO)).unwrap();
+    assert!(request.expiry_ms.unwrap() >= tilbury_client::get_unix_time_ms());
+}
+
+/// The till has the same inputs as one whose clock is ahead.
 #[test]
 fn gateways_that_all_lag_from_the_start_shorten_invoices() {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
