@@ -296,6 +296,7 @@ impl PayError {
     pub fn get_code(&self) -> &'static str {
         match self {
             Self::Unresolved(cause, _) => cause.get_code(),
+            Self::Client(cause) if cause.is_forbidden() => "forbidden",
             Self::Control(cause) => cause.into(),
             Self::Hold(cause) => cause.into(),
             Self::Quote(cause) => cause.into(),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tilbury_api::{ErrorCode, FinalityMode, ReceiptStream};
 use tilbury_client::{
-    ClientError, EventKind, GatewayPool, Refusal, RefusalReason, Submitter, SubmitterConfig, Subscription,
-    SubscriptionConfig, get_unix_time_ms,
+    ClientError, EventKind, GatewayError, GatewayPool, Refusal, RefusalReason, Submitter, SubmitterConfig,
+    Subscription, SubscriptionConfig, get_unix_time_ms,
 };
 use tilbury_light::{LightClient, VerifiedAccount, VerifiedReceipts};
 use tilbury_types::{Address, KeyedReceiptId, ReceiptPrefix, Transaction, TransactionId, encode};
@@ -115,12 +115,18 @@ impl Settlement {
                         _ => {}
                     }
                 }
-                time = self.ticks.tick() => {
-                    self.submit_transaction(time);
-                    if let Ok(reason) = self.refusals.try_recv() {
-                        update.is_key_used = matches!(&reason, RefusalReason::Gateway(it) if it.code == ErrorCode::KeyUsed);
+                Some(reason) = self.refusals.recv() => match reason {
+                    // No gateway has accepted the transaction, and a token's permissions do not change.
+                    RefusalReason::Gateway(error) if error.code == ErrorCode::Forbidden && self.submission_count == 1 => {
+                        return Err(ClientError::Unavailable(vec![("the submission".into(), GatewayError::Refused(error))]));
+                    }
+                    reason => {
+                        update.is_key_used |= matches!(&reason, RefusalReason::Gateway(it) if it.code == ErrorCode::KeyUsed);
                         update.warnings.push(reason.to_string());
                     }
+                },
+                time = self.ticks.tick() => {
+                    self.submit_transaction(time);
                     if !(update.receipts.is_empty() && update.warnings.is_empty()) {
                         return Ok(Some(update));
                     }
@@ -143,6 +149,7 @@ impl Settlement {
         if let Some(transaction) = self.transaction.as_ref().filter(|it| it.body.valid_until_ms >= get_unix_time_ms())
             && time >= self.next_submission_time
             && self.submitter.get_pending_count() == 0
+            && self.refusals.is_empty()
             && self.submitter.submit_transaction(transaction, self.submission_count, 0).is_ok()
         {
             let tick_count = 1 + encode(transaction).len() / RESUBMISSION_SIZE_PER_TICK;

@@ -103,6 +103,19 @@ impl RestrictedEdge {
         }
     }
 
+    fn check_read_only_token(&self) {
+        let corridor @ Corridor { cluster, bob, .. } = &self.corridor;
+        let token =
+            corridor.run_command(&self.format_issue("reader", "--key payer.key").replace("second 20", "second 0"));
+        cluster
+            .workspace
+            .write_secret_file("reader.url", format!("https://reader:{}@{}", get_text(&token, "token"), self.address));
+        let payment = format!("--key payer.key --journal reader.journal --to {bob} --asset USD --amount 7.77");
+        for command in ["transfer", "hold create --expires-in-s 600 --batch unsent"] {
+            self.assert_error("reader", &format!("{command} {payment}"), r#""code":"forbidden""#);
+        }
+    }
+
     fn check_sale(&self) {
         let Corridor { alice, bob, .. } = &self.corridor;
         let terminal = format!("terminal --state till.db --address {bob} --lane 7");
@@ -195,5 +208,6 @@ fn customers_pay_sell_exchange_and_hold_with_tokens_for_their_own_accounts() {
         scope.spawn(|| edge.check_service());
         edge.check_holds();
         edge.check_account_price();
+        edge.check_read_only_token();
     });
 }
