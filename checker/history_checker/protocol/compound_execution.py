@@ -221,14 +221,14 @@ class CompoundExecution:
             return self._run_transfer(owner, leg)
         if isinstance(leg, PayInvoice):
             return self._pay_invoice(owner, leg, invoices)
+        if isinstance(leg, Hold):
+            return self._run_hold(record, leg, invoices)
         if isinstance(leg, StakingAction):
             code = context.staking_executor.execute_action(owner, leg)
         elif isinstance(leg, GovernanceRequest):
             code = execute_request(context.staking, self._accounts, owner, leg)
         elif isinstance(leg, Configure):
             code = self._apply_setting(owner, leg)
-        elif isinstance(leg, Hold):
-            code = self._place_hold(record, leg, invoices)
         elif isinstance(leg, Capture):
             code = context.holdings.end_hold(owner, leg)
         elif isinstance(leg, SetAdmission | SetRestriction):
@@ -243,6 +243,22 @@ class CompoundExecution:
         staking = self._context.staking
         is_applied = staking.settings.apply_setting(leg.setting, staking.elected_term)
         return ResultCode.CONFIGURED if is_applied else ResultCode.INVALID_SETTING
+
+    def _run_hold(
+        self, record: _LegRecord, hold: Hold, requests: dict[bytes, EntryRequest]
+    ) -> LegResult:
+        sender, asset = self._item.sender, hold.fee_asset
+        price = self._context.holdings.compute_notice_price(hold)
+        if price > self._get_allowance(asset):
+            return LegResult(ResultCode.FEE_ABOVE_MAXIMUM)
+        if price > self._accounts.get_available_balance(sender, asset):
+            return LegResult(ResultCode.INSUFFICIENT_FUNDS)
+        charge_fee(self._accounts, self._governance, sender, asset, price)
+        if (code := self._place_hold(record, hold, requests)) != ResultCode.HELD:
+            charge_fee(self._accounts, self._governance, sender, asset, -price)
+            return LegResult(code)
+        self._fee_totals[asset] += price
+        return LegResult(code, price)
 
     def _place_hold(
         self, record: _LegRecord, hold: Hold, requests: dict[bytes, EntryRequest]

@@ -61,6 +61,7 @@ class Domain(IntEnum):
     HOLD_REQUEST = 49
     HOLD_REFERENCE = 50
     HOLDINGS_SUMMARY = 51
+    NOTICE_ACCOUNT = 55
 
 
 def compute_hash(domain: Domain, message: bytes) -> bytes:

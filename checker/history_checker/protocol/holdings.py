@@ -31,6 +31,19 @@ TABLE_TAG = b"\6"
 MAX_LIFETIME_S = 92 * 86_400
 MAX_FULL_QUOTA_LIFETIME_S = 2 * 86_400
 MAX_EXPIRY_COUNT = 1024
+NOTICE_PREFIX = b"hold log"
+NOTICE_STEPS = (
+    ResultCode.HOLD_TERMS,
+    ResultCode.SUCCESS,
+    ResultCode.HOLD_RELEASED,
+    ResultCode.HOLD_EXPIRED,
+)
+
+
+def _derive_notice_address(recipient: bytes) -> bytes | None:
+    if recipient.startswith(NOTICE_PREFIX):
+        return None
+    return NOTICE_PREFIX + compute_hash(Domain.NOTICE_ACCOUNT, recipient)[len(NOTICE_PREFIX) :]
 
 
 def _find_failure(*checks: tuple[bool, ResultCode]) -> ResultCode | None:
@@ -43,7 +56,7 @@ class Holdings:
         self._time_s = 0
         # The holder and the hold, by ID.
         self.holds: dict[bytes, tuple[bytes, Hold]] = {}
-        # The terms receipts and end receipts that have no sequence numbers yet.
+        # The terms receipts, end receipts and notices that have no sequence numbers yet.
         self.events: list[Receipt] = []
 
     def start_block(self, timestamp_ms: int) -> list[Receipt]:
@@ -87,7 +100,22 @@ class Holdings:
         self.events.append(
             Receipt(hold_id + TERMS_SUFFIX, owner, 0, 0, ResultCode.HOLD_TERMS, detail, 0)
         )
+        self._add_notice(hold_id, owner, hold, ResultCode.HOLD_TERMS)
         return ResultCode.HELD
+
+    def compute_notice_price(self, hold: Hold) -> int:
+        address = _derive_notice_address(hold.transfer.recipient)
+        if not address or address in self._accounts or hold.transfer.recipient in self._accounts:
+            return 0
+        return self._governance.get_charged_fees(hold.fee_asset)[1]
+
+    def _add_notice(self, hold_id: bytes, holder: bytes, hold: Hold, code: ResultCode) -> None:
+        if address := _derive_notice_address(hold.transfer.recipient):
+            flags = bytes([hold.hash_lock is not None, NOTICE_STEPS.index(code)])
+            notice_id = hold_id + encode_u32(hold.expiry_s) + flags + b"holdnotice"
+            encoding = holder + hold.transfer.encoding[len(holder) :]
+            detail = hold.transfer._replace(recipient=holder, encoding=encoding)
+            self.events.append(Receipt(notice_id, address, 0, 0, ResultCode.HOLD_NOTICE, detail, 0))
 
     def end_hold(self, owner: bytes, leg: Capture | Release) -> ResultCode:
         if leg.hold_id not in self.holds:
@@ -116,6 +144,7 @@ class Holdings:
         holder, hold = self.holds.pop(hold_id)
         self._accounts.held_amounts[holder, hold.fee_asset] -= hold.transfer.amount
         self.events.append(Receipt(hold_id + END_SUFFIX, holder, 0, 0, code, detail, 0))
+        self._add_notice(hold_id, holder, hold, code)
 
     def set_flag(self, owner: bytes, leg: SetRestriction | SetAdmission) -> ResultCode:
         state, asset = self._governance, leg.fee_asset

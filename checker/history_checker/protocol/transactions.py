@@ -74,6 +74,7 @@ class ResultCode(IntEnum):
     UPGRADE_REQUIRED = 37
     CONFIGURED = 38
     INVALID_SETTING = 39
+    HOLD_NOTICE = 47
     HELD = 48
     CAPTURED = 49
     RELEASED = 50

@@ -14,6 +14,7 @@ const HOLD_RELEASED = ["Hold released", "The recipient has freed the amount, and
 const HOLD_RESULTS = {
   held: HOLD_PLACED,
   hold_terms: HOLD_PLACED,
+  hold_notice: ["Notice of a hold", "It pays nobody. Look up the hold's ID to see its state."],
   captured: ["Hold captured", "Look up the hold's ID to see the payment."],
   released: HOLD_RELEASED,
   hold_released: HOLD_RELEASED,

@@ -32,9 +32,11 @@ impl From<ResultCode> for Status {
             ResultCode::SUCCESS => Self::Paid,
             ResultCode::CANCELLED => Self::Cancelled,
             ResultCode::HELD => Self::Held,
-            ResultCode::SPONSORED | ResultCode::HOLD_TERMS | ResultCode::HOLD_RELEASED | ResultCode::HOLD_EXPIRED => {
-                Self::Recorded
-            }
+            ResultCode::SPONSORED
+            | ResultCode::HOLD_NOTICE
+            | ResultCode::HOLD_TERMS
+            | ResultCode::HOLD_RELEASED
+            | ResultCode::HOLD_EXPIRED => Self::Recorded,
             code if code.is_effective() => Self::Recorded,
             _ => Self::Failed,
         }

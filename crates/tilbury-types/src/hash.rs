@@ -131,6 +131,8 @@ pub enum Domain {
     HoldReference = 50,
     /// The `summary_hash` of a version 4 state.
     HoldingsSummary = 51,
+    /// The address of the notices of a recipient of holds.
+    NoticeAccount = 55,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

@@ -39,10 +39,12 @@ impl HoldId {
         self.append_suffix(END_SUFFIX)
     }
 
-    /// Returns the hold whose terms receipt or end receipt has `receipt_id`. A payment with such an ID is a capture.
+    /// Returns the hold whose terms receipt, end receipt or notice has `receipt_id`. A payment with such an ID is a capture.
     pub fn from_receipt_id(receipt_id: &TransactionId) -> Option<Self> {
         let id = Self(Hash(receipt_id.0).to_prefix());
-        [id.to_terms_id(), id.to_end_id()].contains(receipt_id).then_some(id)
+        ([id.to_terms_id(), id.to_end_id()].contains(receipt_id)
+            || receipt_id.0.ends_with(&crate::hold_notice::ID_SUFFIX))
+        .then_some(id)
     }
 
     /// Returns the reference in the receipt of a leg that captures or releases this hold.
@@ -82,6 +84,11 @@ impl Hold {
     /// Returns the ID of a requested hold. The recipient knows it before the hold is placed.
     pub fn compute_requested_id(&self) -> Option<HoldId> {
         self.request_expiry_s.map(|_| HoldId(self.compute_request_digest().to_prefix()))
+    }
+
+    /// Returns whether no block with the timestamp `time_ms` or a later one can place this requested hold.
+    pub fn has_request_expired(&self, time_ms: u64) -> bool {
+        self.request_expiry_s.is_some_and(|expiry_s| time_ms / 1000 > expiry_s.into())
     }
 
     /// Returns the ID of this hold, whose leg has the receipt `receipt_id`.

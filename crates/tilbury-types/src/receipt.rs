@@ -148,6 +148,8 @@ define_result_codes! {
     HOLDER_FROZEN = 59, "holder_frozen";
     /// The asset is restricted, and the hold's holder is not admitted.
     HOLDER_NOT_ADMITTED = 60, "holder_not_admitted";
+    /// A notice of a step of a hold, for its recipient.
+    HOLD_NOTICE = 47, "hold_notice";
     /// The asset is restricted, and the leg's owner is not admitted.
     OWNER_NOT_ADMITTED = 61, "owner_not_admitted";
     /// The asset is restricted, and the recipient is not admitted.

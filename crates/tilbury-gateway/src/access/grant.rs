@@ -20,7 +20,10 @@ impl VerifiedGrant {
     }
 
     pub(crate) fn covers_account(&self, address: &Address) -> bool {
-        self.is_peer() || self.content.accounts.contains(address)
+        let is_recipient = |account| tilbury_types::derive_notice_address(account) == Some(*address);
+        self.is_peer()
+            || self.content.accounts.contains(address)
+            || (tilbury_types::is_notice_address(address) && self.content.accounts.iter().any(is_recipient))
     }
 
     pub(crate) fn check_account(&self, address: Address) -> Result<()> {

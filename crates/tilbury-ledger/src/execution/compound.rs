@@ -212,8 +212,15 @@ impl Executor<'_> {
                 self.governance.set_key_quota(address, *asset, *quota).map(|()| (ResultCode::QUOTA_SET, 0))?
             }
             Leg::Hold(hold) => {
-                let receipt_id = &execution.receipt_ids[execution.results.len()];
-                execution.hold_events.push(self.place_hold(owner, hold, receipt_id, invoices)?);
+                let (position, asset) = (execution.results.len(), hold.transfer.asset);
+                let total = execution.fees.totals.get_mut(&asset).expect("the asset of each leg has a total");
+                let max_price =
+                    Amount(FeeTerms::for_compound(execution.compound, asset).max_fee.0.saturating_sub(total.0));
+                let (payers, receipt_id) = ([owner, execution.party_indices[0]], &execution.receipt_ids[position]);
+                let (event, price) = self.place_hold(payers, (hold, max_price), receipt_id, invoices)?;
+                total.0 += price.0;
+                execution.fees.leg_fees[position].0 += price.0;
+                execution.hold_events.push(event);
                 (ResultCode::HELD, 0)
             }
             Leg::Capture(capture) => {

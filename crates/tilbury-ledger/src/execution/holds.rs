@@ -2,8 +2,8 @@
 
 use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{
-    Address, Amount, AssetId, Capture, Hold, HoldId, MAX_HOLD_LIFETIME_S, OpenHold, Receipt, ReceiptDetail, ResultCode,
-    TransactionId, Transfer, compute_hash_lock,
+    Address, Amount, AssetId, Capture, Hold, HoldId, HoldNotice, HoldStep, MAX_HOLD_LIFETIME_S, OpenHold, Receipt,
+    ReceiptDetail, ResultCode, TransactionId, Transfer, compute_hash_lock, derive_notice_address,
 };
 
 use super::transactions::Executor;
@@ -24,11 +24,36 @@ pub(super) struct HoldEvent {
     holder: Address,
     code: ResultCode,
     transfer: Transfer,
+    notice: HoldNotice,
 }
 
 impl Executor<'_> {
     /// Executes `Leg::Hold` of `owner`, whose receipt will have `receipt_id`. It adds a request's entry to `requests`.
+    ///
+    /// Also returns the price, of at most `max_price`, that `fee_payer` has paid for a new notice account. That is free
+    /// for a recipient with an account, so a price covers at most two accounts.
     pub(super) fn place_hold(
+        &mut self,
+        [owner, fee_payer]: [AccountIndex; 2],
+        (hold, max_price): (&Hold, Amount),
+        receipt_id: &TransactionId,
+        requests: &mut StagedEntries,
+    ) -> Result<(HoldEvent, Amount), ResultCode> {
+        let Transfer { recipient, asset, .. } = hold.transfer;
+        let is_priced = derive_notice_address(&recipient)
+            .is_some_and(|address| [address, recipient].iter().all(|it| self.accounts.load_account(it).is_new()));
+        let price = if is_priced { self.governance.get_account_price(asset) } else { Amount(0) };
+        if price.0 == 0 {
+            return Ok((self.open_hold(owner, hold, receipt_id, requests)?, price));
+        }
+        check_condition(price <= max_price, ResultCode::FEE_ABOVE_MAXIMUM)?;
+        check_condition(price <= self.get_available_balance(fee_payer, asset), ResultCode::INSUFFICIENT_FUNDS)?;
+        self.accounts[fee_payer].modify_account().debit(asset, price).expect("the balance is checked");
+        let result = self.open_hold(owner, hold, receipt_id, requests);
+        Ok((result.inspect_err(|_| self.accounts[fee_payer].modify_account().credit(asset, price))?, price))
+    }
+
+    fn open_hold(
         &mut self,
         owner: AccountIndex,
         hold: &Hold,
@@ -51,9 +76,17 @@ impl Executor<'_> {
         let holdings = &mut self.governance.holdings;
         check_condition(holdings.count_holds(asset) < quota as usize, ResultCode::HOLD_QUOTA_EXCEEDED)?;
         let (id, holder) = (hold.compute_id(receipt_id), self.accounts[owner].get_account().address);
-        holdings.insert_hold(id, OpenHold { holder, hold: hold.clone() }).ok_or(ResultCode::HOLD_EXISTS)?;
+        let open = OpenHold { holder, hold: hold.clone() };
+        let notice = HoldNotice::new(id, &open, HoldStep::Placed);
+        holdings.insert_hold(id, open).ok_or(ResultCode::HOLD_EXISTS)?;
         self.accounts[owner].is_controlled = true;
-        Ok(HoldEvent { id: id.to_terms_id(), holder, code: ResultCode::HOLD_TERMS, transfer: hold.to_terms_transfer() })
+        Ok(HoldEvent {
+            id: id.to_terms_id(),
+            holder,
+            code: ResultCode::HOLD_TERMS,
+            transfer: hold.to_terms_transfer(),
+            notice,
+        })
     }
 
     /// Executes `Leg::Capture` of `owner`.
@@ -95,8 +128,10 @@ impl Executor<'_> {
         }
     }
 
-    /// Adds the receipt of `event`. A capture gets its incoming sequence number here, so that those ascend in a block.
-    pub(super) fn add_hold_receipt(&mut self, HoldEvent { id, holder, code, transfer }: HoldEvent) {
+    /// Adds the receipt of `event`, and its notice. A capture gets its incoming sequence number here, so that those
+    /// ascend in a block.
+    pub(super) fn add_hold_receipt(&mut self, HoldEvent { id, holder, code, transfer, notice }: HoldEvent) {
+        let notice_address = derive_notice_address(&transfer.recipient);
         let outgoing_sequence = self.accounts.load_account(&holder).modify_account().increment_outgoing_sequence();
         let incoming_sequence = match code {
             ResultCode::SUCCESS => {
@@ -108,6 +143,10 @@ impl Executor<'_> {
         let detail = ReceiptDetail::Transfer { transfer, incoming_sequence };
         self.receipts
             .push_receipt(&Receipt { id, sender: holder, outgoing_sequence, fee: Amount(0), code, detail }, None);
+        if let Some(address) = notice_address {
+            let sequence = self.accounts.load_account(&address).modify_account().increment_outgoing_sequence();
+            self.receipts.push_receipt(&notice.into_receipt(address, sequence), None);
+        }
     }
 
     /// Returns the unexpired hold `id` in `asset` whose recipient is `owner`.
@@ -126,6 +165,12 @@ impl Executor<'_> {
         if code == ResultCode::SUCCESS && mutation::is_enabled(Mutation::KeepCapturedHold) {
             self.governance.holdings.insert_hold(id, open.clone());
         }
-        HoldEvent { id: id.to_end_id(), holder: open.holder, code, transfer: open.hold.transfer }
+        let step = match code {
+            ResultCode::SUCCESS => HoldStep::Captured,
+            ResultCode::HOLD_RELEASED => HoldStep::Released,
+            _ => HoldStep::Expired,
+        };
+        let notice = HoldNotice::new(id, &open, step);
+        HoldEvent { id: id.to_end_id(), holder: open.holder, code, transfer: open.hold.transfer, notice }
     }
 }

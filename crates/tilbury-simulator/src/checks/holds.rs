@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tilbury_ledger::FinalizedState;
-use tilbury_types::{Address, HoldId, Receipt, ReceiptDetail, ResultCode, Transfer};
+use tilbury_types::{Address, HoldId, HoldNotice, Receipt, ReceiptDetail, ResultCode, Transfer, derive_notice_address};
 
 use super::violation::{CheckResult, Violation};
 
@@ -15,13 +15,21 @@ impl OpenHolds {
     /// Checks the `receipts` of the next final block, and the `state` after it.
     pub(super) fn check_block(&mut self, receipts: &[Receipt], state: &FinalizedState) -> CheckResult {
         let mut ending_owners = BTreeMap::new();
-        for receipt in receipts {
+        for (index, receipt) in receipts.iter().enumerate() {
             let ReceiptDetail::Transfer { transfer, .. } = &receipt.detail else { continue };
+            if let Some(id) = HoldId::from_receipt_id(&receipt.id).filter(|_| receipt.code != ResultCode::HOLD_NOTICE) {
+                let next =
+                    receipts.get(index + 1).filter(|it| Some(it.sender) == derive_notice_address(&transfer.recipient));
+                next.and_then(HoldNotice::from_receipt)
+                    .filter(|it| it.hold_id == id)
+                    .ok_or(Violation::MissingHoldNotice(id))?;
+            }
             match (receipt.code, HoldId::from_receipt_id(&receipt.id)) {
                 (ResultCode::CAPTURED | ResultCode::RELEASED, _) => {
                     ending_owners.insert(HoldId::from_reference(&transfer.reference), receipt.sender);
                 }
                 (ResultCode::HOLD_TERMS, Some(id)) => drop(self.0.insert(id, (receipt.sender, transfer.clone()))),
+                (ResultCode::HOLD_NOTICE, _) => {}
                 (code, Some(id)) => {
                     let (_, held) = self.0.remove(&id).ok_or(Violation::HoldEndedAgain(id))?;
                     let is_signed = ending_owners.get(&Some(id)) == Some(&held.recipient);

@@ -80,6 +80,9 @@ pub enum Violation {
     /// A hold has a second end receipt.
     #[error("hold {0} ended although it was not open")]
     HoldEndedAgain(HoldId),
+    /// A step of a hold has no notice for its recipient.
+    #[error("a step of hold {0} has no notice")]
+    MissingHoldNotice(HoldId),
     /// A hold ended early without a leg of its recipient, or paid more than its amount.
     #[error("hold {0} was ended by another account than its recipient, or above its amount")]
     UnauthorizedHoldEnd(HoldId),

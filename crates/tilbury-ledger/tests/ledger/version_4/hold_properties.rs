@@ -6,8 +6,8 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use tilbury_types::{
-    Action, Address, Amount, HoldId, HoldTerms, HoldingKey, HoldingValue, ReceiptDetail, ResultCode as Code, Transfer,
-    compute_hash_lock,
+    Action, Address, Amount, HoldId, HoldNotice, HoldStep, HoldTerms, HoldingKey, HoldingValue, ReceiptDetail,
+    ResultCode as Code, Transfer, compute_hash_lock, derive_notice_address,
 };
 
 use super::generator::Generator;
@@ -37,6 +37,13 @@ impl History {
             *self.balance_changes.entry(transfer.recipient).or_default() += paid_amount.0 as i64;
         }
         let Some(id) = HoldId::from_receipt_id(&receipt.id) else { return };
+        if let Some(notice) = HoldNotice::from_receipt(receipt) {
+            let (holder, held, terms) = &self.holds[&id];
+            assert_eq!((Some(receipt.sender), transfer.recipient), (derive_notice_address(&held.recipient), *holder));
+            assert_eq!((transfer.amount, notice.expiry_s), (held.amount, terms.expiry_s));
+            assert_eq!(notice.step == HoldStep::Expired, time_s > terms.expiry_s);
+            return assert_eq!(notice.step != HoldStep::Placed, self.ended_ids.contains(&id));
+        }
         if let Some((_, terms)) = HoldTerms::from_receipt(receipt) {
             self.placed_ids.push(id);
             return assert!(self.holds.insert(id, (receipt.sender, transfer.clone(), terms)).is_none());
@@ -73,7 +80,7 @@ impl History {
         self.signed_amounts.extend(ends.iter().map(|(id, _, amount, _)| (*id, *amount)));
         let sponsored_count = leg_receipts.iter().filter(|it| it.sender != transaction.body.sender).count();
         let placed_count = leg_receipts.iter().filter(|it| it.code == Code::HELD).count();
-        let count = leg_receipts.len() + sponsored_count + placed_count + ends.len();
+        let count = leg_receipts.len() + sponsored_count + 2 * (placed_count + ends.len());
         receipts[..count].iter().for_each(|receipt| self.add_receipt(receipt, time_s));
         for (id, owner, _, hash) in ends {
             let (_, held, terms) = &self.holds[&id];
@@ -107,7 +114,7 @@ pub(crate) fn run_random_holds(chain: &mut TestChain, seed: u64, block_length: u
         let mut generator = Generator { random, chain, addresses: &addresses };
         let transactions = Vec::from_iter((0..block_length).map(|_| generator.generate_hold_transaction(&holds)));
         let executed = chain.add_block(&transactions, &[]);
-        let mut index = executed.receipts.iter().take_while(|it| it.code == Code::HOLD_EXPIRED).count();
+        let mut index = 2 * executed.receipts.iter().step_by(2).take_while(|it| it.code == Code::HOLD_EXPIRED).count();
         executed.receipts[..index].iter().for_each(|receipt| history.add_receipt(receipt, time_s));
         for id in executed.receipts.iterate_transaction_ids() {
             let transaction = transactions.iter().find(|it| it.body.compute_id(&chain.chain_id) == *id).unwrap();

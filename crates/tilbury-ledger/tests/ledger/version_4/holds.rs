@@ -58,7 +58,7 @@ fn hold_stops_a_plain_transfer_of_the_same_block() {
     let mut chain = TestChain::with_version_4_genesis();
     let hold = chain.sign_compound(&[0], Compound::new(None, vec![build_hold(1, 900, 100).into()]));
     let transfer = chain.sign_transfer(0, build_transfer(2, 0, 81));
-    assert_eq!(chain.execute_transactions(&[hold, transfer])[2], Code::INSUFFICIENT_FUNDS);
+    assert_eq!(chain.execute_transactions(&[hold, transfer])[3], Code::INSUFFICIENT_FUNDS);
 }
 
 #[test]
@@ -86,7 +86,10 @@ fn only_the_recipient_captures_a_part_once_with_the_preimage() {
     );
     let legs = vec![build_capture(id, 612, b"code"), build_capture(id, 1, b"code"), build_payment(1, 1)];
     let receipts = chain.execute_compound(&[1], Compound::new(None, legs));
-    assert_eq!(list_codes(&receipts), [Code::CAPTURED, Code::UNKNOWN_HOLD, Code::SUCCESS, Code::SUCCESS]);
+    assert_eq!(
+        list_codes(&receipts),
+        [Code::CAPTURED, Code::UNKNOWN_HOLD, Code::SUCCESS, Code::SUCCESS, Code::HOLD_NOTICE]
+    );
     assert_eq!((receipts[3].id, receipts[3].sender), (id.to_end_id(), get_address(0)));
     assert_eq!(receipts[3].get_payment(), Some((&build_transfer(1, 0, 612), 2)));
     assert_eq!(chain.execute_legs(0, None, &[build_payment(2, 348)]), [Code::SUCCESS]);
@@ -103,7 +106,10 @@ fn aborted_capture_leaves_the_hold_open_and_the_holder_unchanged() {
         (list_codes(&receipts), chain.list_balances()),
         (vec![Code::ABORTED, Code::INSUFFICIENT_FUNDS], [990, 980])
     );
-    assert_eq!(chain.execute_legs(1, None, &[build_release(id)]), [Code::RELEASED, Code::HOLD_RELEASED]);
+    assert_eq!(
+        chain.execute_legs(1, None, &[build_release(id)]),
+        [Code::RELEASED, Code::HOLD_RELEASED, Code::HOLD_NOTICE]
+    );
 }
 
 #[test]
@@ -149,11 +155,11 @@ fn block_ends_a_bounded_number_of_expired_holds_and_none_can_be_captured() {
     let mut other_asset = build_hold(1, 1, 52);
     other_asset.transfer.asset = STAKING_ASSET;
     let transaction = chain.sign_action(&derive_owner_key(0), Compound::new(None, vec![other_asset.into()]).into());
-    assert_eq!(chain.execute_transactions(&[transaction]).len(), 2);
+    assert_eq!(chain.execute_transactions(&[transaction]).len(), 3);
     chain.next_slot = 53;
     let codes = chain.execute_legs(1, None, &[build_capture(id, 1, b"")]);
-    assert_eq!(codes, [vec![Code::HOLD_EXPIRED; 1 + 512], vec![Code::UNKNOWN_HOLD]].concat());
-    assert_eq!([(); 3].map(|()| chain.execute_transactions(&[]).len()), [1024, 465, 0]);
+    assert_eq!(codes, [[Code::HOLD_EXPIRED, Code::HOLD_NOTICE].repeat(1 + 512), vec![Code::UNKNOWN_HOLD]].concat());
+    assert_eq!([(); 3].map(|()| chain.execute_transactions(&[]).len()), [2 * 1024, 2 * 465, 0]);
     let key = HoldingKey::Holder(get_address(0));
     assert_eq!((chain.prove_holding(key).verify_path(&key), chain.prove_holding(key).path.leaf), (Ok(None), None));
 }
@@ -198,6 +204,27 @@ fn exported_state_keeps_holds_and_admissions() {
     chain.restrict_asset(&[0, 1]);
     let mut chain = super::migration::start_exported_chain(&chain).0;
     let codes = chain.execute_legs(0, None, &[build_payment(1, 561), build_payment(2, 1)]);
-    assert_eq!(codes, [Code::HOLD_EXPIRED, Code::INSUFFICIENT_FUNDS, Code::RECIPIENT_NOT_ADMITTED]);
-    assert_eq!(chain.execute_legs(1, None, &[build_capture(id, 400, b"")]), [Code::CAPTURED, Code::SUCCESS]);
+    assert_eq!(codes, [Code::HOLD_EXPIRED, Code::HOLD_NOTICE, Code::INSUFFICIENT_FUNDS, Code::RECIPIENT_NOT_ADMITTED]);
+    assert_eq!(
+        chain.execute_legs(1, None, &[build_capture(id, 400, b"")]),
+        [Code::CAPTURED, Code::SUCCESS, Code::HOLD_NOTICE]
+    );
+}
+
+#[test]
+fn first_hold_for_an_absent_recipient_pays_for_its_notice_account() {
+    let mut chain = TestChain::with_version_4_genesis();
+    let mut fees = Vec::new();
+    for (recipient_index, amount) in [(1, 1), (900, 5000), (900, 1), (900, 1)] {
+        let legs = vec![build_hold(recipient_index, amount, 100).into()];
+        fees.push(chain.execute_compound(&[0], Compound::new(None, legs))[0].fee);
+    }
+    let priced_fee = chain.execute_compound(&[0], Compound::new(None, vec![build_payment(901, 1)]))[0].fee;
+    assert!(priced_fee > Amount(10));
+    assert_eq!(fees, [Amount(10), Amount(10), priced_fee, Amount(10)]);
+    assert_eq!(chain.ledger.get_account(&get_address(1)).unwrap().outgoing_sequence, 0);
+
+    let mut hold = build_hold(1, 1, 100);
+    hold.transfer.recipient = tilbury_types::derive_notice_address(&get_address(1)).unwrap();
+    assert_eq!(chain.execute_legs(0, None, &[hold.into()]), [Code::HELD, Code::HOLD_TERMS]);
 }
