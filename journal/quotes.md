@@ -24,7 +24,12 @@ A key signs for every party whose signer it is. A dishonest co-signer could name
 The dealer chooses the expiry, and with it the deadline of the customer's key. A short deadline would let a second quote execute after the first one's key had expired. So the deadline is either the customer's own `--deadline`, or
 seven days after the expiry, which no quote signed in the meantime can outlast.
 
-The separate names had a cost that a trial found: `batch cancel` reported an order as cancelled, and its quote then executed. That command now takes `--kind`, and the other commands sign nothing for a name whose batch of transfers is cancelled.
+Quotes, holds and transfers first had separate keys, so that a dealer's quote could not use up the key of a payout. A trial found the cost: `batch cancel` reported an order as cancelled, and its quote then executed.
+The first fix added `--kind` and a check before signing. It left two double payments to an integrator who treats a key as the account's, and not as one endpoint's:
+a fallback from an exchange without an answer to a payout under the same key, and a cancellation at `/v1/payouts` of a key that was sent to `/v1/exchanges`, followed by a new order. Repeating one request was always safe.
+
+All kinds now share an account's names, and `--kind`, `OrderName` and that check are deleted. The worst that sharing allows is a `conflict`, and a customer sees the order's name before signing. The receipt of a hold shows the same transfer as a payment's,
+so each payer also compares the result code. Names that start with `tilbury:` are refused in a quote, because refunds and deposits use them.
 
 Fuzzing found that the map of maximum fees decoded in any order, which gave a quote several encodings. It is now a list, whose order the transaction checks.
 

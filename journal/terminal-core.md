@@ -33,7 +33,16 @@ npm till's fault test. `shared-rules.test.js` fails on the old package for the f
 
 ## Not shared
 
-- The Rust terminal never passes `OldAtOneGateway`: its subscription does not report which gateways it has probed. By the code, a lagging first gateway
-  and a current one behind hung ones can shorten the invoices of the first seconds. That was not reproduced.
-- Its start check, which also dates copied databases, and its audit schedule for pushed blocks.
-- The search for refunds, in SQL and in `refunds.js`.
+- The Rust terminal's start check, which also dates copied databases, and its audit schedule for pushed blocks.
+- The tables that attach a found refund to its payment. Which receipts remain to be examined is `RefundSearch` in the core.
+
+## A first gateway that lags
+
+Old blocks that advance look like a local clock that is ahead, so a terminal that had seen only a lagging gateway took that gateway's time, and shortened its invoices by the lag.
+The Rust terminal already asked every gateway for its newest block at a database's first start. It now also does so whenever its first audit is old, and passes `OldAtOneGateway` until all have answered or timed out.
+Their blocks are a lower bound of the time from then on. Asking at every stall lost, because all terminals would then query all gateways at once.
+
+## Holds and quotes
+
+Requests and quotes moved from the SDK to `tilbury-offer`, which has no I/O, and the verdict on a hold's proofs is in the core. The WebAssembly module grew from 675 to 823 KB; it now verifies a dealer's Ed25519 signatures.
+It leaves out the Unicode tables, because JavaScript normalizes references itself, and the C library accepts only ASCII references.

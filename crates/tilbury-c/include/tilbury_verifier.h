@@ -15,6 +15,11 @@
 #include <stdlib.h>
 
 /**
+ * The size of the longest request, with its terminator.
+ */
+#define TILBURY_MAX_REQUEST_SIZE 512
+
+/**
  * Maximum size of any input. No answer of a gateway is larger.
  */
 #define TILBURY_MAX_INPUT_SIZE 2097152
@@ -62,6 +67,24 @@ typedef enum TilburyCode {
    */
   TILBURY_CODE_INTERNAL_ERROR = 6,
 } TilburyCode;
+
+/**
+ * What a proof shows of a requested hold.
+ */
+typedef enum TilburyHoldStatus {
+  /**
+   * A customer can still place it.
+   */
+  TILBURY_HOLD_STATUS_PENDING = 0,
+  /**
+   * It is placed. Only the merchant can end it before its expiry.
+   */
+  TILBURY_HOLD_STATUS_PLACED = 1,
+  /**
+   * It is not open, and cannot be placed any more.
+   */
+  TILBURY_HOLD_STATUS_EXPIRED = 2,
+} TilburyHoldStatus;
 
 /**
  * The state of a backlog.
@@ -232,6 +255,84 @@ typedef struct TilburyStatus {
    */
   bool is_frozen;
 } TilburyStatus;
+
+/**
+ * What a terminal asks a customer to reserve. Equal values give the same request, so store them until the sale ends.
+ */
+typedef struct TilburyHoldTerms {
+  /**
+   * The merchant's account.
+   */
+  struct TilburyAddress recipient;
+  /**
+   * The lane that gets the capture.
+   */
+  uint16_t lane;
+  /**
+   * The asset's index.
+   */
+  uint16_t asset;
+  /**
+   * The number of decimal places of that asset.
+   */
+  uint8_t asset_decimals;
+  /**
+   * The terminated code of that asset, such as `USD`.
+   */
+  char asset_code[16];
+  /**
+   * The maximum of a capture, in base units.
+   */
+  uint64_t amount;
+  /**
+   * The terminated name of the sale, with 1 to 64 printable ASCII characters.
+   */
+  char reference[65];
+  /**
+   * The Unix time at which the request is made.
+   */
+  uint64_t created_ms;
+  /**
+   * The time for which a customer can place the hold, up to a day.
+   */
+  uint32_t expires_in_s;
+  /**
+   * The time after that for which the merchant can capture it, below 91 days.
+   */
+  uint32_t hold_for_s;
+} TilburyHoldTerms;
+
+/**
+ * The terminated texts of a request.
+ */
+typedef struct TilburyHoldRequest {
+  /**
+   * The content of the QR code.
+   */
+  char uri[TILBURY_MAX_REQUEST_SIZE];
+  /**
+   * The hold's ID, for `/v1/proofs/hold/ID` and for a capture.
+   */
+  char hold_id[33];
+  /**
+   * The ID of its terms receipt, for `/v1/proofs/payment/ID`.
+   */
+  char receipt_id[65];
+} TilburyHoldRequest;
+
+/**
+ * The result of a proof of a requested hold.
+ */
+typedef struct TilburyHoldVerdict {
+  /**
+   * What is proven.
+   */
+  enum TilburyHoldStatus status;
+  /**
+   * The customer, if the hold is placed.
+   */
+  struct TilburyAddress holder;
+} TilburyHoldVerdict;
 
 /**
  * The lane that a terminal watches, and its progress.
@@ -431,6 +532,30 @@ enum TilburyCode tilbury_import_checkpoint(struct TilburyClient *client,
                                            const uint8_t *data,
                                            size_t size,
                                            uint64_t now_ms);
+
+/**
+ * Writes the `request` for a hold with `terms` on the chain of `client`.
+ */
+enum TilburyCode tilbury_create_hold_request(const struct TilburyClient *client,
+                                             const struct TilburyHoldTerms *terms,
+                                             struct TilburyHoldRequest *request);
+
+/**
+ * Verifies an answer of `/v1/proofs/hold/HOLD_ID` if `is_state_proof`, and otherwise one of
+ * `/v1/proofs/payment/RECEIPT_ID`, and writes what it shows of the hold with `terms`.
+ *
+ * The receipt is final as early as a payment. Only the state shows the request's expiry.
+ *
+ * # Safety
+ * `data` must point to `size` bytes.
+ */
+enum TilburyCode tilbury_verify_hold(struct TilburyClient *client,
+                                     const uint8_t *data,
+                                     size_t size,
+                                     uint64_t now_ms,
+                                     const struct TilburyHoldTerms *terms,
+                                     bool is_state_proof,
+                                     struct TilburyHoldVerdict *verdict);
 
 /**
  * Records `count` verified payments from `first_sequence` in `lane` and `gaps`. The payments that they pass become a gap.

@@ -7,12 +7,14 @@
 
 mod boundary;
 mod client;
+mod hold;
 mod terminal;
 mod values;
 mod verification;
 
 pub use boundary::{TilburyCode, tilbury_get_error_message};
 pub use client::*;
+pub use hold::*;
 pub use terminal::*;
 pub use values::*;
 pub use verification::*;

@@ -11,7 +11,7 @@ use crate::client::TilburyClient;
 use crate::values::{TilburyBlock, TilburyLane, TilburyPayment};
 
 /// Runs `verify` on a copy of `client`, and keeps the copy if it succeeds or is frozen.
-fn run_verification(
+pub(crate) fn run_verification(
     client: Option<&mut TilburyClient>,
     now_ms: u64,
     verify: impl FnOnce(&mut LightClient) -> Result<(), CallError>,

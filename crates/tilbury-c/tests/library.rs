@@ -96,6 +96,39 @@ mod calls {
         Ok(payments)
     }
 
+    /// Returns the URI and the receipt ID.
+    pub(super) fn create_hold_request(
+        client: &TilburyClient,
+        terms: TilburyHoldTerms,
+    ) -> Result<[String; 2], TilburyCode> {
+        let mut request = MaybeUninit::uninit();
+        let request =
+            read_output(tilbury_create_hold_request(Some(client), Some(&terms), Some(&mut request)), request)?;
+        Ok([request.uri.as_ptr(), request.receipt_id.as_ptr()]
+            .map(|text| unsafe { CStr::from_ptr(text) }.to_str().unwrap().into()))
+    }
+
+    pub(super) fn verify_hold(
+        client: &mut TilburyClient,
+        proof: &[u8],
+        terms: TilburyHoldTerms,
+        now_ms: u64,
+    ) -> Result<TilburyHoldStatus, TilburyCode> {
+        let mut verdict = MaybeUninit::uninit();
+        let code = unsafe {
+            tilbury_verify_hold(
+                Some(client),
+                proof.as_ptr(),
+                proof.len(),
+                now_ms,
+                Some(&terms),
+                false,
+                Some(&mut verdict),
+            )
+        };
+        read_output(code, verdict).map(|verdict| verdict.status)
+    }
+
     pub(super) fn verify_lane(client: &mut TilburyClient, proof: &[u8], lane: TilburyLane) -> Result<u64, TilburyCode> {
         let (mut count, block) = (MaybeUninit::uninit(), &mut MaybeUninit::uninit());
         let code = unsafe {
@@ -113,11 +146,51 @@ mod calls {
     }
 }
 
+fn check_requested_hold() {
+    fn to_characters<const SIZE: usize>(text: &[u8]) -> [std::ffi::c_char; SIZE] {
+        std::array::from_fn(|index| text.get(index).map_or(0, |byte| std::ffi::c_char::from_ne_bytes([*byte])))
+    }
+
+    let mut chain = TestChain::new(ChainParameters::new(0, 4), Churn::Pool);
+    let genesis = chain.get_genesis().clone();
+    let client = &mut calls::create_client(&serde_json::to_vec(&genesis).unwrap(), false).unwrap();
+    let terms = TilburyHoldTerms {
+        recipient: TilburyAddress { bytes: MERCHANT.0 },
+        lane: 3,
+        asset: 0,
+        asset_decimals: genesis.assets[0].decimals,
+        asset_code: to_characters(genesis.assets[0].code.as_bytes()),
+        amount: u64::MAX,
+        reference: to_characters(&[b'&'; 64]),
+        created_ms: 0,
+        expires_in_s: 120,
+        hold_for_s: 600,
+    };
+    let [uri, receipt_id] = calls::create_hold_request(client, terms).unwrap();
+    let request = tilbury_offer::HoldRequest::parse_uri(&uri, genesis.compute_chain_id(), &genesis.assets).unwrap();
+    let id = request.compute_hold_id().to_terms_id();
+    assert_eq!(receipt_id, id.to_string());
+    for terms in [TilburyHoldTerms { hold_for_s: 0, ..terms }, TilburyHoldTerms { reference: [65; 65], ..terms }] {
+        assert_eq!(calls::create_hold_request(client, terms), Err(TilburyCode::InvalidArgument));
+    }
+
+    let height = chain.append_block(vec![Receipt { id, ..build_receipt(0, ResultCode::HOLD_TERMS) }]);
+    chain.append_block(Vec::new());
+    let proof = encode(&Proof::Payment(chain.prove_payment(HeaderProof::Finality(chain.prove_finality(height)), &[0])));
+    assert_eq!(
+        calls::verify_hold(client, &proof, TilburyHoldTerms { amount: 1, ..terms }, 2000),
+        Err(TilburyCode::ChangeGateway)
+    );
+    assert_eq!(calls::verify_hold(client, &proof, terms, 2000), Ok(TilburyHoldStatus::Placed));
+    assert_eq!(calls::verify_hold(client, &proof, terms, 721_000), Ok(TilburyHoldStatus::Expired));
+}
+
 #[test]
 fn terminal_accepts_only_its_next_payments_within_bounded_memory() {
     use TilburyCode::{CatchUp, ChangeGateway, ImportCheckpoint, InvalidArgument};
     use calls::*;
 
+    check_requested_hold();
     let parameters = ChainParameters { epoch_length: 6, switch_delay: 2, ..ChainParameters::new(0, 45) };
     let mut chain = TestChain::new(parameters, Churn::Pool);
     chain.extend_to(Height(HEIGHT.0 - 1));

@@ -19,14 +19,11 @@ mod clock;
 pub mod database;
 mod error;
 mod gateway;
-mod hold_request;
 mod hold_state;
 #[doc(hidden)]
 pub mod internal;
 mod invoice_error;
-mod payment_request;
 mod query;
-mod reference;
 pub mod statement;
 mod storage;
 mod submitter;
@@ -35,12 +32,9 @@ mod subscription;
 pub use clock::get_unix_time_ms;
 pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, StorageError, describe_failures};
 pub use gateway::{Gateway, GatewayPool, ProbingResolver, create_http_client_builder, limit_response_time};
-pub use hold_request::HoldRequest;
 pub use hold_state::{HoldState, HoldStatus, HoldView};
 pub use invoice_error::InvoiceError;
-pub use payment_request::{PaymentRequest, PaymentRequestError};
 pub use query::{CatchUpStatistics, KeyReceipts, QueryClient, QueryConfig, ReceiptsResult, fetch_claim};
-pub use reference::{ReferenceTextError, parse_reference_text};
 pub use storage::{StateFile, StateStore, read_small_file, write_file_atomically};
 pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};
 pub use subscription::{
@@ -48,9 +42,6 @@ pub use subscription::{
     SubscriptionConfig, to_finality_rule,
 };
 pub use tilbury_api::{StreamSelector, StreamStart};
-use tilbury_types::{AssetId, AssetRecord};
-
-/// Returns the asset in `assets` whose code is `code` in any letter case.
-pub fn find_asset(assets: &[AssetRecord], code: &str) -> Option<AssetId> {
-    (0..).map(AssetId).zip(assets).find_map(|(id, asset)| asset.code.eq_ignore_ascii_case(code).then_some(id))
-}
+pub use tilbury_offer::{
+    HoldRequest, PaymentRequest, PaymentRequestError, ReferenceTextError, find_asset, parse_reference_text,
+};

@@ -32,4 +32,4 @@ pub use sink::PostgresLedger;
 pub use sink::{LaneId, PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup};
 pub use state_path::{open_state_store, read_light_client};
 pub use terminal::{Checkout, Invoice, InvoiceState, InvoiceStatus, Terminal, generate_reference};
-pub use webhook::{Webhook, WebhookError};
+pub use webhook::{HoldWebhook, Webhook, WebhookError};

@@ -87,6 +87,8 @@ fn identify_leg<'a>(receipt: &'a StoredReceipt, rows: &'a [Row], policy: &Policy
     match (rows, receipt.code == ResultCode::CANCELLED) {
         ([Row { leg: leg @ Leg::Cancel { .. }, .. }], true) => Some(leg),
         (_, true) => None,
+        // The receipt of a hold shows a transfer that it has not paid.
+        _ if receipt.code == ResultCode::HELD => None,
         ([Row { leg, .. }], _) if receipt.leg.is_none() && has_opaque_receipt(leg) && has_checksum(leg) => Some(leg),
         _ => receipt.leg.as_ref(),
     }
@@ -102,7 +104,7 @@ fn select_receipts<'a>(name: &BatchName, receipts: &'a [StoredReceipt]) -> &'a [
 pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, policy: &Policy) -> Decision {
     let (mut assignment, mut is_due, mut missing_row) = (Assignment::new(rows), vec![true; rows.len()], None);
     let (successes, failures): (Vec<_>, Vec<_>) =
-        select_receipts(name, &state.receipts).iter().partition(|receipt| receipt.is_success());
+        select_receipts(name, &state.receipts).iter().partition(|receipt| receipt.is_executed_order());
     let (final_failures, earlier_failures): (Vec<_>, Vec<_>) = failures.into_iter().rev().partition(|receipt| {
         receipt.sequence >= policy.start_sequence || policy.is_failure_final || receipt.code == ResultCode::CANCELLED
     });

@@ -41,9 +41,9 @@ pub enum HoldError {
     /// This other account has placed the requested hold.
     #[error("account {0} has already placed the hold of this request")]
     HoldExists(Address),
-    /// The name has placed another hold, whose leg has this receipt.
+    /// The name has executed another order, whose leg has this receipt.
     #[error(
-        "this name has already sent a hold with another recipient, amount, reference or hash lock (transaction {0})"
+        "this name has already executed a payment, or a hold with another recipient, amount, reference or hash lock (transaction {0})"
     )]
     #[strum(serialize = "conflict")]
     OtherHold(TransactionId),
@@ -126,23 +126,24 @@ impl Payer {
         mut report_progress: impl FnMut(Progress),
     ) -> Result<HoldResult, PayError> {
         let (history, config, mut part_index) = (self.read_history().await?, self.sender.config, 0);
+        let select_receipt =
+            |receipts: Vec<StoredReceipt>| receipts.into_iter().max_by_key(|it| it.code.is_effective());
         loop {
-            let key_id = crate::OrderName::Hold(name).derive_key_id(part_index);
-            let receipt = match self.list_key_receipts(key_id, config.deadline_s.is_some()).await?.pop() {
+            let key_id = KeyId::derive(name.as_bytes(), part_index);
+            let receipt = match select_receipt(self.list_key_receipts(key_id, config.deadline_s.is_some()).await?) {
                 Some(receipt) => receipt,
                 None => {
                     history.check_gap()?;
-                    self.check_batch_cancellation(name).await?;
                     match self.send_hold(&history, Some(key_id), hold, &mut report_progress).await? {
                         Some(result) => return Ok(result),
-                        None => self.list_key_receipts(key_id, true).await?.pop().ok_or(PayError::KeyUsed)?,
+                        None => select_receipt(self.list_key_receipts(key_id, true).await?).ok_or(PayError::KeyUsed)?,
                     }
                 }
             };
             if config.deadline_s.is_some_and(|it| it != KeyedReceiptId::from_id(&receipt.id).deadline_s) {
                 return Err(PayError::OtherDeadline(receipt.id));
             }
-            if receipt.code == ResultCode::HELD {
+            if receipt.code.is_effective() {
                 return self.report_earlier_hold(hold, receipt).await;
             }
             if receipt.code == ResultCode::CANCELLED {
@@ -221,7 +222,8 @@ impl Payer {
 
     /// Returns the hold that `receipt` has placed, if that is `hold`.
     async fn report_earlier_hold(&mut self, hold: &Hold, receipt: StoredReceipt) -> Result<HoldResult, PayError> {
-        if receipt.leg.as_ref().and_then(Leg::get_transfer) != Some(&hold.transfer) {
+        if receipt.code != ResultCode::HELD || receipt.leg.as_ref().and_then(Leg::get_transfer) != Some(&hold.transfer)
+        {
             return Err(HoldError::OtherHold(receipt.id).into());
         }
         let state = self.fetch_hold(hold.compute_id(&receipt.id)).await?;

@@ -47,11 +47,14 @@ pub use config::PayerConfig;
 pub use controls::ControlError;
 pub use deposit::PrunedDeposits;
 pub use error::{PayError, RefundProblem};
-pub use exchange::{ExchangeResult, LegRole, LegView, MAX_QUOTE_LIFETIME_MS, Quote, QuoteError, QuoteTerms, QuoteView};
+pub use exchange::{
+    ExchangeResult, LegRole, LegView, MAX_QUOTE_LIFETIME_MS, Quote, QuoteError, QuoteTerms, QuoteView, accept_quote,
+    create_quote,
+};
 use gateway_chain::GatewayChain;
 pub use hold::{HoldEnd, HoldError, HoldResult};
 pub use journal::{Journal, JournalLocation};
-pub use orders::{Order, OrderClient, OrderError, OrderName};
+pub use orders::{Order, OrderClient, OrderError};
 pub use outcome::{Fate, Progress, RowResult};
 pub use result_file::{BYTE_ORDER_MARK, escape_formulas, format_results};
 pub use row::{BatchName, Row, build_deposit_rows};

@@ -50,7 +50,7 @@ pub struct Row {
     /// The line that errors and results name.
     pub line_number: u64,
     /// The action.
-    #[serde(with = "crate::transaction_file::hex_encoding")]
+    #[serde(with = "tilbury_offer::hex_encoding")]
     pub leg: Leg,
 }
 

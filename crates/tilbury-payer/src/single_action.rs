@@ -1,8 +1,7 @@
 //! The steps of a hold or an exchange: one transaction, which the ledger executes once without the journal's attempts.
 
 use tilbury_types::{
-    AssetId, Compound, IdempotencyKey, KeyId, Leg, PROTOCOL_VERSION_4, ResultCode, Transaction, TransactionBody,
-    TransactionId,
+    Compound, IdempotencyKey, KeyId, Leg, PROTOCOL_VERSION_4, Transaction, TransactionBody, TransactionId,
 };
 
 use crate::chain::{Chain, FinalReceipt, Submission};
@@ -13,7 +12,7 @@ use crate::gateway_chain::GatewayChain;
 use crate::history::History;
 use crate::journal::StoredReceipt;
 use crate::validity::{choose_deadline, limit_expiry};
-use crate::{BatchName, OrderName, PayError, Payer, PayerConfig, Progress};
+use crate::{BatchName, PayError, Payer, PayerConfig, Progress};
 
 /// Proves the account of `chain`, and fails unless the chain executes compound transactions.
 pub(crate) async fn fetch_history(chain: &mut GatewayChain) -> Result<History, PayError> {
@@ -85,56 +84,6 @@ impl Payer {
     /// Fails with the argument of [`Self::refuse_signing`].
     pub(crate) fn check_refusal(&self) -> Result<(), PayError> {
         self.sender.refusal.clone().map_or(Ok(()), |reason| Err(PayError::Refused(reason)))
-    }
-
-    /// Fails if the batch of transfers with `name` is cancelled, which its user can have meant for a hold or an exchange.
-    pub(crate) async fn check_batch_cancellation(&mut self, name: &str) -> Result<(), PayError> {
-        let (key_id, asks_gateways) =
-            (OrderName::Payout(name).derive_key_id(0), self.sender.config.deadline_s.is_some());
-        let receipt = self.list_key_receipts(key_id, asks_gateways).await?.pop();
-        receipt.filter(|it| it.code == ResultCode::CANCELLED).map_or(Ok(()), |it| Err(PayError::Cancelled(it.id)))
-    }
-
-    /// Uses the next key of the hold or exchange `name`, so that no transaction executes it, even if it is already signed.
-    /// Returns the receipt that has ended the name: a cancellation, or the failure of an exchange.
-    ///
-    /// # Errors
-    /// Returns [`PayError::Refused`] if the name has succeeded first, and otherwise the errors of [`Self::place_hold`].
-    pub async fn cancel_order(
-        &mut self,
-        name: OrderName<'_>,
-        fee_asset: Option<AssetId>,
-        mut report_progress: impl FnMut(Progress),
-    ) -> Result<TransactionId, PayError> {
-        let (history, mut part_index) = (self.read_history().await?, 0);
-        let leg =
-            Leg::Cancel { fee_asset: fee_asset.unwrap_or_else(|| crate::choose_fee_asset(&history.audit.record)) };
-        loop {
-            let key_id = name.derive_key_id(part_index);
-            let mut receipts = self.list_key_receipts(key_id, self.sender.config.deadline_s.is_some()).await?;
-            if receipts.is_empty() {
-                history.check_gap()?;
-                let sent = self
-                    .send_leg(&history, Some(key_id), leg.clone(), Requirements::default(), &mut report_progress)
-                    .await?;
-                if let Some(FinalReceipt { receipt, .. }) =
-                    sent.filter(|it| it.receipt.code.is_refusal() && it.receipt.code != ResultCode::KEY_USED)
-                {
-                    return Err(PayError::RefusedByLedger(receipt.id, receipt.code));
-                }
-                receipts = self.list_key_receipts(key_id, true).await?;
-            }
-            let StoredReceipt { id, code, .. } = receipts.pop().ok_or(PayError::KeyUsed)?;
-            if code.is_effective() {
-                return Err(PayError::Refused(format!(
-                    "transaction {id} has already executed this name, with the result {code}"
-                )));
-            }
-            if code == ResultCode::CANCELLED || matches!(name, OrderName::Exchange(_)) {
-                return Ok(id);
-            }
-            part_index += 1;
-        }
     }
 
     /// Checks the fee and `requirements`, signs `leg`, and returns the result of [`send_transaction`].

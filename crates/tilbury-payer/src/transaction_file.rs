@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tilbury_offer::hex_encoding;
 use tilbury_types::{
     Action, Address, Amount, AssetId, Authorization, ChainId, Compound, Ed25519Signature, Instruction, Leg,
     MAX_SIGNER_COUNT, TransactionBody, TransactionError,
@@ -44,21 +45,6 @@ pub struct FileTransaction {
     pub body: TransactionBody,
     /// The signatures by their keys.
     pub signatures: BTreeMap<Address, Ed25519Signature>,
-}
-
-pub(crate) mod hex_encoding {
-    use borsh::{BorshDeserialize, BorshSerialize};
-    use serde::de::Error;
-    use serde::{Deserializer, Serializer};
-    use tilbury_types::{decode, encode};
-
-    pub(crate) fn serialize<S: Serializer>(value: &impl BorshSerialize, serializer: S) -> Result<S::Ok, S::Error> {
-        hex::serialize(encode(value), serializer)
-    }
-
-    pub(crate) fn deserialize<'a, D: Deserializer<'a>, T: BorshDeserialize>(deserializer: D) -> Result<T, D::Error> {
-        decode(&hex::deserialize::<_, Vec<u8>>(deserializer)?).map_err(D::Error::custom)
-    }
 }
 
 /// A transaction file cannot be used. A transaction is named by the line number of its first row.

@@ -4,7 +4,8 @@
 //! key lasts one horizon beyond its expiry. So each earlier part is among those receipts, or its key outlives the
 //! transaction.
 
-use tilbury_types::{Leg, MAX_KEY_LIFETIME_S, MAX_OFFLINE_VALIDITY_MS};
+pub(crate) use tilbury_offer::is_within_key_lifetime;
+use tilbury_types::{Leg, MAX_OFFLINE_VALIDITY_MS};
 
 use crate::config::PayerConfig;
 use crate::error::PayError;
@@ -23,11 +24,6 @@ fn get_horizon_ms(name: &BatchName) -> u64 {
 /// deadline, so any machine can tell whether a batch has executed this action or another.
 pub(crate) fn compute_deadline_checksum(leg: &Leg) -> u16 {
     u16::from_le_bytes(*Fields::All(leg).compute_key().0.first_chunk().expect("a key has 12 bytes"))
-}
-
-/// Returns whether the ledger accepts the Unix time `time_s` as a deadline or an invoice's expiry after `now_ms`.
-pub(crate) fn is_within_key_lifetime(time_s: u64, now_ms: u64) -> bool {
-    time_s <= now_ms / 1000 + u64::from(MAX_KEY_LIFETIME_S)
 }
 
 /// Limits `preferred_ms`, the expiry of a transaction of the batch `name` that is built at `now_ms`. The sender's

@@ -10,7 +10,7 @@ use clap::Parser;
 use serde_json::{Value, json};
 use tilbury_client::{GatewayPool, create_http_client_builder, find_asset, get_unix_time_ms};
 use tilbury_light::LightClient;
-use tilbury_payer::{OrderClient, OrderName, PayerConfig};
+use tilbury_payer::{OrderClient, PayerConfig};
 use tilbury_types::{Address, Amount, Lane, Leg, Reference, ResultCode, Transfer};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -80,10 +80,7 @@ impl Interface {
                 let asset = find_asset(&client.get_governance().assets, "USD")?;
                 let transfer =
                     Transfer { recipient, lane: Lane(0), asset, amount: Amount(1), reference: Reference::None };
-                let receipt = client
-                    .execute_named_order(OrderName::Payout(key), deadline_s, Leg::Transfer(transfer))
-                    .await
-                    .ok()?;
+                let receipt = client.execute_named_order(key, deadline_s, Leg::Transfer(transfer)).await.ok()?;
                 (receipt.receipt.code == ResultCode::SUCCESS).then_some(())
             }
         }

@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::{MatchedPath, State};
 use serde::Deserialize;
-use tilbury_payer::{OrderClient, OrderName};
-use tilbury_types::Leg;
+use tilbury_payer::{OrderClient, OrderError};
+use tilbury_types::{KeyedReceiptId, Leg};
 use utoipa::ToSchema;
 
 use crate::error::{Result, ServiceError};
@@ -23,28 +23,15 @@ pub(crate) struct Cancellation {
     deadline: String,
 }
 
-fn parse_name<'a>(path: &MatchedPath, key: &'a str) -> Result<OrderName<'a>> {
-    check_key(key).map(match path.as_str().split('/').nth(2) {
-        Some("authorizations") => OrderName::Hold,
-        Some("exchanges") => OrderName::Exchange,
-        _ => OrderName::Payout,
-    })
-}
-
 /// Returns the receipt of a key, and sends nothing. Status 404 does not prove that the key is unused.
 #[utoipa::path(get, path = "/v1/payouts/{key}", params(("key" = String, Path)),
     responses((status = 200, description = "The key's final receipt", body = Outcome)))]
-pub(crate) async fn get_order(
-    State(client): State<OrderClient>,
-    path: MatchedPath,
-    Path(key): Path<String>,
-) -> Result<Json<Outcome>> {
-    let receipt =
-        client.find_named_receipt(parse_name(&path, &key)?).await?.ok_or_else(ServiceError::from_absent_receipt)?;
+pub(crate) async fn get_order(State(client): State<OrderClient>, Path(key): Path<String>) -> Result<Json<Outcome>> {
+    let receipt = client.find_named_receipt(check_key(&key)?).await?.ok_or_else(ServiceError::from_absent_receipt)?;
     Outcome::describe_order(&client, &receipt).await
 }
 
-/// Makes sure that a key of this collection executes nothing from now on. The status is `cancelled`, or that of the order.
+/// Makes sure that a key executes nothing from now on. The status is `cancelled`, or that of the order.
 #[utoipa::path(put, path = "/v1/payouts/{key}/cancellation", params(("key" = String, Path)), request_body = Cancellation,
     responses((status = 200, description = "The key's final receipt", body = Outcome)))]
 pub(crate) async fn put_cancellation(
@@ -54,7 +41,16 @@ pub(crate) async fn put_cancellation(
     Body(Cancellation { asset, deadline }): Body<Cancellation>,
 ) -> Result<Json<Outcome>> {
     let leg = Leg::Cancel { fee_asset: resolve_asset(&client, &asset).await? };
-    let receipt =
-        client.execute_named_order(parse_name(&path, &key)?, parse_time_s("deadline", &deadline)?, leg).await?;
+    let deadline_s = parse_time_s("deadline", &deadline)?;
+    let receipt = match client.execute_named_order(check_key(&key)?, deadline_s, leg).await {
+        // An exchange is atomic, so the first of its legs shows the result.
+        Err(OrderError::Conflict(receipt))
+            if path.as_str().starts_with("/v1/exchanges/")
+                && KeyedReceiptId::from_id(&receipt.receipt.id).deadline_s >= deadline_s =>
+        {
+            receipt
+        }
+        result => result?,
+    };
     Outcome::describe_order(&client, &receipt).await
 }

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
-use tilbury_payer::{OrderClient, OrderName};
+use tilbury_payer::OrderClient;
 use tilbury_types::{Leg, TransactionId};
 use utoipa::ToSchema;
 
@@ -43,7 +43,7 @@ pub(crate) async fn put_payout(
     Body(payout): Body<Payout>,
 ) -> Result<Json<Outcome>> {
     let transfer = payout.transfer.parse_transfer(&client).await?;
-    let (name, deadline_s) = (OrderName::Payout(check_key(&key)?), parse_time_s("deadline", &payout.deadline)?);
+    let (name, deadline_s) = (check_key(&key)?, parse_time_s("deadline", &payout.deadline)?);
     let receipt = client.execute_named_order(name, deadline_s, Leg::Transfer(transfer)).await?;
     Outcome::describe_receipt(&client, &receipt).await
 }

@@ -11,5 +11,7 @@ extern crate alloc;
 pub mod audit;
 pub mod clock;
 pub mod gaps;
+pub mod hold;
 pub mod invoice;
+pub mod refunds;
 pub mod start;

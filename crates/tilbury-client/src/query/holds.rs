@@ -109,6 +109,17 @@ impl QueryClient {
         self.check_usable().map(|()| state)
     }
 
+    /// Waits until `min_gateway_count` gateways have proven the finalized block, and each other one has been asked for it.
+    ///
+    /// # Errors
+    /// Returns [`ClientError::Unusable`], with the state frozen, if a gateway proves another block.
+    pub async fn confirm_finalized_block(&mut self, min_gateway_count: usize) -> Result<(), ClientError> {
+        let claim = self.light_client.get_finalized_claim();
+        let light_client = self.clone_without_store().confirm_claim(claim, None, min_gateway_count).await;
+        self.adopt_light_client(&light_client)?;
+        self.check_usable()
+    }
+
     async fn poll_hold(&mut self, request: &HoldRequest) -> Result<Option<HoldState>, ClientError> {
         let (id, hold, mut state_time) = (request.compute_hold_id(), request.get_hold(), Instant::now());
         if let Some(state) = self.fetch_hold(id).await? {
@@ -122,7 +133,7 @@ impl QueryClient {
             }
             if state_time.elapsed() >= STATE_POLL_INTERVAL {
                 let (state, block) = self.fetch_open_hold(id).await?;
-                if state.is_some() || Some(block.get_timestamp_ms() / 1000) > hold.request_expiry_s.map(u64::from) {
+                if state.is_some() || hold.has_request_expired(block.get_timestamp_ms()) {
                     return Ok(state);
                 }
                 state_time = Instant::now();

@@ -1,8 +1,7 @@
 //! Finds the refunds of parked payments among the account's outgoing receipts.
 //!
-//! An audit proves the number of those receipts. New ones form a *refund gap*, whose receipts are in blocks up to its
-//! `last_height`. A receipt leaves its gap only when it is verified, when the operator skips it, or when it cannot refund
-//! anything. A payment in a gap of the lane can turn out to be parked, so meanwhile all unmatched refunds are kept.
+//! The table `refund_gaps` stores the unexamined ranges of a [`RefundSearch`], with heights as its block positions.
+//! A payment in a gap of the lane can turn out to be parked, so meanwhile all unmatched refunds are kept.
 //!
 //! A payment can have several refunds, so the search ends only when they add up to its amount. After a freeze, each stored
 //! refund has `precedes_freeze` until the search has found it again, or has examined every receipt that can be it.
@@ -15,6 +14,7 @@ use std::time::Duration;
 use rusqlite::{Connection, params};
 use tilbury_api::ReceiptStream;
 use tilbury_light::{VerifiedAccount, VerifiedReceipts};
+use tilbury_terminal::refunds::RefundSearch;
 use tilbury_types::{Address, Height, Receipt, Reference, TransactionId, decode, encode};
 
 use super::payment::{Refund, sum_confirmed_refunds};
@@ -41,33 +41,42 @@ fn get_refunded_id(receipt: &Receipt) -> Option<TransactionId> {
     }
 }
 
-/// Returns the refund gaps that can have receipts from `height` on, in ascending order.
-pub(crate) fn read_refund_gaps(database: &Connection, height: Height) -> rusqlite::Result<Vec<Range>> {
-    let query = "SELECT first_sequence, last_sequence FROM refund_gaps WHERE last_height >= ? ORDER BY 1";
-    database.prepare_cached(query)?.query_map([height.0], |row| Ok(row.get(0)?..=row.get(1)?))?.collect()
+fn read_search(database: &Connection) -> rusqlite::Result<RefundSearch> {
+    let mut statement = database.prepare_cached("SELECT * FROM refund_gaps ORDER BY first_sequence")?;
+    let unexamined_ranges = statement.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    Ok(RefundSearch { next_outgoing_sequence: read_next_outgoing_sequence(database)?, unexamined_ranges })
 }
 
-fn insert_refund_gap(database: &Connection, range: &Range, last_height: u64) -> rusqlite::Result<()> {
-    if !range.is_empty() {
-        database.execute("INSERT INTO refund_gaps VALUES (?, ?, ?)", [*range.start(), *range.end(), last_height])?;
+fn update_search(database: &Connection, update: impl FnOnce(&mut RefundSearch)) -> rusqlite::Result<()> {
+    let stored_search = read_search(database)?;
+    let mut search = stored_search.clone();
+    update(&mut search);
+    if search != stored_search {
+        database.execute("UPDATE consumer SET next_outgoing_sequence = ?", [search.next_outgoing_sequence])?;
+        database.execute("DELETE FROM refund_gaps", [])?;
+        let mut statement = database.prepare_cached("INSERT INTO refund_gaps VALUES (?, ?, ?)")?;
+        search.unexamined_ranges.into_iter().try_for_each(|range| statement.execute(range).map(drop))?;
     }
     Ok(())
 }
 
+/// Returns the refund gaps that can have receipts from `height` on, in ascending order.
+pub(crate) fn read_refund_gaps(database: &Connection, height: Height) -> rusqlite::Result<Vec<Range>> {
+    let mut search = read_search(database)?;
+    search.retain_candidates(Some(height.0));
+    Ok(search.unexamined_ranges.into_iter().map(|(first, last, _)| first..=last).collect())
+}
+
 /// Stores the outgoing receipts that `account` counts for the first time. Every payment before it is stored or in a gap.
 pub(super) fn record_outgoing_counter(database: &Connection, account: &VerifiedAccount) -> rusqlite::Result<()> {
-    let last_sequence = account.get_record().map_or(0, |record| record.outgoing_sequence);
-    let next_sequence = read_next_outgoing_sequence(database)?;
-    if next_sequence <= last_sequence {
-        let last_height = account.get_block().get_height().0.saturating_sub(1);
-        insert_refund_gap(database, &(next_sequence..=last_sequence), last_height)?;
-        database.execute("UPDATE consumer SET next_outgoing_sequence = ?", [last_sequence + 1])?;
-    }
+    let receipt_count = account.get_record().map_or(0, |record| record.outgoing_sequence);
+    update_search(database, |search| search.record_audit(receipt_count, account.get_block().get_height().0))?;
     delete_abandoned_refunds(database)?;
     if ranges::read_ranges(database, MISSING)?.is_empty() || !Guard::RefundBesideGap.is_enabled() {
-        let delete = "DELETE FROM refund_gaps WHERE NOT EXISTS (SELECT 1 FROM payments INDEXED BY refundable_payments \
-                      WHERE parked_reason IS NOT NULL AND NOT is_fully_refunded AND height <= last_height)";
-        database.prepare_cached(delete)?.execute([])?;
+        let query = "SELECT min(height) FROM payments INDEXED BY refundable_payments \
+                     WHERE parked_reason IS NOT NULL AND NOT is_fully_refunded AND EXISTS (SELECT 1 FROM refund_gaps)";
+        let min_height = database.prepare_cached(query)?.query_row([], |row| row.get(0))?;
+        update_search(database, |search| search.retain_candidates(min_height))?;
         database.prepare_cached("DELETE FROM unmatched_refunds WHERE TRUE")?.execute([])?;
     }
     Ok(())
@@ -91,24 +100,15 @@ pub(crate) fn restart_refund_search(database: &Connection) -> rusqlite::Result<(
 
 /// Removes `range` from the refund gaps.
 pub(super) fn remove_examined_range(database: &Connection, range: &Range) -> rusqlite::Result<()> {
-    let delete = "DELETE FROM refund_gaps WHERE last_sequence >= ? AND first_sequence <= ? RETURNING *";
-    let mut statement = database.prepare_cached(delete)?;
-    let gaps = statement.query_map([range.start(), range.end()], |row| row.try_into())?;
-    for (first, last, last_height) in gaps.collect::<Result<Vec<(u64, u64, u64)>, _>>()? {
-        insert_refund_gap(database, &(first..=range.start() - 1), last_height)?;
-        insert_refund_gap(database, &(range.end() + 1..=last), last_height)?;
-    }
-    Ok(())
+    update_search(database, |search| search.remove_range(range.clone().into_inner(), None))
 }
 
 /// Stores the refunds in `page` of the account's outgoing receipts, and that it is examined.
 pub(super) fn record_outgoing_page(database: &Connection, page: &[VerifiedReceipts]) -> Result<(), StorageError> {
     for verified in page {
         let receipts = verified.get_receipts();
-        let range = receipts[0].outgoing_sequence..=receipts[receipts.len() - 1].outgoing_sequence;
-        remove_examined_range(database, &range)?;
-        let update = "UPDATE refund_gaps SET last_height = min(last_height, ?) WHERE first_sequence < ?";
-        database.prepare_cached(update)?.execute([verified.get_block().get_height().0, *range.start()])?;
+        let range = (receipts[0].outgoing_sequence, receipts[receipts.len() - 1].outgoing_sequence);
+        update_search(database, |search| search.remove_range(range, Some(verified.get_block().get_height().0)))?;
         for receipt in receipts.iter().filter(|receipt| get_refunded_id(receipt).is_some()) {
             let insert = "INSERT OR IGNORE INTO unmatched_refunds VALUES (?, ?)";
             database.prepare_cached(insert)?.execute(params![receipt.outgoing_sequence, encode(receipt)])?;

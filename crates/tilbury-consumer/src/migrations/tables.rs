@@ -107,9 +107,9 @@ pub(super) fn migrate_to_version_4(database: &Connection) -> Result<(), StorageE
         "ALTER TABLE consumer ADD COLUMN listed_skip_sequence INTEGER NOT NULL DEFAULT 0;
         CREATE TABLE webhook (
             next_sequence INTEGER, numeric_id_end_sequence INTEGER NOT NULL, numeric_id_offset INTEGER NOT NULL,
-            unknown_id_end_ms INTEGER NOT NULL
+            unknown_id_end_ms INTEGER NOT NULL, next_notice_sequence INTEGER NOT NULL
         ) STRICT;
-        INSERT INTO webhook VALUES (NULL, 0, 0, 0);
+        INSERT INTO webhook VALUES (NULL, 0, 0, 0, 1);
         CREATE TABLE refunds (
             payment_sequence INTEGER NOT NULL, id BLOB NOT NULL, outgoing_sequence INTEGER NOT NULL, amount TEXT NOT NULL,
             precedes_freeze INTEGER NOT NULL, PRIMARY KEY (payment_sequence, id)

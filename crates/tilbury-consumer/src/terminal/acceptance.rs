@@ -84,7 +84,7 @@ pub(super) fn check_unrefunded(database: &Connection, payment: &Payment) -> Resu
 }
 
 /// A search for refunds at a terminal's gateways, in place of that terminal.
-pub(super) struct RefundSearch {
+pub(super) struct RefundCheck {
     pub(super) client: QueryClient,
     address: Address,
     /// The outgoing receipts that the terminal has counted and not examined.
@@ -93,7 +93,7 @@ pub(super) struct RefundSearch {
     next_sequence: u64,
 }
 
-impl RefundSearch {
+impl RefundCheck {
     /// Creates a search for the refunds of payments from `height` on, unless neither `gateways` nor `database` has one.
     pub(super) fn create(
         database: &Connection,

@@ -11,7 +11,7 @@ use tilbury_types::{Address, Lane, Reference, ShortBytes};
 use tokio::time::Instant;
 
 use super::Terminal;
-use super::acceptance::{RefundSearch, check_unrefunded, select_payments};
+use super::acceptance::{RefundCheck, check_unrefunded, select_payments};
 use super::invoices::{Invoice, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
 use crate::consumer::{
     ConsumerState, add_to_checksum, commit_shared_write, open_shared_database, raise_revision, read_audit_record,
@@ -269,7 +269,7 @@ impl Checkout {
         let mut search = None;
         if is_stopped || is_blocking {
             let snapshot = self.reader.stored.unchecked_transaction()?;
-            search = RefundSearch::create(&snapshot, self.gateways.as_ref(), payments[0].block.height)?;
+            search = RefundCheck::create(&snapshot, self.gateways.as_ref(), payments[0].block.height)?;
         }
         if let Some(mut search) = search {
             let result = search.check_unrefunded(&payments, chain_time_ms, timeout).await;

@@ -7,31 +7,24 @@
 //! and only the deadline then differs. The payments below `numeric_id_end_sequence` keep the IDs of an earlier release.
 //! Any other whose block precedes `unknown_id_end_ms` can have been delivered with either ID, and stops the webhook.
 
-use std::path::Path;
-use std::time::Duration;
+mod endpoint;
+mod holds;
 
-use backon::{BackoffBuilder, ExponentialBuilder};
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
-use hmac::{Hmac, KeyInit, Mac};
-use reqwest::{Client, Url, header};
+use std::path::Path;
+
+use endpoint::{Endpoint, MIN_SECRET_SIZE};
+pub use holds::HoldWebhook;
 use rusqlite::Connection;
-use sha2::Sha256;
 use tilbury_client::database::Database;
 use tilbury_client::internal::try_lock_file;
 
 use crate::consumer::{MISSING, check_role, open_any_database, read_ranges, read_record_page};
 use crate::migrations::{has_old_format, upgrade_database};
 use crate::{Payment, PaymentHandler, PaymentRecord};
-use tilbury_client::{StorageError, create_http_client_builder, get_unix_time_ms};
+use tilbury_client::StorageError;
 
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// Maximum number of deliveries between two writes of the position, and so of repetitions after a crash.
 const PAGE_LENGTH: u32 = 256;
-/// The minimum that Standard Webhooks specifies.
-const MIN_SECRET_SIZE: usize = 24;
 
 /// A webhook cannot start or continue. A failed delivery is no such error, because it is retried.
 #[derive(Debug, thiserror::Error)]
@@ -55,9 +48,7 @@ pub enum WebhookError {
 
 /// The endpoint of one consumer.
 pub struct Webhook {
-    client: Client,
-    url: Url,
-    signer: Hmac<Sha256>,
+    endpoint: Endpoint,
     database: Database,
     next_sequence: u64,
     /// The value of `next_sequence` in `database`.
@@ -87,10 +78,7 @@ impl Webhook {
     /// # Errors
     /// Returns [`WebhookError`] if `url` or `secret` is invalid, or the database is not writable.
     pub fn open(database_path: &Path, url: &str, secret: &str) -> Result<Self, WebhookError> {
-        let url =
-            Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or(WebhookError::Url)?;
-        let key = BASE64_STANDARD.decode(secret.trim().trim_start_matches("whsec_")).ok();
-        let key = key.filter(|key| key.len() >= MIN_SECRET_SIZE).ok_or(WebhookError::Secret)?;
+        let endpoint = Endpoint::new(url, secret)?;
         let database = open_any_database(database_path)?;
         if has_old_format(&database).map_err(StorageError::from)? {
             let _lock = try_lock_file(database_path)?;
@@ -99,13 +87,8 @@ impl Webhook {
         let query = "SELECT next_sequence, numeric_id_end_sequence, numeric_id_offset, unknown_id_end_ms FROM webhook";
         let (stored_sequence, numeric_id_end_sequence, numeric_id_offset, unknown_id_end_ms): (Option<u64>, _, _, _) =
             database.query_row(query, [], |row| row.try_into()).map_err(StorageError::from)?;
-        let signer = Hmac::<Sha256>::new_from_slice(&key).expect("HMAC takes a key of any size");
-        // A redirect would turn the request into a GET, whose success says nothing about the payment.
-        let builder = create_http_client_builder(&url);
         let mut webhook = Self {
-            client: builder.timeout(RESPONSE_TIMEOUT).build().expect("a preconfigured backend loads no resources"),
-            url,
-            signer,
+            endpoint,
             database,
             next_sequence: stored_sequence.unwrap_or(1),
             stored_sequence,
@@ -126,7 +109,7 @@ impl Webhook {
     pub fn reset_position(database_path: &Path) -> Result<(), StorageError> {
         let (database, _lock) = (open_any_database(database_path)?, try_lock_file(database_path)?);
         upgrade_database(&database, database_path)?;
-        Ok(database.execute_batch("UPDATE webhook SET next_sequence = NULL")?)
+        Ok(database.execute_batch("UPDATE webhook SET next_sequence = NULL, next_notice_sequence = 1")?)
     }
 
     /// Stores that the payments up to `sequence` have the numeric IDs of an earlier release, and later ones do not. It
@@ -175,18 +158,6 @@ impl Webhook {
         }
     }
 
-    async fn send_body(&mut self, id: &str, body: &str) -> Result<(), String> {
-        let timestamp_s = get_unix_time_ms() / 1000;
-        let tag = self.signer.clone().chain_update(format!("{id}.{timestamp_s}.{body}")).finalize().into_bytes();
-        let request = (self.client.post(self.url.clone()).header(header::CONTENT_TYPE, "application/json"))
-            .header("webhook-id", id)
-            .header("webhook-timestamp", timestamp_s)
-            .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(tag)));
-        // The URL can contain a credential.
-        let response = request.body(body.to_owned()).send().await.map_err(|error| error.without_url().to_string())?;
-        if response.status().is_success() { Ok(()) } else { Err(format!("status {}", response.status())) }
-    }
-
     /// Delivers the stored records of the application `H` that are due, with the bodies from `format_body`. It retries
     /// each until the endpoint answers with a 2xx status, and passes each failure to `report_warning`.
     ///
@@ -221,18 +192,14 @@ impl Webhook {
             for record in records {
                 let (sequence, id, body) =
                     (record.payment.sequence, self.format_id(&record.payment)?, prepare_body(record).await);
-                let mut delays = ExponentialBuilder::new()
-                    .with_min_delay(MIN_RETRY_DELAY)
-                    .with_max_delay(MAX_RETRY_DELAY)
-                    .without_max_times()
-                    .build();
-                while let Err(cause) = self.send_body(&id, &body).await {
-                    self.store_position()?;
+                let endpoint = self.endpoint.clone();
+                let handle_failure = |cause| {
                     report_warning(format!(
                         "the webhook has not accepted payment #{sequence}, which is sent again: {cause}"
                     ));
-                    tokio::time::sleep(delays.next().unwrap_or(MAX_RETRY_DELAY)).await;
-                }
+                    self.store_position()
+                };
+                endpoint.deliver_body(&id, &body, handle_failure).await?;
                 self.next_sequence = sequence + 1;
             }
             self.store_position()?;

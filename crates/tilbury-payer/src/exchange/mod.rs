@@ -1,254 +1,50 @@
-//! Firm quotes: a dealer signs an atomic transaction first, and a customer completes it with the second signature.
-//!
-//! A quote carries terms, and each party builds the transaction from them. So a customer signs nothing but the legs
-//! that it has seen, under a key that only quotes use. The dealer is the transaction's sender, and pays all fees.
+//! The dealer's side of a quote: the checks and the first signature.
 
 mod acceptance;
-mod view;
 
-use std::collections::BTreeMap;
-
-pub use acceptance::ExchangeResult;
-use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
+pub use acceptance::{ExchangeResult, accept_quote};
 use tilbury_client::{QueryClient, get_unix_time_ms};
-use tilbury_types::{
-    Address, Amount, AssetId, Authorization, ChainId, Compound, Ed25519Signature, GovernanceState, IdempotencyKey,
-    Instruction, Leg, MAX_OFFLINE_VALIDITY_MS, MAX_VALIDITY_MS, PROTOCOL_VERSION_4, TransactionBody, TransactionId,
-    Transfer,
-};
-pub use view::{LegRole, LegView, QuoteView};
+pub use tilbury_offer::{LegRole, LegView, MAX_QUOTE_LIFETIME_MS, Quote, QuoteError, QuoteTerms, QuoteView};
+use tilbury_types::{Amount, GovernanceState, Leg, PROTOCOL_VERSION_4, Transfer};
 
 use crate::controls::Requirements;
 use crate::funds::Fees;
-use crate::transaction_file::hex_encoding;
-use crate::validity::is_within_key_lifetime;
 use crate::{PayError, Payer, PayerConfig, Signer};
 
-/// Leaves a minute of a validity window for a clock that is ahead of the chain.
-const CLOCK_MARGIN_MS: u64 = 60_000;
-/// Maximum time from the creation of a quote to its expiry.
-pub const MAX_QUOTE_LIFETIME_MS: u64 = MAX_OFFLINE_VALIDITY_MS - CLOCK_MARGIN_MS;
-/// Maximum length of [`QuoteTerms::order`] in bytes.
-const MAX_ORDER_LENGTH: usize = 256;
-const FORMAT_VERSION: u16 = 1;
-
-/// A quote cannot be created or accepted.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub enum QuoteError {
-    /// It is malformed, is for another chain, or lacks a valid signature.
-    #[error("the quote is invalid: {0}")]
-    InvalidQuote(String),
-    /// It has expired, and no receipt of it was found.
-    #[error("the quote expired at Unix time {0} ms; request a new one for the same order")]
-    QuoteExpired(u64),
-    /// The caller has not confirmed it.
-    #[error("the quote was not confirmed, so nothing was signed; pass --yes to accept it")]
-    NotConfirmed,
-    /// Its deadline is not the caller's.
-    #[error("the quote must be created and accepted with the same --deadline, or both without one")]
-    #[strum(serialize = "conflict")]
-    OtherDeadline,
-    /// The order's key has this receipt, and no gateway proves that it belongs to this quote.
-    #[error("another quote has already executed this order, with the customer's transaction {0} and the result {1}")]
-    #[strum(serialize = "conflict")]
-    OtherQuote(TransactionId, tilbury_types::ResultCode),
-}
-
-fn check_condition(is_valid: bool, cause: impl Into<String>) -> Result<(), QuoteError> {
-    if is_valid { Ok(()) } else { Err(QuoteError::InvalidQuote(cause.into())) }
-}
-
-/// What a dealer offers. All transfers execute, or none.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct QuoteTerms {
-    /// The only account that can accept the quote.
-    pub customer: Address,
-    /// The customer's idempotency key. Of all quotes with it, from any dealers, at most one executes.
-    pub order: String,
-    /// The customer's transfer: to the dealer, or to anyone if there is no `payout`.
-    pub payment: Transfer,
-    /// The dealer's transfer. Without one, the dealer only sponsors the fees.
-    pub payout: Option<Transfer>,
-    /// A further transfer of the customer, such as one to an agent.
-    pub commission: Option<Transfer>,
-    /// Unix time of the latest block timestamp at which the quote can execute.
-    pub expiry_ms: u64,
-    /// The customer's [`PayerConfig::deadline_s`].
-    pub deadline_s: Option<u32>,
-}
-
-/// Everything from which a quote's transaction is built.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Offer {
-    dealer: Address,
+/// Checks that `terms` can execute now, and signs them as the dealer. It sends nothing.
+///
+/// # Errors
+/// Returns [`PayError`] if the terms are invalid, an account is excluded, or the dealer lacks funds.
+pub async fn create_quote(
+    client: &mut QueryClient,
+    signer: &Signer,
     terms: QuoteTerms,
-    /// Set if the quote outlasts the validity window of an ordinary transaction.
-    is_offline: bool,
-    max_fees: Vec<(AssetId, Amount)>,
+    config: &PayerConfig,
+) -> Result<(Quote, QuoteView), PayError> {
+    let governance = fetch_governance(client, &terms).await?;
+    let (fees, chain_id) = (Fees::from_state(&governance, config), *client.get_light_client().get_chain_id());
+    let mut quote = Quote::new(chain_id, signer.get_address(), terms, get_unix_time_ms(), |transfer| {
+        fees.approve_fee(&Leg::Transfer(transfer.clone()), config).map(|fee| (fee.fee, fee.account_price))
+    })?;
+    list_requirements(&quote, &governance, false).check_accounts(client.get_pool(), &governance.assets).await?;
+    quote.add_signatures(signer.get_address(), signer.sign_id(&quote.compute_id()).map_err(PayError::Signer)?);
+    let view = quote.to_view(&governance.assets);
+    Ok((quote, view))
 }
 
-/// An offer with the dealer's signatures. Its JSON is a quote file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Quote {
-    format_version: u16,
-    chain_id: ChainId,
-    #[serde(with = "hex_encoding")]
-    offer: Offer,
-    signatures: BTreeMap<Address, Ed25519Signature>,
-}
-
-impl Quote {
-    /// Checks that `terms` can execute now, and signs them as the dealer. It sends nothing.
-    ///
-    /// # Errors
-    /// Returns [`PayError`] if the terms are invalid, an account is excluded, or the dealer lacks funds.
-    pub async fn create(
-        client: &mut QueryClient,
-        signer: &Signer,
-        terms: QuoteTerms,
-        config: &PayerConfig,
-    ) -> Result<(Self, QuoteView), PayError> {
-        let governance = fetch_governance(client, &terms).await?;
-        let is_offline = terms.expiry_ms > get_unix_time_ms() + MAX_VALIDITY_MS - CLOCK_MARGIN_MS;
-        let offer = Offer { dealer: signer.get_address(), terms, is_offline, max_fees: Vec::new() };
-        let (chain_id, signatures) = (*client.get_light_client().get_chain_id(), BTreeMap::new());
-        let mut quote = Self { format_version: FORMAT_VERSION, chain_id, offer, signatures };
-        let (fees, mut max_fees) = (Fees::from_state(&governance, config), BTreeMap::<_, Amount>::new());
-        for (index, (.., transfer)) in quote.iterate_legs().enumerate() {
-            let fee = fees.approve_fee(&Leg::Transfer(transfer.clone()), config)?;
-            let prices = fee.account_price.0.saturating_mul(1 + u64::from(index == 0 && is_offline));
-            let Amount(total) = max_fees.entry(transfer.asset).or_default();
-            *total = total.saturating_add(fee.fee.0).saturating_add(prices);
-        }
-        quote.offer.max_fees = Vec::from_iter(max_fees);
-        quote.check_terms()?;
-        quote.check_expiry(get_unix_time_ms())?;
-        quote.list_requirements(&governance, false).check_accounts(client.get_pool(), &governance.assets).await?;
-        quote.signatures = quote.add_signatures(signer)?;
-        let view = quote.to_view(&governance.assets);
-        Ok((quote, view))
+/// Returns what the accounts need. The customer's funds count only with `needs_customer_funds`.
+fn list_requirements(quote: &Quote, governance: &GovernanceState, needs_customer_funds: bool) -> Requirements {
+    let mut requirements = Requirements::default();
+    for (role, sender, transfer) in quote.iterate_legs() {
+        let amount = if needs_customer_funds || role == LegRole::Payout { transfer.amount } else { Amount(0) };
+        requirements.add_transfer(sender, &Transfer { amount, ..transfer.clone() });
+        requirements.add_debit(
+            quote.get_dealer(),
+            transfer.asset,
+            governance.assets[usize::from(transfer.asset.0)].fee,
+        );
     }
-
-    /// Parses the content of a quote file, and calls [`Self::verify`].
-    ///
-    /// # Errors
-    /// Returns [`QuoteError::InvalidQuote`].
-    pub fn from_bytes(bytes: &[u8], expected_chain_id: ChainId) -> Result<Self, QuoteError> {
-        let quote: Self = serde_json::from_slice(bytes).map_err(|error| QuoteError::InvalidQuote(error.to_string()))?;
-        quote.verify(expected_chain_id).map(|()| quote)
-    }
-
-    /// Returns the content of a quote file.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        serde_json::to_vec_pretty(self).expect("every key is a string")
-    }
-
-    /// Checks the chain, the terms and each signature. Acceptance also checks that those are the dealer's.
-    ///
-    /// # Errors
-    /// Returns [`QuoteError::InvalidQuote`].
-    pub fn verify(&self, expected_chain_id: ChainId) -> Result<(), QuoteError> {
-        let Self { format_version, chain_id, signatures, .. } = self;
-        check_condition(
-            *format_version == FORMAT_VERSION,
-            format!("format_version is {format_version}, expected {FORMAT_VERSION}"),
-        )?;
-        check_condition(
-            *chain_id == expected_chain_id,
-            format!("it is for chain {chain_id}, expected {expected_chain_id}"),
-        )?;
-        self.check_terms()?;
-        check_condition(
-            (1..=tilbury_types::MAX_SIGNER_COUNT).contains(&signatures.len()),
-            "it needs 1 to 10 signatures",
-        )?;
-        let message = self.compute_id().to_message();
-        let is_signed = signatures.iter().all(|(key, signature)| signature.is_valid(&key.0, &message));
-        check_condition(is_signed, "a signature does not match, so the quote was changed after it was signed")
-    }
-
-    /// Returns the terms.
-    pub fn get_terms(&self) -> &QuoteTerms {
-        &self.offer.terms
-    }
-
-    /// Returns the ID of the quote's transaction.
-    pub fn compute_id(&self) -> TransactionId {
-        self.build_body().compute_id(&self.chain_id)
-    }
-
-    /// Iterates over the transfers in execution order, each with its role and the account that pays it.
-    pub fn iterate_legs(&self) -> impl Iterator<Item = (LegRole, Address, &Transfer)> {
-        let Offer { dealer, terms, .. } = &self.offer;
-        let payout = terms.payout.as_ref().map(|transfer| (LegRole::Payout, *dealer, transfer));
-        let commission = terms.commission.as_ref().map(|transfer| (LegRole::Commission, terms.customer, transfer));
-        [payout, Some((LegRole::Payment, terms.customer, &terms.payment)), commission].into_iter().flatten()
-    }
-
-    /// Returns the customer's key. By default it outlasts every quote that was signed before this one has executed.
-    fn derive_key(&self) -> IdempotencyKey {
-        let QuoteTerms { order, expiry_ms, deadline_s, .. } = self.get_terms();
-        let default_deadline_s = expiry_ms.saturating_add(MAX_OFFLINE_VALIDITY_MS).div_ceil(1000) as u32;
-        let id = crate::OrderName::Exchange(order).derive_key_id(0);
-        IdempotencyKey { id, deadline_s: deadline_s.unwrap_or(default_deadline_s) }
-    }
-
-    fn build_body(&self) -> TransactionBody {
-        let Offer { dealer, terms, is_offline, max_fees } = self.offer.clone();
-        let payout =
-            terms.payout.map(|transfer| Instruction { owner: None, key: None, legs: vec![Leg::Transfer(transfer)] });
-        let legs = [terms.payment].into_iter().chain(terms.commission).map(Leg::Transfer).collect();
-        let payment = Instruction { owner: Some(terms.customer), key: Some(self.derive_key()), legs };
-        let instructions = payout.into_iter().chain([payment]).collect();
-        let compound = Compound { is_atomic: true, is_offline, max_fees, instructions, ..Compound::default() };
-        TransactionBody::new(&self.chain_id, dealer, 0, terms.expiry_ms, compound.into())
-    }
-
-    /// Returns the quote's signatures together with those of `signer`.
-    fn add_signatures(&self, signer: &Signer) -> Result<BTreeMap<Address, Ed25519Signature>, PayError> {
-        let signatures = match signer.sign_id(&self.compute_id()).map_err(PayError::Signer)? {
-            Authorization::Ed25519(signature) => vec![(signer.get_address(), signature)],
-            Authorization::Multisignature(signatures) => signatures,
-        };
-        Ok(signatures.into_iter().chain(self.signatures.clone()).collect())
-    }
-
-    fn check_terms(&self) -> Result<(), QuoteError> {
-        let (body, terms) = (self.build_body(), self.get_terms());
-        let result = body.check_structure(&self.chain_id).and(body.check_keys());
-        result.map_err(|error| QuoteError::InvalidQuote(error.to_string()))?;
-        check_condition(terms.customer != self.offer.dealer, "the customer is the dealer")?;
-        check_condition(self.iterate_legs().all(|(.., transfer)| transfer.amount.0 > 0), "an amount is zero")?;
-        let is_named = !terms.order.trim().is_empty() && terms.order.len() <= MAX_ORDER_LENGTH;
-        check_condition(is_named, format!("the name of the order must have 1 to {MAX_ORDER_LENGTH} bytes"))?;
-        check_condition(terms.expiry_ms / 1000 <= self.derive_key().deadline_s.into(), "it expires after its deadline")
-    }
-
-    fn check_expiry(&self, now_ms: u64) -> Result<(), QuoteError> {
-        let expiry_ms = self.get_terms().expiry_ms;
-        check_condition(expiry_ms <= now_ms + MAX_QUOTE_LIFETIME_MS, "its expiry is 7 days or more ahead")?;
-        let is_accepted = is_within_key_lifetime(self.derive_key().deadline_s.into(), now_ms);
-        check_condition(is_accepted, "its deadline is more than 15 days ahead")?;
-        if expiry_ms > now_ms { Ok(()) } else { Err(QuoteError::QuoteExpired(expiry_ms)) }
-    }
-
-    /// Returns what the accounts need. The customer's funds count only with `needs_customer_funds`.
-    fn list_requirements(&self, governance: &GovernanceState, needs_customer_funds: bool) -> Requirements {
-        let mut requirements = Requirements::default();
-        for (role, sender, transfer) in self.iterate_legs() {
-            let amount = if needs_customer_funds || role == LegRole::Payout { transfer.amount } else { Amount(0) };
-            requirements.add_transfer(sender, &Transfer { amount, ..transfer.clone() });
-            requirements.add_debit(
-                self.offer.dealer,
-                transfer.asset,
-                governance.assets[usize::from(transfer.asset.0)].fee,
-            );
-        }
-        requirements
-    }
+    requirements
 }
 
 /// Returns the proven fees of a chain that can execute `terms`.
@@ -258,18 +54,20 @@ async fn fetch_governance(client: &mut QueryClient, terms: &QuoteTerms) -> Resul
         return Err(PayError::UnsupportedVersion(state.protocol_version));
     }
     for Transfer { asset, .. } in terms.payout.iter().chain(&terms.commission).chain([&terms.payment]) {
-        check_condition(usize::from(asset.0) < state.assets.len(), format!("asset {asset} does not exist"))?;
+        if usize::from(asset.0) >= state.assets.len() {
+            return Err(QuoteError::InvalidQuote(format!("asset {asset} does not exist")).into());
+        }
     }
     Ok(state)
 }
 
 impl Payer {
-    /// Calls [`Quote::create`] with this account as the dealer.
+    /// Calls [`create_quote`] with this account as the dealer.
     ///
     /// # Errors
-    /// As [`Quote::create`].
+    /// As [`create_quote`].
     pub async fn create_quote(&mut self, terms: QuoteTerms) -> Result<(Quote, QuoteView), PayError> {
         self.check_refusal()?;
-        Quote::create(self.chain.end_settlement(), &self.sender.signer, terms, &self.sender.config).await
+        create_quote(self.chain.end_settlement(), &self.sender.signer, terms, &self.sender.config).await
     }
 }

@@ -25,6 +25,11 @@ impl StoredReceipt {
     pub(crate) fn is_success(&self) -> bool {
         self.get_fate().is_paid()
     }
+
+    /// Returns whether the receipt has paid a row or placed a hold, so that its name must execute no other order.
+    pub(crate) fn is_executed_order(&self) -> bool {
+        self.is_success() || self.code == ResultCode::HELD
+    }
 }
 
 /// The rows of one batch in a transaction that was sent, and whose receipts the journal does not have.

@@ -22,7 +22,7 @@ struct FirstFile {
 struct FirstRow {
     line_number: u64,
     is_sent: bool,
-    #[serde(with = "crate::transaction_file::hex_encoding")]
+    #[serde(with = "tilbury_offer::hex_encoding")]
     body: TransactionBody,
     signatures: BTreeMap<Address, Ed25519Signature>,
 }

@@ -15,7 +15,6 @@ mod tracker;
 use std::sync::Arc;
 
 pub use error::OrderError;
-pub use names::OrderName;
 use tilbury_client::{ClientError, GatewayPool, QueryClient, get_unix_time_ms};
 use tilbury_light::LightClient;
 use tilbury_types::{
@@ -234,7 +233,9 @@ impl OrderClient {
             leg_count == 1 && deadline_s >= order.key.deadline_s
         } else {
             let expected_leg = convert_detail(&order.leg.to_receipt_detail(&self.0.account, 0));
+            let code = receipt.receipt.code;
             (deadline_s, leg_count) == (order.key.deadline_s, 1)
+                && (!code.is_effective() || (code == ResultCode::HELD) == matches!(order.leg, Leg::Hold(_)))
                 && convert_detail(&receipt.receipt.detail) == expected_leg
         };
         if is_match { Ok(receipt) } else { Err(OrderError::Conflict(receipt)) }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use tilbury_client::{HoldState, QueryClient, get_unix_time_ms};
 use tilbury_types::{Amount, Hold, HoldId, IdempotencyKey, KeyId, Leg, MAX_HOLD_LIFETIME_S, ResultCode};
 
-use super::{Order, OrderClient, OrderError, OrderName, Shared};
+use super::{Order, OrderClient, OrderError, Shared};
 use crate::controls::Requirements;
 use crate::{
     ExchangeResult, FinalReceipt, HoldEnd, HoldError, HoldResult, PayError, PayerConfig, Quote, QuoteTerms, QuoteView,
+    accept_quote, create_quote,
 };
 
 /// Lifetime of the random key of a capture or release. The ledger ends a hold once, so the key only identifies the order.
@@ -20,8 +21,7 @@ impl OrderClient {
     /// # Errors
     /// As [`Self::execute_order`].
     pub async fn place_hold(&self, name: &str, deadline_s: u32, hold: &Hold) -> Result<Arc<FinalReceipt>, OrderError> {
-        let (name, lifetime_s) =
-            (OrderName::Hold(name), u64::from(hold.expiry_s).checked_sub(get_unix_time_ms() / 1000));
+        let lifetime_s = u64::from(hold.expiry_s).checked_sub(get_unix_time_ms() / 1000);
         let receipt = if lifetime_s.is_some_and(|it| it <= MAX_HOLD_LIFETIME_S.into()) {
             self.execute_named_order(name, deadline_s, hold.clone().into()).await?
         } else {
@@ -34,6 +34,8 @@ impl OrderClient {
             if terms.receipt.detail != Leg::Transfer(hold.to_terms_transfer()).to_receipt_detail(&self.0.account, 0) {
                 return Err(OrderError::Conflict(receipt));
             }
+        } else if receipt.receipt.code.is_effective() {
+            return Err(OrderError::Conflict(receipt));
         }
         Ok(receipt)
     }
@@ -75,26 +77,27 @@ impl OrderClient {
         }
     }
 
-    /// Calls [`Quote::create`] with this account as the dealer.
+    /// Calls [`create_quote`] with this account as the dealer.
     ///
     /// # Errors
-    /// As [`Quote::create`].
+    /// As [`create_quote`].
     pub async fn create_quote(&self, terms: QuoteTerms) -> Result<(Quote, QuoteView), PayError> {
         let Shared { signer, config, .. } = &*self.0;
         let query = |mut client: QueryClient| async move {
-            (Ok(Quote::create(&mut client, signer, terms, config).await), client)
+            (Ok(create_quote(&mut client, signer, terms, config).await), client)
         };
         self.run_query(query).await?
     }
 
-    /// Calls [`Quote::accept`] with this account as the customer, whose order has `deadline_s`.
+    /// Calls [`accept_quote`] with this account as the customer, whose order has `deadline_s`.
     ///
     /// # Errors
-    /// As [`Quote::accept`].
+    /// As [`accept_quote`].
     pub async fn accept_quote(&self, quote: &Quote, deadline_s: u32) -> Result<ExchangeResult, PayError> {
         let (signer, config) = (&self.0.signer, PayerConfig { deadline_s: Some(deadline_s), ..self.0.config });
-        let query =
-            |mut client: QueryClient| async move { (Ok(quote.accept(&mut client, signer, config).await), client) };
+        let query = |mut client: QueryClient| async move {
+            (Ok(accept_quote(quote, &mut client, signer, config).await), client)
+        };
         self.run_query(query).await?
     }
 }

@@ -280,7 +280,7 @@ impl<'a> Run<'a> {
 
     /// Returns the number of rows that the batches have paid, including those that the run lacks.
     pub(crate) fn count_payments(&self) -> usize {
-        self.batches.iter().flat_map(|active| &active.state.receipts).filter(|receipt| receipt.is_success()).count()
+        self.batches.iter().flat_map(|active| &active.state.receipts).filter(|it| it.is_executed_order()).count()
     }
 
     /// Ends the run. Returns `None` if a transaction has no fate.

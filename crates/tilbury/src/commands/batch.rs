@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tilbury_payer::{Fate, OrderName, Payer, RowResult};
+use tilbury_payer::{Fate, Payer, RowResult};
 use tilbury_types::ResultCode;
 
 use super::output_file::resolve_path;
@@ -30,11 +30,9 @@ enum Command {
     /// Make sure that --batch pays no further row, from any machine or signed file, and count its paid non-refund rows.
     ///
     /// The name of a file that ran without --batch is its path. Pass the batch's --deadline, if it has one.
+    /// The order of `exchange` or `hold create` is a batch too, and a placed hold counts as a paid row.
     #[command(after_help = EXAMPLE)]
     Cancel {
-        /// Cancel the order of `exchange` or `hold create` with this name, also if it is already signed.
-        #[arg(long, value_parser = ["exchange", "hold"])]
-        kind: Option<String>,
         /// The asset in which the sender pays the fee. The default is the one of which it has most.
         #[arg(long, value_name = "CODE")]
         fee_asset: Option<String>,
@@ -44,20 +42,12 @@ enum Command {
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let Command::Cancel { kind, fee_asset, sender: arguments } = arguments.command;
+    let Command::Cancel { fee_asset, sender: arguments } = arguments.command;
     ensure!(arguments.unsigned.is_none(), "a cancellation needs --key, not --unsigned");
     let (mut sender, name) =
         (arguments.load_sender(output)?, arguments.batch.as_deref().context("--batch is required")?);
     let fee_asset = sender
         .parse_input(|_, assets| fee_asset.as_deref().map(|code| assets.require_asset(Some(code))).transpose())?;
-    if let Some(kind) = kind {
-        let order = if kind == "hold" { OrderName::Hold(name) } else { OrderName::Exchange(name) };
-        let cancel_order =
-            async |payer: &mut Payer| payer.cancel_order(order, fee_asset, |it| print_progress(it, output)).await;
-        let (id, _) = sender.run_payer((arguments.build_config(), false), cancel_order)?;
-        let text = format!("cancelled: after transaction {id}, the {kind} {name:?} cannot execute");
-        return output.print_result(&json!({ "status": "cancelled", "id": id }), text);
-    }
     // A file's batch is named by its absolute path, but the relative one can have been a --batch name too.
     let is_file = Path::new(name).is_file() || FILE_EXTENSIONS.iter().any(|it| name.to_lowercase().ends_with(it));
     let path = resolve_path(Path::new(name)).filter(|path| is_file && path != Path::new(name));

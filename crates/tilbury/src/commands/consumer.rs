@@ -1,6 +1,5 @@
 //! The arguments and the main loop that `terminal` and `bridge` share.
 
-use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -9,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use tilbury_api::FinalityMode;
 use tilbury_client::{EventKind, GatewayPool, QueryClient, QueryConfig, SubscriptionConfig};
 use tilbury_consumer::{
-    Consumer, ConsumerDatabase, ConsumerSetup, PaymentHandler, open_state_store, read_light_client,
+    Consumer, ConsumerDatabase, ConsumerSetup, PaymentHandler, Terminal, open_state_store, read_light_client,
 };
 use tilbury_light::{LightClient, Settings};
 use tilbury_types::{Address, AssetId, Genesis, Lane};
@@ -23,9 +22,10 @@ use super::client_arguments::{
 };
 use super::consumer_assets::ConsumerAssets;
 use super::consumer_events::EventPrinter;
+use super::cross_check_arguments::CrossCheckArguments;
 use super::record_view::print_gap;
 use super::trust_arguments::find_state_directory;
-use super::webhook::{WebhookArguments, deliver_records};
+use super::webhook::{WebhookArguments, deliver_notices, deliver_records};
 use crate::output::Output;
 
 /// Time for which a process that has received a stop signal still waits for the lock of its database.
@@ -49,13 +49,8 @@ pub(super) struct ConsumerArguments {
     /// The certificates that count as proof of finality.
     #[arg(long, default_value = "direct-child", value_parser = create_finality_parser())]
     finality: FinalityMode,
-    /// Before acting on a block, ask every other gateway for it, and freeze if one proves another. A gateway that does not
-    /// answer delays each payment by up to 10 s.
-    #[arg(long)]
-    cross_check: bool,
-    /// Cross-check, and act on a block only once N gateways have proven it. The default of a cross-check is a majority.
-    #[arg(long, value_name = "N")]
-    min_gateways: Option<NonZeroUsize>,
+    #[command(flatten)]
+    comparison: CrossCheckArguments,
     /// The address of the key whose checkpoint files start the state on an old chain, and recover it. The first run pins
     /// it, and a later run replaces it for good. The default is the genesis document's authority.
     #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
@@ -136,14 +131,8 @@ impl ConsumerArguments {
 
     /// Returns the settings of the subscription, which compares several gateways without a flag if it `compares_by_default`.
     pub(super) fn build_config(&self, compares_by_default: bool) -> anyhow::Result<SubscriptionConfig> {
-        let (gateway_count, min_gateway_count) =
-            (self.gateways.create_pool()?.get_gateways().len(), self.min_gateways.map(usize::from));
-        ensure!(!self.cross_check || gateway_count > 1, "--cross-check needs a second --gateway");
-        ensure!(
-            min_gateway_count <= Some(gateway_count),
-            "--min-gateways exceeds the number of gateways, {gateway_count}"
-        );
-        let is_cross_checked = compares_by_default || self.cross_check || min_gateway_count.is_some();
+        let (is_requested, min_gateway_count) = self.comparison.check_flags(&self.gateways.create_pool()?)?;
+        let is_cross_checked = compares_by_default || is_requested;
         Ok(SubscriptionConfig {
             is_cross_checked,
             min_gateway_count,
@@ -195,6 +184,9 @@ impl ConsumerArguments {
             create_runtime()?.block_on(async {
                 let (change_sender, mut changes) = watch::channel(AssetId(0));
                 let fetch_assets = assets.fetch_needed_assets(changes.clone());
+                let hold_webhook = webhook.as_ref().filter(|_| H::ROLE == Terminal::ROLE);
+                let hold_webhook = hold_webhook.map(|it| it.open_hold_webhook(&self.state)).transpose()?;
+                let run_holds = deliver_notices(hold_webhook, self.build_config(false)?, changes.clone(), &assets);
                 // A change that the consumer announces before it ends is still received.
                 let run_webhook = async {
                     loop {
@@ -210,7 +202,7 @@ impl ConsumerArguments {
                     Ok(())
                 };
                 tokio::select! {
-                    result = async { tokio::try_join!(run_events, run_webhook, run_assets) } => return result.map(drop),
+                    result = async { tokio::try_join!(run_events, run_webhook, Box::pin(run_holds), run_assets) } => return result.map(drop),
                     _ = stop_signal => {}
                 }
                 ensure!(!self.until_current && self.until_sequence.is_none(), "stopped by a signal");

@@ -9,11 +9,13 @@ use tilbury_client::{HoldRequest, HoldState, HoldStatus, PaymentRequest, get_uni
 use tilbury_consumer::generate_reference;
 use tilbury_keys::{read_secret_file, resolve_secret_argument};
 use tilbury_payer::{HoldEnd, HoldError, HoldResult, PayError, Payer};
+use tilbury_terminal::hold::{MAX_CAPTURE_PERIOD_S, MAX_REQUEST_LIFETIME_S, compute_hold_times};
 use tilbury_types::{
     Hash, Hold, HoldId, MAX_HOLD_LIFETIME_S, PROTOCOL_VERSION_4, Reference, ShortBytes, Transfer, compute_hash_lock,
 };
 
 use super::assets::AssetList;
+use super::cross_check_arguments::CrossCheckArguments;
 use super::governance::{ChainArguments, Demand};
 use super::invoice::print_with_qr_code;
 use super::payer_arguments::print_progress;
@@ -24,8 +26,6 @@ use crate::output::{ExitError, Output};
 
 /// Number of digits of a generated secret. The recipient knows its hash, and must not be able to search for it.
 const SECRET_DIGIT_COUNT: usize = 24;
-/// Maximum time for which a customer can answer a request.
-const MAX_REQUEST_LIFETIME_S: i64 = 24 * 60 * 60;
 /// Leaves a minute of the longest lifetime for a local clock that is ahead.
 const MAX_LIFETIME_S: i64 = MAX_HOLD_LIFETIME_S as i64 - 60;
 
@@ -116,14 +116,16 @@ struct RequestArguments {
     #[command(flatten)]
     payment: PaymentArguments,
     /// The time for which you can capture the hold, counted from the request's expiry.
-    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..=MAX_LIFETIME_S - MAX_REQUEST_LIFETIME_S))]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_CAPTURE_PERIOD_S)))]
     hold_for_s: u32,
     /// The time after which no block can place the hold.
-    #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = clap::value_parser!(u32).range(1..=MAX_REQUEST_LIFETIME_S))]
+    #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_REQUEST_LIFETIME_S)))]
     expires_in_s: u32,
     /// Wait until the hold is verified. The exit code is 4 if the request expires first.
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    comparison: CrossCheckArguments,
     #[command(flatten)]
     chain: ChainArguments,
 }
@@ -240,7 +242,9 @@ impl EndArguments {
 }
 
 fn request_hold(arguments: &RequestArguments, output: Output) -> anyhow::Result<()> {
-    let RequestArguments { payment, hold_for_s, expires_in_s, wait, chain } = arguments;
+    let RequestArguments { payment, hold_for_s, expires_in_s, wait, comparison, chain } = arguments;
+    let pool = chain.gateways.create_pool()?;
+    let (is_cross_checked, min_gateway_count) = comparison.check_flags(&pool)?;
     let (genesis, mut assets) = chain.genesis.read_chain()?;
     let (governance, _) = chain.run_query(&genesis, output, async |client| client.fetch_governance(false).await)?;
     let version = governance.get_state().protocol_version;
@@ -249,16 +253,22 @@ fn request_hold(arguments: &RequestArguments, output: Output) -> anyhow::Result<
     let Transfer { recipient, lane, asset, amount, .. } = payment.parse_transfer(&assets)?;
     let reference = payment.reference.clone().unwrap_or_else(generate_reference);
     ensure!(!reference.as_slice().is_empty(), "--reference is empty");
-    let expiry_s =
-        get_unix_time_ms().max(governance.get_block().get_timestamp_ms()).div_ceil(1000) as u32 + expires_in_s;
-    let payment =
-        PaymentRequest { recipient, lane, asset, amount, reference, expiry_ms: Some(u64::from(expiry_s) * 1000) };
-    let (expires_ms, request) = (payment.expiry_ms, HoldRequest::new(payment, expiry_s + hold_for_s)?);
+    let time_ms = get_unix_time_ms().max(governance.get_block().get_timestamp_ms());
+    let (expires_ms, hold_until_s) =
+        compute_hold_times(time_ms, *expires_in_s, *hold_for_s).context("the local time is out of range")?;
+    let payment = PaymentRequest { recipient, lane, asset, amount, reference, expiry_ms: Some(expires_ms) };
+    let request = HoldRequest::new(payment, hold_until_s)?;
     let (id, uri) = (request.compute_hold_id(), request.format_uri(genesis.compute_chain_id(), &assets.records));
     let text = format!("request for hold {id}: {}", describe_amount(&assets.records, asset, amount));
     print_with_qr_code(json!({ "hold_id": id, "request": uri, "expires_ms": expires_ms }), &text, &uri, output)?;
     if *wait {
-        let state = chain.run_query(&genesis, output, async |client| client.wait_for_hold(&request).await)?;
+        let state = chain.run_query(&genesis, output, async |client| {
+            let state = client.wait_for_hold(&request).await?;
+            if is_cross_checked && state.is_some() {
+                client.confirm_finalized_block(min_gateway_count.unwrap_or(pool.get_gateways().len() / 2 + 1)).await?;
+            }
+            Ok(state)
+        })?;
         state.iter().try_for_each(|state| print_state(state, None, &assets, output))?;
         let is_open = state.is_some_and(|state| matches!(state.status, HoldStatus::Open { .. }));
         ensure!(is_open, ExitError { code: 4, message: "the request has ended without an open hold" });

@@ -15,6 +15,7 @@ mod client_arguments;
 mod consumer;
 mod consumer_assets;
 mod consumer_events;
+mod cross_check_arguments;
 #[cfg(feature = "test-tools")]
 mod demo;
 #[cfg(feature = "test-tools")]

@@ -3,8 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use tilbury_consumer::{PaymentHandler, PaymentRecord, Webhook};
+use serde_json::json;
+use tilbury_api::{AmountView, ReferenceView};
+use tilbury_client::SubscriptionConfig;
+use tilbury_consumer::{HoldWebhook, PaymentHandler, PaymentRecord, Webhook};
 use tilbury_keys::resolve_secret_argument;
+use tilbury_light::VerifiedReceipts;
+use tilbury_types::{AssetId, HoldNotice, HoldStep};
+use tokio::sync::watch;
 
 use super::consumer_assets::ConsumerAssets;
 use crate::output::Output;
@@ -47,4 +53,37 @@ pub(super) async fn deliver_records<H: PaymentHandler>(
         serde_json::to_string(&assets.create_view(H::ROLE, &record)).expect("every key is a string")
     };
     Ok(webhook.deliver_prepared_records::<H, _>(prepare_body, |message| output.print_warning(message)).await?)
+}
+
+/// Delivers the steps of the lane's holds until the consumer closes `commits`, if there is a `webhook`.
+pub(super) async fn deliver_notices(
+    webhook: Option<HoldWebhook>,
+    config: SubscriptionConfig,
+    commits: watch::Receiver<AssetId>,
+    assets: &ConsumerAssets<'_>,
+) -> anyhow::Result<()> {
+    let Some(webhook) = webhook else { return Ok(()) };
+    let prepare_body = async |notice: &HoldNotice, receipts: &VerifiedReceipts| {
+        let (HoldNotice { hold_id, step, transfer, expiry_s, has_hash_lock }, block) = (notice, receipts.get_block());
+        assets.wait_for_asset(transfer.asset).await;
+        let AmountView { asset, value } =
+            AmountView::new(&assets.list.borrow().records, transfer.asset, transfer.amount);
+        let event = match step {
+            HoldStep::Placed => "hold_placed",
+            HoldStep::Captured => "hold_captured",
+            HoldStep::Released => "hold_released",
+            HoldStep::Expired => "hold_expired",
+        };
+        // A receiver that ignores `event` finds no `amount` and no `reference`, and so cannot take this for a payment.
+        let body = json!({
+            "event": event, "id": notice.to_id(), "hold_id": hold_id, "holder": transfer.recipient,
+            "asset": asset, "authorized_amount": value,
+            "hold_reference": ReferenceView::new(&transfer.reference).map(|view| view.text.unwrap_or(view.hex)),
+            "expires_ms": u64::from(*expiry_s) * 1000, "has_hash_lock": has_hash_lock,
+            "height": block.get_height(), "timestamp_ms": block.get_timestamp_ms(),
+        });
+        body.to_string()
+    };
+    let report_warning = |message| assets.output.print_warning(message);
+    Ok(webhook.deliver_notices((assets.pool.clone(), config), commits, prepare_body, report_warning).await?)
 }

@@ -45,7 +45,7 @@ fn remittance_executes_whole_and_once_per_order() {
 }
 
 #[test]
-fn cancelled_name_executes_no_exchange_or_hold() {
+fn name_executes_once_as_an_exchange_a_hold_a_transfer_or_a_cancellation() {
     let corridor @ Corridor { alice, bob, .. } = &Corridor::start();
     let payment = format!("--to {bob} --amount 10 --asset KES");
     let format_commands = |name: &str| {
@@ -59,13 +59,19 @@ fn cancelled_name_executes_no_exchange_or_hold() {
     };
     corridor.run_command("batch cancel --key alice.key --batch A");
     format_commands("A").iter().for_each(|command| corridor.assert_error(command, 1, "cancelled"));
-    for ((cancelled, executed), kind) in format_commands("B").iter().zip(format_commands("C")).zip(["exchange", "hold"])
-    {
-        let cancel = format!("batch cancel --key alice.key --kind {kind} --batch");
-        assert_eq!(corridor.run_command(&format!("{cancel} B")), corridor.run_command(&format!("{cancel} B")));
-        corridor.assert_error(cancelled, 1, "cancelled");
-        corridor.run_command(&executed);
-        corridor.assert_error(&format!("{cancel} C"), 1, "refused");
+    for (first_index, name) in ["exchange", "hold", "transfer"].into_iter().enumerate() {
+        let mut commands = Vec::from(format_commands(name));
+        commands.push(format!("transfer --key alice.key {payment} --batch {name}"));
+        corridor.run_command(&commands.remove(first_index));
+        let expected_amounts = corridor.fetch_amounts(&corridor.alice, "KES");
+        if name == "exchange" {
+            // The sponsored transfer is the batch's row.
+            assert_eq!(corridor.run_command(&commands.remove(1))["is_from_earlier_run"], true);
+        }
+        commands.iter().for_each(|command| corridor.assert_error(command, 1, "conflict"));
+        let cancellation = corridor.run_command(&format!("batch cancel --key alice.key --batch {name}"));
+        assert_eq!(cancellation["paid_non_refund_count"], 1, "{name}");
+        assert_eq!(corridor.fetch_amounts(&corridor.alice, "KES")[1], expected_amounts[1]);
     }
 }
 

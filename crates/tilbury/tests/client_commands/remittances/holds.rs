@@ -6,7 +6,12 @@ use crate::workspace::wait_until;
 
 #[test]
 fn locked_hold_is_placed_and_captured_once_and_others_end_unpaid() {
-    let corridor @ Corridor { alice, bob, .. } = &Corridor::start();
+    let (corridor @ Corridor { cluster, alice, bob, .. }, receiver) = &(Corridor::start(), WebhookReceiver::start());
+    cluster.workspace.write_secret_file("secret", WEBHOOK_SECRET);
+    let terminal =
+        format!("terminal --state till.db --address {bob} --first-sequence 2 --webhook-secret secret --webhook");
+    let _terminal =
+        cluster.workspace.spawn_command(&corridor.add_chain(&format!("{terminal} {}", receiver.url)), "till.out");
     let create = format!("hold create --key alice.key --to {bob} --asset KES");
     let pick_up = format!("{create} --expires-in-s 600 --batch pick-up");
     let hold = corridor.run_command(&format!("{pick_up} --amount 900 --secret-file code"));
@@ -47,6 +52,21 @@ fn locked_hold_is_placed_and_captured_once_and_others_end_unpaid() {
     wait_until("the hold has expired", || corridor.run_command(&show)["status"] == "expired");
     corridor.assert_error(&format_end("capture", &expiring), 1, "hold_ended");
     assert_eq!(corridor.fetch_amounts(alice, "KES"), ["97.00", "0.00", "97.00"]);
+
+    wait_until("five steps of holds and the capture are delivered", || receiver.read_state().1.len() >= 6);
+    let steps = receiver.read_state().1.into_iter().filter(|body| body["holder"] == json!(alice));
+    let steps =
+        steps.map(|body| json!([body["event"], body["hold_id"], body["authorized_amount"], body["has_hash_lock"]]));
+    let mut steps = Vec::from_iter(steps);
+    steps.sort_by_key(|step| step[2].to_string());
+    let expected = json!([
+        ["hold_placed", expiring["hold_id"], "40.00", false],
+        ["hold_expired", expiring["hold_id"], "40.00", false],
+        ["hold_placed", released["hold_id"], "50.00", false],
+        ["hold_released", released["hold_id"], "50.00", false],
+        ["hold_placed", hold["hold_id"], "900.00", true],
+    ]);
+    assert_eq!(json!(steps), expected);
 }
 
 #[test]
@@ -54,7 +74,7 @@ fn terminal_verifies_a_requested_hold_and_reports_its_capture_and_refund() {
     let (corridor @ Corridor { cluster, alice, bob, .. }, receiver) = &(Corridor::start(), WebhookReceiver::start());
     let (workspace, request) = (
         &cluster.workspace,
-        format!("hold request --to {bob} --lane 7 --amount 90 --asset KES --hold-for-s 600 --wait"),
+        format!("hold request --to {bob} --lane 7 --amount 90 --asset KES --hold-for-s 600 --wait --min-gateways 2"),
     );
     assert_eq!(workspace.run_until_error(&corridor.add_chain(&format!("{request} --expires-in-s 1"))).0, 4);
     let mut pump = workspace.spawn_command(&corridor.add_chain(&request), "pump.out");
@@ -84,8 +104,10 @@ fn terminal_verifies_a_requested_hold_and_reports_its_capture_and_refund() {
     let select_fields = |items: &[Value], fields: &[&str]| {
         json!(Vec::from_iter(items.iter().map(|item| Vec::from_iter(fields.iter().map(|field| &item[field])))))
     };
-    let deliveries = select_fields(&receiver.read_state().1, &["event", "amount", "purpose", "related_id"]);
-    assert_eq!(deliveries, json!([["released", "61.20", "capture", id]]));
+    let mut deliveries = receiver.read_state().1;
+    deliveries.sort_by_key(|body| body["height"].as_u64());
+    let deliveries = select_fields(&deliveries, &["event", "amount", "purpose", "related_id"]);
+    assert_eq!(deliveries, json!([["hold_placed", null, null, null], ["released", "61.20", "capture", id]]));
 
     let summary = corridor.run_command(&format!("statement {alice} --output statement.json"));
     assert_eq!(

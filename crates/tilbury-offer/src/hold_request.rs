@@ -2,6 +2,7 @@
 //!
 //! A payer that predates holds refuses that field, and so does not pay the maximum instead.
 
+use tilbury_api::AmountView;
 use tilbury_types::{AssetRecord, ChainId, Hold, HoldId};
 
 use crate::payment_request::{Fields, HOLD_FIELD_NAME};
@@ -45,7 +46,12 @@ impl HoldRequest {
 
     /// Returns the request's URI on the chain `chain_id`, which has `assets`.
     pub fn format_uri(&self, chain_id: ChainId, assets: &[AssetRecord]) -> String {
-        format!("{}&{HOLD_FIELD_NAME}={}", self.payment.format_uri(chain_id, assets), self.hold.expiry_s)
+        self.format_uri_with_amount(chain_id, AmountView::new(assets, self.payment.asset, self.payment.amount))
+    }
+
+    /// As [`Self::format_uri`], for a caller that has no list of assets, and passes the request's `amount` as text.
+    pub fn format_uri_with_amount(&self, chain_id: ChainId, amount: AmountView) -> String {
+        format!("{}&{HOLD_FIELD_NAME}={}", self.payment.format_uri_with_amount(chain_id, amount), self.hold.expiry_s)
     }
 
     /// Returns the hold that answers the request. The ledger places it once, for the first customer.

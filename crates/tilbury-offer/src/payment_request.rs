@@ -138,8 +138,11 @@ impl<'a> Fields<'a> {
 impl PaymentRequest {
     /// Returns the request's URI on the chain `chain_id`, which has `assets`.
     pub fn format_uri(&self, chain_id: ChainId, assets: &[AssetRecord]) -> String {
+        self.format_uri_with_amount(chain_id, AmountView::new(assets, self.asset, self.amount))
+    }
+
+    pub(crate) fn format_uri_with_amount(&self, chain_id: ChainId, AmountView { asset, value }: AmountView) -> String {
         let Self { recipient, lane, .. } = self;
-        let AmountView { asset, value } = AmountView::new(assets, self.asset, self.amount);
         let reference = percent_encode(self.reference.as_slice(), ESCAPED_CHARACTERS);
         let expiry = self.expiry_ms.map(|expiry_ms| format!("&expires_ms={expiry_ms}")).unwrap_or_default();
         format!(

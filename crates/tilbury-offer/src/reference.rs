@@ -1,7 +1,6 @@
 //! The conversion of typed text to the bytes of a reference.
 
 use tilbury_types::{ShortBytes, ShortBytesError};
-use unicode_normalization::UnicodeNormalization;
 
 /// Text cannot be an invoice identifier or a partner address.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,5 +28,7 @@ pub fn parse_reference_text(text: &str) -> Result<ShortBytes, ReferenceTextError
     if text.contains(char::is_control) {
         return Err(ReferenceTextError::ControlCharacter);
     }
-    ShortBytes::new(text.nfc().collect::<String>().as_bytes()).map_err(ReferenceTextError::TooLong)
+    #[cfg(feature = "normalization")]
+    let text = String::from_iter(unicode_normalization::UnicodeNormalization::nfc(text));
+    ShortBytes::new(text.as_bytes()).map_err(ReferenceTextError::TooLong)
 }

@@ -1,0 +1,74 @@
+//! The signed requests of a webhook, and their retries.
+
+use std::time::Duration;
+
+use backon::{BackoffBuilder, ExponentialBuilder};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use hmac::{Hmac, KeyInit, Mac};
+use reqwest::{Client, Url, header};
+use sha2::Sha256;
+use tilbury_client::{StorageError, create_http_client_builder, get_unix_time_ms};
+
+use super::WebhookError;
+
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The minimum that Standard Webhooks specifies.
+pub(super) const MIN_SECRET_SIZE: usize = 24;
+
+#[derive(Clone)]
+pub(super) struct Endpoint {
+    client: Client,
+    url: Url,
+    signer: Hmac<Sha256>,
+}
+
+impl Endpoint {
+    pub(super) fn new(url: &str, secret: &str) -> Result<Self, WebhookError> {
+        let url =
+            Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or(WebhookError::Url)?;
+        let key = BASE64_STANDARD.decode(secret.trim().trim_start_matches("whsec_")).ok();
+        let key = key.filter(|key| key.len() >= MIN_SECRET_SIZE).ok_or(WebhookError::Secret)?;
+        let signer = Hmac::<Sha256>::new_from_slice(&key).expect("HMAC takes a key of any size");
+        // A redirect would turn the request into a GET, whose success says nothing about the payment.
+        let builder = create_http_client_builder(&url);
+        Ok(Self {
+            client: builder.timeout(RESPONSE_TIMEOUT).build().expect("a preconfigured backend loads no resources"),
+            url,
+            signer,
+        })
+    }
+
+    async fn send_body(&self, id: &str, body: &str) -> Result<(), String> {
+        let timestamp_s = get_unix_time_ms() / 1000;
+        let tag = self.signer.clone().chain_update(format!("{id}.{timestamp_s}.{body}")).finalize().into_bytes();
+        let request = (self.client.post(self.url.clone()).header(header::CONTENT_TYPE, "application/json"))
+            .header("webhook-id", id)
+            .header("webhook-timestamp", timestamp_s)
+            .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(tag)));
+        // The URL can contain a credential.
+        let response = request.body(body.to_owned()).send().await.map_err(|error| error.without_url().to_string())?;
+        if response.status().is_success() { Ok(()) } else { Err(format!("status {}", response.status())) }
+    }
+
+    /// Sends `body` until the endpoint answers with a 2xx status, and passes the cause of each failure to `handle_failure`.
+    pub(super) async fn deliver_body(
+        &self,
+        id: &str,
+        body: &str,
+        mut handle_failure: impl FnMut(String) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        let mut delays = ExponentialBuilder::new()
+            .with_min_delay(MIN_RETRY_DELAY)
+            .with_max_delay(MAX_RETRY_DELAY)
+            .without_max_times()
+            .build();
+        while let Err(cause) = self.send_body(id, body).await {
+            handle_failure(cause)?;
+            tokio::time::sleep(delays.next().unwrap_or(MAX_RETRY_DELAY)).await;
+        }
+        Ok(())
+    }
+}
