@@ -8,7 +8,7 @@ use crate::error::Result;
 use crate::{FileFormat, StorageError, ignore_not_found, read_atomic_file, remove_file, write_atomic_file};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TLBYARCH", version: 1 };
-const FILE_NAME: &str = "archive-start";
+pub(super) const FILE_NAME: &str = "archive-start";
 
 impl BlockLog {
     /// Makes [`Self::reset`] refuse to delete a final block. The first call records the height from which the archive

@@ -6,6 +6,7 @@
 mod archive;
 mod earlier;
 mod link;
+mod outdated;
 mod reader;
 mod segment;
 
@@ -87,30 +88,41 @@ fn read_metadata(path: &Path) -> Result<fs::Metadata> {
     fs::metadata(path).add_context("inspect", path)
 }
 
-/// Returns the summaries of the segments from the latest reset or lost file to segment `last_number`, and that file.
+/// What separates the newest segments from earlier ones.
+enum Discontinuity {
+    LostFile(PathBuf),
+    /// The number of a segment that [`outdated::is_outdated`].
+    OutdatedSegment(u64),
+}
+
+/// Returns the summaries of the segments from the latest reset or discontinuity to segment `last_number`, and that discontinuity.
 fn read_summaries(
     directory: &Path,
     numbers: &[u64],
     last_number: u64,
-) -> Result<(VecDeque<SegmentSummary>, Option<PathBuf>)> {
-    let mut summaries = VecDeque::new();
+) -> Result<(VecDeque<SegmentSummary>, Option<Discontinuity>)> {
+    let (mut summaries, mut next_header) = (VecDeque::new(), None);
     for number in (numbers.first().copied().unwrap_or(last_number)..=last_number).rev() {
         let (path, index_path) = (get_segment_path(directory, number), get_index_path(directory, number));
         for path in [&path, &index_path].into_iter().filter(|_| number != last_number) {
             if !path.try_exists().add_context("inspect", path)? {
-                return Ok((summaries, Some(path.clone())));
+                return Ok((summaries, Some(Discontinuity::LostFile(path.clone()))));
             }
         }
         let file = RecordReader::open(&path, SEGMENT_FORMAT)?;
         let header: SegmentHeader = file.read_value(FIRST_RECORD_OFFSET)?;
         let mut summary = SegmentSummary::new(number, &header);
-        if number != last_number {
+        if let Some(next_header) = &next_header {
+            if outdated::is_outdated(directory, number, file.get_length(), next_header) {
+                return Ok((summaries, Some(Discontinuity::OutdatedSegment(number))));
+            }
             summary.size = file.get_length() + read_metadata(&index_path)?.len();
         }
         summaries.push_front(summary);
         if header.is_first {
             break;
         }
+        next_header = Some(header);
     }
     Ok((summaries, None))
 }
@@ -151,7 +163,15 @@ impl BlockLog {
         }
         let mut active = ActiveSegment::recover(directory, numbers.last().copied().unwrap_or(0))?;
         active.file.enable_direct_writes();
-        let (mut sealed_segments, lost_path) = read_summaries(directory, &numbers, active.number)?;
+        let (mut sealed_segments, lost_path) = match read_summaries(directory, &numbers, active.number)? {
+            (summaries, None) => (summaries, None),
+            (summaries, Some(Discontinuity::LostFile(path))) => (summaries, Some(path)),
+            (_, Some(Discontinuity::OutdatedSegment(number))) => {
+                outdated::supersede_later_segments(directory, number, active.number)?;
+                drop((active, lock));
+                return Self::open(directory, chain_id, segment_size);
+            }
+        };
         if sealed_segments[0].is_first {
             remove_segments(directory, sealed_segments[0].number)?;
         }

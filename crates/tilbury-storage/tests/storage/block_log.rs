@@ -14,7 +14,7 @@ const UNLIMITED_SIZE: u64 = u64::MAX;
 const FIRST_SEGMENT: &str = "000000000000.log";
 const REMOVE_ALL: RetentionPolicy = RetentionPolicy { max_age_slots: None, max_total_size: Some(0) };
 
-fn open_log(directory: &Path, segment_size: u64) -> (BlockLog, RecoveredLog) {
+pub(crate) fn open_log(directory: &Path, segment_size: u64) -> (BlockLog, RecoveredLog) {
     BlockLog::open(directory, CHAIN_ID, segment_size).unwrap()
 }
 
@@ -32,7 +32,7 @@ fn build_tip(stored: &StoredBlock) -> FinalizedTip {
 }
 
 /// Appends and syncs each block of `chain` with a state, and finalizes its grandparent.
-fn write_chain(log: &mut BlockLog, chain: &[StoredBlock]) {
+pub(crate) fn write_chain(log: &mut BlockLog, chain: &[StoredBlock]) {
     for (index, stored) in chain.iter().enumerate() {
         append_block(log, stored);
         log.append_state(&[index as u8]).unwrap();
@@ -43,7 +43,7 @@ fn write_chain(log: &mut BlockLog, chain: &[StoredBlock]) {
     }
 }
 
-fn assert_retained(reader: &BlockLogReader, expected: &[StoredBlock]) {
+pub(crate) fn assert_retained(reader: &BlockLogReader, expected: &[StoredBlock]) {
     let (first_height, last_height) = (expected[0].block.header.height, expected.last().unwrap().block.header.height);
     assert_eq!(reader.get_retained_range(), Some(first_height..=last_height));
     for stored in expected {
