@@ -7,17 +7,21 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Number of transactions or accounts from which a job runs on the worker threads.
 const MIN_PARALLEL_WORK_COUNT: usize = 8192;
+/// Number of accounts or entries from which [`map_reading_tasks`] starts threads of its own.
+const MIN_READING_POOL_WORK_COUNT: usize = 1 << 22;
 /// Maximum number of worker threads.
 const MAX_THREAD_COUNT: usize = 8;
 /// Number of items whose cache misses [`warm_cache`] should overlap.
 pub(crate) const WARM_GROUP_LENGTH: usize = 64;
 
 /// `None` if the operating system refuses the threads.
-static THREAD_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
-    let builder = ThreadPoolBuilder::new().num_threads(thread_count).thread_name(|index| format!("ledger-{index}"));
-    builder.build().ok()
-});
+static THREAD_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| build_pool("ledger", 1));
+
+fn build_pool(name: &'static str, threads_per_core: usize) -> Option<ThreadPool> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
+    let builder = ThreadPoolBuilder::new().num_threads(threads_per_core * core_count);
+    builder.thread_name(move |index| format!("{name}-{index}")).build().ok()
+}
 
 fn find_pool(work_count: usize) -> Option<&'static ThreadPool> {
     (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| THREAD_POOL.as_ref()).flatten()
@@ -37,7 +41,25 @@ pub(crate) fn map_tasks<T: Send, U: Send>(
     work_count: usize,
     run_task: impl Fn(T) -> U + Send + Sync,
 ) -> Vec<U> {
-    let Some(pool) = find_pool(work_count) else {
+    map_on_pool(find_pool(work_count), tasks, run_task)
+}
+
+/// As [`map_tasks`], for tasks that read from the disk. A large job gets more threads than cores, so that some compute while others wait.
+pub(crate) fn map_reading_tasks<T: Send, U: Send>(
+    tasks: impl IntoIterator<Item = T>,
+    work_count: usize,
+    run_task: impl Fn(T) -> U + Send + Sync,
+) -> Vec<U> {
+    let pool = (work_count >= MIN_READING_POOL_WORK_COUNT).then(|| build_pool("ledger-load", 2)).flatten();
+    map_on_pool(pool.as_ref().or_else(|| find_pool(work_count)), tasks, run_task)
+}
+
+fn map_on_pool<T: Send, U: Send>(
+    pool: Option<&ThreadPool>,
+    tasks: impl IntoIterator<Item = T>,
+    run_task: impl Fn(T) -> U + Send + Sync,
+) -> Vec<U> {
+    let Some(pool) = pool else {
         return tasks.into_iter().map(run_task).collect();
     };
     let (tasks, run_task) = (Vec::from_iter(tasks), &run_task);

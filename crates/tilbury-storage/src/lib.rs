@@ -8,6 +8,7 @@
 
 mod atomic_file;
 mod block_log;
+mod direct_reader;
 mod direct_writer;
 mod directory;
 mod error;
@@ -33,6 +34,6 @@ pub use history::{HistoryStore, collect_frontier};
 pub use record_file::{FIRST_RECORD_OFFSET, MAX_RECORD_SIZE, RECORD_HEADER_SIZE, Record, RecordFile, RecordReader};
 pub use signer_file::{SignerContent, SignerFile, SignerIdentity};
 pub use signer_record::SignerRecord;
-pub use snapshot::{SnapshotReader, SnapshotStore, SnapshotWriter, StreamReader};
+pub use snapshot::{BulkReader, SnapshotReader, SnapshotStore, SnapshotWriter, StreamReader};
 pub use term_archive::{TermArchive, TermElection, TermRecord};
 pub use tilbury_files::FileLock;

@@ -45,6 +45,17 @@ impl Record {
     pub fn get_end_offset(&self) -> u64 {
         self.offset + RECORD_HEADER_SIZE + self.payload.len() as u64
     }
+
+    /// Returns `None` unless `bytes` are exactly one valid record for `offset`.
+    pub(crate) fn from_bytes(offset: u64, mut bytes: Vec<u8>) -> Option<Self> {
+        let header = *bytes.first_chunk::<{ RECORD_HEADER_SIZE as usize }>()?;
+        bytes.drain(..header.len());
+        (header == encode_record_header(offset, header[4], &bytes)).then_some(Self {
+            offset,
+            kind: header[4],
+            payload: bytes,
+        })
+    }
 }
 
 /// The checksum covers `offset`, so a record is valid only at its own position.

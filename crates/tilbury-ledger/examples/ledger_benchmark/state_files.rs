@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use tilbury_ledger::{Ledger, ReadChunk, Snapshot, StateDelta};
-use tilbury_storage::SnapshotStore;
+use tilbury_storage::{BulkReader, SnapshotStore};
 use tilbury_types::{Genesis, Hash, Header, decode, encode};
 
 use crate::Timings;
@@ -56,6 +56,7 @@ impl StateFiles {
         let files = files.map(|file| file?.context("a file is missing")).collect::<Result<Vec<_>>>()?;
         let delta_size: u64 = files[1..].iter().map(|file| file.get_size()).sum();
         println!("snapshot: {} bytes; {} deltas: {delta_size} bytes", files[0].get_size(), files.len() - 1);
+        let files = Vec::from_iter(files.into_iter().map(BulkReader::new));
         let readers = Vec::from_iter(files.iter().map(|file| {
             |id: &Hash| file.read_chunk(id).map_err(io::Error::other)?.ok_or(io::ErrorKind::NotFound.into())
         }));

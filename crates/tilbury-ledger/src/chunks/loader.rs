@@ -16,7 +16,7 @@ use super::subtree::{DecodedPart, Subtree, compute_leaf_path, get_slot_index};
 use super::{ChunkSpec, compute_chunk_id, split_parts};
 use crate::SnapshotError;
 use crate::account::Account;
-use crate::parallel::map_tasks;
+use crate::parallel::{map_reading_tasks, map_tasks};
 use crate::state::accounts::AccountStore;
 use crate::state::entry_set::EntryList;
 use crate::state::snapshot_sections::{ListDigest, SectionReader, StoredLeaf, check_section, read_list};
@@ -158,7 +158,7 @@ impl SectionReader for ChunkLoader<'_> {
             let encodings = last_page.iterate_earlier_pages().rev().map(read_page).chain([Ok(last_encoding)]);
             read_list(name, digest, &mut EntryStream { encodings, entries: Cursor::default() })
         };
-        map_tasks(tasks, entry_count, load_list).into_iter().collect()
+        map_reading_tasks(tasks, entry_count, load_list).into_iter().collect()
     }
 }
 

@@ -15,6 +15,7 @@ use tilbury_types::{AssetId, Hash, HoldId, HoldingKey, HoldingPath, HoldingValue
 
 use self::admissions::AssetSet;
 pub(crate) use self::record::HoldingRecord;
+use crate::parallel::sort_by_key;
 use crate::state::tree::{Located, Tree};
 
 /// The open holds of one asset, in order of expiry and ID.
@@ -35,15 +36,21 @@ pub(crate) struct Holdings {
 impl Holdings {
     /// Builds the indexes of the authenticated `tree`.
     pub(crate) fn from_tree(tree: Tree<HoldingRecord>) -> Self {
-        let mut holdings = Self::default();
+        let (mut restricted_assets, mut holds) = (AssetSet::default(), Vec::new());
         for record in tree.iter() {
             match (record.key, record.get_value()) {
-                (HoldingKey::Hold(id), HoldingValue::Hold(open)) => holdings.enqueue_hold(id, &open.hold),
-                (HoldingKey::Restriction(asset), _) => holdings.restricted_assets.set_member(asset, true),
+                (HoldingKey::Hold(id), HoldingValue::Hold(open)) => {
+                    holds.push((open.hold.transfer.asset, (open.hold.expiry_s, id)))
+                }
+                (HoldingKey::Restriction(asset), _) => restricted_assets.set_member(asset, true),
                 _ => {}
             }
         }
-        Self { tree, ..holdings }
+        // Insertions in ascending order follow one path, which stays in the CPU cache.
+        sort_by_key(&mut holds, |hold| *hold);
+        let groups = holds.chunk_by(|first, second| first.0 == second.0);
+        let queues = groups.map(|group| (group[0].0, group.iter().map(|(_, item)| *item).collect()));
+        Self { tree, expiry_queues: Arc::new(queues.collect()), restricted_assets, ..Self::default() }
     }
 
     /// Returns the records as of the last [`Self::commit_changes`].

@@ -38,6 +38,11 @@ impl FinalizedState {
         &self.state.header
     }
 
+    /// Returns the number of accounts.
+    pub fn count_accounts(&self) -> u64 {
+        self.state.accounts.get_digest().leaf_count
+    }
+
     /// Returns the snapshot at `height`, if that is the finalized block or an ancestor that became final together with it.
     pub fn take_snapshot(&self, height: Height) -> Option<Snapshot> {
         let mut states = self.provable.iter().chain(&*self.earlier_provables);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures_executor::block_on;
 use tilbury_ledger::{Ledger, SnapshotError};
 use tilbury_replica::{ChunkFile, LoadError, StateFiles, StateLoad};
-use tilbury_storage::{IoContext, SnapshotReader, StorageError};
+use tilbury_storage::{BulkReader, IoContext, SnapshotReader, StorageError};
 use tilbury_types::{Genesis, Header, Height};
 use tokio::sync::oneshot;
 
@@ -35,7 +35,7 @@ impl DiskFiles<'_> {
 }
 
 fn share_reader(reader: SnapshotReader) -> Arc<dyn ChunkFile> {
-    Arc::new(reader)
+    Arc::new(BulkReader::new(reader))
 }
 
 impl StateFiles for DiskFiles<'_> {

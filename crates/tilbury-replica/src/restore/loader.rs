@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use tilbury_ledger::{Ledger, ReadChunk, SnapshotError, StateDelta};
-use tilbury_storage::{SnapshotReader, StorageError, StreamReader};
+use tilbury_storage::{BulkReader, SnapshotReader, StorageError, StreamReader};
 use tilbury_types::{Genesis, Hash, Header, Height};
 
 /// An open snapshot or delta.
@@ -35,6 +35,20 @@ impl ChunkFile for SnapshotReader {
 
     fn open_stream(&self) -> Option<StreamReader> {
         self.open_stream()
+    }
+}
+
+impl ChunkFile for BulkReader {
+    fn read_chunk(&self, id: &Hash) -> Result<Option<Vec<u8>>, StorageError> {
+        self.read_chunk(id)
+    }
+
+    fn get_size(&self) -> u64 {
+        self.get_reader().get_size()
+    }
+
+    fn open_stream(&self) -> Option<StreamReader> {
+        self.get_reader().open_stream()
     }
 }
 

@@ -16,6 +16,8 @@ pub use self::loader::{ChunkFile, LoadError, StateLoad};
 use crate::LedgerJobError;
 use crate::delta_schedule::DeltaBase;
 
+/// Number of accounts from which a restart from the genesis state would take too long.
+const MIN_LARGE_GENESIS_ACCOUNT_COUNT: u64 = 1 << 24;
 /// Growth of the log beyond which a replay drops the base of the next delta, whose undo logs grow with it.
 const MAX_BASE_GROWTH_BYTES: u64 = 1 << 30;
 
@@ -62,8 +64,8 @@ pub struct StoredState {
     pub snapshot_height: Height,
     /// That snapshot's size in bytes.
     pub snapshot_size: u64,
-    /// Whether that snapshot has format 1, which no peer can download and no delta can continue.
-    pub(crate) is_stream: bool,
+    /// Whether the next final block gets a snapshot. No delta can continue one of format 1, or a genesis state.
+    pub(crate) needs_snapshot: bool,
     pub(crate) delta_base: Option<DeltaBase<Snapshot>>,
 }
 
@@ -80,7 +82,12 @@ impl RestoredLedger {
     /// `ledger` has just been loaded from the chunks of a snapshot with `snapshot_height` and `snapshot_size`.
     pub fn from_snapshot(ledger: Ledger, snapshot_height: Height, snapshot_size: u64) -> Self {
         let delta_base = ledger.take_snapshot().map(DeltaBase::new);
-        Self { ledger, stored: StoredState { snapshot_height, snapshot_size, is_stream: false, delta_base } }
+        Self { ledger, stored: StoredState { snapshot_height, snapshot_size, needs_snapshot: false, delta_base } }
+    }
+
+    fn from_genesis(ledger: Ledger) -> Self {
+        let needs_snapshot = ledger.get_finalized_state().count_accounts() >= MIN_LARGE_GENESIS_ACCOUNT_COUNT;
+        Self { ledger, stored: StoredState { needs_snapshot, ..StoredState::default() } }
     }
 
     /// Loads the newest state in `preferred_heights`, or else the newest. A state that this node has written follows a
@@ -98,7 +105,7 @@ impl RestoredLedger {
         heights.sort_by_key(|height| !(preferred_heights.contains(height) && (height.0 > 0 || files.has_genesis())));
         for height in heights {
             let restored = match height {
-                Height(0) => files.load_genesis()?.map(|ledger| Self { ledger, stored: StoredState::default() }),
+                Height(0) => files.load_genesis()?.map(Self::from_genesis),
                 _ => load_snapshot(files, height, *preferred_heights.end())?,
             };
             if restored.is_some() {
@@ -153,7 +160,7 @@ fn load_snapshot<F: StateFiles>(
         match (result, first_delta_height) {
             (Ok(ledger), _) => {
                 let mut restored = RestoredLedger::from_snapshot(ledger, height, size);
-                restored.stored.is_stream = !has_chunks;
+                restored.stored.needs_snapshot = !has_chunks;
                 restored.stored.delta_base.take_if(|_| !has_chunks);
                 return Ok(Some(restored));
             }

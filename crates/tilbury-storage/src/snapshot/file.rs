@@ -10,9 +10,10 @@ use parking_lot::RwLock;
 use tilbury_types::{Hash, encode};
 
 use super::migrations::{self, StreamReader};
+use crate::direct_reader::DirectReader;
 use crate::directory::{get_temporary_path, remove_file, sync_parent};
 use crate::error::{IoContext, Result, ignore_not_found};
-use crate::{FIRST_RECORD_OFFSET, FileFormat, RECORD_HEADER_SIZE, RecordFile, RecordReader, StorageError};
+use crate::{FIRST_RECORD_OFFSET, FileFormat, RECORD_HEADER_SIZE, Record, RecordFile, RecordReader, StorageError};
 
 pub(super) const FORMAT: FileFormat = FileFormat { magic: *b"TLBYSNAP", version: 2 };
 /// A chunk, followed by its ID.
@@ -251,5 +252,55 @@ impl SnapshotReader {
         let mut bytes = self.file.read(offset)?.payload;
         bytes.truncate(bytes.len().saturating_sub(id.0.len()));
         Ok(Some(bytes))
+    }
+}
+
+/// Reads each chunk of a published file about once, as a start does. A large file bypasses the page cache.
+#[derive(Debug)]
+pub struct BulkReader {
+    reader: SnapshotReader,
+    /// With the offsets of the chunks in ascending order. A record ends where the next one starts, so it takes one read.
+    direct: Option<(DirectReader, Vec<u64>)>,
+    base: Option<Box<Self>>,
+}
+
+impl BulkReader {
+    /// Size from which a file is read directly. The chunks of a smaller one are too small for that.
+    const MIN_DIRECT_SIZE: u64 = 16 << 20;
+
+    /// Wraps `reader`.
+    pub fn new(reader: SnapshotReader) -> Self {
+        let index = reader.index.as_ref().filter(|_| reader.file.get_length() >= Self::MIN_DIRECT_SIZE);
+        let direct = index.and_then(|index| {
+            let mut offsets = Vec::from_iter(index.read().values().copied());
+            offsets.sort_unstable();
+            Some((DirectReader::open(reader.file.get_path())?, offsets))
+        });
+        Self { direct, base: reader.base.as_deref().cloned().map(Self::new).map(Box::new), reader }
+    }
+
+    /// Returns the wrapped reader.
+    pub fn get_reader(&self) -> &SnapshotReader {
+        &self.reader
+    }
+
+    fn read_directly(&self, id: &Hash) -> Option<Vec<u8>> {
+        let Some(offset) = self.reader.index.as_ref()?.read().get(id).copied() else {
+            return self.base.as_ref()?.read_directly(id);
+        };
+        let (file, offsets) = self.direct.as_ref()?;
+        let end_offset = offsets.get(offsets.partition_point(|other| *other <= offset));
+        let end_offset = *end_offset.filter(|end_offset| **end_offset - offset <= crate::MAX_RECORD_SIZE as u64)?;
+        let mut bytes = Record::from_bytes(offset, file.read_range(offset..end_offset).ok()?)?.payload;
+        bytes.truncate(bytes.strip_suffix(&id.0)?.len());
+        Some(bytes)
+    }
+
+    /// As [`SnapshotReader::read_chunk`], which repeats a failed direct read, and so names the error.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if the chunk is unreadable.
+    pub fn read_chunk(&self, id: &Hash) -> Result<Option<Vec<u8>>> {
+        self.read_directly(id).map_or_else(|| self.reader.read_chunk(id), |bytes| Ok(Some(bytes)))
     }
 }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tilbury_types::Height;
 
 use self::file::{BASE_EXTENSION, FORMAT, open_base, read_footer};
-pub use self::file::{SnapshotReader, SnapshotWriter};
+pub use self::file::{BulkReader, SnapshotReader, SnapshotWriter};
 pub use self::migrations::StreamReader;
 use crate::directory::{get_numbered_path, list_file_numbers, lock_directory, remove_file, sync_parent};
 use crate::error::{IoContext, Result, ignore_not_found};

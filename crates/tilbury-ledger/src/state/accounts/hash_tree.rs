@@ -17,7 +17,7 @@ pub(super) const MAX_BUCKET_LENGTH: usize = 3;
 /// Below this capacity, which is that of 50 million accounts, the buckets of a shard are shorter by one leaf.
 const LONG_BUCKET_CAPACITY: usize = if cfg!(test) { 40 } else { 200_000 };
 /// The depth above which the undo log keeps replaced hashes. A proof for an earlier version recomputes deeper ones.
-pub(super) const LOGGED_DEPTH: usize = 14;
+pub(super) const LOGGED_DEPTH: usize = 15;
 
 /// A node index times two, plus the side. Node 0 is not a subtree: its slot 0 holds the top of the shard.
 pub(super) type Slot = u32;
@@ -42,6 +42,12 @@ impl Child {
     #[inline]
     pub(super) fn find_node(self, node_count: u32) -> Option<u32> {
         (self.0 < node_count).then_some(self.0)
+    }
+
+    /// Returns whether this child is one of the first `node_count` nodes, and the slot of its left half if so.
+    #[inline]
+    pub(super) fn locate_halves(self, node_count: u32) -> (bool, Slot) {
+        (self.0 < node_count, self.0 << 1)
     }
 
     #[inline]

@@ -26,7 +26,7 @@ pub(crate) use self::version::AccountsVersion;
 use self::working_set::WorkingShard;
 pub(crate) use self::working_set::{AccountIndex, AddressGroup, WorkingSet};
 use crate::account::Account;
-use crate::parallel::map_tasks;
+use crate::parallel::{map_reading_tasks, map_tasks};
 use crate::state::tree::TreeDigest;
 
 /// Returns the capacity that the index of a shard of `length` accounts adds when it is full: 6 to 19%.
@@ -34,6 +34,13 @@ use crate::state::tree::TreeDigest;
 /// Shards grow at the same rate, so equal margins would make one block rebuild all of them.
 fn compute_margin(shard_index: usize, length: usize) -> usize {
     length * (SHARD_COUNT / 2 + shard_index) / (8 * SHARD_COUNT)
+}
+
+/// Returns whether reading a shard of `row_count` accounts in sequence costs less than the cache misses of `change_count` changes.
+fn is_dense(change_count: usize, row_count: usize) -> bool {
+    /// The shard must fit the second-level cache.
+    const MAX_ROW_COUNT: usize = 6000;
+    row_count <= MAX_ROW_COUNT.min(10 * change_count)
 }
 
 /// Drops the first `count` entries of an undo log, and frees the memory that a long-lived version made it take.
@@ -84,7 +91,7 @@ impl AccountStore {
     ) -> Result<Self, E> {
         let mut store = Self::with_capacity(0);
         let version = Arc::make_mut(&mut store.versions[0]);
-        let results = map_tasks(version.store.iter().enumerate(), account_count, |(index, shard)| {
+        let results = map_reading_tasks(version.store.iter().enumerate(), account_count, |(index, shard)| {
             Ok((index, shard.load_accounts(index, read_shard(index)?, &merge_accounts)?))
         });
         let mut shards = results.into_iter().collect::<Result<Vec<_>, E>>()?;

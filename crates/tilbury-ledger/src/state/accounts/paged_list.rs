@@ -32,12 +32,19 @@ impl<T> PagedList<T> {
     }
 
     #[inline]
-    pub(super) fn push(&mut self, item: T) {
-        if self.length == self.pages.len() * Self::PAGE_LENGTH {
+    pub(super) fn push(&mut self, item: T) -> &mut T {
+        let page_index = self.length / Self::PAGE_LENGTH;
+        if page_index == self.pages.len() {
             self.pages.push(Vec::with_capacity(self.length.min(Self::PAGE_LENGTH)));
         }
-        self.pages[self.length / Self::PAGE_LENGTH].push(item);
         self.length += 1;
+        self.pages[page_index].push_mut(item)
+    }
+
+    /// Loads the list into the CPU cache, by passing one item per cache line to `load_item`.
+    pub(super) fn warm_items(&self, load_item: impl Fn(&T) -> u64) {
+        let step = (64 / size_of::<T>()).max(1);
+        self.pages.iter().for_each(|page| crate::parallel::warm_cache(page.iter().step_by(step).map(&load_item)));
     }
 
     /// Keeps the first `length` items, which exist.

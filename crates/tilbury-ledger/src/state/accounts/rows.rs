@@ -107,6 +107,10 @@ impl Rows {
         Account { address: self.get_newest(row_index).address, record: self.get_record(row_index, version).clone() }
     }
 
+    pub(super) fn warm_all_rows(&self) {
+        self.rows.warm_items(|row| row.undo_position);
+    }
+
     /// Loads the newest accounts of `row_indices` into the CPU cache.
     pub(super) fn warm_rows(&self, row_indices: impl Iterator<Item = u32> + Clone) {
         warm_cache(row_indices.clone().map(|row_index| self.load_row(row_index)));
@@ -133,6 +137,14 @@ impl Rows {
     #[inline]
     pub(super) fn push_unindexed_row(&mut self, account: Account) -> u32 {
         self.rows.push(Row { account, undo_position: 0 });
+        self.rows.len() as u32 - 1
+    }
+
+    /// As [`Self::push_unindexed_row`], and leaves `account` empty.
+    #[inline]
+    pub(super) fn take_unindexed_row(&mut self, account: &mut Account) -> u32 {
+        let row = self.rows.push(Row { account: Account::new(Address([0; 32])), undo_position: 0 });
+        std::mem::swap(&mut row.account, account);
         self.rows.len() as u32 - 1
     }
 

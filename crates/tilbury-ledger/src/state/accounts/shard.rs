@@ -8,16 +8,17 @@ use parking_lot::{Mutex, RwLock};
 use tilbury_types::state::compute_account_path;
 use tilbury_types::{Address, Domain, Hash, MessageList};
 
-use super::compute_margin;
 use super::hash_tree::{HashTree, TreeVersion};
 use super::path::{LeafKey, compute_path_prefixes, sort_keys};
 use super::rows::{Rows, RowsVersion};
 use super::tree_reader::TreeReader;
 use super::tree_update::LeafSource;
 use super::working_set::{NEW_ROW, WorkingShard};
+use super::{compute_margin, is_dense};
 use crate::account::{Account, Record, encode_leaf};
 use crate::parallel::warm_cache;
 use crate::state::index_table::IndexTable;
+use crate::state::tree::Leaf;
 
 /// Number of rows that are copied under one lock, or loaded into the tree together. They stay in the second-level cache.
 const ROW_GROUP_LENGTH: usize = 1024;
@@ -54,6 +55,10 @@ impl LeafSource for RowSource<'_> {
         compute_account_path(&self.rows.get_newest(leaf).address)
     }
 
+    fn hash_leaf(&self, leaf: u32) -> Hash {
+        self.rows.read_account(leaf, self.version).compute_hash()
+    }
+
     fn hash_leaves(&self, keys: &[LeafKey]) -> Vec<Hash> {
         let (Self { rows, version }, leaves) = (self, keys.iter().map(|key| key.get_leaf()));
         rows.warm_rows(leaves.clone());
@@ -78,6 +83,12 @@ fn append_rows<E>(
     let load_account = |it: &Account| u64::from(it.address.0[0]) + u64::from(matches!(it.record, Record::Compact(_)));
     warm_cache(keys.iter().map(|key| &accounts[key.get_leaf() as usize]).map(load_account));
     for ties in keys.chunk_by_mut(LeafKey::has_same_bits) {
+        // Most accounts have one record. Moving it through a local variable would stall store forwarding.
+        if let [key] = ties {
+            let row_index = rows.take_unindexed_row(&mut accounts[key.get_leaf() as usize]);
+            row_keys.push(LeafKey::new(key.get_path_bits(), row_index));
+            continue;
+        }
         let get_address = |key: &LeafKey| accounts[key.get_leaf() as usize].address;
         // Most ties are records of one account, whose order needs no path.
         if ties.len() > 1 && !ties.iter().map(get_address).all_equal() {
@@ -156,7 +167,10 @@ impl Shard {
 
         let (mut tree, mut rows) = (self.tree.lock(), self.rows.write());
         rows.release_before(oldest.rows);
-        warm_cache(iterate_modified().map(|working| rows.load_row(working.row_index)));
+        match is_dense(changes.accounts.len(), tree.leaves.len()) {
+            true => rows.warm_all_rows(),
+            false => warm_cache(iterate_modified().map(|working| rows.load_row(working.row_index))),
+        }
         let mut keys = Vec::with_capacity(changes.accounts.len());
         for (working, prefix) in changes.accounts.into_iter().zip(changes.prefixes).filter(|it| it.0.is_modified) {
             let key = prefix.to_leaf_key(working.row_index);

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use tilbury_types::{Address, Amount, AssetId};
 
 use super::hash_tree::{HashTree, TreeVersion};
-use super::path::{LeafKey, SHARD_DEPTH, sort_keys};
+use super::path::{SHARD_DEPTH, sort_keys};
 use super::tree_reader::TreeReader;
 use super::tree_update::LeafSource;
 use super::*;
@@ -26,8 +26,8 @@ impl LeafSource for Vec<TestLeaf> {
         self[leaf as usize].path
     }
 
-    fn hash_leaves(&self, keys: &[LeafKey]) -> Vec<Hash> {
-        keys.iter().map(|key| self[key.get_leaf() as usize].compute_hash()).collect()
+    fn hash_leaf(&self, leaf: u32) -> Hash {
+        self[leaf as usize].compute_hash()
     }
 }
 

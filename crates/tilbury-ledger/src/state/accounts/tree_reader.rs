@@ -60,7 +60,7 @@ impl<S: LeafSource> TreeReader<'_, S> {
     fn compute_hash(&self, subtree: &Subtree, depth: usize) -> Hash {
         match subtree {
             Subtree::Bucket(keys) if keys.is_empty() => Hash::ZERO,
-            Subtree::Bucket(keys) if keys.len() == 1 => self.source.hash_leaves(keys)[0],
+            Subtree::Bucket(keys) if keys.len() == 1 => self.source.hash_leaf(keys[0].get_leaf()),
             _ => hash_account_node(&self.compute_half(subtree, depth, false), &self.compute_half(subtree, depth, true)),
         }
     }

@@ -5,12 +5,13 @@
 
 use std::ops::Range;
 
+use super::list::PAGE_LENGTH;
 use super::shard::{Shard, Slot};
 use super::{EntryList, EntrySet, ListId, SHARD_LENGTH, compute_margin, select_shard};
 use crate::parallel::map_tasks;
 
 /// Number of entries that one task partitions.
-const TASK_LENGTH: u32 = 32 * SHARD_LENGTH as u32;
+const TASK_LENGTH: u32 = 16 * PAGE_LENGTH as u32;
 
 struct ListPart<'a> {
     list_id: ListId,
@@ -21,10 +22,26 @@ struct ListPart<'a> {
 impl ListPart<'_> {
     /// Iterates over the shard index and the slot of each entry.
     fn iterate_slots(&self, shard_count: usize) -> impl Iterator<Item = (usize, Slot)> {
-        self.indices.clone().map(move |index| {
-            let hash = self.list.get_entry(index).compute_index_hash();
+        self.list.iterate_entries(self.indices.clone()).map(move |(index, entry)| {
+            let hash = entry.compute_index_hash();
             (select_shard(hash, shard_count), Slot::new(hash, self.list_id, index))
         })
+    }
+
+    /// Stores the slots in `shards`, each shard's at the positions from its item of `starts` to that of `ends`.
+    ///
+    /// They are grouped in a buffer first, so that the memory of a shard is written in runs.
+    fn stage_slots(&self, shards: &[Shard], starts: &[u32], ends: &[u32]) {
+        let counts = starts.iter().zip(ends).map(|(start, end)| end - start);
+        let mut offsets = Vec::from_iter(counts.scan(0, |sum, count| Some(std::mem::replace(sum, *sum + count))));
+        let mut slots = vec![Slot::default(); self.indices.len()];
+        self.iterate_slots(shards.len()).for_each(|(shard_index, slot)| {
+            slots[offsets[shard_index] as usize] = slot;
+            offsets[shard_index] += 1;
+        });
+        for (shard, start, end, end_offset) in itertools::izip!(shards, starts, ends, offsets) {
+            shard.stage_slots(*start, &slots[(end_offset - (end - start)) as usize..end_offset as usize]);
+        }
     }
 }
 
@@ -56,12 +73,8 @@ impl EntrySet {
             let slot_count = *used_count as usize;
             Shard::new(slot_count + compute_margin(shard_index, slot_count) / 4, &[])
         });
-        map_tasks(parts.iter().zip(positions), entry_count, |(part, mut positions)| {
-            for (shard_index, slot) in part.iterate_slots(shard_count) {
-                shards[shard_index].stage_slot(positions[shard_index], slot);
-                positions[shard_index] += 1;
-            }
-        });
+        let tasks = itertools::izip!(&parts, &positions, positions.iter().skip(1).chain([&used_counts]));
+        map_tasks(tasks, entry_count, |(part, starts, ends)| part.stage_slots(&shards, starts, ends));
         map_tasks(shards.iter_mut().zip(used_counts), entry_count, |(shard, count)| shard.insert_staged_slots(count));
         Self { lists: (0..).zip(lists).collect(), shards, entry_count, ..Self::default() }
     }

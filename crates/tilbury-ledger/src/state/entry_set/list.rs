@@ -3,6 +3,7 @@
 //! Clones share their pages, and each knows its own length. So one thread can append while others read older clones.
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,8 +12,8 @@ use tilbury_types::{Domain, Hash, Hasher};
 
 use super::Entry;
 
-/// Number of entries of a page. Only the first page starts smaller.
-const PAGE_LENGTH: usize = 1 << 15;
+/// Number of entries of a page. Only the first page starts smaller. With its header, the allocator rounds it up to 256 KiB.
+pub(super) const PAGE_LENGTH: usize = (252 << 10) / size_of::<Entry>();
 /// Number of entries that are encoded or decoded together.
 const CHUNK_LENGTH: u32 = 1024;
 
@@ -73,6 +74,13 @@ impl EntryList {
     #[inline]
     pub(super) fn get_entry(&self, index: u32) -> Entry {
         Entry::load_words(self.locate_entry(index))
+    }
+
+    /// Iterates over the entries at `indices`, which exist and start at a multiple of [`PAGE_LENGTH`].
+    pub(super) fn iterate_entries(&self, indices: Range<u32>) -> impl Iterator<Item = (u32, Entry)> {
+        indices.clone().step_by(PAGE_LENGTH).flat_map(move |start| {
+            (start..indices.end).zip(self.pages[start as usize / PAGE_LENGTH].iter().map(Entry::load_words))
+        })
     }
 
     /// Appends `entry`. No clone that is still read may be longer than this list.

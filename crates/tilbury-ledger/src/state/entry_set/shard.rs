@@ -14,7 +14,7 @@ const TAG_BIT_COUNT: u32 = 32 - LIST_ID_COUNT.ilog2();
 const TAG_SHIFT: u32 = 64 - TAG_BIT_COUNT;
 
 /// The highest bits of an entry's hash, its list's ID, and its index in that list plus one. An empty slot is zero.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Slot(u64);
 
 impl Slot {
@@ -93,17 +93,35 @@ impl Shard {
         position as u32
     }
 
-    /// Stores `slot` at `position` of an empty shard, for [`Self::insert_staged_slots`].
+    /// Stores `slots` from `position` on in an empty shard, for [`Self::insert_staged_slots`].
     #[inline]
-    pub(super) fn stage_slot(&self, position: u32, slot: Slot) {
-        self.slots[position as usize].store(slot.0, Relaxed);
+    pub(super) fn stage_slots(&self, position: u32, slots: &[Slot]) {
+        self.slots[position as usize..].iter().zip(slots).for_each(|(word, slot)| word.store(slot.0, Relaxed));
     }
 
     /// Moves the staged slots, which are the first `slot_count`, to the positions of their hashes.
+    ///
+    /// Probing would mispredict a branch per slot. A counting sort yields the table that insertions in order of position do.
     pub(super) fn insert_staged_slots(&mut self, slot_count: u32) {
-        let staged_slots = Vec::from_iter(self.slots[..slot_count as usize].iter().map(|it| Slot(it.load(Relaxed))));
-        (0..slot_count).for_each(|position| self.clear_slot(position));
+        let (words, mut wrapped_slots) = (&self.slots[..], Vec::new());
+        let staged_slots = Vec::from_iter(words[..slot_count as usize].iter().map(|word| word.load(Relaxed)));
+        let (mut positions, mut free_position) = (vec![0u32; words.len()], 0);
+        staged_slots.iter().for_each(|slot| positions[self.get_first_position(*slot)] += 1);
+        for (index, (position, word)) in positions.iter_mut().zip(words).enumerate() {
+            let start = free_position.max(index as u32);
+            free_position = start + std::mem::replace(position, start);
+            word.store(0, Relaxed);
+        }
         for slot in staged_slots {
+            let position = &mut positions[self.get_first_position(slot)];
+            match words.get(*position as usize) {
+                Some(word) => word.store(slot, Relaxed),
+                None => wrapped_slots.push(Slot(slot)),
+            }
+            *position += 1;
+        }
+        self.used_count = slot_count - wrapped_slots.len() as u32;
+        for slot in wrapped_slots {
             self.insert_slot(slot);
         }
     }

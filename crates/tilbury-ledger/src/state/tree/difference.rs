@@ -4,7 +4,12 @@ use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
 
+use super::leaf::get_prefix;
 use super::{Leaf, Located, Node, Tree};
+use crate::parallel::{map_tasks, sort_by_key};
+
+/// Number of paths that one task computes.
+const PATH_TASK_LENGTH: usize = 4096;
 
 /// A leaf of the newer version, or with `is_removed` one that only the older version has.
 #[derive(Debug, PartialEq, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -48,9 +53,14 @@ impl<L: Leaf> Tree<L> {
     pub(crate) fn apply_changes(&mut self, changes: Vec<LeafChange<L>>) {
         let to_leaf =
             |change: LeafChange<L>| if change.is_removed { change.leaf.to_removal() } else { Some(change.leaf) };
-        let mut leaves = Vec::from_iter(changes.into_iter().rev().filter_map(to_leaf).map(Located::new));
-        leaves.sort_by(Located::compare_paths);
-        leaves.dedup_by(|earlier, later| earlier.leaf.get_key() == later.leaf.get_key());
-        self.update_sorted(&leaves);
+        let changes = Vec::from_iter(changes.into_iter().filter_map(to_leaf));
+        let compute_paths = |leaves: &[L]| Vec::from_iter(leaves.iter().map(|leaf| L::compute_path(leaf.get_key())));
+        let paths = map_tasks(changes.chunks(PATH_TASK_LENGTH), changes.len(), compute_paths);
+        let mut order = Vec::from_iter(paths.into_iter().flatten().enumerate());
+        sort_by_key(&mut order, |(index, path)| (*path, std::cmp::Reverse(*index)));
+        order.dedup_by_key(|(_, path)| *path);
+        let locate_leaf =
+            |(index, path): (usize, _)| Located { path_prefix: get_prefix(&path), leaf: changes[index].clone() };
+        self.update_sorted(&Vec::from_iter(order.into_iter().map(locate_leaf)));
     }
 }
