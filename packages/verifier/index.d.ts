@@ -82,6 +82,8 @@ export interface PaymentFields {
   lane?: number;
   salt: number;
   validUntilMs: number;
+  /** Makes the payment a hold. The times are Unix seconds. */
+  hold?: { expiryS: number; hashLock?: string; requestExpiryS?: number };
   /** An idempotency key, with its deadline in Unix seconds. */
   key?: { name: string; deadlineS: number };
   /** In hexadecimal. */
@@ -136,6 +138,16 @@ export class LightClient {
   fetchKeyReceipt(gatewayUrl: string | URL, id: string): Promise<Receipt | null>;
   /** Submits a hexadecimal transaction. Neither acceptance nor refusal proves anything; see `settlePayment`. */
   submitTransaction(gatewayUrl: string | URL, transaction: string): Promise<void>;
+  /** As `submitTransaction`, for up to 2,048. Returns each one's refusal, or `null`. */
+  submitTransactions(gatewayUrl: string | URL, transactions: string[]): Promise<(VerifierError | null)[]>;
+  /** Returns a request that is made at the Unix time `timeMs`; see `Till.requestHold`. */
+  createHoldRequest(
+    fields: Pick<PaymentFields, "recipient" | "lane" | "asset" | "amount"> & { reference: string; timeMs: number; expiresInS: number; holdForS: number },
+  ): HoldRequest;
+  /** Returns the content of a request's URI, whose asset the client must know. */
+  parseHoldRequest(request: string): HoldRequest;
+  /** Returns what the hold's receipt proves, or `null`. With `isStateProof` it uses the state, which also shows the request's expiry. */
+  fetchHoldOutcome(gatewayUrl: string | URL, request: string, options?: { isStateProof?: boolean }): Promise<HoldOutcome | null>;
   /** Returns the address of an Ed25519 public key. */
   formatAddress(publicKey: Bytes): string;
   /** Returns the ID and the transfer of a payment's receipt, the bytes to sign and, given their signature, the transaction; see `signPayment`. */
@@ -156,3 +168,22 @@ export class LightClient {
     lane: { address: string; lane: number; fromSequence: number },
   ): Promise<Receipt[]>;
 }
+
+/** A merchant's request for one hold. */
+export interface HoldRequest {
+  /** The URI for a QR code. */
+  request: string;
+  /** The ID by which the merchant captures or releases the hold. */
+  holdId: string;
+  /** The ID of the receipt that proves its placement. */
+  receiptId: string;
+  /** The payment that a capture of the whole amount makes. */
+  transfer: PaymentContent;
+  /** The Unix time until which a customer can place it. */
+  expiresMs: number;
+  /** The Unix time until which the merchant can capture it. */
+  holdUntilMs: number;
+}
+
+/** `placed`: `holder` has placed the hold. `expired`: it is not open, and nobody can place it any more. */
+export type HoldOutcome = { status: "placed"; holder: string } | { status: "expired" };

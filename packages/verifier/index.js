@@ -77,6 +77,14 @@ export function applyRule(name, ...values) {
   return JSON.parse(new TextDecoder().decode(callMethod(ruleExports, name, new TextEncoder().encode(JSON.stringify(values)), 0)));
 }
 
+/** @param {ArrayBuffer | Uint8Array} bytes */
+export const encodeHex = (bytes) => Array.from(new Uint8Array(bytes), (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+/** Rethrows `error`, unless it is a gateway's claim that a receipt is not final. */
+function ignoreAbsence(error) {
+  if (!["not_found", "not_final"].includes(error.code)) throw error;
+}
+
 function buildGatewayError(message, code) {
   return new VerifierError({ message, recovery: "change_gateway", code });
 }
@@ -179,6 +187,16 @@ async function fetchBytes(url, maxSize, { jsonBody, timeoutMs = RESPONSE_TIMEOUT
   throw buildGatewayError(message, code);
 }
 
+/** As `fetchBytes`, for a gateway's claim in JSON. */
+async function fetchJson(url, options) {
+  const text = new TextDecoder().decode(await fetchBytes(url, MAX_RESPONSE_SIZE, options));
+  try {
+    return JSON.parse(text);
+  } catch {
+    throw buildGatewayError(`the answer is not JSON: ${text.slice(0, 500)}`);
+  }
+}
+
 /** Returns `block`, unless it has a receipt that is not a payment that was made. */
 function checkPaid(block, { acceptsUnpaid = false } = {}) {
   const receipt = block?.receipts?.find(({ result, transfer }) => result !== "success" || !transfer);
@@ -211,7 +229,7 @@ export class LightClient {
   static async create({ state, ...options }) {
     await loadModule();
     const client = new LightClient(await WebAssembly.instantiate(compiledModule));
-    client.#callJson("create", new TextEncoder().encode(JSON.stringify(options)));
+    client.#callWithFields("create", options);
     if (state) client.#callJson("restore_state", state);
     return client;
   }
@@ -358,8 +376,8 @@ export class LightClient {
     return block;
   }
 
-  fetchReceipt(gatewayUrl, id) {
-    return this.#fetchFirstReceipt(gatewayUrl, "payment", id, (receiptId) => receiptId === id.toLowerCase());
+  fetchReceipt(gatewayUrl, id, { body } = {}) {
+    return this.#fetchFirstReceipt(gatewayUrl, "payment", body ? `${id}?transaction=${body}` : id, (receiptId) => receiptId === id.toLowerCase());
   }
 
   fetchKeyReceipt(gatewayUrl, id) {
@@ -375,18 +393,52 @@ export class LightClient {
    */
   async #fetchFirstReceipt(gatewayUrl, route, id, isRequested) {
     const url = buildUrl(gatewayUrl, `/v1/proofs/${route}/${id}`);
-    const block = await this.#fetchVerified(gatewayUrl, "verify_proof", () => url).catch((error) => {
-      if (!["not_found", "not_final"].includes(error.code)) throw error;
-    });
+    const block = await this.#fetchVerified(gatewayUrl, "verify_proof", () => url).catch(ignoreAbsence);
     if (!block) return null;
     if (!block.receipts || !isRequested(block.receipts[0].id)) throw buildGatewayError(`proof is not the receipt of ${id}`);
     return { ...block.receipts[0], timestamp_ms: block.timestamp_ms };
   }
 
   async submitTransaction(gatewayUrl, transaction) {
-    const request = { jsonBody: JSON.stringify({ transactions: [transaction] }) };
-    const answer = new TextDecoder().decode(await fetchBytes(buildUrl(gatewayUrl, "/v1/transactions"), MAX_RESPONSE_SIZE, request));
-    if (!/"is_accepted":\s*true/.test(answer)) throw buildGatewayError(`transaction is refused: ${answer.slice(0, 500)}`);
+    const [refusal] = await this.submitTransactions(gatewayUrl, [transaction]);
+    if (refusal) throw refusal;
+  }
+
+  async submitTransactions(gatewayUrl, transactions) {
+    const answer = await fetchJson(buildUrl(gatewayUrl, "/v1/transactions"), { jsonBody: JSON.stringify({ transactions }) });
+    const buildRefusal = (result) => buildGatewayError(`transaction is refused: ${JSON.stringify(result ?? null).slice(0, 500)}`, result?.error?.code);
+    return transactions.map((_, index) => answer?.results?.[index]).map((result) => (result?.is_accepted ? null : buildRefusal(result)));
+  }
+
+  fetchControls(gatewayUrl, address) {
+    return fetchJson(buildUrl(gatewayUrl, `/v1/accounts/${address}/controls`));
+  }
+
+  createHoldRequest(fields) {
+    return this.parseHoldRequest(this.#callWithFields("format_hold_request", fields));
+  }
+
+  parseHoldRequest(request) {
+    const content = this.#callWithFields("parse_hold_request", request);
+    const { text } = content.transfer.reference;
+    if (text !== text.normalize("NFC")) throw new VerifierError({ message: "the request's reference is not in Unicode NFC", recovery: null });
+    return { ...content, request };
+  }
+
+  async fetchHoldOutcome(gatewayUrl, request, { isStateProof = false } = {}) {
+    const { holdId, receiptId } = this.parseHoldRequest(request);
+    const url = buildUrl(gatewayUrl, isStateProof ? `/v1/proofs/hold/${holdId}` : `/v1/proofs/payment/${receiptId}`);
+    const verifyBody = (body) => this.#callWithFields("verify_hold", { request, isStateProof, proof: encodeHex(body) });
+    const verdict = await this.#fetchVerified(gatewayUrl, verifyBody, () => url).catch(ignoreAbsence);
+    return verdict && verdict.status !== "pending" ? verdict : null;
+  }
+
+  describeQuote(quote) {
+    return this.#callJson("describe_quote", new TextEncoder().encode(quote));
+  }
+
+  buildExchange(fields) {
+    return this.#callWithFields("build_exchange", fields);
   }
 
   formatAddress(publicKey) {
@@ -394,19 +446,20 @@ export class LightClient {
   }
 
   buildPayment(fields) {
-    return this.#callJson("build_payment", new TextEncoder().encode(JSON.stringify(fields)));
+    return this.#callWithFields("build_payment", fields);
   }
 
-  /** Verifies the response at `getUrl()` with `method`. It first learns the sets and the assets that the response needs. */
+  /** Verifies the response at `getUrl()` with `method`, a name in the module or a function. It first learns the sets and the assets that the response needs. */
   async #fetchVerified(gatewayUrl, method, getUrl, hasCurrentAssets = false) {
+    const verifyBody = typeof method === "function" ? method : (body) => this.#callJson(method, body);
     const fetchOnce = async () => {
       const [url, state] = [getUrl(), this.getState()];
       const body = await fetchBytes(url, MAX_RESPONSE_SIZE);
       try {
-        return this.#callJson(method, body);
+        return verifyBody(body);
       } catch (error) {
         if (url === getUrl() || !["change_gateway", "request_ancestry"].includes(error.recovery)) throw error;
-        return this.#callWithState(state, method, body);
+        return this.#callWithState(state, () => verifyBody(body));
       }
     };
     let deadline;
@@ -426,11 +479,11 @@ export class LightClient {
   }
 
   /** Verifies proofs that lead to the finalized header of an earlier `state`, which a concurrent call has replaced. */
-  #callWithState(state, method, input) {
+  #callWithState(state, verifyProofs) {
     const currentState = this.getState();
     this.#callJson("restore_state", state);
     try {
-      return this.#callJson(method, input);
+      return verifyProofs();
     } catch (error) {
       throw buildGatewayError(error.message);
     } finally {
@@ -439,6 +492,10 @@ export class LightClient {
       // It freezes this client and throws, if the proofs conflict with either state.
       this.#callJson("merge_state", resultingState);
     }
+  }
+
+  #callWithFields(method, fields) {
+    return this.#callJson(method, new TextEncoder().encode(JSON.stringify(fields)));
   }
 
   #callJson(method, input, nowMs) {

@@ -1,4 +1,4 @@
-import type { Bytes, LightClient, PaymentContent, PaymentFields, Receipt, VerifierError } from "./index.js";
+import type { Bytes, HoldRequest, LightClient, PaymentContent, PaymentFields, Receipt, VerifierError } from "./index.js";
 
 /** An Ed25519 account key. It can wrap a non-extractable `CryptoKey` or a key service. */
 export interface Signer {
@@ -32,20 +32,24 @@ export interface SignedPayment {
   fromSequence: number;
   /** What the receipt must say, if the payment has an idempotency key. */
   keyedTransfer?: PaymentContent;
+  /** The ID of the hold that it places. */
+  holdId?: string;
+  /** A further receipt, which distinguishes this hold or quote from another one with its key. */
+  witness?: { id: string; transfer?: PaymentContent; body?: string };
 }
 
 /**
- * `paid`, `failed` and `expired` are proven and final; only after the last two is it safe to sign the payment anew.
+ * `paid` (for a hold, `held`), `failed` and `expired` are proven and final; only after the last two is it safe to sign the payment anew.
  * `unknown` means that no gateway proved a result in time: call `settlePayment` again.
  * `conflict` means that the idempotency key has executed with another payment or deadline. A payment with a key is never
  * `expired`, because an earlier attempt can have executed: after `unknown`, sign it anew with the same key and deadline.
  */
-export type PaymentResult = { status: "paid" | "failed" | "conflict"; receipt: Receipt } | { status: "expired" | "unknown" };
+export type PaymentResult = { status: "paid" | "held" | "failed" | "conflict"; receipt: Receipt } | { status: "expired" | "unknown" };
 
 export interface SettleOptions {
   /** The time after which no gateway is tried again. By default it ends 60 s after the payment's expiry. */
   timeoutMs?: number;
-  /** Receives each refusal or failure of a gateway. They are unproven, and do not end the call. */
+  /** Receives each refusal or failure of a gateway. They are unproven, and end the call only if every gateway forbids the submission. */
   onError?: (error: VerifierError) => void;
 }
 
@@ -70,3 +74,54 @@ export function settlePayment(
   payment: SignedPayment,
   options?: SettleOptions,
 ): Promise<PaymentResult>;
+
+/** As `signPayment` for many orders, with one proof of the fees. It signs none if one is invalid. */
+export function signPayments(client: LightClient, gatewayUrls: (string | URL)[], signer: Signer, orders: PaymentOptions[]): Promise<SignedPayment[]>;
+
+/** As `settlePayment` for many payments of one sender, which it submits and proves in pages. `timeoutMs` applies to each that this leaves open. */
+export function settlePayments(client: LightClient, gatewayUrls: (string | URL)[], payments: SignedPayment[], options?: SettleOptions): Promise<PaymentResult[]>;
+
+/** As `signPayment`, for a hold that its recipient can capture until `holdUntilMs`, with the preimage of the hexadecimal SHA-256 `hashLock`. */
+export function signHold(
+  client: LightClient,
+  gatewayUrls: (string | URL)[],
+  signer: Signer,
+  options: PaymentOptions & { holdUntilMs: number; hashLock?: string },
+): Promise<SignedPayment>;
+
+/** Returns what the URI of a merchant's request asks for. Show it to the customer before `signRequestedHold`. */
+export function reviewHoldRequest(client: LightClient, gatewayUrls: (string | URL)[], request: string): Promise<HoldRequest>;
+
+/** As `signHold`, for a merchant's request. The ledger places it once: any later attempt is `failed`, with the result `hold_exists`. */
+export function signRequestedHold(
+  client: LightClient,
+  gatewayUrls: (string | URL)[],
+  signer: Signer,
+  request: string,
+  options?: Pick<PaymentOptions, "validityMs" | "acceptsHighFee">,
+): Promise<SignedPayment>;
+
+type QuotedAmount = PaymentContent["amount"];
+
+/** Every leg and fee of a quote. The dealer pays the fees. */
+export interface QuoteView {
+  order: string;
+  dealer: string;
+  customer: string;
+  expires_ms: number;
+  legs: { role: "payout" | "payment" | "commission"; from: string; to: string; lane: number; amount: QuotedAmount; reference: string | null; fee: QuotedAmount; id: string }[];
+  customer_pays: QuotedAmount[];
+  max_fees: QuotedAmount[];
+}
+
+/** Checks the signatures in the text of a quote file, and returns its content. The dealer wrote it, so compare it with the order. */
+export function reviewQuote(client: LightClient, gatewayUrls: (string | URL)[], quote: string): Promise<QuoteView>;
+
+/** Signs `quote` as its customer, if it has the key and the deadline of `order`. Of all quotes for an order, at most one is `paid`. */
+export function signQuote(
+  client: LightClient,
+  gatewayUrls: (string | URL)[],
+  signer: Signer,
+  quote: string,
+  order: { idempotencyKey: string; deadlineMs: number },
+): Promise<SignedPayment>;

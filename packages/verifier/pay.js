@@ -1,7 +1,11 @@
-// Signs a payment and proves its result. pay.d.ts documents it.
+// Signs payments, holds and quotes. pay.d.ts documents it.
 import { parseAmount, toBaseUnits } from "./amounts.js";
-import { VerifierError } from "./index.js";
-import { isGatewayError, sleep, tryGateways } from "./search.js";
+import { VerifierError, encodeHex } from "./index.js";
+import { reviewHoldRequest } from "./hold.js";
+import { fetchAssets, tryGateways } from "./search.js";
+
+export { settlePayment, settlePayments } from "./settlement.js";
+export { reviewHoldRequest };
 
 const OPTION_NAMES = ["recipient", "asset", "amount", "reference", "lane", "idempotencyKey", "deadlineMs", "validityMs", "acceptsHighFee"];
 const DEFAULT_VALIDITY_MS = 30_000;
@@ -9,17 +13,11 @@ const MAX_VALIDITY_MS = 240_000;
 const MAX_KEY_LIFETIME_MS = 15 * 24 * 3_600_000;
 /** Time from the block that publishes a higher fee to the first that charges it. */
 const FEE_NOTICE_MS = 300_000;
-/** Time after a payment's expiry for which gateways are asked for a proof of its result. */
-const PROOF_TIMEOUT_MS = 60_000;
 /** Time for which a payment waits for a gateway that is temporarily unavailable, before it is signed. */
 const TERMS_TIMEOUT_MS = 60_000;
-const POLL_INTERVAL_MS = 100;
-/** Time after which the next gateway gets the payment too. */
-const RESUBMISSION_INTERVAL_MS = 2_000;
 /** The PKCS #8 encoding of an Ed25519 private key before its seed (RFC 8410, section 10.3). */
 const PKCS8_PREFIX = "302e020100300506032b657004220420";
 
-const encodeHex = (bytes) => Array.from(new Uint8Array(bytes), (byte) => byte.toString(16).padStart(2, "0")).join("");
 const decodeHex = (text) => Uint8Array.from(text.match(/../g), (digits) => parseInt(digits, 16));
 
 function parseKeyFile(text) {
@@ -46,7 +44,7 @@ export async function importKeyFile(keyFileText) {
  */
 const estimateTimeMs = (client) => Math.max(Date.now(), client.getStatus().finalized_timestamp_ms);
 
-/** Returns the expiry, and the sender's account and the assets from blocks that publish every fee that can apply until then. */
+/** Returns the present time, and the sender's account and the assets from blocks that publish every fee that can apply for `validityMs`. */
 async function fetchTerms(client, gatewayUrl, sender, validityMs) {
   await client.startFromCheckpoint(gatewayUrl);
   const accountBlock = await client.fetchAccount(gatewayUrl, sender);
@@ -56,8 +54,7 @@ async function fetchTerms(client, gatewayUrl, sender, validityMs) {
   if (ageMs + validityMs >= FEE_NOTICE_MS) {
     throw new VerifierError({ message: `gateway's finalized block is ${ageMs} ms old`, recovery: "change_gateway" });
   }
-  const validUntilMs = block.timestamp_ms + ageMs + validityMs;
-  return { account: accountBlock.account, assets: block.governance?.assets ?? [], validUntilMs };
+  return { account: accountBlock.account, assets: block.governance?.assets ?? [], timeMs: block.timestamp_ms + ageMs };
 }
 
 function checkFee(assets, { asset, amount }) {
@@ -91,99 +88,95 @@ function buildKeyFields(client, { idempotencyKey, deadlineMs }, validUntilMs) {
   return { key: { name: idempotencyKey, deadlineS }, validUntilMs: Math.min(validUntilMs, deadlineS * 1000) };
 }
 
-export async function signPayment(client, gatewayUrls, signer, options) {
-  const { recipient, asset, amount, reference, lane, validityMs = DEFAULT_VALIDITY_MS, acceptsHighFee } = options;
+/**
+ * Returns the result of `fetchTerms` for the account of `signer`.
+ * @param {import("./index.js").LightClient} client
+ * @param {(string | URL)[]} gatewayUrls
+ * @param {import("./pay.js").Signer} signer
+ * @param {number} validityMs
+ */
+function requestTerms(client, gatewayUrls, signer, validityMs) {
+  if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
+  const sender = client.formatAddress(signer.publicKey);
+  return tryGateways(client, gatewayUrls, (gatewayUrl) => fetchTerms(client, gatewayUrl, sender, validityMs), TERMS_TIMEOUT_MS);
+}
+
+/**
+ * Checks the names of `options`, and returns their validity.
+ * @param {import("./pay.js").PaymentOptions} options
+ */
+function checkOptions(options) {
+  const { validityMs = DEFAULT_VALIDITY_MS } = options;
   const unknownName = Object.keys(options).find((name) => !OPTION_NAMES.includes(name));
   if (unknownName) throw new TypeError(`unknown field \`${unknownName}\`, expected one of ${OPTION_NAMES.join(", ")}`);
-  if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
-  if (!(validityMs > 0 && validityMs <= MAX_VALIDITY_MS)) {
-    throw new RangeError(`validityMs ${validityMs} is not in 1 to ${MAX_VALIDITY_MS}`);
-  }
-  const sender = client.formatAddress(signer.publicKey);
-  const requestTerms = (gatewayUrl) => fetchTerms(client, gatewayUrl, sender, validityMs);
-  const { account, assets, validUntilMs } = await tryGateways(client, gatewayUrls, requestTerms, TERMS_TIMEOUT_MS);
-  // The 53 bits of a safe integer never have the prefix of a single-use salt.
-  const salt = Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);
-  const payment = { recipient, asset, amount, lane, reference: reference?.normalize("NFC") };
-  const fields = { ...payment, sender, salt, validUntilMs, ...buildKeyFields(client, options, validUntilMs) };
-  const { message } = client.buildPayment(fields);
-  if (!acceptsHighFee) checkFee(assets, payment);
-  const signature = encodeHex(await signer.sign(new Uint8Array(message)));
-  const { id, transaction, transfer } = client.buildPayment({ ...fields, signature });
-  const fromSequence = account.outgoing_sequence + 1;
-  return { id, transaction, sender, validUntilMs: fields.validUntilMs, fromSequence, ...(fields.key && { keyedTransfer: transfer }) };
+  if (!(validityMs > 0 && validityMs <= MAX_VALIDITY_MS)) throw new RangeError(`validityMs ${validityMs} is not in 1 to ${MAX_VALIDITY_MS}`);
+  return validityMs;
 }
 
 /**
- * Returns the status that `receipt` proves. With a key, it can be the receipt of another attempt.
- * @param {import("./pay.js").SignedPayment} payment
- * @param {import("./index.js").Receipt} receipt
+ * Signs one transaction for each of `orders`, after it has checked them all.
+ * @param {import("./index.js").LightClient} client
+ * @param {(string | URL)[]} gatewayUrls
+ * @param {import("./pay.js").Signer} signer
+ * @param {import("./pay.js").PaymentOptions[]} orders
+ * @param {import("./index.js").PaymentFields["hold"]} [hold]
  */
-function deriveStatus({ id, keyedTransfer }, receipt) {
-  const describeTransfer = (transfer) =>
-    [transfer?.recipient, transfer?.lane, transfer?.amount.asset, transfer?.amount.value, transfer?.reference?.kind, transfer?.reference?.hex].join();
-  const hasOtherContent = keyedTransfer && receipt.result !== "cancelled" && describeTransfer(receipt.transfer) !== describeTransfer(keyedTransfer);
-  if (receipt.id !== id || hasOtherContent) return "conflict";
-  return receipt.result === "success" ? "paid" : "failed";
-}
-
-/**
- * Returns the payment's receipt, `null` if it is proven never to execute, or else `undefined`. It reads the sender's receipts
- * until `deadline`, and moves `payment.fromSequence` past them, so that the next gateway continues.
- */
-async function auditPayment(client, gatewayUrl, payment, deadline) {
-  const { id, sender, validUntilMs } = payment;
-  const { timestamp_ms, account } = await client.fetchAccount(gatewayUrl, sender);
-  if (timestamp_ms <= validUntilMs) return undefined;
-  for (let pageCount = 0; payment.fromSequence <= account.outgoing_sequence; pageCount += 1) {
-    if (pageCount > 0 && performance.now() > deadline) return undefined;
-    const { fromSequence } = payment;
-    const receipts = await client.fetchOutgoingReceipts(gatewayUrl, { address: sender, fromSequence });
-    if (receipts.length === 0) {
-      throw new VerifierError({ message: `gateway withheld receipt ${fromSequence} of ${sender}`, recovery: "change_gateway" });
-    }
-    const receipt = receipts.find((it) => it.id === id);
-    if (receipt) return receipt;
-    payment.fromSequence += receipts.length;
-  }
-  return null;
-}
-
-/** Submits `payment` to one gateway, and polls it. The result is that of `auditPayment`. */
-async function pollGateway(client, gatewayUrl, payment, reportError) {
-  await client.startFromCheckpoint(gatewayUrl);
-  let isSubmissionDue = true;
-  for (const deadline = performance.now() + RESUBMISSION_INTERVAL_MS; performance.now() < deadline; ) {
-    if (isSubmissionDue && Date.now() <= payment.validUntilMs) {
-      // A refusal proves nothing: another gateway, or an earlier call, can have passed the payment on.
-      const refusal = await client.submitTransaction(gatewayUrl, payment.transaction).catch((error) => error);
-      if (refusal) reportError(refusal);
-      isSubmissionDue = refusal?.code === "not_caught_up";
-    }
-    const receipt = await (payment.keyedTransfer ? client.fetchKeyReceipt(gatewayUrl, payment.id) : client.fetchReceipt(gatewayUrl, payment.id));
-    if (receipt) return receipt;
-    if (Date.now() > payment.validUntilMs) return auditPayment(client, gatewayUrl, payment, deadline);
-    await sleep(POLL_INTERVAL_MS);
-  }
-}
-
-export async function settlePayment(client, gatewayUrls, { ...payment }, { timeoutMs, onError } = {}) {
-  if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
-  const deadline = performance.now() + (timeoutMs ?? Math.max(payment.validUntilMs - Date.now(), 0) + PROOF_TIMEOUT_MS);
-  const reportError = (error) => {
-    if (!isGatewayError(error)) throw error;
-    onError?.(error);
+async function signOrders(client, gatewayUrls, signer, orders, hold) {
+  const validitiesMs = orders.map(checkOptions);
+  const { account, assets, timeMs } = await requestTerms(client, gatewayUrls, signer, validitiesMs.reduce((max, it) => Math.max(max, it), 0));
+  const [sender, fromSequence] = [client.formatAddress(signer.publicKey), account.outgoing_sequence + 1];
+  const drafts = orders.map((options, index) => {
+    const { recipient, asset, amount, reference, lane } = options;
+    const validUntilMs = Math.min(timeMs + validitiesMs[index], 1000 * (hold?.requestExpiryS ?? Infinity));
+    // The 53 bits of a safe integer never have the prefix of a single-use salt.
+    const salt = Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);
+    const payment = { recipient, asset, amount, lane, reference: reference?.normalize("NFC") };
+    const fields = { ...payment, sender, salt, validUntilMs, hold, ...buildKeyFields(client, options, validUntilMs) };
+    const { message } = client.buildPayment(fields);
+    if (!options.acceptsHighFee) checkFee(assets, payment);
+    return { fields, message };
+  });
+  const signDraft = async ({ fields, message }) => {
+    const signature = encodeHex(await signer.sign(new Uint8Array(message)));
+    const { id, transaction, transfer, holdId, witness } = client.buildPayment({ ...fields, signature });
+    const optionalFields = { ...(fields.key && { keyedTransfer: transfer }), ...(holdId && { holdId }), ...(witness && { witness }) };
+    return { id, transaction, sender, validUntilMs: fields.validUntilMs, fromSequence, ...optionalFields };
   };
-  const auditedUrls = new Set();
-  // Each gateway has a turn, so that a slow first one cannot use up the time of every call.
-  for (let index = 0; index < gatewayUrls.length || performance.now() < deadline; index += 1) {
-    const gatewayUrl = gatewayUrls[index % gatewayUrls.length];
-    const receipt = await pollGateway(client, gatewayUrl, payment, reportError).catch(reportError);
-    if (receipt) return { status: deriveStatus(payment, receipt), receipt };
-    if (receipt === null && !payment.keyedTransfer) return { status: "expired" };
-    // This attempt has not executed, but another gateway can have the receipt of an earlier one.
-    if (receipt === null && auditedUrls.add(gatewayUrl).size === gatewayUrls.length) break;
-    await sleep(POLL_INTERVAL_MS);
+  return Promise.all(drafts.map(signDraft));
+}
+
+export const signPayments = (client, gatewayUrls, signer, orders) => signOrders(client, gatewayUrls, signer, orders);
+
+export const signPayment = async (client, gatewayUrls, signer, options) => (await signOrders(client, gatewayUrls, signer, [options]))[0];
+
+export async function signHold(client, gatewayUrls, signer, { holdUntilMs, hashLock, ...options }) {
+  if (!Number.isSafeInteger(holdUntilMs)) throw new TypeError(`holdUntilMs ${holdUntilMs} is not a Unix time in ms`);
+  return (await signOrders(client, gatewayUrls, signer, [options], { expiryS: Math.floor(holdUntilMs / 1000), hashLock }))[0];
+}
+
+export async function signRequestedHold(client, gatewayUrls, signer, request, { validityMs, acceptsHighFee } = {}) {
+  const { transfer, expiresMs, holdUntilMs } = await reviewHoldRequest(client, gatewayUrls, request);
+  if (expiresMs <= estimateTimeMs(client)) {
+    throw new VerifierError({ message: `the request expired at Unix time ${expiresMs} ms`, recovery: null, code: "expired" });
   }
-  return { status: "unknown" };
+  const { recipient, lane, amount, reference } = transfer;
+  const options = { recipient, lane, asset: amount.asset, amount: amount.value, reference: reference.text, validityMs, acceptsHighFee };
+  return (await signOrders(client, gatewayUrls, signer, [options], { expiryS: holdUntilMs / 1000, requestExpiryS: expiresMs / 1000 }))[0];
+}
+
+export async function reviewQuote(client, gatewayUrls, quote) {
+  await fetchAssets(client, gatewayUrls);
+  return client.describeQuote(quote);
+}
+
+export async function signQuote(client, gatewayUrls, signer, quote, { idempotencyKey, deadlineMs }) {
+  const { account } = await requestTerms(client, gatewayUrls, signer, 0);
+  const { order, dealer, expires_ms: validUntilMs } = client.describeQuote(quote);
+  if (order !== idempotencyKey) throw new VerifierError({ message: "the quote's order is not idempotencyKey", recovery: null });
+  const { deadlineS } = buildKeyFields(client, { idempotencyKey, deadlineMs }, validUntilMs).key;
+  const controls = await tryGateways(client, gatewayUrls, (gatewayUrl) => client.fetchControls(gatewayUrl, dealer));
+  const fields = { quote, customer: account.address, deadlineS, controls };
+  const signature = encodeHex(await signer.sign(new Uint8Array(client.buildExchange(fields).message)));
+  const { id, transaction, transfer, witness } = client.buildExchange({ ...fields, signature });
+  return { id, transaction, sender: account.address, validUntilMs, fromSequence: account.outgoing_sequence + 1, keyedTransfer: transfer, witness };
 }

@@ -1,6 +1,6 @@
 // Finds the refunds of a till's payments among its account's outgoing receipts. It is internal to the package.
 import { formatAmount, toBaseUnits } from "./amounts.js";
-import { subtractRange } from "./search.js";
+import { applyRule } from "./index.js";
 
 /**
  * @typedef {import("./till.js").Payment} Payment
@@ -11,12 +11,32 @@ import { subtractRange } from "./search.js";
 export const createRefundSearch = () => ({ nextOutgoingSequence: 1, unexaminedRanges: [] });
 
 /**
+ * Returns the search of `store` after the rule `name` of crates/tilbury-terminal/src/refunds.rs. Block positions are timestamps.
+ * @param {TillStore} store
+ * @param {string} name
+ * @param {...unknown} values
+ */
+function applySearchRule({ progress: { nextOutgoingSequence, unexaminedRanges } }, name, ...values) {
+  return applyRule(name, { nextOutgoingSequence, unexaminedRanges }, ...values);
+}
+
+/**
+ * Records that the outgoing receipts of `range` are skipped or, with the `timestampMs` of the first, examined.
+ * @param {TillStore} store
+ * @param {[number, number]} range
+ * @param {number | null} timestampMs
+ */
+export function removeExaminedRange(store, range, timestampMs) {
+  Object.assign(store.progress, applySearchRule(store, "remove_examined_range", range, timestampMs));
+}
+
+/**
  * Returns an unexamined range that can include a refund of `payment`.
  * @param {TillStore} store
  * @param {Payment} payment
  */
-export function findUnexaminedRange({ progress }, { timestampMs }) {
-  return progress.unexaminedRanges.find(([, , untilMs]) => timestampMs <= untilMs);
+export function findUnexaminedRange(store, { timestampMs }) {
+  return applySearchRule(store, "retain_refund_candidates", timestampMs).unexaminedRanges[0];
 }
 
 /** @param {import("./till.js").Refund[]} refunds */
@@ -55,12 +75,16 @@ export function matchRefunds({ payments, unmatchedRefunds }, paymentId) {
 }
 
 /**
+ * Returns the time of the oldest refundable payment, or of any that precedes every unexamined range, or `null`.
  * @param {TillStore} store
- * @param {number} untilMs
  */
-function hasRefundablePayment({ payments }, untilMs) {
-  for (const { timestampMs } of payments.iterateIndex("refundable")) if (timestampMs <= untilMs) return true;
-  return false;
+function findRefundableTimeMs({ payments, progress }) {
+  let minTimeMs = null;
+  for (const { timestampMs } of payments.iterateIndex("refundable")) {
+    minTimeMs = Math.min(minTimeMs ?? Infinity, timestampMs);
+    if (progress.unexaminedRanges.every(([, , untilMs]) => timestampMs <= untilMs)) break;
+  }
+  return minTimeMs;
 }
 
 /**
@@ -70,7 +94,7 @@ function hasRefundablePayment({ payments }, untilMs) {
 export function pruneRefundSearch(store) {
   const { progress, unmatchedRefunds } = store;
   if (progress.position.gaps.length > 0) return;
-  progress.unexaminedRanges = progress.unexaminedRanges.filter(([, , untilMs]) => hasRefundablePayment(store, untilMs));
+  Object.assign(progress, applySearchRule(store, "retain_refund_candidates", findRefundableTimeMs(store)));
   for (const refund of unmatchedRefunds.listRows()) unmatchedRefunds.deleteRow(refund);
 }
 
@@ -90,11 +114,8 @@ export function deleteAbandonedRefunds(store) {
  * @param {TillStore} store
  * @param {{ timestampMs: number, outgoingSequence: number }} audit
  */
-export function countOutgoingReceipts({ progress }, { timestampMs, outgoingSequence }) {
-  if (outgoingSequence < progress.nextOutgoingSequence) return;
-  // The audited state excludes its own block.
-  progress.unexaminedRanges = [...progress.unexaminedRanges, [progress.nextOutgoingSequence, outgoingSequence, timestampMs - 1]];
-  progress.nextOutgoingSequence = outgoingSequence + 1;
+export function countOutgoingReceipts(store, { timestampMs, outgoingSequence }) {
+  Object.assign(store.progress, applySearchRule(store, "count_outgoing_receipts", outgoingSequence, timestampMs));
 }
 
 /**
@@ -102,8 +123,7 @@ export function countOutgoingReceipts({ progress }, { timestampMs, outgoingSeque
  * @param {import("./search.js").Page} page
  */
 export function examinePage(store, page) {
-  const limitTime = ([first, last, untilMs]) => [first, last, last < page.fromSequence ? Math.min(untilMs, page.receipts[0].timestamp_ms) : untilMs];
-  store.progress.unexaminedRanges = subtractRange(store.progress.unexaminedRanges, page.fromSequence, page.receipts.length).map(limitTime);
+  removeExaminedRange(store, [page.fromSequence, page.fromSequence + page.receipts.length - 1], page.receipts[0].timestamp_ms);
   for (const { id, result, transfer } of page.receipts) {
     if (result !== "success" || transfer?.reference?.kind !== "refund") continue;
     const { recipient, amount, reference } = transfer;

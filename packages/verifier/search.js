@@ -1,5 +1,5 @@
 // Searches gateways for the receipts of missing ranges. It is internal to the package.
-import { VerifierError, applyRule } from "./index.js";
+import { VerifierError } from "./index.js";
 
 /**
  * @typedef {import("./index.js").LightClient} LightClient
@@ -12,11 +12,20 @@ import { VerifierError, applyRule } from "./index.js";
 const MIN_FULL_PAGE_LENGTH = 16;
 
 /** The codes of a gateway that is starting, was paused or is busy. */
-const TEMPORARY_CODES = ["no_answer", "not_caught_up", "overloaded", "rate_limited"];
+export const TEMPORARY_CODES = ["no_answer", "not_caught_up", "overloaded", "rate_limited"];
 const ROUND_DELAY_MS = 500;
 
 /** @param {unknown} error */
 export const isGatewayError = (error) => error instanceof VerifierError && ![null, "import_checkpoint"].includes(error.recovery);
+
+/**
+ * Returns a function that passes the error of a gateway to `onError`, and rethrows any other.
+ * @param {(error: VerifierError) => void} [onError]
+ */
+export const createErrorReporter = (onError) => (error) => {
+  if (!isGatewayError(error)) throw error;
+  onError?.(error);
+};
 
 /** @param {number} delayMs */
 export const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
@@ -50,16 +59,11 @@ export async function tryGateways(client, gatewayUrls, request, timeoutMs = 0) {
 }
 
 /**
- * Returns `ranges` without the `count` sequence numbers from `fromSequence`.
- * @param {Range[]} ranges
- * @param {number} fromSequence
- * @param {number} count
- * @returns {Range[]}
+ * Gives `client` the chain's present assets and fees.
+ * @param {LightClient} client
+ * @param {(string | URL)[]} gatewayUrls
  */
-export function subtractRange(ranges, fromSequence, count) {
-  const removed = [fromSequence, fromSequence + count - 1].map((sequence) => Math.max(sequence, 0));
-  return ranges.flatMap(([first, last, ...values]) => applyRule("subtract_range", [first, last], removed).map((part) => [...part, ...values]));
-}
+export const fetchAssets = (client, gatewayUrls) => tryGateways(client, gatewayUrls, (url) => client.startFromCheckpoint(url).then(() => client.fetchGovernance(url)));
 
 /** The search in one stream: a lane or, without `lane`, an account's outgoing receipts. */
 export class ReceiptSearch {

@@ -1,4 +1,4 @@
-import type { LightClient, VerifierError } from "./index.js";
+import type { HoldOutcome, HoldRequest, LightClient, VerifierError } from "./index.js";
 
 /** An operation on an invoice is refused, and has changed nothing. */
 export class InvoiceError extends Error {}
@@ -81,6 +81,13 @@ export class Till {
   followLane(gatewayUrls: (string | URL)[]): AsyncGenerator<{ payments: Payment[]; error?: VerifierError }, never>;
   /** `amount` is a decimal string. Repeating an open invoice returns it. */
   openInvoice(terms: { asset: string; amount: string; reference?: string; expiresInS?: number }): Promise<Invoice>;
+  /** Returns a request to reserve `amount`. A customer has `expiresInS`, by default 120, and the merchant then has `holdForS` to capture. */
+  requestHold(terms: { asset: string; amount: string; holdForS: number; reference?: string; expiresInS?: number }): Promise<HoldRequest>;
+  /**
+   * Resolves once a gateway of `followLane` proves the outcome of the URI `request`. The till does not store requests, so pass the
+   * same one after a restart. The status is `unknown` if no gateway has proven one a minute after the request's expiry.
+   */
+  waitForHold(request: string, options?: { signal?: AbortSignal; onError?: (error: VerifierError) => void }): Promise<HoldOutcome | { status: "unknown" }>;
   getInvoice(reference: string): Invoice;
   /** Resolves once the invoice is paid, cancelled or expired. */
   waitForOutcome(reference: string, options?: { signal?: AbortSignal }): Promise<Invoice>;

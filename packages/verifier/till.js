@@ -1,11 +1,12 @@
 // Runs the sales of one lane. till.d.ts documents it, and docs/checkout.md has the rules.
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
 import { ChainClock } from "./clock.js";
+import { waitForHold } from "./hold.js";
 import { VerifierError, applyRule, loadModule } from "./index.js";
 import { convertBaseUnits } from "./migrations.js";
-import { examinePage, findUnexaminedRange, isRefundable, pruneRefundSearch, sumRefunds } from "./refunds.js";
+import { examinePage, findUnexaminedRange, isRefundable, pruneRefundSearch, removeExaminedRange, sumRefunds } from "./refunds.js";
 import { InvoiceError, applyAudit, applyPayment, compareSequences, findExpiredInvoices, findInvoice, findOpenInvoice, recordFreeze, selectPayments } from "./sales.js";
-import { ReceiptSearch, isGatewayError, sleep, subtractRange, tryGateways } from "./search.js";
+import { ReceiptSearch, isGatewayError, sleep, tryGateways } from "./search.js";
 import { TillStore } from "./store.js";
 import { watchPayments } from "./watch.js";
 
@@ -18,6 +19,7 @@ const NEWEST_BLOCK_TIMEOUT_MS = 3_000;
 const FIRST_COUNT_TIMEOUT_MS = 5_000;
 /** Two blocks after a final one can have commit certificates, and an audit omits its own block. */
 const SETTLEMENT_BLOCK_COUNT = 3;
+const DEFAULT_HOLD_REQUEST_LIFETIME_S = 120;
 const POLL_INTERVAL_MS = 25;
 const FROZEN_MESSAGE = "two conflicting proofs have frozen the client";
 
@@ -201,6 +203,20 @@ export class Till {
     return this.getInvoice(reference);
   }
 
+  async requestHold({ asset, amount, reference = `HOLD-${crypto.randomUUID()}`, expiresInS = DEFAULT_HOLD_REQUEST_LIFETIME_S, holdForS }) {
+    await this.#lastChange;
+    if (!this.#findAsset(asset) && this.#gatewayUrls) await this.#fetchAssets().catch(() => {});
+    this.#checkUnfrozen();
+    const transfer = { recipient: this.#lane.address, lane: this.#lane.lane, ...this.#parseAmount(asset, amount), reference: reference.normalize("NFC") };
+    return this.#client.createHoldRequest({ ...transfer, timeMs: this.#clock.estimateTimeMs(), expiresInS, holdForS });
+  }
+
+  async waitForHold(request, options) {
+    if (!this.#gatewayUrls) throw new InvoiceError("waitForHold needs a running followLane");
+    // The client's state is stored, also if a conflict has frozen it.
+    return waitForHold(this.#client, this.#gatewayUrls, request, options).finally(() => this.#changeState(() => {}));
+  }
+
   async cancelInvoice(reference) {
     await this.#changeState((store) => {
       if (["cancelled", "expired"].includes(findInvoice(store, reference).status)) return;
@@ -264,9 +280,7 @@ export class Till {
     if (![firstSequence, lastSequence].every(Number.isSafeInteger) || firstSequence > lastSequence) {
       throw new RangeError(`${firstSequence} to ${lastSequence} is not a range of sequence numbers`);
     }
-    return this.#changeState((store) => {
-      store.progress.unexaminedRanges = subtractRange(store.progress.unexaminedRanges, firstSequence, lastSequence + 1 - firstSequence);
-    });
+    return this.#changeState((store) => removeExaminedRange(store, [Math.max(firstSequence, 0), Math.max(lastSequence, 0)], null));
   }
 
   listPayments({ untilMs = Infinity, sinceMs = untilMs < Infinity ? 0 : undefined } = {}) {

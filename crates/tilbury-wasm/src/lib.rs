@@ -7,6 +7,7 @@
 #![expect(unsafe_code, reason = "an exported symbol needs the `no_mangle` attribute")]
 
 mod error;
+mod offers;
 mod payment;
 mod rules;
 mod session;

@@ -4,8 +4,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tilbury_api::{AmountView, ReferenceView, parse_amount};
 use tilbury_types::{
-    Action, Address, AssetId, AssetRecord, Authorization, ChainId, Compound, Ed25519Signature, IdempotencyKey, KeyId,
-    KeyedReceiptId, Lane, Leg, Reference, ShortBytes, Transaction, TransactionBody, Transfer, decode, encode,
+    Action, Address, AssetId, AssetRecord, Authorization, ChainId, Compound, Ed25519Signature, Hash, Hold,
+    IdempotencyKey, KeyId, KeyedReceiptId, Lane, Leg, Reference, ShortBytes, Transaction, TransactionBody, Transfer,
+    decode, encode,
 };
 
 use crate::error::CallError;
@@ -14,12 +15,9 @@ use crate::error::CallError;
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 struct PaymentFields {
     sender: Address,
-    recipient: Address,
-    #[serde(default)]
-    lane: Lane,
-    asset: String,
-    amount: String,
-    reference: Option<String>,
+    #[serde(flatten)]
+    transfer: TransferFields,
+    hold: Option<HoldFields>,
     salt: u64,
     valid_until_ms: u64,
     key: Option<KeyFields>,
@@ -33,6 +31,34 @@ struct KeyFields {
     deadline_s: u32,
 }
 
+#[derive(Deserialize)]
+pub(crate) struct TransferFields {
+    recipient: Address,
+    #[serde(default)]
+    lane: Lane,
+    asset: String,
+    amount: String,
+    pub(crate) reference: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct HoldFields {
+    expiry_s: u32,
+    hash_lock: Option<Hash>,
+    request_expiry_s: Option<u32>,
+}
+
+/// Returns what the receipt of `transfer` says.
+pub(crate) fn describe_transfer(assets: &[AssetRecord], transfer: &Transfer) -> Value {
+    json!({
+        "recipient": transfer.recipient,
+        "lane": transfer.lane,
+        "amount": AmountView::new(assets, transfer.asset, transfer.amount),
+        "reference": ReferenceView::new(&transfer.reference),
+    })
+}
+
 /// Returns the text form of the public key `input`.
 pub(crate) fn format_address(input: &[u8]) -> Result<Value, CallError> {
     Ok(json!(decode::<Address>(input).map_err(|_| CallError::from_input("publicKey must have 32 bytes"))?))
@@ -43,19 +69,21 @@ pub(crate) fn format_address(input: &[u8]) -> Result<Value, CallError> {
 pub(crate) fn build_payment(chain_id: &ChainId, assets: &[AssetRecord], input: &[u8]) -> Result<Value, CallError> {
     let fields: PaymentFields = serde_json::from_slice(input)
         .map_err(|error| CallError::from_input(format_args!("invalid payment: {error}")))?;
-    let transfer = build_transfer(assets, &fields)?;
-    let transfer_view = json!({
-        "recipient": transfer.recipient,
-        "lane": transfer.lane,
-        "amount": AmountView::new(assets, transfer.asset, transfer.amount),
-        "reference": ReferenceView::new(&transfer.reference),
-    });
+    let transfer = build_transfer(assets, &fields.transfer)?;
+    let transfer_view = describe_transfer(assets, &transfer);
     let key = fields
         .key
         .map(|KeyFields { name, deadline_s }| IdempotencyKey { id: KeyId::derive(name.as_bytes(), 0), deadline_s });
-    let action = match key {
-        Some(_) => Compound::new(key, vec![Leg::Transfer(transfer)]).into(),
-        None => Action::Transfer(transfer),
+    let hold = fields.hold.map(|HoldFields { expiry_s, hash_lock, request_expiry_s }| Hold {
+        transfer: transfer.clone(),
+        expiry_s,
+        hash_lock,
+        request_expiry_s,
+    });
+    let action = match (&hold, key) {
+        (Some(hold), _) => Compound::new(key, vec![hold.clone().into()]).into(),
+        (None, Some(_)) => Compound::new(key, vec![Leg::Transfer(transfer)]).into(),
+        (None, None) => Action::Transfer(transfer),
     };
     let body = TransactionBody::new(chain_id, fields.sender, fields.salt, fields.valid_until_ms, action);
     body.check_structure(chain_id).and_then(|()| body.check_keys()).map_err(CallError::from_input)?;
@@ -65,7 +93,14 @@ pub(crate) fn build_payment(chain_id: &ChainId, assets: &[AssetRecord], input: &
         let prefix = key.id.compute_receipt_prefix(chain_id, &fields.sender);
         KeyedReceiptId { prefix, deadline_s: key.deadline_s, leg_count: 1, leg_index: 0 }.to_id()
     });
+    let hold_id = hold.as_ref().map(|hold| hold.compute_id(&receipt_id));
+    // Only the terms receipt has the expiry and the hash lock, with which another attempt of the key can differ.
+    let witness = hold.zip(hold_id).filter(|_| key.is_some()).map(|(hold, id)| {
+        json!({ "id": id.to_terms_id(), "transfer": describe_transfer(assets, &hold.to_terms_transfer()) })
+    });
     Ok(json!({
+        "holdId": hold_id,
+        "witness": witness,
         "id": receipt_id,
         "transfer": transfer_view,
         "message": id.to_message().as_slice(),
@@ -73,7 +108,7 @@ pub(crate) fn build_payment(chain_id: &ChainId, assets: &[AssetRecord], input: &
     }))
 }
 
-fn build_transfer(assets: &[AssetRecord], fields: &PaymentFields) -> Result<Transfer, CallError> {
+pub(crate) fn build_transfer(assets: &[AssetRecord], fields: &TransferFields) -> Result<Transfer, CallError> {
     let (asset, record) = ((0..).map(AssetId).zip(assets).find(|(_, it)| it.code.eq_ignore_ascii_case(&fields.asset)))
         .ok_or_else(|| CallError::from_input(format_args!("asset {:?} is unknown", fields.asset)))?;
     let amount = parse_amount(&fields.amount, record.decimals)

@@ -5,10 +5,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tilbury_terminal::audit::{AuditRecord, Backlog, DEFAULT_MAX_STALENESS_MS, compute_max_block_age_ms};
 use tilbury_terminal::clock::{ChainClock, TimeSample};
-use tilbury_terminal::gaps::{Position, subtract_range};
+use tilbury_terminal::gaps::Position;
 use tilbury_terminal::invoice::{
     AssetAmount, IncomingPayment, Lifetime, NamedInvoice, UnresolvedPayment, compute_expiry_ms, select_payments,
 };
+use tilbury_terminal::refunds::RefundSearch;
 use tilbury_terminal::start::StartCheck;
 
 use crate::error::CallError;
@@ -23,7 +24,9 @@ fn call_with_json<A: DeserializeOwned, R: Serialize>(input: &[u8], function: fn(
 
 /// Runs the function `name`, if there is one.
 pub(crate) fn apply_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallError>> {
-    [apply_clock_rule, apply_lane_rule, apply_invoice_rule].into_iter().find_map(|apply| apply(name, input))
+    [apply_clock_rule, apply_lane_rule, apply_invoice_rule, apply_refund_rule]
+        .into_iter()
+        .find_map(|apply| apply(name, input))
 }
 
 fn apply_clock_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallError>> {
@@ -56,9 +59,6 @@ fn apply_lane_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallErro
             call_with_json(input, |(mut backlog, page_length, next_sequence, now_ms): (Backlog, _, _, _)| {
                 (backlog.record_page(page_length, next_sequence, now_ms), backlog)
             })
-        }
-        b"subtract_range" => {
-            call_with_json(input, |(range, removed)| subtract_range(range, removed).collect::<Vec<_>>())
         }
         b"skip_to_sequence" => call_with_json(input, |(mut position, sequence): (Position, _)| {
             position.skip_to_sequence(sequence);
@@ -101,6 +101,24 @@ fn apply_invoice_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallE
                 select_payments(&price, candidates, &sequences)
             },
         ),
+        _ => return None,
+    })
+}
+
+fn apply_refund_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallError>> {
+    Some(match name {
+        b"count_outgoing_receipts" => call_with_json(input, |(mut search, count, time_ms): (RefundSearch, _, _)| {
+            search.record_audit(count, time_ms);
+            search
+        }),
+        b"remove_examined_range" => call_with_json(input, |(mut search, range, time_ms): (RefundSearch, _, _)| {
+            search.remove_range(range, time_ms);
+            search
+        }),
+        b"retain_refund_candidates" => call_with_json(input, |(mut search, time_ms): (RefundSearch, _)| {
+            search.retain_candidates(time_ms);
+            search
+        }),
         _ => return None,
     })
 }

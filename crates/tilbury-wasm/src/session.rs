@@ -7,6 +7,7 @@ use tilbury_light::{CatchUpPage, CheckpointFile, FinalityRule, LightClient, Sett
 use tilbury_types::{Address, AssetRecord, Genesis, Proof, decode, encode};
 
 use crate::error::CallError;
+use crate::offers;
 use crate::payment::{build_payment, format_address};
 use crate::state::{decode_state, encode_state};
 
@@ -43,6 +44,7 @@ pub(crate) fn call_method(
         // The first call is `create`.
         return Ok(session.insert(Session::create(input)?).describe_status().to_string().into_bytes());
     };
+    let chain_id = *session.client.get_chain_id();
     let output = match name {
         b"get_state" => return Ok(encode_state(&session.client, &session.replaced_keys)),
         b"get_conflict" => return Ok(session.client.get_conflict().map(encode).unwrap_or_default()),
@@ -63,7 +65,12 @@ pub(crate) fn call_method(
         b"verify_receipt_page" => session.verify_receipt_page(input, now_ms)?,
         b"verify_message" => session.verify_message(input, now_ms)?,
         b"format_address" => format_address(input)?,
-        b"build_payment" => build_payment(session.client.get_chain_id(), &session.assets, input)?,
+        b"build_payment" => build_payment(&chain_id, &session.assets, input)?,
+        b"format_hold_request" => offers::format_hold_request(chain_id, &session.assets, input)?,
+        b"parse_hold_request" => offers::parse_hold_request(chain_id, &session.assets, input)?,
+        b"describe_quote" => offers::describe_quote(chain_id, &session.assets, input)?,
+        b"build_exchange" => offers::build_exchange(chain_id, &session.assets, input)?,
+        b"verify_hold" => offers::verify_hold(&mut session.client, &session.assets, input, now_ms)?,
         _ => return Err(CallError::from_input("unknown method")),
     };
     Ok(output.to_string().into_bytes())
@@ -146,7 +153,7 @@ impl Session {
             Verified::Governance(governance) => {
                 let (height, state) = (block.get_height().previous().unwrap_or_default(), governance.get_state());
                 // Assets are never removed, and their codes and precisions never change.
-                self.assets.extend(state.assets.iter().skip(self.assets.len()).cloned());
+                self.assets.splice(..self.assets.len().min(state.assets.len()), state.assets.iter().cloned());
                 output["governance"] = json!(tilbury_api::GovernanceView::new(height, state));
             }
             Verified::Account(account) => {

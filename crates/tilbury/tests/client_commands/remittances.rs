@@ -2,6 +2,7 @@
 
 mod exchange;
 mod holds;
+mod npm;
 mod restricted_access;
 mod restrictions;
 

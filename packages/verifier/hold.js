@@ -1,0 +1,48 @@
+// Reads a request for a hold, and waits for its outcome. It is internal to the package.
+import { createErrorReporter, fetchAssets, sleep } from "./search.js";
+
+/** @typedef {import("./index.js").LightClient} LightClient */
+
+const POLL_INTERVAL_MS = 100;
+/** Number of requests for the receipt per request for the state. */
+const POLLS_PER_STATE_PROOF = 10;
+/** Time after a request's expiry for which gateways are asked for a proof of its outcome. */
+const PROOF_TIMEOUT_MS = 60_000;
+
+/**
+ * Returns the content of `request`. It fetches the assets if the client cannot parse it without them.
+ * @param {LightClient} client
+ * @param {(string | URL)[]} gatewayUrls
+ * @param {string} request
+ */
+export async function reviewHoldRequest(client, gatewayUrls, request) {
+  try {
+    return client.parseHoldRequest(request);
+  } catch {
+    await fetchAssets(client, gatewayUrls);
+    return client.parseHoldRequest(request);
+  }
+}
+
+/**
+ * Polls all gateways at once, so that a slow one delays no sale.
+ * @param {LightClient} client
+ * @param {(string | URL)[]} gatewayUrls
+ * @param {string} request
+ * @param {{ signal?: AbortSignal, onError?: (error: Error) => void }} [options]
+ */
+export async function waitForHold(client, gatewayUrls, request, { signal, onError } = {}) {
+  const { expiresMs } = await reviewHoldRequest(client, gatewayUrls, request);
+  let deadline = performance.now() + Math.max(expiresMs - Date.now(), 0) + PROOF_TIMEOUT_MS;
+  const reportError = createErrorReporter(onError);
+  const pollGateway = async (gatewayUrl) => {
+    for (let index = 1; performance.now() < deadline; index += 1) {
+      signal?.throwIfAborted();
+      const outcome = await client.fetchHoldOutcome(gatewayUrl, request, { isStateProof: index % POLLS_PER_STATE_PROOF === 0 }).catch(reportError);
+      if (outcome) return outcome;
+      await sleep(POLL_INTERVAL_MS);
+    }
+    return { status: "unknown" };
+  };
+  return Promise.race(gatewayUrls.map(pollGateway)).finally(() => (deadline = 0));
+}

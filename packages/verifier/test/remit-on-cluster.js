@@ -1,0 +1,67 @@
+// Holds, quotes and bulk payments on a running cluster, which crates/tilbury/tests/client_commands/remittances/npm.rs starts.
+// The working directory has genesis.json, and alice.key, bob.key and issuer.key with KES, an asset that genesis lacks.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { LightClient } from "@tilbury/verifier";
+import * as pay from "@tilbury/verifier/pay";
+import { Till } from "@tilbury/verifier/till";
+
+const [gatewayUrl, tilburyPath] = process.argv.slice(2);
+const [genesis, urls, deadlineMs] = [readFileSync("genesis.json", "utf8"), [gatewayUrl], Math.floor(Date.now() / 1000 + 840) * 1000];
+const client = await LightClient.create({ genesis });
+const signers = await Promise.all(["alice", "bob", "issuer"].map((name) => pay.importKeyFile(readFileSync(`${name}.key`, "utf8"))));
+const [alice, bob] = signers.map(({ publicKey }) => client.formatAddress(publicKey));
+const fetchStatus = async (signing) => (await pay.settlePayment(client, urls, await signing)).status;
+const runCommand = (text) => JSON.parse(execFileSync(tilburyPath, `--json ${text} --genesis genesis.json --gateway ${gatewayUrl}`.split(" ")));
+
+async function checkRequestedHold() {
+  const till = new Till(await LightClient.create({ genesis }), { genesis, address: bob, lane: 7, records: [], saveRecords() {} });
+  const updates = till.followLane(urls);
+  await updates.next();
+  const terms = { asset: "KES", amount: "90", holdForS: 600 };
+  const [{ request, holdId }, unanswered] = [await till.requestHold({ ...terms, reference: "pump e\u0301" }), await till.requestHold({ ...terms, expiresInS: 1 })];
+  const outcomes = Promise.all([till.waitForHold(request), till.waitForHold(unanswered.request)]);
+  assert.equal(await fetchStatus(pay.signRequestedHold(client, urls, signers[0], request)), "held");
+  assert.equal(await fetchStatus(pay.signRequestedHold(client, urls, signers[2], request)), "failed");
+  assert.deepEqual(await outcomes, [{ status: "placed", holder: alice }, { status: "expired" }]);
+  await assert.rejects(pay.signRequestedHold(client, urls, signers[0], unanswered.request), { code: "expired" });
+  assert.equal(runCommand(`hold create --key alice.key --request ${request}`).hold_id, holdId);
+  await updates.return();
+}
+
+async function checkKeyedHold() {
+  const order = { recipient: bob, asset: "KES", amount: "5", idempotencyKey: "pick-up", deadlineMs };
+  const placeHold = (digit) => fetchStatus(pay.signHold(client, urls, signers[0], { ...order, holdUntilMs: deadlineMs, hashLock: digit.repeat(64) }));
+  assert.deepEqual([await placeHold("1"), await placeHold("1"), await placeHold("2")], ["held", "held", "conflict"]);
+  assert.equal(await fetchStatus(pay.signPayment(client, urls, signers[0], order)), "conflict");
+}
+
+async function checkQuotes() {
+  const [quote, otherQuote] = [19, 18].map((amount) => {
+    const terms = `--customer ${alice} --amount 20 --asset KES --to ${bob} --payout-amount ${amount} --payout-asset KES`;
+    runCommand(`exchange quote --key issuer.key --batch order --deadline ${new Date(deadlineMs).toISOString()} --output ${amount}.json ${terms}`);
+    return readFileSync(`${amount}.json`, "utf8");
+  });
+  const { legs, customer_pays } = await pay.reviewQuote(client, urls, quote);
+  assert.deepEqual([legs[0].amount.value, legs[0].fee.value, customer_pays], ["19.00", "1.00", [{ asset: "KES", value: "20.00" }]]);
+  const acceptQuote = (text, order) => fetchStatus(pay.signQuote(client, urls, signers[0], text, { idempotencyKey: "order", deadlineMs, ...order }));
+  await assert.rejects(acceptQuote(quote, { idempotencyKey: "other" }), /order is not/);
+  await assert.rejects(acceptQuote(quote, { deadlineMs: deadlineMs + 1000 }), /deadline/);
+  await assert.rejects(acceptQuote(JSON.stringify({ ...JSON.parse(quote), offer: JSON.parse(otherQuote).offer })), /signature does not match/);
+  assert.deepEqual([await acceptQuote(quote), await acceptQuote(quote), await acceptQuote(otherQuote)], ["paid", "paid", "conflict"]);
+}
+
+async function checkBulkPayments() {
+  const orders = Array.from({ length: 300 }, (_, index) => ({ recipient: bob, lane: 9, asset: "KES", amount: "1", idempotencyKey: `bulk-${index}`, deadlineMs }));
+  const payOrders = async (list) => (await pay.settlePayments(client, urls, await pay.signPayments(client, urls, signers[2], list))).map((it) => it.status);
+  assert.deepEqual(await payOrders([{ ...orders[0], amount: "999999" }, ...orders.slice(1, 299)]), ["failed", ...Array(298).fill("paid")]);
+  assert.deepEqual(await payOrders([orders[0], ...orders.slice(297)]), ["conflict", "paid", "paid", "paid"]);
+  assert.equal((await client.fetchPayments(gatewayUrl, { address: bob, lane: 9, fromSequence: 299 })).length, 1);
+}
+
+test("a till verifies the hold that one customer places, and the expiry of an unanswered request", checkRequestedHold);
+test("a key places one hold, and pays nothing else", checkKeyedHold);
+test("one quote of an order is paid", checkQuotes);
+test("each of many orders is paid once", checkBulkPayments);
