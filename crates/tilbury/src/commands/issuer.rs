@@ -15,6 +15,7 @@ use super::assets::AssetList;
 use super::authority::{FeeArguments, build_request};
 use super::client_arguments::{create_lane_parser, create_runtime};
 use super::governance::ChainArguments;
+use super::governance::Demand;
 use super::sender_arguments::{Sender, SenderArguments};
 use crate::output::Output;
 
@@ -184,7 +185,7 @@ impl HolderArguments {
         // Another account would pay the fee of every row.
         if rows.len() > 1 {
             let (account, index) = (sender.get_account()?, usize::from(asset.0));
-            sender.refresh_assets();
+            sender.refresh_assets(Demand::Settled);
             let issuer = sender.assets.records[index].issuer;
             sender.refusal = (issuer != account).then(|| format!("not_issuer: the issuer of the asset is {issuer}"));
         }

@@ -190,9 +190,8 @@ impl Sender<'_> {
     }
 
     /// Updates the assets if a gateway answers.
-    pub(super) fn refresh_assets(&mut self) {
-        let _ =
-            self.arguments.payer.chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Settled, self.output);
+    pub(super) fn refresh_assets(&mut self, demand: Demand) {
+        let _ = self.arguments.payer.chain.fetch_governance(&self.genesis, &mut self.assets, demand, self.output);
     }
 
     /// Returns the keys. Each is opened once, because a key or a PIN can come from a pipe.

@@ -18,6 +18,7 @@ pub(super) use self::report::{ProgressDisplay, report_file, write_partial_result
 use super::assets::AssetList;
 use super::client_arguments::{create_finality_parser, create_lane_parser, create_runtime};
 use super::file_arguments::FileArguments;
+use super::governance::Demand;
 use super::payer_arguments::print_progress;
 use super::payer_outcome::{OutcomeError, check_result, report_run};
 use super::sender_arguments::{Sender, SenderArguments};
@@ -124,9 +125,15 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         }
         // A file is valid only if it names no other asset than those of its rows, so it is read with all of them.
         None if arguments.file.is_some() => {
-            sender.refresh_assets();
+            // An asset of the latest final block takes two more blocks to prove. Only a file that is invalid without it
+            // waits for them, unless it cannot be read twice.
+            let is_rereadable = arguments.file.as_ref().is_some_and(|path| path.is_file());
+            sender.refresh_assets(if is_rereadable { Demand::Optional } else { Demand::Settled });
             config.requires_all_assets = true;
-            let rows = arguments.read_rows(&sender.assets, output)?;
+            let rows = match is_rereadable {
+                true => sender.parse_input(|_, assets| arguments.read_rows(assets, output))?,
+                false => arguments.read_rows(&sender.assets, output)?,
+            };
             (arguments.get_batch_name()?, rows)
         }
         None => {
