@@ -34,6 +34,6 @@ Each replica used 0.5 cores and 270 MB, which is about 100 µs per payout.
 
 ## What an integrator found
 
-- A cancellation of a payout's key did not stop an exchange or an authorization with that key, and those had no cancellation. One key space would let a dealer's quote use a payroll's key, so each got its own requests.
+- A cancellation of a payout's key did not stop an exchange or an authorization with that key, and those had no cancellation. Each first got its own requests. They now share one key space; quotes.md says why.
 - The service read only a name's first key. After a failure, the command's retry paid with the second, while the service kept answering `failed`. It now follows the keys, and a cancellation takes the next one.
 - A feed accepted a position beyond its stream, and called itself current while it skipped payments.
