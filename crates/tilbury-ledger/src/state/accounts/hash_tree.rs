@@ -14,8 +14,8 @@ use super::path::LeafKey;
 
 /// Longer buckets trade hashing for memory: see `journal/account-memory.md`.
 pub(super) const MAX_BUCKET_LENGTH: usize = 3;
-/// Below this capacity, which is that of 50 million accounts, the buckets of a shard are shorter by one leaf.
-const LONG_BUCKET_CAPACITY: usize = if cfg!(test) { 40 } else { 200_000 };
+/// At each of these capacities of a shard, which are those of 4 and 50 million accounts, its buckets become longer by one leaf.
+const BUCKET_GROWTH_CAPACITIES: [usize; MAX_BUCKET_LENGTH - 1] = if cfg!(test) { [15, 40] } else { [16_000, 200_000] };
 /// The depth above which the undo log keeps replaced hashes. A proof for an earlier version recomputes deeper ones.
 pub(super) const LOGGED_DEPTH: usize = 15;
 
@@ -160,7 +160,7 @@ impl HashTree {
     }
 
     pub(super) fn get_max_bucket_length(&self) -> usize {
-        MAX_BUCKET_LENGTH - usize::from(self.capacity < LONG_BUCKET_CAPACITY)
+        1 + BUCKET_GROWTH_CAPACITIES.partition_point(|capacity| *capacity <= self.capacity)
     }
 
     /// Drops the undo entries that only versions before `oldest` need.
