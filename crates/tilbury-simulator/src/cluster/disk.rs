@@ -8,10 +8,11 @@ use tilbury_consensus::SignerState;
 use tilbury_consensus::StateRecord;
 use tilbury_ledger::{Ledger, Snapshot, StateDelta};
 use tilbury_replica::{RestoredLedger, Storage, StorageJob, run_storage_jobs};
-use tilbury_storage::{StorageError, StoredBlock};
+use tilbury_storage::{BlockLog, RecoveredLog, StorageError, StoredBlock};
 use tilbury_sync::{MemoryStore, SyncStore};
-use tilbury_types::{Batch, BlockId, FinalityProof, Genesis, Hash, Height, decode, encode};
+use tilbury_types::{Batch, BlockId, FinalityProof, Genesis, Hash, Header, Height, decode, encode};
 
+use super::log_files::LogFiles;
 use super::state_files::{ChunkFiles, MemoryFiles, damage_files, write_delta};
 use crate::{DamagedFiles, DiskDamage, Random};
 
@@ -20,6 +21,7 @@ const RETAINED_SNAPSHOT_COUNT: usize = 2;
 /// Number of blocks that a node keeps below its oldest snapshot. They outlast a peer's download of that snapshot.
 const RETENTION_MARGIN: u64 = 6;
 
+#[derive(Clone)]
 enum Record {
     Block(Hash, Arc<StoredBlock>),
     State(Vec<u8>),
@@ -52,6 +54,22 @@ impl DataDirectory {
 
     fn get_finalized_height(&self) -> Height {
         self.store.get_retained_range().map_or(Height(0), |range| *range.end())
+    }
+
+    /// Returns whether a real log with this content recovers `recovered`.
+    fn matches_recovery(&self, recovered: &RecoveredLog) -> bool {
+        let tip = recovered.finalized.as_ref().map(|tip| tip.id);
+        let hashes =
+            Vec::from_iter(recovered.unfinalized_blocks.iter().map(|stored| stored.block.header.compute_hash()));
+        let is_connected = |header: &Header| {
+            hashes.contains(&header.parent_hash)
+                || tip.map_or(header.height == Height(1), |id| id.hash == header.parent_hash)
+        };
+        let connected = self.unfinalized_blocks.values().filter(|stored| is_connected(&stored.block.header));
+        tip.map_or(Height(0), |id| id.height) == self.get_finalized_height()
+            && recovered.state == self.state
+            && connected.clone().count() == hashes.len()
+            && connected.into_iter().all(|stored| recovered.unfinalized_blocks.contains(stored))
     }
 
     fn apply_record(&mut self, record: Record) {
@@ -91,6 +109,8 @@ pub(crate) struct Disk {
     data: DataDirectory,
     signer: SignerDirectory,
     unsynced_records: Vec<Record>,
+    /// Receives the same records, until a fault wipes or rolls back the log.
+    log_files: Option<LogFiles>,
     /// The content before each fsync, if a fault may roll this disk back.
     backups: Option<Vec<(DataDirectory, SignerDirectory)>>,
     /// Number of operations that succeed before the power fails, while it is failing.
@@ -104,9 +124,43 @@ impl Disk {
             data: DataDirectory::new(genesis),
             signer: SignerDirectory { file: Some(encode(&SignerState::default())), state: None },
             unsynced_records: Vec::new(),
+            log_files: None,
             backups: None,
             remaining_operation_count: None,
         }
+    }
+
+    pub(super) fn create_log_files(&mut self, genesis: &Genesis) {
+        self.log_files = Some(LogFiles::new(genesis.compute_chain_id()));
+    }
+
+    fn write_log_files(&mut self, write_log: impl FnOnce(&mut BlockLog) -> Result<(), StorageError>) {
+        self.log_files
+            .as_mut()
+            .map(|files| write_log(&mut files.log))
+            .transpose()
+            .expect("the block log accepts the write");
+    }
+
+    /// Cuts the power of the real log, and returns the number of unsynced records that it has kept.
+    fn recover_log_files(&mut self, random: &mut Random) -> Option<usize> {
+        let ((files, recovered), mut data) = (self.log_files.take()?.cut_power(random), self.data.clone());
+        let mut kept_count = 0;
+        while !data.matches_recovery(&recovered) {
+            let record = self.unsynced_records.get(kept_count);
+            data.apply_record(record.expect("the log recovers its synced records and a prefix of the others").clone());
+            kept_count += 1;
+        }
+        for height in (1..=data.get_finalized_height().0).map(Height) {
+            let found = files.log.get_reader().read_stored_block(height).expect("the block log is readable");
+            assert!(
+                data.store.read_stored_block(height).is_none_or(
+                    |stored| found.is_some_and(|it| it.block == stored.block && it.batches == stored.batches)
+                )
+            );
+        }
+        self.log_files = Some(files);
+        Some(kept_count)
     }
 
     /// Keeps the content before each later fsync, so that a fault can roll the disk back.
@@ -163,7 +217,9 @@ impl Disk {
         self.remaining_operation_count = Some(random.random_range(0..=4 * running_jobs.len()));
         drop(run_storage_jobs(self, running_jobs));
         self.remaining_operation_count = None;
-        self.unsynced_records.truncate(random.random_range(0..=self.unsynced_records.len()));
+        let kept_count = self.recover_log_files(random);
+        self.unsynced_records
+            .truncate(kept_count.unwrap_or_else(|| random.random_range(0..=self.unsynced_records.len())));
         self.sync_log().expect("the power is back");
         // A copy of `random` keeps the later faults of a seed independent of the number of files.
         self.data.may_be_damaged |= damage_files(&self.data.store, &mut self.data.deltas, &mut random.clone());
@@ -188,7 +244,7 @@ impl Disk {
             DiskDamage::Rollback(_) | DiskDamage::UnboundedRollback(_) | DiskDamage::None => return,
         };
         if files != DamagedFiles::Signer {
-            self.data = data;
+            (self.data, self.log_files) = (data, None);
         }
         if files != DamagedFiles::Log {
             self.signer = signer;
@@ -240,6 +296,11 @@ impl Disk {
 
     fn append_record(&mut self, record: Record) -> Result<(), StorageError> {
         self.start_operation()?;
+        self.write_log_files(|log| match &record {
+            Record::Block(_, stored) => log.append_block(&stored.block, &stored.batches),
+            Record::State(state) => log.append_state(state),
+            Record::Finalized(ids, proof) => log.append_finalized(ids, proof),
+        });
         self.unsynced_records.push(record);
         Ok(())
     }
@@ -265,6 +326,7 @@ impl Storage for Disk {
 
     fn sync_log(&mut self) -> Result<(), StorageError> {
         self.start_durable_operation()?;
+        self.write_log_files(BlockLog::sync);
         for record in self.unsynced_records.drain(..) {
             if let Record::State(state) = &record {
                 self.signer.state = Some(state.clone());
@@ -276,6 +338,7 @@ impl Storage for Disk {
 
     fn reset_log(&mut self, stored: &StoredBlock, proof: &FinalityProof) -> Result<(), StorageError> {
         self.sync_log()?;
+        self.write_log_files(|log| log.reset(&stored.block, &stored.batches, proof));
         self.data.store.reset_blocks(stored.clone(), proof);
         self.data.unfinalized_blocks.clear();
         Ok(())

@@ -5,6 +5,7 @@ mod disk;
 mod environment;
 mod event;
 mod faults;
+mod log_files;
 mod network;
 mod process;
 mod queue;
@@ -74,6 +75,9 @@ impl<'a> Cluster<'a> {
             let keeps_backups = scenario.faults.iter().any(|fault| is_rollback(fault) && fault.nodes.contains(&node));
             let clock_skew_ms = random.random_range(-skew_ms..=skew_ms);
             let mut disk = Disk::new(&genesis);
+            if scenario.writes_block_log_files {
+                disk.create_log_files(&genesis);
+            }
             write_files(node, &mut disk);
             if keeps_backups {
                 disk.start_backups();

@@ -44,14 +44,20 @@ fn damage_file(files: &mut ChunkFiles, height: Height, random: &mut Random) {
     files.insert(height, chunks);
 }
 
-/// May damage one delta, and the newest snapshot if the log reaches back to another state. Returns whether it has.
+/// May damage one delta, and the newest snapshot if the log reaches back to another intact state. Returns whether it has.
 pub(super) fn damage_files(store: &MemoryStore, deltas: &mut ChunkFiles, random: &mut Random) -> bool {
     let delta_height = deltas.keys().copied().choose(random).filter(|_| random.random());
     delta_height.into_iter().for_each(|height| damage_file(deltas, height, random));
     let mut heights = [vec![Height(1)], store.list_snapshots().expect("memory is readable")].concat();
     heights.retain(|height| store.read_stored_block(*height).is_some());
-    if let [_, .., height] = heights[..]
+    // Earlier damage goes unnoticed if a delta replaces the damaged account, because these files have no checksums.
+    let is_intact = |height| {
+        let stored = store.read_stored_block(height).expect("the log has the block");
+        height == Height(1) || store.load_snapshot(&stored.block.header).is_ok()
+    };
+    if let [.., older_height, height] = heights[..]
         && random.random_ratio(1, 4)
+        && is_intact(older_height)
     {
         store.edit_snapshots(|snapshots| damage_file(snapshots, height, random));
         return true;

@@ -72,6 +72,8 @@ pub struct Scenario {
     pub handoff_count: u64,
     /// Whether the time limits of P4 apply. If not, the run requires safety, the lag bound and that finality resumes.
     pub checks_liveness_bounds: bool,
+    /// Whether each node also writes the real block log to temporary files. It is off by default, because its fsyncs slow a run.
+    pub writes_block_log_files: bool,
 }
 
 /// What a Byzantine validator does.
@@ -150,6 +152,7 @@ impl Scenario {
             upgraded_nodes: Vec::new(),
             handoff_count: 2,
             checks_liveness_bounds: true,
+            writes_block_log_files: false,
         }
     }
 

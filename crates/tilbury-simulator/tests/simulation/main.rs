@@ -1,6 +1,7 @@
 //! Runs of the simulator that every build must pass.
 
 mod announcements;
+mod block_log_files;
 mod byzantine;
 mod catch_up;
 mod compound_transactions;
