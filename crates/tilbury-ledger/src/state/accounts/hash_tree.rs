@@ -44,12 +44,6 @@ impl Child {
         (self.0 < node_count).then_some(self.0)
     }
 
-    /// Returns whether this child is one of the first `node_count` nodes, and the slot of its left half if so.
-    #[inline]
-    pub(super) fn locate_halves(self, node_count: u32) -> (bool, Slot) {
-        (self.0 < node_count, self.0 << 1)
-    }
-
     #[inline]
     pub(super) fn find_first_leaf(self) -> Option<u32> {
         (Self::BUCKET_FLAG..u32::MAX).contains(&self.0).then_some(self.0 & !Self::BUCKET_FLAG)

@@ -36,13 +36,6 @@ fn compute_margin(shard_index: usize, length: usize) -> usize {
     length * (SHARD_COUNT / 2 + shard_index) / (8 * SHARD_COUNT)
 }
 
-/// Returns whether reading a shard of `row_count` accounts in sequence costs less than the cache misses of `change_count` changes.
-fn is_dense(change_count: usize, row_count: usize) -> bool {
-    /// The shard must fit the second-level cache.
-    const MAX_ROW_COUNT: usize = 6000;
-    row_count <= MAX_ROW_COUNT.min(10 * change_count)
-}
-
 /// Drops the first `count` entries of an undo log, and frees the memory that a long-lived version made it take.
 fn drop_oldest<T>(undo_log: &mut VecDeque<T>, count: u64) {
     undo_log.drain(..count as usize);

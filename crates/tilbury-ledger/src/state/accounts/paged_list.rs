@@ -41,12 +41,6 @@ impl<T> PagedList<T> {
         self.pages[page_index].push_mut(item)
     }
 
-    /// Loads the list into the CPU cache, by passing one item per cache line to `load_item`.
-    pub(super) fn warm_items(&self, load_item: impl Fn(&T) -> u64) {
-        let step = (64 / size_of::<T>()).max(1);
-        self.pages.iter().for_each(|page| crate::parallel::warm_cache(page.iter().step_by(step).map(&load_item)));
-    }
-
     /// Keeps the first `length` items, which exist.
     pub(super) fn truncate(&mut self, length: usize) {
         self.pages.truncate(length / Self::PAGE_LENGTH + 1);

@@ -83,27 +83,6 @@ impl LeafKey {
         self.get_path_bits() == other.get_path_bits()
     }
 
-    /// Returns the path bit at `depth`. `compute_path` yields the path of a leaf, for the bits that a key lacks.
-    #[inline]
-    pub(super) fn is_right_branch(self, depth: usize, compute_path: impl Fn(u32) -> Hash) -> bool {
-        match depth {
-            SHARD_DEPTH..KEY_DEPTH => self.0 << (depth - SHARD_DEPTH) >> 63 == 1,
-            _ => is_right_branch(&compute_path(self.get_leaf()), depth),
-        }
-    }
-
-    /// Returns the first depth at which the path differs from that of `other`, which is another leaf of the shard.
-    #[inline]
-    pub(super) fn find_split_depth(self, other: Self, compute_path: impl Fn(u32) -> Hash) -> usize {
-        if !self.has_same_bits(&other) {
-            return SHARD_DEPTH + (self.0 ^ other.0).leading_zeros() as usize;
-        }
-        std::hint::cold_path();
-        let [path, other_path] = [self, other].map(|key| compute_path(key.get_leaf()));
-        let is_split = |depth: &usize| is_right_branch(&path, *depth) != is_right_branch(&other_path, *depth);
-        (KEY_DEPTH..256).find(is_split).expect("distinct leaves have distinct paths")
-    }
-
     /// It needs no further path bits, so that an index grows without hashing addresses. Each further account with the
     /// same table hash costs its creator up to 2^40 hashes.
     #[inline]
@@ -126,5 +105,10 @@ pub(super) fn sort_keys(keys: &mut [LeafKey], compute_path: impl Fn(u32) -> Hash
 /// Returns how many of the sorted `keys`, which are in one subtree at `depth`, are in its left half.
 #[inline]
 pub(super) fn count_left_keys(keys: &[LeafKey], depth: usize, compute_path: impl Fn(u32) -> Hash) -> usize {
-    keys.partition_point(|key| !key.is_right_branch(depth, &compute_path))
+    let is_left = |key: &LeafKey| key.0 << (depth - SHARD_DEPTH) >> 63 == 0;
+    if depth < KEY_DEPTH {
+        keys.partition_point(is_left)
+    } else {
+        keys.partition_point(|key| !is_right_branch(&compute_path(key.get_leaf()), depth))
+    }
 }

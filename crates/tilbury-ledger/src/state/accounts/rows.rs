@@ -107,10 +107,6 @@ impl Rows {
         Account { address: self.get_newest(row_index).address, record: self.get_record(row_index, version).clone() }
     }
 
-    pub(super) fn warm_all_rows(&self) {
-        self.rows.warm_items(|row| row.undo_position);
-    }
-
     /// Loads the newest accounts of `row_indices` into the CPU cache.
     pub(super) fn warm_rows(&self, row_indices: impl Iterator<Item = u32> + Clone) {
         warm_cache(row_indices.clone().map(|row_index| self.load_row(row_index)));

@@ -8,13 +8,13 @@ use parking_lot::{Mutex, RwLock};
 use tilbury_types::state::compute_account_path;
 use tilbury_types::{Address, Domain, Hash, MessageList};
 
+use super::compute_margin;
 use super::hash_tree::{HashTree, TreeVersion};
 use super::path::{LeafKey, compute_path_prefixes, sort_keys};
 use super::rows::{Rows, RowsVersion};
 use super::tree_reader::TreeReader;
 use super::tree_update::LeafSource;
 use super::working_set::{NEW_ROW, WorkingShard};
-use super::{compute_margin, is_dense};
 use crate::account::{Account, Record, encode_leaf};
 use crate::parallel::warm_cache;
 use crate::state::index_table::IndexTable;
@@ -167,10 +167,7 @@ impl Shard {
 
         let (mut tree, mut rows) = (self.tree.lock(), self.rows.write());
         rows.release_before(oldest.rows);
-        match is_dense(changes.accounts.len(), tree.leaves.len()) {
-            true => rows.warm_all_rows(),
-            false => warm_cache(iterate_modified().map(|working| rows.load_row(working.row_index))),
-        }
+        warm_cache(iterate_modified().map(|working| rows.load_row(working.row_index)));
         let mut keys = Vec::with_capacity(changes.accounts.len());
         for (working, prefix) in changes.accounts.into_iter().zip(changes.prefixes).filter(|it| it.0.is_modified) {
             let key = prefix.to_leaf_key(working.row_index);

@@ -4,14 +4,12 @@
 //! 2. Hash all leaves of those buckets together, and rebuild each bucket. One that is too long becomes a node.
 //! 3. Hash the subtrees of one depth together, from the deepest upwards.
 
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use tilbury_types::{Domain, Hash, hash_fixed_messages};
 
 use super::hash_tree::{Child, HashTree, LOGGED_DEPTH, LeafLink, MAX_BUCKET_LENGTH, Slot, TreeVersion};
-use super::is_dense;
-use super::path::{LeafKey, SHARD_DEPTH, sort_keys};
+use super::path::{LeafKey, SHARD_DEPTH, count_left_keys, sort_keys};
 use crate::parallel::warm_cache;
 
 /// Marks a slot of [`TreeUpdate::inner_pairs`].
@@ -56,9 +54,10 @@ impl HashTree {
     }
 }
 
-/// The bucket in `slot`, with a range of a list of keys.
-struct Bucket {
+/// The subtree in `slot`, with a range of a list of keys.
+struct Subtree {
     slot: Slot,
+    child: Child,
     depth: usize,
     keys: Range<usize>,
 }
@@ -69,8 +68,6 @@ struct TreeUpdate<'a, S> {
     /// The version whose nodes and leaves stay. An update inserts the later leaves, and a revert removes them.
     base: TreeVersion,
     is_revert: bool,
-    /// Whether the whole tree was loaded into the CPU cache.
-    is_cached: bool,
     max_bucket_length: usize,
     /// The halves of the subtrees inside buckets.
     inner_pairs: Vec<[Hash; 2]>,
@@ -83,109 +80,96 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
         tree.update_number += 1;
         // A revert creates no node.
         let max_bucket_length = if is_revert { MAX_BUCKET_LENGTH } else { tree.get_max_bucket_length() };
-        Self {
-            tree,
-            source,
-            base,
-            is_revert,
-            is_cached: false,
-            max_bucket_length,
-            inner_pairs: Vec::new(),
-            stale_subtrees: Vec::new(),
-        }
+        Self { tree, source, base, is_revert, max_bucket_length, inner_pairs: Vec::new(), stale_subtrees: Vec::new() }
     }
 
     fn apply_changes(mut self, changed_keys: &[LeafKey]) -> Hash {
-        self.is_cached = is_dense(changed_keys.len(), self.tree.leaves.len());
-        if self.is_cached {
-            self.tree.pairs.warm_items(|pair| pair.0[0].0[0].into());
-            self.tree.nodes.warm_items(|link| link.update_number.into());
-            self.tree.leaves.warm_items(|link| link.path_bits.into());
-        }
         let mut buckets = self.find_buckets(changed_keys);
         let mut keys = Vec::with_capacity(MAX_BUCKET_LENGTH * buckets.len() + changed_keys.len());
         for bucket in &mut buckets {
             let start = keys.len();
-            self.collect_bucket(self.tree.get_child(bucket.slot), &changed_keys[bucket.keys.clone()], &mut keys);
+            self.collect_bucket(bucket.child, &changed_keys[bucket.keys.clone()], &mut keys);
             bucket.keys = start..keys.len();
         }
         let hashes = self.source.hash_leaves(&keys);
         self.inner_pairs.reserve(keys.len() * 5 / 4);
-        for Bucket { slot, depth, keys: range } in buckets {
-            self.build_subtree(slot, depth, &keys[range.clone()], &hashes[range]);
+        for Subtree { slot, child, depth, keys: range } in buckets {
+            match &keys[range.clone()] {
+                [key] if self.is_only_leaf(*key, child) => self.store_hash(slot, hashes[range.start]),
+                keys => self.build_subtree(slot, depth, keys, &hashes[range]),
+            }
         }
         self.hash_stale_subtrees();
         self.tree.pairs.get(0).map_or(Hash::ZERO, |pair| pair.0[0])
     }
 
     /// Marks the nodes above `keys` as stale, and returns the buckets below them.
-    fn find_buckets(&mut self, keys: &[LeafKey]) -> Vec<Bucket> {
-        let (common_slot, mut depth) = self.follow_common_path(keys);
-        // By key: the slot that it has reached, and that slot's depth.
-        let (mut positions, mut key_indices) =
-            (vec![(common_slot, depth as u32); keys.len()], Vec::from_iter(0..keys.len()));
-        while !key_indices.is_empty() {
-            let (mut stale_nodes, mut stale_count) = (vec![[0; 2]; key_indices.len()], 0);
-            let (mut remaining_count, mut previous_slot) = (0, Slot::MAX);
-            // The shape of the tree is unpredictable, so no branch depends on it.
-            for index in 0..key_indices.len() {
-                let key_index = key_indices[index];
-                let position @ (slot, _) = positions[key_index];
-                let (is_node, left_slot) = self.tree.get_child(slot).locate_halves(self.base.node_count);
-                let side = u32::from(keys[key_index].is_right_branch(depth, |leaf| self.source.compute_path(leaf)));
-                positions[key_index] = select_unpredictable(is_node, (left_slot | side, depth as u32 + 1), position);
-                (stale_nodes[stale_count], key_indices[remaining_count]) = ([left_slot, slot], key_index);
-                stale_count += usize::from(is_node & (slot != previous_slot));
-                remaining_count += usize::from(is_node);
-                previous_slot = slot;
+    fn find_buckets(&mut self, keys: &[LeafKey]) -> Vec<Subtree> {
+        let [mut buckets, mut subtrees, mut halves] = [(); 3].map(|()| Vec::with_capacity(keys.len()));
+        if !keys.is_empty() {
+            subtrees.push(Subtree { slot: 0, child: self.tree.get_child(0), depth: SHARD_DEPTH, keys: 0..keys.len() });
+        }
+        while !subtrees.is_empty() {
+            self.warm_children(&subtrees);
+            let mut stale_nodes = Vec::with_capacity(2 * subtrees.len());
+            for subtree in subtrees.drain(..) {
+                let Some(node) = subtree.child.find_node(self.base.node_count) else {
+                    buckets.push(subtree);
+                    continue;
+                };
+                let Subtree { slot, depth, keys: Range { start, end }, .. } = subtree;
+                if depth < LOGGED_DEPTH && !self.is_revert {
+                    self.tree.log_pair(node);
+                }
+                self.tree.nodes[node as usize].update_number = self.tree.update_number;
+                stale_nodes.push([2 * node, slot]);
+                let middle = start + count_left_keys(&keys[start..end], depth, |leaf| self.source.compute_path(leaf));
+                let mut push_half = |slot, keys| {
+                    halves.push(Subtree { slot, child: self.tree.get_child(slot), depth: depth + 1, keys });
+                };
+                // Most nodes have one affected half. Its side is unpredictable, so no branch depends on it.
+                if (middle == start) | (middle == end) {
+                    push_half(2 * node + u32::from(middle == start), start..end);
+                } else {
+                    push_half(2 * node, start..middle);
+                    push_half(2 * node + 1, middle..end);
+                }
             }
-            key_indices.truncate(remaining_count);
-            stale_nodes.truncate(stale_count);
-            self.mark_stale_nodes(stale_nodes, depth);
-            depth += 1;
+            self.stale_subtrees.push(stale_nodes);
+            std::mem::swap(&mut subtrees, &mut halves);
         }
-        let (mut buckets, mut start) = (Vec::with_capacity(keys.len()), 0);
-        for group in positions.chunk_by(|first, second| first.0 == second.0) {
-            buckets.push(Bucket { slot: group[0].0, depth: group[0].1 as usize, keys: start..start + group.len() });
-            start += group.len();
+        if self.max_bucket_length > 1 {
+            let first_leaves = buckets.iter().filter_map(|bucket| bucket.child.find_first_leaf());
+            warm_cache(first_leaves.map(|leaf| self.tree.leaves[leaf as usize].path_bits.into()));
         }
-        let first_leaves = buckets.iter().filter_map(|bucket| self.tree.get_child(bucket.slot).find_first_leaf());
-        warm_cache(first_leaves.map(|leaf| self.tree.leaves[leaf as usize].path_bits.into()));
         buckets
     }
 
-    /// Marks the nodes that have all `keys` in one half, as most above a group of a load do. Returns the slot below them, with its depth.
-    fn follow_common_path(&mut self, keys: &[LeafKey]) -> (Slot, usize) {
-        let (mut slot, mut depth) = (0, SHARD_DEPTH);
-        while let [first, .., last] = keys
-            && let Some(node) = self.tree.get_child(slot).find_node(self.base.node_count)
-            && let [side, last_side] =
-                [first, last].map(|key| key.is_right_branch(depth, |it| self.source.compute_path(it)))
-            && side == last_side
-        {
-            self.mark_stale_nodes(vec![[2 * node, slot]], depth);
-            (slot, depth) = (2 * node + u32::from(side), depth + 1);
-        }
-        (slot, depth)
+    /// Returns `true` if the bucket `child` consists of `key`, and that is known without a cache miss for the leaf's link.
+    #[inline]
+    fn is_only_leaf(&self, key: LeafKey, child: Child) -> bool {
+        self.max_bucket_length == 1 && child == Child::from_leaf(key.get_leaf())
     }
 
-    fn mark_stale_nodes(&mut self, stale_nodes: Vec<[Slot; 2]>, depth: usize) {
-        let nodes = stale_nodes.iter().map(|[left_slot, _]| *left_slot as usize / 2);
-        if !self.is_cached {
-            // A shorter loop overlaps more cache misses, so the addresses are computed first.
-            let addresses = Vec::from_iter(nodes.clone().map(|node| (&self.tree.pairs[node], &self.tree.nodes[node])));
-            warm_cache(addresses.iter().map(|(pair, link)| u64::from(pair.0[0].0[0]) + u64::from(link.update_number)));
-        }
-        nodes.clone().for_each(|node| self.tree.nodes[node].update_number = self.tree.update_number);
-        if depth < LOGGED_DEPTH && !self.is_revert {
-            nodes.for_each(|node| self.tree.log_pair(node as u32));
-        }
-        self.stale_subtrees.push(stale_nodes);
+    fn warm_children(&self, subtrees: &[Subtree]) {
+        let HashTree { pairs, nodes, .. } = &*self.tree;
+        let locate_node = |subtree: &Subtree| {
+            let node = subtree.child.find_node(self.base.node_count).unwrap_or(0) as usize;
+            (&pairs[node], &nodes[node])
+        };
+        // A shorter loop overlaps more cache misses, so the addresses are computed first.
+        let addresses = Vec::from_iter(subtrees.iter().map(locate_node));
+        warm_cache(addresses.iter().map(|(pair, link)| u64::from(pair.0[0].0[0]) + u64::from(link.update_number)));
     }
 
     /// Appends to `keys` the leaves that the bucket `child` has after the change of `changed_keys`.
     #[inline]
     fn collect_bucket(&self, child: Child, changed_keys: &[LeafKey], keys: &mut Vec<LeafKey>) {
+        if let [key] = *changed_keys
+            && self.is_only_leaf(key, child)
+        {
+            return keys.push(key);
+        }
         let (start, leaf_count) = (keys.len(), self.base.leaf_count);
         self.tree.collect_leaves(child, leaf_count, keys);
         let is_new = |key: &LeafKey| key.get_leaf() >= leaf_count;
@@ -196,54 +180,37 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
     }
 
     /// Makes `keys`, whose leaves have `hashes`, the content of `slot`.
-    #[inline]
-    fn build_subtree(&mut self, mut slot: Slot, mut depth: usize, keys: &[LeafKey], hashes: &[Hash]) {
-        if keys.is_empty() {
-            self.tree.set_child(slot, Child::EMPTY);
-            self.store_hash(slot, Hash::ZERO);
+    #[inline(always)]
+    fn build_subtree(&mut self, slot: Slot, depth: usize, keys: &[LeafKey], hashes: &[Hash]) {
+        if slot & INNER_FLAG == 0 && keys.len() <= self.max_bucket_length {
+            let bucket = keys.iter().rev().fold(Child::EMPTY, |next, key| {
+                self.tree.leaves[key.get_leaf() as usize] = LeafLink { path_bits: key.get_path_bits(), next };
+                Child::from_leaf(key.get_leaf())
+            });
+            self.tree.set_child(slot, bucket);
         }
-        let source = self.source;
-        for (index, (key, hash)) in keys.iter().zip(hashes).enumerate() {
-            // Returns the first depth at which the subtree of `key` lacks the key that is `distance` after it.
-            let find_end_depth = |distance: usize| {
-                keys.get(index + distance)
-                    .map_or(0, |later| key.find_split_depth(*later, |it| source.compute_path(it)) + 1)
-            };
-            let (bucket_depth, leaf_depth) = (find_end_depth(self.max_bucket_length), find_end_depth(1));
-            let get_side = |depth| u32::from(key.is_right_branch(depth, |leaf| source.compute_path(leaf)));
-            // These loops create the subtrees whose first leaf is `key`.
-            while depth < bucket_depth {
-                let node = self.tree.push_node();
-                self.tree.set_child(slot, Child::from_node(node));
-                self.push_stale_subtree(depth, [2 * node, slot]);
-                (slot, depth) = (2 * node + get_side(depth), depth + 1);
-            }
-            if slot & INNER_FLAG == 0 {
-                self.tree.set_child(slot, Child::from_leaf(key.get_leaf()));
-            }
-            while depth < leaf_depth {
-                let left_slot = INNER_FLAG | (2 * self.inner_pairs.len() as u32);
-                self.inner_pairs.push([Hash::ZERO; 2]);
-                self.push_stale_subtree(depth, [left_slot, slot]);
-                (slot, depth) = (left_slot + get_side(depth), depth + 1);
-            }
-            self.store_hash(slot, *hash);
-            let mut next = Child::EMPTY;
-            if let Some(next_key) = keys.get(index + 1) {
-                let common_subtree = self.stale_subtrees[leaf_depth - 1 - SHARD_DEPTH].last();
-                (slot, depth) = (common_subtree.expect("two keys have a common subtree")[0] + 1, leaf_depth);
-                next = select_unpredictable(slot & INNER_FLAG == 0, next, Child::from_leaf(next_key.get_leaf()));
-            }
-            self.tree.leaves[key.get_leaf() as usize] = LeafLink { path_bits: key.get_path_bits(), next };
+        match hashes {
+            [] | [_] => self.store_hash(slot, *hashes.first().unwrap_or(&Hash::ZERO)),
+            _ => self.split_subtree(slot, depth, keys, hashes),
         }
     }
 
-    #[inline]
-    fn push_stale_subtree(&mut self, depth: usize, slots: [Slot; 2]) {
-        match self.stale_subtrees.get_mut(depth - SHARD_DEPTH) {
-            Some(subtrees) => subtrees.push(slots),
-            None => self.stale_subtrees.push(vec![slots]),
+    fn split_subtree(&mut self, slot: Slot, depth: usize, keys: &[LeafKey], hashes: &[Hash]) {
+        let left_slot = if keys.len() > self.max_bucket_length {
+            let node = self.tree.push_node();
+            self.tree.set_child(slot, Child::from_node(node));
+            2 * node
+        } else {
+            self.inner_pairs.push([Hash::ZERO; 2]);
+            INNER_FLAG | (2 * (self.inner_pairs.len() as u32 - 1))
+        };
+        if self.stale_subtrees.len() == depth - SHARD_DEPTH {
+            self.stale_subtrees.push(Vec::new());
         }
+        self.stale_subtrees[depth - SHARD_DEPTH].push([left_slot, slot]);
+        let middle = count_left_keys(keys, depth, |leaf| self.source.compute_path(leaf));
+        self.build_subtree(left_slot, depth + 1, &keys[..middle], &hashes[..middle]);
+        self.build_subtree(left_slot + 1, depth + 1, &keys[middle..], &hashes[middle..]);
     }
 
     #[inline]
