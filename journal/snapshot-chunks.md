@@ -57,6 +57,10 @@ Later measurements found four more faults, each now with a test except the first
 | The first catalog's snapshot discarded a partial download of another height. | a test | wait 2 s for its holders |
 | Other snapshots were priced at the default rate, so a slow link made a node leave a working minority. | three downloads in 13 s at 4 Mbit/s | measure the link while most seats serve, and leave a slow seat only for most seats |
 
+**Reporting a replaced holder.** Hedges replace a stopped holder without a timeout, so the sync no longer reported it, and consensus could name it first again.
+Reporting every overtaken holder with an outstanding response was wrong: at 1 Mbit/s it blamed a source that another had starved on the node's own link. So the report
+also requires that the latest chunk took under 500 ms. An offer of 0 bytes is invalid, since every snapshot has a head chunk.
+
 ## Results
 
 Virtual time for 25 million accounts (1,475 MB) from 44 seats at 1 Gbit/s, which needs 11.8 s. It has no CPU time and no later blocks. One run each:

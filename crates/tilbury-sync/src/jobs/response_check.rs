@@ -27,6 +27,9 @@ pub(super) fn check_response(checker: &Checker, query: &Query, bytes: Vec<u8>) -
             let heights = Vec::from_iter(catalog.offers.iter().map(|offer| offer.proof.get_proven_header().height));
             let is_descending = heights.is_sorted_by(|first, second| first > second);
             check_count("distinct offers", heights.len(), heights.len() <= MAX_OFFER_COUNT && is_descending)?;
+            // Every snapshot has a head chunk.
+            let empty_count = catalog.offers.iter().filter(|offer| offer.size == 0).count();
+            check_count("empty snapshots", empty_count, empty_count == 0)?;
             Ok(Response::Catalog(catalog))
         }
         Query::Range { parent, anchor, set, .. } => {

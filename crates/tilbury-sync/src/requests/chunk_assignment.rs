@@ -67,11 +67,14 @@ impl Requests {
         queries.flat_map(|open| open.refusers.iter().copied()).collect()
     }
 
-    /// Ends the download of chunks. No peer is blamed for a response that it still owes.
+    /// Ends the download of chunks. A holder with an outstanding response is reported only if it has been overtaken.
     pub(crate) fn release_chunk_holders(&mut self) {
-        self.chunk_service_us = None;
+        // On a slow link, one holder's responses can starve those of another.
+        let is_link_fast = self.chunk_service_us.take().is_some_and(|service_us| service_us < HEDGE_DELAY_US);
         for peer in std::mem::take(&mut self.chunk_holders) {
-            self.mark_overdue(peer, |_| true);
+            if self.mark_overdue(peer, |_| true) > 0 && is_link_fast && self.ranking.slow_peers.contains(&peer) {
+                self.replaced_holders.insert(peer);
+            }
         }
     }
 

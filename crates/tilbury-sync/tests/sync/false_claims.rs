@@ -25,6 +25,13 @@ fn build_offer(chain: &Chain, proven_height: u64, height: u64) -> SnapshotOffer 
     SnapshotOffer { proof, size: 1 }
 }
 
+/// Returns a catalog with a valid offer at height 4, the lowest at which a new node takes a snapshot.
+fn build_lowest_catalog(chain: &Chain) -> Catalog {
+    let mut offer = build_offer(chain, 6, 6);
+    offer.proof.ancestor = Some(Box::new(chain.store.build_ancestry_proof(Height(4), Height(6)).unwrap().unwrap()));
+    build_catalog(4, 45, &[offer])
+}
+
 /// Makes `peer` send `catalog`, and refuse every other request just before its timeout.
 fn set_false_claims(peer: &mut Peer, catalog: Catalog) {
     peer.refusal_delay_us = 3_500_000;
@@ -50,6 +57,8 @@ fn hundred_false_claims_with_slow_refusals_cost_at_most_one_timeout() {
     let pruned = chain.prune_blocks(45);
     let catalogs = [
         build_catalog(1, 45, &[]),
+        build_catalog(4, 45, &[]),
+        build_lowest_catalog(&chain),
         build_catalog(6, 45, &[build_offer(&chain, 6, 6)]),
         build_catalog(4, 45, &[build_offer(&chain, 45, 4)]),
     ];
@@ -105,19 +114,25 @@ fn gateway_finds_the_only_holder_among_false_claimants() {
 fn withheld_costlier_snapshot_does_not_delay_sampled_blocks() {
     let (node, chain) = build_chains(&[45]);
     for replay_block_count in REPLAY_BLOCK_COUNTS {
-        let measure_catch_up_ms = |withholds_snapshot: bool| {
+        let measure_catch_up_ms = |false_catalog: Option<Catalog>| {
             let pruned = chain.prune_blocks(45);
             let mut cluster = build_cluster(&node, &[&pruned, &chain, &pruned], replay_block_count, false);
             cluster.seat_peers(0..2);
-            if withholds_snapshot {
-                set_false_claims(&mut cluster.peers[2], build_catalog(6, 45, &[build_offer(&chain, 6, 6)]));
+            if let Some(catalog) = false_catalog {
+                set_false_claims(&mut cluster.peers[2], catalog);
             }
             catch_up_with(&mut cluster, &chain);
             assert_eq!(cluster.imported_block_count, 45);
             cluster.get_elapsed_ms()
         };
-        let [baseline_ms, duration_ms] = [false, true].map(measure_catch_up_ms);
-        assert!(duration_ms < baseline_ms + 100, "{duration_ms} ms with a withheld snapshot, {baseline_ms} ms without");
+        let baseline_ms = measure_catch_up_ms(None);
+        for catalog in [build_lowest_catalog(&chain), build_catalog(6, 45, &[build_offer(&chain, 6, 6)])] {
+            let duration_ms = measure_catch_up_ms(Some(catalog));
+            assert!(
+                duration_ms < baseline_ms + 100,
+                "{duration_ms} ms with a withheld snapshot, {baseline_ms} ms without"
+            );
+        }
     }
 }
 

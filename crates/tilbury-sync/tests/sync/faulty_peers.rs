@@ -52,25 +52,39 @@ fn sole_claimant_that_sends_slowly_is_overtaken_by_other_peers() {
 }
 
 #[test]
+fn empty_snapshot_fails_only_its_peer() {
+    let (node, chain) = build_chains(&[30]);
+    let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(30); 2]);
+    cluster.peers[0].tamper = build_offer_tamper(|offer| offer.size = 0);
+    assert_eq!(cluster.run_sync(), [0]);
+    cluster.assert_equals_chain(&chain);
+}
+
+/// Applies `edit_offer` to the first offer of each catalog.
+fn build_offer_tamper(edit_offer: impl Fn(&mut SnapshotOffer) + 'static) -> crate::cluster::Tamper {
+    Box::new(move |request, response| {
+        if let (Request::Catalog, Some(bytes)) = (request, response) {
+            let mut catalog: Catalog = decode(bytes).unwrap();
+            edit_offer(&mut catalog.offers[0]);
+            *bytes = encode(&catalog);
+        }
+        true
+    })
+}
+
+#[test]
 fn false_size_or_false_proof_of_a_true_snapshot_delays_nothing() {
     let (node, chain) = build_chains(&[30]);
     let other_certificate = chain.store.read_proof(Height(27)).unwrap().unwrap().certificate;
     let run_sync = |edit_offer: Box<dyn Fn(&mut SnapshotOffer)>| {
         let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(30); 2]);
-        cluster.peers[0].tamper = Box::new(move |request, response| {
-            if let (Request::Catalog, Some(bytes)) = (request, response) {
-                let mut catalog: Catalog = decode(bytes).unwrap();
-                edit_offer(&mut catalog.offers[0]);
-                *bytes = encode(&catalog);
-            }
-            true
-        });
+        cluster.peers[0].tamper = build_offer_tamper(edit_offer);
         let result = (cluster.run_sync(), cluster.get_elapsed_ms());
         cluster.assert_equals_chain(&chain);
         result
     };
     let (_, baseline_ms) = run_sync(Box::new(|_| {}));
-    assert_eq!(run_sync(Box::new(|offer| offer.size = 0)), (vec![], baseline_ms));
+    assert_eq!(run_sync(Box::new(|offer| offer.size = 1)), (vec![], baseline_ms));
     assert_eq!(
         run_sync(Box::new(move |offer| offer.proof.certificate = other_certificate.clone())),
         (vec![0], baseline_ms)

@@ -47,9 +47,11 @@ fn download_before_a_node_has_caught_up_does_not_depend_on_the_age_of_the_chain(
             let cluster = join_chain(&[&prune_history(chain)], age, 0);
             let snapshot_size = chain.store.get_snapshot_size(chain.get_tip().height).unwrap().unwrap();
             let other_requests = cluster.peers[0].requests.iter().filter(|it| !matches!(it, Request::Chunk { .. }));
-            (other_requests.count(), cluster.peers[0].sent_size - snapshot_size)
+            (other_requests.count(), cluster.peers[0].sent_size - snapshot_size, cluster.peers[0].requests.len())
         });
         assert_eq!(young.0, old.0);
+        // The states have 51 and 148 kB, and only the smaller one fits into its head chunk.
+        assert_eq!((young.2 - young.0, old.2 - old.0), (1, 2), "the numbers of chunk requests");
         assert!(old.1 < young.1 + 1000 && old.1 < 30_000, "{young:?} and {old:?}");
     }
 }

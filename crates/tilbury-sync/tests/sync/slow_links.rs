@@ -98,7 +98,7 @@ fn slow_or_stopped_source_of_a_snapshot_is_replaced() {
         let mut cluster = start_join(2, 10_000_000);
         cluster.run_until(|cluster| cluster.peers[0].sent_size > 1 << 20);
         cluster.peers[0].bytes_per_second = bytes_per_second;
-        cluster.wait_for_end();
+        assert_eq!(cluster.wait_for_end(), [0]);
         cluster.assert_equals_chain(&CHAINS.1);
         assert!(cluster.get_elapsed_ms() < 9000, "{} ms", cluster.get_elapsed_ms());
     }
