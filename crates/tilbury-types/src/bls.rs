@@ -8,7 +8,7 @@ use core::fmt;
 
 use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::min_pk::{AggregatePublicKey, AggregateSignature, PublicKey, SecretKey, Signature};
-use blst::{Pairing, blst_fp12, blst_p1_affine, blst_p2_affine};
+use blst::{Pairing, blst_p1_affine, blst_p2_affine};
 
 use crate::hash::Hash;
 use crate::{Address, Domain, hash_bytes, hash_value};
@@ -20,6 +20,15 @@ pub const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
 
 /// The bit of a compressed point's first byte that marks the identity.
 const IDENTITY_FLAG: u8 = 0x40;
+/// The uncompressed inverse of the generator of G1.
+const NEGATED_GENERATOR: [u8; 96] = [
+    0x17, 0xf1, 0xd3, 0xa7, 0x31, 0x97, 0xd7, 0x94, 0x26, 0x95, 0x63, 0x8c, 0x4f, 0xa9, 0xac, 0x0f, 0xc3, 0x68, 0x8c,
+    0x4f, 0x97, 0x74, 0xb9, 0x05, 0xa1, 0x4e, 0x3a, 0x3f, 0x17, 0x1b, 0xac, 0x58, 0x6c, 0x55, 0xe8, 0x3f, 0xf9, 0x7a,
+    0x1a, 0xef, 0xfb, 0x3a, 0xf0, 0x0a, 0xdb, 0x22, 0xc6, 0xbb, 0x11, 0x4d, 0x1d, 0x68, 0x55, 0xd5, 0x45, 0xa8, 0xaa,
+    0x7d, 0x76, 0xc8, 0xcf, 0x2e, 0x21, 0xf2, 0x67, 0x81, 0x6a, 0xef, 0x1d, 0xb5, 0x07, 0xc9, 0x66, 0x55, 0xb9, 0xd5,
+    0xca, 0xac, 0x42, 0x36, 0x4e, 0x6f, 0x38, 0xba, 0x0e, 0xcb, 0x75, 0x1b, 0xad, 0x54, 0xdc, 0xd6, 0xb9, 0x39, 0xc2,
+    0xca,
+];
 
 define_bytes! {
     /// A compressed G1 point: a validator's vote key.
@@ -128,11 +137,7 @@ impl BlsSignature {
     }
 
     fn verify_with_tag(&self, message: &[u8], tag: &[u8], key: &PublicKey) -> Result<(), BlsError> {
-        // blst rejects an identity public key here, which covers keys that cancel.
-        match self.decompress()?.verify(true, message, tag, &[], key, false) {
-            BLST_SUCCESS => Ok(()),
-            _ => Err(BlsError::SignatureMismatch),
-        }
+        verify_point(&self.decompress()?, message, tag, key)
     }
 
     pub(crate) fn decompress(&self) -> Result<Signature, BlsError> {
@@ -141,6 +146,32 @@ impl BlsSignature {
             _ => Err(BlsError::MalformedSignature),
         }
     }
+}
+
+fn verify_point(signature: &Signature, message: &[u8], tag: &[u8], key: &PublicKey) -> Result<(), BlsError> {
+    let mut pairing = Pairing::new(true, tag);
+    add_message(&mut pairing, message, key)?;
+    verify_pairing(pairing, signature)
+}
+
+/// Multiplies `pairing` by the pairing of `key` with the hash of `message`.
+fn add_message(pairing: &mut Pairing<'_>, message: &[u8], key: &PublicKey) -> Result<(), BlsError> {
+    // `aggregate` treats an argument that is not a G2 point as "no signature". It rejects an identity key, which covers
+    // keys that cancel.
+    match pairing.aggregate(&blst_p1_affine::from(*key), false, &(), false, message, &[]) {
+        BLST_SUCCESS => Ok(()),
+        _ => Err(BlsError::SignatureMismatch),
+    }
+}
+
+/// Checks that `signature` is a non-identity point of G2 whose pairing with the generator equals `pairing`.
+fn verify_pairing(mut pairing: Pairing<'_>, signature: &Signature) -> Result<(), BlsError> {
+    signature.validate(true).map_err(|_| BlsError::SignatureMismatch)?;
+    // As a factor of a product that must be one, the signature shares the squarings of the messages' Miller loop.
+    let generator = PublicKey::deserialize(&NEGATED_GENERATOR).expect("NEGATED_GENERATOR is a curve point");
+    pairing.raw_aggregate(&blst_p2_affine::from(*signature), &generator.into());
+    pairing.commit();
+    if pairing.finalverify(None) { Ok(()) } else { Err(BlsError::SignatureMismatch) }
 }
 
 /// Adds `keys`.
@@ -178,10 +209,7 @@ pub fn verify_each_signature(message: &[u8], signatures: &[(BlsPublicKey, BlsSig
         .map_err(|_| BlsError::NoSigners)?;
     let sum = AggregateSignature::aggregate_with_randomness(&points, &weights, 8 * WEIGHT_SIZE, true)
         .map_err(|_| BlsError::SignatureMismatch)?;
-    match sum.to_signature().verify(false, message, SIGNATURE_TAG, &[], &key.to_public_key(), false) {
-        BLST_SUCCESS => Ok(()),
-        _ => Err(BlsError::SignatureMismatch),
-    }
+    verify_point(&sum.to_signature(), message, SIGNATURE_TAG, &key.to_public_key())
 }
 
 /// Verifies signatures of distinct messages with one final exponentiation, as the IETF `AggregateVerify` does.
@@ -221,25 +249,15 @@ impl SignatureBatch {
             Some(sum) => sum.add_aggregate(&signature),
             None => self.signature_sum = Some(signature),
         }
-        let key = blst_p1_affine::from(aggregate_public_keys(signers)?.0);
-        // `aggregate` treats an argument that is not a G2 point as "no signature", and rejects an identity key.
-        match self.pairing.aggregate(&key, false, &(), false, message, &[]) {
-            BLST_SUCCESS => Ok(()),
-            _ => Err(BlsError::SignatureMismatch),
-        }
+        add_message(&mut self.pairing, message, &aggregate_public_keys(signers)?.0)
     }
 
     /// Verifies all added claims. An empty batch is valid.
     ///
     /// # Errors
     /// Returns [`BlsError::SignatureMismatch`] if some message was not signed by its signers.
-    pub fn verify(mut self) -> Result<(), BlsError> {
-        let Some(signature_sum) = self.signature_sum.map(|sum| sum.to_signature()) else { return Ok(()) };
-        signature_sum.validate(true).map_err(|_| BlsError::SignatureMismatch)?;
-        let mut signature_pairing = blst_fp12::default();
-        Pairing::aggregated(&mut signature_pairing, &blst_p2_affine::from(signature_sum));
-        self.pairing.commit();
-        if self.pairing.finalverify(Some(&signature_pairing)) { Ok(()) } else { Err(BlsError::SignatureMismatch) }
+    pub fn verify(self) -> Result<(), BlsError> {
+        self.signature_sum.map_or(Ok(()), |sum| verify_pairing(self.pairing, &sum.to_signature()))
     }
 }
 
