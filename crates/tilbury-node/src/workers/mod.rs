@@ -1,7 +1,7 @@
 //! The threads that run the replica's jobs. A job that fails stops the node, and is never answered.
 //!
 //! A thread sleeps as soon as its queue is empty. The `recv` of `crossbeam_channel` first calls `sched_yield` four times,
-//! each of which costs the next job a time slice of every other thread on a saturated core. Its `select` does not.
+//! each of which costs the next job a time slice of every other thread on a saturated core.
 
 mod archive;
 mod ledger;
@@ -103,7 +103,10 @@ impl Workers {
             Job::Archive(finalization) => self.archive.send(finalization).is_ok(),
             Job::Snapshot(snapshot) => self.snapshots.send(snapshot).is_ok(),
             Job::Delta(delta) => self.deltas.send(delta).is_ok(),
-            Job::Verify(job) => self.verifiers.queue_job(job),
+            Job::Verify(job) => {
+                self.verifiers.queue_job(job);
+                true
+            }
             Job::Sync(id, job) => {
                 let (supervisor, results) = (self.supervisor.clone(), self.results.clone());
                 self.sync_runner.spawn_job(job, move |result| match result {
