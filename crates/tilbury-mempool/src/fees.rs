@@ -98,7 +98,11 @@ impl FinalView {
 
     /// Returns the index of the first transaction of `batch` from `start_index` on that is not settled, or the length.
     pub(crate) fn skip_settled(&self, batch: &Batch, start_index: usize) -> usize {
-        start_index + batch.get_entries()[start_index..].iter().take_while(|entry| self.is_settled(entry)).count()
+        let entries = &batch.get_entries()[start_index..];
+        if entries.first().is_some_and(|entry| self.is_settled(entry)) {
+            self.state.warm_replay_window(entries);
+        }
+        start_index + entries.iter().take_while(|entry| self.is_settled(entry)).count()
     }
 }
 

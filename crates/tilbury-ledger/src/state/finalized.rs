@@ -105,6 +105,11 @@ impl FinalizedState {
         self.state.replay.contains(&ReplayKey::from_entry(entry))
     }
 
+    /// Overlaps the cache misses that [`Self::is_executed`] would incur one at a time for `entries`.
+    pub fn warm_replay_window(&self, entries: &[BatchEntry]) {
+        self.state.replay.warm_keys(entries.iter().map(ReplayKey::from_entry));
+    }
+
     /// Returns a final header and the path from `address` to its `state_root`, or `None` if only the genesis block is
     /// final. The header is that of the finalized block, or the trusted header of a snapshot that was just loaded.
     pub fn prove_account(&self, address: &Address) -> Option<(Header, StatePath)> {

@@ -98,6 +98,17 @@ impl ReplayWindow {
         self.buckets.get(&key.expiry_second).is_some_and(|bucket| bucket.contains(key.entry))
     }
 
+    /// Loads the memory that [`Self::contains`] reads for `keys` into the cache.
+    pub(crate) fn warm_keys(&self, keys: impl Iterator<Item = ReplayKey>) {
+        let mut keys = Vec::from_iter(keys);
+        keys.sort_unstable_by_key(|key| key.expiry_second);
+        for group in keys.chunk_by(|first, second| first.expiry_second == second.expiry_second) {
+            if let Some(bucket) = self.buckets.get(&group[0].expiry_second).filter(|_| group.len() > 1) {
+                bucket.warm_entries(&Vec::from_iter(group.iter().map(|key| key.entry)));
+            }
+        }
+    }
+
     fn open_bucket(&self, expiry_second: u64) -> EntrySet {
         self.buckets.get(&expiry_second).map(|bucket| bucket.create_child()).unwrap_or_default()
     }

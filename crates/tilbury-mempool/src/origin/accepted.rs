@@ -74,6 +74,14 @@ impl AcceptedTransactions {
             || self.waiting.contains(entry)
     }
 
+    /// Overlaps the cache misses of the look-ups of `entries`, which is possible only in short loops.
+    pub(super) fn warm_entries<'a>(&self, entries: impl Iterator<Item = &'a BatchEntry> + Clone) {
+        let holdings = Vec::from_iter(entries.clone().map(get_fee_holding));
+        let weight: usize = holdings.iter().map(|holding| self.get_commitment(holding).weight).sum();
+        let reservations = entries.filter_map(|entry| self.reservations.get(entry.get_id()));
+        std::hint::black_box((weight, reservations.fold(0, |sum, it| sum ^ it.signers_hash)));
+    }
+
     pub(super) fn contains_id(&self, id: &TransactionId) -> bool {
         self.reservations.contains_key(id) || self.waiting.contains_id(id)
     }
