@@ -119,6 +119,11 @@ impl Message {
         matches!(self, Self::Signature(_) | Self::Quorum(_) | Self::Retransmission(_))
     }
 
+    /// Returns whether the sender soon sends a newer message of this kind, whether or not this one arrives.
+    pub fn is_periodic(&self) -> bool {
+        matches!(self, Self::Status(_) | Self::Signer(SignerMessage::LeaseRequest(_) | SignerMessage::LeaseResponse(_)))
+    }
+
     /// Returns the statement that the sender signed, if this message is in an [`crate::Effect::Broadcast`]. Every
     /// proposal, ack, lock, vote and commit vote first leaves a node in such a message.
     pub fn get_own_signature(&self) -> Option<StatementSignature> {

@@ -37,7 +37,7 @@ impl Route {
 impl From<Priority> for Route {
     fn from(priority: Priority) -> Self {
         match priority {
-            Priority::Consensus => Self::Consensus,
+            Priority::Consensus | Priority::Periodic => Self::Consensus,
             Priority::Fetch | Priority::Gossip => Self::Bulk,
             Priority::Sync => Self::Sync,
         }

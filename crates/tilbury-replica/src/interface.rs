@@ -89,7 +89,8 @@ pub enum NetworkEvent {
     Disconnected(NetworkKey),
     /// The latest round trips in microseconds to some or all peers.
     RoundTrips(Vec<(NetworkKey, u64)>),
-    /// A payload that the peer sent with [`tilbury_types::Priority::Consensus`].
+    /// A payload that the peer sent with [`tilbury_types::Priority::Consensus`] or
+    /// [`tilbury_types::Priority::Periodic`].
     Consensus(NetworkKey, Bytes),
     /// The result of [`Gossip::decode`] for a payload that the peer sent with [`tilbury_types::Priority::Fetch`] or
     /// [`tilbury_types::Priority::Gossip`]. Decoding hashes every transaction, so the driver does it on another thread.

@@ -32,7 +32,9 @@ impl SentMessage {
     pub(crate) fn decode(chain_id: &ChainId, sender: usize, outbound: Outbound, send_us: u64) -> Self {
         let Outbound { to, priority, expiry_us, payload } = outbound;
         let content = match priority {
-            Priority::Consensus => Content::Consensus(decode(&payload).expect("a replica's message is well-formed")),
+            Priority::Consensus | Priority::Periodic => {
+                Content::Consensus(decode(&payload).expect("a replica's message is well-formed"))
+            }
             Priority::Fetch | Priority::Gossip => {
                 Content::Gossip(Gossip::decode(chain_id, &payload).expect("a replica's message is well-formed"))
             }

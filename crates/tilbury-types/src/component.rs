@@ -18,8 +18,11 @@ pub struct Time {
 /// The class of an outbound message, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
-    /// Proposals, signatures and statuses.
+    /// Proposals and signatures.
     Consensus,
+    /// Consensus messages that a later one supersedes, such as statuses. They share the queue of [`Self::Consensus`],
+    /// but have no redundancy on a path without packet loss.
+    Periodic,
     /// Requests and responses for the blocks and batches that consensus waits for.
     Fetch,
     /// New batches and operations.

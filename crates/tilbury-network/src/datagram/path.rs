@@ -111,10 +111,12 @@ impl Path {
         let (data, parity) = (0..layout.data_count, layout.data_count..shard_count);
         let (transmissions, has_tcp_copy) = match (priority, self.get_state(now)) {
             (Priority::Consensus | Priority::Fetch, DatagramState::Clean) => (vec![data, parity], false),
-            (Priority::Consensus | Priority::Fetch, DatagramState::Lossy) => (vec![data.clone(), parity, data], false),
-            (Priority::Gossip, DatagramState::Clean) => (vec![data], false),
+            (Priority::Consensus | Priority::Periodic | Priority::Fetch, DatagramState::Lossy) => {
+                (vec![data.clone(), parity, data], false)
+            }
+            (Priority::Periodic | Priority::Gossip, DatagramState::Clean) => (vec![data], false),
             (Priority::Gossip, DatagramState::Lossy) => (vec![Range { start: 0, end: shard_count }], false),
-            (Priority::Consensus, _) => (vec![data], true),
+            (Priority::Consensus | Priority::Periodic, _) => (vec![data], true),
             _ => return None,
         };
         let cost = compute_cost(layout.shard_size) * transmissions.iter().map(Range::len).sum::<usize>() as u32;
@@ -228,6 +230,21 @@ mod tests {
             assert!(shards.into_iter().all(|shard| receiver.reassembler.insert_shard(shard).is_none()));
             assert_eq!(sender.get_state(now), DatagramState::Clean);
         }
+    }
+
+    #[test]
+    fn periodic_message_is_repeated_only_after_a_packet_loss() {
+        let now = Instant::now();
+        let (mut sender, mut receiver) = connect_paths(now);
+        let count_transmissions = |path: &mut Path| {
+            [Priority::Periodic, Priority::Consensus]
+                .map(|priority| path.plan_message(priority, Layout::new(4), now).unwrap().transmissions.len())
+        };
+        assert_eq!(count_transmissions(&mut sender), [1, 2]);
+        sender.seal_packet(&[]).unwrap();
+        transfer_packet(&mut sender, &mut receiver, &[], now);
+        transfer_packet(&mut receiver, &mut sender, &[], now);
+        assert_eq!(count_transmissions(&mut sender), [3, 3]);
     }
 
     #[test]

@@ -31,7 +31,7 @@ impl Outbox {
     /// [`Self::flush_messages`] must follow.
     pub(super) fn queue_message(&mut self, message: Outbound) {
         let delay = match message.priority {
-            Priority::Consensus => self.faults.get_message_delay(&message.payload),
+            Priority::Consensus | Priority::Periodic => self.faults.get_message_delay(&message.payload),
             _ => Some(Duration::ZERO),
         };
         self.messages.extend(delay.map(|delay| (message, delay)));

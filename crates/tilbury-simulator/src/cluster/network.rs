@@ -31,13 +31,17 @@ pub(crate) struct Transmission {
     pub(crate) extra_delay_us: u64,
 }
 
+fn get_queue_index(priority: Priority) -> usize {
+    (if priority == Priority::Periodic { Priority::Consensus } else { priority }) as usize
+}
+
 /// By priority: the time at which a link has sent what is queued.
 #[derive(Clone, Copy, Default)]
 struct LinkQueue([u64; PRIORITY_COUNT]);
 
 impl LinkQueue {
     fn get_start_us(&self, now_us: u64, priority: Priority) -> u64 {
-        self.0[priority as usize].max(now_us)
+        self.0[get_queue_index(priority)].max(now_us)
     }
 
     /// Queues `size` bytes, and returns the time at which the last of them has passed.
@@ -51,13 +55,13 @@ impl LinkQueue {
     ) -> u64 {
         let bit_count = 8 * (size + size.div_ceil(PACKET_SIZE) * PACKET_OVERHEAD) as u64;
         let duration_us = bit_count.div_ceil(mbit_per_second);
-        for idle_us in &mut self.0[priority as usize..] {
+        for idle_us in &mut self.0[get_queue_index(priority)..] {
             let start_us = now_us.max(*idle_us);
             let limited_end_us =
                 limit.map_or(0, |it| (start_us + bit_count.div_ceil(it.mbit_per_second)).min(it.end_us));
             *idle_us = limited_end_us.max(start_us + duration_us);
         }
-        self.0[priority as usize]
+        self.0[get_queue_index(priority)]
     }
 }
 
@@ -133,7 +137,7 @@ impl<'a> Network<'a> {
         let mut arrival_us = departure_us + delay_us + impairment.ordered_delay_us;
         if transport == Transport::Stream {
             let last_arrival_us =
-                &mut self.last_arrivals_us[sender * self.uploads.len() + recipient][priority as usize];
+                &mut self.last_arrivals_us[sender * self.uploads.len() + recipient][get_queue_index(priority)];
             arrival_us = arrival_us.max(*last_arrival_us);
             *last_arrival_us = arrival_us;
         }

@@ -162,7 +162,7 @@ impl Process {
         }
         let peer = to_network_key(packet.sender.node);
         let event = match packet.priority {
-            Priority::Consensus => NetworkEvent::Consensus(peer, packet.payload),
+            Priority::Consensus | Priority::Periodic => NetworkEvent::Consensus(peer, packet.payload),
             Priority::Sync => NetworkEvent::Sync(peer, packet.payload),
             Priority::Fetch | Priority::Gossip => match packet.gossip {
                 Some(gossip) => NetworkEvent::Gossip(peer, gossip),

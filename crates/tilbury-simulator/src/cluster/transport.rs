@@ -38,7 +38,8 @@ impl Transport {
     pub(super) fn select(priority: Priority, size: usize, is_lossy: bool) -> Self {
         match priority {
             _ if size > MAX_DATAGRAM_MESSAGE_SIZE => Self::Stream,
-            Priority::Consensus | Priority::Fetch if is_lossy => Self::Repeated,
+            Priority::Consensus | Priority::Periodic | Priority::Fetch if is_lossy => Self::Repeated,
+            Priority::Periodic => Self::Shards,
             Priority::Gossip if !is_lossy => Self::Shards,
             Priority::Consensus | Priority::Fetch | Priority::Gossip => Self::Parity,
             Priority::Sync => Self::Stream,
