@@ -24,6 +24,11 @@ const LATENESS_HOLD_TIME: Duration = Duration::from_secs(10);
 pub(crate) struct LatenessHistory(HashMap<BlsPublicKey, Instant>);
 
 impl LatenessHistory {
+    /// Records a slow write. Consensus does not find a seat late while the rounds wait for its disk.
+    pub(crate) fn record_late_seat(&mut self, vote_key: BlsPublicKey, now: Instant) {
+        self.0.insert(vote_key, now);
+    }
+
     /// Records a sample of `seats` at the time `now`.
     pub(crate) fn record_sample(&mut self, seats: &[SeatStatus], now: Instant) {
         self.0.retain(|_, late_time| now - *late_time < LATENESS_HOLD_TIME);

@@ -5,12 +5,12 @@ mod timeline;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use metrics::{counter, histogram};
-use tilbury_consensus::Message;
+use tilbury_consensus::{Claim, Message, Quorum, Timeouts};
 use tilbury_replica::{ChainUpdate, FinalBlock, NetworkEvent, ReplicaEffect, ReplicaInput};
-use tilbury_types::{BlsPublicKey, Hash, Height, NetworkKey, Statement, Time, decode};
+use tilbury_types::{BlsPublicKey, Hash, Height, NetworkKey, Priority, Statement, Time, decode};
 
 use self::submissions::SubmissionTimer;
 use self::timeline::{SlowCause, Timeline};
@@ -20,8 +20,8 @@ use crate::view::NodeView;
 const HEIGHT_WINDOW: u64 = 4;
 /// Number of slots from the start of a block's slot to its finality above which it is slow. The usual number is 1.3.
 const SLOW_BLOCK_SLOT_COUNT: u64 = 2;
-/// The first byte of a [`Message::Signature`]. No other message is decoded a second time.
-const SIGNATURE_TAG: u8 = 1;
+/// The first bytes of [`Message::Signature`] and [`Message::Quorum`]. No other message is decoded a second time.
+const TIMED_MESSAGE_TAGS: [u8; 2] = [1, 2];
 
 pub(crate) struct LatencyMonitor {
     view: Arc<NodeView>,
@@ -56,12 +56,8 @@ impl LatencyMonitor {
                 _ = self.peer_keys.insert(*peer, *key)
             }
             ReplicaInput::Network(NetworkEvent::Disconnected(peer)) => _ = self.peer_keys.remove(peer),
-            ReplicaInput::Network(NetworkEvent::Consensus(peer, payload))
-                if payload.first() == Some(&SIGNATURE_TAG) =>
-            {
-                if let Ok(Message::Signature(signed)) = decode(payload) {
-                    self.record_statement(time, self.peer_keys.get(peer).copied(), &signed.statement);
-                }
+            ReplicaInput::Network(NetworkEvent::Consensus(peer, payload)) => {
+                self.record_message(time, self.peer_keys.get(peer).copied(), payload);
             }
             ReplicaInput::Submit(id, entries) => self.submissions.record_submission(time.monotonic_us, *id, entries),
             _ => {}
@@ -70,9 +66,9 @@ impl LatencyMonitor {
 
     pub(crate) fn record_effect(&mut self, time: Time, effect: &ReplicaEffect) {
         match effect {
-            ReplicaEffect::Signed(signed) => {
+            ReplicaEffect::Send(outbound) if outbound.priority == Priority::Consensus => {
                 let own_key = self.view.status.borrow().vote_key;
-                self.record_statement(time, own_key, &signed.statement);
+                self.record_message(time, own_key, &outbound.payload);
             }
             ReplicaEffect::Reply(id, results) => self.submissions.record_reply(time.monotonic_us, *id, results),
             ReplicaEffect::Publish(ChainUpdate::Executed(block)) => {
@@ -91,14 +87,28 @@ impl LatencyMonitor {
         (height.0.abs_diff(self.final_height.0) <= HEIGHT_WINDOW).then(|| self.timelines.entry(height).or_default())
     }
 
-    fn record_statement(&mut self, time: Time, vote_key: Option<BlsPublicKey>, statement: &Statement) {
-        let Some(vote_key) = vote_key.filter(|key| self.owners.contains_key(key)) else { return };
-        let times_us = match statement {
-            Statement::RoundAck(ack) => self.open_timeline(ack.block.height).map(|it| &mut it.ack_times_us),
-            Statement::Vote(vote) => self.open_timeline(vote.target.height).map(|it| &mut it.vote_times_us),
-            _ => None,
-        };
-        times_us.into_iter().for_each(|times_us| _ = times_us.entry(vote_key).or_insert(time.monotonic_us));
+    fn record_message(&mut self, time: Time, vote_key: Option<BlsPublicKey>, payload: &[u8]) -> Option<()> {
+        let (time_us, is_timed) = (time.monotonic_us, TIMED_MESSAGE_TAGS.contains(payload.first()?));
+        let vote_key = vote_key.filter(|key| is_timed && self.owners.contains_key(key))?;
+        match decode(payload).ok()? {
+            Message::Quorum(Quorum { claim: Claim::Certificate(ack), .. }) => {
+                self.open_timeline(ack.block.height)?.record_certificate(time_us, vote_key, ack.round);
+            }
+            Message::Signature(signed) => match signed.statement {
+                Statement::Lock(lock) => {
+                    self.open_timeline(lock.block.height)?.record_lock(time_us, vote_key, lock.round)
+                }
+                Statement::RoundAck(ack) => {
+                    self.open_timeline(ack.block.height)?.ack_times_us.entry(vote_key).or_insert(time_us);
+                }
+                Statement::Vote(vote) => {
+                    self.open_timeline(vote.target.height)?.vote_times_us.entry(vote_key).or_insert(time_us);
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+        Some(())
     }
 
     fn record_final_block(&mut self, time: Time, block: &FinalBlock) {
@@ -144,8 +154,10 @@ impl LatencyMonitor {
                 true => subtract_times(timeline.execution.map(|it| it.time_us), ack_us),
                 false => seat.peer.map(|peer| 1000 * u64::from(peer.execution_ms)),
             };
-            // Between its ack and its vote, a seat executes and writes the block. Neither its link nor its clock affects that.
-            let write_us = subtract_times(subtract_times(vote_us, ack_us), execution_us);
+            let write_us = timeline.write_durations_us.get(key).copied();
+            if write_us > Some(Timeouts::new(&self.view.genesis.parameters).rank_us) {
+                self.view.lateness.lock().record_late_seat(*key, Instant::now());
+            }
             for (stage, delay_us) in [
                 ("vote", subtract_times(vote_us, Some(reference_us))),
                 ("execution", execution_us),

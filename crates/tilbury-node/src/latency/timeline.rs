@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use tilbury_ledger::ExecutedBlock;
-use tilbury_types::{BlsPublicKey, Slot, Stake, ValidatorSet};
+use tilbury_types::{BlsPublicKey, Round, Slot, Stake, ValidatorSet};
 
 #[derive(Clone, Copy)]
 pub(super) struct Execution {
@@ -19,6 +19,11 @@ pub(super) struct Timeline {
     pub(super) execution: Option<Execution>,
     pub(super) ack_times_us: HashMap<BlsPublicKey, u64>,
     pub(super) vote_times_us: HashMap<BlsPublicKey, u64>,
+    /// The highest round whose certificate each seat has sent, and its first arrival.
+    certificate_arrivals: HashMap<BlsPublicKey, (Round, u64)>,
+    /// The time from each seat's certificate to its lock. A seat sends the first at once, and the second after a write.
+    /// So neither its link, its clock nor another seat affects it, whereas a vote can also wait for a quorum.
+    pub(super) write_durations_us: HashMap<BlsPublicKey, u64>,
 }
 
 /// A stage between the start of a block's slot and its finality.
@@ -60,6 +65,18 @@ impl Timeline {
         let proposer = block.validator_set.get_seat(block.header.proposer);
         self.execution =
             proposer.map(|seat| Execution { time_us, slot: block.header.slot, proposer_key: seat.vote_key });
+    }
+
+    pub(super) fn record_certificate(&mut self, time_us: u64, vote_key: BlsPublicKey, round: Round) {
+        if self.certificate_arrivals.get(&vote_key).is_none_or(|(held_round, _)| *held_round < round) {
+            self.certificate_arrivals.insert(vote_key, (round, time_us));
+        }
+    }
+
+    pub(super) fn record_lock(&mut self, time_us: u64, vote_key: BlsPublicKey, round: Round) {
+        if let Some((_, certificate_us)) = self.certificate_arrivals.get(&vote_key).filter(|it| it.0 == round) {
+            self.write_durations_us.entry(vote_key).or_insert(time_us.saturating_sub(*certificate_us));
+        }
     }
 
     /// Returns when a third of the votes had arrived. A late proposal delays that too, and one early seat cannot advance it.

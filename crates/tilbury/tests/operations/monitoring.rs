@@ -127,3 +127,37 @@ fn log_line_of_a_slow_block_names_the_seats_whose_votes_were_late() {
         })
     });
 }
+
+/// The quorum needs one of the two slow seats, so the other three wait for them and vote equally late.
+#[test]
+fn seats_with_slow_disks_are_named_in_every_sample_and_no_other_seat_has_slow_writes() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(
+        &workspace,
+        5,
+        "is_test_network = true\nparameters = { slot_duration_ms = 750, epoch_length = 200 }",
+    );
+    network.validators[..2].iter().for_each(|node| node.set_config("testing.conditions.fsync_delay_ms = 400"));
+    network.assemble_genesis();
+    network.start_nodes();
+    network.gateway.wait_for_blocks(10);
+    let owners = Vec::from_iter(network.validators.iter().map(|node| node.show_key("owner.key")));
+    for _ in 0..10 {
+        network.gateway.wait_for_blocks(1);
+        let report = workspace.run_command(&format!("seats --node {}", network.gateway.get_gateway_url())).remove(0);
+        for owner in &owners[..2] {
+            let seat = report["seats"].as_array().unwrap().iter().find(|seat| seat["owner"] == **owner);
+            assert!(seat.unwrap()["problems"].as_array().unwrap().contains(&"late".into()), "{report}");
+        }
+    }
+    let fetch_mean_write_s = |owner: &String| {
+        let fetch_total = |suffix| {
+            let name = format!("tilbury_seat_delay_seconds_{suffix}{{owner=\"{owner}\",stage=\"write\"}}");
+            network.gateway.fetch_metric(&name)
+        };
+        fetch_total("sum") / fetch_total("count")
+    };
+    let mean_writes_s = Vec::from_iter(owners.iter().map(fetch_mean_write_s));
+    let faster_slow_seat_s = mean_writes_s[0].min(mean_writes_s[1]);
+    assert!(mean_writes_s[2..].iter().all(|mean_s| mean_s + 0.4 < faster_slow_seat_s), "{mean_writes_s:?}");
+}
