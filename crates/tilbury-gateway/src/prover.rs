@@ -206,7 +206,10 @@ impl Prover {
     /// Refuses to answer as current while the node is syncing or its events are not processed.
     pub(crate) fn check_caught_up(&self) -> Result<()> {
         let progress = self.node.get_progress();
-        if !progress.is_caught_up {
+        if !progress.is_caught_up && !progress.is_seat_reachable {
+            let message = format!("gateway reaches no seat, at finalized height {}", progress.finalized_height);
+            return Err(Failure::new(ErrorCode::NotCaughtUp, message));
+        } else if !progress.is_caught_up {
             return Err(report_syncing(self.tips.get_finalized_height()));
         }
         check_heights(&self.tips, &self.fork_check, progress.finalized_height)

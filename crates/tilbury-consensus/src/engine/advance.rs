@@ -50,7 +50,8 @@ impl Consensus {
         let (now_us, finalized_height) = (self.time.monotonic_us, self.tree.get_finalized().height);
         let sync_view = SyncView::new(now_us, &self.peers, &self.terms, &self.tree, &self.pending);
         let relayed_claims = self.signer.iterate_relayed_claims(now_us);
-        self.sync.update_caught_up(&sync_view, relayed_claims, self.time.slot_clock_ms, self.signer.is_starting());
+        let (is_starting, has_vote_key) = (self.signer.is_starting(), self.signer.get_vote_key().is_some());
+        self.sync.update_caught_up(&sync_view, relayed_claims, self.time.slot_clock_ms, is_starting, has_vote_key);
         self.effects.extend(self.sync.poll(&sync_view));
         self.witness.set_position((self.tree.get_open_term(), finalized_height), self.rounds.get_id());
         if may_sign {

@@ -99,6 +99,8 @@ pub(crate) struct SyncTracker {
     /// The time until which an unverified claim delays this start or catch-up. Only verified progress extends it.
     claim_deadline_us: Option<u64>,
     last_update_us: Option<u64>,
+    /// The finalized height at the previous update.
+    previous_height: Option<Height>,
     /// Until this time, the peers' latest statuses can be those that were queued during a pause of the process.
     stale_claims_end_us: u64,
     /// The finalized height above which peers have claims, and since when.
@@ -122,6 +124,7 @@ impl SyncTracker {
             evidence: SyncEvidence::default(),
             claim_deadline_us: None,
             last_update_us: None,
+            previous_height: None,
             stale_claims_end_us: 0,
             behind_since,
             earliest_start_us,
@@ -166,7 +169,10 @@ impl SyncTracker {
         relayed_claims: impl Iterator<Item = (BlsPublicKey, Height)>,
         slot_clock_ms: u64,
         is_starting: bool,
+        has_vote_key: bool,
     ) {
+        let has_advanced =
+            self.previous_height.replace(view.finalized_height).is_some_and(|it| it < view.finalized_height);
         let pause_us = view.now_us - self.last_update_us.replace(view.now_us).unwrap_or(view.now_us);
         if pause_us > self.timeouts.get_staleness_us() {
             self.stale_claims_end_us = view.now_us + self.timeouts.get_silence_us();
@@ -185,7 +191,14 @@ impl SyncTracker {
             let relayed_claims = relayed_claims.filter(|(_, height)| is_reached(*height));
             let relayed_seats = relayed_claims.filter_map(|(vote_key, _)| view.set.find_seat(Some(vote_key)));
             let seats = view.select_seats(is_reached).chain(relayed_seats).chain(view.set.own_seat);
-            view.proven_height <= view.finalized_height && view.set.set.is_quorum(view.set.sum_stake(seats))
+            // Few closed meshes may list a gateway. It signs nothing, so a quorum's recent attestation replaces its claims.
+            let is_following = !has_vote_key
+                && has_advanced
+                && view.is_finalized_block_current(slot_clock_ms)
+                && view.select_seats(is_reached).next().is_some()
+                && view.select_seats(|height| !is_reached(height)).next().is_none();
+            view.proven_height <= view.finalized_height
+                && (is_following || view.set.set.is_quorum(view.set.sum_stake(seats)))
         };
         let is_caught_up = is_confirmed_by_set
             && !has_open_claim

@@ -175,3 +175,17 @@ fn sync_suspends_a_running_fetch_of_batches_until_it_has_failed() {
     node.wait_until(SLOT_MS + 1000);
     assert!(node.get_status().is_syncing && is_fetching(&node));
 }
+
+#[test]
+fn only_a_gateway_catches_up_with_one_seat_and_only_by_a_current_final_block() {
+    for (seat, start_ms, is_caught_up) in [(None, 0, true), (None, START_MS, false), (Some(0), 0, false)] {
+        let mut node = TestNode::load(seat, TestNode::build_disk(LagState::NEW_CHAIN), GENESIS_TIME_MS + start_ms);
+        node.silent_seats.extend(0..SEAT_COUNT - 1);
+        node.wait_until(start_ms + 500);
+        assert!(!node.get_last_status().is_caught_up);
+        node.follow_chain(&build_chain(3));
+        node.wait_until(node.get_now_ms() + 500);
+        assert_eq!(node.get_status().finalized.height, Height(2));
+        assert_eq!(node.get_last_status().is_caught_up, is_caught_up, "seat {seat:?}, start_ms {start_ms}");
+    }
+}

@@ -107,6 +107,9 @@ fn check_participation(node: &NodeHandle, gateway_check: Option<GatewayCheck>) -
         NodeStatus { finalized, .. } if finalized.height < node.view.trusted_height => {
             (StatusCode::SERVICE_UNAVAILABLE, "not caught up; waiting for the trusted block\n")
         }
+        NodeStatus { is_caught_up: false, is_seat_reachable: false, vote_key: None, .. } if consensus.is_some() => {
+            (StatusCode::SERVICE_UNAVAILABLE, "not caught up; no seat is reachable, or none lists this gateway\n")
+        }
         NodeStatus { is_caught_up: false, .. } => (StatusCode::SERVICE_UNAVAILABLE, "not caught up\n"),
         NodeStatus { is_fenced: true, .. } => (StatusCode::SERVICE_UNAVAILABLE, "fenced\n"),
         _ if consensus.is_some_and(|status| status.is_behind_watermark) => {
