@@ -53,7 +53,7 @@ export interface SettleOptions {
   onError?: (error: VerifierError) => void;
 }
 
-/** Returns the signer of a file that `tilbury key generate --kind account` wrote. */
+/** Returns the signer of a file that `tilbury key generate --unencrypted --kind account` wrote. */
 export function importKeyFile(keyFileText: string): Promise<Signer>;
 
 /** Builds and signs a payment, and sends nothing. Each call makes a new one, so store the result before settling it. */

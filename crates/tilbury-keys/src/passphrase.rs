@@ -85,7 +85,7 @@ pub fn read_new_passphrase(may_prompt: bool) -> Result<Option<String>, KeyFileCa
     let passphrase = match lock_keyring().passphrase_files.last() {
         Some(path) => read_secret_file(path)?,
         None if may_prompt && std::io::stderr().is_terminal() => {
-            let passphrase = rpassword::prompt_password("New passphrase (empty for none): ")?;
+            let passphrase = rpassword::prompt_password("New passphrase: ")?;
             if passphrase.is_empty() {
                 return Ok(None);
             }

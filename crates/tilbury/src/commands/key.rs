@@ -23,7 +23,7 @@ pub(crate) struct Arguments {
 enum Action {
     /// Create a key file that only its owner can read, and print the public key.
     ///
-    /// It is encrypted with --passphrase-file, or with a passphrase that you type. A script without that option gets an unencrypted file.
+    /// It is encrypted with --passphrase-file, or with a passphrase that you type.
     #[command(after_help = "Example:\n  tilbury key generate --kind vote --output vote.key")]
     Generate {
         /// `account` for payers, merchants and validator owners; `vote` and `network` for nodes.
@@ -32,6 +32,9 @@ enum Action {
         /// The file to create, or the pkcs11: URI of an account key. An existing key is never replaced.
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        /// Without --passphrase-file, write the secret in plaintext. TILBURY_UNENCRYPTED_KEYS=1 has the same effect.
+        #[arg(long)]
+        unencrypted: bool,
     },
     /// Write an encrypted copy of a key file, or a copy with another passphrase.
     ///
@@ -72,12 +75,17 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         return print_key(KeyKind::Account, key.get_address().to_string());
     }
     let key = match arguments.action {
-        Action::Generate { kind, output: path } => {
+        Action::Generate { kind, output: path, unencrypted } => {
             let key = SecretKey::generate(kind);
-            let is_interactive = !output.is_json && std::io::stdin().is_terminal() && std::io::stdout().is_terminal();
-            match read_new_passphrase(is_interactive)? {
+            let allows_plaintext =
+                unencrypted || std::env::var_os("TILBURY_UNENCRYPTED_KEYS").is_some_and(|it| it == "1");
+            let may_prompt = !allows_plaintext && !output.is_json && std::io::stdin().is_terminal();
+            match read_new_passphrase(may_prompt)? {
                 Some(passphrase) => key.write_encrypted_file(&path, &passphrase)?,
-                None => key.write_file(&path)?,
+                None if allows_plaintext => key.write_file(&path)?,
+                None => anyhow::bail!(
+                    "the new key needs a passphrase; pass --passphrase-file, or --unencrypted for a plaintext file"
+                ),
             }
             key
         }

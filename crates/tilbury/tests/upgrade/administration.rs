@@ -30,7 +30,7 @@ impl Operator {
     }
 
     fn generate_key(&self, name: &str) -> String {
-        let command = format!("key generate --kind account --output {name}.key");
+        let command = format!("key generate --unencrypted --kind account --output {name}.key");
         get_text(&self.devnet.run_command(Current, &command)["public_key"])
     }
 

@@ -14,7 +14,8 @@ fn half_paid_batch_of_a_released_payer_is_completed_once() {
     // Release 0.1.0 has random salts, so only its journal knows its batches, and the ledger cannot stop it.
     let is_first_release = version.trim_end().ends_with(" 0.1.0");
     for (index, keeps_journal) in [(0, true), (1, is_first_release)] {
-        let key = devnet.run_command(Current, &format!("key generate --kind account --output recipient-{index}.key"));
+        let key = devnet
+            .run_command(Current, &format!("key generate --unencrypted --kind account --output recipient-{index}.key"));
         let recipient = key["public_key"].as_str().unwrap();
         let write_payroll = |row_count: u32| {
             let rows: String =
