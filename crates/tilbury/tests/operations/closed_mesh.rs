@@ -3,22 +3,30 @@
 use tilbury_node::{NodeConfig, PeerPolicy};
 
 use crate::network::{Network, select_ports};
-use crate::node::{GATEWAY_CONFIG, Node, VALIDATOR_CONFIG};
+use crate::node::{GATEWAY_CONFIG, LISTED_KEY_DIRECTORY, Node, VALIDATOR_CONFIG};
 use crate::workspace::{Workspace, wait_until};
 
 impl<'a> Network<'a> {
-    /// Gives the validators the example's policy, with the network's gateway as their only listed peer.
-    pub(crate) fn close_mesh(&self) {
+    /// Makes the network's gateway the only listed peer of the validators.
+    pub(crate) fn list_only_gateway(&self) {
         assert_eq!(toml::from_str::<NodeConfig>(VALIDATOR_CONFIG).unwrap().network.peers, PeerPolicy::Listed);
-        let config =
-            format!("network = {{ peers = 'listed', listed_peers = ['{}'] }}", self.gateway.show_key("network.key"));
+        std::fs::remove_dir_all(self.workspace.get_path(LISTED_KEY_DIRECTORY)).unwrap();
+        let config = format!("network.listed_peers = ['{}']", self.gateway.show_key("network.key"));
         self.validators.iter().chain([&self.spare]).for_each(|node| node.set_config(&config));
     }
 
     /// Starts a second gateway, and returns it with its network key.
-    fn start_unlisted_gateway(&self) -> (Node<'a>, String) {
+    pub(crate) fn start_unlisted_gateway(&self, seeds: &[&Node]) -> (Node<'a>, String) {
         let mut node = Node::create(self.workspace, "unlisted", GATEWAY_CONFIG, select_ports(&self.port_lease, 7));
         let network_key = node.generate_key("network", "network.key");
+        let format_seed = |seed: &&Node| {
+            format!(
+                "{{ network_key = '{}', address = '{}' }},",
+                seed.fetch_status().network_key,
+                seed.get_peer_address()
+            )
+        };
+        node.set_config(&format!("network.seeds = [{}]", String::from_iter(seeds.iter().map(format_seed))));
         node.start_process();
         (node, network_key)
     }
@@ -32,12 +40,12 @@ impl<'a> Network<'a> {
 fn start_closed_network(workspace: &Workspace, validator_count: usize) -> Network<'_> {
     let mut network = Network::prepare_ceremony(workspace, validator_count, "");
     network.assemble_genesis();
-    network.close_mesh();
+    network.list_only_gateway();
     network.start_nodes();
     network
 }
 
-fn wait_for_refusal(node: &Node, message: &str, network_key: &str) {
+pub(crate) fn wait_for_refusal(node: &Node, message: &str, network_key: &str) {
     let expected = format!("the mesh is closed: network key {network_key}");
     wait_until(&format!("{} has logged `{message}`", node.name), || {
         node.find_log_entries(message).iter().any(|entry| entry["cause"].as_str().unwrap().contains(&expected))
@@ -48,7 +56,7 @@ fn wait_for_refusal(node: &Node, message: &str, network_key: &str) {
 fn gateway_is_a_peer_only_while_the_authority_lists_it() {
     let workspace = Workspace::create();
     let network = start_closed_network(&workspace, 2);
-    let ((gateway, key), validator) = (network.start_unlisted_gateway(), &network.validators[0]);
+    let ((gateway, key), validator) = (network.start_unlisted_gateway(&[]), &network.validators[0]);
     wait_for_refusal(&gateway, "cannot connect to peer", &key);
     wait_for_refusal(validator, "inbound peer connection refused", &key);
     assert_eq!(gateway.fetch_status().peer_count, 0);
@@ -60,6 +68,27 @@ fn gateway_is_a_peer_only_while_the_authority_lists_it() {
     network.run_authority_command(&format!("unlist-gateway --network-key {key}"));
     wait_for_refusal(validator, "peer disconnected", &key);
     assert_eq!(validator.wait_for_blocks(8).peer_count, 2);
+}
+
+#[test]
+fn gateway_that_only_its_own_validator_lists_serves_after_a_restart_and_names_the_lost_seat() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 4, "");
+    network.assemble_genesis();
+    network.validators[1..].iter().for_each(|node| node.set_config("network.listed_peers = []"));
+    network.start_nodes();
+    network.gateway.kill_process();
+    network.validators[0].stop_process();
+    network.gateway.start_process();
+    let wait_for_readiness = |gateway: &Node, expected: &str| {
+        wait_until(expected, || gateway.fetch_admin_page("/ready").is_some_and(|(_, body)| body.trim() == expected));
+    };
+    wait_for_readiness(&network.gateway, "not caught up; no seat is reachable, or none lists this gateway");
+    network.validators[0].start_process();
+    wait_for_readiness(&network.gateway, "ready");
+    println!("{}", network.pay_merchant("5"));
+    network.wait_for_balance(&network.merchant, "USD", "5.00", "");
+    assert_eq!(network.gateway.fetch_status().peer_count, 1);
 }
 
 #[test]
@@ -87,7 +116,7 @@ fn candidate_is_a_peer_from_its_registration_until_its_removal() {
 fn recovery_continues_above_the_blocks_of_a_gateway_whose_listing_is_lost() {
     let workspace = Workspace::create();
     let mut network = start_closed_network(&workspace, 1);
-    let (survivor, key) = network.start_unlisted_gateway();
+    let (survivor, key) = network.start_unlisted_gateway(&[]);
     network.run_authority_command(&format!("list-gateway --network-key {key}"));
     // A sync alone can reach the first height. The recovery needs a certificate, which only a live block brings.
     survivor.wait_for_blocks(2);

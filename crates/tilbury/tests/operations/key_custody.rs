@@ -4,7 +4,7 @@ use crate::network::{Network, generate_account};
 use crate::workspace::{TOKEN_KEY, Workspace};
 
 /// Replaces the key file `name` by its copy with the passphrase in `passphrase_name`.
-fn encrypt_key(workspace: &Workspace, name: &str, passphrase_name: &str) {
+pub(crate) fn encrypt_key(workspace: &Workspace, name: &str, passphrase_name: &str) {
     let secret = workspace.read_output(name)[0]["secret"].as_str().unwrap().to_owned();
     workspace.run_command(&format!("key encrypt {name} --output encrypted --passphrase-file {passphrase_name}"));
     assert!(!String::from_utf8(workspace.read_file("encrypted")).unwrap().contains(&secret));
@@ -12,7 +12,7 @@ fn encrypt_key(workspace: &Workspace, name: &str, passphrase_name: &str) {
 }
 
 /// Starts the chain of the only validator of `network`, whose registration has the further `arguments`.
-fn start_chain(network: &mut Network, arguments: &str) {
+pub(crate) fn start_chain(network: &mut Network, arguments: &str) {
     let (workspace, address) = (network.workspace, network.validators[0].get_peer_address());
     workspace.run_command(&format!(
         "genesis register --ceremony ceremony.toml --vote-key validator-0/vote.key --network-key validator-0/network.key \
@@ -24,40 +24,14 @@ fn start_chain(network: &mut Network, arguments: &str) {
 }
 
 #[test]
-fn ceremony_sale_and_rotation_work_with_encrypted_keys_in_a_closed_mesh() {
+fn script_gets_a_plaintext_key_only_on_request() {
     let workspace = Workspace::create();
-    let mut network = Network::prepare_ceremony(&workspace, 1, "parameters.seat_count = 3");
-    network.close_mesh();
-    workspace.write_secret_file("accounts.pass", "first passphrase\r\n");
-    workspace.write_secret_file("nodes.pass", "second passphrase");
-    ["payer.key", "validator-0/owner.key"].iter().for_each(|name| encrypt_key(&workspace, name, "accounts.pass"));
-    for node in [&network.validators[0], &network.spare] {
-        ["vote", "network"]
-            .iter()
-            .for_each(|kind| encrypt_key(&workspace, &format!("{}/{kind}.key", node.name), "nodes.pass"));
-        node.set_config("passphrase_file = '../nodes.pass'");
+    for (flag, is_written) in [("", false), ("--unencrypted", true)] {
+        let mut command = workspace.build_command(&format!("key generate --kind vote --output vote.key {flag}"));
+        let output = command.env_remove("TILBURY_UNENCRYPTED_KEYS").output().unwrap();
+        assert_eq!([output.status.success(), workspace.get_path("vote.key").exists()], [is_written; 2]);
+        assert_eq!(String::from_utf8(output.stderr).unwrap().contains("needs a passphrase"), !is_written);
     }
-    let passphrases = "--passphrase-file accounts.pass --passphrase-file nodes.pass";
-    start_chain(&mut network, &format!("--owner-key validator-0/owner.key {passphrases}"));
-
-    let (chain, merchant) = (network.format_chain_arguments(), &network.merchant);
-    workspace
-        .run_command(&format!("transfer {chain} --key payer.key {passphrases} --to {merchant} --asset USD --amount 5"));
-    let terminal =
-        format!("terminal {chain} --state till.db --address {merchant} --first-sequence 1 --until-sequence 1");
-    assert!(workspace.run_command(&terminal).iter().any(|line| line["sequence"] == 1));
-
-    std::fs::create_dir(network.spare.get_path("retired-vote-keys")).unwrap();
-    workspace.write_secret_file("spare/retired-vote-keys/old.key", workspace.read_file("validator-0/vote.key"));
-    network.spare.run_command("node --init");
-    network.spare.start_process();
-    network.run_staking_command(&network.validators[0], &format!("rotate-key --vote-key spare/vote.key {passphrases}"));
-    network.spare.wait_for_blocks(2);
-    let endpoint = format!("--network-key spare/network.key --address {}", network.spare.get_peer_address());
-    network.run_staking_command(&network.validators[0], &format!("set-endpoint {endpoint} {passphrases}"));
-    network.spare.wait_for_status("is seated", |status| status.seat.is_some());
-    network.validators[0].stop_process();
-    network.gateway.wait_for_blocks(4);
 }
 
 #[test]

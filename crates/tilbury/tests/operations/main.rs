@@ -21,6 +21,7 @@ mod node;
 mod old_proofs;
 mod payer_history;
 mod queued_state;
+mod regulated_network;
 mod saturation;
 mod seaweedfs_server;
 mod signer_recovery;

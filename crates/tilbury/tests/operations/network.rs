@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use serde_json::Value;
 use tilbury_devnet::PortLease;
 
-use crate::node::{GATEWAY_CONFIG, Node, PORTS_PER_NODE, VALIDATOR_CONFIG, merge_toml};
+use crate::node::{GATEWAY_CONFIG, LISTED_KEY_DIRECTORY, Node, PORTS_PER_NODE, VALIDATOR_CONFIG, merge_toml};
 use crate::workspace::{Workspace, wait_until};
 
 pub(crate) const CEREMONY: &str = include_str!("../../../../deploy/ceremony.toml");
@@ -37,7 +37,7 @@ pub(crate) fn select_ports(lease: &PortLease, index: usize) -> [u16; PORTS_PER_N
 }
 
 impl<'a> Network<'a> {
-    /// Creates the keys, `ceremony.toml` with the keys of `overrides`, and `balances.csv`.
+    /// Creates the keys, `ceremony.toml` with the keys of `overrides`, and `balances.csv`. The validators' mesh is closed.
     pub(crate) fn prepare_ceremony(workspace: &'a Workspace, validator_count: usize, overrides: &str) -> Self {
         let port_lease = PortLease::acquire(MAX_NODE_COUNT * PORTS_PER_NODE).unwrap();
         let (authority, payer) =
@@ -55,8 +55,19 @@ impl<'a> Network<'a> {
             node
         };
         let validators = (0..validator_count).map(|index| create_validator(&format!("validator-{index}"), index));
-        let (validators, spare) = (validators.collect(), create_validator("spare", validator_count));
+        let (validators, spare) = (Vec::from_iter(validators), create_validator("spare", validator_count));
         let gateway = create_node("gateway", GATEWAY_CONFIG, validator_count + 1);
+        std::fs::create_dir_all(workspace.get_path(LISTED_KEY_DIRECTORY)).unwrap();
+        let generate_listed_key = |index| {
+            let command = format!("key generate --kind network --output {LISTED_KEY_DIRECTORY}/{index}.key");
+            workspace.run_command(&command).remove(0)["public_key"].take()
+        };
+        let node_keys = [&gateway, &spare].map(|node| node.show_key("network.key").into());
+        let listed_keys = Value::from_iter((0..MAX_NODE_COUNT / 2).map(generate_listed_key).chain(node_keys));
+        validators
+            .iter()
+            .chain([&spare])
+            .for_each(|it| it.set_config(&format!("network.listed_peers = {listed_keys}")));
         let settings = format!(
             "authority = '{authority}'\ngenesis_time = {}\n[parameters]\nseat_count = {validator_count}\n\
              slot_duration_ms = 250\nepoch_length = {EPOCH_LENGTH}\nswitch_delay = 4",

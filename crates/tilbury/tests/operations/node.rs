@@ -17,6 +17,8 @@ use crate::workspace::{Process, Workspace, wait_until};
 
 pub(crate) const VALIDATOR_CONFIG: &str = include_str!("../../../../deploy/validator.toml");
 pub(crate) const GATEWAY_CONFIG: &str = include_str!("../../../../deploy/gateway.toml");
+/// The workspace's directory of unused network keys that the validators list.
+pub(crate) const LISTED_KEY_DIRECTORY: &str = "listed-keys";
 pub(crate) const PORTS_PER_NODE: usize = 3;
 
 pub(crate) static RUNTIME: LazyLock<Runtime> =
@@ -56,7 +58,7 @@ pub(crate) struct Node<'a> {
 }
 
 impl<'a> Node<'a> {
-    /// Writes the example configuration `template` with loopback `ports`, and an open mesh for the peers that tests add.
+    /// Writes the example configuration `template` with loopback `ports`.
     pub(crate) fn create(workspace: &'a Workspace, name: &str, template: &str, ports: [u16; PORTS_PER_NODE]) -> Self {
         let node = Self { process: None, workspace, name: name.into(), ports };
         std::fs::create_dir_all(workspace.get_path(name)).unwrap();
@@ -64,7 +66,7 @@ impl<'a> Node<'a> {
         let [peer_address, admin_address, client_address] = ports.map(|port| format!("127.0.0.1:{port}"));
         node.set_config(&format!(
             "genesis_file = '../genesis.json'\nallocations_file = '../allocations.bin'\ndata_directory = 'data'\n\
-             network = {{ listen_address = '{peer_address}', advertised_address = '{peer_address}', peers = 'any' }}\n\
+             network = {{ listen_address = '{peer_address}', advertised_address = '{peer_address}' }}\n\
              admin.listen_address = '{admin_address}'"
         ));
         if template == GATEWAY_CONFIG {
@@ -114,8 +116,13 @@ impl<'a> Node<'a> {
         self.workspace.run_failing_command(&self.format_command(command))
     }
 
-    /// Creates the key file `file_name`, and returns its public key.
+    /// Creates the key file `file_name`, and returns its public key. A network key is a listed one, while any is left.
     pub(crate) fn generate_key(&self, kind: &str, file_name: &str) -> String {
+        let mut listed_keys = std::fs::read_dir(self.workspace.get_path(LISTED_KEY_DIRECTORY)).into_iter().flatten();
+        if let Some(entry) = listed_keys.next().filter(|_| kind == "network") {
+            std::fs::rename(entry.unwrap().path(), self.get_path(file_name)).unwrap();
+            return self.show_key(file_name);
+        }
         self.read_public_key(&format!("generate --kind {kind} --output"), file_name)
     }
 

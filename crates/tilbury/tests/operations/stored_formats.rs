@@ -126,6 +126,7 @@ fn assert_opens_and_continues(fixture_name: &str) {
     let lease = PortLease::acquire(2 * PORTS_PER_NODE).unwrap();
     let mut validator = Node::create(&workspace, "validator-0", VALIDATOR_CONFIG, select_ports(&lease, 0));
     let mut gateway = Node::create(&workspace, "gateway", GATEWAY_CONFIG, select_ports(&lease, 1));
+    validator.set_config(&format!("network.listed_peers = ['{}']", gateway.show_key("network.key")));
     for node in [&validator, &gateway] {
         assert_eq!(read_whole_chain(&workspace, node), expected[&node.name]);
     }
