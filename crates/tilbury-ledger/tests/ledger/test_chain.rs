@@ -91,8 +91,8 @@ pub(crate) struct TestChain {
     pub(crate) protocol_version: u16,
     /// If set, only the proposers with these keys signal, by the rules that a node follows.
     pub(crate) upgraded_keys: Option<Range<usize>>,
-    /// With `upgraded_keys`, the proposers that signal in every block.
-    pub(crate) byzantine_keys: Range<usize>,
+    /// With `upgraded_keys`, the key index of a proposer that ignores the rules, and the first height that it signals in.
+    pub(crate) byzantine_proposer: Option<(usize, u64)>,
     salt: u64,
 }
 
@@ -144,7 +144,7 @@ impl TestChain {
             has_attestations: true,
             protocol_version: PROTOCOL_VERSION_1,
             upgraded_keys: None,
-            byzantine_keys: 0..0,
+            byzantine_proposer: None,
             salt: 0,
             genesis,
             allocations,
@@ -340,18 +340,23 @@ impl TestChain {
         let versions = upgraded_keys.map(|index| (get_vote_key(index), u16::MAX)).collect();
         let seats = self.ledger.get_staking_view().validator_set.clone();
         let get_key = |seat: SeatIndex| seats[usize::from(seat.0)].vote_key;
-        let is_byzantine = |seat| self.byzantine_keys.contains(&find_key_index(&get_key(seat)));
+        let is_byzantine =
+            |seat| self.byzantine_proposer.is_some_and(|(index, _)| get_vote_key(index) == get_key(seat));
+        let is_attacking = self.byzantine_proposer.is_some_and(|(_, height)| self.get_height() + 1 >= height);
         let restrictions = self.ledger.find_proposer_restrictions(&template.parent.hash, &versions).unwrap_or_default();
         // A backup replaces a proposer that the upgraded seats do not ack.
         while restrictions.skipped_seats.contains(&template.proposer)
-            || is_byzantine(template.proposer) && restrictions.deferring_seats.contains(&template.proposer)
+            || is_attacking
+                && is_byzantine(template.proposer)
+                && restrictions.deferring_seats.contains(&template.proposer)
         {
             template.proposer = SeatIndex((template.proposer.0 + 1) % seats.len() as u16);
         }
-        if is_byzantine(template.proposer) {
+        if is_attacking && is_byzantine(template.proposer) {
             return self.ledger.build_block(template, operations, batches).unwrap();
         }
         let may_signal = self.ledger.list_keys_blocking_signal(&template.parent.hash, &versions).is_empty()
+            && !is_byzantine(template.proposer)
             && versions.contains_key(&get_key(template.proposer));
         self.ledger.build_proposal(template, operations, batches, may_signal).unwrap()
     }

@@ -86,17 +86,18 @@ fn from_version_4_the_switch_waits_for_the_signals_of_the_next_set() {
 /// Two outdated seats of ten bond enough for over a third of the next set, in the block of the election.
 #[test]
 fn bond_of_outdated_seats_after_the_signals_prevents_the_switch() {
-    (1..=10).for_each(|first_slot| check_late_bond(2, first_slot, 0..0));
+    (1..=10).for_each(|first_slot| check_late_bond(2, first_slot, None));
 }
 
+/// Seat 7 withholds its signal until the election. Only the two outdated seats, which cannot withdraw one, follow it.
 #[test]
 fn byzantine_seat_cannot_complete_the_signals_for_a_set_without_an_upgraded_quorum() {
-    for (version, byzantine_index) in [2, 4].into_iter().flat_map(|version| (0..8).map(move |index| (version, index))) {
-        check_late_bond(version, 1, byzantine_index..byzantine_index + 1);
+    for version in [2, 4] {
+        (1..=10).for_each(|first_slot| check_late_bond(version, first_slot, Some(7)));
     }
 }
 
-fn check_late_bond(version: u16, first_slot: u64, byzantine_keys: Range<usize>) {
+fn check_late_bond(version: u16, first_slot: u64, byzantine_index: Option<usize>) {
     let mut chain = TestChain::from_version_2_builder(&describe_network(10, 0));
     let (mut term, mut election_height) = (Term(2), 23);
     chain.ledger.set_max_protocol_version(u16::MAX);
@@ -106,7 +107,8 @@ fn check_late_bond(version: u16, first_slot: u64, byzantine_keys: Range<usize>) 
         chain.advance_to(15);
         (term, election_height) = (Term(3), 35);
     }
-    (chain.upgraded_keys, chain.byzantine_keys) = (Some(0..8), byzantine_keys);
+    chain.upgraded_keys = Some(0..8);
+    chain.byzantine_proposer = byzantine_index.map(|index| (index, election_height));
     execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: version + 2, term }));
     chain.advance_to(election_height - 1);
     let bonds = [8, 9].map(|index| chain.sign_staking(index, Bond(Stake(9_000_000))));
@@ -115,7 +117,7 @@ fn check_late_bond(version: u16, first_slot: u64, byzantine_keys: Range<usize>) 
     let next_set = chain.get_set(term.0);
     assert!(!next_set.is_quorum(next_set.sum_stake((0..8).map(SeatIndex))));
     let actual_version = chain.get_header(election_height + 4).protocol_version;
-    assert_eq!(actual_version, version, "first_slot {first_slot}, byzantine_keys {:?}", chain.byzantine_keys);
+    assert_eq!(actual_version, version, "first_slot {first_slot}");
 
     chain.upgraded_keys = Some(0..10);
     wait_for_switch(&mut chain);
