@@ -66,6 +66,21 @@ impl GatewayPool {
         Ok(Self::from_links(parse_urls(urls)?, delays.into_iter().map(to_link)))
     }
 
+    /// As [`GatewayPool::with_simulated_delays`], but authenticates `https` gateways with `root_certificates` only.
+    ///
+    /// # Errors
+    /// As [`GatewayPool::new`].
+    #[cfg(feature = "simulated-delay")]
+    pub fn with_delays_and_root_certificates(
+        gateways: impl IntoIterator<Item = (String, std::time::Duration)>,
+        root_certificates: Vec<CertificateDer<'static>>,
+    ) -> Result<Self, GatewayConfigError> {
+        let ((urls, delays), tls): ((Vec<_>, Vec<_>), _) =
+            (gateways.into_iter().unzip(), tls::build_config(root_certificates));
+        let to_link = |delay| LinkConfig { tls: tls.clone(), uses_proxy: false, delay };
+        Ok(Self::from_links(parse_urls(urls)?, delays.into_iter().map(to_link)))
+    }
+
     fn from_links(urls: Vec<Url>, links: impl Iterator<Item = LinkConfig>) -> Self {
         Self::from_gateways(urls.into_iter().zip(links).map(|(url, link)| Arc::new(Gateway::new(url, link))).collect())
     }

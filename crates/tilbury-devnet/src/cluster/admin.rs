@@ -14,8 +14,12 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An HTTP client that ignores proxy settings, because nodes are always reached directly.
 pub(crate) fn build_http_client(timeout: Duration) -> reqwest::Client {
-    let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(timeout);
-    builder.build().expect("a client without root certificates needs no resources")
+    build_https_client(timeout, Vec::new())
+}
+
+pub(crate) fn build_https_client(timeout: Duration, root_certificates: Vec<reqwest::Certificate>) -> reqwest::Client {
+    let builder = reqwest::Client::builder().no_proxy().tls_certs_only(root_certificates).timeout(timeout);
+    builder.build().expect("the root certificates are valid")
 }
 
 #[derive(Clone)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use tilbury_client::{GatewayPool, limit_response_time};
+use tilbury_client::limit_response_time;
 use tilbury_ledger::StakingView;
 use tilbury_ledger::fixture::derive_owner_key;
 use tilbury_types::{Action, MAX_VALIDITY_MS, Stake, StakingAction, Transaction, encode};
@@ -25,7 +25,7 @@ const RESUBMISSION_BLOCK_COUNT: u64 = 4;
 
 /// Sends the staking transactions of every election of the chain that `chain` follows.
 pub(crate) async fn drive_elections(plan: Arc<ClusterPlan>, mut chain: watch::Receiver<ChainView>) -> Result<()> {
-    let pool = GatewayPool::without_proxy(plan.get_gateways().iter().map(|gateway| gateway.get_api_url()))?;
+    let pool = plan.build_peer_pool()?;
     let (admin, epoch_length) = (AdminClient::default(), plan.options.epoch_length);
     let mut next_height = 0;
     let mut pending = None;

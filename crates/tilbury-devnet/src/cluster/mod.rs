@@ -1,5 +1,6 @@
 //! The processes of a cluster on this machine.
 
+mod access;
 mod admin;
 mod cores;
 mod edges;
@@ -21,7 +22,7 @@ use anyhow::{Context, Result, bail};
 use rayon::prelude::*;
 use sysinfo::Signal;
 
-pub(crate) use self::admin::{AdminClient, build_http_client};
+pub(crate) use self::admin::{AdminClient, build_http_client, build_https_client};
 pub(crate) use self::cores::{CoreLayout, CoreSet};
 pub(crate) use self::elections::drive_elections;
 pub(crate) use self::node_files::{ALLOCATIONS_FILE_NAME, GENESIS_FILE_NAME, write_genesis_files, write_key_file};
@@ -117,12 +118,14 @@ impl Cluster {
         command.args(&self.arguments[&name]);
         // A terminal or bridge keeps a marker there.
         command.env("XDG_STATE_HOME", std::path::absolute(self.directory.join("state")).unwrap_or_default());
+        command.envs(self.plan.access.is_some().then(|| ("SSL_CERT_FILE", self.get_certificate_file())));
         command
     }
 
     /// Writes the files of every process. It keeps existing data, so it also prepares a restart.
     pub(crate) fn prepare_files(&self) -> Result<()> {
         write_genesis_files(&self.plan, &self.directory, None)?;
+        self.write_tls_files()?;
         past_chain::generate_past_chain(&self.plan, &self.directory)?;
         for name in self.list_processes() {
             create_directory(&self.get_process_directory(name))?;

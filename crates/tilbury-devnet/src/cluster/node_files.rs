@@ -122,7 +122,7 @@ impl Cluster {
                 conditions,
             }),
         };
-        write_file(&self.get_config_file(node.name), toml::to_string(&config)?.as_bytes())
+        write_file(&self.get_config_file(node.name), toml::to_string(&self.restrict_access(config)?)?.as_bytes())
     }
 
     fn build_gateway_section(&self, listen_address: SocketAddr) -> toml::Table {

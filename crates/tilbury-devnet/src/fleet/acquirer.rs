@@ -14,7 +14,7 @@ use super::payments::PaymentCounter;
 use super::{Recorder, derive_addresses};
 use crate::clock::get_time_us;
 use crate::load::build_gateway_pool;
-use crate::plan::{Plan, ProcessName};
+use crate::plan::{Customer, Plan, ProcessName};
 use crate::results::Promise;
 
 pub(super) struct Acquirer {
@@ -30,6 +30,7 @@ impl Acquirer {
         let (cluster, first_index) = (&plan.cluster, indices[0] as usize);
         let pool = build_gateway_pool(
             cluster,
+            Customer::Peer,
             first_index,
             &cluster.regions.rank_gateways(first_index, cluster.get_server_count()),
         )?;

@@ -33,7 +33,7 @@ use crate::histogram::DurationHistogram;
 use crate::history::HistoryWriter;
 use crate::load::build_gateway_pool;
 use crate::part::{PROGRESS_INTERVAL, PartContext, PartProgress};
-use crate::plan::Plan;
+use crate::plan::{Customer, Plan};
 use crate::results::FleetResult;
 
 /// Number of terminals of a shard whose first connection is in progress. More would time out on a busy machine.
@@ -133,9 +133,15 @@ fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> R
     let mut terminals = Vec::new();
     for (&index, address) in indices.iter().zip(derive_addresses(plan, indices)) {
         let gateway_indices = plan.rank_terminal_servers(index as usize);
-        let pool = match pools.entry((index as usize % regions.get_count(), gateway_indices.clone())) {
+        let token_account = plan.cluster.options.restricted.then_some(address);
+        let pool = match pools.entry((index as usize % regions.get_count(), gateway_indices.clone(), token_account)) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(build_gateway_pool(&plan.cluster, index as usize, &gateway_indices)?),
+            Entry::Vacant(entry) => entry.insert(build_gateway_pool(
+                &plan.cluster,
+                Customer::Merchant(address),
+                index as usize,
+                &gateway_indices,
+            )?),
         };
         let stream = ReceiptStream::Incoming { address, lane: Lane(0) };
         let subscription = Subscription::new(pool.create_independent_copy(), light_client.clone(), stream, 1, config);

@@ -16,7 +16,7 @@ use crate::clock::get_time_us;
 use crate::cluster::{Cluster, GENESIS_FILE_NAME};
 use crate::files::{FORMAT_VERSION, create_directory, open_for_append, read_json_lines, write_json};
 use crate::label::TransferLabel;
-use crate::plan::{BRIDGE_ACCOUNT, Plan, ProcessName};
+use crate::plan::{BRIDGE_ACCOUNT, Customer, Plan, ProcessName};
 use crate::results::{Deliveries, Promise, compute_fingerprint};
 
 /// The fields that are read from a line of a consumer's standard output.
@@ -60,8 +60,9 @@ pub(super) fn build_consumer_arguments(plan: &Plan, cluster: &Cluster, name: Pro
     add_option("--address", get_address(plan, name).to_string().into());
     add_option("--first-sequence", "1".into());
     add_option("--finality", plan.workload.finality.to_string().into());
+    let authorize_url = plan.cluster.create_url_authorizer(Customer::Merchant(get_address(plan, name)));
     for gateway_index in rank_gateways(plan, name) {
-        add_option("--gateway", plan.cluster.get_server_url(gateway_index).into());
+        add_option("--gateway", authorize_url(plan.cluster.get_server_url(gateway_index)).into());
     }
     // A fault plan can end with one gateway running, and the bridge must still complete its payouts.
     arguments.push(if name == ProcessName::Bridge { "--min-gateways=1" } else { "--accept-any-invoice" }.into());

@@ -9,9 +9,9 @@ use tilbury_light::LightClient;
 use tilbury_types::{Height, Proof, Seat, decode};
 
 use crate::clock::get_time_ms;
-use crate::cluster::build_http_client;
+use crate::cluster::build_https_client;
 use crate::history::{HistoryRecord, HistoryWriter};
-use crate::plan::{ClusterPlan, NodePlan};
+use crate::plan::{ClusterPlan, Customer, NodePlan};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -29,8 +29,9 @@ pub(super) struct ChainObserver {
 
 impl ChainObserver {
     pub(super) fn new(plan: Arc<ClusterPlan>, history: HistoryWriter) -> Result<Self> {
+        let certificates = plan.access.iter().map(|access| reqwest::Certificate::from_der(&access.certificate_der));
         Ok(Self {
-            http_client: build_http_client(REQUEST_TIMEOUT),
+            http_client: build_https_client(REQUEST_TIMEOUT, certificates.collect::<Result<_, _>>()?),
             light_client: LightClient::from_genesis(&plan.genesis)?,
             validator_sets: vec![plan.genesis.build_validator_set()?.get_seats().to_vec()],
             recorded_height: history.get_initial_height(),
@@ -62,7 +63,8 @@ impl ChainObserver {
     }
 
     async fn fetch_bytes(&self, gateway: &NodePlan, path: &str) -> Result<Vec<u8>> {
-        Ok(self.http_client.get(gateway.get_api_url() + path).send().await?.error_for_status()?.bytes().await?.into())
+        let url = self.plan.create_url_authorizer(Customer::Peer)(gateway.get_api_url() + path);
+        Ok(self.http_client.get(url).send().await?.error_for_status()?.bytes().await?.into())
     }
 
     async fn catch_up_with(&mut self, gateway: &NodePlan) -> Result<()> {

@@ -11,18 +11,23 @@ use super::signing::SignedTransaction;
 use super::tracker::Tracker;
 use crate::clock::get_time_us;
 use crate::history::{HistoryRecord, HistoryWriter};
-use crate::plan::{ClusterPlan, Plan, TrafficMix};
+use crate::plan::{ClusterPlan, Customer, Plan, TrafficMix};
 
 /// Returns the gateways of `gateway_indices` as client `client_index` sees them, each with the delay of its link.
 pub(crate) fn build_gateway_pool(
     plan: &ClusterPlan,
+    customer: Customer,
     client_index: usize,
     gateway_indices: &[usize],
 ) -> Result<GatewayPool> {
-    Ok(GatewayPool::with_simulated_delays(gateway_indices.iter().map(|&gateway_index| {
-        let delay = Duration::from_secs_f64(plan.regions.get_injected_delay_ms(client_index, gateway_index) / 1000.0);
-        (plan.get_server_url(gateway_index), delay)
-    }))?)
+    plan.build_pool(
+        customer,
+        gateway_indices.iter().map(|&gateway_index| {
+            let delay =
+                Duration::from_secs_f64(plan.regions.get_injected_delay_ms(client_index, gateway_index) / 1000.0);
+            (plan.get_server_url(gateway_index), delay)
+        }),
+    )
 }
 
 /// A payer's region, and the index of a gateway in that region's pool.
@@ -45,7 +50,10 @@ impl PayerRoutes {
         let (regions, gateway_count) = (&plan.regions, plan.get_server_count());
         let build_pool = |region_index| {
             let gateway_indices = regions.sort_gateways(region_index, gateway_count);
-            Ok((build_gateway_pool(plan, region_index, &gateway_indices)?, gateway_indices))
+            Ok((
+                build_gateway_pool(plan, Customer::Payers(region_index), region_index, &gateway_indices)?,
+                gateway_indices,
+            ))
         };
         let pools: Vec<_> = (0..regions.get_count()).map(build_pool).collect::<Result<_>>()?;
         let find_first_route = |account| {

@@ -10,6 +10,7 @@ use tilbury_types::{
     to_version_4_allocations_hash,
 };
 
+use super::access::AccessPlan;
 use super::edges::PORTS_PER_EDGE;
 use super::{ClusterOptions, EdgePlan, ProcessName, Regions, StakeDistribution};
 use crate::accounts::{SEEDED_ACCOUNT_COUNT, derive_unseeded_addresses};
@@ -182,6 +183,7 @@ pub(crate) struct ClusterPlan {
     pub(crate) nodes: Vec<NodePlan>,
     #[serde(default)]
     pub(crate) edges: Vec<EdgePlan>,
+    pub(crate) access: Option<AccessPlan>,
     pub(crate) max_block_log_bytes: u64,
     #[serde(default)]
     pub(crate) prefault_bytes: u64,
@@ -214,13 +216,24 @@ impl ClusterPlan {
             get_time_ms().saturating_sub(options.get_past_duration_ms(&genesis.parameters));
         let version_3_hash = to_version_3_allocations_hash(&to_version_2_allocations_hash(&genesis.allocations_hash));
         genesis.allocations_hash = to_version_4_allocations_hash(&version_3_hash);
+        let access =
+            options.restricted.then(|| AccessPlan::generate(genesis.compute_chain_id(), &nodes)).transpose()?;
         let block_transfer_count = u64::from(expected_rate) * options.slot_ms / 1000;
         let block_bytes = block_transfer_count * TRANSACTION_SIZE;
         let prefault_bytes = options.prefault_mib.unwrap_or(0) << 20;
         let retention_mib =
             options.retention_mib.unwrap_or(((RETAINED_BLOCK_COUNT * block_bytes) >> 20).clamp(64, 2048));
         Ok((
-            Self { options, regions, nodes, edges, max_block_log_bytes: retention_mib << 20, prefault_bytes, genesis },
+            Self {
+                options,
+                regions,
+                nodes,
+                edges,
+                access,
+                max_block_log_bytes: retention_mib << 20,
+                prefault_bytes,
+                genesis,
+            },
             allocations,
         ))
     }

@@ -1,5 +1,6 @@
 //! The plan file, from which every part of a run derives the same genesis, keys, transfers and faults.
 
+mod access;
 mod cluster_plan;
 mod edges;
 mod fault;
@@ -19,6 +20,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tilbury_types::{Allocation, Hash};
 
+pub(crate) use self::access::Customer;
 pub(crate) use self::cluster_plan::{
     ClusterPlan, LOCAL_HOST, MAX_DEFAULT_SUPPLY, MULTI_ASSET_ACCOUNT_COUNT, NodePlan, Placement,
 };

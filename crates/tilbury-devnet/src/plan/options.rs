@@ -40,6 +40,10 @@ pub struct ClusterOptions {
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(0..=1024))]
     #[serde(default)]
     pub edges: u16,
+    /// Close every node's mesh, and let the gateways require TLS and tokens. Each terminal gets a token for its own account.
+    #[arg(long, conflicts_with = "edges")]
+    #[serde(default)]
+    pub restricted: bool,
     /// Seats swapped per election by staking transactions [default: a third of the seats, at most --standby].
     #[arg(long)]
     pub swaps: Option<u16>,
