@@ -25,3 +25,15 @@ A configuration without `network.peers` stays open. Closing it would cut off eve
 `signer recover` continues above every block that a connected node holds. If all validators lose their disks, they also lose the listing of the gateway that has survived. A closed node
 would refuse it, find every seat at height 0, and sign a second chain. So the command opens the mesh while it runs.
 Test: `recovery_continues_above_the_blocks_of_a_gateway_whose_listing_is_lost`.
+
+## A gateway behind one validator
+
+A node was caught up only once a quorum claimed no higher block. A gateway that only its bank's validator lists followed the chain, but never became ready.
+
+| option | result |
+|---|---|
+| Only name the cause | The bank still depends on the authority's list. |
+| Believe one seat's claim | A validator with an old disk would make the gateway serve an old state as current. |
+| **Accept a newly finalized block that is at most 8 slots old** | chosen: a quorum has signed its time |
+
+Validators keep the quorum, because they sign. The block must become final in this process, so a quick restart of a stalled chain makes no gateway ready.

@@ -23,3 +23,18 @@ blamed each block's proposer for 77 s. The reported execution now counts without
 ## Check
 
 A Prometheus 2.42 that scrapes only a gateway names the owner and the cause of a 100 ms fsync, a link with 400 ms and a clock error of 300 ms on three seats at once, and then of a starved CPU on the fourth.
+
+## Slow disks that the quorum needs
+
+With a 400 ms fsync on two of five seats, `seats` named the two in 14 to 25 of 25 samples, and in fewer than half in other runs. Consensus finds a disk late when its round trails a finished
+one, but here every round waits for one of those disks. The time from ack to vote was also wrong: 0.99 to 1.11 s for all five seats, because a vote also waits for the parent's
+quorum. So the disk alert's metric blamed the healthy seats too.
+
+| option | result |
+|---|---|
+| Hold lateness for longer than 10 s | It hides the gaps, and a repaired seat stays named. |
+| Report the write time in the status | 0.3.0 decodes statuses strictly. |
+| **Time a seat's certificate to its lock** | chosen: exactly one write separates them, also in 0.3.0 |
+
+A write above `T` now makes a seat `late`. The mean finality in that cluster is no regression: 3.58 s for e9de842 and 3.50 s now, in single runs on a busy machine. A write is two
+fsyncs in sequence, the log's and then the signer file's, and both the ack and the vote of a block and of its child wait for one. That is 3.2 s.

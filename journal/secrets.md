@@ -37,3 +37,8 @@ Key files were plaintext, and `genesis register` and `light create-checkpoint` t
 | Damage | trust the checksum; compare the public key too | Compare. The standard's checksum omits the IV, so a damaged one decrypts to another valid key |
 | Passing passphrases | an option beside each key's; a list for the process | A list, of which each entry is tried. `genesis register` reads three keys, and a shared account up to ten |
 | `key generate` in a script | refuse without a passphrase; stay unencrypted | Unencrypted, or every documented script of 0.3.0 would fail. A terminal gets a prompt |
+
+## Plaintext only on request
+
+`key generate` first kept writing plaintext for scripts, so that those of 0.3.0 ran unchanged. But scripts generate most production keys, and a forgotten option leaked silently. A warning
+goes unread there, and a generated passphrase beside the key protects nothing. It now refuses. `TILBURY_UNENCRYPTED_KEYS=1` exists beside `--unencrypted` because 0.3.0 rejects the flag.
