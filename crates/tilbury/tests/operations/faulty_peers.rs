@@ -78,7 +78,7 @@ fn encode_forged_batch(network: &Network, chain_id: &ChainId, salts: Range<u64>)
 #[test]
 fn malformed_and_forged_batches_are_dropped_before_relay() {
     let workspace = Workspace::create();
-    let network = Network::start_traced(&workspace, "", "");
+    let network = Network::start_traced(&workspace, "", "network.peers = 'any'");
     let (node, chain_id) = (&network.validators[0], network.gateway.fetch_status().chain_id);
     let [faulty_peer, honest_peer, mut observer] = [0, 1, 2].map(|key_index| TestPeer::connect_to(node, key_index));
     let valid_bytes = encode(&vec![sign_transaction(&network, &chain_id)]);
@@ -126,7 +126,7 @@ fn forged_batches_do_not_make_a_gateway_refuse_submissions() {
 #[test]
 fn payment_to_a_small_order_key_is_refused_by_a_gateway_and_not_proposed_from_gossip() {
     let workspace = Workspace::create();
-    let network = Network::start_traced(&workspace, "", "");
+    let network = Network::start_traced(&workspace, "", "network.peers = 'any'");
     let chain_id = network.gateway.fetch_status().chain_id;
     let transaction = sign_transfer(&network, &chain_id, Address([0; 32]));
     let (payer, batch_bytes) = (transaction.body.sender.to_string(), encode(&vec![transaction]));

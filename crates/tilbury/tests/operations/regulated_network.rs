@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use reqwest::Method;
 use serde_json::Value;
-use tilbury_api::{AccessGrant, AccessToken, paths};
+use tilbury_api::{AccessGrant, AccessToken, SubmitRequest, paths};
 use tilbury_types::{Action, ChainId, Ed25519SecretKey, StakingAction, Transaction, encode};
 
 use crate::closed_mesh::wait_for_refusal;
@@ -82,9 +82,8 @@ impl<'a> RegulatedNetwork<'a> {
 
     fn send_request(&self, method: Method, path: &str, token: Option<&str>, body: Vec<u8>) -> (u16, String) {
         let url = self.network.gateway.get_gateway_url().replace("http:", "https:") + path;
-        let request = self.client.request(method, url).header("content-type", "application/octet-stream").body(body);
-        let request =
-            token.into_iter().fold(request.header("accept", "application/json"), |it, token| it.bearer_auth(token));
+        let request = self.client.request(method, url).header("content-type", "application/json").body(body);
+        let request = token.into_iter().fold(request, |it, token| it.bearer_auth(token));
         RUNTIME.block_on(async {
             let response = request.send().await.unwrap();
             (response.status().as_u16(), response.text().await.unwrap())
@@ -105,10 +104,10 @@ impl<'a> RegulatedNetwork<'a> {
     /// Returns whether the quota of `token` refuses one of `count` transactions. It counts invalid ones too.
     fn exceeds_quota(&self, token: &str, count: usize) -> bool {
         let (key, action) = (Ed25519SecretKey::from_seed([2; 32]), Action::Staking(StakingAction::Withdraw));
-        let transactions = vec![Transaction::sign(&self.chain_id, &key, 0, 0, action); count];
-        self.send_request(Method::POST, paths::TRANSACTIONS, Some(token), encode(&transactions))
-            .1
-            .contains("rate_limited")
+        let transaction = hex::encode(encode(&Transaction::sign(&self.chain_id, &key, 0, 0, action)));
+        let body = serde_json::to_vec(&SubmitRequest { transactions: vec![transaction; count] }).unwrap();
+        let (_, text) = self.send_request(Method::POST, paths::TRANSACTIONS, Some(token), body);
+        text.contains("rate_limited")
     }
 
     fn check_sale_during_flood(&self, payer_token: &str, flooding_token: &str) {
