@@ -51,10 +51,10 @@ fn assert_loads_peer_snapshot(node: &mut Node) {
 fn assert_serves_all_handoffs(network: &Network) {
     let genesis = serde_json::from_slice(&network.workspace.read_file("genesis.json")).unwrap();
     let mut client = LightClient::from_genesis(&genesis).unwrap();
-    let first_url = format!("{}/v1/proofs/handoff/1", network.gateway.get_gateway_url());
-    wait_until("the gateway has downloaded the terms", || send_request(&first_url, None).unwrap().0 == 200);
     for term in 1..=network.gateway.fetch_status().term.0 {
         let url = format!("{}/v1/proofs/handoff/{term}", network.gateway.get_gateway_url());
+        // The terms between its own blocks and the snapshot arrive in the background.
+        wait_until(&format!("the gateway has downloaded term {term}"), || send_request(&url, None).unwrap().0 == 200);
         let (status_code, body) = send_request(&url, None).unwrap();
         assert_eq!(status_code, 200, "handoff {term}: {}", String::from_utf8_lossy(&body));
         let tilbury_types::Proof::Handoff(handoff) = decode(&body).unwrap() else { panic!("another kind of proof") };
