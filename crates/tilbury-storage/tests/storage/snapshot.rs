@@ -14,17 +14,49 @@ fn write_snapshot(store: &SnapshotStore, height: u64, bytes: &[u8]) {
     writer.publish().unwrap();
 }
 
+/// The size of a record in format 1.
+const PART_SIZE: usize = 1 << 20;
+
+/// Iterates over contents that end at and beside the boundary of a part, each with its parts. The last one exceeds the size after
+/// which a writer syncs.
+fn iterate_contents() -> impl Iterator<Item = (Vec<u8>, Vec<Vec<u8>>)> {
+    [0, 1, PART_SIZE, PART_SIZE + 1, 9 * PART_SIZE].into_iter().map(|size| {
+        let content = Vec::from_iter((0..size).map(|index| (index % 251) as u8));
+        let mut parts = Vec::from_iter(content.chunks(PART_SIZE).map(<[u8]>::to_vec));
+        parts.resize(parts.len().max(1), Vec::new());
+        (content, parts)
+    })
+}
+
 #[test]
-fn file_of_format_1_is_read_as_a_stream_and_is_not_served() {
+fn reads_each_chunk_at_any_size() {
     let directory = tempdir().unwrap();
     let store = SnapshotStore::open(directory.path()).unwrap();
-    let mut file =
-        RecordFile::open(&store.get_path(Height(1)), FileFormat { magic: *b"TLBYSNAP", version: 1 }).unwrap();
-    file.append_all(0, &[b"sta", b"te"]).unwrap();
-    file.sync().unwrap();
-    let mut streamed = Vec::new();
-    store.open_reader(Height(1)).unwrap().unwrap().open_stream().unwrap().read_to_end(&mut streamed).unwrap();
-    assert_eq!((&streamed[..], store.read_served_size(Height(1)).unwrap()), (&b"state"[..], None));
+    for (content, parts) in iterate_contents() {
+        let mut writer = store.create_writer(Height(1)).unwrap();
+        (0..).zip(&parts).for_each(|(index, part)| writer.append_chunk(Hash([index; 32]), part).unwrap());
+        writer.publish().unwrap();
+        let reader = store.open_reader(Height(1)).unwrap().unwrap();
+        let chunks = Vec::from_iter((0..).map_while(|index| reader.read_chunk(&Hash([index; 32])).unwrap()));
+        assert!(chunks == parts, "{} bytes", content.len());
+        assert_eq!(reader.get_size(), get_file_size(&store.get_path(Height(1))) as u64);
+    }
+}
+
+#[test]
+fn file_of_format_1_is_read_as_a_stream_and_is_not_served() {
+    for (content, parts) in iterate_contents() {
+        let directory = tempdir().unwrap();
+        let store = SnapshotStore::open(directory.path()).unwrap();
+        let mut file =
+            RecordFile::open(&store.get_path(Height(1)), FileFormat { magic: *b"TLBYSNAP", version: 1 }).unwrap();
+        parts.iter().for_each(|part| _ = file.append(0, part).unwrap());
+        file.sync().unwrap();
+        let mut streamed = Vec::new();
+        store.open_reader(Height(1)).unwrap().unwrap().open_stream().unwrap().read_to_end(&mut streamed).unwrap();
+        assert!(streamed == content, "{} bytes", content.len());
+        assert_eq!(store.read_served_size(Height(1)).unwrap(), None);
+    }
 }
 
 /// Appends the chunks whose IDs and contents repeat each of `numbers`.
@@ -93,6 +125,9 @@ fn reports_damaged_and_truncated_snapshot() {
     let directory = tempdir().unwrap();
     let (store, path) =
         (SnapshotStore::open(directory.path()).unwrap(), directory.path().join("000000000001.snapshot"));
+    write_snapshot(&store, 1, b"state");
+    modify_file(&path, |bytes| *bytes.last_mut().unwrap() ^= 1);
+    assert!(matches!(store.open_reader(Height(1)), Err(StorageError::Corrupt { .. })));
     write_snapshot(&store, 1, b"state");
     modify_file(&path, |bytes| bytes[(FIRST_RECORD_OFFSET + RECORD_HEADER_SIZE) as usize] ^= 1);
     assert!(matches!(

@@ -94,6 +94,21 @@ fn faulty_third_of_the_holders_costs_under_half_the_download_time() {
 }
 
 #[test]
+fn forged_snapshot_is_refused_within_a_few_chunks_and_none_is_stored() {
+    let mut cluster = Cluster::new(&CHAINS.0, &[&CHAINS.1]);
+    cluster.peers[0].tamper = Box::new(|request, response| {
+        if let (Request::Chunk { .. }, Some(bytes)) = (request, response) {
+            bytes.fill(0);
+        }
+        true
+    });
+    assert_eq!(cluster.run_sync(), [0]);
+    assert_eq!((count_requested_chunks(&cluster.peers), &cluster.snapshot_heights[..]), (1, &[][..]));
+    cluster.node.store.edit_download(|_| panic!("a forged chunk is stored"));
+    assert_eq!(cluster.node.store.list_snapshots().unwrap(), CHAINS.0.store.list_snapshots().unwrap());
+}
+
+#[test]
 fn holders_that_disconnect_cost_no_timeout() {
     let [baseline_ms, duration_ms] = [0, PEER_COUNT - 2].map(|departure_count| {
         let mut cluster = start_join(&CHAINS.0, 12_500_000);

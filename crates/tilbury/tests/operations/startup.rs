@@ -41,7 +41,7 @@ fn start_fails_with_the_cause_of_a_bad_configuration() {
         std::fs::write(node.get_path("node.toml"), &original_config).unwrap();
     }
     assert_eq!(node.run_failing_command("node --init"), "validator-0/data/signer/state already exists");
-    std::fs::set_permissions(node.get_path("vote.key"), PermissionsExt::from_mode(0o644)).unwrap();
+    std::fs::set_permissions(node.get_path("vote.key"), PermissionsExt::from_mode(0o640)).unwrap();
     assert!(node.run_failing_command("node").contains("set it with chmod 600"));
     node.remove_config_key("vote_key_file");
     let expected_error =

@@ -89,7 +89,7 @@ fn archive_restores_its_headers_and_terms_without_a_peer() {
     network.validators.iter_mut().chain([&mut network.gateway]).for_each(|node| node.start_process());
     network.gateway.wait_for_blocks(4);
     super::assert_serves_all_handoffs(&network);
-    assert_eq!(network.gateway.find_log_entries("downloaded a snapshot").len(), 0);
+    assert_eq!(network.gateway.find_log_entries("downloading a snapshot").len(), 0);
 }
 
 #[test]
