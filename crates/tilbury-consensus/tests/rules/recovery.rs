@@ -111,13 +111,25 @@ fn final_block_overrides_no_verified_evidence() {
     assert_eq!(finish_recovery(node), Err(RecoveryObstacle::OtherFinalBlock(Height(0))));
 }
 
-#[test]
-fn recovery_fails_if_it_cannot_help() {
+/// Recovers from three final blocks, as a sync supplies them. No node holds the certificate of any round.
+fn recover_without_a_certificate() -> Result<Vec<SeatIndex>, RecoveryObstacle> {
     let chain = build_chain(4);
     let tip = build_tip(&chain, 3, build_proof(&chain, 3), LagState::NEW_CHAIN);
-    let node = start_recovery_from(RestoredState { tip, ..build_empty_disk() }, None);
+    finish_recovery(start_recovery_from(RestoredState { tip, ..build_empty_disk() }, None))
+}
+
+/// A node enters a round only on the previous round's certificate, and no final block records one.
+#[test]
+#[should_panic(expected = "known issue: the recovery stops")]
+fn known_issue_recovery_needs_a_certificate_that_no_sync_supplies() {
+    let outcome = recover_without_a_certificate();
+    assert_eq!(outcome, Ok(vec![]), "known issue: the recovery stops");
+}
+
+#[test]
+fn recovery_fails_if_it_cannot_help() {
     let first_round = RoundId { term: Term(0), round: Round(1) };
-    assert_eq!(finish_recovery(node), Err(RecoveryObstacle::MissingCertificate(first_round)));
+    assert_eq!(recover_without_a_certificate(), Err(RecoveryObstacle::MissingCertificate(first_round)));
 
     let mut node = start_recovery_from(TestNode::build_disk(LagState::NEW_CHAIN), None);
     node.wait_until(END_MS);

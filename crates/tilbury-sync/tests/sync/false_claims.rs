@@ -156,22 +156,33 @@ fn snapshot_replaces_blocks_whose_holders_send_only_headers() {
     }
 }
 
+/// Returns the number of snapshots that a gateway loads, and the duration in ms of its catch-up, if the only holder of its 400
+/// missing blocks sends `bytes_per_second`.
+fn catch_up_from_only_holder(bytes_per_second: u64) -> (usize, u64) {
+    let (node, chain) = build_chains(&[400]);
+    let mut cluster = build_cluster(&node, &[&chain, &chain.prune_blocks(400)], 1000, false);
+    cluster.seat_peers(1..2);
+    cluster.start_sync();
+    cluster.run_until(|cluster| cluster.imported_block_count > 0);
+    cluster.peers[0].bytes_per_second = bytes_per_second;
+    cluster.wait_for_end();
+    catch_up_with(&mut cluster, &chain);
+    (cluster.snapshot_heights.len(), cluster.get_elapsed_ms())
+}
+
 #[test]
 fn only_holder_is_kept_only_while_its_blocks_gain_on_the_chain() {
-    let (node, chain) = build_chains(&[400]);
-    let run_catch_up = |bytes_per_second| {
-        let mut cluster = build_cluster(&node, &[&chain, &chain.prune_blocks(400)], 1000, false);
-        cluster.seat_peers(1..2);
-        cluster.start_sync();
-        cluster.run_until(|cluster| cluster.imported_block_count > 0);
-        cluster.peers[0].bytes_per_second = bytes_per_second;
-        cluster.wait_for_end();
-        catch_up_with(&mut cluster, &chain);
-        (cluster.snapshot_heights.len(), cluster.get_elapsed_ms())
-    };
     // At the lower rate, a block takes 0.37 s longer than allowed, so the deficit reaches 40 s after about 100 s.
-    let results = [run_catch_up(1000), run_catch_up(4000)];
+    let results = [1000, 4000].map(catch_up_from_only_holder);
     assert!(matches!(results, [(1, ..=120_000), (0, 60_000..)]), "{results:?}");
+}
+
+/// A snapshot would meet P4's limit, but skip receipts that no other gateway may hold.
+#[test]
+#[should_panic(expected = "known issue: the catch-up takes")]
+fn known_issue_slow_only_holder_delays_a_gateway_by_over_60_s() {
+    let (_, duration_ms) = catch_up_from_only_holder(4000);
+    assert!(duration_ms <= 60_000, "known issue: the catch-up takes {duration_ms} ms");
 }
 
 #[test]
