@@ -92,7 +92,7 @@ pub trait SyncStore {
     /// Returns what is stored about `term`.
     fn read_term(&self, term: Term) -> StoreResult<Option<TermRecord>>;
 
-    /// Returns the heights of the snapshots in ascending order.
+    /// Returns the heights of the snapshots that it serves, in ascending order.
     fn list_snapshots(&self) -> StoreResult<Vec<Height>>;
 
     /// Returns the size in bytes of the snapshot at `height`, if it consists of chunks.

@@ -108,7 +108,7 @@ impl SyncStore for DiskStore {
     }
 
     fn list_snapshots(&self) -> StoreResult<Vec<Height>> {
-        self.stores.snapshots.list_heights()
+        self.stores.snapshots.list_served_heights()
     }
 
     fn get_snapshot_size(&self, height: Height) -> StoreResult<Option<u64>> {

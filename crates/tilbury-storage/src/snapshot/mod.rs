@@ -22,9 +22,11 @@ use crate::{FileLock, RecordReader, StorageError};
 const EXTENSION: &str = "snapshot";
 const DELTA_EXTENSION: &str = "delta";
 const DOWNLOAD_EXTENSION: &str = "download";
+/// A snapshot that a peer was reading when it was pruned. The node only serves it.
+const PRUNED_EXTENSION: &str = "pruned";
 /// Time without a read after which a prune closes a shared reader.
 const SHARED_READER_TIMEOUT: Duration = Duration::from_secs(60);
-/// Maximum number of shared readers. It bounds the disk space of removed snapshots that peers keep reading.
+/// Maximum number of shared readers. It bounds the disk space of pruned snapshots that peers keep reading.
 const MAX_SHARED_READER_COUNT: usize = 4;
 
 /// Each reader with the time of its last use.
@@ -40,14 +42,20 @@ pub struct SnapshotStore {
 }
 
 impl SnapshotStore {
-    /// Opens or creates the store in `directory`, and removes unpublished snapshots.
+    /// Opens or creates the store in `directory`, and removes unpublished snapshots. Pruned ones count as read just now.
     pub fn open(directory: &Path) -> Result<Self> {
-        Ok(Self {
+        let store = Self {
             directory: directory.into(),
             writer_count: Arc::default(),
             shared_readers: Arc::default(),
             _lock: Arc::new(lock_directory(directory)?),
-        })
+        };
+        for height in store.list_file_heights(PRUNED_EXTENSION)? {
+            // The next prune removes an unreadable one.
+            let reader = SnapshotReader::open(&store.get_pruned_path(height)).ok();
+            store.shared_readers.lock().extend(reader.map(|reader| (height, (Arc::new(reader), Instant::now()))));
+        }
+        Ok(store)
     }
 
     /// Returns the path of the snapshot of `height`.
@@ -58,6 +66,17 @@ impl SnapshotStore {
     /// Returns the heights of the published snapshots in ascending order.
     pub fn list_heights(&self) -> Result<Vec<Height>> {
         self.list_file_heights(EXTENSION)
+    }
+
+    fn get_pruned_path(&self, height: Height) -> PathBuf {
+        get_numbered_path(&self.directory, height.0, PRUNED_EXTENSION)
+    }
+
+    /// As [`Self::list_heights`], with the pruned snapshots that peers are still reading.
+    pub fn list_served_heights(&self) -> Result<Vec<Height>> {
+        let mut heights = BTreeSet::from_iter(self.list_heights()?);
+        heights.extend(self.shared_readers.lock().keys());
+        Ok(heights.into_iter().collect())
     }
 
     /// Starts a snapshot for `height`. Each writer has a file of its own, so writers of one height do not interfere.
@@ -135,8 +154,11 @@ impl SnapshotStore {
         sync_parent(&path)
     }
 
-    /// Returns the size of the snapshot of `height`, if it exists and consists of chunks.
+    /// Returns the size of the snapshot of `height`, if it is served and consists of chunks.
     pub fn read_served_size(&self, height: Height) -> Result<Option<u64>> {
+        if let Some((reader, _)) = self.shared_readers.lock().get(&height) {
+            return Ok(reader.open_stream().is_none().then(|| reader.get_size()));
+        }
         let read_size = |file: RecordReader| Ok(file.get_length() + read_footer(&file)?.omitted_size);
         match ignore_not_found(RecordReader::open(&self.get_path(height), FORMAT).and_then(read_size)) {
             Err(StorageError::UnsupportedVersion { .. } | StorageError::Corrupt { .. }) => Ok(None),
@@ -144,8 +166,8 @@ impl SnapshotStore {
         }
     }
 
-    /// As [`Self::open_reader`], but a pruned snapshot stays available while it is in use, so that a slow peer can finish
-    /// its download.
+    /// As [`Self::open_reader`], but a pruned snapshot stays available while it is in use, also across a restart, so that a
+    /// slow peer can finish its download.
     pub fn open_shared_reader(&self, height: Height) -> Result<Option<Arc<SnapshotReader>>> {
         let shared_reader = self.shared_readers.lock().get(&height).map(|(reader, _)| reader.clone());
         let reader = if shared_reader.is_some() { shared_reader } else { self.open_reader(height)?.map(Arc::new) };
@@ -190,11 +212,22 @@ impl SnapshotStore {
         )
     }
 
-    fn remove_all(&self, mut heights: impl Iterator<Item = Height>, max_height: Height) -> Result<()> {
+    fn remove_all(&self, heights: impl Iterator<Item = Height>, max_height: Height) -> Result<()> {
         self.remove_files(DOWNLOAD_EXTENSION, |height| *height <= max_height)?;
         self.shared_readers.lock().retain(|_, (_, used_time)| used_time.elapsed() < SHARED_READER_TIMEOUT);
-        heights.try_for_each(|height| self.remove(height))?;
+        let is_shared = |height: &Height| self.shared_readers.lock().contains_key(height);
+        for height in heights {
+            let path = self.get_path(height);
+            if is_shared(&height) {
+                ignore_not_found(std::fs::rename(&path, self.get_pruned_path(height)).add_context("rename", &path))?;
+                sync_parent(&path)?;
+            } else {
+                self.remove(height)?;
+            }
+        }
+        self.remove_files(PRUNED_EXTENSION, |height| !is_shared(height))?;
         self.remove_files(DELTA_EXTENSION, |height| *height <= max_height)?;
-        self.remove_files(BASE_EXTENSION, |height| *height <= max_height && !self.get_path(*height).exists())
+        let is_obsolete = |height: &Height| !self.get_path(*height).exists() && !is_shared(height);
+        self.remove_files(BASE_EXTENSION, |height| *height <= max_height && is_obsolete(height))
     }
 }

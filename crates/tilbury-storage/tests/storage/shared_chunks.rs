@@ -43,6 +43,22 @@ fn snapshot_writes_only_its_changed_chunks_until_half_of_its_base_is_obsolete() 
 }
 
 #[test]
+fn pruned_snapshot_that_a_peer_is_reading_keeps_its_base_across_a_restart() {
+    let (directory, chunk_bytes) = (tempdir().unwrap(), [10, 11, 12, 13]);
+    let store = SnapshotStore::open(directory.path()).unwrap();
+    assert_eq!([1, 2, 3].map(|height| write_snapshot(&store, height, chunk_bytes)), [4, 4, 0]);
+    store.open_shared_reader(Height(3)).unwrap().unwrap();
+    assert_eq!([4, 5].map(|height| write_snapshot(&store, height, [20, 21, 22, 23])), [4, 4]);
+    drop(store);
+    let store = SnapshotStore::open(directory.path()).unwrap();
+    write_snapshot(&store, 6, [30, 31, 32, 33]);
+    let reader = store.open_shared_reader(Height(3)).unwrap().unwrap();
+    assert_eq!(reader.read_chunk(&Hash([10; 32])).unwrap(), Some(vec![10; CHUNK_SIZE]));
+    assert_eq!(store.read_served_size(Height(3)).unwrap(), Some(40_386));
+    assert_eq!(store.list_heights().unwrap(), [5, 6].map(Height));
+}
+
+#[test]
 fn damaged_base_affects_one_snapshot_and_is_repaired_by_one_chunk() {
     let directory = tempdir().unwrap();
     let (store, chunk_bytes) = (SnapshotStore::open(directory.path()).unwrap(), [10, 11, 12, 13]);

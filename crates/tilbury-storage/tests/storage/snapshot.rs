@@ -160,6 +160,28 @@ fn pruned_snapshot_stays_readable_for_a_peer_that_is_reading_it() {
     let is_readable = |height: &u64| store.open_shared_reader(Height(*height)).unwrap().is_some();
     assert_eq!(Vec::from_iter((1..=6).filter(is_readable)), [3, 4, 5, 6]);
     assert_eq!(store.list_heights().unwrap(), [Height(7), Height(8)]);
+    assert_eq!(store.list_served_heights().unwrap(), [3, 4, 5, 6, 7, 8].map(Height));
+}
+
+#[test]
+fn pruned_snapshot_is_removed_once_it_is_unused_or_damaged() {
+    let directory = tempdir().unwrap();
+    let store = SnapshotStore::open(directory.path()).unwrap();
+    for height in 1..=6 {
+        write_snapshot(&store, height, b"state");
+        store.open_shared_reader(Height(height)).unwrap().unwrap();
+        store.prune(1, Height(height)).unwrap();
+    }
+    let list_pruned_heights = || list_file_numbers(directory.path(), "pruned").unwrap();
+    assert_eq!(list_pruned_heights(), [3, 4, 5]);
+    drop(store);
+    modify_file(&directory.path().join("000000000004.pruned"), |bytes| bytes.truncate(bytes.len() - 1));
+    let store = SnapshotStore::open(directory.path()).unwrap();
+    store.prune(1, Height(6)).unwrap();
+    assert_eq!(
+        (list_pruned_heights(), store.list_served_heights().unwrap()),
+        (vec![3, 5], [3, 5, 6].map(Height).into())
+    );
 }
 
 #[test]

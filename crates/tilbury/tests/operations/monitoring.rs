@@ -15,7 +15,7 @@ const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
 const PROMETHEUS_CONFIG: &str = include_str!("../../../../deploy/prometheus.yml");
 
-fn set_conditions(node: &Node, conditions: &Value) {
+pub(crate) fn set_conditions(node: &Node, conditions: &Value) {
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
     let request = client.put(format!("http://{}{TEST_CONDITIONS_PATH}", node.get_admin_address())).json(conditions);
     RUNTIME.block_on(async { request.send().await }).unwrap().error_for_status().unwrap();

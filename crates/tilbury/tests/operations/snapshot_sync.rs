@@ -3,6 +3,7 @@
 mod memory;
 mod own_files;
 mod repair;
+mod restarted_holder;
 mod restored_copy;
 mod skipped_history;
 
