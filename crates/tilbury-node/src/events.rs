@@ -15,8 +15,7 @@ pub enum ChainEvent {
     Executed(Arc<ExecutedBlock>),
     /// A commit certificate for an executed block. Its executed ancestors are committed too.
     Committed(Arc<FinalityProof>),
-    /// Blocks are final, and their headers and terms are readable in the [`crate::ChainStores`]. Unless the node is also
-    /// a validator, the block log gets them later, and a crash can lose them there.
+    /// Blocks are final, and their headers and terms are readable in the [`crate::ChainStores`].
     Finalized {
         /// The blocks in ascending order. A restart repeats those since the last snapshot, and heights jump after
         /// snapshot sync.
