@@ -4,6 +4,7 @@ mod admission;
 mod blocks;
 mod compound;
 mod dissemination;
+mod floods;
 mod node;
 mod operations;
 mod selection;
