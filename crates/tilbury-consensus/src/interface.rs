@@ -107,7 +107,7 @@ pub enum Input {
         /// The time that the execution took.
         duration_us: u64,
     },
-    /// May precede [`Input::BlockExecuted`] while protocol version 4 is scheduled.
+    /// May precede [`Input::BlockExecuted`] while protocol version 4 is scheduled. A later one for that block replaces it.
     ProposersRestricted {
         /// The executed block, to whose children the restrictions apply.
         parent: BlockId,

@@ -18,6 +18,7 @@ mod lookahead;
 mod peers;
 mod replica;
 mod restore;
+mod restrictions;
 mod router;
 mod snapshot_schedule;
 

@@ -25,3 +25,10 @@ fn switch_from_version_3_keeps_every_promise() {
     assert!(report.version_3_block_count > 100 && report.version_4_block_count > 100, "{report}");
     assert!(report.used_key_count > 0, "{report}");
 }
+
+/// In these seeds, all nodes restart just before the block whose signal completes the quorum.
+#[test]
+fn restart_of_all_nodes_does_not_make_upgraded_seats_look_outdated() {
+    let seeds = [381, 599, 761, 1039, 1291];
+    run_variants(seeds.len() as u64, |scenario| *scenario = generate_scenario(seeds[scenario.seed as usize]));
+}
