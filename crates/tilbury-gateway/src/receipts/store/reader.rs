@@ -11,8 +11,11 @@ use tilbury_types::{Height, Receipt, ReceiptProof, TransactionId};
 
 use super::index::IndexView;
 use super::key::{BUCKET_SIZE, Entry, WINDOW_SIZE};
-use super::run::select_entries;
+use super::run::{prefetch_pages, select_entries};
 use super::segment::{BlockRecord, CHUNK_RECEIPT_COUNT, ChunkHeader, GROUP_CHUNK_COUNT, LogView, Position, Result};
+
+/// A search prefetches up to this many times the runs that it has searched, so a recent receipt costs few old pages.
+const PREFETCH_GROWTH_FACTOR: usize = 10;
 
 /// Receipts of one block with their paths, in ascending order of index.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -234,6 +237,7 @@ impl ReceiptReader {
         let mut memory_runs = index.memory_runs.iter().rev().take_while(|run| run.block.height >= from_height);
         let mut runs =
             index.runs.iter().rev().take_while(|run| run.summary.last_block.height >= from_height).enumerate();
+        let mut prefetched_count = 1;
         entries.clear();
         loop {
             let known_count = entries.len();
@@ -242,6 +246,12 @@ impl ReceiptReader {
             } else if let Some((searched_count, run)) = runs.next() {
                 if searched_count == 1 {
                     index.prefetch_filters(*keys.start(), &(from_height..=run.summary.last_block.height));
+                }
+                // A quiet stream has the entries of one bucket in up to 64 runs.
+                if keys.start() != keys.end() && searched_count == prefetched_count {
+                    prefetched_count *= PREFETCH_GROWTH_FACTOR;
+                    let next_runs = std::iter::once(run).chain(runs.clone().map(|(_, run)| run));
+                    prefetch_pages(next_runs.take(prefetched_count - searched_count).map(Arc::as_ref), *keys.start());
                 }
                 run.find_entries(&keys, entries)?;
             } else {

@@ -151,9 +151,13 @@ impl Run {
         Ok(self.file.read(offset).inspect_err(|error| self.request_rebuild(&self.is_damaged, error))?.payload)
     }
 
+    fn get_page_offset(&self, index: u64) -> u64 {
+        self.first_page_offset + index * (RECORD_HEADER_SIZE + PAGE_SIZE as u64)
+    }
+
     /// Returns the entries of page `index`, of which there is at least one.
     fn read_page(&self, index: u64) -> Result<Vec<Entry>> {
-        Ok(decode_page(&self.read_payload(self.first_page_offset + index * (RECORD_HEADER_SIZE + PAGE_SIZE as u64))?))
+        Ok(decode_page(&self.read_payload(self.get_page_offset(index))?))
     }
 
     /// Iterates over all entries in order. The error is boxed to keep the items of a merge small.
@@ -161,31 +165,21 @@ impl Run {
         (0..self.summary.get_page_count()).map(|index| self.read_page(index).map_err(Box::new)).flatten_ok()
     }
 
+    /// Returns the search for `key`, unless the filter excludes its bucket.
+    fn start_search(&self, key: u64) -> Result<Option<PageSearch<'_>>> {
+        let filter_block = self.locate_filter_block(key).map(|offset| self.read_payload(offset)).transpose()?;
+        let high = self.summary.get_page_count();
+        let search = PageSearch { run: self, key, low: 0, high, low_key: 0, high_key: u64::MAX, page_at_high: None };
+        Ok(filter_block.is_none_or(|block| may_contain_key(&block, key)).then_some(search))
+    }
+
     /// Appends the entries whose key is in `keys`, which must be in one bucket, to `matches`.
     pub(super) fn find_entries(&self, keys: &RangeInclusive<u64>, matches: &mut Vec<Entry>) -> Result<()> {
-        let key = *keys.start();
-        if let Some(offset) = self.locate_filter_block(key)
-            && !may_contain_key(&self.read_payload(offset)?, key)
-        {
-            return Ok(());
+        let Some(mut search) = self.start_search(*keys.start())? else { return Ok(()) };
+        while let Some(index) = search.select_page() {
+            search.read_page(index)?;
         }
-        // Keys in pages below `low` are below `key`, and keys in pages from `high` on are not.
-        let (mut low, mut high, mut low_key, mut high_key) = (0, self.summary.get_page_count(), 0, u64::MAX);
-        let mut page_at_high = None;
-        while low < high {
-            let scaled_distance = u128::from(key - low_key) * u128::from(high - low);
-            let index = low + (scaled_distance / (u128::from(high_key - low_key) + 1)) as u64;
-            let page = self.read_page(index)?;
-            let (first_key, last_key) = (page[0].get_key(), page[page.len() - 1].get_key());
-            if last_key < key {
-                (low, low_key) = (index + 1, last_key);
-            } else {
-                (high, high_key, page_at_high) = (index, first_key.max(key), Some(page));
-                if first_key < key {
-                    break;
-                }
-            }
-        }
+        let PageSearch { high, mut page_at_high, .. } = search;
         for index in high..self.summary.get_page_count() {
             let page = page_at_high.take().map_or_else(|| self.read_page(index), Ok)?;
             matches.extend_from_slice(select_entries(&page, keys));
@@ -194,6 +188,57 @@ impl Run {
             }
         }
         Ok(())
+    }
+}
+
+/// An interpolation search of `run`. Keys in pages below `low` are below `key`, and keys in pages from `high` on are not.
+struct PageSearch<'a> {
+    run: &'a Run,
+    key: u64,
+    low: u64,
+    high: u64,
+    low_key: u64,
+    high_key: u64,
+    page_at_high: Option<Vec<Entry>>,
+}
+
+impl PageSearch<'_> {
+    /// Returns the index of the next page to read, until the search has ended.
+    fn select_page(&self) -> Option<u64> {
+        let scaled_distance = u128::from(self.key - self.low_key) * u128::from(self.high - self.low);
+        (self.low < self.high)
+            .then(|| self.low + (scaled_distance / (u128::from(self.high_key - self.low_key) + 1)) as u64)
+    }
+
+    fn read_page(&mut self, index: u64) -> Result<()> {
+        let page = self.run.read_page(index)?;
+        let (first_key, last_key) = (page[0].get_key(), page[page.len() - 1].get_key());
+        if last_key < self.key {
+            (self.low, self.low_key) = (index + 1, last_key);
+        } else {
+            (self.high, self.high_key, self.page_at_high) = (index, first_key.max(self.key), Some(page));
+            if first_key < self.key {
+                self.low = index;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Loads the pages that searches for `key` in `runs` will read into the page cache. The disk serves each step of all
+/// searches at once. A later search reports any failure.
+pub(super) fn prefetch_pages<'a>(runs: impl Iterator<Item = &'a Run>, key: u64) {
+    let mut searches = Vec::from_iter(runs.filter_map(|run| run.start_search(key).ok()?));
+    while searches.len() > 1 {
+        for search in &searches {
+            if let Some(index) = search.select_page() {
+                search
+                    .run
+                    .file
+                    .prefetch_range(search.run.get_page_offset(index)..search.run.get_page_offset(index + 1));
+            }
+        }
+        searches.retain_mut(|search| search.select_page().is_some_and(|index| search.read_page(index).is_ok()));
     }
 }
 
