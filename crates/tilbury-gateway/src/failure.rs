@@ -10,7 +10,7 @@ use tilbury_api::{ApiError, ErrorCode};
 use tilbury_light::PlanError;
 use tilbury_node::SubmitError;
 use tilbury_storage::StorageError;
-use tilbury_types::{DecodeError, ResultCode};
+use tilbury_types::{DecodeError, ResultCode, Term};
 
 /// An [`ApiError`] that can be an HTTP response.
 #[derive(Clone, Debug)]
@@ -19,6 +19,14 @@ pub(crate) struct Failure(pub(crate) ApiError);
 pub(crate) type Result<T> = std::result::Result<T, Failure>;
 
 impl Failure {
+    pub(crate) fn new_genesis_handoff() -> Self {
+        Self::new(ErrorCode::NotFound, "genesis defines the set of term 0")
+    }
+
+    pub(crate) fn new_pending_election(term: Term) -> Self {
+        Self::new(ErrorCode::NotFinal, format!("election of term {term} is not final"))
+    }
+
     pub(crate) fn new(code: ErrorCode, message: impl Display) -> Self {
         Self(ApiError::new(code, message))
     }

@@ -9,7 +9,7 @@ use tilbury_light::{CatchUpPage, CatchUpPlanner, SignedRoot, TermSource};
 use tilbury_storage::{HistoryStore, StorageError, TermArchive};
 use tilbury_types::merkle::{compute_root_from_path, hash_history_leaf};
 use tilbury_types::{
-    AncestryProof, ChainParameters, FinalityProof, HandoffProof, Header, HeaderProof, Height, MAX_LANE_COUNT,
+    AncestryProof, ChainParameters, FinalityProof, HandoffProof, Hash, Header, HeaderProof, Height, MAX_LANE_COUNT,
     PaymentProof, Term, ValidatorSet,
 };
 
@@ -89,7 +89,7 @@ fn report_missing_headers(history: &HistoryStore, first_height: Height, last_hei
 fn report_missing_election(terms: &TermArchive, term: Term) -> Failure {
     match terms.read_end_term() {
         Ok(end_term) if term < end_term => Failure::new(ErrorCode::Pruned, format!("this gateway lacks term {term}")),
-        Ok(_) => Failure::new(ErrorCode::NotFinal, format!("election of term {term} is not final")),
+        Ok(_) => Failure::new_pending_election(term),
         Err(error) => error.into(),
     }
 }
@@ -111,10 +111,15 @@ pub(crate) fn build_ancestry_proof(
     proof.ok_or_else(|| report_missing_headers(history, height, anchor_height.previous().unwrap_or_default()))
 }
 
+/// Returns the `history_root` to which `proof` leads for a header at `anchor_height`, if its path has the right length.
+pub(crate) fn compute_history_root(proof: &AncestryProof, anchor_height: Height) -> Option<Hash> {
+    let leaf = hash_history_leaf(&proof.header.compute_hash());
+    compute_root_from_path(leaf, proof.header.height.0, anchor_height.0, &proof.path).ok()
+}
+
 /// Returns whether `proof` leads to the `history_root` of `descendant`.
 pub(crate) fn is_ancestor(proof: &AncestryProof, descendant: &Header) -> bool {
-    let leaf = hash_history_leaf(&proof.header.compute_hash());
-    compute_root_from_path(leaf, proof.header.height.0, descendant.height.0, &proof.path) == Ok(descendant.history_root)
+    compute_history_root(proof, descendant.height) == Some(descendant.history_root)
 }
 
 /// Proves the header at `height` with the certificate of `tip`.
@@ -245,7 +250,7 @@ impl Prover {
         let terms = ArchivedTerms(self.node.get_stores().terms.clone());
         let read = move || match terms.read_handoff(term)? {
             Some(proof) => Ok(Arc::new(proof)),
-            None if term == Term(0) => Err(Failure::new(ErrorCode::NotFound, "genesis defines the set of term 0")),
+            None if term == Term(0) => Err(Failure::new_genesis_handoff()),
             None => Err(report_missing_election(&terms.0, term)),
         };
         self.caches.handoffs.get_or_insert_async(&term, self.queues.header_reads.run_read(read)).await

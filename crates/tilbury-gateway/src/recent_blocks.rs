@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tilbury_api::ReceiptStream;
 use tilbury_archive::ReceiptSelector;
 use tilbury_types::{Address, Height, Receipt, ReceiptProof, encode};
+use tokio::sync::OnceCell;
 
 use crate::failure::Failure;
 use crate::receipt_block::ReceiptBlock;
@@ -29,16 +30,27 @@ pub(crate) struct IndexedBlock {
     selectors: OnceLock<HashTable<u32>>,
     /// The hash of each stream with the index of each of its receipts, in ascending order.
     streams: OnceLock<Vec<(u64, u32)>>,
-    stream_index_build: tokio::sync::OnceCell<()>,
+    selector_index_build: OnceCell<()>,
+    stream_index_build: OnceCell<()>,
     /// The encoded [`tilbury_api::RecentBlock`].
-    encoding: tokio::sync::OnceCell<Vec<u8>>,
+    encoding: OnceCell<Vec<u8>>,
     is_stored: AtomicBool,
 }
 
 impl IndexedBlock {
     pub(crate) fn new(executed: Arc<dyn ReceiptBlock>) -> Arc<Self> {
-        let (hasher, selectors, streams, stream_index_build, encoding, is_stored) = Default::default();
-        Arc::new(Self { executed, hasher, selectors, streams, stream_index_build, encoding, is_stored })
+        let (hasher, selectors, streams, selector_index_build, stream_index_build, encoding, is_stored) =
+            Default::default();
+        Arc::new(Self {
+            executed,
+            hasher,
+            selectors,
+            streams,
+            selector_index_build,
+            stream_index_build,
+            encoding,
+            is_stored,
+        })
     }
 
     pub(crate) fn get_height(&self) -> Height {
@@ -58,9 +70,8 @@ impl IndexedBlock {
         &self.executed.get_receipts()[index as usize]
     }
 
-    /// Returns the index of the receipt of `selector`.
-    pub(crate) fn find_receipt(&self, selector: ReceiptSelector) -> Option<u32> {
-        let table = self.selectors.get_or_init(|| {
+    fn get_selector_index(&self) -> &HashTable<u32> {
+        self.selectors.get_or_init(|| {
             let mut entries = Vec::with_capacity(self.executed.get_receipts().len());
             for (index, Receipt { id, .. }) in (0..).zip(self.executed.get_receipts()) {
                 entries.extend(ReceiptSelector::iterate_matching(id).map(|it| (self.hasher.hash_one(it), index)));
@@ -70,7 +81,12 @@ impl IndexedBlock {
                 table.insert_unique(hash, index, |_| unreachable!("the table has capacity for all entries"));
             }
             table
-        });
+        })
+    }
+
+    /// Returns the index of the receipt of `selector`.
+    pub(crate) fn find_receipt(&self, selector: ReceiptSelector) -> Option<u32> {
+        let table = self.get_selector_index();
         table.find(self.hasher.hash_one(selector), |index| selector.matches_id(&self.get_receipt(*index).id)).copied()
     }
 
@@ -91,14 +107,22 @@ impl IndexedBlock {
         })
     }
 
-    /// Builds the index of streams on another thread, so that a later search does not block the runtime.
-    pub(crate) async fn wait_for_stream_index(self: &Arc<Self>) {
-        let build_index = async || {
+    /// Calls `build_index` once on another thread, so that a later search does not block the runtime.
+    async fn wait_for_index(self: &Arc<Self>, completion: &OnceCell<()>, build_index: fn(&Self)) {
+        let run_build = async || {
             let block = self.clone();
             // It fails only while the runtime shuts down.
-            let _ = tokio::task::spawn_blocking(move || block.get_stream_index().len()).await;
+            let _ = tokio::task::spawn_blocking(move || build_index(&block)).await;
         };
-        self.stream_index_build.get_or_init(build_index).await;
+        completion.get_or_init(run_build).await;
+    }
+
+    pub(crate) async fn wait_for_stream_index(self: &Arc<Self>) {
+        self.wait_for_index(&self.stream_index_build, |block| _ = block.get_stream_index()).await;
+    }
+
+    pub(crate) async fn wait_for_selector_index(self: &Arc<Self>) {
+        self.wait_for_index(&self.selector_index_build, |block| _ = block.get_selector_index()).await;
     }
 
     /// Returns the block as edges download it. The first call encodes it on another thread.

@@ -38,15 +38,10 @@ impl EdgeBackend {
         proofs: Arc<UpstreamProofs>,
         limits: Arc<Limits>,
     ) -> Self {
-        let (submissions, forwarder) = (Submissions::start(upstream.clone()), Forwarder::new(upstream.clone(), limits));
-        Self {
-            genesis: genesis.clone(),
-            chain_id: genesis.compute_chain_id(),
-            upstream,
-            proofs,
-            submissions,
-            forwarder,
-        }
+        let chain_id = proofs.verifier.chain_id;
+        let submissions = Submissions::start(upstream.clone(), chain_id);
+        let forwarder = Forwarder::new(upstream.clone(), proofs.clone(), limits);
+        Self { genesis: genesis.clone(), chain_id, upstream, proofs, submissions, forwarder }
     }
 
     /// Refuses unless the tips are current with a gateway that satisfies `condition`, which `description` names.
@@ -120,7 +115,7 @@ impl Backend for EdgeBackend {
     }
 
     async fn prove_ancestry(&self, height: Height, anchor_height: Height) -> Result<Arc<AncestryProof>> {
-        self.proofs.prove_ancestry(height, anchor_height).await
+        self.proofs.verifier.prove_ancestry(height, anchor_height).await
     }
 
     async fn prove_accounts(&self, addresses: Vec<Address>) -> Result<(Arc<FinalityProof>, Vec<StatePath>)> {

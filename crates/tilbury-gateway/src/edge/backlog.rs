@@ -1,12 +1,12 @@
 //! The backlog of a stream, on an edge. Most are empty or within the blocks in memory, and need no page from a gateway.
 
-use tilbury_api::{ApiError, ErrorCode, FinalityMode, MAX_PAGE_RECEIPT_COUNT, ReceiptPage, ReceiptStream};
-use tilbury_client::GatewayError;
+use tilbury_api::{FinalityMode, MAX_PAGE_RECEIPT_COUNT, ReceiptStream};
 use tilbury_client::internal::format_receipts_path;
-use tilbury_types::{Header, HeaderProof, Height, PaymentProof, decode};
+use tilbury_types::{HeaderProof, Height, PaymentProof};
 
+use super::expected_proofs::ExpectedPage;
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
-use super::proofs::{UpstreamProofs, check_ancestry};
+use super::proofs::UpstreamProofs;
 use super::upstream::{RequestKind, Upstream};
 use crate::backend::BacklogPage;
 use crate::failure::Result;
@@ -39,15 +39,17 @@ impl BacklogQuery {
         } else if self.anchor_height > tip_height.next() {
             return Ok(BacklogPage { unproven_height: Some(tip_height), ..page });
         }
-        let anchor = upstream.tips.find_header(self.anchor_height);
         let request =
             UpstreamRequest::new_get(format_receipts_path(self.stream, self.from_sequence, None, self.anchor_height));
-        let parse_page =
-            |response| std::future::ready(self.parse_page(&response, anchor.as_ref(), tip_height, counter));
-        let fetched_page = upstream.send_request(RequestKind::Backlog, &request, parse_page).await?;
-        // The edge can check ancestry proofs only against a recent anchor, so it makes the client move to one.
-        let is_unchecked = anchor.is_none() && self.anchor_height < tip_height && !fetched_page.proofs.is_empty();
-        Ok(if is_unchecked { BacklogPage { unproven_height: Some(tip_height), ..page } } else { fetched_page })
+        let parse_page = |response: UpstreamResponse| async move {
+            let (stream, from_sequence, anchor_height) = (self.stream, self.from_sequence, Some(self.anchor_height));
+            ExpectedPage { stream, from_sequence, anchor_height, tip_height }.verify_page(proofs, &response.body).await
+        };
+        let mut proofs = upstream.send_request(RequestKind::Backlog, &request, parse_page).await?;
+        let (is_last, get_height) = (proofs.is_empty(), |proof: &PaymentProof| proof.header.get_proven_header().height);
+        let unproven_height = proofs.last().map(get_height).filter(|height| *height > self.anchor_height);
+        proofs.retain(|proof| get_height(proof) <= self.anchor_height);
+        Ok(BacklogPage { proofs, unproven_height, finalized_height: tip_height, is_last })
     }
 
     /// Returns the page that the final blocks in memory have, and their number. It is empty if they lack its first receipt.
@@ -65,49 +67,13 @@ impl BacklogQuery {
                 page.unproven_height = Some(block.get_height());
                 continue;
             }
-            let header =
-                HeaderProof::Ancestry((*proofs.prove_ancestry(block.get_height(), self.anchor_height).await?).clone());
+            let header = HeaderProof::Ancestry(
+                (*proofs.verifier.prove_ancestry(block.get_height(), self.anchor_height).await?).clone(),
+            );
             let proven = block.prove_receipts(&indices);
             page.proofs.push(PaymentProof { header, receipt_count: proven.receipt_count, receipts: proven.receipts });
         }
         page.is_last = next_sequence <= last_sequence;
         Ok((page, blocks.len() as u64))
-    }
-
-    /// Checks a gateway's `response`. It must reach `tip_height`, and cannot be empty if `counter` includes its first receipt.
-    fn parse_page(
-        self,
-        response: &UpstreamResponse,
-        anchor: Option<&Header>,
-        tip_height: Height,
-        counter: u64,
-    ) -> std::result::Result<BacklogPage, GatewayError> {
-        let ReceiptPage { proofs, finalized_height } = decode(&response.body)?;
-        if proofs.is_empty() && finalized_height < tip_height {
-            let message = format!("the gateway is at finalized height {finalized_height}, below {tip_height}");
-            return Err(GatewayError::Refused(ApiError::new(ErrorCode::NotCaughtUp, message)));
-        } else if proofs.is_empty() && counter >= self.from_sequence {
-            return Err(GatewayError::Withheld { proven_sequence: counter, next_sequence: self.from_sequence });
-        }
-        let mut page = BacklogPage { is_last: proofs.is_empty(), ..create_empty_page(tip_height) };
-        let mut sequences = self.from_sequence..=u64::MAX;
-        for proof in proofs {
-            tilbury_light::check_receipts(&proof).map_err(GatewayError::InvalidProof)?;
-            if let Some(entry) =
-                proof.receipts.iter().find(|it| self.stream.get_sequence(&it.receipt) != sequences.next())
-            {
-                return Err(GatewayError::ForeignReceipt(entry.receipt.id));
-            }
-            let height = proof.header.get_proven_header().height;
-            match &proof.header {
-                HeaderProof::Finality(_) if height > self.anchor_height => page.unproven_height = Some(height),
-                HeaderProof::Ancestry(ancestry) if page.unproven_height.is_none() => {
-                    check_ancestry(ancestry, anchor)?;
-                    page.proofs.push(proof);
-                }
-                _ => return Err(GatewayError::Malformed(format!("block {height} has the wrong kind of proof"))),
-            }
-        }
-        Ok(page)
     }
 }

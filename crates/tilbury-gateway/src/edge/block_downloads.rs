@@ -111,10 +111,7 @@ impl BlockDownloads {
         let task = tokio::spawn(async move {
             let mut request = UpstreamRequest::new_get(paths::fill_path(paths::RECENT_BLOCK, id.hash));
             request.preferred_index = Some(gateway_index);
-            let parse_block = |response: UpstreamResponse| async move {
-                let verification = tokio::task::spawn_blocking(move || verify_block(id, &response.body));
-                verification.await.map_err(|error| GatewayError::Transport(error.to_string()))?
-            };
+            let parse_block = |it: UpstreamResponse| it.check_on_blocking_thread(move |body| verify_block(id, body));
             let result = upstream.send_request(RequestKind::Feed, &request, parse_block).await;
             let block = result
                 .inspect_err(|failure| tracing::debug!(%id.height, error = %failure.0, "download failed"))

@@ -9,18 +9,16 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tilbury_api::{BlockFeedMessage, FinalityMode, paths};
+use tilbury_api::{BlockFeedMessage, FinalityMode};
 use tilbury_client::GatewayError;
 use tilbury_client::internal::{BlockFeed, create_backoff};
 use tilbury_light::{CatchUpPage, FinalityRule, LightClient, Recovery, Settings, VerifyError};
 use tilbury_node::get_time_ms;
-use tilbury_types::{
-    BlockId, ChainId, ChainParameters, FinalityCertificate, FinalityProof, Genesis, GenesisError, Height, Term,
-};
+use tilbury_types::{BlockId, FinalityCertificate, FinalityProof, Genesis, GenesisError, Height, Term};
 
 use super::block_downloads::BlockDownloads;
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
-use super::proofs::{UpstreamProofs, build_page_request, decode_handoff};
+use super::proofs::{UpstreamProofs, apply_handoff, build_handoff_request, build_page_request};
 use super::upstream::{RequestKind, Upstream};
 use crate::push::{Dispatcher, MAX_PREPARED_BLOCK_COUNT};
 
@@ -31,7 +29,6 @@ const MAX_RECONNECTION_DELAY: Duration = Duration::from_millis(400);
 type Result<T> = std::result::Result<T, GatewayError>;
 
 pub(super) struct ChainFollower {
-    chain_id: ChainId,
     upstream: Arc<Upstream>,
     proofs: Arc<UpstreamProofs>,
     downloads: BlockDownloads,
@@ -47,16 +44,11 @@ impl ChainFollower {
         proofs: Arc<UpstreamProofs>,
         dispatcher: Dispatcher,
     ) -> std::result::Result<Self, GenesisError> {
-        let (chain_id, set) = (genesis.compute_chain_id(), Arc::new(genesis.build_validator_set()?));
-        let parameters = ChainParameters { trusting_period_ms: u64::MAX, ..genesis.parameters };
-        let settings =
-            Settings { finality_rule: FinalityRule::Commit, max_clock_drift_ms: u64::MAX, ..Settings::default() };
-        let light_client = LightClient::from_trusted_root(chain_id, parameters, genesis.build_header(), set);
-        let light_client =
-            light_client.expect("the genesis block is the root of its set").with_settings(settings).into();
+        let light_client = proofs.verifier.create_client(genesis.build_header(), genesis.build_validator_set()?);
+        let light_client = light_client.expect("the genesis block is the root of its set").into();
         let dispatcher = Arc::new(Mutex::new(dispatcher));
         let downloads = BlockDownloads::new(upstream.clone(), dispatcher.clone());
-        Ok(Self { chain_id, upstream, proofs, downloads, dispatcher, light_client })
+        Ok(Self { upstream, proofs, downloads, dispatcher, light_client })
     }
 
     /// Follows the gateway at `gateway_index`, with reconnections, until a certificate contradicts an earlier one.
@@ -81,7 +73,7 @@ impl ChainFollower {
 
     async fn read_feed(&self, gateway_index: usize) -> Result<Infallible> {
         let link = &self.upstream.links[gateway_index];
-        let mut feed = BlockFeed::open(&link.feed_client, self.chain_id).await?;
+        let mut feed = BlockFeed::open(&link.feed_client, self.proofs.verifier.chain_id).await?;
         link.state.write().finalized_height = Height(0);
         loop {
             match feed.receive_message().await? {
@@ -110,12 +102,17 @@ impl ChainFollower {
             return Ok(());
         }
         self.fetch_sets(light_client, proof.get_signer_term(light_client.get_parameters()), gateway_index).await?;
-        match light_client.verify_finality(&proof, get_time_ms()) {
+        // Only here are commit certificates acceptable: most clients would refuse a handoff that has one.
+        let settings = *light_client.get_settings();
+        let mut copy = light_client.clone().with_settings(Settings { finality_rule: FinalityRule::Commit, ..settings });
+        match copy.verify_finality(&proof, get_time_ms()) {
             // A catch-up page has led beyond this certificate, so a later one follows.
             Err(VerifyError::SetDropped { .. }) => return Ok(()),
             result => result.map_err(GatewayError::InvalidProof)?,
         };
+        *light_client = copy.with_settings(settings);
         if !is_commit {
+            self.proofs.verifier.record_certificate(&proof);
             self.publish_finalized(proof, gateway_index).await;
             self.prefetch_handoff(light_client, id.height, gateway_index).await;
         } else if self.downloads.fetch_block(id, gateway_index).await.is_some() {
@@ -165,15 +162,11 @@ impl ChainFollower {
         if term != light_client.get_known_term().next() {
             return;
         }
-        let request = UpstreamRequest::new_get(paths::fill_path(paths::HANDOFF_PROOF, term));
-        let verify_handoff = |client: &mut LightClient, response: &UpstreamResponse| {
-            let proof = decode_handoff(response)?;
-            client.verify_handoff(&proof, get_time_ms()).map(|_| proof).map_err(GatewayError::InvalidProof)
-        };
-        if let Ok(proof) = self.advance_client(light_client, request, gateway_index, verify_handoff).await
-            && light_client.get_known_term() == term
+        let verify_handoff = |client: &mut LightClient, it: &UpstreamResponse| apply_handoff(client, &it.body);
+        if let Ok(proof) =
+            self.advance_client(light_client, build_handoff_request(term), gateway_index, verify_handoff).await
         {
-            self.proofs.handoffs.insert(term, Arc::new(proof));
+            self.proofs.handoffs.insert(term, proof);
         }
     }
 

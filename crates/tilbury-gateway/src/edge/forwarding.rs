@@ -10,8 +10,10 @@ use quick_cache::sync::Cache;
 use tilbury_api::paths;
 use tilbury_types::Height;
 
+use super::expected_proofs::ExpectedProof;
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
 use super::lookups::complete_lookup;
+use super::proofs::UpstreamProofs;
 use super::retention::merge_stream_ranges;
 use super::upstream::{RequestKind, Upstream, decode_json};
 use crate::failure::Result;
@@ -26,6 +28,7 @@ const MAX_SHARED_READ_COUNT: usize = 4096;
 
 pub(super) struct Forwarder {
     upstream: Arc<Upstream>,
+    proofs: Arc<UpstreamProofs>,
     limits: Arc<Limits>,
     /// The reads in progress, by their path and query, their `Prefer` header, and the finalized height at their start.
     /// The height keeps a client from joining a read that is older than a block which it has seen.
@@ -37,12 +40,15 @@ fn select_headers(headers: &HeaderMap, names: impl IntoIterator<Item = HeaderNam
 }
 
 impl Forwarder {
-    pub(super) fn new(upstream: Arc<Upstream>, limits: Arc<Limits>) -> Self {
-        Self { upstream, limits, reads: Cache::new(MAX_SHARED_READ_COUNT) }
+    pub(super) fn new(upstream: Arc<Upstream>, proofs: Arc<UpstreamProofs>, limits: Arc<Limits>) -> Self {
+        Self { upstream, proofs, limits, reads: Cache::new(MAX_SHARED_READ_COUNT) }
     }
 
-    pub(super) async fn forward_request(&self, request: Request) -> Result<Response> {
-        let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
+    pub(super) async fn forward_request(&self, mut request: Request) -> Result<Response> {
+        let matched_path = request.extensions().get::<MatchedPath>().cloned();
+        let (route, tip_height) =
+            (matched_path.as_ref().map_or("", MatchedPath::as_str), self.upstream.tips.get_finalized_height());
+        let expected = ExpectedProof::parse_request(route, &mut request, tip_height).await?;
         let (is_block, is_lookup) =
             (route == paths::BLOCK_CONTENTS, [paths::TRANSACTION, paths::TRANSACTION_LOOKUP].contains(&route));
         let kind = if is_block { RequestKind::ForwardedBlock } else { RequestKind::Forwarded };
@@ -58,11 +64,11 @@ impl Forwarder {
             let body = BufferedBody::read_request(request, &self.limits).await?;
             (forwarded.method, forwarded.body) = (Method::POST, body.get_bytes().to_vec().into());
             let _reservation = body.into_read_reservation(&self.limits)?;
-            self.send_request(kind, &forwarded).await?
+            self.send_request(kind, &forwarded, expected).await?
         } else {
             let preference = forwarded.headers.get(PREFER).cloned();
-            let key = (forwarded.path_and_query.clone(), preference, self.upstream.tips.get_finalized_height());
-            let read = async { Ok::<_, std::convert::Infallible>(self.send_request(kind, &forwarded).await) };
+            let key = (forwarded.path_and_query.clone(), preference, tip_height);
+            let read = async { Ok::<_, std::convert::Infallible>(self.send_request(kind, &forwarded, expected).await) };
             let Ok(result) = self.reads.get_or_insert_async(&key, read).await;
             self.reads.remove_if(&key, |_| true);
             result?
@@ -72,7 +78,18 @@ impl Forwarder {
         Ok((headers, body).into_response())
     }
 
-    async fn send_request(&self, kind: RequestKind, request: &UpstreamRequest) -> Result<UpstreamResponse> {
-        self.upstream.send_request(kind, request, |response| async { Ok(response) }).await
+    async fn send_request(
+        &self,
+        kind: RequestKind,
+        request: &UpstreamRequest,
+        expected: Option<ExpectedProof>,
+    ) -> Result<UpstreamResponse> {
+        let verify_response = |response: UpstreamResponse| async move {
+            if let Some(expected) = expected {
+                expected.verify_answer(&self.proofs, &response.body).await?;
+            }
+            Ok(response)
+        };
+        self.upstream.send_request(kind, request, verify_response).await
     }
 }

@@ -12,6 +12,9 @@ use tilbury_types::Height;
 
 /// Time without a message after which a gateway's requests are not waited for.
 const SILENCE_THRESHOLD: Duration = Duration::from_millis(3 * BLOCK_FEED_HEARTBEAT_MS);
+/// A backlog of the chain looks like lost submissions, so the first penalty is short.
+const MIN_SUBMISSION_PENALTY: Duration = Duration::from_secs(30);
+const MAX_SUBMISSION_PENALTY: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(super) struct LinkState {
@@ -21,9 +24,25 @@ pub(super) struct LinkState {
     pub(super) finalized_height: Height,
     /// When a request last failed, or another gateway answered it first.
     pub(super) failure_time: Option<Instant>,
+    /// The start and the length of the latest period in which the gateway ranked last for submissions.
+    submission_penalty: Option<(Instant, Duration)>,
 }
 
 impl LinkState {
+    /// Records that a transaction which the gateway had accepted executed only after its submission to another.
+    pub(super) fn record_lost_submission(&mut self) {
+        let length = match self.submission_penalty {
+            Some((start_time, length)) if start_time.elapsed() < length => return,
+            Some((start_time, length)) if start_time.elapsed() < 2 * length => MAX_SUBMISSION_PENALTY.min(4 * length),
+            _ => MIN_SUBMISSION_PENALTY,
+        };
+        self.submission_penalty = Some((Instant::now(), length));
+    }
+
+    pub(super) fn has_submission_penalty(&self) -> bool {
+        self.submission_penalty.is_some_and(|(start_time, length)| start_time.elapsed() < length)
+    }
+
     pub(super) fn is_silent(&self) -> bool {
         self.status.as_ref().is_none_or(|(_, arrival_time)| arrival_time.elapsed() > SILENCE_THRESHOLD)
     }
@@ -36,6 +55,8 @@ pub(super) struct UpstreamRequest {
     pub(super) body: Bytes,
     /// The gateway to ask first, because it is known to have the answer.
     pub(super) preferred_index: Option<usize>,
+    /// The gateway not to ask, because it has answered already.
+    pub(super) excluded_index: Option<usize>,
 }
 
 impl UpstreamRequest {
@@ -46,6 +67,7 @@ impl UpstreamRequest {
             headers: HeaderMap::new(),
             body: Bytes::new(),
             preferred_index: None,
+            excluded_index: None,
         }
     }
 
@@ -61,6 +83,17 @@ pub(super) struct UpstreamResponse {
     pub(super) gateway_index: usize,
     pub(super) headers: HeaderMap,
     pub(super) body: Bytes,
+}
+
+impl UpstreamResponse {
+    /// Calls `check_body`, which takes milliseconds, outside the runtime's threads.
+    pub(super) async fn check_on_blocking_thread<T: Send + 'static>(
+        self,
+        check_body: impl FnOnce(&[u8]) -> Result<T, GatewayError> + Send + 'static,
+    ) -> Result<T, GatewayError> {
+        let task = tokio::task::spawn_blocking(move || check_body(&self.body));
+        task.await.map_err(|error| GatewayError::Transport(error.to_string()))?
+    }
 }
 
 pub(super) struct GatewayLink {

@@ -9,6 +9,8 @@ mod backlog;
 mod batcher;
 mod block_downloads;
 mod config;
+mod deliveries;
+mod expected_proofs;
 mod follower;
 mod forwarding;
 mod gateway_link;
@@ -17,6 +19,7 @@ mod proofs;
 mod retention;
 mod submissions;
 mod upstream;
+mod verifier;
 
 use std::io;
 use std::net::SocketAddr;
@@ -34,6 +37,7 @@ pub use self::config::EdgeConfig;
 use self::follower::ChainFollower;
 use self::proofs::UpstreamProofs;
 use self::upstream::Upstream;
+use self::verifier::ProofVerifier;
 use crate::background_runtime::BackgroundRuntime;
 use crate::chain_tips::ChainTips;
 use crate::limits::Limits;
@@ -94,7 +98,7 @@ impl Edge {
         let (tips, subscribers) =
             (Arc::new(ChainTips::new(genesis.build_header())), Arc::<SubscriberRegistry>::default());
         let upstream = Arc::new(Upstream::new(config, tips.clone()).map_err(EdgeError::Gateways)?);
-        let proofs = Arc::new(UpstreamProofs::start(upstream.clone(), genesis.parameters));
+        let proofs = Arc::new(UpstreamProofs::start(ProofVerifier::new(upstream.clone(), &genesis).into()));
         let dispatcher =
             Dispatcher::new(genesis.parameters, tips.clone(), subscribers.clone()).map_err(EdgeError::Thread)?;
         let follower =

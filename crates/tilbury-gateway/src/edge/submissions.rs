@@ -1,41 +1,66 @@
-//! Merges the submissions of an edge's clients, and repeats them if their gateway fails.
+//! Merges the submissions of an edge's clients. A second gateway gets those that the first refuses or does not deliver.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tilbury_api::{ApiError, ErrorCode, MAX_SUBMIT_TRANSACTION_COUNT, Refusal, paths};
 use tilbury_client::GatewayError;
-use tilbury_types::{Transaction, decode, encode};
+use tilbury_types::{ChainId, Transaction, decode, encode};
 
 use super::batcher::Batcher;
+use super::deliveries::Delivery;
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
 use super::upstream::{RequestKind, Upstream};
 use crate::failure::Result;
 
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
-/// Time for which a gateway must stay alive after accepting a transaction, so that it has passed it to its peers.
-const DELIVERY_PERIOD: Duration = Duration::from_millis(750);
-const DELIVERY_CHECK_COUNT: u32 = 15;
 
-pub(super) struct Submissions(Batcher<Transaction, (), Option<ApiError>>);
+/// A transaction with its error, if it is refused.
+type Outcome = Option<Box<(Transaction, ApiError)>>;
+
+pub(super) struct Submissions {
+    upstream: Arc<Upstream>,
+    /// A batch shares the index of the gateway that has answered it.
+    batcher: Batcher<Transaction, usize, Outcome>,
+}
 
 impl Submissions {
-    pub(super) fn start(upstream: Arc<Upstream>) -> Self {
-        Self(Batcher::start(MAX_SUBMIT_TRANSACTION_COUNT, MIN_BATCH_INTERVAL, move |batch| {
-            submit_batch(upstream.clone(), batch)
-        }))
+    pub(super) fn start(upstream: Arc<Upstream>, chain_id: ChainId) -> Self {
+        Self {
+            upstream: upstream.clone(),
+            batcher: Batcher::start(MAX_SUBMIT_TRANSACTION_COUNT, MIN_BATCH_INTERVAL, move |batch| {
+                submit_batch(upstream.clone(), chain_id, batch)
+            }),
+        }
     }
 
     pub(super) async fn submit_transactions(&self, transactions: Vec<Transaction>) -> Result<Vec<Refusal>> {
-        let ((), errors) = self.0.process_items(transactions).await?;
-        Ok((0..).zip(errors).filter_map(|(index, error)| Some(Refusal { index, error: error? })).collect())
+        let (gateway_index, outcomes) = self.batcher.process_items(transactions).await?;
+        let refused = (0..).zip(outcomes).filter_map(|(index, outcome)| Some((index, *outcome?)));
+        let (transactions, mut refusals): (Vec<_>, Vec<_>) =
+            refused.map(|(index, (transaction, error))| (transaction, Refusal { index, error })).unzip();
+        if refusals.is_empty() {
+            return Ok(refusals);
+        }
+        // This is outside the batch and its queue, so that no other payer waits for the second gateway.
+        if let Ok((_, errors)) = send_transactions(&self.upstream, &transactions, Some(gateway_index)).await {
+            let mut errors = errors.iter();
+            refusals.retain(|_| errors.next().is_some_and(Option::is_some));
+        }
+        Ok(refusals)
     }
 }
 
-/// Returns the refusal, if any, of each of `transactions`.
-async fn submit_batch(upstream: Arc<Upstream>, transactions: Vec<Transaction>) -> Result<((), Vec<Option<ApiError>>)> {
-    let (request, count) = (UpstreamRequest::new_post(paths::TRANSACTIONS, encode(&transactions)), transactions.len());
-    drop(transactions);
+/// Submits `transactions` to any gateway but `excluded_index`. Returns its index, and its error for each transaction.
+pub(super) async fn send_transactions(
+    upstream: &Upstream,
+    transactions: &[impl borsh::BorshSerialize],
+    excluded_index: Option<usize>,
+) -> Result<(usize, Vec<Option<ApiError>>)> {
+    let request =
+        UpstreamRequest { excluded_index, ..UpstreamRequest::new_post(paths::TRANSACTIONS, encode(&transactions)) };
+    let count = transactions.len();
+    let kind = if excluded_index.is_some() { RequestKind::Resubmission } else { RequestKind::Submission };
     let parse_response = |response: UpstreamResponse| async move {
         let mut errors = vec![None; count];
         for Refusal { index, error } in decode::<Vec<Refusal>>(&response.body)? {
@@ -47,21 +72,25 @@ async fn submit_batch(upstream: Arc<Upstream>, transactions: Vec<Transaction>) -
         }
         Ok((response.gateway_index, errors))
     };
-    let (gateway_index, errors) = upstream.send_request(RequestKind::Submission, &request, parse_response).await?;
-    tokio::spawn(repeat_after_failure(upstream, gateway_index, request));
-    Ok(((), errors))
+    upstream.send_request(kind, &request, parse_response).await
 }
 
-/// Sends `request` again if the gateway that accepted it falls silent before it has delivered it. The payer is connected
-/// to the edge, so it would notice that only by a timeout.
-async fn repeat_after_failure(upstream: Arc<Upstream>, gateway_index: usize, request: UpstreamRequest) {
-    for _ in 0..DELIVERY_CHECK_COUNT {
-        tokio::time::sleep(DELIVERY_PERIOD / DELIVERY_CHECK_COUNT).await;
-        let is_silent = |index: usize| upstream.links[index].state.read().is_silent();
-        if is_silent(gateway_index) && !(0..upstream.links.len()).all(is_silent) {
-            // If this fails too, the payer's own retry remains.
-            let _ = upstream.send_request(RequestKind::Submission, &request, |_| async { Ok(()) }).await;
-            return;
-        }
+async fn submit_batch(
+    upstream: Arc<Upstream>,
+    chain_id: ChainId,
+    transactions: Vec<Transaction>,
+) -> Result<(usize, Vec<Outcome>)> {
+    let (gateway_index, errors) = send_transactions(&upstream, &transactions, None).await?;
+    let (mut delivery, mut outcomes) = (Delivery::new(upstream, gateway_index), Vec::with_capacity(errors.len()));
+    for (transaction, error) in transactions.into_iter().zip(errors) {
+        outcomes.push(match error {
+            Some(error) => Some(Box::new((transaction, error))),
+            None => {
+                delivery.add_transaction(&chain_id, transaction);
+                None
+            }
+        });
     }
+    tokio::spawn(delivery.monitor_delivery());
+    Ok((gateway_index, outcomes))
 }

@@ -40,13 +40,15 @@ pub(super) enum RequestKind {
     Accounts,
     Backlog,
     Submission,
+    /// A submission that another gateway has refused or lost.
+    Resubmission,
     Forwarded,
     /// A forwarded request for a whole block.
     ForwardedBlock,
 }
 
 /// The concurrency limit of each [`RequestKind`]. With two gateways, their sockets fit the reserved file descriptors.
-const CONCURRENCY_LIMITS: [usize; 7] = [32, 32, 32, 64, 64, 256, 2];
+const CONCURRENCY_LIMITS: [usize; 8] = [32, 32, 32, 64, 32, 32, 256, 2];
 
 struct RequestQueue {
     permits: Semaphore,
@@ -65,12 +67,12 @@ pub(super) struct Upstream {
 enum ErrorRank {
     /// The gateway is unusable, and says nothing about the request.
     Unusable,
+    /// The gateway calls the request invalid, which counts only if no other gateway accepts it.
+    Invalid,
     /// The gateway lacks the item.
     Missing,
     /// The gateway may have the item, so a retry can succeed.
     Temporary,
-    /// The request is invalid.
-    Permanent,
 }
 
 fn rank_error(error: &GatewayError) -> ErrorRank {
@@ -79,7 +81,7 @@ fn rank_error(error: &GatewayError) -> ErrorRank {
         ErrorCode::NotCaughtUp | ErrorCode::Unauthorized | ErrorCode::Forbidden => ErrorRank::Unusable,
         ErrorCode::NotFound | ErrorCode::Pruned => ErrorRank::Missing,
         _ if code.is_retryable() => ErrorRank::Temporary,
-        _ => ErrorRank::Permanent,
+        _ => ErrorRank::Invalid,
     }
 }
 
@@ -148,13 +150,14 @@ impl Upstream {
             let state = link.state.read();
             let (status, _) = state.status.as_ref()?;
             let defects = match kind {
-                RequestKind::Submission => [
+                RequestKind::Submission | RequestKind::Resubmission => [
                     !status.is_ready,
+                    state.has_submission_penalty(),
                     status.delivery_delay_ms > Some(MAX_DELIVERY_DELAY_MS)
                         || state.finalized_height.next() < finalized_height,
                 ],
                 // A client that has seen the edge's tip expects answers that include it.
-                _ => [!status.is_caught_up, state.finalized_height < finalized_height],
+                _ => [!status.is_caught_up, false, state.finalized_height < finalized_height],
             };
             let failure_time = state.failure_time.filter(|time| time.elapsed() < DEMOTION_PERIOD);
             Some((state.is_silent(), defects, failure_time))
@@ -193,7 +196,8 @@ impl Upstream {
             let (answers, errors): (Vec<T>, Vec<_>) =
                 join_all((0..self.links.len()).map(fetch_answer)).await.into_iter().partition_result();
             let error = select_error(errors);
-            if answers.is_empty() || rank_error(&error) > ErrorRank::Missing { Err(error) } else { Ok(answers) }
+            let is_incomplete = matches!(rank_error(&error), ErrorRank::Invalid | ErrorRank::Temporary);
+            if answers.is_empty() || is_incomplete { Err(error) } else { Ok(answers) }
         };
         self.run_in_queue(RequestKind::Forwarded, fetch_answers).await
     }
@@ -232,6 +236,7 @@ impl Upstream {
         let hedge_delay = self.get_hedge_delay(kind);
         let mut unasked =
             Vec::from_iter(self.rank_links(kind, request.preferred_index).iter().rev().map(|link| link.index));
+        unasked.retain(|index| Some(*index) != request.excluded_index);
         let (mut attempts, mut awaited_indices, mut errors) = (FuturesUnordered::new(), Vec::new(), Vec::new());
         loop {
             if let Some(index) = unasked.pop() {
@@ -257,7 +262,6 @@ impl Upstream {
                         .store((7 * response_time_us.load(Ordering::Relaxed) + sample_us) / 8, Ordering::Relaxed);
                     return Ok(value);
                 }
-                Err(error) if rank_error(&error) == ErrorRank::Permanent => return Err(error),
                 Err(error) => {
                     if rank_error(&error) == ErrorRank::Unusable {
                         tracing::debug!(gateway = %self.links[index].api_client, %error, "request failed");

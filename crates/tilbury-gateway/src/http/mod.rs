@@ -22,4 +22,5 @@ mod upgrade;
 
 pub(crate) use self::admission::Client;
 pub(crate) use self::listener::start_server;
-pub(crate) use self::request::BufferedBody;
+pub(crate) use self::request::{BufferedBody, Path, Query};
+pub(crate) use self::submission::compute_keyed_receipt_id;

@@ -95,7 +95,7 @@ async fn submit_json(service: &ApiService, client: &Client, bytes: &[u8]) -> Res
 }
 
 /// See [`SubmitResult::receipt_id`].
-fn compute_keyed_receipt_id(chain_id: &ChainId, body: &TransactionBody) -> Option<TransactionId> {
+pub(crate) fn compute_keyed_receipt_id(chain_id: &ChainId, body: &TransactionBody) -> Option<TransactionId> {
     let Action::Compound(compound) = &body.action else { return None };
     let instruction = compound.instructions.first()?;
     let (key, leg_count) = (instruction.key?, instruction.legs.len() as u16);

@@ -1,4 +1,4 @@
-//! An edge whose gateways fail or lie, and clients whose edge lies.
+//! An edge whose gateways fail or lie.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,12 +7,11 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tilbury_api::*;
-use tilbury_client::{EventKind, GatewayError, GatewayPool, Subscription, SubscriptionConfig};
 use tilbury_gateway::EdgeError;
 use tilbury_light::{CatchUpPage, VerifyError};
 use tilbury_types::*;
 
-use crate::lying_proxy::{LyingProxy, edit_payments, forge_fee, omit_first_receipt};
+use crate::lying_proxy::{GatewayPair, LyingProxy, forge_fee};
 use crate::scripted_chain::{EPOCH_LENGTH, NOW_MS, ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
 use crate::subscriber::Subscriber;
 
@@ -30,6 +29,14 @@ fn start_observed_edge(chain: &mut ScriptedChain) -> (LyingProxy, impl Fn(&str) 
     });
     chain.start_edge(&[&proxy.address]);
     (proxy, move |prefix: &str| paths.lock().iter().filter(|path| path.starts_with(prefix)).count())
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition is false after {TIMEOUT:?}");
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
 }
 
 async fn wait_for_height(chain: &ScriptedChain, height: u64) {
@@ -110,11 +117,7 @@ async fn submission_is_repeated_if_its_gateway_dies_after_accepting_it() {
     send_request(second.build_binary_post(paths::TRANSACTIONS, encode(&transactions))).await.unwrap();
     second.node.is_seat_reachable.store(true, Ordering::Relaxed);
     first.gateway.as_mut().unwrap().stop_serving();
-    let deadline = Instant::now() + TIMEOUT;
-    while *second.node.accepted_transactions.lock() != transactions {
-        assert!(Instant::now() < deadline, "the second gateway did not get the transactions");
-        tokio::time::sleep(Duration::from_millis(5)).await;
-    }
+    wait_until(|| *second.node.accepted_transactions.lock() == transactions).await;
 }
 
 /// Corrupts each answer at a path that starts with `prefix`, so that it still decodes.
@@ -160,36 +163,23 @@ async fn one_lying_gateway_interrupts_no_subscriber() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn lying_edge_fools_no_terminal() {
-    let mut chain = ScriptedChain::start_recent();
-    chain.start_edge(&[&chain.address.clone()]);
-    chain.produce_blocks(3, 2).await;
-    wait_for_height(&chain, 3).await;
-    let find_errors = async |edit_proof| {
-        let proxy = LyingProxy::start(&chain.address, edit_payments(edit_proof));
-        let pool =
-            GatewayPool::without_proxy([&proxy.address, &chain.address].map(|it| format!("http://{it}"))).unwrap();
-        let config = SubscriptionConfig { max_staleness: Duration::MAX, ..SubscriptionConfig::default() };
-        let mut subscription = Subscription::new(pool, chain.create_light_client(), get_lane_stream(1), 1, config);
-        let (mut sequences, mut errors) = (Vec::new(), Vec::new());
-        loop {
-            match tokio::time::timeout(TIMEOUT, subscription.receive_event()).await.unwrap().unwrap().kind {
-                EventKind::Receipts(it) => {
-                    sequences.extend(it.get_receipts().iter().map(|it| it.get_payment().unwrap().1))
-                }
-                EventKind::Disconnected(error) => errors.push(error),
-                EventKind::Audited(_) => break,
-                _ => {}
-            }
-        }
-        assert_eq!(sequences, Vec::from_iter(1..=6));
-        errors
+async fn submission_is_repeated_if_its_gateway_discards_it() {
+    let mut chain = ScriptedChain::start();
+    let _pair = GatewayPair::start_edge(&mut chain, |_, answer| vec![answer]).await;
+    chain.waits_for_edge = true;
+    let transactions = chain.sign_payments(2);
+    send_request(chain.build_binary_post(paths::TRANSACTIONS, encode(&transactions))).await.unwrap();
+    chain.execute_block(&transactions[..1]).await;
+    chain.finalize_blocks(1).await;
+    chain.produce_blocks(3, 0).await;
+    // A late answer makes the edge send the whole batch twice, so the counts are compared with each other.
+    let is_only_second_repeated = || {
+        let accepted = chain.node.accepted_transactions.lock();
+        let [executed_count, discarded_count] =
+            [0, 1].map(|index| accepted.iter().filter(|it| **it == transactions[index]).count());
+        discarded_count == executed_count + 1
     };
-    let out_of_sequence = |sequence, expected_sequence| [GatewayError::OutOfSequence { sequence, expected_sequence }];
-    assert_eq!(find_errors(|_| Vec::new()).await, [GatewayError::Withheld { proven_sequence: 4, next_sequence: 1 }]);
-    assert_eq!(find_errors(omit_first_receipt).await, out_of_sequence(2, 1));
-    assert_eq!(find_errors(|proof| vec![proof.clone(), proof]).await, out_of_sequence(1, 3));
-    assert_eq!(find_errors(forge_fee).await, [GatewayError::InvalidProof(VerifyError::ReceiptMismatch { index: 0 })]);
+    wait_until(is_only_second_repeated).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

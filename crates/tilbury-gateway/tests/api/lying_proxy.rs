@@ -1,6 +1,7 @@
 //! A proxy that changes, repeats, drops or holds the answers of a real server.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use axum::body::Bytes;
 use axum::extract::State;
@@ -9,11 +10,13 @@ use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use futures_util::{SinkExt, StreamExt};
-use tilbury_api::ServerMessage;
-use tilbury_types::{PaymentProof, decode, encode};
+use tilbury_api::{BlockFeedMessage, ServerMessage, Status, paths};
+use tilbury_types::{Height, PaymentProof, decode, encode};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio_tungstenite::tungstenite;
+
+use crate::scripted_chain::ScriptedChain;
 
 /// Gets a request's path and an answer, and returns what replaces it. An HTTP request without a replacement hangs.
 type EditAnswer = dyn Fn(&str, Vec<u8>) -> Vec<Vec<u8>> + Send + Sync;
@@ -105,6 +108,50 @@ async fn relay_messages(state: &ProxyState, uri: &Uri, mut client: WebSocket) ->
             }
         }
     }
+}
+
+/// The two gateways of an edge. The first whose answer an edit changes becomes the liar, so the edge's ranking, which
+/// depends on timing, cannot spare it the lie.
+pub(crate) struct GatewayPair {
+    _proxies: [LyingProxy; 2],
+    liar_index: Arc<OnceLock<u64>>,
+}
+
+impl GatewayPair {
+    /// Starts the edge of `chain`. The liar applies `edit_answer` once the edge follows both gateways.
+    pub(crate) async fn start_edge(
+        chain: &mut ScriptedChain,
+        edit_answer: impl Fn(&str, Vec<u8>) -> Vec<Vec<u8>> + Copy + Send + Sync + 'static,
+    ) -> Self {
+        let (is_started, liar_index) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::new()));
+        let proxies = [1, 2].map(|index| {
+            let (is_started, liar_index) = (is_started.clone(), liar_index.clone());
+            LyingProxy::start(&chain.address, move |path, answer| {
+                if !is_started.load(Ordering::Relaxed) {
+                    return vec![report_missing_height(path, answer, Height(index))];
+                }
+                let (edited, original) = (edit_answer(path, answer.clone()), vec![answer]);
+                if edited != original && *liar_index.get_or_init(|| index) == index { edited } else { original }
+            })
+        });
+        chain.start_current_edge(&[&proxies[0].address, &proxies[1].address]).await;
+        // The edge lacks only the heights that all its connected gateways lack.
+        chain.wait_for_status(|status| status.missing_receipt_ranges.is_empty()).await;
+        is_started.store(true, Ordering::Relaxed);
+        Self { _proxies: proxies, liar_index }
+    }
+
+    pub(crate) fn has_lied(&self) -> bool {
+        self.liar_index.get().is_some()
+    }
+}
+
+/// Makes `answer` report that the receipts of `height` are missing, if it is a status of the block feed.
+fn report_missing_height(path: &str, answer: Vec<u8>, height: Height) -> Vec<u8> {
+    let (paths::BLOCK_FEED, Ok(BlockFeedMessage::Status(text))) = (path, decode(&answer)) else { return answer };
+    let missing_receipt_ranges = vec![tilbury_api::HeightRange { first_height: height, last_height: height }];
+    let status = Status { missing_receipt_ranges, ..serde_json::from_str(&text).unwrap() };
+    encode(&BlockFeedMessage::Status(serde_json::to_string(&status).unwrap()))
 }
 
 /// Returns an edit of a [`LyingProxy`] that applies `edit_proof` to each payment message.

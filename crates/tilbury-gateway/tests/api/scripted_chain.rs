@@ -233,6 +233,13 @@ impl ScriptedChain {
         }
     }
 
+    /// As [`Self::start_edge`], and waits until the edge has the finalized tip.
+    pub(crate) async fn start_current_edge(&mut self, gateway_addresses: &[&str]) {
+        self.start_edge(gateway_addresses);
+        let height = self.node.get_progress().finalized_height;
+        self.wait_for_status(|status| status.finalized_height == height).await;
+    }
+
     pub(crate) async fn stop_gateway(&mut self) {
         self.gateway.take().unwrap().shut_down().await.unwrap();
     }
