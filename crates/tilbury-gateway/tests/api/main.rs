@@ -11,6 +11,7 @@ mod keys;
 mod load_balancers;
 mod lookup_floods;
 mod lying_proxy;
+mod lying_servers;
 mod multiplexing;
 mod proofs;
 mod retention;
