@@ -28,6 +28,10 @@ alone, 2.84 s with [hedged submissions](submission-hedging.md) alone, and 2.0 s 
   measure all of them without a probe. The configured order stays the order of failover, which spreads a dead gateway's terminals.
 - **The two connections must avoid each other.** At first each failed over by itself, and terminals that had started before their gateways ended with both at one. With that gateway 1 s
   slow, the p99 on one machine was 2.68 s. Now the active one tries the standing one's gateway last, and moves when the standing one arrives at its own.
+- **The nearest other gateway can share the first one's failure.** With ten gateways in five regions, both connections were in one region. When its links were capped, the p99 at
+  45 seats was 5,085 ms with a maximum of 6,963, although no slot was lost, and transfers without a terminal had 2,384. Each cap began with four seconds above 3 s, until the gateways reported that they
+  were syncing. One machine had shown 2,094, because it ran one gateway per region. Gateways whose handshake times differ by less than 20 ms now count as one region. A configured region for each
+  URL would be exact, but a deployed terminal's list has none, and a wrong guess only costs the latency of a farther second gateway.
 - **Handoffs were most of the idle budget:** about 1.6 KB every 150 s is 27 MB a month. Gateways defer them for a subscriber with a slow heartbeat. That would
   delay the standing connection's first payment by a catch-up, so it sends an audit when the active connection has learned a newer set.
 - **reqwest sends a TCP keepalive every 15 s by default**, which is 18 MB a month by itself. It is off.

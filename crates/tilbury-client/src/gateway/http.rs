@@ -101,8 +101,8 @@ fn read_min_time(time_us: &AtomicU64) -> Option<Duration> {
     Some(time_us.load(Ordering::Relaxed)).filter(|time_us| *time_us != u64::MAX).map(Duration::from_micros)
 }
 
-fn record_min_time(time_us: &AtomicU64, start_time: Instant) {
-    time_us.fetch_min(start_time.elapsed().as_micros() as u64, Ordering::Relaxed);
+fn record_min_time(time_us: &AtomicU64, duration: Duration) {
+    time_us.fetch_min(duration.as_micros() as u64, Ordering::Relaxed);
 }
 
 impl fmt::Display for Gateway {
@@ -147,6 +147,10 @@ impl Gateway {
     /// Returns the shortest time in which the gateway has accepted a WebSocket.
     pub(super) fn get_handshake_time(&self) -> Option<Duration> {
         read_min_time(&self.min_handshake_time_us)
+    }
+
+    pub(super) fn record_handshake_time(&self, handshake_time: Duration) {
+        record_min_time(&self.min_handshake_time_us, handshake_time);
     }
 
     /// Makes later requests use new connections, which a load balancer can route to another server.
@@ -314,7 +318,7 @@ impl Gateway {
         }
         check_handshake(&response, &key)?;
         check_chain_id(parse_header(&response, CHAIN_ID_HEADER), chain_id)?;
-        record_min_time(&self.min_handshake_time_us, start_time);
+        self.record_handshake_time(start_time.elapsed());
         let config = (WebSocketConfig::default().read_buffer_size(limits.buffer_size).write_buffer_size(0))
             .max_write_buffer_size(limits.buffer_size)
             .max_message_size(Some(limits.max_message_size))
@@ -363,7 +367,7 @@ impl Gateway {
         self.link.simulate_trips(1).await;
         let result = self.read_body(follow_redirects(request).await?, max_response_size).await;
         self.link.simulate_trips(1).await;
-        result.inspect(|_| record_min_time(&self.min_response_time_us, start_time))
+        result.inspect(|_| record_min_time(&self.min_response_time_us, start_time.elapsed()))
     }
 
     async fn read_body(&self, mut response: Response, max_size: usize) -> Result<Bytes, GatewayError> {

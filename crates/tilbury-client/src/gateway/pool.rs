@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use reqwest::Url;
 use rustls::pki_types::CertificateDer;
@@ -9,6 +10,9 @@ use rustls::pki_types::CertificateDer;
 use super::http::{Gateway, LinkConfig};
 use super::tls;
 use crate::GatewayConfigError;
+
+/// Gateways whose handshake times differ by less are assumed to share a region, and thus its failures.
+const REGION_HANDSHAKE_TOLERANCE: Duration = Duration::from_millis(20);
 
 /// An ordered, non-empty list of gateways. Clones share their HTTP connections and their knowledge of which gateways
 /// have failed, so every part of a client avoids a gateway that one part saw fail.
@@ -59,7 +63,7 @@ impl GatewayPool {
     /// As [`GatewayPool::new`].
     #[cfg(feature = "simulated-delay")]
     pub fn with_simulated_delays(
-        gateways: impl IntoIterator<Item = (String, std::time::Duration)>,
+        gateways: impl IntoIterator<Item = (String, Duration)>,
     ) -> Result<Self, GatewayConfigError> {
         let (urls, delays): (Vec<_>, Vec<_>) = gateways.into_iter().unzip();
         let to_link = |delay| LinkConfig { tls: tls::build_system_config(), uses_proxy: false, delay };
@@ -72,7 +76,7 @@ impl GatewayPool {
     /// As [`GatewayPool::new`].
     #[cfg(feature = "simulated-delay")]
     pub fn with_delays_and_root_certificates(
-        gateways: impl IntoIterator<Item = (String, std::time::Duration)>,
+        gateways: impl IntoIterator<Item = (String, Duration)>,
         root_certificates: Vec<CertificateDer<'static>>,
     ) -> Result<Self, GatewayConfigError> {
         let ((urls, delays), tls): ((Vec<_>, Vec<_>), _) =
@@ -128,13 +132,18 @@ impl GatewayPool {
     }
 
     /// Returns the gateway for a connection beside one at `used_index`: the preferred one, or else the nearest available
-    /// one. A gateway of unknown distance comes first, so successive connections measure each.
+    /// one, in another region if there is one. A gateway of unknown distance comes first, so successive connections
+    /// measure each.
     pub(crate) fn find_other_index(&self, preferred_index: usize, used_index: usize) -> usize {
         let indices = (0..self.gateways.len()).map(|offset| (preferred_index + offset) % self.gateways.len());
+        let used_time = self.get_gateway(used_index).get_handshake_time();
         let get_rank = |index: &usize| {
             let (is_preferred, is_available) =
                 (*index == preferred_index % self.gateways.len(), self.is_available(*index));
-            (*index == used_index, !is_preferred, !is_available, self.gateways[*index].get_handshake_time())
+            let handshake_time = self.gateways[*index].get_handshake_time();
+            let is_in_same_region = (handshake_time.zip(used_time))
+                .is_some_and(|(time, used_time)| time.abs_diff(used_time) < REGION_HANDSHAKE_TOLERANCE);
+            (*index == used_index, !is_preferred, !is_available, is_in_same_region, handshake_time)
         };
         indices.min_by_key(get_rank).expect("a pool has a gateway")
     }
@@ -155,7 +164,7 @@ fn build_link(tls: rustls::ClientConfig) -> LinkConfig {
         tls,
         uses_proxy: true,
         #[cfg(feature = "simulated-delay")]
-        delay: std::time::Duration::ZERO,
+        delay: Duration::ZERO,
     }
 }
 
@@ -172,4 +181,30 @@ fn parse_urls(urls: impl IntoIterator<Item: AsRef<str>>) -> Result<Vec<Url>, Gat
     let urls = (1..).zip(urls).map(|(position, url)| parse_url((position, url.as_ref())));
     let urls = urls.collect::<Result<Vec<_>, _>>()?;
     if urls.is_empty() { Err(GatewayConfigError::NoGateways) } else { Ok(urls) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_pool(handshake_times_ms: &[u64]) -> GatewayPool {
+        let urls = (0..handshake_times_ms.len()).map(|index| format!("http://gateway-{index}.invalid"));
+        let pool = GatewayPool::without_proxy(urls).unwrap();
+        for (gateway, time_ms) in pool.get_gateways().iter().zip(handshake_times_ms) {
+            gateway.record_handshake_time(Duration::from_millis(*time_ms));
+        }
+        pool
+    }
+
+    #[test]
+    fn second_connection_uses_the_nearest_gateway_of_another_region() {
+        assert_eq!(build_pool(&[60, 64, 390, 210, 212]).find_other_index(0, 0), 3);
+    }
+
+    #[test]
+    fn second_connection_stays_in_the_region_if_no_other_gateway_is_available() {
+        let pool = build_pool(&[60, 66, 64, 210]);
+        pool.set_available(3, false);
+        assert_eq!(pool.find_other_index(0, 0), 2);
+    }
 }

@@ -47,7 +47,8 @@ impl ClusterPlan {
             .map_or_else(|| self.get_gateways()[server_index].get_api_url(), EdgePlan::get_api_url)
     }
 
-    /// Returns the gateways whose certificates the server at `server_index` pushes. An edge follows the nearest ones.
+    /// Returns the gateways whose certificates the server at `server_index` pushes. An edge follows the nearest ones
+    /// of two regions.
     pub(crate) fn list_source_gateways(&self, server_index: usize) -> impl Iterator<Item = &NodePlan> {
         let indices = match self.edges.is_empty() {
             true => vec![server_index],

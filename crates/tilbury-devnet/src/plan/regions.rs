@@ -72,10 +72,12 @@ impl Regions {
         gateways
     }
 
-    /// As [`Self::rank_gateways`], but nearer gateways always come first.
+    /// As [`Self::rank_gateways`], but nearer gateways come first, and those that share the first one's region last.
     pub(crate) fn rank_nearest_gateways(&self, client_index: usize, gateway_count: usize) -> Vec<usize> {
         let mut gateways = self.rank_gateways(client_index, gateway_count);
         gateways.sort_by_key(|gateway| (self.get_delay_ms(client_index, *gateway) * 1000.0) as u64);
+        let first_region = gateways[0] % self.get_count();
+        gateways[1..].sort_by_key(|gateway| gateway % self.get_count() == first_region);
         gateways
     }
 
@@ -109,6 +111,11 @@ mod tests {
         assert_eq!(build_regions().rank_gateways(4, 3), [1, 2, 0]);
         assert_eq!(build_regions().rank_gateways(2, 2), [0, 1]);
         assert_eq!(build_regions().get_delay_ms(4, 2), 100.0);
+    }
+
+    #[test]
+    fn edges_follow_gateways_of_two_regions() {
+        assert_eq!(build_regions().rank_nearest_gateways(0, 5), [0, 1, 4, 2, 3]);
     }
 
     #[test]
