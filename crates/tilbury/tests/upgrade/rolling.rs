@@ -1,10 +1,11 @@
-//! The upgrade from a release with rounds: one node at a time, and then the switch to each later protocol version.
+//! The upgrade from a release with rounds: the nodes one at a time, each later protocol version, and then the payers.
 
 use tilbury_types::LATEST_PROTOCOL_VERSION;
 
 use crate::clients::{Consumer, run_with_consumers};
 use crate::cluster::Version::{Current, Released};
 use crate::cluster::{Devnet, EPOCH_LENGTH, Node, wait_until};
+use crate::payers::HalfPaidBatch;
 use crate::{DEFAULT_SLOT_DURATION_MS, GATEWAY_INDEX, checks, resume_released_chain, wait_for_height};
 
 /// Replaces the released binary of `node`, and waits until the current one has finalized half an epoch.
@@ -50,6 +51,8 @@ fn chain_is_upgraded_one_node_at_a_time_and_switches_to_each_later_version_under
     let (released_version, mut nodes) = (authority.read_version(), devnet.take_nodes());
     assert!(released_version < LATEST_PROTOCOL_VERSION);
     resume_released_chain(&mut nodes);
+    let batches =
+        [(8, true), (9, false)].map(|(index, keeps_journal)| (HalfPaidBatch::start(&devnet, index), keeps_journal));
     let (upgrade_height, payment_count) = run_with_consumers(&devnet, &[Consumer::FirstTerminal], || {
         nodes.iter_mut().for_each(upgrade_node);
         assert_eq!(authority.read_version(), released_version);
@@ -67,4 +70,5 @@ fn chain_is_upgraded_one_node_at_a_time_and_switches_to_each_later_version_under
     checks::check_final_blocks(&nodes);
     checks::check_signatures(&nodes[..GATEWAY_INDEX]);
     checks::check_stalls(&nodes[GATEWAY_INDEX], Current, upgrade_height);
+    batches.iter().for_each(|(batch, keeps_journal)| batch.complete(*keeps_journal));
 }
