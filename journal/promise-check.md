@@ -298,7 +298,7 @@ conflicting votes, exceeded a lag of 3 or left a transfer unresolved. Two of the
 
 ### Review of bee3099
 
-- The code matches [Fencing](../docs/consensus.md#fencing). A validator still signs only after it has caught up and a quorum has answered.
+- The code matches [Fencing](../docs/fencing.md). A validator still signs only after it has caught up and a quorum has answered.
 - **Rollback detection is slightly weaker.** The 750 ms now include the query's round trip, and a later answer is discarded. In the
   unit tests' cluster with 160 ms links, the last seat's answer counts if it connects up to about 430 ms after the quorum; on e02be81,
   about 600 ms. [start-up-wait.md](start-up-wait.md) states this.
