@@ -152,4 +152,4 @@ CPU, and the ranges do not overlap. The two slow runs lost their time between th
 The host's waits do not explain them. The cause is still not traced. The next step is a profile of a validator with 45 seats at 3,000/s, with and without announcements.
 
 With IFMA, 500,000/s on 4 cores refused 2.9% in one run, although validators used only 3.1 cores: 6.4 µs per transfer, for a roofline of about 620,000/s. The p99 of the wait for a slot was
-1,974 ms. So admission or the slot's critical path gives way before the CPU does. The other runs of that machine are in docs/performance.md.
+1,974 ms. So admission or the slot's critical path gives way before the CPU does. The other runs of that machine are in [one-machine.md](one-machine.md).

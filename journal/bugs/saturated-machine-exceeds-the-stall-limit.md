@@ -3,7 +3,7 @@
 **Found by.** The project's scenarios `stall` and `tenfold-burst`.
 
 **How it showed.** On an idle 32-core machine, all three runs of each violated P4 at eceaaf0, as did those of 0.2.0. Single
-validators trailed for up to 13 s. docs/performance.md has the runs.
+validators trailed for up to 13 s. [one-machine.md](../one-machine.md) has the runs.
 
 **Cause.** The machine is 62 % busy before the stall, and 96 % for about 25 s after it, without any wait for the disk. Rounds then
 have many rival proposals. With cores of their own for the terminals, two of three runs of `stall` still failed at 9b37d59, and one

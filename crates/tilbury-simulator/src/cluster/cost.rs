@@ -1,6 +1,6 @@
 //! The time that computation takes on one core, and the substitutes for signature verification.
 //!
-//! The figures are rounded from `docs/performance.md`.
+//! The figures are rounded from `journal/separate-machines.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
