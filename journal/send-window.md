@@ -89,4 +89,4 @@ The new builds also have that day's changes to the slot's critical path and to t
 | twice the block limit for 15 s, one run | p99 of the accepted, ms | 2,837 | 2,560 |
 
 The full `national-region-failure`, with 15 seats on 32 idle cores, refused nothing but missed its target: 2,317 ms in one run. The excess is in the first
-2 to 4 s of each episode, [probably from the region's proposers](bugs/starved-proposer-wins-with-a-small-block.md).
+2 to 4 s of each episode, [probably from the region's proposers](starved-proposer.md).

@@ -14,7 +14,7 @@ pub enum SeatProblem {
     Disconnected,
     /// It is connected, but does not say that it signs: it is stopped, syncing or fenced.
     Silent,
-    /// A quorum finds it late, so it leaves its turns to other seats.
+    /// A quorum finds it late, or its download is starved, so it leaves its turns to other seats.
     Yielding,
     /// This node found it late within the last 10 s.
     Late,

@@ -53,7 +53,7 @@ pub struct Status {
     pub is_caught_up: bool,
     /// Whether an [`crate::Effect::Sync`] is outstanding.
     pub is_syncing: bool,
-    /// Whether a quorum reports this node as late, so that it leaves its turns to the next rank.
+    /// Whether this node leaves its turns to the next rank, because a quorum finds it late or its download is starved.
     pub is_yielding: bool,
     /// Whether the node signs.
     pub signing: SigningStatus,

@@ -24,6 +24,11 @@ impl Timeouts {
         Self { status_interval_us, rank_us: status_interval_us * 13 / 10 }
     }
 
+    /// Returns 125 ms: the wait for a certified proposal's batches from which a seat's download counts as starved.
+    pub fn get_starvation_us(&self) -> u64 {
+        self.status_interval_us / 2
+    }
+
     /// Returns 750 ms: the time without a status after which a seat is silent, and after which a round is overdue.
     pub fn get_silence_us(&self) -> u64 {
         3 * self.status_interval_us

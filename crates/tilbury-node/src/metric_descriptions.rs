@@ -52,7 +52,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("mempool_backlog_transactions", "Transactions that wait for a block."),
     ("mempool_queued_transactions", "Accepted transactions that this gateway has not sent yet."),
     ("mempool_block_limit_transactions", "The transactions that blocks can currently take per slot."),
-    ("yielding", "1 if a quorum finds this validator late, so that it leaves its turns to other seats."),
+    ("yielding", "1 if this validator is late or its download is starved, so that other seats take its turns."),
     ("block_log_bytes", "Size of the block log."),
     ("first_block_height", "Height of the first retained block."),
     ("archive_missing_blocks", "Number of blocks that an archive has yet to download below its first."),

@@ -25,6 +25,7 @@ impl Consensus {
             let may_sign = !self.is_record_incomplete();
             self.poll_sync_and_signer(may_sign);
             self.record_own_silence();
+            self.starvation = self.starvation.observe_round(&self.rounds, &self.build_round_view(), &self.pending);
             round_deadline_us = may_sign.then(|| self.run_round()).flatten();
             if may_sign {
                 self.cast_votes();
@@ -93,7 +94,7 @@ impl Consensus {
             pool: &self.pool,
             terms: &self.terms,
             set: self.terms.get_set(round.term),
-            is_yielding: self.is_yielding(),
+            is_yielding: self.is_yielding() || self.starvation.skips_turn(round),
             skipped_until_us: self.statuses.get_skipped_until_us(),
             execution_us: 1000 * u64::from(self.execution_timer.get_average_ms()),
             is_restored: self.signer.is_restored_round(round.term, round.round),

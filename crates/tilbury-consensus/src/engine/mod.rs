@@ -17,7 +17,7 @@ use crate::peers::{Peers, Retransmitter, StatusSchedule, SyncTracker};
 use crate::quorum::{Progress, Quorum, RoundId};
 use crate::quorums::{PendingQuorums, SignaturePool};
 use crate::recovery::RecoveryOutcome;
-use crate::rounds::Rounds;
+use crate::rounds::{Rounds, Starvation};
 use crate::signature_scheme::StatementSignature;
 use crate::signer::{Signer, SignerConfig, Witness};
 use crate::status::{Counters, SeatStatus, Status};
@@ -59,6 +59,7 @@ pub struct Consensus {
     participation: Participation,
     peers: Peers,
     statuses: StatusSchedule,
+    starvation: Starvation,
     retransmitter: Retransmitter,
     sync: SyncTracker,
     signer: Signer,
@@ -112,6 +113,7 @@ impl Consensus {
             retired_keys,
             participation: Participation::default(),
             peers: Peers::new(timeouts, time.monotonic_us),
+            starvation: Starvation::default(),
             statuses: StatusSchedule::new(timeouts),
             retransmitter: Retransmitter::new(timeouts),
             sync: SyncTracker::new(timeouts, random_seed[0]),
@@ -295,6 +297,8 @@ impl Consensus {
 
     fn is_yielding(&self) -> bool {
         let (now_us, term) = (self.time.monotonic_us, self.rounds.get_id().term);
-        self.signer.get_vote_key().is_some_and(|key| self.peers.is_listed_by_quorum(now_us, &self.terms, term, key))
+        let is_listed = |key| self.peers.is_listed_by_quorum(now_us, &self.terms, term, key);
+        (self.terms.get_set(term).own_seat.is_some() && self.starvation.is_yielding(&self.rounds))
+            || self.signer.get_vote_key().is_some_and(is_listed)
     }
 }

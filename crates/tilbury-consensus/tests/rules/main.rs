@@ -12,5 +12,6 @@ mod peers;
 mod recovery;
 mod restart;
 mod rounds;
+mod starvation;
 mod version_switch;
 mod votes;

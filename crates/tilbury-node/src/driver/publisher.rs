@@ -114,7 +114,7 @@ impl Publisher {
             log_state(&status);
         }
         if previous.is_some_and(|previous| previous.is_yielding != status.is_yielding) {
-            tracing::warn!(status.is_yielding, "the verdict of a quorum on whether this validator is late has changed");
+            tracing::warn!(status.is_yielding, "this validator has started or stopped yielding its turns");
         }
         let event = to_trace_event(&status);
         if previous.is_none_or(|previous| previous.head != status.head || to_trace_event(&previous) != event) {

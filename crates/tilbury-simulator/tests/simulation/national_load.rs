@@ -1,6 +1,6 @@
 //! A surge, a failing region, a stall and many gateways: no valid transfer is refused, and the latency stays normal.
 
-use tilbury_simulator::{Report, Scenario};
+use tilbury_simulator::{NamedScenario, Report, Scenario};
 
 use crate::{assert_p99_within, build_small_scenario, run_passing_scenario};
 
@@ -25,6 +25,13 @@ fn start_of_a_surge_is_carried() {
 fn failing_region_delays_no_transfer_beyond_5_s() {
     let report = run_without_refusals(&build_small_scenario("national-region-failure"), 2200);
     assert!(report.latency_ms.compute_percentile(100) <= 5000, "{report}");
+}
+
+/// In this seed, seats of the region have their turns just after it has lost its bandwidth.
+/// If they propose, the p99 is 2,077 ms.
+#[test]
+fn starved_seats_of_a_failing_region_do_not_raise_the_p99() {
+    run_without_refusals(&NamedScenario::find("national-region-failure").unwrap().build_with_seats(3, 15), 2000);
 }
 
 #[test]

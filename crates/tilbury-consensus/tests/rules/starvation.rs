@@ -1,0 +1,55 @@
+//! A seat whose download is starved yields its turn.
+
+use tilbury_consensus::*;
+use tilbury_types::*;
+
+use crate::chain::*;
+use crate::node::*;
+
+/// Returns the first seat of round 2 at that round's start, and the block that `proposer` has proposed in round 1. The
+/// block's batches and certificate arrive `batch_delay_ms` and `certificate_delay_ms` after it.
+fn start_second_round(proposer: usize, batch_delay_ms: u64, certificate_delay_ms: u64) -> (TestNode, TestBlock) {
+    let block = TestBlock::from_genesis().build_child(proposer, &[]);
+    let (mut node, block) = (TestNode::new(2), block.edit_block(|block| block.body.batch_digests.push(Hash::ZERO)));
+    node.wait_until(SLOT_MS);
+    node.send_proposal(block.to_proposal(1, None));
+    for delay_ms in 1..=SLOT_MS {
+        node.wait_until(SLOT_MS + delay_ms);
+        if delay_ms == batch_delay_ms {
+            node.submit_input(Input::BatchesAvailable(block.get_id().hash));
+        }
+        if delay_ms == certificate_delay_ms {
+            node.send_message(3, Message::Quorum(block.to_certificate(1)));
+        }
+    }
+    assert_eq!(node.get_status().round.round, Round(2));
+    (node, block)
+}
+
+#[test]
+fn starved_seat_yields_until_its_ack_in_the_next_round() {
+    let (mut node, parent) = start_second_round(1, 400, 200);
+    let is_yielding = |message: &Message| matches!(message, Message::Status(status) if status.is_yielding);
+    assert_eq!(node.iterate_broadcasts().find(|(_, message)| is_yielding(message)).unwrap().0, SLOT_MS + 200);
+    assert!(node.get_last_status().is_yielding);
+
+    let backup_block = parent.build_child(5, &[]);
+    node.send_proposal(backup_block.to_proposal(2, Some(parent.to_certificate(1))));
+    assert_eq!(node.find_ack_time_ms(&backup_block, 2), Some(2 * SLOT_MS));
+    assert!(!node.get_last_status().is_yielding);
+    node.wait_until(3 * SLOT_MS);
+    assert_eq!(node.find_proposal_time_ms(2), None, "a rival would prevent the backup's decision");
+}
+
+#[test]
+fn seat_keeps_its_turn_after_a_short_wait_or_one_that_the_quorum_shares() {
+    for (batch_delay_ms, certificate_delay_ms) in [(124, 50), (600, 601)] {
+        let (node, _) = start_second_round(1, batch_delay_ms, certificate_delay_ms);
+        assert_eq!(node.find_proposal_time_ms(2), Some(2 * SLOT_MS));
+    }
+}
+
+#[test]
+fn backup_that_withholds_batches_makes_no_seat_yield() {
+    assert_eq!(start_second_round(4, 400, 200).0.find_proposal_time_ms(2), Some(2 * SLOT_MS));
+}
