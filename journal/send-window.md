@@ -70,7 +70,9 @@ Transfers/s on overloaded links, each row on top of the previous one:
   flood delay everyone. Age with a penalty for the queue's length gave 3,282 to 3,398.
 - **The longer queue first shrank by an eighth per finalization.** A stall ends with three finalizations in a second, so 1.1% were refused. It now lasts as
   long as the stall did.
-- **A wrong guess about those refusals:** the capacity had fallen from 37,628 to 5,980, because validators took the fetches after the stall for full
+- **It also ended with an empty queue.** But payers move a backlog from slow gateways to such a one, which then refused it: 3,868 transfers in one run of `stall` with 45 seats
+  on a saturated machine. In the simulator, with 7 seats and processors that are 5 or 10 times slower for 20 s after the stall, four runs refused 48 to 4,653. Without that condition they refuse none.
+- **A wrong guess about the first refusals:** the capacity had fallen from 37,628 to 5,980, because validators took the fetches after the stall for full
   links. A recovery no longer counts there, which was right but removed few refusals.
 - **A fixed delay looks like a full link.** With 400 ms more per echo, the limit would stay at its minimum. The delay at the minimum now becomes the base of the target.
 

@@ -78,8 +78,11 @@ impl SendWindow {
         self.congested_since_us = is_congested.then(|| self.congested_since_us.unwrap_or(now_us));
     }
 
-    pub(super) fn record_finalization(&mut self, now_us: u64, queued_weight: usize) {
-        self.stall_weight = if now_us < self.stall_expiry_us { self.stall_weight.min(2 * queued_weight) } else { 0 };
+    /// An empty queue does not end the backlog of a stall, because payers move theirs here from slower gateways.
+    pub(super) fn record_finalization(&mut self, now_us: u64) {
+        if now_us >= self.stall_expiry_us {
+            self.stall_weight = 0;
+        }
     }
 
     pub(super) fn is_full(&self) -> bool {

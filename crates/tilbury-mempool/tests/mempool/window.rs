@@ -54,6 +54,23 @@ fn overload_during_a_stall_is_refused() {
 }
 
 #[test]
+fn gateway_with_an_empty_queue_takes_over_a_backlog_for_as_long_as_the_stall_lasted() {
+    let count_accepted_after = |block_count| {
+        let mut node = Node::start_gateway();
+        node.import_block(&[]);
+        node.advance_time(12 * SLOT_MS);
+        assert_eq!(submit_from_all(&mut node, 1), 8);
+        node.advance_time(SLOT_MS);
+        let batches = node.take_sent_batches();
+        node.import_block(&batches);
+        (0..block_count).for_each(|_| node.import_block(&[]));
+        submit_from_all(&mut node, 1000)
+    };
+    assert_eq!(count_accepted_after(3), 8000);
+    assert!(count_accepted_after(9) <= BLOCK_LIMIT * 26 / 10);
+}
+
+#[test]
 fn silent_relays_close_the_window_and_an_echo_opens_it() {
     let mut node = Node::start_gateway();
     node.has_timely_relays = false;
