@@ -101,4 +101,5 @@ fn overloaded_links_do_not_delay_the_first_final_block() {
     // Without a delivery limit, about one seed in 50 exceeds the 3 s of P4.
     let build_scenario = |seed| Scenario { handoff_count: 0, ..build_overloaded_links(seed) };
     assert_eq!(run_seeds(15..300, 0, build_scenario, |_| {}).unwrap().1, []);
+    overload_narrow_links(15);
 }
