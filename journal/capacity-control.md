@@ -89,3 +89,21 @@ reservations already had. The factor lets a lone sender fill the blocks, since i
 
 A profile of a real gateway showed 12.4 µs per signature against a validator's 5, because each submission of about 33 was a job.
 Submissions now share a job. That gain, and the one of groups of 8,192 at validators (1 µs in the prototype), were not measured here.
+
+## Rival proposals on saturated validators
+
+One run offered 250,000/s to 45 validators on separate machines that could verify about half of that. Blocks held 60,000 to 110,000 transfers, and took 200 to 500 ms to execute.
+In two consecutive rounds the first block came so late that every seat beyond the second backup became due at `3 T`. They built 26 and 22 rivals of full size, and finality
+paused for 3.7 s on all nodes, above P4's 3 s. The run's longest gap, 9.8 s, was not shared by the other nodes.
+
+**Tried, and not kept:** a proposal whose parent is over one slot old takes a quarter of the capacity. That covers every proposal at `3 T`. The simulator's `overload` had 15 seats,
+32,000/s for 12 s, and slower processors for 6 s of them. One seed each:
+
+| slower processors | p50 and p99 in ms | with the rule | blocks proposed | with the rule |
+|---|--:|--:|--:|--:|
+| all, 3 times | 3,189; 8,829 | 2,556; 6,617 | 56 | 29 |
+| all, 5 times | 5,359; 8,962 | 4,145; 9,977 | 39 | 47 |
+| half, 4 times | 4,736; 7,027 | 2,968; 6,786 | 34 | 37 |
+
+The simulator charges nothing for a revert, and its threads do not compete for cores. Its check of P4 also exempts slowed nodes, so it cannot show whether the rule
+prevents that pause. The rule needs a run on saturated machines.

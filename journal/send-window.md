@@ -75,6 +75,9 @@ Transfers/s on overloaded links, each row on top of the previous one:
 - **A wrong guess about the first refusals:** the capacity had fallen from 37,628 to 5,980, because validators took the fetches after the stall for full
   links. A recovery no longer counts there, which was right but removed few refusals.
 - **A fixed delay looks like a full link.** With 400 ms more per echo, the limit would stay at its minimum. The delay at the minimum now becomes the base of the target.
+- **Random delays still do.** The base is the lowest delay seen, so jitter counts as a queue. With 7 seats and up to 500 ms of random delay per message for 20 s after a stall,
+  the simulator's median latency in those 20 s was 13,450 ms instead of 1,444. That may be why 45 seats on a saturated machine needed a median of 17.2 s after a stall, where
+  e9de842 needed 9.6 s. That release violated P4 in its run and this one did not, so the limit was left as it is. The minimum of several echoes is the usual filter, and was not tried.
 
 ## Real processes
 
