@@ -74,18 +74,21 @@ impl Prover {
         search: impl Future<Output = Result<Option<BlockReceiptProofs>>>,
     ) -> Result<Option<BlockReceiptProofs>> {
         let (deadline, mut heights) = (tokio::time::sleep(LOOKUP_TIMEOUT), self.tips.readable_height.subscribe());
+        let read_recent =
+            || self.read_receipts(&self.queues.lookup_reads, move |reader, _| Ok(reader.prove_recent(selector)));
         let delayed_search = async {
-            let result = search.await;
-            if result.as_ref().is_err_and(|failure| failure.0.code != ErrorCode::RequestTooLarge) {
-                deadline.await;
+            match search.await {
+                Err(failure) if failure.0.code != ErrorCode::RequestTooLarge => {
+                    deadline.await;
+                    // The read of the latest block can still be in its queue, whose threads have a low priority.
+                    read_recent().await?.map(Some).ok_or(failure)
+                }
+                result => result,
             }
-            result
         };
         let watch_blocks = async {
             loop {
-                let read =
-                    self.read_receipts(&self.queues.lookup_reads, move |reader, _| Ok(reader.prove_recent(selector)));
-                if let Some(block) = read.await? {
+                if let Some(block) = read_recent().await? {
                     return Ok(Some(block));
                 }
                 heights.changed().await.map_err(Failure::new_internal)?;

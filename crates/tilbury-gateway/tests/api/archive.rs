@@ -176,7 +176,7 @@ async fn silent_archive_delays_no_payment_and_loses_no_receipt() {
     assert_eq!(fetch_first_stored_height(&chain).await, 3);
     assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Overloaded; 4]);
 
-    // A poll ends after 3 s, so it is repeated with a new payment if the block's fsyncs took a large part of that time.
+    // A poll ends after 3 s, so it is repeated with a new payment if the block's fsyncs took longer.
     let (mut subscriber, mut last_sequence) = (Subscriber::connect(&chain, get_lane_stream(1), 3).await, 72);
     let deadline = Instant::now() + TIMEOUT;
     let (path, poll) = loop {
@@ -188,7 +188,7 @@ async fn silent_archive_delays_no_payment_and_loses_no_receipt() {
         chain.execute_block(&transactions).await;
         chain.finalize_blocks(1).await;
         last_sequence += 1;
-        if poll_start.elapsed() < Duration::from_millis(1500) {
+        if poll_start.elapsed() < Duration::from_secs(3) {
             break (path, poll);
         }
     };
