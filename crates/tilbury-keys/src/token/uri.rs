@@ -58,10 +58,13 @@ fn read_token_attributes(module: &Pkcs11, slot: Slot) -> Result<[String; TOKEN_A
 
 impl TokenUri {
     pub(super) fn parse(text: &str) -> Result<Self, TokenError> {
+        // The parser panics on a path or a query that has only tabs and line feeds.
+        let parts = text.strip_prefix(TOKEN_SCHEME).and_then(|rest| rest.split_once('?'));
+        let (path, _) =
+            parts.filter(|(path, query)| !path.trim().is_empty() && !query.trim().is_empty()).ok_or(TokenError::Uri)?;
         let uri = pk11_uri_parser::parse(text).ok().filter(|uri| uri.pin_value().is_none()).ok_or(TokenError::Uri)?;
         let (mut token_attributes, mut key_attributes) = (BTreeMap::new(), Vec::new());
         // The parser validates the path, but cannot list its vendor attributes.
-        let path = text.trim_start_matches(TOKEN_SCHEME).split('?').next().unwrap_or_default();
         for (name, value) in path.split(';').filter_map(|attribute| attribute.trim().split_once('=')) {
             match name {
                 "object" => key_attributes.push(Attribute::Label(percent_decode_str(value).collect())),
@@ -113,7 +116,9 @@ mod tests {
 
     #[test]
     fn rejects_a_uri_that_it_cannot_match() {
-        assert!(matches!(parse_path("token=bank"), Err(TokenError::Uri)));
+        for result in [parse_path("token=bank"), parse_path("\t"), TokenUri::parse("pkcs11:object=issuer?\n")] {
+            assert!(matches!(result, Err(TokenError::Uri)));
+        }
         for (path, expected_name) in [("object=issuer;serail=0a", "serail"), ("object=issuer;type=cert", "type")] {
             assert!(matches!(parse_path(path), Err(TokenError::UnsupportedAttribute(name)) if name == expected_name));
         }
