@@ -1,14 +1,13 @@
-//! Input: an object of an archived segment, a `u16` offset, and the bytes that overwrite it there. Without bytes, it is truncated.
+//! Input: an object of an archived segment of receipts, and a patch of that object.
 
 #![no_main]
 
 use std::sync::{Arc, LazyLock};
 
-use futures_executor::{block_on, block_on_stream};
+use futures_executor::block_on;
 use object_store::memory::InMemory;
-use object_store::{ObjectStore, ObjectStoreExt};
 use tilbury_archive::{Archive, Coverage, ReceiptSearch, ReceiptSegmentWriter, Series, Span};
-use tilbury_fuzz::{CHAIN, select_item};
+use tilbury_fuzz::{CHAIN, patch_object};
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{Address, Amount, Header, Receipt, ReceiptDetail, ResultCode, TransactionId};
 
@@ -39,14 +38,7 @@ static ORIGINAL: LazyLock<(Arc<InMemory>, Vec<Header>)> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (store, headers) = (ORIGINAL.0.fork(), &ORIGINAL.1);
-    let paths = Vec::from_iter(block_on_stream(store.list(None)).map(|object| object.unwrap().location));
-    let Some((path, [low, high, bytes @ ..])) = select_item(&paths, input) else { return };
-    let mut content = block_on(async { store.get(path).await?.bytes().await }).unwrap().to_vec();
-    let offset = usize::from(u16::from_le_bytes([*low, *high])) % content.len();
-    let end_offset = if bytes.is_empty() { content.len() } else { content.len().min(offset + bytes.len()) };
-    content.splice(offset..end_offset, bytes.iter().copied());
-    block_on(store.put(path, content.into())).unwrap();
-
+    let Some(path) = patch_object(&store, input) else { return };
     let archive = Archive::from_store(Arc::new(store), &CHAIN.id);
     if let Ok(found) = block_on(archive.read_headers(SEGMENT)) {
         assert!(found.last() != headers.last() || found == *headers);
@@ -60,7 +52,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     match block_on(search.find_receipt(&Coverage::from_iter([SEGMENT]), (&RECEIPT.id).into())) {
         Ok(Some(found)) => assert_eq!((found.height, found.proof.receipt), (headers[0].height, RECEIPT)),
         // The fuzzer can forge a checksum of the index.
-        Ok(None) => assert!(path.as_ref().contains("/index-0/")),
+        Ok(None) => assert!(path.contains("/index-0/")),
         Err(_) => {}
     }
 });

@@ -1,22 +1,18 @@
-//! Input: a parent height of `chain-version-4.json`, then a `Batch`. Signatures are not checked, so every party is adversarial.
+//! Input: a chain of version 4, a parent height, then a `Batch`. Signatures are not checked, so every party is adversarial.
 
 #![no_main]
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use tilbury_fuzz::{Chain, select_item};
-use tilbury_ledger::Ledger;
+use tilbury_fuzz::{VERSION_4_CHAINS, select_item};
 use tilbury_types::{Batch, BlockTemplate, encode};
 
-static CHAIN: LazyLock<Chain> =
-    LazyLock::new(|| Chain::parse_file(include_str!("../../test-vectors/chain-version-4.json")));
-static LEDGERS: LazyLock<Vec<Ledger>> = LazyLock::new(|| CHAIN.build_ledgers());
-
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let Some(((child, _), bytes)) = select_item(&CHAIN.blocks, input) else { return };
-    let Ok(batch) = Batch::decode(&CHAIN.id, bytes.to_vec()) else { return };
-    let mut ledger = LEDGERS[usize::from(input[0])].clone();
+    let Some(((chain, ledgers), input)) = select_item(&*VERSION_4_CHAINS, input) else { return };
+    let Some(((child, _), bytes)) = select_item(&chain.blocks, input) else { return };
+    let Ok(batch) = Batch::decode(&chain.id, bytes.to_vec()) else { return };
+    let mut ledger = ledgers[usize::from(input[0])].clone();
     let state = ledger.get_finalized_state();
     for entry in batch.get_entries() {
         assert_eq!(encode(&entry.to_transaction()), entry.as_bytes());

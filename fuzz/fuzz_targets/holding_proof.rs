@@ -2,18 +2,12 @@
 
 #![no_main]
 
-use std::sync::LazyLock;
-
 use borsh::BorshDeserialize;
-use tilbury_fuzz::{Chain, decode_canonically, select_item};
-use tilbury_ledger::Ledger;
+use tilbury_fuzz::{VERSION_4_CHAINS, decode_canonically, select_item};
 use tilbury_types::{AncestryProof, GovernanceProof, HeaderProof, HoldingKey, HoldingProof, encode};
 
-static LEDGERS: LazyLock<Vec<Ledger>> =
-    LazyLock::new(|| Chain::parse_file(include_str!("../../test-vectors/chain-holds.json")).build_ledgers());
-
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let Some((ledger, mut mask)) = select_item(&LEDGERS, input) else { return };
+    let Some((ledger, mut mask)) = select_item(&VERSION_4_CHAINS[1].1, input) else { return };
     let Ok(key) = HoldingKey::deserialize(&mut mask) else { return };
     let state = ledger.get_finalized_state();
     let Some((header, path)) = state.prove_governance() else { return };

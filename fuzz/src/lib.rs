@@ -1,12 +1,18 @@
 //! The chain of `test-vectors/`, and the assertions that several fuzz targets share.
 
+use std::collections::BTreeMap;
+use std::io;
 use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures_executor::{block_on, block_on_stream};
+use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde::Deserialize;
-use tilbury_ledger::Ledger;
+use tilbury_ledger::{Ledger, Snapshot};
 use tilbury_light::{FinalityRule, LightClient, Settings, VerifiedHeader};
-use tilbury_types::{Batch, Block, ChainId, Genesis, Header, decode, encode};
+use tilbury_payment_file::{Layout, ReadOptions, read_unconfirmed_file, stream_payment_file};
+use tilbury_types::{AssetId, Batch, Block, ChainId, Genesis, Hash, Header, MAX_LANE_COUNT, decode, encode};
 
 #[derive(Deserialize)]
 struct HexBytes(#[serde(with = "hex")] Vec<u8>);
@@ -78,6 +84,19 @@ impl Chain {
 pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::parse_file(include_str!("../../test-vectors/chain.json")));
 pub static LEDGERS: LazyLock<Vec<Ledger>> = LazyLock::new(|| CHAIN.build_ledgers());
 
+/// The chains of protocol version 4, each with its ledgers: keys and compound transactions, holds, and settings.
+pub static VERSION_4_CHAINS: LazyLock<[(Chain, Vec<Ledger>); 3]> = LazyLock::new(|| {
+    let files = [
+        include_str!("../../test-vectors/chain-version-4.json"),
+        include_str!("../../test-vectors/chain-holds.json"),
+        include_str!("../../test-vectors/chain-settings.json"),
+    ];
+    files.map(Chain::parse_file).map(|chain| {
+        let ledgers = chain.build_ledgers();
+        (chain, ledgers)
+    })
+});
+
 /// For each case of `proofs.json`, the light client after its `setup`, and its `now_ms`.
 pub static CLIENTS: LazyLock<Vec<(LightClient, u64)>> = LazyLock::new(|| {
     let build_client = |case: ProofCase| {
@@ -112,9 +131,76 @@ pub fn select_item<'a, 'b, T>(items: &'a [T], input: &'b [u8]) -> Option<(&'a T,
     Some((items.get(usize::from(*index))?, remaining_bytes))
 }
 
+/// Applies `patch` to `bytes`. It consists of the `u16` offset and the `u8` length of a range, and that range's replacement.
+/// The length 255 stands for all remaining bytes.
+pub fn apply_patch(bytes: &mut Vec<u8>, patch: &[u8]) {
+    let &[low_byte, high_byte, length, ref replacement @ ..] = patch else { return };
+    let offset = usize::from(u16::from_le_bytes([low_byte, high_byte])) % (bytes.len() + 1);
+    let end_offset = if length == u8::MAX { bytes.len() } else { bytes.len().min(offset + usize::from(length)) };
+    bytes.splice(offset..end_offset, replacement.iter().copied());
+}
+
+/// Applies the remainder of `input` as a patch to the object of `store` that its first byte indexes. Returns that object's path.
+pub fn patch_object(store: &InMemory, input: &[u8]) -> Option<String> {
+    let paths = Vec::from_iter(block_on_stream(store.list(None)).map(|object| object.unwrap().location));
+    let (path, patch) = select_item(&paths, input)?;
+    let mut content = block_on(async { store.get(path).await?.bytes().await }).unwrap().to_vec();
+    apply_patch(&mut content, patch);
+    block_on(store.put(path, content.into())).unwrap();
+    Some(path.to_string())
+}
+
+/// The chunks of a snapshot or of a delta, by ID.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Chunks(BTreeMap<Hash, Vec<u8>>);
+
+impl Chunks {
+    pub fn from_snapshot(snapshot: &Snapshot) -> Self {
+        let mut chunks = Self::default();
+        snapshot.write_chunks(|id, bytes| chunks.write_chunk(id, bytes)).unwrap();
+        chunks
+    }
+
+    pub fn write_chunk(&mut self, id: Hash, bytes: &[u8]) -> io::Result<()> {
+        self.0.insert(id, bytes.to_vec());
+        Ok(())
+    }
+
+    pub fn read_chunk(&self, id: &Hash) -> io::Result<Vec<u8>> {
+        self.0.get(id).cloned().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    /// Applies the remainder of `input` as a patch to the chunk that its first byte indexes.
+    pub fn patch_chunk(&mut self, input: &[u8]) {
+        let Some((index, patch)) = input.split_first() else { return };
+        let index = usize::from(*index) % self.0.len();
+        apply_patch(self.0.values_mut().nth(index).unwrap(), patch);
+    }
+}
+
 /// Decodes `bytes`, and asserts that the value has no other encoding.
 pub fn decode_canonically<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> Option<T> {
     decode(bytes).ok().inspect(|value: &T| assert_eq!(encode(value), bytes))
+}
+
+/// Asserts that the payment file `bytes` has valid rows if it is accepted, and that the streaming reader returns the same.
+pub fn check_payment_file(bytes: &[u8]) {
+    let assets = &CHAIN.genesis.assets;
+    let read_rows = |default_asset| {
+        let options = ReadOptions { default_asset, decimal_separator: None };
+        let file = read_unconfirmed_file(bytes, assets, options, &Layout::default());
+        file.map(|file| file.skip_confirmation().rows).inspect_err(|error| assert_ne!(error.to_string(), "")).ok()
+    };
+    let rows = read_rows(Some(AssetId(1))).unwrap_or_default();
+    assert!(rows.is_sorted_by(|first, second| first.line_number < second.line_number));
+    assert!(rows.iter().all(|row| row.transfer.amount.0 > 0 && row.transfer.lane.0 < MAX_LANE_COUNT));
+    let mut streamed_rows = Vec::new();
+    let collect_rows = |section: &[_], _: &[_]| {
+        streamed_rows.extend_from_slice(section);
+        Ok(())
+    };
+    let result = stream_payment_file(io::Cursor::new(bytes), assets, collect_rows, drop);
+    assert_eq!(result.ok().map(|()| streamed_rows), read_rows(None));
 }
 
 /// Asserts that `block` is a block of [`CHAIN`], or one that the test vectors sign. A fuzzer cannot sign another one.

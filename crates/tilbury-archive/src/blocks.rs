@@ -29,6 +29,7 @@ impl BlockSegmentWriter {
 
 impl Archive {
     /// Returns the block of the trusted `header` with its batches. `manifest` is that of its segment of blocks.
+    /// Its `proposer_signature` is unverified, because no header commits to that.
     ///
     /// # Errors
     /// Returns [`crate::ArchiveError`] if a request fails, or `header` does not commit to the archived block.

@@ -1,0 +1,17 @@
+//! Input: a message of the mempool or of a sync, or a catalog of snapshots.
+
+#![no_main]
+
+use tilbury_fuzz::{CHAIN, decode_canonically};
+use tilbury_mempool::Gossip;
+use tilbury_sync::{Catalog, SyncMessage};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    if let Ok(message) = Gossip::decode(&CHAIN.id, input) {
+        assert_eq!(message.encode(), input);
+    }
+    decode_canonically::<Catalog>(input);
+    if let Some(message) = decode_canonically::<SyncMessage>(input) {
+        assert_eq!(SyncMessage::read_response_id(input).is_none(), matches!(message, SyncMessage::Request { .. }));
+    }
+});
