@@ -162,6 +162,29 @@ async fn evm_rate_limit_delays_a_payment_and_little_gas_does_not_park_it() {
     assert_eq!(fetch_balance(&token, RECIPIENT).await, u128::from(LIMIT) + 1);
 }
 
+/// Quotas restart at each multiple of the period, so 13 senders can take the reserve's 25 quotas within one window.
+#[tokio::test]
+#[ignore = "needs anvil"]
+#[should_panic(expected = "known issue: the lane waits")]
+async fn known_issue_evm_13_accounts_delay_the_lane() {
+    let mut fixture = Fixture::create().await;
+    fixture.add_token(0, 2).await;
+    let now_s = tilbury_client::get_unix_time_ms() / 1000;
+    fixture.advance_time(PERIOD_S - now_s % PERIOD_S + PERIOD_S * 3 / 4).await;
+    let set_sender = |receipt, index: u64| Receipt { sender: Address([100 + (index % 13) as u8; 32]), ..receipt };
+    let mut receipts = vec![set_sender(build_valid_payment(1, LIMIT * 3 / 4), 0)];
+    receipts.extend((2..=26).map(|sequence| set_sender(build_valid_payment(sequence, LIMIT / 100), sequence)));
+    receipts.push(build_valid_payment(27, 1));
+    let first_call = fixture.append_payments(receipts, &Vec::from_iter(0..14));
+    fixture.send_call(&first_call).await.unwrap();
+    fixture.advance_time(PERIOD_S / 2).await;
+    let call = build_payout(&fixture.chain, fixture.chain.prove_finality(Height(1)), &Vec::from_iter(14..27));
+    fixture.send_call(&call).await.unwrap();
+    let next_sequence = fixture.fetch_state().await.next_sequence;
+    assert!(next_sequence >= 27, "next_sequence is {next_sequence}, within the payments of the 13 accounts");
+    assert_eq!(next_sequence, 28, "known issue: the lane waits");
+}
+
 #[tokio::test]
 #[ignore = "needs anvil"]
 async fn evm_each_payout_leaves_the_window_of_the_rate_limit_at_its_own_time() {
