@@ -1,6 +1,6 @@
 //! The formats of the journal.
 //!
-//! Batches need release 0.3.0 until their chain has protocol version 4. So opening an old journal only brings it to
+//! Batches need release 0.3.0 until their chain has protocol version 4. So opening a new or an old journal only brings it to
 //! format 3 and adds the new tables, which that release ignores. The first run on version 4 moves its content.
 
 use std::path::Path;
@@ -33,17 +33,18 @@ pub(crate) fn open_or_create(
     path: &Path,
     initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
 ) -> Result<Database, StorageError> {
-    match Database::open_existing(path, &FORMAT) {
-        Ok(database) if has_earlier_format(&database)? => {
-            let result = database.migrate_file(path, &FORMAT_3, initialize);
-            // Another process can have completed the migration in between.
-            if has_earlier_format(&database)? {
-                result.and_then(|()| create_tables(&database))?;
-            }
-            Ok(database)
+    let is_current =
+        || Database::open_existing(path, &FORMAT).and_then(|it| has_earlier_format(&it)).is_ok_and(|it| !it);
+    if !is_current() {
+        // Outside the transaction of the creation, each table would cost a commit.
+        let initialize = |database: &Connection| initialize(database).and_then(|()| create_tables(database));
+        match Database::open_or_create(path, &FORMAT_3, initialize).and_then(|it| create_tables(&it).map(|()| it)) {
+            // Another process has completed the migration in between.
+            Err(_) if is_current() => {}
+            result => return result,
         }
-        _ => Database::open_or_create(path, &FORMAT, initialize),
     }
+    Database::open_or_create(path, &FORMAT, |_| Err(StorageError::Corrupt("it has no tables")))
 }
 
 /// Returns the existing journal at `path` in the latest format, which is a copy if the file has an earlier one.

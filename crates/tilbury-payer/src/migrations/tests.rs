@@ -54,6 +54,18 @@ fn release_0_3_can_open_a_journal_until_a_run_on_version_4() {
 }
 
 #[test]
+fn release_0_3_can_open_a_new_journal_until_a_run_on_version_4() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let path = directory.path().join("journal.db");
+    let open_journal =
+        || Journal::open(&path, &tilbury_types::ChainId([1; 32]), &tilbury_types::Address([2; 32])).unwrap();
+    let read_format = || open_journal().database.pragma_query_value(None, "user_version", |row| row.get(0));
+    assert_eq!([read_format(), read_format()], [Ok(3), Ok(3)]);
+    open_journal().complete_migration().unwrap();
+    assert_eq!(read_format(), Ok(4));
+}
+
+#[test]
 fn payment_of_release_0_1_stops_a_copy_and_counts_once_after_its_receipt_is_fetched() {
     let (_directory, path) = copy_fixture("journal-v1");
     let journal = Journal::open_existing(&path).unwrap();
