@@ -344,6 +344,12 @@ pub enum RefundProblem {
     /// Another transaction is the refund with this number, or still can be.
     #[error("transaction {0} already refunds it. A further refund needs the next --refund-number")]
     AlreadyRefunded(TransactionId),
+    /// An equal refund has this number in the numbering of [`crate::OrderClient`], in which a failure uses up a number.
+    #[error(
+        "transaction {0} has refunded that amount, and has this number in `tilbury serve`, which also counts failed refunds. \
+         Pass --allow-repeat if this is a further refund"
+    )]
+    RefundedByService(TransactionId),
     /// The issuer has burned the original, and pays it out elsewhere.
     #[error("transaction {0} has redeemed it")]
     AlreadyRedeemed(TransactionId),

@@ -1,7 +1,7 @@
 //! The checks that precede the first part of a run, and each further one.
 
 use tilbury_client::GatewayPool;
-use tilbury_types::{Amount, Leg, ResultCode};
+use tilbury_types::{Amount, KeyedReceiptId, Leg, ResultCode};
 
 use super::{ActiveBatch, Run};
 use crate::chain::Chain;
@@ -12,6 +12,7 @@ use crate::error::{PayError, RefundProblem};
 use crate::funds::Fees;
 use crate::guard::Guard;
 use crate::history::History;
+use crate::journal::Journal;
 use crate::migrations::OldReceipts;
 use crate::refund::Original;
 use crate::row::{BatchName, Row, describe_leg};
@@ -24,6 +25,15 @@ impl ActiveBatch {
     fn list_former_legs(&self, rows: &[&Row]) -> Vec<(u64, Leg)> {
         let redemption = self.original.as_ref().map(Original::build_redemption);
         rows.iter().map(|row| (row.line_number, redemption.as_ref().unwrap_or(&row.leg).clone())).collect()
+    }
+
+    /// Names the successful refund that equals `leg` and has the key of the service's refund `number`, if there is one.
+    fn find_service_refund(&self, journal: &Journal, number: usize, leg: &Leg) -> Option<RefundProblem> {
+        let key_id = self.batch.derive_key_id(number.checked_sub(1)?.try_into().ok()?)?;
+        let prefix = journal.compute_receipt_prefix(key_id);
+        let receipt = self.state.receipts.iter().find(|it| KeyedReceiptId::from_id(&it.id).prefix == prefix)?;
+        (receipt.is_success() && receipt.leg.as_ref() == Some(leg))
+            .then_some(RefundProblem::RefundedByService(receipt.id))
     }
 
     /// Fails with the conflict of the batch's decision.
@@ -177,7 +187,9 @@ impl Run<'_> {
             if let (&BatchName::Refund { original_id, number }, Some(original)) = (&active.batch.name, &active.original)
             {
                 let &Row { line_number, ref leg } = rows[0];
-                let lock_problem = journal.find_refund_lock(leg)?.filter(|_| !config.allows_repeats);
+                let service_problem = active.find_service_refund(journal, number, leg);
+                let lock_problem =
+                    journal.find_refund_lock(leg)?.or(service_problem).filter(|_| !config.allows_repeats);
                 let repetition = rows.get(1).map(|row| RefundProblem::RepeatedInInput(row.line_number));
                 if let Some(problem) =
                     original.check_refund(assets, (number, leg), &active.state).err().or(lock_problem).or(repetition)

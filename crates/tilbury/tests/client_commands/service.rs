@@ -155,6 +155,30 @@ fn refunds_are_numbered_and_do_not_exceed_their_payment() {
 }
 
 #[test]
+fn command_does_not_repeat_a_refund_whose_number_counts_a_failure() {
+    let (sender, deadline) = (Sender::create(), format_deadline(600));
+    let id = sender.run_transfer("--to TO --amount 50")["id"].as_str().unwrap().to_owned();
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "--key recipient.key");
+    let payout = json!({ "to": sender.address, "amount": "45", "asset": "USD", "deadline": deadline });
+    assert_eq!(summarize_response(replica.put_json("/v1/payouts/drain", &payout)), "200 paid");
+    let put_refund = |number: u32| {
+        let refund = json!({ "amount": "10", "deadline": deadline });
+        summarize_response(replica.put_json(&format!("/v1/receipts/{id}/refunds/{number}"), &refund))
+    };
+    assert_eq!(put_refund(1), "200 failed");
+    sender.run_transfer("--to TO --amount 100");
+    assert_eq!(put_refund(2), "200 paid");
+    let (balance, refund) = (
+        sender.fetch_balance(),
+        format!("--key recipient.key --to {} --refund {id} --refund-number 2 --amount 10", sender.address),
+    );
+    sender.assert_refused(&refund, "has this number in `tilbury serve`");
+    assert_eq!(sender.fetch_balance(), balance);
+    sender.run_transfer(&format!("{refund} --allow-repeat"));
+    assert_ne!(sender.fetch_balance(), balance);
+}
+
+#[test]
 fn every_route_needs_the_token_and_invalid_input_pays_nothing() {
     let (sender, deadline) = (Sender::create(), format_deadline(600));
     let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
