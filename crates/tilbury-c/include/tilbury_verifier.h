@@ -73,7 +73,7 @@ typedef enum TilburyCode {
  */
 typedef enum TilburyHoldStatus {
   /**
-   * A customer can still place it.
+   * The proof does not decide it: continue to poll.
    */
   TILBURY_HOLD_STATUS_PENDING = 0,
   /**
@@ -544,7 +544,7 @@ enum TilburyCode tilbury_create_hold_request(const struct TilburyClient *client,
  * Verifies an answer of `/v1/proofs/hold/HOLD_ID` if `is_state_proof`, and otherwise one of
  * `/v1/proofs/payment/RECEIPT_ID`, and writes what it shows of the hold with `terms`.
  *
- * The receipt is final as early as a payment. Only the state shows the request's expiry.
+ * The receipt is final as early as a payment. Only the state shows an older hold, and the request's expiry.
  *
  * # Safety
  * `data` must point to `size` bytes.

@@ -57,7 +57,7 @@ pub struct TilburyHoldRequest {
 #[repr(C)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TilburyHoldStatus {
-    /// A customer can still place it.
+    /// The proof does not decide it: continue to poll.
     Pending = 0,
     /// It is placed. Only the merchant can end it before its expiry.
     Placed = 1,
@@ -135,7 +135,7 @@ pub extern "C" fn tilbury_create_hold_request(
 /// Verifies an answer of `/v1/proofs/hold/HOLD_ID` if `is_state_proof`, and otherwise one of
 /// `/v1/proofs/payment/RECEIPT_ID`, and writes what it shows of the hold with `terms`.
 ///
-/// The receipt is final as early as a payment. Only the state shows the request's expiry.
+/// The receipt is final as early as a payment. Only the state shows an older hold, and the request's expiry.
 ///
 /// # Safety
 /// `data` must point to `size` bytes.

@@ -182,6 +182,14 @@ fn check_requested_hold() {
         Err(TilburyCode::ChangeGateway)
     );
     assert_eq!(calls::verify_hold(client, &proof, terms, 2000), Ok(TilburyHoldStatus::Placed));
+    // A capture that follows the placement can be in the second block after it.
+    for expected in [TilburyHoldStatus::Placed, TilburyHoldStatus::Pending] {
+        let tip_height = chain.append_block(Vec::new()).previous().unwrap();
+        let ancestor = Some(chain.prove_ancestry(height, tip_height).into());
+        let header = HeaderProof::Finality(FinalityProof { ancestor, ..chain.prove_finality(tip_height) });
+        let proof = encode(&Proof::Payment(chain.prove_payment(header, &[0])));
+        assert_eq!(calls::verify_hold(client, &proof, terms, 5000), Ok(expected));
+    }
     assert_eq!(calls::verify_hold(client, &proof, terms, 721_000), Ok(TilburyHoldStatus::Expired));
 }
 

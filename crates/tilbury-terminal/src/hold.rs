@@ -1,7 +1,7 @@
 //! The wait for a requested hold. Its ID is a hash of all its terms, so a proof under that ID needs no comparison.
 //!
 //! A driver polls the terms receipt, which is final as early as a payment. Less often it polls the state, which shows a
-//! hold whose receipt is withheld, and the request's expiry.
+//! hold whose receipt is withheld or old, and the request's expiry.
 
 use serde::Serialize;
 use tilbury_light::{LightClient, VerifyError};
@@ -63,7 +63,13 @@ pub fn verify_terms_proof(
     };
     let verified = client.verify_payment(&proof, now_ms)?;
     let receipt = verified.get_receipts().iter().find(|receipt| receipt.id == id.to_terms_id());
-    Ok(judge_placement(client, hold, receipt.ok_or(HoldProofError::OtherSubject)?.sender, now_ms))
+    let holder = receipt.ok_or(HoldProofError::OtherSubject)?.sender;
+    // The recipient learns of a hold when the child of its block is complete, so any later block can have ended it.
+    let can_have_ended = client.get_finalized_height() > verified.get_block().get_height().next();
+    Ok(match judge_placement(client, hold, holder, now_ms) {
+        HoldVerdict::Placed(_) if can_have_ended => HoldVerdict::Pending,
+        verdict => verdict,
+    })
 }
 
 /// Verifies `bytes`, the proof that `hold` is open or that it is not.

@@ -28,6 +28,9 @@ async function checkRequestedHold() {
   assert.deepEqual(await outcomes, [{ status: "placed", holder: alice }, { status: "expired" }]);
   await assert.rejects(pay.signRequestedHold(client, urls, signers[0], unanswered.request), { code: "expired" });
   assert.equal(runCommand(`hold create --key alice.key --request ${request}`).hold_id, holdId);
+  assert.deepEqual(await till.waitForHold(request), { status: "placed", holder: alice });
+  runCommand(`hold capture --key bob.key --hold ${holdId} --amount 1`);
+  assert.equal(await client.fetchHoldOutcome(gatewayUrl, request), null);
   await updates.return();
 }
 
