@@ -84,8 +84,8 @@ export interface PaymentFields {
   validUntilMs: number;
   /** Makes the payment a hold. The times are Unix seconds. */
   hold?: { expiryS: number; hashLock?: string; requestExpiryS?: number };
-  /** An idempotency key, with its deadline in Unix seconds. */
-  key?: { name: string; deadlineS: number };
+  /** An idempotency key, with its deadline in Unix seconds. `partIndex` is 0, except for the command line's retries of a failure. */
+  key?: { name: string; deadlineS: number; partIndex?: number };
   /** In hexadecimal. */
   signature?: string;
 }
@@ -146,7 +146,7 @@ export class LightClient {
   ): HoldRequest;
   /** Returns the content of a request's URI, whose asset the client must know. */
   parseHoldRequest(request: string): HoldRequest;
-  /** Returns what the hold's receipt proves, or `null`. With `isStateProof` it uses the state, which also shows the request's expiry. */
+  /** Returns what the hold's receipt proves, or `null`. With `isStateProof` it uses the state, which also shows an older hold and the request's expiry. */
   fetchHoldOutcome(gatewayUrl: string | URL, request: string, options?: { isStateProof?: boolean }): Promise<HoldOutcome | null>;
   /** Returns the address of an Ed25519 public key. */
   formatAddress(publicKey: Bytes): string;
@@ -185,5 +185,5 @@ export interface HoldRequest {
   holdUntilMs: number;
 }
 
-/** `placed`: `holder` has placed the hold. `expired`: it is not open, and nobody can place it any more. */
+/** `placed`: `holder` has placed the hold, and it is open. `expired`: it is not open, and nobody can place it any more. */
 export type HoldOutcome = { status: "placed"; holder: string } | { status: "expired" };

@@ -32,6 +32,8 @@ export interface SignedPayment {
   fromSequence: number;
   /** What the receipt must say, if the payment has an idempotency key. */
   keyedTransfer?: PaymentContent;
+  /** The fields of a payment or a hold with a key, from which the receipt IDs of the command line's retries follow. */
+  keyedFields?: PaymentFields;
   /** The ID of the hold that it places. */
   holdId?: string;
   /** A further receipt, which distinguishes this hold or quote from another one with its key. */
@@ -40,6 +42,7 @@ export interface SignedPayment {
 
 /**
  * `paid` (for a hold, `held`), `failed` and `expired` are proven and final; only after the last two is it safe to sign the payment anew.
+ * The exception is a key that the command line retries: `failed` describes its latest attempt, so stop such retries before you use another key.
  * `unknown` means that no gateway proved a result in time: call `settlePayment` again.
  * `conflict` means that the idempotency key has executed with another payment or deadline. A payment with a key is never
  * `expired`, because an earlier attempt can have executed: after `unknown`, sign it anew with the same key and deadline.

@@ -139,7 +139,7 @@ async function signOrders(client, gatewayUrls, signer, orders, hold) {
   const signDraft = async ({ fields, message }) => {
     const signature = encodeHex(await signer.sign(new Uint8Array(message)));
     const { id, transaction, transfer, holdId, witness } = client.buildPayment({ ...fields, signature });
-    const optionalFields = { ...(fields.key && { keyedTransfer: transfer }), ...(holdId && { holdId }), ...(witness && { witness }) };
+    const optionalFields = { ...(fields.key && { keyedTransfer: transfer, keyedFields: fields }), ...(holdId && { holdId }), ...(witness && { witness }) };
     return { id, transaction, sender, validUntilMs: fields.validUntilMs, fromSequence, ...optionalFields };
   };
   return Promise.all(drafts.map(signDraft));

@@ -14,6 +14,8 @@ const MAX_SUBMISSION_LENGTH = 1024;
 const PROGRESS_TIMEOUT_MS = 4_000;
 /** Number of payments that `settlePayments` settles singly at a time. */
 const MAX_SINGLE_SETTLEMENT_COUNT = 32;
+/** The results after which the command line does not retry a key's name. */
+const FINAL_RESULTS = ["success", "held", "cancelled"];
 
 /** @param {import("./index.js").PaymentContent} [transfer] */
 const describeTransfer = (transfer) =>
@@ -88,6 +90,26 @@ async function pollGateway(client, gatewayUrl, payment, reportError) {
   }
 }
 
+/**
+ * Returns the latest attempt with the key of `payment`, and its receipt. The command line retries a failure with the name's next key.
+ * The result is `undefined` if no gateway answers.
+ * @param {import("./index.js").LightClient} client
+ * @param {(string | URL)[]} gatewayUrls
+ * @param {SignedPayment} payment
+ * @param {import("./index.js").Receipt} receipt
+ * @param {(error: VerifierError) => void} reportError
+ */
+async function fetchLatestAttempt(client, gatewayUrls, payment, receipt, reportError) {
+  const fields = payment.keyedFields;
+  for (let partIndex = 1; fields && !FINAL_RESULTS.includes(receipt.result); partIndex += 1) {
+    const { id, holdId, witness } = client.buildPayment({ ...fields, key: { ...fields.key, partIndex } });
+    const answers = await Promise.all(gatewayUrls.map((gatewayUrl) => client.fetchKeyReceipt(gatewayUrl, id).catch(reportError)));
+    if (!answers.some(Boolean)) return answers.includes(null) ? { payment, receipt } : undefined;
+    [payment, receipt] = [{ ...payment, id, holdId, witness }, answers.find(Boolean)];
+  }
+  return { payment, receipt };
+}
+
 export async function settlePayment(client, gatewayUrls, { ...payment }, { timeoutMs, onError } = {}) {
   if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
   const deadline = performance.now() + (timeoutMs ?? Math.max(payment.validUntilMs - Date.now(), 0) + PROOF_TIMEOUT_MS);
@@ -103,7 +125,8 @@ export async function settlePayment(client, gatewayUrls, { ...payment }, { timeo
     const gatewayUrl = gatewayUrls[index % gatewayUrls.length];
     const receipt = await pollGateway(client, gatewayUrl, payment, reportError).catch(endTurn);
     const recordDenial = () => denyingUrls.add(gatewayUrl).size === gatewayUrls.length;
-    const result = receipt && (await fetchResult(client, gatewayUrl, payment, receipt, recordDenial).catch(reportError));
+    const attempt = receipt && (await fetchLatestAttempt(client, gatewayUrls, payment, receipt, reportError));
+    const result = attempt && (await fetchResult(client, gatewayUrl, attempt.payment, attempt.receipt, recordDenial).catch(reportError));
     if (result) return result;
     // A token's permissions do not change.
     if (forbiddenCount > index && forbiddenCount === gatewayUrls.length) break;
@@ -157,12 +180,13 @@ export async function settlePayments(client, gatewayUrls, payments, options = {}
     await followPayments(client, gatewayUrl, position, openPayments, receipts).catch(createErrorReporter(options.onError));
     idleTurnCount = receipts.size > settledCount ? 0 : idleTurnCount + 1;
   }
-  // The others were refused, have expired, or have the receipt of an earlier attempt.
+  // The others were refused, have expired, or can have the receipt of another attempt.
   const [results, entries] = [[], payments.entries()];
   const settleEntries = async () => {
     for (const [index, payment] of entries) {
       const receipt = !payment.witness && receipts.get(payment.id);
-      results[index] = receipt ? { status: deriveStatus(payment, receipt), receipt } : await settlePayment(client, gatewayUrls, payment, options);
+      const isFinal = receipt && (!payment.keyedFields || FINAL_RESULTS.includes(receipt.result));
+      results[index] = isFinal ? { status: deriveStatus(payment, receipt), receipt } : await settlePayment(client, gatewayUrls, payment, options);
     }
   };
   await Promise.all(Array.from({ length: MAX_SINGLE_SETTLEMENT_COUNT }, settleEntries));

@@ -29,6 +29,8 @@ struct PaymentFields {
 struct KeyFields {
     name: String,
     deadline_s: u32,
+    #[serde(default)]
+    part_index: u32,
 }
 
 #[derive(Deserialize)]
@@ -71,9 +73,10 @@ pub(crate) fn build_payment(chain_id: &ChainId, assets: &[AssetRecord], input: &
         .map_err(|error| CallError::from_input(format_args!("invalid payment: {error}")))?;
     let transfer = build_transfer(assets, &fields.transfer)?;
     let transfer_view = describe_transfer(assets, &transfer);
-    let key = fields
-        .key
-        .map(|KeyFields { name, deadline_s }| IdempotencyKey { id: KeyId::derive(name.as_bytes(), 0), deadline_s });
+    let key = fields.key.map(|KeyFields { name, deadline_s, part_index }| IdempotencyKey {
+        id: KeyId::derive(name.as_bytes(), part_index),
+        deadline_s,
+    });
     let hold = fields.hold.map(|HoldFields { expiry_s, hash_lock, request_expiry_s }| Hold {
         transfer: transfer.clone(),
         expiry_s,

@@ -148,6 +148,20 @@ test("a key pays once across concurrent attempts, changed orders and the command
   assert.equal(JSON.parse(output).id, results[0].receipt.id);
 });
 
+test("a failed key has the result of the command line's retry", async () => {
+  const [issuer, sender] = [await importKeyFile(readFileSync("issuer.key", "utf8")), client.formatAddress(signer.publicKey)];
+  const order = { recipient, asset: "EUR", amount: "0.5", idempotencyKey: "order-8", deadlineMs: Date.now() + 3_600_000 };
+  const fundSender = async (amount) => settlePayment(client, [gatewayUrl], await signPayment(client, [gatewayUrl], issuer, { recipient: sender, asset: "EUR", amount }));
+  const payOrder = async () => settlePayment(client, [gatewayUrl], await signPayment(client, [gatewayUrl], signer, order));
+  await fundSender("0.4");
+  assert.equal((await payOrder()).status, "failed");
+  await fundSender("0.4");
+  const command = `transfer --json --genesis genesis.json --gateway ${gatewayUrl} --key payer.key --to ${recipient} --asset EUR --amount 0.5`;
+  const output = execFileSync(tilburyPath, [...command.split(" "), "--batch", order.idempotencyKey, "--deadline", new Date(order.deadlineMs).toISOString()]);
+  const { status, receipt } = await payOrder();
+  assert.deepEqual([status, receipt.id], ["paid", JSON.parse(output).id]);
+});
+
 test("reports a failed payment with its cause", async () => {
   const { status, receipt } = await settlePayment(client, [gatewayUrl], await signDollars({ amount: "2000000" }));
   assert.deepEqual([status, receipt.result], ["failed", "insufficient_funds"]);
