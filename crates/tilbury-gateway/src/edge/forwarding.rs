@@ -74,7 +74,11 @@ impl Forwarder {
             result?
         };
         let headers = select_headers(&response.headers, RESPONSE_HEADERS);
-        let body = if is_lookup { complete_lookup(&self.upstream, &forwarded, response).await? } else { response.body };
+        let body = if is_lookup {
+            complete_lookup(&self.upstream, &forwarded, response, tip_height).await?
+        } else {
+            response.body
+        };
         Ok((headers, body).into_response())
     }
 

@@ -43,6 +43,13 @@ impl LinkState {
         self.submission_penalty.is_some_and(|(start_time, length)| start_time.elapsed() < length)
     }
 
+    /// Returns whether the gateway claims all receipts from `first_height` to `last_height`.
+    pub(super) fn has_receipts(&self, first_height: Height, last_height: Height) -> bool {
+        let is_complete =
+            |status: &Status| status.missing_receipt_ranges.iter().all(|it| it.last_height < first_height);
+        self.finalized_height >= last_height && self.status.as_ref().is_some_and(|(status, _)| is_complete(status))
+    }
+
     pub(super) fn is_silent(&self) -> bool {
         self.status.as_ref().is_none_or(|(_, arrival_time)| arrival_time.elapsed() > SILENCE_THRESHOLD)
     }

@@ -1,4 +1,4 @@
-//! Completes the look-ups of transactions that one gateway has pruned, and another retains.
+//! Completes the look-ups of transactions that one gateway has pruned or has not reached, and another retains.
 
 use axum::http::Method;
 use bytes::Bytes;
@@ -10,15 +10,16 @@ use super::upstream::{Upstream, decode_json};
 use crate::failure::Result;
 
 /// Returns the body of `response` to the look-up `request`, with each `unknown` replaced by another gateway's answer.
+/// `tip_height` was the edge's finalized height before the request.
 pub(super) async fn complete_lookup(
     upstream: &Upstream,
     request: &UpstreamRequest,
     response: UpstreamResponse,
+    tip_height: Height,
 ) -> Result<Bytes> {
     // A `LookupRequest` starts with its `from_height`, and a `GET` request has none.
     let from_height = Height(request.body.first_chunk().copied().map_or(0, u64::from_le_bytes));
-    let status = upstream.links[response.gateway_index].state.read().status.clone();
-    if status.is_some_and(|(it, _)| it.missing_receipt_ranges.iter().all(|range| range.last_height < from_height)) {
+    if upstream.links[response.gateway_index].state.read().has_receipts(from_height, tip_height) {
         return Ok(response.body);
     }
     if request.method == Method::GET {

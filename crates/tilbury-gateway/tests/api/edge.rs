@@ -288,3 +288,29 @@ async fn edge_has_every_receipt_that_either_gateway_retains() {
     Subscriber::connect(&first, get_lane_stream(1), 2).await.verify_through(3).await;
     Subscriber::connect(&first, get_lane_stream(1), 5).await.verify_through(10).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edge_completes_the_lookup_of_a_gateway_that_is_behind() {
+    let (mut behind, mut current) = (ScriptedChain::start(), ScriptedChain::start());
+    behind.produce_blocks(1, 1).await;
+    current.produce_blocks(2, 1).await;
+    // With this status, the current gateway is asked second.
+    let proxy = LyingProxy::start(&current.address, |path, answer| match (path, decode(&answer)) {
+        (paths::BLOCK_FEED, Ok(BlockFeedMessage::Status(text))) => {
+            let status = Status { is_caught_up: false, ..serde_json::from_str(&text).unwrap() };
+            vec![encode(&BlockFeedMessage::Status(serde_json::to_string(&status).unwrap()))]
+        }
+        _ => vec![answer],
+    });
+    behind.start_edge(&[&behind.address.clone(), &proxy.address]);
+    wait_for_height(&behind, 2).await;
+    let path = paths::fill_path(paths::TRANSACTION, current.finalizations[1].0[0].receipts[0].id);
+    let is_final = |body: Vec<u8>| matches!(serde_json::from_slice(&body), Ok(TransactionStatus::Final { .. }));
+    // A gateway whose feed is late for 300 ms is not asked, so a busy machine can fail single look-ups.
+    let (deadline, mut consecutive_count) = (Instant::now() + TIMEOUT, 0);
+    while consecutive_count < 5 {
+        assert!(Instant::now() < deadline, "the edge does not know a transaction of its finalized block");
+        let result = send_request(behind.build_get(&path)).await;
+        consecutive_count = if result.is_ok_and(is_final) { consecutive_count + 1 } else { 0 };
+    }
+}
