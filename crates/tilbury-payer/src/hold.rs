@@ -5,8 +5,8 @@
 
 use tilbury_client::{HoldRequest, HoldState, HoldStatus};
 use tilbury_types::{
-    Address, Amount, Capture, Hold, HoldId, KeyId, KeyedReceiptId, Leg, MAX_HOLD_LIFETIME_S, ResultCode, ShortBytes,
-    TransactionId, compute_hash_lock,
+    Address, Amount, Capture, Height, Hold, HoldId, KeyId, KeyedReceiptId, Leg, MAX_HOLD_LIFETIME_S, ResultCode,
+    ShortBytes, TransactionId, compute_hash_lock,
 };
 
 use crate::chain::{Chain, FinalReceipt};
@@ -113,6 +113,17 @@ pub struct HoldResult {
     pub is_from_earlier_run: bool,
 }
 
+impl HoldResult {
+    /// Returns the result of `leg`, a capture or release that has ended the open hold in `state` at `height`.
+    pub(crate) fn from_own_end(mut state: HoldState, leg: &Leg, height: Height) -> Self {
+        (state.status, state.height) = (HoldStatus::Released, height);
+        if let Leg::Capture(capture) = leg {
+            (state.status, state.transfer.amount) = (HoldStatus::Captured, capture.amount);
+        }
+        Self { state, is_from_earlier_run: false }
+    }
+}
+
 impl Payer {
     /// Places `hold` unless `name` has placed one. A repeated call can have another expiry, and that of the first stands.
     /// A failed hold is sent again, unless [`crate::PayerConfig::is_failure_final`] is set.
@@ -194,7 +205,7 @@ impl Payer {
     /// Returns [`PayError`] if the hold has ended in another way, or the leg has failed or has no proven fate.
     pub async fn end_hold(
         &mut self,
-        mut state: HoldState,
+        state: HoldState,
         end: &HoldEnd,
         mut report_progress: impl FnMut(Progress),
     ) -> Result<HoldResult, PayError> {
@@ -203,15 +214,13 @@ impl Payer {
             return Ok(HoldResult { state, is_from_earlier_run: true });
         };
         let (history, mut requirements) = (fetch_history(&mut self.chain).await?, Requirements::default());
-        state.status = HoldStatus::Released;
         if let Leg::Capture(capture) = &leg {
             requirements.add_debit(state.holder, capture.asset, Amount(0));
-            (state.status, state.transfer.amount) = (HoldStatus::Captured, capture.amount);
         }
-        let sent = self.send_leg(&history, None, leg, requirements, &mut report_progress).await?;
+        let sent = self.send_leg(&history, None, leg.clone(), requirements, &mut report_progress).await?;
         let FinalReceipt { receipt, height, .. } = sent.ok_or(PayError::KeyUsed)?;
         if receipt.code.is_effective() {
-            return Ok(HoldResult { state: HoldState { height, ..state }, is_from_earlier_run: false });
+            return Ok(HoldResult::from_own_end(state, &leg, height));
         }
         let state = self.fetch_hold(state.id).await?;
         match end.to_leg(&state, &account)? {

@@ -65,15 +65,19 @@ impl OrderClient {
             id: KeyId(rand::random()),
             deadline_s: (get_unix_time_ms() / 1000 + END_KEY_LIFETIME_S) as u32,
         };
-        let receipt = self.execute_order(&Order { key, leg }).await.map_err(|error| match error {
+        let order = Order { key, leg };
+        let receipt = self.execute_order(&order).await.map_err(|error| match error {
             OrderError::DeadlinePassed => OrderError::NotSent("the transaction has expired".into()),
             error => error,
         })?;
-        let (receipt, state) = (&receipt.receipt, self.fetch_hold(state.id).await?);
-        match (build_leg(&state)?, receipt.code.is_effective()) {
-            (None, is_own) => Ok(HoldResult { state, is_from_earlier_run: !is_own }),
-            (Some(_), true) => Err(OrderError::NotSent("no gateway serves the end of the hold".into())),
-            (Some(_), false) => Err(PayError::Failed(receipt.id, receipt.code).into()),
+        let FinalReceipt { receipt, height, .. } = &*receipt;
+        if receipt.code.is_effective() {
+            return Ok(HoldResult::from_own_end(state, &order.leg, *height));
+        }
+        let state = self.fetch_hold(state.id).await?;
+        match build_leg(&state)? {
+            None => Ok(HoldResult { state, is_from_earlier_run: true }),
+            Some(_) => Err(PayError::Failed(receipt.id, receipt.code).into()),
         }
     }
 

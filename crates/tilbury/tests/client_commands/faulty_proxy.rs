@@ -14,6 +14,8 @@ pub(crate) enum ProxyFault {
     LostReceipts,
     /// Passes no request for the governance proof on.
     LostGovernance,
+    /// Denies the terms receipt of each hold, as a gateway that has pruned it does.
+    PrunedTerms,
     /// Removes the `Upgrade` header.
     DroppedUpgrade,
     /// Routes the first four connections that submit to a gateway without peers, as a load balancer can.
@@ -89,6 +91,11 @@ impl Drop for FaultyProxy {
     }
 }
 
+fn format_refusal(status: u16, code: &str) -> String {
+    let body = format!(r#"{{"code":"{code}","message":"refused by the proxy"}}"#);
+    format!("HTTP/1.1 {status} Refused\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+}
+
 impl Shared {
     /// A client writes a request's head at once and waits for the answer, so a request starts at the start of a read.
     fn forward_requests(&self, mut client: &TcpStream, mut gateway: &TcpStream) -> io::Result<()> {
@@ -112,13 +119,18 @@ impl Shared {
                 ProxyFault::LostGovernance if bytes.starts_with(b"GET /v1/proofs/governance") => {
                     return Ok(());
                 }
+                ProxyFault::PrunedTerms
+                    if String::from_utf8_lossy(bytes).contains(&hex::encode("terms of a hold.")) =>
+                {
+                    client.write_all(format_refusal(404, "not_found").as_bytes())?;
+                    continue;
+                }
                 ProxyFault::DroppedUpgrade if is_subscription => {
                     let offset = bytes.windows(9).position(|window| window.eq_ignore_ascii_case(b"\nupgrade:"));
                     bytes[offset.unwrap() + 1] = b'x';
                 }
                 ProxyFault::PeerlessBackend if is_peerless == Some(true) && !bytes.starts_with(b"GET ") => {
-                    let body = r#"{"code":"not_caught_up","message":"no peers"}"#;
-                    let response = format!("HTTP/1.1 503 Unavailable\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+                    let response = format_refusal(503, "not_caught_up");
                     client.write_all(if is_submission { response.as_bytes() } else { &[] })?;
                     continue;
                 }

@@ -294,6 +294,23 @@ fn hold_is_placed_once_and_ends_once() {
 }
 
 #[test]
+fn capture_succeeds_after_the_terms_receipt_is_pruned() {
+    let sender = Sender::create();
+    let mut authorization = build_payout(&sender, "90", &format_deadline(600));
+    authorization["expires"] = format_deadline(3600).into();
+    let holder = Replica::start(&sender, &sender.get_gateway_url(), "");
+    let (_, outcome) = holder.put_json("/v1/authorizations/pump", &authorization);
+    wait_until("the state has the hold", || {
+        holder.fetch_json(&format!("/v1/accounts/{}", sender.address)).1["held"][0]["value"] == "90.00"
+    });
+    let proxy = sender.start_proxy(ProxyFault::PrunedTerms);
+    let recipient = Replica::start(&sender, &proxy.url, "--key recipient.key");
+    let path = format!("/v1/holds/{}/capture", outcome["hold_id"].as_str().unwrap());
+    assert_eq!(summarize_response(recipient.put_json(&path, &json!({ "amount": "61.20" }))), "200 captured");
+    assert_eq!(sender.fetch_balance(), "61.20");
+}
+
+#[test]
 fn one_quote_per_order_executes() {
     let (sender, deadline) = (Sender::create(), format_deadline(600));
     sender.run_transfer("--to TO --amount 100");
