@@ -189,7 +189,7 @@ test("repeats a submission that is redirected, and gives another origin no crede
   const targetUrl = await startGateway(context, (_url, { method, headers }, response) => {
     requests.push([method, headers["content-length"], headers.authorization]);
     response.statusCode = method === "POST" ? 200 : 405;
-    return '{"is_accepted":true}';
+    return '{"results":[{"is_accepted":true}]}';
   });
   const gatewayUrl = await startGateway(context, ({ pathname }, _request, response) => void response.writeHead(301, { location: targetUrl + pathname }));
   await (await LightClient.create({ genesis })).submitTransaction(gatewayUrl.replace("//", "//till:secret@"), "00");
