@@ -7,7 +7,7 @@ use tilbury_types::Height;
 
 use crate::catch_up::build_chains;
 use crate::chain::Chain;
-use crate::cluster::{Cluster, get_key};
+use crate::cluster::{Cluster, Peer, UNLIMITED_RATE, get_key};
 
 const SNAPSHOT_HEIGHT: u64 = 10;
 
@@ -154,6 +154,23 @@ fn slow_link_does_not_make_a_node_leave_the_last_holder_of_its_snapshot() {
     cluster.peers[1..].iter_mut().for_each(|peer| peer.chain = chain.prune_blocks(SNAPSHOT_HEIGHT + 5));
     cluster.run_until(|cluster| !cluster.snapshot_heights.is_empty());
     assert_eq!(cluster.snapshot_heights, [SNAPSHOT_HEIGHT]);
+}
+
+#[test]
+fn holder_that_was_left_for_its_slowness_replaces_a_silent_successor() {
+    let mut chain = CHAINS.1.clone();
+    chain.extend_to(SNAPSHOT_HEIGHT + 5);
+    let mut cluster = start_join(2, 625_000);
+    cluster.peers[0].chain = chain.prune_blocks(SNAPSHOT_HEIGHT + 5);
+    let has_requested_chunk = |peer: &Peer| peer.requests.iter().any(|it| matches!(it, Request::Chunk { .. }));
+    cluster.run_until(|cluster| cluster.peers.iter().all(has_requested_chunk));
+    (cluster.peers[1].bytes_per_second, cluster.bytes_per_second) = (0, UNLIMITED_RATE);
+    let stop_ms = cluster.get_elapsed_ms();
+    cluster.wait_for_end();
+    cluster.run_sync();
+    assert_eq!(cluster.snapshot_heights, [SNAPSHOT_HEIGHT + 5]);
+    // The silence timeout, and the wait for the holder of the stored chunks.
+    assert!(cluster.get_elapsed_ms() < stop_ms + 8000, "{} ms", cluster.get_elapsed_ms() - stop_ms);
 }
 
 #[test]
