@@ -92,7 +92,9 @@ impl Restorer<'_> {
             stores.blocks.get_retained_range().unwrap_or(Height(1)..=Height(0)).into_inner();
         let finalized = stores.blocks.read_block(last_height)?.map_or(view.genesis.build_header(), |it| it.header);
         let sync = ChainSync::without_ledger(config, &finalized, first_height, read_time());
-        let download = download_snapshot(sync, runner, network, messages, |is_needed| view.publish_trust(is_needed));
+        let download = download_snapshot(sync, &view.genesis, runner, network, messages, |is_needed| {
+            view.publish_trust(is_needed)
+        });
         let result = supervisor.runtime.block_on(supervisor.stop_token.run_until_cancelled(download));
         let DownloadedSnapshot { ledger, block: StoredBlock { block, batches }, proof } =
             result.ok_or(NodeError::Stopped)??;

@@ -8,7 +8,7 @@ use tilbury_ledger::Ledger;
 use tilbury_network::{Message, Network};
 use tilbury_storage::StoredBlock;
 use tilbury_sync::{ChainSync, Import, SyncEffect, SyncInput};
-use tilbury_types::{FinalityProof, NetworkKey};
+use tilbury_types::{FinalityProof, Genesis, NetworkKey};
 use tokio::sync::mpsc;
 
 use super::runner::SyncRunner;
@@ -29,6 +29,7 @@ pub(crate) struct DownloadedSnapshot {
 /// and every change of [`ChainSync::needs_trusted_block`].
 pub(crate) async fn download_snapshot(
     mut sync: ChainSync,
+    genesis: &Genesis,
     runner: &SyncRunner,
     network: &Network,
     messages: &mut mpsc::UnboundedReceiver<Message>,
@@ -45,10 +46,9 @@ pub(crate) async fn download_snapshot(
         let inputs = tokio::select! {
             _ = poll_timer.tick() => {
                 let inputs = update_peers(&mut peers, network);
-                // Without a ledger no seat is known. The seeds are the only peers whose number an attacker cannot raise.
-                let seeds = peers.iter().copied().filter(|peer| network.is_seed(*peer));
+                let preferred_peers = list_preferred_peers(&peers, network, genesis).into_iter();
                 let find_round_trip_us = |peer| network.get_round_trip(peer).map(|it| it.as_micros() as u64);
-                sync.set_seated_peers(seeds.map(|peer| (peer, find_round_trip_us(peer))));
+                sync.set_seated_peers(preferred_peers.map(|peer| (peer, find_round_trip_us(peer))));
                 inputs
             }
             Some((id, result)) = results.recv() => vec![SyncInput::Done(id, Result::map_err(result, NodeError::from)?)],
@@ -75,6 +75,14 @@ pub(crate) async fn download_snapshot(
             }
         }
     }
+}
+
+/// Returns those of `peers` that stand in for the seats, which are unknown without a ledger: the seeds, or else the genesis
+/// validators. An attacker cannot raise the number of either.
+fn list_preferred_peers(peers: &BTreeSet<NetworkKey>, network: &Network, genesis: &Genesis) -> Vec<NetworkKey> {
+    let seeds = Vec::from_iter(peers.iter().copied().filter(|peer| network.is_seed(*peer)));
+    let genesis_keys = genesis.validators.iter().map(|entry| entry.registration.endpoint.network_key);
+    if seeds.is_empty() { genesis_keys.filter(|key| peers.contains(key)).collect() } else { seeds }
 }
 
 /// Returns the inputs that report the changes since `peers` were connected, and the time.

@@ -3,9 +3,9 @@
 mod memory;
 mod own_files;
 mod repair;
-mod restarted_holder;
 mod restored_copy;
 mod skipped_history;
+mod slow_download;
 
 use std::path::Path;
 
