@@ -2,8 +2,7 @@
 //!
 //! These answers are not proofs. The report compares them with what the recipients verified.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -45,7 +44,7 @@ struct State {
     /// By tag. It is bounded by the rate times the time for which the chain finalizes nothing.
     open_transfers: BTreeMap<u64, OpenTransfer>,
     /// The `lookup_us` and tag of each open transfer that is in no request. Refused transfers are in the second queue.
-    lookup_queues: [BinaryHeap<Reverse<(u64, u64)>>; 2],
+    lookup_queues: [BTreeSet<(u64, u64)>; 2],
     /// The transfers that count as refused. A refusal is no proof, so they are kept for a last look-up.
     refused_transfers: BTreeMap<u64, OpenTransfer>,
     /// The final transactions whose payer has yet to ask for a proof.
@@ -63,7 +62,7 @@ impl State {
     /// Queues the next look-up of the transfer `tag`, if it is still open.
     fn queue_lookup(&mut self, tag: u64) {
         if let Some(open_transfer) = self.open_transfers.get(&tag) {
-            self.lookup_queues[usize::from(open_transfer.is_refused())].push(Reverse((open_transfer.lookup_us, tag)));
+            self.lookup_queues[usize::from(open_transfer.is_refused())].insert((open_transfer.lookup_us, tag));
         }
     }
 
@@ -78,14 +77,15 @@ impl State {
     /// Removes the look-ups of one request that are due at `finalized_us`.
     ///
     /// Refused transfers come last. An absent ID costs a gateway the most, and only a look-up reveals a failure receipt.
+    /// The newest come first, because a gateway answers them from memory. Otherwise a backlog makes every look-up slow.
     fn take_due_lookups(&mut self, finalized_us: u64) -> Vec<Lookup> {
         let (mut lookups, mut id_count) = (Vec::new(), 0);
         for queue_index in 0..self.lookup_queues.len() {
             while id_count < LOOKUP_ID_COUNT
-                && let Some(&Reverse((lookup_us, tag))) = self.lookup_queues[queue_index].peek()
-                && lookup_us <= finalized_us
+                && let Some(&(lookup_us, tag)) =
+                    self.lookup_queues[queue_index].range(..=(finalized_us, u64::MAX)).next_back()
             {
-                self.lookup_queues[queue_index].pop();
+                self.lookup_queues[queue_index].remove(&(lookup_us, tag));
                 let open_transfer = &self.open_transfers[&tag];
                 if open_transfer.lookup_us <= finalized_us && usize::from(open_transfer.is_refused()) <= queue_index {
                     id_count += open_transfer.transfer.receipts.len();
@@ -361,10 +361,10 @@ mod tests {
     }
 
     #[test]
-    fn accepted_transfers_are_looked_up_before_refused_ones_and_by_one_request_at_a_time() {
+    fn accepted_transfers_are_looked_up_newest_first_before_refused_ones_and_by_one_request_at_a_time() {
         let tracker = build_tracker();
         assert_eq!(list_due_tags(&tracker, 0), [0; 0]);
-        assert_eq!([(); 3].map(|()| list_due_tags(&tracker, u64::MAX)), [vec![1, 2], vec![0], vec![]]);
+        assert_eq!([(); 3].map(|()| list_due_tags(&tracker, u64::MAX)), [vec![2, 1], vec![0], vec![]]);
         tracker.state.lock().queue_lookup(2);
         assert_eq!(list_due_tags(&tracker, u64::MAX), [2]);
     }
