@@ -32,7 +32,8 @@ covers a quiet chain and long-lived keys, and the file system counts the referen
 | 62 deltas of uniform blocks, which is the worst case | 8.8 GB | 14.3 s | 53 s, of which 13 are page faults | 14.1 GB |
 | `--keys 300000000`, 31 deltas of Zipf blocks | 11.7 GB | 17.6, 16.8 s | 64 s, of which 19 are in the kernel | 24.2 GB |
 
-The key index has had less margin since, which should save 0.7 GB.
+The key index has had less margin since. With it, and 6 deltas, the second row's load peaks at 23.3 GB (one run). That is the ledger alone, and no validator was run with these keys.
+The process that built that state from a genesis document peaked at 33.6 GB, and at 27.9 GB while it executed blocks afterwards.
 
 **This VM's page faults dominate the variation.** A C program that only touches 13 GiB takes 17 s, and 1 s when it is repeated at once, apparently because the host takes free pages back. The loads above followed
 such a program. Without it, earlier builds took 19 to 24 s for the first row.

@@ -80,6 +80,19 @@ In the second case the snapshot alone needs 3.0 to 3.1 s at that rate, and all r
 arrived at 91 to 97 MB/s, the ledger was ready 0.2 to 0.3 s after the last, and about 26 blocks took 1.2 s. **100 million accounts were not run.** They would need 48 s at the link's rate, and up to 23 s for the blocks since a snapshot, which is
 1.5 times at best when that snapshot is an interval old.
 
+An empty gateway then joined an idle chain with 30 million accounts (1,770 MB) from three peers, with all data in memory. It had 4 cores and the peers shared one, and other work used
+the same cores at a load average of 160 to 370. The withholding peer had an upload of 0.1 Mbit/s. The lying one had a changed bit in each chunk, under a valid checksum. The table has the time from the
+start until it was caught up, divided by the snapshot's time at the link's rate.
+
+| link | no faulty peer | one withholds | one lies |
+|---|--:|--:|--:|
+| 500 Mbit/s by `tc tbf` on loopback (28.3 s) | 1.02 | 1.04, 1.03, 1.02 | 1.02, 1.02, 1.07 |
+| 1 Gbit/s by `tc tbf` (14.2 s) | 2.02, 1.88, 1.78 | 1.71, 1.83, 1.78 | 1.98, 1.86, 1.77 |
+| 1 Gbit/s by the node's own emulation | 1.84, 1.69, 1.58 | 1.64, 1.55, 1.78 | 1.61, 1.62, 1.67 |
+
+A faulty third costs nothing measurable. **1.5 at 1 Gbit/s is not shown.** A join took 45 to 50 s of CPU at either rate, so that goal needs 2.2 free cores, and the node got about 1.8.
+The first guess was that the emulation's timers limit the rate, which the kernel's shaper refuted.
+
 ## What remains of the survey
 
 A node must still learn which heights exist. One request per peer returns its offers, which saves a round trip. Plans are per snapshot and not per peer, and one that most seats offer is

@@ -58,7 +58,7 @@ long steps need. A backfill merges the lists of three peers, which triples that 
 
 - A peer with a valid offer can [withhold its chunks](bugs/withholding-snapshot-sources-delay-a-catch-up.md).
 - A node without a ledger verifies no offer in its survey, and treats its seeds as seats. If no seed has a snapshot, it checks false offers one at a time.
-- A sole holder that stays just within the allowance makes a gateway's catch-up last three times its downtime.
+- A sole holder that stays just within the allowance makes a gateway's catch-up last three times its downtime. A limit of 60 s would make an honest slow link skip receipts that no other gateway may hold, so it stays a [known issue](../docs/known-issues.md).
 
 ## Mistakes
 
