@@ -28,6 +28,23 @@ fn has_earlier_format(database: &Connection) -> Result<bool, StorageError> {
     Ok(database.pragma_query_value(None, "user_version", |row| row.get::<_, usize>(0))? < FORMAT.migrations.len())
 }
 
+/// Adds the new tables. Release 0.3.0 does not read them, but stores each attempt before it sends it. So a trigger refuses
+/// one that equals an action of an unreported run, as [`Journal::check_unmigrated_runs`] does in the other direction.
+fn extend_format_3(database: &Connection) -> Result<(), StorageError> {
+    create_tables(database)?;
+    Ok(database.execute_batch(
+        "CREATE TRIGGER IF NOT EXISTS refuse_unreported_action BEFORE INSERT ON attempts
+         WHEN NEW.height IS NULL AND EXISTS (SELECT 1 FROM runs WHERE NOT runs.is_reported AND (
+             EXISTS (SELECT 1 FROM pending_parts AS part
+                     WHERE part.run_id = runs.run_id AND part.expiry_height IS NULL AND instr(part.legs, NEW.action_key))
+             OR EXISTS (SELECT 1 FROM history
+                        WHERE history.run_id = runs.run_id AND history.result_code = 0 AND instr(history.leg, NEW.action_key))))
+         BEGIN
+             SELECT RAISE(ABORT, 'a later release has sent an equal transaction without a result. Run that command again with that release');
+         END",
+    )?)
+}
+
 /// Opens the journal at `path`, or creates it and passes it to `initialize`.
 pub(crate) fn open_or_create(
     path: &Path,
@@ -37,8 +54,8 @@ pub(crate) fn open_or_create(
         || Database::open_existing(path, &FORMAT).and_then(|it| has_earlier_format(&it)).is_ok_and(|it| !it);
     if !is_current() {
         // Outside the transaction of the creation, each table would cost a commit.
-        let initialize = |database: &Connection| initialize(database).and_then(|()| create_tables(database));
-        match Database::open_or_create(path, &FORMAT_3, initialize).and_then(|it| create_tables(&it).map(|()| it)) {
+        let initialize = |database: &Connection| initialize(database).and_then(|()| extend_format_3(database));
+        match Database::open_or_create(path, &FORMAT_3, initialize).and_then(|it| extend_format_3(&it).map(|()| it)) {
             // Another process has completed the migration in between.
             Err(_) if is_current() => {}
             result => return result,
