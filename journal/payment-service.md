@@ -15,7 +15,7 @@ more had to write Borsh and trust its gateway.
 | An expired transaction | Its orders are sent again, with no audit. | The key makes that safe, so nothing needs the proof of absence. |
 | A past deadline without a receipt | Status 410, which says that this is no proof. | `never_executed` needs the whole stream since the order's creation, which the service does not know. |
 | A timeout | Status 504. | With 202, `raise_for_status()` takes an unknown outcome for a success. |
-| Refunds | Number N has key N, also if it fails. | The command skips failed parts, so the key of a number depends on the history. Without a journal, a pruned failure would move a retry to another key. With the caller's keys, nothing limits the sum. The two numberings differ after a failure, so the command refuses an equal refund that has its number in the service's. |
+| Refunds | Number N has key N, also if it fails. | The command skips failed parts, so the key of a number depends on the history. Without a journal, a pruned failure would move a retry to another key. With the caller's keys, nothing limits the sum. The two numberings differ after a failure, so the command then refuses unless its journal has sent that failure and every later refund. A first rule compared only the refund with the same number, and missed two failures, another lane, and the command's retry of the service's failure. |
 | The feed's cursor | One position per stream, in each event. | One height for all streams needs the counters at that height, which gateways cannot prove for old blocks. An opaque cursor of 100,000 accounts has megabytes. |
 
 ## Measurement

@@ -344,12 +344,12 @@ pub enum RefundProblem {
     /// Another transaction is the refund with this number, or still can be.
     #[error("transaction {0} already refunds it. A further refund needs the next --refund-number")]
     AlreadyRefunded(TransactionId),
-    /// An equal refund has this number in the numbering of [`crate::OrderClient`], in which a failure uses up a number.
+    /// This refund of another journal, or of a [`crate::OrderClient`], has failed or follows a failed one.
     #[error(
-        "transaction {0} has refunded that amount, and has this number in `tilbury serve`, which also counts failed refunds. \
-         Pass --allow-repeat if this is a further refund"
+        "one of its refunds has failed, and this journal has not sent refund {0}. If `tilbury serve` has, continue there, \
+         because it numbers refunds differently. Otherwise check the paid refunds in a statement, and pass --allow-repeat"
     )]
-    RefundedByService(TransactionId),
+    AmbiguousNumber(TransactionId),
     /// The issuer has burned the original, and pays it out elsewhere.
     #[error("transaction {0} has redeemed it")]
     AlreadyRedeemed(TransactionId),

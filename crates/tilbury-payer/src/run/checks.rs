@@ -1,7 +1,7 @@
 //! The checks that precede the first part of a run, and each further one.
 
-use tilbury_client::GatewayPool;
-use tilbury_types::{Amount, KeyedReceiptId, Leg, ResultCode};
+use tilbury_client::{GatewayPool, StorageError};
+use tilbury_types::{Amount, Leg, ResultCode};
 
 use super::{ActiveBatch, Run};
 use crate::chain::Chain;
@@ -27,13 +27,15 @@ impl ActiveBatch {
         rows.iter().map(|row| (row.line_number, redemption.as_ref().unwrap_or(&row.leg).clone())).collect()
     }
 
-    /// Names the successful refund that equals `leg` and has the key of the service's refund `number`, if there is one.
-    fn find_service_refund(&self, journal: &Journal, number: usize, leg: &Leg) -> Option<RefundProblem> {
-        let key_id = self.batch.derive_key_id(number.checked_sub(1)?.try_into().ok()?)?;
-        let prefix = journal.compute_receipt_prefix(key_id);
-        let receipt = self.state.receipts.iter().find(|it| KeyedReceiptId::from_id(&it.id).prefix == prefix)?;
-        (receipt.is_success() && receipt.leg.as_ref() == Some(leg))
-            .then_some(RefundProblem::RefundedByService(receipt.id))
+    /// Names a refund that `journal` has not sent, and that has failed or follows a failure. It can be the service's, in
+    /// which a failure uses up a number, so the caller's number can mean another refund.
+    fn find_ambiguous_refund(&self, journal: &Journal) -> Result<Option<RefundProblem>, StorageError> {
+        for receipt in self.state.receipts.iter().skip_while(|receipt| receipt.is_success()) {
+            if journal.find_receipt_run(&receipt.id)?.is_none() {
+                return Ok(Some(RefundProblem::AmbiguousNumber(receipt.id)));
+            }
+        }
+        Ok(None)
     }
 
     /// Fails with the conflict of the batch's decision.
@@ -187,12 +189,13 @@ impl Run<'_> {
             if let (&BatchName::Refund { original_id, number }, Some(original)) = (&active.batch.name, &active.original)
             {
                 let &Row { line_number, ref leg } = rows[0];
-                let service_problem = active.find_service_refund(journal, number, leg);
-                let lock_problem =
-                    journal.find_refund_lock(leg)?.or(service_problem).filter(|_| !config.allows_repeats);
+                let ambiguity = active.find_ambiguous_refund(journal)?.filter(|_| !config.allows_repeats);
+                let lock_problem = journal.find_refund_lock(leg)?.filter(|_| !config.allows_repeats);
                 let repetition = rows.get(1).map(|row| RefundProblem::RepeatedInInput(row.line_number));
-                if let Some(problem) =
-                    original.check_refund(assets, (number, leg), &active.state).err().or(lock_problem).or(repetition)
+                if let Some(problem) = ambiguity
+                    .or(original.check_refund(assets, (number, leg), &active.state).err())
+                    .or(lock_problem)
+                    .or(repetition)
                 {
                     return Err(PayError::InvalidRefund { line_number, original_id, problem });
                 }

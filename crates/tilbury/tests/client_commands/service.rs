@@ -165,16 +165,17 @@ fn command_does_not_repeat_a_refund_whose_number_counts_a_failure() {
         let refund = json!({ "amount": "10", "deadline": deadline });
         summarize_response(replica.put_json(&format!("/v1/receipts/{id}/refunds/{number}"), &refund))
     };
-    assert_eq!(put_refund(1), "200 failed");
+    assert_eq!([put_refund(1), put_refund(2)], ["200 failed"; 2]);
     sender.run_transfer("--to TO --amount 100");
-    assert_eq!(put_refund(2), "200 paid");
-    let (balance, refund) = (
-        sender.fetch_balance(),
-        format!("--key recipient.key --to {} --refund {id} --refund-number 2 --amount 10", sender.address),
-    );
-    sender.assert_refused(&refund, "has this number in `tilbury serve`");
+    let refund = format!("--key recipient.key --to {} --refund {id} --amount 10", sender.address);
+    let assert_ambiguous =
+        |options: &str| sender.assert_refused(&format!("{refund} {options}"), "numbers refunds differently");
+    assert_ambiguous("--refund-number 1");
+    assert_eq!(put_refund(3), "200 paid");
+    let balance = sender.fetch_balance();
+    ["--refund-number 3", "--refund-number 2", "--refund-number 2 --lane 1"].into_iter().for_each(assert_ambiguous);
     assert_eq!(sender.fetch_balance(), balance);
-    sender.run_transfer(&format!("{refund} --allow-repeat"));
+    sender.run_transfer(&format!("{refund} --refund-number 2 --allow-repeat"));
     assert_ne!(sender.fetch_balance(), balance);
 }
 
