@@ -44,7 +44,8 @@ export interface SignedPayment {
  * `paid` (for a hold, `held`), `failed` and `expired` are proven and final; only after the last two is it safe to sign the payment anew.
  * The exception is a key that the command line retries: `failed` describes its latest attempt, so stop such retries before you use another key.
  * `unknown` means that no gateway proved a result in time: call `settlePayment` again.
- * `conflict` means that the idempotency key has executed with another payment or deadline. A payment with a key is never
+ * `conflict` means that the idempotency key has executed with another payment or deadline, or that the command line has placed its hold
+ * under another ID. A payment with a key is never
  * `expired`, because an earlier attempt can have executed: after `unknown`, sign it anew with the same key and deadline.
  */
 export type PaymentResult = { status: "paid" | "held" | "failed" | "conflict"; receipt: Receipt } | { status: "expired" | "unknown" };

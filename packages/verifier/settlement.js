@@ -102,10 +102,12 @@ async function pollGateway(client, gatewayUrl, payment, reportError) {
 async function fetchLatestAttempt(client, gatewayUrls, payment, receipt, reportError) {
   const fields = payment.keyedFields;
   for (let partIndex = 1; fields && !FINAL_RESULTS.includes(receipt.result); partIndex += 1) {
-    const { id, holdId, witness } = client.buildPayment({ ...fields, key: { ...fields.key, partIndex } });
+    const { id } = client.buildPayment({ ...fields, key: { ...fields.key, partIndex } });
     const answers = await Promise.all(gatewayUrls.map((gatewayUrl) => client.fetchKeyReceipt(gatewayUrl, id).catch(reportError)));
     if (!answers.some(Boolean)) return answers.includes(null) ? { payment, receipt } : undefined;
-    [payment, receipt] = [{ ...payment, id, holdId, witness }, answers.find(Boolean)];
+    receipt = answers.find(Boolean);
+    // A hold that a retry has placed has another ID than `payment.holdId`, so it is a conflict.
+    if (receipt.result !== "held") payment = { ...payment, id };
   }
   return { payment, receipt };
 }

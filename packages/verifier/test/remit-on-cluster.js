@@ -41,6 +41,19 @@ async function checkKeyedHold() {
   assert.equal(await fetchStatus(pay.signPayment(client, urls, signers[0], order)), "conflict");
 }
 
+async function checkRetriedHold() {
+  const order = { recipient: alice, asset: "KES", amount: "500", idempotencyKey: "retried", deadlineMs, holdUntilMs: deadlineMs };
+  const fundHolder = (amount) => fetchStatus(pay.signPayment(client, urls, signers[2], { recipient: bob, asset: "KES", amount }));
+  await fundHolder("5");
+  assert.equal(await fetchStatus(pay.signHold(client, urls, signers[1], order)), "failed");
+  await fundHolder("505");
+  // At the start of a second, the command gets the same expiry as the order.
+  await new Promise((resolve) => setTimeout(resolve, 1050 - (Date.now() % 1000)));
+  const expiry = `--deadline ${new Date(deadlineMs).toISOString()} --expires-in-s ${deadlineMs / 1000 - Math.ceil(Date.now() / 1000)}`;
+  runCommand(`hold create --key bob.key --batch retried --to ${alice} --amount 500 --asset KES ${expiry}`);
+  assert.equal(await fetchStatus(pay.signHold(client, urls, signers[1], order)), "conflict");
+}
+
 async function checkQuotes() {
   const [quote, otherQuote] = [19, 18].map((amount) => {
     const terms = `--customer ${alice} --amount 20 --asset KES --to ${bob} --payout-amount ${amount} --payout-asset KES`;
@@ -66,5 +79,6 @@ async function checkBulkPayments() {
 
 test("a till verifies the hold that one customer places, and the expiry of an unanswered request", checkRequestedHold);
 test("a key places one hold, and pays nothing else", checkKeyedHold);
+test("a hold that the command's retry has placed is a conflict", checkRetriedHold);
 test("one quote of an order is paid", checkQuotes);
 test("each of many orders is paid once", checkBulkPayments);
