@@ -8,6 +8,8 @@ fn balance_check_counts_account_prices_and_the_latest_block_also_in_a_dry_run() 
     let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
     let fees = "--asset USD --fee 0.01 --account-price 0.10";
     workspace.run_command(&format!("issuer set-fees {chain} --key devnet/keys/authority.key {fees}"));
+    // A proof has the state before its block, so the new fees are provable later than their receipt. This waits for that.
+    workspace.run_command(&format!("governance {chain}"));
     // The upgrade of the account costs one of the three fees.
     let format_transfer = |name: &str, recipient: &str, amounts: &[&str]| {
         let rows: String = amounts.iter().map(|amount| format!("{recipient},{amount}\n")).collect();
