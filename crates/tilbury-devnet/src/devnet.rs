@@ -19,7 +19,7 @@ use crate::cluster::{
 };
 use crate::files::{FORMAT_VERSION, create_directory, read_versioned_json, write_json};
 use crate::plan::FaultAction;
-use crate::plan::{ClusterOptions, ClusterPlan, LOCAL_HOST, NodePlan, Placement, ProcessName};
+use crate::plan::{ClusterOptions, ClusterPlan, Customer, LOCAL_HOST, NodePlan, Placement, ProcessName};
 
 const PLAN_FILE_NAME: &str = "devnet.json";
 const START_TIMEOUT: Duration = Duration::from_secs(300);
@@ -140,9 +140,15 @@ impl Devnet {
         self.cluster.directory.join(GENESIS_FILE_NAME)
     }
 
-    /// Returns the URL of each gateway.
+    /// Returns the path of the gateways' self-signed certificate, if access is restricted.
+    pub fn get_certificate_file(&self) -> Option<PathBuf> {
+        self.get_options().restricted.then(|| self.cluster.get_certificate_file())
+    }
+
+    /// Returns the URL of each gateway, with a token if access is restricted.
     pub fn list_gateway_urls(&self) -> Vec<String> {
-        self.cluster.plan.get_gateways().iter().map(NodePlan::get_api_url).collect()
+        let authorize_url = self.cluster.plan.create_url_authorizer(Customer::Developer);
+        self.cluster.plan.get_gateways().iter().map(NodePlan::get_api_url).map(authorize_url).collect()
     }
 
     /// Returns the URL of each edge.

@@ -12,7 +12,7 @@ use crate::files::write_file;
 const TLS_KEY_FILE_NAME: &str = "tls-key.pem";
 
 impl Cluster {
-    pub(super) fn get_certificate_file(&self) -> PathBuf {
+    pub(crate) fn get_certificate_file(&self) -> PathBuf {
         self.directory.join("certificate.pem")
     }
 

@@ -31,6 +31,8 @@ pub(crate) enum Customer {
     Payers(usize),
     /// It reads only this account.
     Merchant(Address),
+    /// The user of `devnet up`, who reads everything and pays.
+    Developer,
 }
 
 impl AccessPlan {
@@ -55,8 +57,10 @@ impl AccessPlan {
             Customer::Peer => ("peer".into(), 0, BTreeSet::new()),
             Customer::Payers(region_index) => (format!("payers-{region_index}"), u32::MAX, BTreeSet::new()),
             Customer::Merchant(address) => (address.to_string(), 0, [address].into()),
+            Customer::Developer => ("developer".into(), u32::MAX, BTreeSet::new()),
         };
-        let (chain_id, is_peer, key) = (self.chain_id, matches!(holder, Customer::Peer), self.derive_operator_key());
+        let is_peer = matches!(holder, Customer::Peer | Customer::Developer);
+        let (chain_id, key) = (self.chain_id, self.derive_operator_key());
         let grant = AccessGrant { chain_id, customer, expires_ms: u64::MAX, transfers_per_second, is_peer, accounts };
         let Ok(token) = AccessToken::sign(grant, key.get_address(), |message| Ok::<_, Infallible>(key.sign(message)));
         token

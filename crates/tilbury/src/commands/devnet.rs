@@ -128,8 +128,10 @@ async fn start_devnet(UpArguments { location, cluster }: UpArguments, output: Ou
     let server_url = [devnet.list_edge_urls(), devnet.list_gateway_urls()].concat().remove(0);
     let network = format!("--genesis {} --gateway {}", devnet.get_genesis_file().display(), server_url);
     let (key_file, recipient) = (accounts[0].key_file.display(), accounts[1].address);
+    let export = devnet.get_certificate_file().map(|path| format!("\n  export SSL_CERT_FILE={}", path.display()));
+    let export = export.unwrap_or_default();
     let instructions = format!(
-        "\n\nPay, receive and verify:\n  \
+        "\n\nPay, receive and verify:{export}\n  \
          tilbury transfer {network} --key {key_file} --to {recipient} --amount 12.50 --asset USD --reference order-1\n  \
          tilbury terminal {network} --state {directory}/terminal.db --address {recipient} --first-sequence 1 \
          --accept-any-invoice\n  \

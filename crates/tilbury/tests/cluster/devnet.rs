@@ -33,6 +33,20 @@ fn printed_commands_work_and_payment_survives_down_and_up() {
 }
 
 #[test]
+fn printed_commands_work_with_restricted_access() {
+    let workspace = Workspace::create();
+    let text = workspace.run_command(&format!("devnet up --dir net {SMALL_CLUSTER} --restricted"));
+    let certificate_file = text.lines().find_map(|line| line.strip_prefix("  export SSL_CERT_FILE="));
+    let commands: Vec<_> = text.lines().filter_map(|line| line.strip_prefix("  tilbury ")).collect();
+    let [transfer, terminal, light_init, light_sync, down] = commands[..] else { panic!("{text}") };
+    for arguments in [transfer, &format!("{terminal} --until-sequence 1"), light_init, light_sync, down] {
+        let mut command = workspace.build_command(arguments);
+        let output = command.env("SSL_CERT_FILE", certificate_file.expect(&text)).output().unwrap();
+        assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+}
+
+#[test]
 fn nodes_recover_from_each_fault() {
     let workspace = Workspace::create();
     let status = workspace.run_json_command(&format!("devnet up --dir net {SMALL_CLUSTER} --swaps 0"));
