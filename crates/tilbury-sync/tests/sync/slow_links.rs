@@ -157,6 +157,27 @@ fn slow_link_does_not_make_a_node_leave_the_last_holder_of_its_snapshot() {
 }
 
 #[test]
+fn holder_that_has_restarted_twice_replaces_a_silent_one() {
+    let mut cluster = start_join(2, 625_000);
+    cluster.seat_peers(0..2);
+    cluster.run_until(|cluster| cluster.peers[1].sent_size > 1 << 20);
+    // Each of its processes ends before it has answered.
+    cluster.peers[1].tamper = Box::new(|_, _| false);
+    for _ in 0..2 {
+        let request_count = cluster.peers[1].requests.len();
+        cluster.run_until(|cluster| cluster.peers[1].requests.len() > request_count);
+        cluster.disconnect_peer(1);
+        cluster.push_input(SyncInput::PeerConnected(get_key(1)));
+    }
+    cluster.peers[1].tamper = Box::new(|_, _| true);
+    (cluster.peers[0].bytes_per_second, cluster.bytes_per_second) = (0, UNLIMITED_RATE);
+    let stop_ms = cluster.get_elapsed_ms();
+    cluster.wait_for_end();
+    assert_eq!(cluster.snapshot_heights, [SNAPSHOT_HEIGHT]);
+    assert!(cluster.get_elapsed_ms() < stop_ms + 4000, "{} ms", cluster.get_elapsed_ms() - stop_ms);
+}
+
+#[test]
 fn holder_that_was_left_for_its_slowness_replaces_a_silent_successor() {
     let mut chain = CHAINS.1.clone();
     chain.extend_to(SNAPSHOT_HEIGHT + 5);
