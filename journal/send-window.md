@@ -95,3 +95,27 @@ The new builds also have that day's changes to the slot's critical path and to t
 
 The full `national-region-failure`, with 15 seats on 32 idle cores, refused nothing but missed its target: 2,317 ms in one run. The excess is in the first
 2 to 4 s of each episode, [probably from the region's proposers](starved-proposer.md).
+
+## A saturated machine
+
+`reference` and `stall-reserved-cores` put 65 nodes and 60,000 terminals on 32 cores. Both are worse than with e9de842. In `reference`, the whole excess is in the seven seconds after
+the election, while every terminal verifies the new set. There the validators together use 12 to 19 cores instead of 11 to 15, and the p99 of `submit_to_slot` is 894 to 1,103 ms instead of
+874 to 878. So transfers miss their slot, and we suspected that late echoes lower the delivery limit. Two changes were built, and [one patch](patches/low-load-minimum-and-late-proposal.patch) has both:
+
+- The limit's minimum is 1,024 instead of 256 once a gateway's load has been below 1,000/s for 3 s.
+- A proposal after a lost slot has at most a quarter of the capacity, because over 20 backups on saturated validators had built rivals of full size at once.
+
+Three alternating runs on an idle machine without IFMA; the changes were measured only together:
+
+| | c1a6f94d | with the patch |
+|---|--:|--:|
+| `reference`, p99 | 2,637; 2,011; 2,190 | 2,314; 2,232; 1,936 |
+| `national-region-failure`, p99 | 2,179; 2,259; 2,579 | 2,158; 2,226; 2,285 |
+| `stall-reserved-cores`, p50 | 20,198; 13,491; 17,485 | 19,379; 20,096; 14,797 |
+| the same, refused | 2,988; 0; 0 | 447; 0; 0 |
+| the same, violations of P4's limit for trailing | 2; 0; 2 | 2; 5; 1 |
+
+Every median with the patch is within the range without it, so it was **rejected**: it adds a rate, a duration and a special case for no demonstrated gain. The cause of the excess
+remains unknown. An earlier form exempted a low load from the limit entirely, and starved retries.
+
+Other journal entries call the build with this patch 5cc0b29b. Apart from the patch, its nodes are those of b9d3ef51.
