@@ -2,6 +2,84 @@
 
 An independent check of [the promises](../docs/promises.md), by a model that wrote none of the product or the checker.
 
+## Protocol version 4, on 5cc0b29b
+
+**`bench` and the history checker passed all seven runs**, once each, with 1.68 million transfers. None was unresolved or refused, and the lag was at most 3.
+The only defect found is [an error code](#a-wrong-error-code). The check used a supplied release build.
+
+```sh
+tilbury bench --network benchmarks/scenarios/reference-network.json --mix national --rate 1000 \
+    --validators 7 --standby 2 --gateways 2 --accounts 20000 --terminals 100 --epoch-length 40 \
+    --snapshot-interval 64 --retention-mib 16 --duration-s 240 --drain-timeout-s 90 --history history --seed SEED FLAGS
+cd checker && .venv/bin/python -m history_checker ../history --exhaustive
+```
+
+| seed | `FLAGS` | transfers | handoff proofs | quorum losses | longest gap under P4 | P4 applied |
+|--:|---|--:|--:|--:|--:|--:|
+| 4221 | `--random-faults 4 --edges 2` | 240,074 | 6 | 12 | 1.66 s | 59% |
+| 4222 | `--random-faults 6 --vote-delay-ms 200` | 239,516 | 4 | 11 | 1.57 s | 37% |
+| 4223 | `--random-faults 4 --restricted` | 240,014 | 5 | 10 | 1.04 s | 48% |
+| 4211 | `--random-faults 6 --edges 2`, extended | 240,358 | 7 | 12 | 1.51 s | 60% |
+| 4212 | the same | 240,479 | 8 | 8 | 1.25 s | 71% |
+| 4213 | the same | 240,468 | 5 | 14 | 1.24 s | 42% |
+| 4214 | the same | 240,411 | 7 | 8 | 1.10 s | 62% |
+
+The faults were 83 kills, 49 pauses, 30 partitions, 17 wipes and 15 restarts of everyone. Outages delayed the chain, so each run ended before 2 to 4 of its faults were due.
+Each run had 4 cores of a busy 32-core virtual machine, and shared a disk with [the soak](soak.md).
+
+### The extended runs
+
+`bench` sends no holds or atomic transactions, and has no sink or archive. So a script, which is not in the repository, ran those beside it with the real commands. These runs last
+40 s longer without load, and kill or pause an edge every 35 s. A second script compared each result with the receipts of the checker's replay. It exempts the commands' receipts
+from `ledger/unsubmitted_transfer`, because `bench` has not recorded their submission. Every other rule is unchanged.
+
+| feature | faults besides those of `bench` | result |
+|---|---|---|
+| Holds | SIGKILL to commands at random times, and then the same command again: 777 kills for this row and the next two | 838 were placed once each. 420 were captured and 212 released, as the commands reported; 206 expired |
+| Atomic exchanges | two customers accept at once, and the dealer can pay only one | 506 executed both legs in one block, and 506 neither, as the commands reported |
+| Named transfers | | 506 were paid once each. In addition, 90% of the transactions of `bench` have a key |
+| Two bridges on one PostgreSQL sink | 149 kills of a bridge; 20 immediate shutdowns of the server | All 6,620 rows and all balances equal the chain's |
+| A third gateway that uploads to an archive directory, and keeps 16 MiB of receipts | 29 kills | `replay --allocations` passed, and its 942,449 rows equal the checker's receipts. A new bridge that used only this gateway after its pruning stored all 6,620 payments |
+| State files, in all seven runs | | Nodes started from a snapshot 227 times, 161 of them with deltas, and downloaded one twice. All their later final blocks are the chain's |
+
+Run 4211 executed no exchange. The script funded the dealers with a second file without `--batch`, which `transfer` refused as `possible_repeat`, as documented. Run 4214 was added for that reason.
+A rehearsal of 100 s without random faults had the same mistake, and passed too.
+
+**The record lacks** 45 seats, separate machines, power loss, gray failures, Byzantine validators, lying gateways or edges, damaged state files, an S3 archive, a restored sink, hash locks,
+requested holds, commit certificates, governance transactions, the payment service, webhooks, the upgrade and the contract. The checker reads no state file, and no proof that a command or a sink's bridge accepted.
+
+### The checks can fail
+
+All 11 changes were reported. The first seven were made one at a time to the record of run 4221, and the others together to that of run 4212.
+
+| change | reported as |
+|---|---|
+| the hash of a gateway's final block | `P1/conflicting_block` |
+| the height that a payer was told | `P2/lost_transfer` |
+| one bit of an accepted proof | `P3/invalid_proof`, `P5/missing_release` |
+| the partitions deleted from the list of faults | `P4/trailing_node` |
+| a release printed twice | `P5/double_release` |
+| one unit added to a payout | `P5/wrong_payout` |
+| one bit of a block's transactions | `ledger/invalid_block` |
+| a failed exchange reported as paid; one unit added to a capture; a sink's row deleted | three mismatches in the second script |
+| one bit of an archived receipt object | `replay` names the object and the block, and fails |
+
+### A wrong error code
+
+If no gateway is usable, `hold capture` and `hold release` fail with the code `other`. `transfer` and `hold create` then fail with `chain_unavailable`, which
+[tells a script to run the command again](../docs/payments.md#errors). It happened six times during stalls, and lost nothing. To reproduce it, create a hold on a `devnet`, run `devnet down`, and
+run `tilbury --json hold capture`. By reading, `fetch_state` in `commands/hold.rs` returns the client's error without converting it to a `PayError`.
+
+### Changed tests
+
+**c1a6f94d leaves its test as strict for the balance check**, by reading. It adds `tilbury governance` after `set-fees`, which waits until a proof has the new fees. No assertion or amount changes, and no wait
+precedes the last assertion, that the check counts the latest block. That command also stores the list of assets, but the list has no account prices, so `transfer` must still fetch them.
+
+The test no longer runs a `transfer` directly after `set-fees`. Such a transfer can use the previous fees in its check. That breaks no promise, because a rise is charged only 600 s later.
+
+An earlier model checked 4e62b4a0. Only this summary of its notes remains, and it was not verified again: four fault runs had no loss and no wrong proven answer, and 14 of 14 tamperings
+were reported. Its review of the test changes from 4e62b4a0 to 9d3f4c9c found no weaker fault test.
+
 ## Protocol version 2
 
 A model that wrote none of the product read the consensus crate, recorded clients under faults, and reviewed the changed tests. The sections after this one are about version 1.
