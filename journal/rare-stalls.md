@@ -93,3 +93,12 @@ pass by chance, because any further message gives a seed another course.
 - That D and the recovery's wait were harmless as first written. The independent review found that one Byzantine seat could delay every
   proposal by 200 ms with an invented hold, and every recovery to 24 s by going silent repeatedly. The simulated colluders do
   neither. D now applies only without the previous slot's certificate, and the wait is at most 6 s.
+
+## Protocol version 4
+
+Of the seeds 3000000..3100000, b9d3ef51 passes 99,998. No seed violated a safety check.
+
+| seed | failure | cause, from its log |
+|--:|---|---|
+| 3003144, 3039848 | no final block for 7.4 and 10.2 s | The upgrade from version 1 delays finality until past a handoff. Then 4 of the 10 incoming seats crash, so the new term has no quorum. The check takes its sets from the final chain, which lacks that election, and so expects progress. P4 does not apply in that window, but the simulator applies it earlier than the promise does. The check was left as it is, so both seeds still fail. |
+| 2014699, of an earlier range | 3,025 ms instead of 3,000 | Two rival roots, with one Byzantine seat of 10 and round trips of 296 ms. It is a known issue with a test. |
