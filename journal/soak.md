@@ -2,8 +2,8 @@
 
 Do a node's memory, its disk and the p99 stay flat under rotations, faults, expiring keys and pruning? A model that wrote none of the product ran 5cc0b29b once. Three attempts on earlier commits were cut short.
 
-- **The p99 is flat**: 1.97 to 2.11 s without faults. Three of those six periods miss the target of 2.0 s.
-- **Memory is not flat.** From minutes 5–10 to minutes 55–60, a validator and a gateway each grew by about 490 MiB.
+- **The p99 is flat**: 1.97 to 2.11 s without faults. Three of those six periods miss the target of 2.0 s, and one equals it.
+- **Memory is not flat.** From minutes 5–10 to minutes 55–60, a validator and a gateway each grew by about 490 MiB. The workload's [state grows](#why-memory-and-disk-grow).
 - **The disk is not flat.** Snapshots grow with the state. Receipts are flat, and the block log has one step.
 - `bench` found no violation in 72.0 million transfers, of which none was refused or unresolved. The 23 handoffs lost no slot, and the lag was at most 3.
 
@@ -61,10 +61,24 @@ Recipients also get balances in further assets, which were not counted. A snapsh
   The restarted gateway had 81 MiB less than `gateway-0`, so the run cannot exclude a leak of that size in a gateway.
 - **Keys expire.** The run used about 52 million, whose 16-byte digests alone would be twice the last snapshot.
 - **Pruning works.** Each node wrote about 12 GB of blocks. The median size of its log was 832 to 887 MiB until minute 35, and 954 to 1,018 MiB afterwards. That exceeds `--retention-mib`, because a node keeps every block since its older
-  snapshot, and the larger state gets fewer snapshots.
+  snapshot, and from height 2,600 on it wrote one per 200 blocks instead of two.
+
+A control run had no new accounts and no keys; its invoices still expire in the key table. It used `--no-terminal-percent 0 --keyed-percent 0 --duration-s 840 --seed 4202`, without faults, and had no violation.
+
+| minutes | p99, ms | validator memory | gateway memory | validator disk | gateway disk |
+|---|--:|--:|--:|--:|--:|
+| 4–6 | 2,101 | 976 | 1,174 | 1,197 | 2,174 |
+| 6–8 | 2,080 | 985 | 1,184 | 1,180 | 2,150 |
+| 8–10 | 2,010 | 989 | 1,190 | 1,226 | 2,193 |
+| 10–12 | 2,002 | 1,007 | 1,192 | 1,163 | 2,220 |
+| 12–14 | 2,027 | 1,003 | 1,192 | 1,245 | 2,243 |
+
+From the first row to the last, the seven nodes' memory changed by -1 to 31 MiB. That agrees with the explanation, but 14 minutes cannot exclude a slow leak.
 
 ## Limits
 
 - It is one run, with 4 seats on one machine. It has no history, so only `bench` judged it. Only the size limits caused pruning, and no key of a day expired.
 - `bench` warned that the fleet was a bottleneck. The p99 of its verification queueing, 159 ms, is part of the latency.
 - The bridge's directory grew linearly to 358 MiB, and a terminal's to 204 MiB. Those include their output, which `bench` keeps.
+- The report's p99 for transfers without a terminal is 18.2 s. By reading, the median of two gateways is the later one, so the figure includes the 20 s for which `gateway-1` was killed.
+- Its p99 of `failover_ms` is 19.0 s, although no payment took more than 9.3 s. That figure ends only at a terminal's next audit or payment. It was not examined further.
