@@ -68,7 +68,7 @@ All 11 changes were reported. The first seven were made one at a time to the rec
 
 If no gateway is usable, `hold capture` and `hold release` fail with the code `other`. `transfer` and `hold create` then fail with `chain_unavailable`, which
 [tells a script to run the command again](../docs/payments.md#errors). It happened six times during stalls, and lost nothing. To reproduce it, create a hold on a `devnet`, run `devnet down`, and
-run `tilbury --json hold capture`. By reading, `fetch_state` in `commands/hold.rs` returns the client's error without converting it to a `PayError`.
+run `tilbury --json hold capture`. By reading, `fetch_state` in `commands/hold.rs` returns the client's error without converting it to a `PayError`. It was fixed after this check, with a test.
 
 ### Changed tests
 

@@ -118,4 +118,4 @@ Three alternating runs on an idle machine without IFMA; the changes were measure
 Every median with the patch is within the range without it, so it was **rejected**: it adds a rate, a duration and a special case for no demonstrated gain. The cause of the excess
 remains unknown. An earlier form exempted a low load from the limit entirely, and starved retries.
 
-Other journal entries call the build with this patch 5cc0b29b. Apart from the patch, its nodes are those of b9d3ef51.
+The [soak](soak.md), the [promise check](promise-check.md) and the [reproductions](reproductions.md) used 5cc0b29b, which is not in the history. Its nodes are those of b9d3ef51 with this patch.

@@ -193,7 +193,11 @@ fn print_state(
 /// Returns the state of the hold `id`, and a list that has its asset.
 fn fetch_state(chain: &ChainArguments, id: HoldId, output: Output) -> anyhow::Result<(HoldState, AssetList)> {
     let (genesis, mut assets) = chain.genesis.read_chain()?;
-    let state = chain.run_query(&genesis, output, async |client| client.fetch_hold(id).await)?;
+    let result = chain.run_query(&genesis, output, async |client| client.fetch_hold(id).await);
+    let state = result.map_err(|error| match error.downcast() {
+        Ok(error) => PayError::Client(error).into(),
+        Err(error) => error,
+    })?;
     let state = state.ok_or(PayError::from(HoldError::UnknownHold(id)))?;
     if usize::from(state.transfer.asset.0) >= assets.records.len() {
         chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;

@@ -125,3 +125,17 @@ fn terminal_verifies_a_requested_hold_and_reports_its_capture_and_refund() {
     let fields = ["kind", "amount", "result", "purpose", "related_id"];
     assert_eq!(select_fields(statement["entries"].as_array().unwrap(), &fields), expected);
 }
+
+#[test]
+fn ending_a_hold_without_a_gateway_has_the_code_chain_unavailable() {
+    let Corridor { cluster, .. } = &Corridor::start();
+    // A bound socket that does not listen refuses connections, and keeps its port from other tests.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let chain_arguments = cluster.format_chain_arguments();
+    let (genesis, _) = chain_arguments.split_once(" --gateway").unwrap();
+    let (hold_id, address) = ("ab".repeat(16), socket.local_addr().unwrap());
+    let arguments = format!("hold release --key bob.key --hold {hold_id} {genesis} --gateway http://{address}");
+    let (exit_code, error) = cluster.workspace.run_until_error(&arguments);
+    assert_eq!((exit_code, &error["code"]), (1, &json!("chain_unavailable")), "{error}");
+}
