@@ -118,4 +118,16 @@ Three alternating runs on an idle machine without IFMA; the changes were measure
 Every median with the patch is within the range without it, so it was **rejected**: it adds a rate, a duration and a special case for no demonstrated gain. The cause of the excess
 remains unknown. An earlier form exempted a low load from the limit entirely, and starved retries.
 
+The suspicion was then tested directly, by switching off each rule that can hold back or divert a gateway's batch. These are rotating runs of `reference` for 54 s:
+
+| b9d3ef51 | p99 |
+|---|--:|
+| unchanged | 2,146; 2,138; 2,637 |
+| relays only above 4,000/s, as in e9de842 | 2,322; 2,149; 1,942 |
+| an upload never counts as full | 2,024; 2,202; 1,974 |
+| both, and a delivery limit of at least 8,192 | 2,173; 2,086; 2,027 |
+
+The slow seconds remain in the last row, so **the delivery limit and the relays are not the cause**, or not the only one. The window of two blocks, the larger verification groups and
+the SDK's hedging were not tested.
+
 The [soak](soak.md), the [promise check](promise-check.md) and the [reproductions](reproductions.md) used 5cc0b29b, which is not in the history. Its nodes are those of b9d3ef51 with this patch.
