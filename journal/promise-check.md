@@ -48,6 +48,8 @@ A rehearsal of 100 s without random faults had the same mistake, and passed too.
 **The record lacks** 45 seats, separate machines, power loss, gray failures, Byzantine validators, lying gateways or edges, damaged state files, an S3 archive, a restored sink, hash locks,
 requested holds, commit certificates, governance transactions, the payment service, webhooks, the upgrade and the contract. The checker reads no state file, and no proof that a command or a sink's bridge accepted.
 
+The product's author repeated the same scripts on f3af4d03, the final code: seed 4231 with edges, 4232 with restricted access, and 4233 extended. All three passed at the first attempt.
+
 ### The checks can fail
 
 All 11 changes were reported. The first seven were made one at a time to the record of run 4221, and the others together to that of run 4212.

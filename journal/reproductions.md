@@ -42,6 +42,11 @@ These runs check that a case still detects its bug.
 The first adaptation of `stress/silent_source_hangs_snapshot_download` lost its trigger when holders began to keep pruned snapshots across a restart. On 5cc0b29b, it passed after
 0.7 s, because the other seats completed the same download. The final adaptation deletes those files, and exits with 2 if that download completes.
 
+## The final code
+
+The product's author repeated the suite on f3af4d03. 177 cases passed and none showed its bug. Three cases of the contract exited with 2, because they started before
+`anvil` was installed. They passed in one rerun.
+
 ## Adapted cases
 
 A case that uses a command, file or message that 0.4.0 has [changed](../CHANGELOG.md) runs as an adapted copy. A model that did not write the adaptation confirmed that each keeps
