@@ -31,3 +31,12 @@ delay the switch, and one must not. A vote key also runs in both binaries at onc
 
 The cases mostly wait. On 4 cores of a busy machine, the three releases took 76, 205 and 243 s, with 411 s of CPU time together. So the script runs the releases
 concurrently, and from 8 cores three tests of each.
+
+## A race at the start
+
+CI failed once on f72f3523, because the bridge of 0.2.0 had exited: "this database is new or a copy, and the lane has older payments". The test started each consumer and
+its payer together. The bridge needed 90 ms to create its database, and the first payment was in a block whose timestamp was not later. Refusing that lane is the documented behaviour.
+
+104 repetitions, up to 28 at once and most beside heavy disk writes, did not reproduce it. A wrapper that delays the start of `bridge` and `terminal` by 1 s did at the first attempt, and also failed
+`compound_receipts`. Both pass with that wrapper now that the tests wait for each consumer's `current` event. A failure also prints the consumer's standard error.
+Passing `--first-sequence 1` would have avoided the wait, but would no longer test a default start.

@@ -21,7 +21,41 @@ pub(crate) enum Consumer {
 }
 
 impl Consumer {
-    pub(crate) fn build_command(self, devnet: &Devnet, address: &str, gateway_urls: &[&str]) -> Command {
+    /// Starts the consumer with a new state, and returns once it accepts payments. A new database refuses a lane with a
+    /// payment that is older than itself, because another database may have processed that payment.
+    pub(crate) fn start_process(self, devnet: &Devnet, address: &str, gateway_urls: &[&str]) -> Process {
+        let output_path = devnet.get_path(&format!("{self:?}"));
+        let mut process = Process::spawn(&mut self.build_command(devnet, address, gateway_urls), &output_path);
+        if !matches!(self, Self::Npm) {
+            let is_current = |line: &String| serde_json::from_str::<Value>(line).unwrap()["event"] == "current";
+            wait_until(&format!("the consumer {self:?} is current"), || {
+                self.assert_running(devnet, &mut process);
+                self.read_output(devnet, "out").iter().any(is_current)
+            });
+        }
+        process
+    }
+
+    /// Returns the sequence numbers of the payments that the consumer has reported.
+    pub(crate) fn read_sequences(self, devnet: &Devnet) -> Vec<u64> {
+        self.read_output(devnet, "out").iter().filter_map(|line| self.parse_sequence(line)).collect()
+    }
+
+    /// Returns the index of the account that pays this consumer, and the consumer's address.
+    fn get_accounts(self, status: &Value) -> (usize, &str) {
+        let payer_index = 2 * self as usize;
+        (payer_index, status["accounts"][payer_index + 1]["address"].as_str().unwrap())
+    }
+
+    fn assert_running(self, devnet: &Devnet, process: &mut Process) {
+        assert!(process.is_running(), "the consumer {self:?} has exited: {}", self.read_output(devnet, "err").concat());
+    }
+
+    fn read_output(self, devnet: &Devnet, extension: &str) -> Vec<String> {
+        read_lines(&devnet.get_path(&format!("{self:?}.{extension}")))
+    }
+
+    fn build_command(self, devnet: &Devnet, address: &str, gateway_urls: &[&str]) -> Command {
         let build_released_command = |version, subcommand| {
             let options = format!("--state {self:?}.db --address {address} {}", format_chain_options(gateway_urls));
             devnet.build_command(version, &format!("{subcommand} {options}"))
@@ -42,7 +76,7 @@ impl Consumer {
     }
 
     /// Returns the sequence number of the payment that the output `line` reports.
-    pub(crate) fn parse_sequence(self, line: &str) -> Option<u64> {
+    fn parse_sequence(self, line: &str) -> Option<u64> {
         let expected_event = match self {
             Self::Terminal | Self::FirstTerminal => "released",
             Self::Bridge => "paid",
@@ -57,15 +91,22 @@ fn format_chain_options(gateway_urls: &[&str]) -> String {
     format!("--genesis net/genesis.json --gateway {}", gateway_urls.join(","))
 }
 
+fn get_gateway_urls(status: &Value) -> Vec<&str> {
+    status["gateway_urls"].as_array().unwrap().iter().map(|url| url.as_str().unwrap()).collect()
+}
+
 /// Pays files of transfers until `is_stopped`. Then checks that `consumer` has acted on each exactly once, and returns
 /// their number.
-fn run_payments(devnet: &Devnet, status: &Value, consumer: Consumer, is_stopped: &AtomicBool) -> u64 {
-    let payer_index = 2 * consumer as usize;
+fn run_payments(
+    devnet: &Devnet,
+    status: &Value,
+    consumer: Consumer,
+    mut process: Process,
+    is_stopped: &AtomicBool,
+) -> u64 {
+    let (payer_index, recipient) = consumer.get_accounts(status);
     let column = if matches!(consumer, Consumer::Bridge) { "partner_address" } else { "reference" };
-    let urls: Vec<_> = status["gateway_urls"].as_array().unwrap().iter().map(|url| url.as_str().unwrap()).collect();
-    let recipient = status["accounts"][payer_index + 1]["address"].as_str().unwrap();
-    let output_path = devnet.get_path(&format!("{consumer:?}"));
-    let mut process = Process::spawn(&mut consumer.build_command(devnet, recipient, &urls), &output_path);
+    let urls = get_gateway_urls(status);
 
     let mut payment_count = 0;
     while !is_stopped.load(Ordering::Relaxed) {
@@ -77,15 +118,11 @@ fn run_payments(devnet: &Devnet, status: &Value, consumer: Consumer, is_stopped:
         devnet.run_command(Released, &format!("transfer {} {options}", format_chain_options(&urls)));
         payment_count += ROW_COUNT;
     }
-    let read_sequences = || -> Vec<u64> {
-        let lines = read_lines(&output_path.with_added_extension("out"));
-        lines.iter().filter_map(|line| consumer.parse_sequence(line)).collect()
-    };
     wait_until(&format!("the consumer {consumer:?} has {payment_count} payments"), || {
-        assert!(process.is_running(), "the consumer {consumer:?} has exited");
-        read_sequences().len() as u64 >= payment_count
+        consumer.assert_running(devnet, &mut process);
+        consumer.read_sequences(devnet).len() as u64 >= payment_count
     });
-    assert_eq!(read_sequences(), (1..=payment_count).collect::<Vec<_>>());
+    assert_eq!(consumer.read_sequences(devnet), (1..=payment_count).collect::<Vec<_>>());
     payment_count
 }
 
@@ -113,8 +150,14 @@ pub(crate) fn run_with_consumers<T>(
     std::thread::scope(|scope| {
         let stop_guard = StopGuard(is_stopped);
         let consumers = [Consumer::Terminal, Consumer::Bridge, Consumer::Npm].iter().chain(extra_consumers);
-        let payers =
-            Vec::from_iter(consumers.map(|it| scope.spawn(move || run_payments(devnet, status, *it, is_stopped))));
+        let starts = Vec::from_iter(consumers.map(|&consumer| {
+            let (_, address) = consumer.get_accounts(status);
+            scope.spawn(move || (consumer, consumer.start_process(devnet, address, &get_gateway_urls(status))))
+        }));
+        let payers = Vec::from_iter(starts.into_iter().map(|start| {
+            let (consumer, process) = start.join().unwrap();
+            scope.spawn(move || run_payments(devnet, status, consumer, process, is_stopped))
+        }));
         let output = task();
         drop(stop_guard);
         (output, payers.into_iter().map(|payer| payer.join().unwrap()).sum())

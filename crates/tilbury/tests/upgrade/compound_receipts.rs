@@ -9,7 +9,7 @@ use tilbury_types::{
 
 use crate::clients::Consumer;
 use crate::cluster::Version::{Current, Released};
-use crate::cluster::{Devnet, Process, read_lines, wait_until};
+use crate::cluster::{Devnet, wait_until};
 
 const USD: AssetId = AssetId(1);
 
@@ -71,13 +71,8 @@ fn released_clients_verify_the_receipts_of_compound_transactions_and_rewards() {
     submit_compound(&devnet, &url, &[&authority], Compound::new(None, vec![quota]));
     ["\"burn\"", "unknown_35"].into_iter().for_each(|text| wait_for_entry(&authority, text));
 
-    let consumers = [Consumer::Terminal, Consumer::Npm].map(|consumer| {
-        let (mut command, path) = (
-            consumer.build_command(&devnet, &merchant.get_address().to_string(), &[&url]),
-            devnet.get_path(&format!("{consumer:?}")),
-        );
-        (consumer, Process::spawn(&mut command, &path), path.with_added_extension("out"))
-    });
+    let consumers = [Consumer::Terminal, Consumer::Npm]
+        .map(|consumer| (consumer, consumer.start_process(&devnet, &merchant.get_address().to_string(), &[&url])));
     let invoice = Leg::PayInvoice { transfer: build_transfer("second"), expiry_s: deadline_s };
     let [captured, released, expiring] = [
         ("captured", deadline_s),
@@ -111,13 +106,11 @@ fn released_clients_verify_the_receipts_of_compound_transactions_and_rewards() {
         &[&merchant, &customer, &authority],
         Compound { instructions, ..Compound::default() },
     );
-    for (consumer, _process, path) in &consumers {
-        let read_sequences =
-            || Vec::from_iter(read_lines(path).iter().filter_map(|line| consumer.parse_sequence(line)));
+    for (consumer, _process) in &consumers {
         wait_until(&format!("the consumer {consumer:?} has three transfers and a capture"), || {
-            read_sequences().len() >= 4
+            consumer.read_sequences(&devnet).len() >= 4
         });
-        assert_eq!(read_sequences(), [1, 2, 3, 4]);
+        assert_eq!(consumer.read_sequences(&devnet), [1, 2, 3, 4]);
     }
     for (key, code) in [
         (&merchant, 29),
