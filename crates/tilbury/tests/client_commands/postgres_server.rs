@@ -1,11 +1,11 @@
 //! A PostgreSQL server from Debian's package, on a loopback port, which accepts only TLS with a password.
 
-use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, Uid, User};
+use tilbury_devnet::PortLease;
 
 use crate::workspace::{Workspace, wait_until};
 
@@ -14,7 +14,7 @@ const PASSWORD: &str = "correct-horse";
 pub(crate) struct PostgresServer {
     /// It has the server's certificate as `server.crt`.
     pub(crate) workspace: Workspace,
-    port: u16,
+    port_lease: PortLease,
     /// The owner of the server, which refuses to run as root.
     user: Option<User>,
     process: Option<Child>,
@@ -22,7 +22,8 @@ pub(crate) struct PostgresServer {
 
 impl PostgresServer {
     pub(crate) fn start() -> Self {
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let port_lease = PortLease::acquire(1).unwrap();
+        let port = port_lease.get_ports()[0];
         let user = Uid::effective().is_root().then(|| User::from_name("nobody").unwrap().unwrap());
         let (workspace, identity) =
             (Workspace::create(), rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
@@ -32,7 +33,7 @@ impl PostgresServer {
         for (user, name) in user.iter().cycle().zip(["", "server.crt", "server.key", "password"]) {
             std::os::unix::fs::chown(workspace.get_path(name), Some(user.uid.as_raw()), None).unwrap();
         }
-        let mut server = Self { workspace, port, user, process: None };
+        let mut server = Self { workspace, port_lease, user, process: None };
         let output = server
             .build_command("initdb")
             .args(["--no-sync", "--username=bridge", "--pwfile=password", "data"])
@@ -74,7 +75,7 @@ impl PostgresServer {
     }
 
     pub(crate) fn format_url(&self) -> String {
-        format!("postgres://bridge:{PASSWORD}@127.0.0.1:{}/postgres?sslmode=require", self.port)
+        format!("postgres://bridge:{PASSWORD}@127.0.0.1:{}/postgres?sslmode=require", self.port_lease.get_ports()[0])
     }
 
     /// Returns the SQL statements that replace the database's objects with their present state.
