@@ -22,7 +22,7 @@ fn single_payments_reach_every_kind_of_verifier() {
     let terminal =
         format!("terminal {chain} --state till.db --address {merchant} --lane 7 --finality commit --cross-check");
     let mut terminal = workspace.spawn_command(&format!("{terminal} --until-sequence 2"), "terminal.out");
-    wait_until("the terminal has subscribed", || !workspace.read_output("terminal.out").is_empty());
+    workspace.wait_for_consumer("terminal.out");
     workspace.run_command("invoice --genesis genesis.json --state till.db --reference INV-1 --amount 12.5 --asset USD");
     let pay_invoice = format!("{transfer} --to {merchant} --lane 7 --amount 12.50 --reference INV-1");
     let first = workspace.run_command(&format!("{pay_invoice} --batch order-1 --proof payment.proof")).remove(0);

@@ -72,8 +72,7 @@ impl Sender {
     /// Starts the consumer `arguments`, and waits until it is current.
     pub(crate) fn start_consumer(&self, arguments: &str, output_name: &str) -> Process {
         let process = self.workspace.spawn_command(&self.format_consumer(arguments), output_name);
-        let is_current = || self.workspace.read_output(output_name).iter().any(|line| line["event"] == "current");
-        wait_until("the consumer is current", is_current);
+        self.workspace.wait_for_consumer(output_name);
         process
     }
 

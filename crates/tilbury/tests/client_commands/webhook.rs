@@ -20,7 +20,7 @@ fn failing_receiver_acts_on_each_payment_once_and_in_order_across_a_crash() {
     workspace.write_secret_file("secret", WEBHOOK_SECRET);
 
     let process = workspace.spawn_command(&bridge, "bridge.out");
-    wait_until("the bridge has subscribed", || !workspace.read_output("bridge.out").is_empty());
+    workspace.wait_for_consumer("bridge.out");
     workspace.run_command(&format!("transfer {chain} --key payer.key --asset USD --file rows.csv"));
     wait_until("three payments are delivered", || receiver.read_state().1.len() >= 3);
     drop(process);
@@ -49,7 +49,7 @@ fn webhook_sends_a_new_asset_in_its_own_unit_despite_a_hangup_and_a_closed_stand
     command.env("XDG_STATE_HOME", workspace.get_path("till-state")).stderr(std::io::pipe().unwrap().1);
     let mut terminal =
         Process(command.stdout(std::fs::File::create(workspace.get_path("till.out")).unwrap()).spawn().unwrap());
-    wait_until("the terminal has subscribed", || !workspace.read_output("till.out").is_empty());
+    workspace.wait_for_consumer("till.out");
     assert!(
         std::process::Command::new("sh")
             .args(["-c", &format!("kill -HUP {}", terminal.0.id())])

@@ -85,6 +85,13 @@ impl Workspace {
         parse_lines(&self.read_file(output_name))
     }
 
+    /// Waits until the consumer with `output_name` is current. Before that, a payment can enter a block whose timestamp
+    /// precedes the consumer's start, and a new database refuses a lane with such a payment.
+    pub(crate) fn wait_for_consumer(&self, output_name: &str) {
+        let is_current = || self.read_output(output_name).iter().any(|line| line["event"] == "current");
+        wait_until(&format!("the consumer of {output_name} is current"), is_current);
+    }
+
     pub(crate) fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tilbury"));
         command.env("XDG_STATE_HOME", self.get_path("state")).env("SOFTHSM2_CONF", self.get_path("softhsm2.conf"));

@@ -46,6 +46,7 @@ fn operators_start_a_chain_that_elects_a_newcomer_and_pays_a_payroll() {
     let terminal = format!("terminal {chain} --state till.db --address {merchant} --invoices payroll.csv");
     let mut terminal =
         workspace.spawn_command(&format!("{terminal} --until-sequence {TERMINAL_ROW_COUNT}"), "till.out");
+    workspace.wait_for_consumer("till.out");
     let summary = workspace.run_command(&format!("transfer {chain} --key payer.key --file payroll.csv")).pop().unwrap();
     assert_eq!(summary["paid_count"], TERMINAL_ROW_COUNT + BRIDGE_ROW_COUNT);
     wait_until("the terminal has exited", || terminal.poll_success().is_some());
