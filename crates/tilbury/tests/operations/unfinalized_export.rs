@@ -13,7 +13,8 @@ const COMMIT_TAG: u8 = 3;
 
 /// Makes two payments, and rewrites the validator's data so that the second is committed but not final. Returns that one.
 fn halt_at_committed_payment(workspace: &Workspace, is_block_stored: bool) -> (Network<'_>, Value) {
-    let mut network = Network::prepare_ceremony(workspace, 1, "");
+    // No term ends, so the block of a payment holds no receipt of a reward.
+    let mut network = Network::prepare_ceremony(workspace, 1, "parameters.epoch_length = 10000");
     network.assemble_genesis();
     network.start_nodes();
     let [_, payment] = ["1", "2"].map(|amount| network.pay_merchant(amount));
