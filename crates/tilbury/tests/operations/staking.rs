@@ -38,8 +38,8 @@ fn leaving_validator_withdraws_its_stake_after_the_unbonding_period() {
     });
     network.gateway.wait_for_blocks(4);
     network.run_staking_command(leaver, "withdraw --state light.state");
-    assert_eq!(network.fetch_candidate(leaver)["unbonding_stake"], "0.00");
     network.wait_for_balance(&owner, "TIL", "3000.00", "--state light.state");
+    assert_eq!(network.fetch_candidate(leaver)["unbonding_stake"], "0.00");
 }
 
 #[test]
