@@ -17,7 +17,7 @@ fn remittance_executes_whole_and_once_per_order() {
     assert_eq!(cluster.workspace.run_command("exchange show first.json --genesis genesis.json")[0], quote);
     write_quote("A", "--payout-amount 38800 --output second.json");
     write_quote("B", "--payout-amount 70000 --expires-in-s 3600 --output uncovered.json");
-    write_quote("C", "--payout-amount 1 --expires-in-s 2 --output expired.json");
+    let expiring_quote = write_quote("C", "--payout-amount 1 --expires-in-s 2 --output expired.json");
 
     let accept = "exchange accept --key payer.key --yes";
     corridor.assert_error("exchange accept --key payer.key first.json", 1, "not_confirmed");
@@ -40,6 +40,8 @@ fn remittance_executes_whole_and_once_per_order() {
 
     let balances = [(bob, "KES"), (agent, "USD"), (dealer, "USD")].map(|(it, asset)| corridor.fetch_amounts(it, asset));
     assert_eq!(balances.map(|[balance, ..]| balance), ["38710.00", "3.00", "300.00"]);
+    let expiry_ms = expiring_quote["expires_ms"].as_u64().unwrap();
+    crate::workspace::wait_until("the quote has expired", || tilbury_client::get_unix_time_ms() > expiry_ms);
     corridor.assert_error(&format!("{accept} expired.json"), 1, "quote_expired");
     assert_eq!(cluster.fetch_balance(1), "999697.00");
 }
