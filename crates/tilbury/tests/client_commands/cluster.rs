@@ -3,11 +3,13 @@
 use std::path::Path;
 
 use clap::Parser;
+use tilbury_api::{AccountView, paths};
+use tilbury_client::GatewayPool;
 use tilbury_devnet::{ClusterOptions, Devnet, FaultAction, ProcessGroup};
 use tilbury_types::Address;
 use tokio::runtime::Runtime;
 
-use crate::workspace::Workspace;
+use crate::workspace::{Workspace, wait_until};
 
 /// Each account has 1,000,000.00 USD, and transfers have no fee.
 const CLUSTER_ARGUMENTS: &str = "devnet --validators 4 --standby 1 --gateways 2 --slot-ms 250 --switch-delay 4 \
@@ -53,6 +55,23 @@ impl Cluster {
 
     pub(crate) fn format_chain_arguments(&self) -> String {
         format!("--genesis genesis.json {}", self.format_gateway_arguments())
+    }
+
+    /// Waits until the state of every gateway includes the blocks that are final at any of them. A command returns with the
+    /// fastest gateway's receipt, and a payer's check before it signs passes if the state of any gateway permits the payment.
+    pub(crate) fn wait_for_gateways(&self) {
+        let pool = GatewayPool::new(self.devnet.list_gateway_urls()).unwrap();
+        let statuses = pool.get_gateways().iter().map(|gateway| self.runtime.block_on(gateway.fetch_status()).unwrap());
+        let height = statuses.map(|status| status.finalized_height).max().unwrap();
+        let path = paths::fill_path(paths::ACCOUNT, self.get_address(0));
+        for gateway in pool.get_gateways() {
+            wait_until(&format!("{gateway} has the state of height {height}"), || {
+                // An account's `height` is that of the parent of the state's block.
+                self.runtime
+                    .block_on(gateway.fetch_json::<AccountView>(&path))
+                    .is_ok_and(|it| it.height.next() >= height)
+            });
+        }
     }
 
     /// Returns the proven USD balance of an account.

@@ -74,6 +74,7 @@ fn each_role_acts_only_within_its_rights() {
         (format!("{chain} --key devnet/keys/authority.key"), format!("transfer {issuer} --to {holder} --amount 0.50"));
 
     workspace.run_command(&format!("issuer freeze {issuer} --holder {holder}"));
+    cluster.wait_for_gateways();
     let controls = workspace.run_command(&format!("account show {holder} {}", cluster.format_gateway_arguments()));
     assert_eq!(controls[0]["frozen_assets"], json!(["EUR"]));
     assert!(workspace.run_failing_command(&payment).contains("recipient_frozen"));

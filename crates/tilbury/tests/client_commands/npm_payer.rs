@@ -14,6 +14,7 @@ fn npm_package_pays_and_proves_the_result() {
         workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
     }
     workspace.run_command(&format!("issuer mint {chain} --key issuer.key --asset EUR --amount 5"));
+    cluster.wait_for_gateways();
 
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packages/verifier/test/pay-on-cluster.js");
     let gateway_url = chain.rsplit(',').next().unwrap();

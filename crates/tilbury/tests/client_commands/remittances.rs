@@ -29,6 +29,7 @@ impl Corridor {
         corridor.run_command(&format!("authority add-asset --key devnet/keys/authority.key {asset}"));
         corridor.run_command("issuer mint --key issuer.key --asset KES --amount 100000");
         corridor.run_command("transfer --key issuer.key --asset KES --file funds.csv");
+        corridor.cluster.wait_for_gateways();
         corridor
     }
 
@@ -43,6 +44,7 @@ impl Corridor {
 
     #[track_caller]
     fn assert_error(&self, arguments: &str, expected_exit_code: i32, expected_code: &str) {
+        self.cluster.wait_for_gateways();
         let (exit_code, error) = self.cluster.workspace.run_until_error(&self.add_chain(arguments));
         assert_eq!((exit_code, &error["code"]), (expected_exit_code, &json!(expected_code)), "{error}");
     }

@@ -37,6 +37,7 @@ impl Sender {
         cluster
             .workspace
             .run_command(&format!("transfer {chain} --key payer.key --asset USD --to {address} --amount 10000"));
+        cluster.wait_for_gateways();
         Self { cluster, workspace, address, recipient }
     }
 

@@ -13,6 +13,7 @@ fn share_account(cluster: &Cluster, third_key: &str) -> [String; 3] {
     let signers = ["alice.key", "bob.key", third_key].map(|name| cluster.generate_key(name));
     let options = format!("{} --key payer.key --threshold 2", cluster.format_chain_arguments());
     cluster.workspace.run_command(&format!("account set-signers {options} --signer {}", signers.join(",")));
+    cluster.wait_for_gateways();
     signers
 }
 
@@ -105,6 +106,7 @@ fn token_key_signs_online_and_offline_and_helps_to_replace_a_lost_signer() {
     workspace.run_command(&format!("account set-signers {account} {signers} --unsigned signers.json"));
     sign_file(&cluster, "signers.json", &["alice.key", TOKEN_KEY]);
     workspace.run_command(&format!("transaction submit signers.json {chain}"));
+    cluster.wait_for_gateways();
 
     let payment =
         format!("transfer {account} --asset USD --to {} --amount 7 --key {TOKEN_KEY}", cluster.get_address(2));

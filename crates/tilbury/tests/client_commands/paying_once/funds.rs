@@ -25,6 +25,7 @@ fn balance_check_counts_account_prices_and_the_latest_block_also_in_a_dry_run() 
         assert!(error.ends_with("exceed the balance of 1000000.00 USD by 0.01"), "{error}");
     }
     workspace.run_command(&format_transfer("first.csv", &recipient, &["600000.00"]));
+    cluster.wait_for_gateways();
     let payment =
         format!("transfer {chain} --key payer.key --asset USD --to {recipient} --amount 500000 --batch second");
     let error = workspace.run_failing_command(&payment);
