@@ -105,6 +105,23 @@ impl<'a> Network<'a> {
         self.validators.iter().chain([&self.gateway]).for_each(|node| _ = node.wait_for_blocks(2));
     }
 
+    /// As [`Self::start_nodes`] for four validators, but no quorum exists before the gateway is connected, and the first
+    /// blocks need validator `archive_index`. With [`SHORT_RETENTION`], an archive that starts 2 s late finds block 1 pruned.
+    pub(crate) fn start_archives_first(&mut self, archive_index: usize) {
+        let [second_index, third_index, last_index] = [1, 2, 3].map(|offset| (archive_index + offset) % 4);
+        self.gateway.start_process();
+        self.validators[archive_index].start_process();
+        self.validators[second_index].start_process();
+        self.gateway.wait_for_status("has two peers", |status| status.peer_count == 2);
+        wait_until("the gateway runs consensus", || {
+            !self.gateway.find_log_entries("consensus state changed").is_empty()
+        });
+        self.validators[third_index].start_process();
+        self.validators[archive_index].wait_for_blocks(2);
+        self.validators[last_index].start_process();
+        self.validators.iter().chain([&self.gateway]).for_each(|node| _ = node.wait_for_blocks(2));
+    }
+
     /// Assembles a test network of four validators that trace their signatures. Every node has the keys of `config`.
     pub(crate) fn assemble_traced(workspace: &'a Workspace, ceremony_overrides: &str, config: &str) -> Self {
         let network = Self::prepare_ceremony(workspace, 4, &format!("is_test_network = true\n{ceremony_overrides}"));

@@ -141,7 +141,7 @@ fn gateway_takes_blocks_from_the_only_peer_that_retains_them() {
     let workspace = Workspace::create();
     let mut network = Network::assemble_traced(&workspace, "", SHORT_RETENTION);
     network.validators[3].set_config("storage.archive = true");
-    network.start_nodes();
+    network.start_archives_first(3);
     let payment = network.pay_merchant("7");
     wait_for_pruning(&network.validators[..3]);
     network.gateway.wipe_disk();

@@ -69,7 +69,7 @@ fn archive_restores_its_headers_and_terms_without_a_peer() {
     let workspace = Workspace::create();
     let mut network = Network::assemble_traced(&workspace, "", SHORT_RETENTION);
     network.gateway.set_config("storage.archive = true");
-    network.start_nodes();
+    network.start_archives_first(0);
     let finalized = network.gateway.wait_for_status("is in term 2", |status| status.term.0 >= 2).finalized;
     network.validators.iter_mut().chain([&mut network.gateway]).for_each(|node| node.stop_process());
     let archive = &mut network.gateway;
