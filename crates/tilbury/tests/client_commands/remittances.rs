@@ -29,7 +29,6 @@ impl Corridor {
         corridor.run_command(&format!("authority add-asset --key devnet/keys/authority.key {asset}"));
         corridor.run_command("issuer mint --key issuer.key --asset KES --amount 100000");
         corridor.run_command("transfer --key issuer.key --asset KES --file funds.csv");
-        corridor.cluster.wait_for_gateways();
         corridor
     }
 
@@ -37,14 +36,15 @@ impl Corridor {
         format!("{arguments} {}", self.cluster.format_chain_arguments())
     }
 
-    /// Returns the last line that a successful command prints.
+    /// Returns the last line that a successful command prints, once every gateway has its effect.
     fn run_command(&self, arguments: &str) -> Value {
-        self.cluster.workspace.run_command(&self.add_chain(arguments)).pop().unwrap()
+        let line = self.cluster.workspace.run_command(&self.add_chain(arguments)).pop().unwrap();
+        self.cluster.wait_for_gateways();
+        line
     }
 
     #[track_caller]
     fn assert_error(&self, arguments: &str, expected_exit_code: i32, expected_code: &str) {
-        self.cluster.wait_for_gateways();
         let (exit_code, error) = self.cluster.workspace.run_until_error(&self.add_chain(arguments));
         assert_eq!((exit_code, &error["code"]), (expected_exit_code, &json!(expected_code)), "{error}");
     }

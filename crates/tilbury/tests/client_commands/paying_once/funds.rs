@@ -40,6 +40,7 @@ fn machine_without_an_asset_list_uses_the_current_assets_and_fees() {
     let forget_assets = || std::fs::remove_dir_all(workspace.get_path("state")).unwrap();
     let asset = format!("--code GOLD --decimals 2 --fee 0 --account-price 0 --issuer {issuer}");
     workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
+    cluster.wait_for_gateways();
     forget_assets();
     workspace.write_file("payroll.csv", format!("January (GOLD)\nrecipient,amount\n{issuer},5\n"));
     let error = workspace.run_failing_command(&format!(
