@@ -10,6 +10,8 @@ use crate::workspace::{Process, Workspace, wait_until};
 
 const EPOCH_LENGTH: u64 = 200;
 static SHARED_CLUSTER: Mutex<Weak<Cluster>> = Mutex::new(Weak::new());
+/// Serializes the funding transfers. They share a journal, whose lock has no queue and a timeout of 60 s.
+static FUNDING_LOCK: Mutex<()> = Mutex::new(());
 
 /// A directory with `genesis.json`, the funded `payer.key`, and `recipient.key`.
 pub(crate) struct Sender {
@@ -34,9 +36,11 @@ impl Sender {
             tilbury_keys::read_account_key(&workspace.get_path(name)).unwrap().get_address().to_string()
         });
         let chain = cluster.format_chain_arguments();
+        let funding_guard = FUNDING_LOCK.lock().unwrap_or_else(|error| error.into_inner());
         cluster
             .workspace
             .run_command(&format!("transfer {chain} --key payer.key --asset USD --to {address} --amount 10000"));
+        drop(funding_guard);
         cluster.wait_for_gateways();
         Self { cluster, workspace, address, recipient }
     }
