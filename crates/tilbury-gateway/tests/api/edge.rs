@@ -15,10 +15,6 @@ use crate::lying_proxy::{GatewayPair, LyingProxy, forge_fee};
 use crate::scripted_chain::{EPOCH_LENGTH, NOW_MS, ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
 use crate::subscriber::Subscriber;
 
-fn start_honest_proxy(chain: &ScriptedChain) -> LyingProxy {
-    LyingProxy::start(&chain.address, |_, answer| vec![answer])
-}
-
 /// Starts an edge, and returns the proxy to its gateway, and a function that counts its answers by path prefix.
 fn start_observed_edge(chain: &mut ScriptedChain) -> (LyingProxy, impl Fn(&str) -> usize + use<>) {
     let paths = Arc::new(Mutex::new(Vec::new()));
@@ -84,8 +80,7 @@ async fn edge_answers_every_read_as_its_gateway_does() {
 #[tokio::test(flavor = "multi_thread")]
 async fn pause_and_death_of_either_gateway_interrupt_no_client() {
     let mut chain = ScriptedChain::start();
-    let mut proxies = vec![start_honest_proxy(&chain), start_honest_proxy(&chain)];
-    chain.start_edge(&[&proxies[0].address, &proxies[1].address]);
+    let mut proxies = Vec::from(GatewayPair::start_edge(&mut chain, |_, answer| vec![answer]).await.proxies);
     let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
     subscriber.assert_backlog(&[]).await;
     for height in 1..=3 {

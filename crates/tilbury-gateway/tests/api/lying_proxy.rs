@@ -113,7 +113,7 @@ async fn relay_messages(state: &ProxyState, uri: &Uri, mut client: WebSocket) ->
 /// The two gateways of an edge. The first whose answer an edit changes becomes the liar, so the edge's ranking, which
 /// depends on timing, cannot spare it the lie.
 pub(crate) struct GatewayPair {
-    _proxies: [LyingProxy; 2],
+    pub(crate) proxies: [LyingProxy; 2],
     liar_index: Arc<OnceLock<u64>>,
 }
 
@@ -138,7 +138,7 @@ impl GatewayPair {
         // The edge lacks only the heights that all its connected gateways lack.
         chain.wait_for_status(|status| status.missing_receipt_ranges.is_empty()).await;
         is_started.store(true, Ordering::Relaxed);
-        Self { _proxies: proxies, liar_index }
+        Self { proxies, liar_index }
     }
 
     pub(crate) fn has_lied(&self) -> bool {
