@@ -1,3 +1,5 @@
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Duration;
 
 use tilbury_client::{ClientError, GatewayPool, QueryClient, StorageError};
@@ -74,9 +76,13 @@ impl Sender {
         let (gateway, rows) = (MockGateway::start(&self.chain, fault), build_rows(amounts));
         let mut payer = self.open_payer(create_pool([&gateway]), PayerConfig { validity, ..Default::default() });
         let batch_name = get_default_batch();
+        let is_submitted = || gateway.get_received_count() > 0;
         tokio::select! {
+            biased;
+            // This precedes every poll of the run, which could otherwise record a result between two checks of `wait_until`.
+            () = poll_fn(|_| if is_submitted() { Poll::Ready(()) } else { Poll::Pending }) => {}
+            () = wait_until(is_submitted) => {}
             result = payer.pay_rows(&batch_name, &rows, drop) => drop(result.unwrap()),
-            () = wait_until(|| gateway.get_received_count() > 0) => {}
         }
     }
 }
