@@ -41,6 +41,8 @@ async fn seat_overtakes_the_backlog_of_an_unknown_peer_although_the_driver_is_de
         dialer.set_known_peers(vec![Endpoint { network_key: get_key(index), address }]);
     }
     wait_until(|| [&unknown, &seat].iter().all(|peer| peer.get_peers().contains(&get_key(0)))).await;
+    // A later `Event::Connected` would count as a message below.
+    wait_until(|| events.len() >= 2).await;
     let message =
         Outbound { to: vec![get_key(0)], priority: Priority::Consensus, expiry_us: u64::MAX, payload: "".into() };
     for (peer, message_count) in [(&unknown, 100), (&seat, 10)] {
