@@ -267,9 +267,10 @@ async fn check_frame_rate(first: Node, mut second: Node) {
 
 #[tokio::test]
 async fn limits_frame_rate() {
-    let first = Node::start(build_config(0, &[]));
+    let mut first = Node::start(build_config(0, &[]));
     datagrams::set_loss(&first, 100);
     let mut second = Node::start(build_config(1, &[&first]));
+    first.expect_connected(second.key).await;
     second.expect_connected(first.key).await;
     check_frame_rate(first, second).await;
 }
@@ -294,8 +295,11 @@ async fn link_delay_preserves_order_on_a_connection_and_extra_delay_does_not() {
         assert_eq!(timeout(TIMEOUT, second.receivers.sync.recv()).await.unwrap().unwrap().payload, expected);
         assert!(start_time.elapsed() >= minimum_delay);
     }
-    second.set_delay(first.key, delay);
-    wait_until(|| first.network.get_round_trip(second.key) >= Some(delay)).await;
+    // The estimate ignores an increase that wakeup coalescing can explain, and load can raise the first sample.
+    wait_until(|| first.network.get_round_trip(second.key).is_some()).await;
+    let return_delay = first.network.get_round_trip(second.key).unwrap() + delay;
+    second.set_delay(first.key, return_delay);
+    wait_until(|| first.network.get_round_trip(second.key) >= Some(return_delay)).await;
 }
 
 #[tokio::test]
@@ -307,7 +311,10 @@ async fn drops_and_delays_each_message_by_itself() {
         (build_payload(MAX_CONSENSUS_MESSAGE_SIZE + 1), Duration::ZERO),
         ("second".into(), Duration::ZERO),
     ];
+    // Each delay starts when its message is queued, so the clock must not advance between the messages.
+    tokio::time::pause();
     first.send_together(&[second.key], Priority::Consensus, messages);
+    tokio::time::resume();
     for expected in ["first", "second", "delayed"] {
         assert_eq!(second.receive_consensus().await, expected);
     }
