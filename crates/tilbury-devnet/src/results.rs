@@ -95,6 +95,8 @@ pub(crate) struct SentWindow {
     pub(crate) succeeded_count: u64,
     pub(crate) failed_count: u64,
     pub(crate) refused_count: u64,
+    /// The refusals whose last look-up did not finish. An earlier attempt that timed out may have executed.
+    pub(crate) unconfirmed_refusal_count: u64,
     /// The wrapping sum of the fingerprints of the succeeded transfers.
     pub(crate) fingerprint_sum: u64,
 }
@@ -110,6 +112,7 @@ impl SentWindow {
         self.succeeded_count += other.succeeded_count;
         self.failed_count += other.failed_count;
         self.refused_count += other.refused_count;
+        self.unconfirmed_refusal_count += other.unconfirmed_refusal_count;
         self.fingerprint_sum = self.fingerprint_sum.wrapping_add(other.fingerprint_sum);
     }
 }

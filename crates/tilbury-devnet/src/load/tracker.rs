@@ -47,6 +47,8 @@ struct State {
     lookup_queues: [BTreeSet<(u64, u64)>; 2],
     /// The transfers that count as refused. A refusal is no proof, so they are kept for a last look-up.
     refused_transfers: BTreeMap<u64, OpenTransfer>,
+    /// Whether that last look-up has begun.
+    has_reopened_refusals: bool,
     /// The final transactions whose payer has yet to ask for a proof.
     status_queries: VecDeque<Arc<SignedTransaction>>,
     /// Number of status queries that are queued or running.
@@ -183,18 +185,23 @@ impl Tracker {
     /// Looks up the refused transfers again. A gateway may have accepted an attempt that timed out, and held it in a backlog.
     pub(super) fn reopen_refused_transfers(&self) {
         let mut state = self.state.lock();
+        state.has_reopened_refusals = true;
         while let Some(&tag) = state.refused_transfers.keys().next() {
             state.reopen_transfer(tag);
         }
     }
 
+    pub(super) fn has_reopened_refusals(&self) -> bool {
+        self.state.lock().has_reopened_refusals
+    }
+
     /// Returns the result. An open transfer whose every attempt was refused counts as refused.
     pub(super) fn take_result(&self) -> LoadResult {
-        let State { open_transfers, mut refused_transfers, mut result, open_query_count, .. } =
+        let State { open_transfers, refused_transfers, has_reopened_refusals, mut result, open_query_count, .. } =
             std::mem::take(&mut *self.state.lock());
         result.failed_status_query_count += open_query_count as u64;
-        refused_transfers.extend(open_transfers.into_iter().filter(|(_, it)| it.is_refused()));
-        refused_transfers.values().for_each(|it| it.count_refusal(&mut result));
+        refused_transfers.values().for_each(|it| it.count_refusal(has_reopened_refusals, &mut result));
+        open_transfers.values().filter(|it| it.is_refused()).for_each(|it| it.count_refusal(false, &mut result));
         result
     }
 
@@ -309,8 +316,12 @@ impl OpenTransfer {
         self.refusals.0 >= self.attempt_count
     }
 
-    fn count_refusal(&self, result: &mut LoadResult) {
-        self.transfer.receipts.iter().for_each(|receipt| receipt.count_refusal(&self.refusals.1, result));
+    fn count_refusal(&self, is_confirmed: bool, result: &mut LoadResult) {
+        for receipt in &self.transfer.receipts {
+            receipt.count_refusal(&self.refusals.1, result);
+            result.windows.entry(receipt.label.into()).or_default().unconfirmed_refusal_count +=
+                u64::from(!is_confirmed);
+        }
     }
 }
 
@@ -348,6 +359,24 @@ mod tests {
             tracker.apply_states(vec![(0, vec![last_state])], Height(2), finalized_us);
             let window = tracker.take_result().windows.into_values().next().unwrap();
             assert_eq!((window.succeeded_count, window.refused_count), expected_counts);
+        }
+    }
+
+    #[test]
+    fn only_the_last_lookup_confirms_a_refusal() {
+        let apply_lookup: fn(&Tracker) = |tracker| {
+            tracker.apply_states(
+                vec![(0, vec![TransactionState::Unknown])],
+                Height(1),
+                get_time_us() + LOSS_TIMEOUT_US,
+            );
+        };
+        let steps = [apply_lookup, Tracker::reopen_refused_transfers, apply_lookup];
+        for (step_count, expected_count) in [1, 1, 1, 0].into_iter().enumerate() {
+            let tracker = build_tracker();
+            steps[..step_count].iter().for_each(|run_step| run_step(&tracker));
+            let window = tracker.take_result().windows.into_values().next().unwrap();
+            assert_eq!((window.refused_count, window.unconfirmed_refusal_count), (1, expected_count));
         }
     }
 

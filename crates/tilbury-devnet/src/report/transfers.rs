@@ -55,7 +55,8 @@ impl TransferWindows {
     pub(super) fn check_payments(&self, violations: &mut Violations) {
         for (WindowKey { class, second }, (sent, verified)) in &self.0 {
             let sent = if *class == TransferClass::WithoutTerminal { &SentWindow::default() } else { sent };
-            let payable_count = sent.submitted_count - sent.failed_count - sent.refused_count;
+            let payable_count =
+                sent.submitted_count - sent.failed_count - sent.refused_count + sent.unconfirmed_refusal_count;
             let verified_count = verified.latency.get_count();
             if verified_count > payable_count {
                 let message = format!(
@@ -116,8 +117,8 @@ mod tests {
             submitted_count: 5,
             succeeded_count: 3,
             failed_count: 2,
-            refused_count: 0,
             fingerprint_sum: 6,
+            ..SentWindow::default()
         };
         let mut verified = VerifiedWindow { fingerprint_sum: verified_fingerprints.iter().sum(), ..Default::default() };
         verified.latency.record_intervals(0, 100_000, verified_fingerprints.len() as u64);
@@ -135,6 +136,17 @@ mod tests {
         assert_eq!(list_violations(&[1, 2, 3]), []);
         assert_eq!(list_violations(&[1, 2, 3, 3]), [Promise::P5]);
         assert_eq!(list_violations(&[1, 2, 2]), [Promise::WrongAnswer]);
+    }
+
+    #[test]
+    fn payment_of_a_refused_transfer_is_a_violation_only_if_a_lookup_confirmed_the_refusal() {
+        for (unconfirmed_count, payment_count, is_violation) in [(0, 4, true), (1, 4, false), (1, 5, true)] {
+            let (mut windows, mut violations) = (build_windows(&vec![1; payment_count]), Violations::default());
+            let (sent, _) = windows.0.values_mut().next().unwrap();
+            (sent.submitted_count, sent.refused_count, sent.unconfirmed_refusal_count) = (6, 1, unconfirmed_count);
+            windows.check_payments(&mut violations);
+            assert_eq!(violations.0.iter().any(|it| it.promise == Promise::P5), is_violation);
+        }
     }
 
     #[test]
