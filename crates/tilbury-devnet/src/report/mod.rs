@@ -268,10 +268,16 @@ impl Report {
             }
         }
         let sent_windows = measurements.loads.iter().flat_map(|load| load.windows.values());
-        let open_count: u64 = sent_windows.map(SentWindow::count_open).sum();
+        let open_count: u64 = sent_windows.clone().map(SentWindow::count_open).sum();
         if open_count > 0 {
             self.warnings.push(format!(
                 "the payers learned no outcome of {open_count} transfers; any failure receipt among them counts as unresolved"
+            ));
+        }
+        let unconfirmed_count: u64 = sent_windows.map(|window| window.unconfirmed_refusal_count).sum();
+        if unconfirmed_count > 0 {
+            self.warnings.push(format!(
+                "no look-up confirmed {unconfirmed_count} refusals; the check of P5 allows a payment for each of them"
             ));
         }
         let late_terminal_count: u64 = measurements.fleets.iter().map(|fleet| fleet.late_terminal_count).sum();

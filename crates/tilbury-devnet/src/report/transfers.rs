@@ -10,7 +10,8 @@ use crate::histogram::{DurationHistogram, Quantiles};
 use crate::label::TransferClass;
 use crate::results::{Promise, SentWindow, VerifiedWindow, Violations, WindowKey};
 
-/// The fate of a group of transfers. `submitted_count` is the sum of the next three counts.
+/// The fate of a group of transfers. `submitted_count` is the sum of the next three counts, except that a paid transfer with an
+/// unconfirmed refusal counts as both verified and rejected.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct TransferFigures {
     /// From the intended send time until the recipient verified the proof. A transfer that was refused or stayed
