@@ -28,3 +28,26 @@ A fuzz target's limit rose from 10 to 30 s, because it now shares the machine.
 `tilbury-client` held five programs. Directories alone would have kept its Rust paths, but the gateway and the relayer would still link SQLite and the spreadsheet reader,
 and every edit would rebuild all five. So the payer, payment files and consumers became crates. The state, the signer and the receipt store became directories, because
 nothing else links them yet.
+
+## Races
+
+CI failed twice on a race that local runs had never shown. Repetition did not reproduce [the second](upgrade-test.md#a-race-at-the-start), and one delayed start did. So every suite with processes or sockets
+then ran under a preloaded library that delays some process starts, thread starts and fsyncs. Delaying one named process found more than random delays did.
+
+| race | failures before | after |
+|---|--:|--:|
+| An archive started after its peers had pruned block 1 | 4 of 21 | 0 of 20 |
+| A test paused the only gateway that its edge followed yet | 19 of 113 | 0 of 303 |
+| A slow first sample stayed the estimate of a round trip | 29 of 121 | 0 of 180 |
+| A stall between two queued messages reordered them; these counts include the previous test | 101 of 566 | 0 of 601 |
+| A payer that should crash recorded its receipt first | 4 of 426 | 0 of 430 |
+| A payer's check before signing asked a gateway that trailed | 6 | 0 of 6 |
+
+Nine more were seen once, or found by reading. Most acted on a process that was started and not yet ready.
+
+At load averages of 200 to 600, dozens of tests exceed a stated time limit. Those limits are unchanged, and not every such failure was diagnosed. Four fork tests then see a payout before the freeze:
+they set `min_gateway_count` to 1, with which a gateway that is silent for 10 s is skipped. Three observations remain open:
+
+- In one run, the clients of three tests made no progress for 14 to 20 s while their chains kept finalizing.
+- An edge answered `pruned` or `unknown`, and not a retryable error, apparently while the feed of the only gateway with that receipt was late.
+- A validator that pauses for longer than its lease while a second process has its key stays fenced, as does that process.

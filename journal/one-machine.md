@@ -50,3 +50,12 @@ transfer. Every promise held. Without IFMA, a signature costs 20 µs instead of 
 | the same runs, in the second of the rise | | 135,000 | 2,179, 2,222 and 2,299 | **2,200** |
 | `national-region-failure` | 15 | 20,000 | 2,094, with a maximum of 4,730; 2,426 during the first loss of bandwidth | 2,200 |
 | `headroom` | 4, with 4 cores each | 500,000 | 2.9% refused, at 3.1 cores per validator | **2,300** |
+
+The first runs of f72f3523 on that machine were worse: 2,258 and 2,349 in the surge, and `headroom` collapsed twice. They followed an hour of heavy load, and the third round had 2,139 and no collapse.
+Alternating runs then showed no regression in the surge. In `headroom`, the later commit has the higher p50 in every pair.
+
+| | af286770 | f72f3523 |
+|---|--:|--:|
+| `national-surge`, p99 of its 15 s | 2,110; 2,112; 2,056 | 2,106; 2,069; 2,112 |
+| `headroom`, refused | 18.6%; 0; 1.2% | 0.9%; 1.1%; 1.3% |
+| `headroom`, p50 | 1,837; 1,792; 1,766 | 3,354; 1,904; 1,970 |

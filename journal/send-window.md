@@ -131,3 +131,20 @@ The slow seconds remain in the last row, so **the delivery limit and the relays 
 the SDK's hedging were not tested.
 
 The [soak](soak.md), the [promise check](promise-check.md) and the [reproductions](reproductions.md) used 5cc0b29b, which is not in the history. Its nodes are those of b9d3ef51 with this patch.
+
+### More switches
+
+[A second patch](patches/reference-switches.patch) switches off announcements (A), hedging (H), and the whole send window with the relays' triggers (W). B restores the standing connection's heartbeat
+of 58 s, because 40 s after the terminals connect is near the handoff. `reference` for 54 s, in random order and alternating with e9de842:
+
+| | p99 | p99 of `submit_to_slot` | p99 of `justified_to_final` |
+|---|--:|--:|--:|
+| e9de842 | 2,557; 2,056; 2,022; 2,168; 2,104; 2,086 | 1,019, then 886 to 894 | 811 to 938 |
+| f72f3523 | 2,734; 2,158; 2,266 | 1,404; 1,011; 1,051 | 779 to 822 |
+| A | 2,371; 2,622; 2,067 | 1,145; 1,367; 921 | 760 to 823 |
+| B | 2,336; 2,272; 2,112 | 1,091; 1,071; 931 | 787 to 818 |
+| A, B, H and W | 2,037; 2,064; 2,213 | 908; 914; 1,066 | 774 to 790 |
+
+With all four, the p99 is within the range of e9de842, but `submit_to_slot` is still longer, and the ranges overlap too much to name a cause. Consensus is not slower. H and W alone are the next to try.
+
+A profile with 21 seats on six saturated cores showed no new hot function. Its 23% more samples in the driver were a wrong lead: that run had a longer start.

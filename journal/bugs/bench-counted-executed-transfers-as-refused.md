@@ -20,3 +20,16 @@ bound is unchanged, so a repeated payment is still a violation.
 
 **Wrong guesses.** That a gateway's pause during an overload would reproduce it; two such runs did not. That one last look-up
 sufficed; the tester ended a replay with retries, which were in no block yet.
+
+## Again, when the look-ups do not finish
+
+One `headroom` run of f72f3523 reported 2,838 payments for the 2,790 transfers of one second, and 1,910 for 1,758. Those seconds had 2,876 and 2,906 submissions. The run ended with
+10 million look-ups outstanding, so the last look-up of the refusals never began, and the check still subtracted them. The run kept no history, and was not reproduced.
+So the false alarm is an inference from the code and the counts, which an independent review shared. No recipient's sequence check fired.
+
+**Fix.** Only a refusal that the last look-up has confirmed lowers the bound, and the report warns about the others. A run whose look-ups finish is checked as before.
+
+**Cost.** In other runs, each unconfirmed refusal can hide one repeat. Two stricter checks were not built: excusing only submissions with an unanswered attempt, which the SDK
+does not report, and a set of IDs at each recipient.
+
+**Test.** `payment_of_a_refused_transfer_is_a_violation_only_if_a_lookup_confirmed_the_refusal` and `only_the_last_lookup_confirms_a_refusal`.
