@@ -43,7 +43,8 @@ then ran under a preloaded library that delays some process starts, thread start
 | A payer that should crash recorded its receipt first | 4 of 426 | 0 of 430 |
 | A payer's check before signing asked a gateway that trailed | 6 | 0 of 6 |
 
-Nine more were seen once, or found by reading. Most acted on a process that was started and not yet ready.
+Nine more were seen once, or found by reading. Most acted on a process that was started and not yet ready. A later CI run found one that the delays of 20 ms in
+thread starts had missed: the test of the CPU limiter also counted the time before the limiter's thread ran.
 
 At load averages of 200 to 600, dozens of tests exceed a stated time limit. Those limits are unchanged, and not every such failure was diagnosed. Four fork tests then see a payout before the freeze:
 they set `min_gateway_count` to 1, with which a gateway that is silent for 10 s is skipped. Three observations remain open:

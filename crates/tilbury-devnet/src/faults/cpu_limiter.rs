@@ -59,10 +59,20 @@ mod tests {
         let (process, mut command) = (ProcessHandle::in_directory(directory.path()), Command::new("sh"));
         command.args(["-c", "while :; do :; done"]);
         process.spawn_process(command, group.get_id()).unwrap();
-        let (limiter, start_time) = (CpuLimiter::start(process.clone(), 0.1), Instant::now());
-        while process.sample_process().unwrap().cpu_ms < 200 {
+        let (limiter, deadline) = (CpuLimiter::start(process.clone(), 0.1), Instant::now() + Duration::from_secs(60));
+        let wait_for_sample = |min_cpu_ms: u64, must_be_paused: bool| loop {
+            let (time, sample) = (Instant::now(), process.sample_process().unwrap());
+            if sample.cpu_ms >= min_cpu_ms && (sample.is_paused || !must_be_paused) {
+                return (time, sample.cpu_ms);
+            }
+            assert!(time < deadline, "timed out with min_cpu_ms {min_cpu_ms} and must_be_paused {must_be_paused}");
             std::thread::sleep(POLL_INTERVAL);
-        }
+        };
+        // The process runs freely while the limiter's thread waits for a core, and the next pause compensates for that.
+        // So the share holds from a pause to a resumption.
+        let (start_time, start_cpu_ms) = wait_for_sample(0, true);
+        let (_, end_cpu_ms) = wait_for_sample(start_cpu_ms + 200, true);
+        wait_for_sample(end_cpu_ms + 1, false);
         assert!(start_time.elapsed() > Duration::from_millis(800), "{:?}", start_time.elapsed());
         drop(limiter);
         assert!(!process.sample_process().unwrap().is_paused);
