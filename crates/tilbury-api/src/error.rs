@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use tilbury_types::{SkipReason, TransactionError};
 use utoipa::ToSchema;
 
+use crate::HeightRange;
+
 /// The stable reason of a refusal. JSON carries the name in snake case, and Borsh the index: append new codes only.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
@@ -102,12 +104,22 @@ pub struct ApiError {
     pub code: ErrorCode,
     /// The cause with its values. The wording is not stable.
     pub message: String,
+    /// With `not_found` for a receipt, the final blocks that were all searched. The refusal says nothing about others.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub searched_heights: Option<HeightRange>,
 }
 
 impl ApiError {
     /// Returns the error with `code` and `message`.
     pub fn new(code: ErrorCode, message: impl fmt::Display) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), searched_heights: None }
+    }
+
+    /// Sets [`Self::searched_heights`], unless `heights` has no block.
+    #[must_use]
+    pub fn with_searched_heights(self, heights: HeightRange) -> Self {
+        Self { searched_heights: (heights.first_height <= heights.last_height).then_some(heights), ..self }
     }
 }
 

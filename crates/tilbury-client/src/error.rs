@@ -100,6 +100,17 @@ pub enum GatewayError {
         /// The first sequence number that was not received.
         next_sequence: u64,
     },
+    /// The gateway may retain a receipt that others have pruned.
+    #[error(
+        "it may retain receipt {sequence}, which other gateways have pruned ({cause}). If it is gone for good, remove it \
+         from the list of gateways"
+    )]
+    Awaited {
+        /// The receipt's sequence number.
+        sequence: u64,
+        /// The gateway's latest failure.
+        cause: String,
+    },
     /// The gateway's finalized header is old.
     #[error(
         "no newer final block for {age_ms} ms, above the limit of {max_age_ms} ms: the gateway is behind, the chain \

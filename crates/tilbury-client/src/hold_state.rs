@@ -21,7 +21,7 @@ pub enum HoldStatus {
     Captured,
     /// The recipient has freed the whole amount.
     Released,
-    /// The expiry has freed the whole amount.
+    /// No capture can succeed any more. The whole amount is freed, which takes some blocks if many holds expire together.
     Expired,
 }
 

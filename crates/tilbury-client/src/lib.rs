@@ -34,7 +34,9 @@ pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, St
 pub use gateway::{Gateway, GatewayPool, ProbingResolver, create_http_client_builder, limit_response_time};
 pub use hold_state::{HoldState, HoldStatus, HoldView};
 pub use invoice_error::InvoiceError;
-pub use query::{CatchUpStatistics, KeyReceipts, QueryClient, QueryConfig, ReceiptsResult, fetch_claim};
+pub use query::{
+    CatchUpStatistics, KeyReceipts, QueryClient, QueryConfig, ReceiptsResult, Search, SearchScope, fetch_claim,
+};
 pub use storage::{StateFile, StateStore, read_small_file, write_file_atomically};
 pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};
 pub use subscription::{

@@ -58,6 +58,8 @@ pub struct TestChain {
     /// The accounts under the `state_root` of each height from the key onwards.
     account_versions: BTreeMap<Height, BTreeMap<Address, AccountRecord>>,
     governance: Option<GovernanceState>,
+    /// The `summary_hash` of each height from the key onwards.
+    summary_versions: BTreeMap<Height, Hash>,
 }
 
 impl TestChain {
@@ -78,6 +80,7 @@ impl TestChain {
             receipts: BTreeMap::new(),
             account_versions: BTreeMap::from([(Height(0), BTreeMap::new())]),
             governance: None,
+            summary_versions: BTreeMap::new(),
         };
         chain.elect_members((0..seat_count).map(|index| (index, TEST_STAKE)).collect());
         chain
@@ -131,6 +134,11 @@ impl TestChain {
         self.account_versions.insert(self.get_head().height.next(), accounts);
     }
 
+    /// Sets the `summary_hash` under the `state_root` of all later blocks, if the chain has a governance state.
+    pub fn set_summary_hash(&mut self, summary_hash: Hash) {
+        self.summary_versions.insert(self.get_head().height.next(), summary_hash);
+    }
+
     /// Appends empty blocks until the head is at `height`.
     pub fn extend_to(&mut self, height: Height) {
         while self.get_head().height < height {
@@ -163,7 +171,7 @@ impl TestChain {
             parent_hash: parent_id.hash,
             source: parent_id,
             receipts_root: MerkleTree::new(receipts.iter().map(Receipt::compute_leaf).collect()).compute_root(),
-            state_root: hash_state_root(&hash_subtree(&leaves, 0), &self.compute_system_hash()),
+            state_root: hash_state_root(&hash_subtree(&leaves, 0), &self.compute_system_hash(height)),
             protocol_version: self.governance.as_ref().map_or(parent.protocol_version, |it| it.protocol_version),
             history_root: self.history_frontier.compute_root(),
             validator_set_hash: self.get_set(parameters.get_term(height)).get_hash(),
@@ -312,7 +320,7 @@ impl TestChain {
         let path = StatePath {
             leaf: leaves.first().map(|leaf| leaf.1.clone()),
             siblings,
-            system_hash: self.compute_system_hash(),
+            system_hash: self.compute_system_hash(header.get_proven_header().height),
         };
         AccountProof { header, address, path }
     }
@@ -320,12 +328,17 @@ impl TestChain {
     /// Returns the proof of the state of [`Self::with_governance`] in the block that `header` proves.
     pub fn prove_governance(&self, header: HeaderProof) -> Option<GovernanceProof> {
         let accounts_root = hash_subtree(&self.build_leaves(header.get_proven_header().height), 0);
-        let path = GovernancePath { accounts_root, summary_hash: Hash::ZERO, governance: self.governance.clone()? };
+        let summary_hash = self.get_summary_hash(header.get_proven_header().height);
+        let path = GovernancePath { accounts_root, summary_hash, governance: self.governance.clone()? };
         Some(GovernanceProof { header, path })
     }
 
-    fn compute_system_hash(&self) -> Hash {
-        self.governance.as_ref().map_or(Hash::ZERO, |governance| governance.compute_system_hash(&Hash::ZERO))
+    fn get_summary_hash(&self, height: Height) -> Hash {
+        self.summary_versions.range(..=height).next_back().map_or(Hash::ZERO, |(_, hash)| *hash)
+    }
+
+    fn compute_system_hash(&self, height: Height) -> Hash {
+        self.governance.as_ref().map_or(Hash::ZERO, |it| it.compute_system_hash(&self.get_summary_hash(height)))
     }
 
     fn get_accounts(&self, height: Height) -> &BTreeMap<Address, AccountRecord> {

@@ -137,7 +137,8 @@ impl Chain for GatewayChain {
         owner: &Address,
         key_id: &KeyId,
     ) -> Result<Option<Vec<FinalReceipt>>, ClientError> {
-        let receipts = self.end_settlement().fetch_key_receipts(owner, key_id).await?;
+        let client = self.end_settlement();
+        let receipts = client.fetch_key_receipts(owner, key_id, client.get_retained_scope()).await?.into_result()?;
         Ok(receipts.map(|receipts| receipts.get_pages().iter().flat_map(iterate_receipts).collect()))
     }
 

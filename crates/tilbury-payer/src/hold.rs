@@ -3,7 +3,7 @@
 //! A named hold has idempotency keys, as a batch does. The ledger itself places a requested hold once, and ends every
 //! hold once, so those actions need no key: a repeated call finds their result under the hold's ID.
 
-use tilbury_client::{HoldRequest, HoldState, HoldStatus};
+use tilbury_client::{HoldRequest, HoldState, HoldStatus, Search};
 use tilbury_types::{
     Address, Amount, Capture, Height, Hold, HoldId, KeyId, KeyedReceiptId, Leg, MAX_HOLD_LIFETIME_S, ResultCode,
     ShortBytes, TransactionId, compute_hash_lock,
@@ -179,8 +179,10 @@ impl Payer {
     ) -> Result<HoldResult, PayError> {
         let (id, mut client) = (request.compute_hold_id(), self.chain.end_settlement().clone_without_store());
         let terms_id = id.to_terms_id();
-        let (history, terms) = tokio::join!(fetch_history(&mut self.chain), client.find_receipt(&terms_id));
-        if terms?.is_none()
+        let (history, terms) =
+            tokio::join!(fetch_history(&mut self.chain), client.find_receipt(&terms_id, client.get_retained_scope()));
+        // The ledger places a requested hold once, so a failed search prevents no submission.
+        if !matches!(terms?, Search::Found(_))
             && let Some(result) = self.send_hold(&history?, None, request.get_hold(), &mut report_progress).await?
         {
             return Ok(result);
@@ -196,7 +198,7 @@ impl Payer {
     /// # Errors
     /// Returns [`PayError`] if no gateway proves it.
     pub async fn fetch_hold(&mut self, id: HoldId) -> Result<HoldState, PayError> {
-        Ok(self.chain.end_settlement().fetch_hold(id).await?.ok_or(HoldError::UnknownHold(id))?)
+        Ok(self.chain.end_settlement().fetch_hold(id).await?.into_result()?.ok_or(HoldError::UnknownHold(id))?)
     }
 
     /// Captures or releases the hold in `state`, a result of [`Self::fetch_hold`], unless it has ended in that way.

@@ -12,9 +12,9 @@ use tilbury_light::{CatchUpPage, CatchUpStep, LightClient};
 use tilbury_types::fixtures::{FEE, INITIAL_BALANCE, derive_account_key};
 use tilbury_types::{
     AccountProof, AccountRecord, Action, Address, Amount, AssetId, ChainParameters, Compound, FinalityProof, Genesis,
-    GovernanceProof, GovernanceState, HeaderProof, Height, Instruction, KeyedReceiptId, Lane, Leg, PROTOCOL_VERSION_4,
-    PaymentProof, Receipt, ReceiptDetail, Reference, ResultCode, ShortBytes, Term, Transaction, TransactionId,
-    Transfer,
+    GovernanceProof, GovernanceState, Hash, HeaderProof, Height, HoldingKey, HoldingPath, HoldingProof, HoldingValue,
+    Instruction, KeyedReceiptId, Lane, Leg, PROTOCOL_VERSION_4, PaymentProof, Receipt, ReceiptDetail, Reference,
+    ResultCode, ShortBytes, Term, Transaction, TransactionId, Transfer, hash_holding_record, hash_holdings_summary,
 };
 
 const SLOT_DURATION_MS: u64 = 25;
@@ -43,6 +43,14 @@ pub struct ChainState {
     /// Every receipt with its height and index.
     pub receipts: Vec<(Height, u32, Receipt)>,
     pub queued_transactions: Vec<Transaction>,
+    /// Receipts for the next block that no transaction causes.
+    queued_receipts: Vec<Receipt>,
+    /// The only record of the holdings table after the next block.
+    queued_holding: Option<(HoldingKey, HoldingValue)>,
+    /// That record under the `state_root` of each height from the key onwards.
+    holding_versions: BTreeMap<Height, Option<(HoldingKey, HoldingValue)>>,
+    /// Number of final blocks that the reader of this state has not received.
+    pub(crate) lag_block_count: u64,
 }
 
 /// A shared chain in which only account 0 has funds.
@@ -84,8 +92,18 @@ impl MockChain {
         blocks.set_account(get_address(0), record.clone());
         blocks.extend_to(Height(INITIAL_TERM_COUNT * EPOCH_LENGTH + 5));
         let accounts = BTreeMap::from([(get_address(0), record)]);
-        let (executed_ids, receipts, queued_transactions) = Default::default();
-        Self(Arc::new(Mutex::new(ChainState { blocks, accounts, executed_ids, receipts, queued_transactions })))
+        let (executed_ids, receipts, queued_transactions, queued_receipts, holding_versions) = Default::default();
+        Self(Arc::new(Mutex::new(ChainState {
+            blocks,
+            accounts,
+            executed_ids,
+            receipts,
+            queued_transactions,
+            queued_receipts,
+            queued_holding: None,
+            holding_versions,
+            lag_block_count: 0,
+        })))
     }
 
     /// Creates a chain that appends a block in every slot.
@@ -136,6 +154,14 @@ impl MockChain {
         self.append_blocks(3);
     }
 
+    /// Finalizes a block that has `receipt`, and after which `holding` is the only record of the holdings table.
+    pub fn execute_holding_change(&self, receipt: Option<Receipt>, holding: Option<(HoldingKey, HoldingValue)>) {
+        let mut state = self.lock();
+        state.queued_receipts.extend(receipt);
+        state.queued_holding = holding;
+        (0..2).for_each(|_| state.append_block());
+    }
+
     /// Returns the amount of every successful transfer, in ascending order.
     pub fn list_paid_amounts(&self) -> Vec<u64> {
         let state = self.lock();
@@ -155,11 +181,17 @@ impl ChainState {
         let parameters = self.get_parameters();
         let slot = parameters.get_slot(get_unix_time_ms()).max(self.blocks.get_head().slot.next());
         let transactions = std::mem::take(&mut self.queued_transactions).into_iter();
-        let receipts: Vec<_> = transactions
+        let mut receipts: Vec<_> = transactions
             .filter(|transaction| transaction.body.check_window(parameters.get_slot_start_ms(slot)).is_ok())
             .flat_map(|transaction| self.execute_transaction(transaction))
             .collect();
+        receipts.append(&mut self.queued_receipts);
         let height = self.blocks.append_edited_block(receipts.clone(), |header| header.slot = slot);
+        if self.holding_versions.values().next_back() != Some(&self.queued_holding) {
+            let root = self.queued_holding.as_ref().map_or(Hash::ZERO, |(key, value)| hash_holding_record(key, value));
+            self.blocks.set_summary_hash(hash_holdings_summary(&Hash::ZERO, &root));
+            self.holding_versions.insert(height.next(), self.queued_holding.clone());
+        }
         if !receipts.is_empty() {
             self.accounts.iter().for_each(|(address, record)| self.blocks.set_account(*address, record.clone()));
         }
@@ -203,7 +235,7 @@ impl ChainState {
     }
 
     pub fn get_finalized_height(&self) -> Height {
-        Height(self.blocks.get_head().height.0 - 1)
+        Height(self.blocks.get_head().height.0 - 1 - self.lag_block_count)
     }
 
     pub fn get_finalized_term(&self) -> Term {
@@ -229,6 +261,13 @@ impl ChainState {
     /// Proves the governance state, if the chain has one.
     pub fn prove_governance(&self) -> Option<GovernanceProof> {
         self.blocks.prove_governance(HeaderProof::Finality(self.prove_block(self.get_finalized_height())))
+    }
+
+    /// Proves the only record of the holdings table, and the absence of all others.
+    pub fn prove_holding(&self) -> Option<HoldingProof> {
+        let leaf = self.holding_versions.range(..=self.get_finalized_height()).next_back()?.1.clone();
+        let path = HoldingPath { leaf, siblings: Vec::new(), inner_hash: Hash::ZERO };
+        Some(HoldingProof { governance: self.prove_governance()?, path })
     }
 
     /// Proves the final receipts of `stream` from `first_sequence` on that share a block.

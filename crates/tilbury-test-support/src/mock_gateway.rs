@@ -2,27 +2,30 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, Query, Request, State};
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::SinkExt;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tilbury_api::{
-    ApiError, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery, ReceiptStream, Refusal, ServerMessage, Status,
-    StreamRange, SubscriptionQuery, paths,
+    ApiError, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery, HeightRange, ReceiptStream, Refusal, ServerMessage,
+    Status, StreamRange, SubscriptionQuery, paths,
 };
 use tilbury_client::GatewayPool;
 use tilbury_light::LightClient;
 use tilbury_types::fixtures::derive_authority_key;
 use tilbury_types::{
-    Address, Genesis, Hash, HeaderProof, Height, PaymentProof, Proof, ReceiptDetail, Term, Transaction, decode, encode,
+    Address, Genesis, Hash, HeaderProof, Height, PaymentProof, Proof, ReceiptDetail, Term, Transaction, TransactionId,
+    decode, encode,
 };
 use tokio::runtime::Runtime;
 
@@ -31,6 +34,10 @@ use crate::mock_chain::{ChainState, MockChain, PAGE_STEP_COUNT, get_address};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     None,
+    /// Fails every request, as a proxy does while its gateway restarts.
+    Unavailable,
+    /// Answers no request.
+    Hung,
     /// Accepts a subscription and sends nothing.
     Silent,
     /// Holds messages and the answers to submissions until the fault changes.
@@ -55,10 +62,16 @@ pub enum Fault {
     SkippedReceipt,
     /// Starts a stream one receipt before the requested one.
     RepeatedReceipt,
-    /// Sends no receipts, and answers audits.
+    /// Sends no receipts, denies each one, and answers audits.
     WithheldReceipts,
     /// Refuses pages that start below this sequence number, as pruned.
     PrunedBelow(u64),
+    /// As [`Self::PrunedBelow`], and refuses such subscriptions too.
+    PrunedHistory(u64),
+    /// Refuses every subscription as pruned, and sends each page of receipts after this delay.
+    SlowPagesOnly(Duration),
+    /// Fails the look-up of each unknown receipt, as during an outage of the archive.
+    UnreachableArchive,
     /// Raises the amount in each receipt.
     ForgedAmount,
     /// Sends the receipts, or the account, of account 2.
@@ -83,11 +96,41 @@ pub enum Fault {
     RefusedTransactions(ErrorCode),
 }
 
+impl Fault {
+    fn get_first_retained_sequence(self) -> u64 {
+        if let Self::PrunedBelow(sequence) | Self::PrunedHistory(sequence) = self { sequence } else { 1 }
+    }
+}
+
+/// The locked chain, without the final blocks that one gateway has not received.
+struct ChainView<'a>(MutexGuard<'a, ChainState>);
+
+impl Deref for ChainView<'_> {
+    type Target = ChainState;
+
+    fn deref(&self) -> &ChainState {
+        &self.0
+    }
+}
+
+impl DerefMut for ChainView<'_> {
+    fn deref_mut(&mut self) -> &mut ChainState {
+        &mut self.0
+    }
+}
+
+impl Drop for ChainView<'_> {
+    fn drop(&mut self) {
+        self.0.lag_block_count = 0;
+    }
+}
+
 type BacklogEdit = Box<dyn FnOnce(&mut Vec<ServerMessage>) + Send>;
 
 struct Server {
     chain: MockChain,
     fault: Mutex<Fault>,
+    lag_block_count: AtomicU64,
     received_count: AtomicUsize,
     /// The `heartbeat_ms` of each subscription that was ever opened.
     heartbeat_intervals_ms: Mutex<Vec<u64>>,
@@ -95,6 +138,12 @@ struct Server {
 }
 
 impl Server {
+    fn lock_chain(&self) -> ChainView<'_> {
+        let mut state = self.chain.lock();
+        state.lag_block_count = self.lag_block_count.load(Ordering::SeqCst);
+        ChainView(state)
+    }
+
     fn get_fault(&self) -> Fault {
         *self.fault.lock()
     }
@@ -118,6 +167,7 @@ impl MockGateway {
         let server = Arc::new(Server {
             chain: chain.clone(),
             fault: Mutex::new(fault),
+            lag_block_count: AtomicU64::new(0),
             received_count: AtomicUsize::new(0),
             heartbeat_intervals_ms: Mutex::default(),
             backlog_edit: Mutex::new(None),
@@ -136,6 +186,10 @@ impl MockGateway {
             .route(paths::ANCESTRY_PROOF, get(serve_ancestry))
             .route(paths::VALIDATOR_SET, get(serve_validator_set))
             .route(paths::SUBSCRIPTION, get(accept_subscription))
+            .route(paths::PAYMENT_PROOF, get(serve_payment))
+            .route(paths::HOLD_PROOF, get(serve_holding))
+            .route(paths::HOLDER_PROOF, get(serve_holding))
+            .layer(from_fn_with_state(server.clone(), apply_outage))
             .with_state(server.clone());
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
@@ -157,6 +211,11 @@ impl MockGateway {
 
     pub fn set_fault(&self, fault: Fault) {
         *self.server.fault.lock() = fault;
+    }
+
+    /// Makes the gateway trail the chain by `lag_block_count` blocks.
+    pub fn set_lag(&self, lag_block_count: u64) {
+        self.server.lag_block_count.store(lag_block_count, Ordering::SeqCst);
     }
 
     pub fn list_heartbeat_intervals_ms(&self) -> Vec<u64> {
@@ -181,8 +240,41 @@ pub fn create_pool<'a>(gateways: impl IntoIterator<Item = &'a MockGateway>) -> G
 
 type SharedServer = State<Arc<Server>>;
 
+fn build_refusal(error: ApiError) -> Response {
+    (axum::http::StatusCode::from_u16(error.code.get_http_status()).unwrap(), Json(error)).into_response()
+}
+
+async fn apply_outage(State(server): SharedServer, request: Request, next: Next) -> Response {
+    match server.get_fault() {
+        Fault::Unavailable => axum::http::StatusCode::BAD_GATEWAY.into_response(),
+        Fault::Hung => std::future::pending().await,
+        _ => next.run(request).await,
+    }
+}
+
+async fn serve_payment(State(server): SharedServer, Path(id): Path<TransactionId>) -> Response {
+    let (state, fault) = (server.lock_chain(), server.get_fault());
+    let mut heights = HeightRange { first_height: Height(1), last_height: state.get_finalized_height() };
+    for (height, index, receipt) in state.receipts.iter().filter(|entry| entry.0 <= state.get_finalized_height()) {
+        if receipt.outgoing_sequence < fault.get_first_retained_sequence() {
+            heights.first_height = height.next();
+        } else if receipt.id == id && fault != Fault::WithheldReceipts {
+            let proof = state.blocks.prove_payment(HeaderProof::Finality(state.prove_block(*height)), &[*index]);
+            return encode(&Proof::Payment(proof)).into_response();
+        }
+    }
+    build_refusal(match fault {
+        Fault::UnreachableArchive => ApiError::new(ErrorCode::Overloaded, "the archive is unreachable"),
+        _ => ApiError::new(ErrorCode::NotFound, "no receipt").with_searched_heights(heights),
+    })
+}
+
+async fn serve_holding(State(server): SharedServer) -> Result<Vec<u8>, axum::http::StatusCode> {
+    Ok(encode(&server.lock_chain().prove_holding().ok_or(axum::http::StatusCode::NOT_FOUND)?))
+}
+
 async fn serve_status(State(server): SharedServer) -> Json<Status> {
-    let state = server.chain.lock();
+    let state = server.lock_chain();
     let (height, timestamp_ms) = (state.get_finalized_height(), state.get_finalized_time_ms());
     Json(Status {
         chain_id: state.blocks.get_genesis().compute_chain_id(),
@@ -205,14 +297,14 @@ async fn serve_status(State(server): SharedServer) -> Json<Status> {
 }
 
 async fn serve_genesis(State(server): SharedServer) -> Json<Genesis> {
-    Json(server.chain.lock().blocks.get_genesis().clone())
+    Json(server.lock_chain().blocks.get_genesis().clone())
 }
 
 async fn serve_checkpoint(State(server): SharedServer) -> Result<Vec<u8>, axum::http::StatusCode> {
     if server.get_fault() != Fault::PrunedFirstTerm {
         return Err(axum::http::StatusCode::NOT_FOUND);
     }
-    let (client, state) = (server.chain.create_client(), server.chain.lock());
+    let (client, state) = (server.chain.create_client(), server.lock_chain());
     let header = state.blocks.get_header(state.get_finalized_height()).clone();
     let set = state.blocks.get_set(state.get_finalized_term()).clone();
     let client =
@@ -229,7 +321,7 @@ async fn accept_transactions(State(server): SharedServer, body: Bytes) -> Vec<u8
         Fault::RefusedTransactions(code) => refusals.extend(
             (0..transaction_count as u32).map(|index| Refusal { index, error: ApiError::new(code, "refused") }),
         ),
-        _ => server.chain.lock().queued_transactions.extend(transactions),
+        _ => server.lock_chain().queued_transactions.extend(transactions),
     }
     server.received_count.fetch_add(transaction_count, Ordering::SeqCst);
     encode(&refusals)
@@ -258,26 +350,32 @@ async fn serve_page(State(server): SharedServer, Query(query): Query<CatchUpQuer
     if server.get_fault() == Fault::EndlessPage && query.term > Term(0) {
         return Body::from_stream(futures_util::stream::repeat(Ok::<_, Infallible>(vec![0; 4096])));
     }
-    encode_page(&server.chain.lock(), server.get_fault(), query.term).0.into()
+    encode_page(&server.lock_chain(), server.get_fault(), query.term).0.into()
 }
 
 async fn serve_account(State(server): SharedServer, Path(address): Path<Address>) -> Vec<u8> {
     let address = if server.get_fault() == Fault::ForeignAccount { get_address(2) } else { address };
-    let proof = Proof::Account(server.chain.lock().prove_account(address));
+    let proof = Proof::Account(server.lock_chain().prove_account(address));
     server.chain.append_blocks(usize::from(server.get_fault() == Fault::BlockAfterEachAccountProof));
     encode(&proof)
 }
 
 async fn serve_governance(State(server): SharedServer) -> Result<Vec<u8>, axum::http::StatusCode> {
-    let proof = server.chain.lock().prove_governance().ok_or(axum::http::StatusCode::NOT_FOUND)?;
+    let proof = server.lock_chain().prove_governance().ok_or(axum::http::StatusCode::NOT_FOUND)?;
     Ok(encode(&Proof::Governance(proof)))
 }
 
 async fn serve_receipts(State(server): SharedServer, Query(query): Query<tilbury_api::ReceiptsQuery>) -> Response {
+    if let Fault::SlowPagesOnly(delay) = server.get_fault() {
+        tokio::time::sleep(delay).await;
+    }
     let (state, stream, fault) =
-        (server.chain.lock(), ReceiptStream::new(query.address, query.lane), server.get_fault());
-    if matches!(fault, Fault::PrunedBelow(sequence) if query.from_sequence < sequence) {
-        return (axum::http::StatusCode::GONE, Json(ApiError::new(ErrorCode::Pruned, "pruned"))).into_response();
+        (server.lock_chain(), ReceiptStream::new(query.address, query.lane), server.get_fault());
+    if state.lag_block_count > 0 && query.anchor_height > Some(state.get_finalized_height()) {
+        return build_refusal(ApiError::new(ErrorCode::NotFinal, "anchor_height is not final"));
+    }
+    if query.from_sequence < fault.get_first_retained_sequence() {
+        return build_refusal(ApiError::new(ErrorCode::Pruned, "pruned"));
     }
     let first_sequence = query.from_sequence + u64::from(fault == Fault::SkippedReceipt);
     let mut proofs =
@@ -290,8 +388,8 @@ async fn serve_receipts(State(server): SharedServer, Query(query): Query<tilbury
 }
 
 async fn serve_stream_range(State(server): SharedServer) -> Json<StreamRange> {
-    let first_sequence = if let Fault::PrunedBelow(sequence) = server.get_fault() { sequence } else { 1 };
-    Json(StreamRange { first_sequence, last_sequence: server.chain.lock().receipts.len() as u64, ..Default::default() })
+    let first_sequence = server.get_fault().get_first_retained_sequence();
+    Json(StreamRange { first_sequence, last_sequence: server.lock_chain().receipts.len() as u64, ..Default::default() })
 }
 
 fn forge_amount(proof: &mut PaymentProof, fault: Fault) {
@@ -308,7 +406,7 @@ async fn serve_finality(State(server): SharedServer, Query(query): Query<Finalit
         Fault::UnansweredFinalityProofs => std::future::pending().await,
         _ => {}
     }
-    let (state, height) = (server.chain.lock(), query.height.unwrap());
+    let (state, height) = (server.lock_chain(), query.height.unwrap());
     if height > state.get_finalized_height() {
         return (axum::http::StatusCode::NOT_FOUND, Json(ApiError::new(ErrorCode::NotFinal, height))).into_response();
     }
@@ -325,7 +423,7 @@ async fn serve_ancestry(
     Path(height): Path<Height>,
     Query(query): Query<tilbury_api::AnchorQuery>,
 ) -> Response {
-    let (state, anchor_height) = (server.chain.lock(), query.anchor_height.unwrap());
+    let (state, anchor_height) = (server.lock_chain(), query.anchor_height.unwrap());
     if server.get_fault() == Fault::RefusedFinalityProofs || anchor_height > state.get_finalized_height() {
         return axum::http::StatusCode::NOT_FOUND.into_response();
     }
@@ -336,7 +434,7 @@ async fn serve_validator_set(
     State(server): SharedServer,
     Path(term): Path<Term>,
 ) -> Result<Vec<u8>, axum::http::StatusCode> {
-    let state = server.chain.lock();
+    let state = server.lock_chain();
     (term <= state.get_finalized_term())
         .then(|| encode(state.blocks.get_set(term)))
         .ok_or(axum::http::StatusCode::NOT_FOUND)
@@ -347,6 +445,11 @@ async fn accept_subscription(
     Query(query): Query<SubscriptionQuery>,
     upgrade: WebSocketUpgrade,
 ) -> Response {
+    let fault = server.get_fault();
+    if matches!(fault, Fault::SlowPagesOnly(_)) || matches!(fault, Fault::PrunedHistory(it) if query.from_sequence < it)
+    {
+        return build_refusal(ApiError::new(ErrorCode::Pruned, "pruned"));
+    }
     server.heartbeat_intervals_ms.lock().extend(query.heartbeat_ms);
     let headers = [(tilbury_api::CHAIN_ID_HEADER, server.chain.create_client().get_chain_id().to_string())];
     let serve_socket = move |socket| async move { drop(serve_subscription(&server, query, socket).await) };
@@ -373,7 +476,7 @@ async fn serve_subscription(
     }
     let backlog_edit = server.backlog_edit.lock().take();
     if let Some(edit) = backlog_edit {
-        let mut messages = build_messages(&server.chain.lock(), server.get_fault(), &mut query, false);
+        let mut messages = build_messages(&server.lock_chain(), server.get_fault(), &mut query, false);
         edit(&mut messages);
         for message in messages {
             socket.feed(Message::binary(encode(&message))).await?;
@@ -384,7 +487,7 @@ async fn serve_subscription(
     loop {
         // The fault is read under the chain's lock, so a paused gateway sends nothing that executed after the pause.
         let (fault, messages) = {
-            let (state, fault) = (server.chain.lock(), server.get_fault());
+            let (state, fault) = (server.lock_chain(), server.get_fault());
             let is_sending = !matches!(fault, Fault::Silent | Fault::Paused);
             (fault, if is_sending { build_messages(&state, fault, &mut query, is_audit_requested) } else { Vec::new() })
         };

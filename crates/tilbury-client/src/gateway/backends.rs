@@ -16,7 +16,7 @@ use crate::query::format_stream;
 
 /// Number of requests that sample the backends. Round-robin reaches that many; a random choice misses one of four
 /// backends with a probability of 0.01%.
-const SAMPLE_COUNT: usize = 32;
+pub const SAMPLE_COUNT: usize = 32;
 /// A balancer that prefers the backend with the fewest connections spreads only concurrent requests.
 const CONCURRENT_SAMPLE_COUNT: usize = 8;
 const MAX_CACHED_POSITION_COUNT: usize = 1024;
@@ -75,18 +75,22 @@ impl Gateway {
     ) -> Result<u64, GatewayError> {
         let (path, position) = (&format!("{}?{}", paths::STREAM_RANGE, format_stream(stream)), (stream, from_sequence));
         let sample_backend = || async move {
-            Ok::<_, GatewayError>(self.probe_json::<StreamRange>(path).await?.find_retained_sequence(from_sequence))
+            let range: StreamRange = limit_response_time(timeout, self.probe_json(path)).await?;
+            Ok::<_, GatewayError>(range.find_retained_sequence(from_sequence))
         };
-        let mut first_sequence = limit_response_time(timeout, sample_backend()).await?;
+        let mut first_sequence = sample_backend().await?;
         let cached_sequence = self.pruned_positions.lock().get(&position).copied();
         if let Some(cached_sequence) = cached_sequence {
             return Ok(first_sequence.min(cached_sequence));
         }
         let samples =
             stream::repeat_with(sample_backend).take(SAMPLE_COUNT - 1).buffer_unordered(CONCURRENT_SAMPLE_COUNT);
-        let mut samples = std::pin::pin!(samples.take_until(tokio::time::sleep(timeout)));
+        let mut samples = std::pin::pin!(samples);
+        let mut failure = None;
         while first_sequence > from_sequence {
             let Some(sample) = samples.next().await else {
+                // A backend that has failed can retain the receipt.
+                failure.map_or(Ok(()), Err)?;
                 let mut positions = self.pruned_positions.lock();
                 if positions.len() >= MAX_CACHED_POSITION_COUNT {
                     positions.clear();
@@ -94,7 +98,10 @@ impl Gateway {
                 positions.insert(position, first_sequence);
                 break;
             };
-            first_sequence = first_sequence.min(sample.unwrap_or(u64::MAX));
+            match sample {
+                Ok(sequence) => first_sequence = first_sequence.min(sequence),
+                Err(error) => failure = Some(error),
+            }
         }
         Ok(first_sequence)
     }

@@ -23,6 +23,7 @@ use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
 use super::backends::PrunedPositions;
+use super::remote_clock::RemoteClock;
 use super::throttle::Throttle;
 use crate::GatewayError;
 use crate::query::format_receipts_path;
@@ -95,6 +96,9 @@ pub struct Gateway {
     page_length: AtomicU64,
     throttle: Throttle,
     pub(super) pruned_positions: PrunedPositions,
+    pub(super) clock: RemoteClock,
+    /// The duration of the latest comparison of a block with this gateway's chain.
+    pub(crate) comparison_time: Mutex<Duration>,
 }
 
 fn read_min_time(time_us: &AtomicU64) -> Option<Duration> {
@@ -126,6 +130,8 @@ impl Gateway {
             page_length: AtomicU64::new(MAX_PAGE_LENGTH),
             throttle: Throttle::default(),
             pruned_positions: PrunedPositions::default(),
+            clock: RemoteClock::default(),
+            comparison_time: Mutex::default(),
         }
     }
 
@@ -372,6 +378,7 @@ impl Gateway {
 
     async fn read_body(&self, mut response: Response, max_size: usize) -> Result<Bytes, GatewayError> {
         let status = response.status();
+        self.clock.record_date(response.headers());
         if let Some(delay_ms) = parse_header(&response, DELIVERY_DELAY_HEADER) {
             self.delivery_delay_ms.store(delay_ms, Ordering::Relaxed);
         }

@@ -120,6 +120,20 @@ impl GatewayPool {
         indices.find(|index| self.is_available(*index))
     }
 
+    /// Returns all indices from `first_index` on in cyclic order, with the available gateways first.
+    pub(crate) fn list_indices(&self, first_index: usize) -> Vec<usize> {
+        let mut indices = Vec::from_iter(0..self.gateways.len());
+        indices.rotate_left(first_index);
+        indices.sort_by_key(|index| !self.is_available(*index));
+        indices
+    }
+
+    /// Returns whether the clock of a gateway, as of its latest response, agrees with the local one. An old final block then
+    /// shows that the gateways are behind, and not that the local clock is ahead.
+    pub fn confirms_local_clock(&self) -> bool {
+        self.gateways.iter().any(|gateway| gateway.clock.matches_local_clock())
+    }
+
     /// Returns whether a gateway other than `gateway` is available.
     pub(crate) fn has_available_alternative(&self, gateway: &Gateway) -> bool {
         (self.gateways.iter().enumerate())

@@ -18,6 +18,8 @@ use crate::{ClientError, Gateway, GatewayError, GatewayPool, get_unix_time_ms, l
 
 /// Maximum number of blocks that a subscription or a search compares at the same time.
 pub const MAX_CROSS_CHECK_COUNT: usize = 32;
+/// The longest delay that the other gateways add to a sale by default.
+pub(crate) const DEFAULT_COMPARISON_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 /// Time between two warnings that too few gateways have proven one block.
@@ -119,12 +121,49 @@ impl QueryClient {
         self.light_client
     }
 
+    /// Compares the finalized block with each gateway that answers within half a second.
+    ///
+    /// # Errors
+    /// Returns [`ClientError::Unusable`], with the state frozen, if a gateway proves another block.
+    pub async fn compare_finalized_block(&mut self) -> Result<(), ClientError> {
+        let (client, claim) = (self.clone_without_store(), self.light_client.get_finalized_claim());
+        self.adopt_light_client(&client.compare_responsive_gateways(claim, None, DEFAULT_COMPARISON_TIMEOUT).await)?;
+        self.check_usable()
+    }
+
+    /// As [`Self::confirm_claim`], but it needs no second gateway, and ends after `limit`. It skips each gateway whose latest
+    /// comparison has exceeded that.
+    pub(crate) async fn compare_responsive_gateways(
+        self,
+        claim: VerifiedClaim,
+        source_index: Option<usize>,
+        limit: Duration,
+    ) -> LightClient {
+        let (client, claim) = (&Comparison { finality_timeout: Duration::ZERO, ..self.create_comparison() }, &claim);
+        let mut comparisons = FuturesUnordered::new();
+        for (index, gateway) in client.pool.get_gateways().iter().enumerate() {
+            if Some(index) != source_index && *gateway.comparison_time.lock() < limit {
+                comparisons
+                    .push(async move { (gateway, timeout(limit, client.compare_gateway(gateway, claim)).await) });
+            }
+        }
+        while let Some((gateway, result)) = comparisons.next().await {
+            match result {
+                Ok(Err(ComparisonError::Conflict(frozen_client, _))) => return *frozen_client,
+                Ok(_) => {}
+                Err(_) => *gateway.comparison_time.lock() = limit,
+            }
+        }
+        self.light_client
+    }
+
     fn create_comparison(&self) -> Comparison {
         Comparison {
             pool: self.get_pool().clone(),
             light_client: self.light_client.clone(),
             earlier_client: self.earlier_client.clone(),
             config: QueryConfig { max_staleness: Duration::MAX, retry_timeout: Duration::ZERO, ..self.config },
+            finality_timeout: self.config.response_timeout,
         }
     }
 }
@@ -150,17 +189,22 @@ struct Comparison {
     light_client: LightClient,
     earlier_client: Box<LightClient>,
     config: QueryConfig,
+    /// Time for which a gateway that is about to finalize a block can do so, before its lower block is compared.
+    finality_timeout: Duration,
 }
 
 impl Comparison {
     /// Compares `claim` with the chain of `gateway` once.
     async fn compare_gateway(&self, gateway: &Gateway, claim: &VerifiedClaim) -> ComparisonResult<()> {
-        match self.fetch_highest_claim(gateway, claim).await? {
-            (_, None) => Ok(()),
-            (lower_claim, Some(error)) => {
+        let start_time = Instant::now();
+        let result = match self.fetch_highest_claim(gateway, claim).await {
+            Ok((lower_claim, Some(error))) => {
                 self.compare_lower_claim(gateway, claim, &lower_claim).await.and(Err(error.into()))
             }
-        }
+            result => result.map(drop),
+        };
+        *gateway.comparison_time.lock() = start_time.elapsed();
+        result
     }
 
     /// As [`Self::compare_gateway`], but `gateway` has only two response timeouts for its block: one for `claim` to become
@@ -201,7 +245,7 @@ impl Comparison {
         gateway: &Gateway,
         claim: &VerifiedClaim,
     ) -> ComparisonResult<(VerifiedClaim, Option<GatewayError>)> {
-        let (height, deadline) = (claim.get_header().height, Instant::now() + self.config.response_timeout);
+        let (height, deadline) = (claim.get_header().height, Instant::now() + self.finality_timeout);
         let (other_claim, refusal) = loop {
             let error = match self.fetch_claim(gateway, height).await {
                 Err(ComparisonError::Unproven(

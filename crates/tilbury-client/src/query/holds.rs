@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::select_ok;
 use tilbury_api::paths;
 use tilbury_light::{Verified, VerifiedAccount, VerifiedHeader};
 use tilbury_types::{
     Address, Amount, AssetId, Height, HoldId, HoldTerms, HoldingKey, HoldingProof, HoldingValue, Proof,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::{POLL_INTERVAL, QueryClient};
-use crate::{ClientError, GatewayError, HoldRequest, HoldState};
+use super::{QueryClient, Search, SearchScope};
+use crate::{ClientError, GatewayError, HoldRequest, HoldState, HoldStatus, get_unix_time_ms};
 
 /// Time between two requests to one gateway for the receipt of a requested hold.
 const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -47,7 +48,7 @@ impl QueryClient {
         let (mut account, mut proof) = self.fetch_settled_account(address).await?;
         // Each change of the held amounts has an outgoing receipt.
         let get_counter = |account: &VerifiedAccount| account.get_record().map_or(0, |record| record.outgoing_sequence);
-        if !account.get_block().get_header().get_rules().has_compound_transactions || get_counter(&account) == 0 {
+        if !account.get_block().get_header().get_rules().has_compound_transactions {
             return Ok((account, proof, Vec::new()));
         }
         for _ in 0..MAX_BALANCE_ATTEMPT_COUNT {
@@ -67,46 +68,107 @@ impl QueryClient {
         Err(ClientError::Unavailable(vec![(self.get_pool().get_gateway(self.get_gateway_index()).to_string(), error)]))
     }
 
-    /// Returns the state of the hold `id`, or `None` if it is not open and no gateway serves its end receipt.
+    /// Returns the state of the hold `id` at the time of the call or later. It is absent if it is not open, and the gateways
+    /// deny its end receipt.
     ///
     /// # Errors
     /// As [`QueryClient::catch_up`].
-    pub async fn fetch_hold(&mut self, id: HoldId) -> Result<Option<HoldState>, ClientError> {
+    pub async fn fetch_hold(&mut self, id: HoldId) -> Result<Search<HoldState>, ClientError> {
+        self.search_hold(id, false).await
+    }
+
+    /// As [`Self::fetch_hold`], but a hold that a recent block shows as open is returned at once, although it can have ended
+    /// since. It is for a capture or a release, which the ledger refuses in that case.
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`].
+    pub async fn fetch_recent_hold(&mut self, id: HoldId) -> Result<Search<HoldState>, ClientError> {
+        self.search_hold(id, true).await
+    }
+
+    async fn search_hold(&mut self, id: HoldId, accepts_recent: bool) -> Result<Search<HoldState>, ClientError> {
+        let (mut present, mut end_search) = (self.start_present_query(), None);
         loop {
             let (open_state, block) = self.fetch_open_hold(id).await?;
-            if let Some(end) = self.find_receipt(&id.to_end_id()).await? {
-                let state = HoldState::from_end_receipt(&end.get_receipts()[0], end.get_block().get_height());
-                let terms = self.find_receipt(&id.to_terms_id()).await?;
-                let terms = terms.as_ref().and_then(|it| HoldTerms::from_receipt(&it.get_receipts()[0]));
-                let placement = terms.map(|(transfer, terms)| (transfer.amount, terms));
-                return Ok(state.map(|state| HoldState { placement, ..state }));
+            let scope = SearchScope::Retained { last_height: get_parent_height(&block) };
+            match open_state {
+                Some(state) if accepts_recent || present.accept_block(self, &block).await? => {
+                    return Ok(Search::Found(state));
+                }
+                Some(_) => continue,
+                None => {}
             }
-            if open_state.is_some() {
-                return Ok(open_state);
-            }
-            // A header commits to the state after its parent, which lacks a hold that has just become final.
-            match self.find_receipt(&id.to_terms_id()).await? {
-                Some(terms) if terms.get_block().get_height() >= block.get_height() => sleep(POLL_INTERVAL).await,
-                _ => return Ok(None),
+            // An end is final, so its receipt needs no later block. That search must not delay a hold that is just placed.
+            let search = end_search.get_or_insert_with(|| {
+                let mut copy = self.clone_without_store();
+                Box::pin(async move { (copy.find_ended_hold(id, scope).await, copy.light_client) }.fuse())
+            });
+            tokio::select! {
+                (Ok(Search::Found(state)), light_client) = search => {
+                    self.adopt_light_client(&light_client)?;
+                    return self.check_usable().map(|()| Search::Found(state));
+                }
+                is_present = present.accept_block(self, &block) => if is_present? {
+                    return self.find_ended_hold(id, scope).await;
+                }
             }
         }
     }
 
-    /// Waits until an account has placed the hold of `request`. Returns `None` once a block after the request's expiry
-    /// proves that the hold is not open. Restricted gateways prove no such absence, so it is then their claim.
+    async fn find_ended_hold(&mut self, id: HoldId, scope: SearchScope) -> Result<Search<HoldState>, ClientError> {
+        let end = match self.find_receipt(&id.to_end_id(), scope).await?.take_item() {
+            Ok(end) => end,
+            Err(search) => return Ok(search),
+        };
+        let last_height = end.get_block().get_height();
+        let Some(mut state) = HoldState::from_end_receipt(&end.get_receipts()[0], last_height) else {
+            let error = GatewayError::ForeignReceipt(id.to_end_id());
+            return Ok(Search::Unknown(vec![(
+                self.get_pool().get_gateway(self.get_gateway_index()).to_string(),
+                error,
+            )]));
+        };
+        if let Search::Found(terms) =
+            self.find_receipt(&id.to_terms_id(), SearchScope::Retained { last_height }).await?
+        {
+            let terms = HoldTerms::from_receipt(&terms.get_receipts()[0]);
+            state.placement = terms.map(|(transfer, terms)| (transfer.amount, terms));
+        }
+        Ok(Search::Found(state))
+    }
+
+    /// Waits until an account has placed the hold of `request`, or the request has expired, and then returns the hold's present
+    /// state as [`Self::fetch_hold`] does. Restricted gateways do not prove that a hold is not open, so it is then their claim.
     ///
     /// # Errors
     /// As [`QueryClient::catch_up`]. The hold can still be placed, so call it again.
     pub async fn wait_for_hold(&mut self, request: &HoldRequest) -> Result<Option<HoldState>, ClientError> {
         // The copies below need not catch up each.
         self.catch_up().await?;
+        let (id, hold) = (request.compute_hold_id(), request.get_hold());
         let polls = (0..self.get_pool().get_gateways().len()).map(|index| {
-            let mut copy = self.clone_for_gateway(index).with_default_retries();
-            Box::pin(async move { copy.poll_hold(request).await.map(|state| (state, copy.light_client)) })
+            let (mut copy, mut receipt_copy) =
+                (self.clone_for_gateway(index).with_default_retries(), self.clone_for_gateway(index));
+            Box::pin(async move {
+                tokio::select! {
+                    result = copy.poll_hold_state(request) => result.map(|()| (index, copy.light_client)),
+                    () = receipt_copy.poll_terms_receipt(id) => Ok((index, receipt_copy.light_client)),
+                }
+            })
         });
-        let (state, light_client) = select_ok(polls.collect::<Vec<_>>()).await?.0;
+        let (index, light_client) = select_ok(polls.collect::<Vec<_>>()).await?.0;
         self.adopt_light_client(&light_client)?;
-        self.check_usable().map(|()| state)
+        self.select_gateway(index);
+        loop {
+            let state = self.fetch_hold(id).await?.into_result()?;
+            // The hold can have expired since that block, as during a suspension of this process.
+            let time_s = get_unix_time_ms() / 1000;
+            if time_s <= hold.expiry_s.into()
+                || !matches!(state, Some(HoldState { status: HoldStatus::Open { .. }, .. }))
+            {
+                return Ok(state);
+            }
+        }
     }
 
     /// Waits until `min_gateway_count` gateways have proven the finalized block, and each other one has been asked for it.
@@ -120,25 +182,22 @@ impl QueryClient {
         self.check_usable()
     }
 
-    async fn poll_hold(&mut self, request: &HoldRequest) -> Result<Option<HoldState>, ClientError> {
-        let (id, hold, mut state_time) = (request.compute_hold_id(), request.get_hold(), Instant::now());
-        if let Some(state) = self.fetch_hold(id).await? {
-            return Ok(Some(state));
-        }
-        loop {
-            // The ID is a hash of all terms, so the receipt needs no comparison with them.
-            if let Some(terms) = self.find_receipt(&id.to_terms_id()).await? {
-                let (holder, height) = (terms.get_receipts()[0].sender, terms.get_block().get_height());
-                return Ok(Some(HoldState::from_open_hold(id, holder, hold, height)));
-            }
-            if state_time.elapsed() >= STATE_POLL_INTERVAL {
-                let (state, block) = self.fetch_open_hold(id).await?;
-                if state.is_some() || hold.has_request_expired(block.get_timestamp_ms()) {
-                    return Ok(state);
-                }
-                state_time = Instant::now();
-            }
+    /// Returns once the hold `id` is proven to have been placed, or the trusted state is unusable.
+    async fn poll_terms_receipt(&mut self, id: HoldId) {
+        let scope = SearchScope::in_block(self.light_client.get_finalized_height());
+        while let Ok(Search::Absent(_) | Search::Unknown(_)) = self.find_receipt(&id.to_terms_id(), scope).await {
             sleep(RECEIPT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns once the hold of `request` is proven to have been open, or a block has followed the request's expiry.
+    async fn poll_hold_state(&mut self, request: &HoldRequest) -> Result<(), ClientError> {
+        loop {
+            let (state, block) = self.fetch_open_hold(request.compute_hold_id()).await?;
+            if state.is_some() || request.get_hold().has_request_expired(block.get_timestamp_ms()) {
+                return Ok(());
+            }
+            sleep(STATE_POLL_INTERVAL).await;
         }
     }
 
@@ -159,7 +218,12 @@ impl QueryClient {
             }
         };
         let Some(HoldingValue::Hold(open)) = value else { return Ok((None, block)) };
-        Ok((Some(HoldState::from_open_hold(id, open.holder, &open.hold, get_parent_height(&block))), block))
+        let mut state = HoldState::from_open_hold(id, open.holder, &open.hold, get_parent_height(&block));
+        // No capture succeeds after the expiry, although the ledger can need some blocks to free the hold.
+        if block.get_timestamp_ms() / 1000 > open.hold.expiry_s.into() {
+            (state.status, state.height) = (HoldStatus::Expired, block.get_height());
+        }
+        Ok((Some(state), block))
     }
 
     /// Returns the value of `key`, whose proof is at `path`, in the state before the returned block, which is current.

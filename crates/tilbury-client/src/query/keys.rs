@@ -2,10 +2,11 @@
 
 use tilbury_api::{ApiError, ErrorCode, ReceiptStream, paths};
 use tilbury_light::{Verified, VerifiedHeader, VerifiedReceipts};
-use tilbury_types::{Address, KeyId, KeyedReceiptId, Receipt, TransactionBody, TransactionId, encode};
+use tilbury_types::{
+    Address, KeyId, KeyedReceiptId, MAX_KEY_LIFETIME_S, Receipt, TransactionBody, TransactionId, encode,
+};
 
-use super::QueryClient;
-use crate::error::Failure;
+use super::{QueryClient, Search, SearchScope};
 use crate::gateway::Retained;
 use crate::{ClientError, GatewayError};
 
@@ -53,10 +54,8 @@ pub(super) fn select_receipts(
 }
 
 impl QueryClient {
-    /// Returns the receipts of an execution of `key_id` by `owner`, or `None` if no reachable gateway serves one.
-    ///
-    /// `None` does not prove that the key is unused. If the key has executed again after its deadline, an honest gateway
-    /// serves the latest execution.
+    /// Returns the receipts of an execution of `key_id` by `owner`. If the key has executed again after its deadline, an
+    /// honest gateway serves the latest execution.
     ///
     /// # Errors
     /// As [`QueryClient::catch_up`]. That includes a first receipt whose successors no gateway serves.
@@ -64,12 +63,17 @@ impl QueryClient {
         &mut self,
         owner: &Address,
         key_id: &KeyId,
-    ) -> Result<Option<KeyReceipts>, ClientError> {
+        scope: SearchScope,
+    ) -> Result<Search<KeyReceipts>, ClientError> {
         let prefix = key_id.compute_receipt_prefix(self.light_client.get_chain_id(), owner);
         let is_first_leg =
             |id: &_| matches!(KeyedReceiptId::from_id(id), id if id.prefix == prefix && id.leg_index == 0);
         let path = paths::fill_path(paths::KEY_PROOF, prefix);
-        let Some(first_page) = self.search_gateways(&path, is_first_leg).await? else { return Ok(None) };
+        let block_count = u64::from(MAX_KEY_LIFETIME_S) * 1000 / self.light_client.get_parameters().slot_duration_ms;
+        let first_page = match self.search_gateways(&path, scope, block_count, is_first_leg).await?.take_item() {
+            Ok(page) => page,
+            Err(search) => return Ok(search),
+        };
         let Receipt { id, outgoing_sequence, .. } = first_page.get_receipts()[0];
         // The legs of an instruction have consecutive outgoing sequence numbers.
         let end_sequence = outgoing_sequence + u64::from(KeyedReceiptId::from_id(&id).leg_count);
@@ -80,15 +84,19 @@ impl QueryClient {
                 pages.push(page);
             }
         }
-        Ok(Some(KeyReceipts { pages }))
+        Ok(Search::Found(KeyReceipts { pages }))
     }
 
-    /// Returns the final receipt `id`, or `None` if no reachable gateway serves it, which does not prove its absence.
+    /// Returns the final receipt `id`.
     ///
     /// # Errors
     /// As [`QueryClient::catch_up`].
-    pub async fn find_receipt(&mut self, id: &TransactionId) -> Result<Option<VerifiedReceipts>, ClientError> {
-        self.search_gateways(&paths::fill_path(paths::PAYMENT_PROOF, id), |other| other == id).await
+    pub async fn find_receipt(
+        &mut self,
+        id: &TransactionId,
+        scope: SearchScope,
+    ) -> Result<Search<VerifiedReceipts>, ClientError> {
+        self.search_gateways(&paths::fill_path(paths::PAYMENT_PROOF, id), scope, u64::MAX, |other| other == id).await
     }
 
     /// As [`Self::find_receipt`], for the receipt at `position` of the compound transaction `body`. A restricted gateway
@@ -100,42 +108,11 @@ impl QueryClient {
         &mut self,
         body: &TransactionBody,
         position: usize,
-    ) -> Result<Option<VerifiedReceipts>, ClientError> {
+        scope: SearchScope,
+    ) -> Result<Search<VerifiedReceipts>, ClientError> {
         let id = body.compute_id(self.light_client.get_chain_id()).to_receipt_id(position);
         let path = format!("{}?transaction={}", paths::fill_path(paths::PAYMENT_PROOF, id), hex::encode(encode(body)));
-        self.search_gateways(&path, |other| *other == id).await
-    }
-
-    /// Asks each gateway in turn until one proves the receipt, or all were asked and one has denied it.
-    async fn search_gateways(
-        &mut self,
-        path: &str,
-        is_expected: impl Fn(&TransactionId) -> bool,
-    ) -> Result<Option<VerifiedReceipts>, ClientError> {
-        let mut attempts = self.start_attempts().await?;
-        let (first_index, gateway_count) = (self.get_gateway_index(), self.get_pool().get_gateways().len());
-        loop {
-            let mut denying_index = None;
-            for index in (0..gateway_count).map(|offset| (first_index + offset) % gateway_count) {
-                self.select_gateway(index);
-                let gateway = self.selector.start_attempt().await;
-                let result = match self.verify_response(&gateway, path).await {
-                    Err(Failure::Gateway(GatewayError::Refused(ApiError { code: ErrorCode::NotFound, .. }))) => {
-                        Ok(None)
-                    }
-                    result => result.and_then(|(verified, _)| Ok(Some(select_receipts(verified, &is_expected)?))),
-                };
-                match self.finish_attempt(&mut attempts, &gateway, result).await? {
-                    Some(Some(receipts)) => return Ok(Some(receipts)),
-                    Some(None) => denying_index = denying_index.or(Some(index)),
-                    None => {}
-                }
-            }
-            if let Some(index) = denying_index {
-                self.select_gateway(index);
-                return Ok(None);
-            }
-        }
+        self.search_gateways(&path, scope, u64::MAX, |other| *other == id).await
     }
 
     /// Returns a page of outgoing receipts that are known to exist, so a gateway without the first has failed.

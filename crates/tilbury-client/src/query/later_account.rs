@@ -7,7 +7,7 @@ use tilbury_light::VerifiedAccount;
 use tilbury_types::Address;
 use tokio::time::{sleep, timeout};
 
-use super::{POLL_INTERVAL, QueryClient, SettlementBound};
+use super::{POLL_INTERVAL, QueryClient};
 use crate::ClientError;
 
 impl QueryClient {
@@ -36,15 +36,15 @@ impl QueryClient {
             copies.extend(has_answered.then_some((index, copy)));
         }
         self.check_usable()?;
-        // This bound must hold with a wrong clock too.
-        let bound = SettlementBound { finalized_height: self.light_client.get_finalized_height(), time_ms: u64::MAX };
+        // The two following blocks can have been proposed before the call. This bound holds with a wrong clock too.
+        let min_height = self.light_client.get_finalized_height().0 + 3;
         let poll_gateway = |(index, mut copy): (usize, Self)| {
             Box::pin(async move {
                 loop {
                     sleep(POLL_INTERVAL).await;
                     let (account, _) = copy.fetch_account(address).await?;
                     let block = account.get_block();
-                    if bound.is_passed_by(block) && block.get_timestamp_ms() >= min_time_ms {
+                    if block.get_height().0 >= min_height && block.get_timestamp_ms() >= min_time_ms {
                         return Ok::<_, ClientError>((index, copy.light_client, account));
                     }
                 }

@@ -8,7 +8,9 @@ mod evidence;
 mod holds;
 mod keys;
 mod later_account;
+mod present;
 mod receipts;
+mod search;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,21 +19,23 @@ use std::time::Duration;
 pub use accounts::check_account_paths;
 pub(crate) use checkpoint::can_start_from_checkpoint;
 pub use claim::fetch_claim;
+pub(crate) use cross_check::DEFAULT_COMPARISON_TIMEOUT;
 pub use cross_check::MAX_CROSS_CHECK_COUNT;
 pub use keys::KeyReceipts;
 pub use receipts::{ReceiptsResult, format_receipts_path};
 pub(crate) use receipts::{check_sequences, format_stream};
+pub use search::{Search, SearchScope};
 use serde::de::DeserializeOwned;
 use tilbury_api::paths;
 use tilbury_light::{
-    CatchUpPage, LightClient, Recovery, Verified, VerifiedAccount, VerifiedGovernance, VerifiedHeader, VerifiedReceipts,
+    CatchUpPage, LightClient, Recovery, Verified, VerifiedAccount, VerifiedGovernance, VerifiedReceipts,
 };
-use tilbury_types::{Address, AssetId, Height, Proof, TransactionId};
-use tokio::time::{Instant, sleep};
+use tilbury_types::{Address, AssetId, Proof, TransactionId};
+use tokio::time::Instant;
 
 use crate::error::Failure;
-use crate::gateway::{DEFAULT_MAX_STALENESS, GatewaySelector, check_age};
-use crate::{ClientError, Gateway, GatewayError, GatewayPool, StateStore, get_unix_time_ms, limit_response_time};
+use crate::gateway::{DEFAULT_MAX_STALENESS, GatewaySelector, check_age, limit_silence};
+use crate::{ClientError, Gateway, GatewayError, GatewayPool, StateStore, get_unix_time_ms};
 
 /// Time between requests for a block that is about to become final.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -80,22 +84,6 @@ pub struct QueryClient {
     selector: GatewaySelector,
     config: QueryConfig,
     statistics: CatchUpStatistics,
-}
-
-/// The moment of a call, for a proof of the state with every receipt that is final then, under either finality rule.
-#[derive(Clone, Copy)]
-struct SettlementBound {
-    finalized_height: Height,
-    time_ms: u64,
-}
-
-impl SettlementBound {
-    /// A header commits to the state after its parent. A commit certificate normally exists for the child of the finalized
-    /// block, and for its grandchild only if that was proposed before the call.
-    fn is_passed_by(self, block: &VerifiedHeader) -> bool {
-        let committed_count = if block.get_timestamp_ms() > self.time_ms { 1 } else { 2 };
-        block.get_height().0 > self.finalized_height.0 + committed_count
-    }
 }
 
 /// The failures of one call.
@@ -220,20 +208,16 @@ impl QueryClient {
         self.fetch_proof(&paths::fill_path(paths::ACCOUNT_PROOF, address), select_account).await
     }
 
-    /// Returns the record of `address` with every receipt that the gateway holds as final at the time of the call. It
-    /// waits for two more final blocks, so that this includes receipts with only a commit certificate.
+    /// Returns the record of `address` with every receipt that is final at the time of the call, under either finality rule.
+    /// It waits for a final block from after the call.
     ///
     /// # Errors
     /// As [`QueryClient::catch_up`].
     pub async fn fetch_settled_account(&mut self, address: &Address) -> Result<(VerifiedAccount, Proof), ClientError> {
-        let time_ms = get_unix_time_ms();
-        self.fetch_account(address).await?;
-        let bound = SettlementBound { finalized_height: self.light_client.get_finalized_height(), time_ms };
-        // The loop ends, because an unchanged header becomes stale.
+        let mut present = self.start_present_query();
         loop {
-            sleep(POLL_INTERVAL).await;
             let (account, proof) = self.fetch_account(address).await?;
-            if bound.is_passed_by(account.get_block()) {
+            if present.accept_block(self, account.get_block()).await? {
                 return Ok((account, proof));
             }
         }
@@ -249,14 +233,13 @@ impl QueryClient {
             Verified::Governance(state) => client.check_timestamp(state.get_block().get_timestamp_ms()).map(|()| state),
             _ => Err(GatewayError::Malformed("the proof is not a governance proof".into())),
         };
-        let time_ms = get_unix_time_ms();
-        let mut result = self.fetch_proof(paths::GOVERNANCE_PROOF, select_state).await?;
-        let bound = SettlementBound { finalized_height: self.light_client.get_finalized_height(), time_ms };
-        while is_settled && !bound.is_passed_by(result.0.get_block()) {
-            sleep(POLL_INTERVAL).await;
-            result = self.fetch_proof(paths::GOVERNANCE_PROOF, select_state).await?;
+        let mut present = self.start_present_query();
+        loop {
+            let (state, proof) = self.fetch_proof(paths::GOVERNANCE_PROOF, select_state).await?;
+            if !is_settled || present.accept_block(self, state.get_block()).await? {
+                return Ok((state, proof));
+            }
         }
-        Ok(result)
     }
 
     /// Returns a list of assets that has `asset`. It can be of any age, because an asset's code and precision never change.
@@ -299,7 +282,8 @@ impl QueryClient {
         let mut attempts = self.create_attempts();
         loop {
             let gateway = self.selector.start_attempt().await;
-            let result = limit_response_time(self.get_response_timeout(), request(gateway.clone())).await;
+            let result =
+                limit_silence(self.get_pool(), &gateway, self.get_response_timeout(), request(gateway.clone())).await;
             if let Some(value) = self.finish_attempt(&mut attempts, &gateway, result.map_err(Failure::from)).await? {
                 return Ok(value);
             }
@@ -338,8 +322,9 @@ impl QueryClient {
         let response_timeout = self.get_response_timeout();
         let mut catch_up_count = 0;
         loop {
-            let (proof, remainder) =
-                split_response(limit_response_time(response_timeout, gateway.fetch_binary(path)).await?);
+            let (proof, remainder) = split_response(
+                limit_silence(self.get_pool(), gateway, response_timeout, gateway.fetch_binary(path)).await?,
+            );
             match self.light_client.verify_proof(&proof, get_unix_time_ms()) {
                 Err(error) if error.get_recovery() == Recovery::CatchUp && catch_up_count < MAX_CATCH_UP_COUNT => {
                     self.catch_up_for_proof(gateway, &mut catch_up_count).await?;
@@ -365,7 +350,8 @@ impl QueryClient {
         let (response_timeout, start_time) = (self.get_response_timeout(), Instant::now());
         loop {
             let (term, height) = (self.light_client.get_known_term(), self.light_client.get_finalized_height());
-            let bytes = limit_response_time(response_timeout, gateway.fetch_page(term, height)).await?;
+            let bytes =
+                limit_silence(self.get_pool(), gateway, response_timeout, gateway.fetch_page(term, height)).await?;
             self.statistics.round_trip_count += 1;
             self.statistics.downloaded_bytes += bytes.len();
             let page = CatchUpPage::from_bytes(&bytes)?;

@@ -1,24 +1,28 @@
 //! Pages of a stream's receipts and proofs of old blocks, from whichever gateway retains them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use tilbury_api::{ReceiptStream, paths};
+use tilbury_api::{ApiError, ErrorCode, ReceiptStream, paths};
 use tilbury_light::{Recovery, VerifiedReceipts, VerifyError};
 use tilbury_types::{FinalityProof, Height, Proof};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{MAX_CATCH_UP_COUNT, QueryClient};
 use crate::error::Failure;
 use crate::gateway::Retained;
 use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms};
 
+/// Time between two rounds of requests for receipts that some gateways have pruned.
+const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+
 /// The answer of [`QueryClient::fetch_receipts`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReceiptsResult {
-    /// Consecutive receipts from the first requested one on. It is empty if no gateway has finalized that one.
+    /// Consecutive receipts from the first requested one on. It is empty if no gateway has served that one, which
+    /// does not prove its absence.
     Page(Vec<VerifiedReceipts>),
-    /// The receipts below `first_retained_sequence` are proven to exist, and no reachable gateway served the first
-    /// requested one.
+    /// The receipts below `first_retained_sequence` are proven to exist, and the gateways claim to have pruned them.
     Pruned {
         /// The lowest later receipt that a gateway claims to retain, or else the stream's next.
         first_retained_sequence: u64,
@@ -78,25 +82,48 @@ impl QueryClient {
         }
     }
 
-    /// Returns one page of the receipts of `stream` from `from_sequence` to at most `to_sequence`. A gateway's claim that
-    /// it has none can be false, so that answer takes an attempt at every gateway.
+    /// Returns one page of the receipts of `stream` from `from_sequence` to at most `to_sequence`. They are
+    /// [`ReceiptsResult::Pruned`] only if every gateway says so.
     ///
     /// # Errors
-    /// As [`QueryClient::catch_up`].
+    /// As [`QueryClient::catch_up`]. That includes a gateway that has not answered, while the others have pruned the receipts.
     pub async fn fetch_receipts(
         &mut self,
         stream: ReceiptStream,
         from_sequence: u64,
         to_sequence: Option<u64>,
     ) -> Result<ReceiptsResult, ClientError> {
+        self.search_receipts(stream, from_sequence, to_sequence, self.get_pool().get_gateways().len()).await
+    }
+
+    /// As [`Self::fetch_receipts`], but one gateway's claim makes the receipts [`ReceiptsResult::Pruned`] if no other serves
+    /// them now. It is only for a caller that skips nothing on that answer, or requests them again later.
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`].
+    pub async fn fetch_reachable_receipts(
+        &mut self,
+        stream: ReceiptStream,
+        from_sequence: u64,
+        to_sequence: Option<u64>,
+    ) -> Result<ReceiptsResult, ClientError> {
+        self.search_receipts(stream, from_sequence, to_sequence, 1).await
+    }
+
+    /// Asks every gateway until one serves the receipts. They are pruned if `min_claim_count` gateways say so.
+    async fn search_receipts(
+        &mut self,
+        stream: ReceiptStream,
+        from_sequence: u64,
+        to_sequence: Option<u64>,
+        min_claim_count: usize,
+    ) -> Result<ReceiptsResult, ClientError> {
         let (mut attempts, gateway_count) = (self.start_attempts().await?, self.get_pool().get_gateways().len());
-        // The first retained receipt of each gateway that answered without receipts, if it has pruned any.
+        // The first retained receipt of each gateway that has pruned the requested one.
         let mut claims = BTreeMap::new();
-        // A gateway whose page was too long for the link gets another round.
-        let mut slow_attempt_count = 0;
-        while claims.is_empty() || slow_attempt_count < attempts.slow_attempt_count {
-            slow_attempt_count = attempts.slow_attempt_count;
-            let first_index = self.get_gateway_index();
+        loop {
+            let (first_index, slow_attempt_count) = (self.get_gateway_index(), attempts.slow_attempt_count);
+            let mut empty_index = None;
             for index in (0..gateway_count).map(|offset| (first_index + offset) % gateway_count) {
                 self.select_gateway(index);
                 let gateway = self.selector.start_attempt().await;
@@ -110,23 +137,48 @@ impl QueryClient {
                         }
                         return Ok(ReceiptsResult::Page(page));
                     }
-                    Some(Retained::Page(_)) => _ = claims.insert(index, None),
-                    Some(Retained::Pruned { first_sequence }) => _ = claims.insert(index, Some(first_sequence)),
+                    Some(Retained::Page(_)) => empty_index = empty_index.or(Some(index)),
+                    Some(Retained::Pruned { first_sequence }) => _ = claims.insert(index, first_sequence),
                     None => {}
                 }
             }
+            // A gateway whose page was too long for the link gets another round.
+            if slow_attempt_count < attempts.slow_attempt_count {
+                continue;
+            }
+            let Some((&index, &claimed_sequence)) = claims.iter().min_by_key(|(_, sequence)| **sequence) else {
+                let Some(index) = empty_index else { continue };
+                self.select_gateway(index);
+                return Ok(ReceiptsResult::Page(Vec::new()));
+            };
+            self.select_gateway(index);
+            let (account, _) = self.fetch_account(&stream.get_address()).await?;
+            let first_retained_sequence = claimed_sequence.min(stream.get_counter(account.get_record()) + 1);
+            if first_retained_sequence <= from_sequence {
+                return Ok(ReceiptsResult::Page(Vec::new()));
+            }
+            if claims.len() >= min_claim_count {
+                return Ok(ReceiptsResult::Pruned { first_retained_sequence });
+            }
+            if attempts.deadline <= Instant::now() {
+                let describe_answer = |index| {
+                    let error = match (claims.contains_key(&index), attempts.last_errors.remove(&index)) {
+                        (true, _) => GatewayError::Refused(ApiError::new(
+                            ErrorCode::Pruned,
+                            format!("receipt {from_sequence} is not retained"),
+                        )),
+                        (false, failure) => {
+                            let cause =
+                                failure.map_or_else(|| "it has sent no receipt".into(), |(_, error)| error.to_string());
+                            GatewayError::Awaited { sequence: from_sequence, cause }
+                        }
+                    };
+                    (self.get_pool().get_gateway(index).to_string(), error)
+                };
+                return Err(ClientError::Unavailable((0..gateway_count).map(describe_answer).collect()));
+            }
+            sleep(ROUND_INTERVAL).await;
         }
-        let lowest_claim = claims.iter().filter_map(|(index, claim)| Some(((*claim)?, *index))).min();
-        let Some((claimed_sequence, index)) = lowest_claim else {
-            self.select_gateway(claims.into_keys().next().unwrap_or_default());
-            return Ok(ReceiptsResult::Page(Vec::new()));
-        };
-        self.select_gateway(index);
-        let (account, _) = self.fetch_account(&stream.get_address()).await?;
-        Ok(match claimed_sequence.min(stream.get_counter(account.get_record()) + 1) {
-            sequence if sequence > from_sequence => ReceiptsResult::Pruned { first_retained_sequence: sequence },
-            _ => ReceiptsResult::Page(Vec::new()),
-        })
     }
 
     /// Returns one page of the receipts of `stream` from `from_sequence` on, from the first gateway that answers. An
@@ -158,11 +210,22 @@ impl QueryClient {
         let (timeout, mut catch_up_count) = (self.get_response_timeout(), 0);
         loop {
             let anchor_height = self.light_client.get_finalized_height();
-            let page =
-                match gateway.fetch_retained_page(stream, from_sequence, to_sequence, anchor_height, timeout).await? {
-                    Retained::Page(page) => page,
-                    Retained::Pruned { first_sequence } => return Ok(Retained::Pruned { first_sequence }),
-                };
+            let request_page =
+                |height| gateway.fetch_retained_page(stream, from_sequence, to_sequence, height, timeout);
+            let answer = match request_page(anchor_height).await {
+                // A gateway that trails the client proves old receipts with its own finalized block, and cannot deny newer ones.
+                Err(error @ GatewayError::Refused(ApiError { code: ErrorCode::NotFinal, .. })) => {
+                    match request_page(Height(0)).await? {
+                        Retained::Page(page) if page.proofs.is_empty() => return Err(error.into()),
+                        answer => answer,
+                    }
+                }
+                result => result?,
+            };
+            let page = match answer {
+                Retained::Page(page) => page,
+                Retained::Pruned { first_sequence } => return Ok(Retained::Pruned { first_sequence }),
+            };
             let verify_proof = |proof| self.light_client.verify_payment(proof, get_unix_time_ms());
             match page.proofs.iter().map(verify_proof).collect::<Result<Vec<_>, VerifyError>>() {
                 Err(error) if error.get_recovery() == Recovery::CatchUp && catch_up_count < MAX_CATCH_UP_COUNT => {

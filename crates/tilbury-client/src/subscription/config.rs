@@ -6,8 +6,8 @@ use tilbury_api::FinalityMode;
 use tilbury_light::FinalityRule;
 use tilbury_types::ChainParameters;
 
-use crate::gateway::DEFAULT_MAX_STALENESS;
-use crate::query::QueryConfig;
+use crate::gateway::{DEFAULT_MAX_STALENESS, SILENCE_TIMEOUT};
+use crate::query::{DEFAULT_COMPARISON_TIMEOUT, QueryConfig};
 
 /// With its jitter, it lets an invoice count as unknown within 10 s of the last audit.
 const CONSUMER_AUDIT_INTERVAL: Duration = Duration::from_secs(6);
@@ -40,9 +40,15 @@ pub struct SubscriptionConfig {
     /// With `is_cross_checked`, the number of gateways that must prove a block before its receipts are yielded, however long
     /// that takes. `None` is a majority of the pool, so that two clients of one pool never act on different forks.
     pub min_gateway_count: Option<usize>,
-    /// Whether the stream continues after receipts that no reachable gateway retains, with an [`crate::EventKind::Gap`].
-    /// Set it if you record that event, as `Consumer` does. Otherwise the stream waits for such a gateway.
+    /// Without `is_cross_checked`, the time for which a receipt waits for the blocks of the other gateways. One that exceeds it
+    /// is left out until it is fast again. With `None`, receipts are not compared.
+    pub comparison_timeout: Option<Duration>,
+    /// Whether the stream continues after receipts that every gateway has pruned, with an [`crate::EventKind::Gap`].
+    /// Set it if you record that event. Otherwise the stream waits for a gateway that retains them.
     pub skips_gaps: bool,
+    /// With `skips_gaps`, whether a gateway that does not answer delays no gap. Set it only if you request each gap again
+    /// until it is filled, as `Consumer` does.
+    pub refills_gaps: bool,
     /// Whether a second connection, which costs about 15 MB a month, stays open at the preferred gateway. One slow gateway
     /// then delays no receipt, and [`crate::Subscription::set_expecting`] can close the connection that the other settings
     /// describe. It is off by default because a short subscription gains little; turn it on for one that stays open
@@ -55,13 +61,15 @@ impl Default for SubscriptionConfig {
         Self {
             gateway_index: 0,
             finality: FinalityMode::DirectChild,
-            silence_timeout: Duration::from_millis(1500),
+            silence_timeout: SILENCE_TIMEOUT,
             response_timeout: Duration::from_secs(5),
             max_staleness: DEFAULT_MAX_STALENESS,
             audit_interval: Some(Duration::from_secs(10)),
             is_cross_checked: false,
             min_gateway_count: None,
+            comparison_timeout: None,
             skips_gaps: false,
+            refills_gaps: false,
             has_standing_connection: false,
         }
     }
@@ -71,7 +79,15 @@ impl SubscriptionConfig {
     /// Returns the settings of a terminal or a bridge that accepts the certificates of `finality`.
     pub fn for_consumer(finality: FinalityMode) -> Self {
         let audit_interval = Some(CONSUMER_AUDIT_INTERVAL);
-        Self { finality, audit_interval, skips_gaps: true, has_standing_connection: true, ..Self::default() }
+        let comparison_timeout = Some(DEFAULT_COMPARISON_TIMEOUT);
+        Self {
+            finality,
+            audit_interval,
+            comparison_timeout,
+            skips_gaps: true,
+            has_standing_connection: true,
+            ..Self::default()
+        }
     }
 
     /// Returns the settings of the standing connection on a chain with `parameters`.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
@@ -16,6 +17,15 @@ use crate::query::{MAX_CROSS_CHECK_COUNT, QueryClient};
 /// Maximum number of events in the queue. An event has at most 64 payments.
 const MAX_EVENT_COUNT: usize = 256;
 
+/// What an event waits for.
+#[derive(Clone, Copy)]
+pub(super) enum ConfirmationRule {
+    /// See [`crate::SubscriptionConfig::min_gateway_count`].
+    MinGatewayCount(usize),
+    /// See [`crate::SubscriptionConfig::comparison_timeout`]. Only receipts wait.
+    Timeout(Duration),
+}
+
 struct QueuedEvent {
     event: Event,
     /// The subscription's next sequence number before the event.
@@ -25,7 +35,6 @@ struct QueuedEvent {
 }
 
 /// Events in their order. Their comparisons overlap, so a slow gateway adds a delay that does not accumulate.
-#[derive(Default)]
 pub(super) struct ConfirmationQueue {
     events: VecDeque<QueuedEvent>,
     /// Each yields its block, and a copy of the state, which a conflict has frozen.
@@ -33,13 +42,13 @@ pub(super) struct ConfirmationQueue {
     unconfirmed_blocks: Vec<BlockId>,
     /// The block of the latest comparison. One certificate proves a whole backlog.
     latest_block: Option<BlockId>,
-    /// See [`crate::SubscriptionConfig::min_gateway_count`].
-    pub(super) min_gateway_count: usize,
+    pub(super) rule: ConfirmationRule,
 }
 
 impl ConfirmationQueue {
-    pub(super) fn new(min_gateway_count: usize) -> Self {
-        Self { min_gateway_count, ..Self::default() }
+    pub(super) fn new(rule: ConfirmationRule) -> Self {
+        let (events, comparisons, unconfirmed_blocks, latest_block) = Default::default();
+        Self { events, comparisons, unconfirmed_blocks, latest_block, rule }
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -53,14 +62,22 @@ impl ConfirmationQueue {
 
     /// Appends `event`, which the state of `client` has just verified, and starts the comparison that it needs.
     pub(super) fn push_event(&mut self, event: Event, next_sequence: u64, client: QueryClient) {
-        let claim = find_claim(&event, client.get_light_client());
+        let is_exempt = matches!(self.rule, ConfirmationRule::Timeout(_)) && event.kind.get_audit().is_some();
+        let claim = find_claim(&event, client.get_light_client()).filter(|_| !is_exempt);
         let block = claim.as_ref().map(|claim| claim.get_header().compute_id());
         if let Some((claim, block)) = claim.zip(block)
             && self.latest_block.replace(block) != Some(block)
             && !self.unconfirmed_blocks.contains(&block)
         {
             self.unconfirmed_blocks.push(block);
-            let comparison = client.confirm_claim(claim, Some(event.gateway_index), self.min_gateway_count);
+            // Only a message shows which gateway has proven the block. A page can have come from any.
+            let source_index = (!event.message.is_empty()).then_some(event.gateway_index);
+            let comparison = match self.rule {
+                ConfirmationRule::MinGatewayCount(count) => client.confirm_claim(claim, source_index, count).boxed(),
+                ConfirmationRule::Timeout(limit) => {
+                    client.compare_responsive_gateways(claim, source_index, limit).boxed()
+                }
+            };
             self.comparisons.push(comparison.map(move |copy| (block, copy)).boxed());
         }
         self.events.push_back(QueuedEvent { event, next_sequence, block });

@@ -59,8 +59,8 @@ pub enum EventKind {
     /// [`EventKind::Audited`] shows that the stall has ended. If an audit showed it, the account proves what
     /// [`EventKind::Audited`] does, up to its old block.
     Stalled(GatewayError, Option<VerifiedAccount>),
-    /// The receipts with these sequence numbers exist, and no reachable gateway retains them. The stream continues after
-    /// them. It occurs only with [`crate::SubscriptionConfig::skips_gaps`].
+    /// The receipts with these sequence numbers exist, and every gateway has pruned them. The stream continues after
+    /// them. It occurs only with [`crate::SubscriptionConfig::skips_gaps`]; see [`crate::SubscriptionConfig::refills_gaps`] too.
     Gap(RangeInclusive<u64>),
     /// Only from a `Consumer`, instead of [`EventKind::Audited`]: it has asked every gateway for its recorded
     /// gaps, and these remain. No other payment is missing.

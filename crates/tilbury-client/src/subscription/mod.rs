@@ -31,7 +31,7 @@ use std::time::Duration;
 
 pub use block_feed::BlockFeed;
 pub use config::{SubscriptionConfig, to_finality_rule};
-use confirmation::ConfirmationQueue;
+use confirmation::{ConfirmationQueue, ConfirmationRule};
 pub use cursor::{AcceptedMessage, Cursor};
 pub use event::{Event, EventKind};
 use futures_util::FutureExt;
@@ -59,7 +59,7 @@ pub struct Subscription {
     cross_check: Option<BoxFuture<'static, (LightClient, bool)>>,
     /// The latest state that a cross-check confirmed, or else the first one.
     confirmed_client: Box<LightClient>,
-    /// It exists if [`SubscriptionConfig::is_cross_checked`] is set, and the pool has a second gateway.
+    /// It exists if the settings call for a comparison, and the pool has a second gateway.
     confirmations: Option<ConfirmationQueue>,
 }
 
@@ -82,8 +82,11 @@ impl Subscription {
         let gateway_index = config.gateway_index % pool.get_gateways().len();
         let confirmed_client = Box::new(cursor.light_client.clone());
         let min_gateway_count = config.min_gateway_count.unwrap_or(pool.get_gateways().len() / 2 + 1);
-        let confirmations = (config.is_cross_checked && pool.get_gateways().len() > 1)
-            .then(|| ConfirmationQueue::new(min_gateway_count));
+        let rule = match config.is_cross_checked {
+            true => Some(ConfirmationRule::MinGatewayCount(min_gateway_count)),
+            false => config.comparison_timeout.map(ConfirmationRule::Timeout),
+        };
+        let confirmations = rule.filter(|_| pool.get_gateways().len() > 1).map(ConfirmationQueue::new);
         let mut subscription = Self {
             cursor,
             pool,
@@ -104,6 +107,11 @@ impl Subscription {
         &self.cursor.light_client
     }
 
+    /// Returns the gateways.
+    pub fn get_pool(&self) -> &GatewayPool {
+        &self.pool
+    }
+
     /// Returns the sequence number of the first receipt that has not been yielded.
     pub fn get_next_sequence(&self) -> u64 {
         self.confirmations.as_ref().and_then(ConfirmationQueue::get_next_sequence).unwrap_or(self.cursor.next_sequence)
@@ -119,9 +127,12 @@ impl Subscription {
         *self.confirmed_client = light_client;
     }
 
-    /// Returns the number of gateways that must prove a block, if receipts wait for a comparison with the other gateways.
+    /// Returns the number of gateways that must prove a block, if receipts wait for a cross-check.
     pub fn get_min_gateway_count(&self) -> Option<usize> {
-        self.confirmations.as_ref().map(|queue| queue.min_gateway_count)
+        match self.confirmations.as_ref()?.rule {
+            ConfirmationRule::MinGatewayCount(count) => Some(count),
+            ConfirmationRule::Timeout(_) => None,
+        }
     }
 
     /// States whether someone waits for a receipt, as while an invoice is open. Receipts arrive in either case. Without
@@ -178,7 +189,9 @@ impl Subscription {
 
     /// Starts the comparisons that `event` calls for. They run beside the stream, so they have no total deadline.
     fn start_cross_check(&mut self, event: &Event) {
-        let is_periodic = event.kind.get_audit().is_some() && self.config.is_cross_checked;
+        // While a receipt is expected, these comparisons find out which gateways are fast enough to be awaited.
+        let measures_gateways = self.config.comparison_timeout.is_some() && self.active.is_some();
+        let is_periodic = event.kind.get_audit().is_some() && (self.config.is_cross_checked || measures_gateways);
         let latest_block = match &event.kind {
             EventKind::Receipts(verified) => Some(verified.get_block())
                 .filter(|block| self.list_sources().any(|source| source.get_light_client().get_finalized() == *block)),

@@ -18,7 +18,7 @@ use super::session::Session;
 use crate::error::Failure;
 use crate::gateway::{GatewayPool, GatewaySelector};
 use crate::query::{QueryClient, ReceiptsResult, can_start_from_checkpoint};
-use crate::{ClientError, GatewayError, get_unix_time_ms};
+use crate::{ClientError, GatewayError, describe_failures, get_unix_time_ms};
 
 /// The events that plain requests have yielded, and the client that verified them.
 pub(super) type Recovered = (Box<QueryClient>, Result<Vec<EventKind>, Failure>);
@@ -203,7 +203,8 @@ impl Source {
         }
         if error.is_pruned() && self.config.skips_gaps {
             let Cursor { stream, next_sequence, .. } = self.cursor;
-            self.state = State::Recovering(pass_gap(self.create_query_client(), stream, next_sequence).boxed());
+            let recovery = pass_gap(self.create_query_client(), stream, next_sequence, self.config.refills_gaps);
+            self.state = State::Recovering(recovery.map(log_awaited_gateways).boxed());
         }
         Event::new(EventKind::Disconnected(error), gateway_index)
     }
@@ -221,15 +222,30 @@ pub(super) async fn start_from_checkpoint(mut client: Box<QueryClient>) -> Recov
     (client, result)
 }
 
-/// Returns the receipts from `next_sequence` on if any gateway has them, and otherwise their gap.
-pub(super) async fn pass_gap(mut client: Box<QueryClient>, stream: ReceiptStream, next_sequence: u64) -> Recovered {
-    let result = match client.fetch_receipts(stream, next_sequence, None).await {
-        Ok(ReceiptsResult::Page(page)) => Ok(page.into_iter().map(EventKind::Receipts).collect()),
-        Ok(ReceiptsResult::Pruned { first_retained_sequence }) => {
-            Ok(vec![EventKind::Gap(next_sequence..=first_retained_sequence - 1)])
-        }
-        Err(ClientError::Unavailable(_)) => Ok(Vec::new()),
-        Err(error) => Err(Failure::Client(error)),
+/// Returns the receipts from `next_sequence` on if any gateway has them, and otherwise their gap. Unless the caller
+/// `refills_gaps`, that needs the answer of every gateway.
+pub(super) async fn pass_gap(
+    mut client: Box<QueryClient>,
+    stream: ReceiptStream,
+    next_sequence: u64,
+    refills_gaps: bool,
+) -> Recovered {
+    let result = match refills_gaps {
+        true => client.fetch_reachable_receipts(stream, next_sequence, None).await,
+        false => client.fetch_receipts(stream, next_sequence, None).await,
     };
+    let result = result.map_err(Failure::Client).map(|answer| match answer {
+        ReceiptsResult::Page(page) => page.into_iter().map(EventKind::Receipts).collect(),
+        ReceiptsResult::Pruned { first_retained_sequence } => {
+            vec![EventKind::Gap(next_sequence..=first_retained_sequence - 1)]
+        }
+    });
     (client, result)
+}
+
+/// Makes the source connect again if [`pass_gap`] lacks an answer.
+fn log_awaited_gateways((client, result): Recovered) -> Recovered {
+    let Err(Failure::Client(ClientError::Unavailable(failures))) = result else { return (client, result) };
+    tracing::warn!("waiting for pruned receipts: {}", describe_failures(&failures));
+    (client, Ok(Vec::new()))
 }

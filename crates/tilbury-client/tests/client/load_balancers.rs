@@ -25,7 +25,7 @@ async fn bind_listener() -> (TcpListener, GatewayPool) {
 }
 
 /// Assigns the connections of `listener` to `backends` in round-robin order.
-async fn run_balancer(listener: TcpListener, backends: Vec<SocketAddr>) {
+pub(crate) async fn run_balancer(listener: TcpListener, backends: Vec<SocketAddr>) {
     for address in backends.into_iter().cycle() {
         let (mut client, _) = listener.accept().await.unwrap();
         tokio::spawn(async move {

@@ -1,10 +1,14 @@
 //! Tests of the SDK against mock gateways, honest and lying, on loopback ports.
 
 mod catch_up;
+mod cross_check;
+mod denials;
 mod failover;
 mod hedging;
 mod load_balancers;
 mod payment_request;
+mod present_state;
+mod query_model;
 mod reconnection;
 mod statement;
 mod submitter;

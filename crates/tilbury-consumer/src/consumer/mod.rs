@@ -125,7 +125,7 @@ impl<H: PaymentHandler> Consumer<H> {
         let urls: Vec<_> = pool.get_gateways().iter().map(ToString::to_string).collect();
         database.connection.execute("UPDATE consumer SET gateway_urls = ?", [urls.join("\n")])?;
         let (recorder, next_sequence) = Recorder::new(database, handler)?;
-        let config = SubscriptionConfig { skips_gaps: true, ..config };
+        let config = SubscriptionConfig { skips_gaps: true, refills_gaps: true, ..config };
         let mut subscription = Subscription::new(pool, light_client, stream, next_sequence, config);
         match read_confirmed_client(&recorder.database.connection)? {
             Some(client) if client.check_usable(get_unix_time_ms()).is_ok() => {
@@ -415,6 +415,7 @@ impl<H: PaymentHandler> Consumer<H> {
             self.confirmed_term = confirmed_client.get_term();
         }
         self.recorder.has_pending_heads = self.has_pending_heads();
+        self.recorder.is_local_clock_confirmed = self.subscription.get_pool().confirms_local_clock();
         self.recorder.commit_events(events, self.subscription.get_light_client(), self.subscription.get_next_sequence())
     }
 

@@ -41,6 +41,8 @@ pub(super) struct Recorder<H> {
     /// Whether a gateway has yet to answer the request for its finalized block. Meanwhile no audit confirms the position,
     /// stores the date of the first start, or shows that the local clock is ahead.
     pub(super) has_pending_heads: bool,
+    /// Whether a gateway's clock agrees with the local one, so that old blocks show no error of that clock.
+    pub(super) is_local_clock_confirmed: bool,
     pub(super) skipped_payments: SkippedPayments,
     clock: ChainClock,
     /// The payments that this process may apply. The subscription can yield others before and after them.
@@ -75,6 +77,7 @@ impl<H: PaymentHandler> Recorder<H> {
             undated_start: undated_start.filter(|_| Guard::OldPayment.is_enabled() && Guard::ChainTime.is_enabled()),
             min_audit_height: None,
             has_pending_heads: false,
+            is_local_clock_confirmed: false,
             skipped_payments: SkippedPayments::default(),
             clock,
             window: next_sequence..=u64::MAX,
@@ -230,7 +233,7 @@ impl<H: PaymentHandler> Recorder<H> {
         for event in events {
             let is_old = matches!(event.kind, EventKind::Stalled(..));
             let audit = event.kind.get_audit();
-            let age = match (is_old, self.has_pending_heads) {
+            let age = match (is_old, self.has_pending_heads || self.is_local_clock_confirmed) {
                 (false, _) => AuditAge::Recent,
                 (true, true) => AuditAge::OldAtOneGateway,
                 (true, false) => AuditAge::Old,

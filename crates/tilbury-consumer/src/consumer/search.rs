@@ -38,7 +38,7 @@ pub(super) async fn search_receipts(
     'ranges: for range in ranges {
         let mut from_sequence = *range.start();
         while range.contains(&from_sequence) {
-            page = match client.fetch_receipts(stream, from_sequence, Some(*range.end())).await {
+            page = match client.fetch_reachable_receipts(stream, from_sequence, Some(*range.end())).await {
                 Ok(ReceiptsResult::Pruned { first_retained_sequence }) => {
                     from_sequence = first_retained_sequence;
                     continue;

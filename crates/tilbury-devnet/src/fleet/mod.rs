@@ -125,8 +125,11 @@ fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> R
     let regions = &plan.cluster.regions;
     let light_client = LightClient::from_genesis(&plan.cluster.genesis)?;
     let has_standing_connection = !plan.workload.single_subscription;
-    let config =
-        SubscriptionConfig { has_standing_connection, ..SubscriptionConfig::for_consumer(plan.workload.finality) };
+    let config = SubscriptionConfig {
+        has_standing_connection,
+        comparison_timeout: None,
+        ..SubscriptionConfig::for_consumer(plan.workload.finality)
+    };
     let accounts = indices.iter().map(|index| plan.get_terminal_account(*index));
     let mut sales = if has_standing_connection { Sales::plan_sales(plan, accounts)? } else { HashMap::new() };
     let mut pools = HashMap::new();

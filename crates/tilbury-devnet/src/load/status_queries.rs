@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tilbury_client::{GatewayPool, QueryClient, QueryConfig};
+use tilbury_client::{GatewayPool, QueryClient, QueryConfig, SearchScope};
 use tilbury_light::LightClient;
-use tilbury_types::{Receipt, ResultCode};
+use tilbury_types::{Height, Receipt, ResultCode};
 
 use super::generator::FIRST_NEW_ACCOUNT;
 use super::receipts::{ExpectedReceipt, LOOKUP_INTERVAL};
@@ -62,7 +62,10 @@ fn is_expected(receipt: &Receipt, expected: &ExpectedReceipt) -> bool {
 async fn compare_proofs(client: &mut QueryClient, transaction: &SignedTransaction) -> Result<bool> {
     let receipts = match &transaction.key_id {
         Some(key_id) => {
-            let receipts = client.fetch_key_receipts(&transaction.transaction.body.sender, key_id).await?;
+            // The key has executed, so no denial counts.
+            let scope = SearchScope::in_block(Height(u64::MAX));
+            let receipts =
+                client.fetch_key_receipts(&transaction.transaction.body.sender, key_id, scope).await?.into_result()?;
             receipts.context("no gateway has the receipts of the key")?.iterate_receipts().cloned().collect()
         }
         None => client.fetch_receipt(&transaction.receipts[0].id).await?.0.get_receipts().to_vec(),

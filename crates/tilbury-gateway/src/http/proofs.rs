@@ -3,8 +3,8 @@
 use axum::extract::{Extension, State};
 use axum::response::IntoResponse;
 use tilbury_api::{
-    AccountsProof, AccountsRequest, AnchorQuery, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery,
-    MAX_PROVEN_ACCOUNT_COUNT, PaymentQuery, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
+    AccountsProof, AccountsRequest, AnchorQuery, ApiError, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery,
+    HeightRange, MAX_PROVEN_ACCOUNT_COUNT, PaymentQuery, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
 };
 use tilbury_archive::ReceiptSelector;
 use tilbury_types::{
@@ -150,7 +150,8 @@ async fn prove_receipt(
         None => {
             let first_height = prover.get_first_receipt_height().max(from_height);
             let message = format!("heights {first_height} to {last_height} have no receipt for {selector}");
-            Err(Failure::new(ErrorCode::NotFound, message))
+            let heights = HeightRange { first_height, last_height };
+            Err(Failure(ApiError::new(ErrorCode::NotFound, message).with_searched_heights(heights)))
         }
     }
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tilbury_api::{SubmitRequest, SubmitResponse, TransactionState, TransactionStatus, paths};
 use tilbury_client::{
-    ClientError, GatewayError, GatewayPool, QueryClient, QueryConfig, Submitter, SubmitterConfig, get_unix_time_ms,
+    ClientError, GatewayError, GatewayPool, QueryClient, QueryConfig, SearchScope, Submitter, SubmitterConfig,
+    get_unix_time_ms,
 };
 use tilbury_gateway::GatewayConfig;
 use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key};
@@ -51,7 +52,8 @@ async fn fetch_amounts(
     let pool = GatewayPool::without_proxy(addresses.iter().map(|address| format!("http://{address}"))).unwrap();
     let config = QueryConfig { response_timeout: TIMEOUT, retry_timeout: Duration::ZERO, ..QueryConfig::default() };
     let mut client = QueryClient::new(pool, chain.create_light_client(), config);
-    let receipts = client.fetch_key_receipts(&get_address(0), &KeyId::derive(name.as_bytes(), 0)).await?;
+    let (key_id, scope) = (KeyId::derive(name.as_bytes(), 0), SearchScope::in_block(Height(1)));
+    let receipts = client.fetch_key_receipts(&get_address(0), &key_id, scope).await?.into_result()?;
     let get_amount = |receipt: &Receipt| receipt.get_payment().unwrap().0.amount.0;
     Ok(receipts.map(|it| (it.get_deadline_s(), it.iterate_receipts().map(get_amount).collect())))
 }

@@ -1,7 +1,7 @@
 //! The customer's side of a quote: the checks, the second signature, and the proof of the result.
 
 use tilbury_api::{ControlsView, paths};
-use tilbury_client::QueryClient;
+use tilbury_client::{QueryClient, SearchScope};
 use tilbury_types::{Height, KeyedReceiptId, ResultCode, TransactionId};
 
 use super::{Quote, QuoteError, QuoteView, fetch_governance, list_requirements};
@@ -106,12 +106,14 @@ async fn report_result(
     receipts: OrderReceipts,
     is_from_earlier_run: bool,
 ) -> Result<ExchangeResult, PayError> {
-    let witness = chain.end_settlement().find_leg_receipt(&quote.build_body(), quote.get_witness_position()).await?;
-    let (receipt_id, height, code) = receipts[0];
+    let ((receipt_id, height, code), body) = (receipts[0], quote.build_body());
     let deadline_s = u64::from(KeyedReceiptId::from_id(&receipt_id).deadline_s);
     if code == ResultCode::CANCELLED && deadline_s >= quote.get_terms().expiry_ms / 1000 {
         return Err(PayError::Cancelled(receipt_id));
     }
+    let search =
+        chain.end_settlement().find_leg_receipt(&body, quote.get_witness_position(), SearchScope::in_block(height));
+    let witness = search.await?.into_result()?;
     let Some(witness) = witness.as_ref().map(|it| &it.get_receipts()[0]).filter(|it| !it.code.is_refusal()) else {
         return Err(QuoteError::OtherQuote(receipt_id, code).into());
     };

@@ -25,6 +25,8 @@ impl OrderClient {
             audit_interval,
             has_standing_connection: true,
             skips_gaps: true,
+            // An order whose receipt is in a gap finds it by its key.
+            refills_gaps: true,
             ..self.0.config.subscription
         };
         let mut subscription =

@@ -15,7 +15,7 @@ mod tracker;
 use std::sync::Arc;
 
 pub use error::OrderError;
-use tilbury_client::{ClientError, GatewayPool, QueryClient, get_unix_time_ms};
+use tilbury_client::{ClientError, GatewayPool, QueryClient, Search, get_unix_time_ms};
 use tilbury_light::LightClient;
 use tilbury_types::{
     Address, ChainId, Compound, GovernanceState, IdempotencyKey, KeyId, KeyedReceiptId, Leg, PROTOCOL_VERSION_4,
@@ -167,7 +167,15 @@ impl OrderClient {
             return Ok(Some(receipt));
         }
         let account = &self.0.account;
-        let query = |mut client: QueryClient| async move { (client.fetch_key_receipts(account, key_id).await, client) };
+        let query = |mut client: QueryClient| async move {
+            (
+                client
+                    .fetch_key_receipts(account, key_id, client.get_retained_scope())
+                    .await
+                    .and_then(Search::into_result),
+                client,
+            )
+        };
         let receipts = Box::pin(self.run_query(query)).await.map_err(PayError::from)?;
         Ok(receipts.and_then(|receipts| iterate_receipts(&receipts.get_pages()[0]).next().map(Arc::new)))
     }

@@ -46,7 +46,7 @@ impl OrderClient {
     /// Returns [`PayError`] if no gateway proves it.
     pub async fn fetch_hold(&self, id: HoldId) -> Result<HoldState, PayError> {
         let query = |mut client: QueryClient| async move { (client.fetch_hold(id).await, client) };
-        Ok(self.run_query(query).await?.ok_or(HoldError::UnknownHold(id))?)
+        Ok(self.run_query(query).await?.into_result()?.ok_or(HoldError::UnknownHold(id))?)
     }
 
     /// Captures or releases the hold in `state`, a result of [`Self::fetch_hold`], unless it has ended in that way.

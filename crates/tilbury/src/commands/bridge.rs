@@ -36,7 +36,8 @@ pub(crate) fn run_command(
     Arguments { consumer, sink, no_cross_check }: Arguments,
     output: Output,
 ) -> anyhow::Result<()> {
-    let (genesis, config) = (consumer.genesis.read_genesis()?, consumer.build_config(!no_cross_check)?);
+    let (genesis, mut config) = (consumer.genesis.read_genesis()?, consumer.build_config(!no_cross_check)?);
+    config.comparison_timeout = None;
     match sink {
         Some(url) => run_with_sink(&consumer, &genesis, PostgresLedger::new(&url)?, config, output),
         None => {

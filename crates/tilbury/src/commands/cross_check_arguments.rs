@@ -7,8 +7,8 @@ use tilbury_client::GatewayPool;
 
 #[derive(clap::Args)]
 pub(super) struct CrossCheckArguments {
-    /// Before acting on a block, ask every other gateway for it, and freeze if one proves another. A gateway that does not
-    /// answer delays each payment by up to 10 s.
+    /// Before acting on a block, wait for every other gateway's answer, and freeze if one proves another block. A gateway
+    /// that does not answer delays each payment by up to 10 s. Without it, a terminal waits for at most 0.5 s.
     #[arg(long)]
     cross_check: bool,
     /// Cross-check, and act on a block only once N gateways have proven it. The default of a cross-check is a majority.

@@ -193,7 +193,7 @@ fn print_state(
 /// Returns the state of the hold `id`, and a list that has its asset.
 fn fetch_state(chain: &ChainArguments, id: HoldId, output: Output) -> anyhow::Result<(HoldState, AssetList)> {
     let (genesis, mut assets) = chain.genesis.read_chain()?;
-    let result = chain.run_query(&genesis, output, async |client| client.fetch_hold(id).await);
+    let result = chain.run_query(&genesis, output, async |client| client.fetch_hold(id).await?.into_result());
     let state = result.map_err(|error| match error.downcast() {
         Ok(error) => PayError::Client(error).into(),
         Err(error) => error,
@@ -270,6 +270,8 @@ fn request_hold(arguments: &RequestArguments, output: Output) -> anyhow::Result<
             let state = client.wait_for_hold(&request).await?;
             if is_cross_checked && state.is_some() {
                 client.confirm_finalized_block(min_gateway_count.unwrap_or(pool.get_gateways().len() / 2 + 1)).await?;
+            } else if state.is_some() {
+                client.compare_finalized_block().await?;
             }
             Ok(state)
         })?;

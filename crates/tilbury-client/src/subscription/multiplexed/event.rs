@@ -16,10 +16,11 @@ pub enum MultiplexedEvent {
     /// The accounts' counters prove that every receipt below this block has been yielded, or is in a [`Self::Gap`]. That
     /// holds for the streams that were added before the previous event of this kind, or else before the first event.
     Audited(VerifiedHeader),
-    /// The receipts with these sequence numbers exist, and no reachable gateway retains them. The stream continues after
+    /// The receipts with these sequence numbers exist, and every gateway has pruned them. The stream continues after
     /// them, so record the range.
     Gap(ReceiptStream, RangeInclusive<u64>),
-    /// The gateway's finalized block is old. The connection stays open until another gateway is ahead.
+    /// The gateway's finalized block is old, or one stream waits for a gateway that may retain its pruned receipts. The
+    /// connection stays open until another gateway is ahead.
     Stalled(GatewayError),
     /// The gateway with this index in the pool failed. The next call connects to the next gateway.
     Disconnected(usize, GatewayError),

@@ -33,7 +33,10 @@ use super::source::{Recovered, start_from_checkpoint};
 use crate::error::Failure;
 use crate::gateway::GatewaySelector;
 use crate::query::can_start_from_checkpoint;
-use crate::{ClientError, EventKind, GatewayError, GatewayPool, QueryClient, get_unix_time_ms, to_finality_rule};
+use crate::{
+    ClientError, EventKind, GatewayError, GatewayPool, QueryClient, describe_failures, get_unix_time_ms,
+    to_finality_rule,
+};
 
 enum State {
     Disconnected,
@@ -259,6 +262,11 @@ impl MultiplexedSubscription {
                 };
                 let events = &mut self.recovered.insert((stream, VecDeque::new())).1;
                 self.light_client.cross_check(client.get_light_client())?;
+                if let Err(Failure::Client(ClientError::Unavailable(failures))) = &result {
+                    let awaited = failures.iter().filter(|(_, error)| !error.is_pruned()).cloned();
+                    let error = ApiError::new(ErrorCode::Pruned, describe_failures(&Vec::from_iter(awaited)));
+                    return Ok(Some(MultiplexedEvent::Stalled(GatewayError::Refused(error))));
+                }
                 events.extend(result?);
                 // Otherwise a gateway could call every new receipt pruned, and no audit would count against it.
                 if let (Some(EventKind::Receipts(first)), State::Connected(connection)) = (events.front(), &self.state)

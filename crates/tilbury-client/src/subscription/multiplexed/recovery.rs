@@ -54,10 +54,10 @@ impl Recoveries {
                 self.finish_stream(&stream);
                 continue;
             };
-            let attempt = pass_gap(create_client().into(), stream, next_sequence);
+            let attempt = pass_gap(create_client().into(), stream, next_sequence, false);
             self.attempts.push(Box::pin(async move {
                 let (client, result) = attempt.await;
-                if result.as_ref().is_ok_and(Vec::is_empty) {
+                if result.as_ref().map_or(client.get_light_client().get_conflict().is_none(), Vec::is_empty) {
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
                 (stream, (client, result))

@@ -1,0 +1,67 @@
+//! Which gateways count as witnesses of a block.
+
+use std::time::Duration;
+
+use tilbury_client::{ClientError, EventKind, SubscriptionConfig};
+use tilbury_test_support::mock_chain::{MockChain, build_transfer};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::{TEST_TIMEOUT, limit_time};
+
+use crate::subscription::subscribe_lane;
+
+/// Returns two forks of the same height, of which only the first has a payment.
+fn create_forks() -> [MockChain; 2] {
+    let chain = MockChain::new();
+    let other_chain = chain.create_fork();
+    chain.execute_transfers([build_transfer(5000, "")]);
+    other_chain.append_blocks(3);
+    [chain, other_chain]
+}
+
+async fn assert_freeze_precedes_payment(first_fault: Fault, config: SubscriptionConfig) {
+    let [chain, other_chain] = create_forks();
+    let gateways = [MockGateway::start(&chain, first_fault), MockGateway::start(&other_chain, Fault::Silent)];
+    let mut subscription = subscribe_lane(create_pool(&gateways), chain.create_client(), 1, config);
+    loop {
+        match limit_time(subscription.receive_event()).await {
+            Ok(event) => assert!(!matches!(event.kind, EventKind::Receipts(_)), "a fork's payment is yielded"),
+            Err(error) => break assert!(matches!(error, ClientError::Unusable(_)), "{error}"),
+        }
+    }
+    assert!(subscription.get_light_client().get_conflict().is_some());
+}
+
+#[tokio::test]
+async fn slow_page_does_not_count_another_gateway_as_its_source() {
+    let config = SubscriptionConfig {
+        is_cross_checked: true,
+        skips_gaps: true,
+        response_timeout: Duration::from_secs(12),
+        max_staleness: TEST_TIMEOUT,
+        ..Default::default()
+    };
+    assert_freeze_precedes_payment(Fault::SlowPagesOnly(config.response_timeout / 4), config).await;
+}
+
+#[tokio::test]
+async fn terminal_compares_its_gateways_by_default() {
+    let defaults = SubscriptionConfig::for_consumer(Default::default());
+    let comparison_timeout = defaults.comparison_timeout.map(|_| TEST_TIMEOUT);
+    // Without audits, only the payment's own comparison can reveal the fork.
+    let config =
+        SubscriptionConfig { comparison_timeout, audit_interval: None, response_timeout: TEST_TIMEOUT, ..defaults };
+    assert_freeze_precedes_payment(Fault::None, config).await;
+}
+
+#[tokio::test]
+async fn default_comparison_waits_for_no_response_timeout() {
+    let [chain, _] = create_forks();
+    let gateways = [Fault::None, Fault::Hung].map(|fault| MockGateway::start(&chain, fault));
+    let config = SubscriptionConfig {
+        response_timeout: 2 * TEST_TIMEOUT,
+        ..SubscriptionConfig::for_consumer(Default::default())
+    };
+    let mut subscription = subscribe_lane(create_pool(&gateways), chain.create_client(), 1, config);
+    limit_time(async { while !matches!(subscription.receive_event().await.unwrap().kind, EventKind::Receipts(_)) {} })
+        .await;
+}

@@ -1,0 +1,98 @@
+//! What a client concludes from gateways that lack receipts.
+
+use std::time::Duration;
+
+use tilbury_api::ReceiptStream;
+use tilbury_client::{
+    ClientError, EventKind, GatewayPool, QueryClient, QueryConfig, ReceiptsResult, Search, SubscriptionConfig,
+};
+use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::{TEST_TIMEOUT, limit_time};
+use tilbury_types::{Lane, TransactionId};
+
+use crate::subscription::subscribe_lane;
+
+/// Returns a client that asks each gateway once, and accepts a block that is a minute old.
+pub(crate) fn create_client(chain: &MockChain, pool: GatewayPool) -> QueryClient {
+    let config =
+        QueryConfig { response_timeout: 2 * TEST_TIMEOUT, retry_timeout: Duration::ZERO, max_staleness: TEST_TIMEOUT };
+    QueryClient::new(pool, chain.create_client(), config)
+}
+
+fn get_stream() -> ReceiptStream {
+    ReceiptStream::Incoming { address: get_address(1), lane: Lane(0) }
+}
+
+/// Returns a chain that has one block with three payments, and does not advance.
+fn create_chain() -> MockChain {
+    let chain = MockChain::new();
+    chain.execute_transfers((1..=3).map(|amount| build_transfer(amount, "")));
+    chain.append_blocks(6);
+    chain
+}
+
+#[tokio::test]
+async fn receipts_are_not_pruned_while_a_gateway_has_not_answered() {
+    let chain = create_chain();
+    let gateways = [Fault::PrunedBelow(3), Fault::Unavailable].map(|fault| MockGateway::start(&chain, fault));
+    let mut client = create_client(&chain, create_pool(&gateways));
+    let result = client.fetch_receipts(get_stream(), 1, None).await;
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+    assert!(result.unwrap_err().to_string().contains(&gateways[1].get_url()));
+    gateways[1].set_fault(Fault::PrunedBelow(2));
+    let result = client.fetch_receipts(get_stream(), 1, None).await.unwrap();
+    assert_eq!(result, ReceiptsResult::Pruned { first_retained_sequence: 2 });
+}
+
+#[tokio::test]
+async fn empty_page_does_not_confirm_that_a_receipt_is_pruned() {
+    let earlier_chain = create_chain();
+    let chain = earlier_chain.create_fork();
+    chain.execute_transfers([build_transfer(4, "")]);
+    let gateways = [MockGateway::start(&chain, Fault::PrunedBelow(5)), MockGateway::start(&earlier_chain, Fault::None)];
+    let result = create_client(&chain, create_pool(&gateways)).fetch_receipts(get_stream(), 4, None).await;
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn trailing_gateway_serves_the_receipts_that_it_retains() {
+    let chain = create_chain();
+    let gateways = [Fault::PrunedBelow(3), Fault::None].map(|fault| MockGateway::start(&chain, fault));
+    gateways[1].set_lag(5);
+    let mut client = create_client(&chain, create_pool(&gateways));
+    client.catch_up().await.unwrap();
+    let result = client.fetch_receipts(get_stream(), 1, None).await.unwrap();
+    assert!(matches!(&result, ReceiptsResult::Page(page) if page[0].get_receipts().len() == 3), "{result:?}");
+}
+
+#[tokio::test]
+async fn subscription_skips_no_receipt_while_its_only_gateway_restarts() {
+    let chain = create_chain();
+    let gateways = [Fault::PrunedHistory(3), Fault::Unavailable].map(|fault| MockGateway::start(&chain, fault));
+    let config = SubscriptionConfig { skips_gaps: true, max_staleness: TEST_TIMEOUT, ..Default::default() };
+    let mut subscription = subscribe_lane(create_pool(&gateways), chain.create_client(), 1, config);
+    let mut failure_count = 0;
+    loop {
+        match limit_time(subscription.receive_event()).await.unwrap().kind {
+            EventKind::Gap(range) => panic!("receipts {range:?} are skipped"),
+            EventKind::Receipts(verified) => return assert_eq!(verified.get_receipts().len(), 3),
+            EventKind::Disconnected(_) if failure_count == 3 => gateways[1].set_fault(Fault::None),
+            EventKind::Disconnected(_) => failure_count += 1,
+            _ => {}
+        }
+    }
+}
+
+/// The client's response timeout exceeds the limit of the test.
+#[tokio::test]
+async fn silent_gateway_holds_no_query_and_no_check_before_a_submission() {
+    let chain = MockChain::start();
+    for faults in [[Fault::Hung, Fault::None], [Fault::None, Fault::Hung]] {
+        let gateways = faults.map(|fault| MockGateway::start(&chain, fault));
+        limit_time(create_client(&chain, create_pool(&gateways)).fetch_account(&get_address(0))).await.unwrap();
+        let mut client = create_client(&chain, create_pool(&gateways));
+        let search = limit_time(client.find_receipt(&TransactionId::ZERO, client.get_retained_scope())).await;
+        assert!(matches!(search, Ok(Search::Absent(_))), "{search:?}");
+    }
+}

@@ -1,0 +1,138 @@
+//! Statements about the present, from gateways that are behind.
+
+use tilbury_client::{HoldRequest, HoldStatus, PaymentRequest, get_unix_time_ms};
+use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::{limit_time, wait_until};
+use tilbury_types::{
+    Amount, AssetId, HoldingKey, HoldingValue, Lane, OpenHold, Receipt, ReceiptDetail, ResultCode, ShortBytes,
+    TransactionId, Transfer,
+};
+
+use crate::denials::create_client;
+
+/// One second of blocks.
+pub(crate) const LAG_BLOCK_COUNT: u64 = 40;
+
+/// Returns a running chain whose latest [`LAG_BLOCK_COUNT`] blocks have followed the wall clock.
+pub(crate) async fn start_chain() -> MockChain {
+    let chain = MockChain::with_idempotency_keys().start_blocks();
+    let first_height = chain.lock().get_finalized_height();
+    wait_until(|| chain.lock().get_finalized_height().0 > first_height.0 + LAG_BLOCK_COUNT + 2).await;
+    chain
+}
+
+/// The mock finalizes blocks before their slots have begun, which no real chain does.
+pub(crate) async fn wait_for_final_slot(chain: &MockChain) {
+    let time_ms = chain.lock().get_finalized_time_ms();
+    wait_until(|| get_unix_time_ms() > time_ms).await;
+}
+
+pub(crate) fn build_request() -> HoldRequest {
+    build_request_until(get_unix_time_ms() / 1000 + 600)
+}
+
+/// Returns a request that expires at `expiry_s`, for a hold that expires 600 s later.
+fn build_request_until(expiry_s: u64) -> HoldRequest {
+    let payment = PaymentRequest {
+        recipient: get_address(1),
+        lane: Lane(0),
+        asset: AssetId(0),
+        amount: Amount(50),
+        reference: ShortBytes::new(b"pump-1").unwrap(),
+        expiry_ms: Some(expiry_s * 1000),
+    };
+    HoldRequest::new(payment, expiry_s as u32 + 600).unwrap()
+}
+
+fn build_receipt(id: TransactionId, outgoing_sequence: u64, code: ResultCode, transfer: Transfer) -> Receipt {
+    let detail = ReceiptDetail::Transfer { transfer, incoming_sequence: 0 };
+    Receipt { id, sender: get_address(2), outgoing_sequence, fee: Amount(0), code, detail }
+}
+
+pub(crate) fn place_hold(chain: &MockChain, request: &HoldRequest) {
+    let (id, hold) = (request.compute_hold_id(), request.get_hold().clone());
+    let receipt = build_receipt(id.to_terms_id(), 1, ResultCode::HOLD_TERMS, hold.to_terms_transfer());
+    let value = HoldingValue::Hold(OpenHold { holder: receipt.sender, hold }.into());
+    chain.execute_holding_change(Some(receipt), Some((HoldingKey::Hold(id), value)));
+}
+
+pub(crate) fn release_hold(chain: &MockChain, request: &HoldRequest) {
+    let (id, transfer) = (request.compute_hold_id().to_end_id(), request.get_hold().transfer.clone());
+    chain.execute_holding_change(Some(build_receipt(id, 2, ResultCode::HOLD_RELEASED, transfer)), None);
+}
+
+#[tokio::test]
+async fn settled_account_has_a_payment_that_the_first_gateway_has_not_received() {
+    let chain = start_chain().await;
+    for gateway_count in [1, 2] {
+        let gateways = [Fault::None; 2].map(|fault| MockGateway::start(&chain, fault));
+        gateways[0].set_lag(LAG_BLOCK_COUNT);
+        let mut client = create_client(&chain, create_pool(&gateways[..gateway_count]));
+        client.catch_up().await.unwrap();
+        chain.execute_transfers([build_transfer(1, "")]);
+        wait_for_final_slot(&chain).await;
+        let (account, _) = limit_time(client.fetch_settled_account(&get_address(0))).await.unwrap();
+        assert_eq!(account.get_record().unwrap().outgoing_sequence, gateway_count as u64);
+    }
+}
+
+#[tokio::test]
+async fn hold_that_has_ended_is_not_open_at_a_trailing_gateway() {
+    let (chain, request) = (start_chain().await, build_request());
+    place_hold(&chain, &request);
+    let placement_height = chain.lock().get_finalized_height();
+    wait_until(|| chain.lock().get_finalized_height().0 > placement_height.0 + LAG_BLOCK_COUNT).await;
+    let gateway = MockGateway::start(&chain, Fault::None);
+    gateway.set_lag(LAG_BLOCK_COUNT);
+    release_hold(&chain, &request);
+    wait_for_final_slot(&chain).await;
+    let state = limit_time(create_client(&chain, create_pool([&gateway])).wait_for_hold(&request)).await.unwrap();
+    assert_eq!(state.unwrap().status, HoldStatus::Released);
+}
+
+#[tokio::test]
+async fn hold_that_ends_while_its_recipient_is_suspended_is_not_open() {
+    let (chain, request) = (start_chain().await, build_request());
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let mut client = create_client(&chain, create_pool([&gateway]));
+    client.catch_up().await.unwrap();
+    let mut wait = std::pin::pin!(client.wait_for_hold(&request));
+    let first_height = chain.lock().get_finalized_height();
+    tokio::select! {
+        state = &mut wait => panic!("no hold is placed, but the result is {state:?}"),
+        () = wait_until(|| chain.lock().get_finalized_height().0 > first_height.0 + 20) => {}
+    }
+    place_hold(&chain, &request);
+    release_hold(&chain, &request);
+    wait_for_final_slot(&chain).await;
+    assert_eq!(limit_time(wait).await.unwrap().unwrap().status, HoldStatus::Released);
+}
+
+#[tokio::test]
+async fn open_hold_needs_no_archive() {
+    let (chain, request) = (start_chain().await, build_request());
+    let gateway = MockGateway::start(&chain, Fault::UnreachableArchive);
+    place_hold(&chain, &request);
+    let state = limit_time(create_client(&chain, create_pool([&gateway])).wait_for_hold(&request)).await.unwrap();
+    assert!(matches!(state.unwrap().status, HoldStatus::Open { .. }));
+}
+
+#[tokio::test]
+async fn balance_has_the_held_amounts_of_an_account_without_receipts() {
+    let (chain, amounts) = (start_chain().await, vec![(AssetId(0), Amount(90))]);
+    let holding = (HoldingKey::Holder(get_address(0)), HoldingValue::HeldAmounts(amounts.clone()));
+    chain.execute_holding_change(None, Some(holding));
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let balances = limit_time(create_client(&chain, create_pool([&gateway])).fetch_balances(&get_address(0))).await;
+    assert_eq!(balances.unwrap().2, amounts);
+}
+
+#[tokio::test]
+async fn hold_that_waits_to_be_freed_after_its_expiry_is_not_open() {
+    let (chain, request) = (start_chain().await, build_request_until(get_unix_time_ms() / 1000 - 900));
+    let gateway = MockGateway::start(&chain, Fault::None);
+    place_hold(&chain, &request);
+    let search = limit_time(create_client(&chain, create_pool([&gateway])).fetch_hold(request.compute_hold_id())).await;
+    assert_eq!(search.unwrap().into_result().unwrap().unwrap().status, HoldStatus::Expired);
+}
