@@ -19,7 +19,8 @@ const input = {
   sources: Object.fromEntries(Object.values(CONTRACT_FILES).map((path) => [path, { content: readSource(path) }])),
   settings: {
     viaIR: true,
-    optimizer: { enabled: true, runs: 2_000 },
+    // With more runs, the bridge exceeds the size limit of EIP-170.
+    optimizer: { enabled: true, runs: 800 },
     evmVersion: "prague",
     // Without the hash of the sources, a changed comment leaves the bytecode unchanged.
     metadata: { bytecodeHash: "none" },

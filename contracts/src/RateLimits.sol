@@ -15,6 +15,12 @@ struct Window {
 
 /// @title A sliding window of paid amounts
 library RateLimits {
+    /// @notice Records in the empty `window` that `amount` was paid at `timeS`, which is not in the future.
+    function startWindow(Window storage window, uint256 periodS, uint256 timeS, uint64 amount) internal {
+        window.lastSubperiod = uint128((timeS * (WINDOW_SUBPERIOD_COUNT - 1)) / periodS);
+        addAmount(window, amount);
+    }
+
     /// @notice Moves `window` to the present, and returns its total, which includes the last `periodS` seconds.
     function advanceWindow(Window storage window, uint256 periodS) internal returns (uint256) {
         uint256 subperiod;

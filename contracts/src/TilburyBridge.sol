@@ -3,6 +3,7 @@ pragma solidity 0.8.37;
 
 import {IERC20Metadata} from "@openzeppelin/contracts/token/ERC20/extensions/IERC20Metadata.sol";
 import {SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
 
 import {Borsh} from "./Borsh.sol";
@@ -14,7 +15,8 @@ import {TilburyLightClient} from "./TilburyLightClient.sol";
 import {Witness} from "./ValidatorSets.sol";
 
 /// @title Pays out ERC-20 tokens for the final payments to one lane of a Tilbury account
-/// @notice Each sequence number of the lane is paid or parked exactly once, in order.
+/// @notice Each sequence number of the lane is paid or parked exactly once, in order. After a fork, the
+/// continuing chain's payments with the numbers that the contract has used are parked.
 contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
     using Borsh for bytes;
     using RateLimits for Window;
@@ -28,7 +30,8 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         AboveLimit,
         TransferFailed,
         RateLimited,
-        AboveSenderQuota
+        AboveSenderQuota,
+        NeedsReview
     }
 
     /// @dev How much of the reserve a payout may use.
@@ -46,6 +49,13 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         uint64 limit;
     }
 
+    struct LaneConfig {
+        bytes32 account;
+        uint16 lane;
+        uint64 firstSequence;
+        uint256 periodS;
+    }
+
     struct Payment {
         address recipient;
         uint16 asset;
@@ -56,6 +66,13 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
     struct ReserveUsage {
         uint64 periodIndex;
         uint64 amount;
+    }
+
+    /// @dev The lane's previous contract has paid `amount` in its last window, and nothing after `timeS`.
+    struct EarlierPayouts {
+        uint16 asset;
+        uint64 amount;
+        uint256 timeS;
     }
 
     /// @dev The last quarter of an asset's limit is its reserve. Payouts below it need no storage per sender.
@@ -88,6 +105,8 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
 
     /// @notice The first sequence number that is neither paid nor parked.
     uint64 public nextSequence;
+    /// @notice Lower sequence numbers were used before a recovery, possibly by another fork. Only the administrator pays them.
+    uint64 public reviewEndSequence;
     mapping(uint16 asset => Asset) public assets;
     /// @notice The parked payments. The amount of any other is zero.
     mapping(uint64 sequence => Payment) public parkedPayments;
@@ -117,13 +136,19 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
     constructor(
         ChainParameters memory chain,
         address admin,
-        bytes32 account,
-        uint16 lane,
-        uint64 firstSequence,
-        uint256 periodS
+        LaneConfig memory config,
+        EarlierPayouts[] memory earlierPayouts
     ) TilburyLightClient(chain, admin) {
-        require(firstSequence != 0 && periodS != 0, InvalidConfiguration());
-        (ACCOUNT, LANE, nextSequence, PERIOD_S) = (account, lane, firstSequence, periodS);
+        require(config.firstSequence != 0 && config.periodS != 0, InvalidConfiguration());
+        (ACCOUNT, LANE, nextSequence, PERIOD_S) = (config.account, config.lane, config.firstSequence, config.periodS);
+        for (uint256 index; index < earlierPayouts.length; ++index) {
+            EarlierPayouts memory payouts = earlierPayouts[index];
+            _windows[payouts.asset].startWindow(
+                config.periodS,
+                Math.min(payouts.timeS, block.timestamp),
+                payouts.amount
+            );
+        }
     }
 
     /// @notice Applies `proof`, and pays the receipts of `blocks`, each of which is its proven block or an ancestor.
@@ -165,6 +190,21 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         emit Resolved(sequence, address(0));
     }
 
+    /// @notice As `trustHeader`, after a fork. The lane returns to `firstSequence`, its first number after the last block
+    /// that both chains have, and parks the continuing chain's payments until it reaches an unused number.
+    function recoverFromFork(
+        bytes calldata encodedHeader,
+        bytes calldata seats,
+        bytes calldata ys,
+        uint64 firstSequence
+    ) external {
+        // It checks the caller's role.
+        trustHeader(encodedHeader, seats, ys);
+        require(firstSequence != 0 && firstSequence <= nextSequence, InvalidConfiguration());
+        _recordUnfreezing();
+        nextSequence = firstSequence;
+    }
+
     /// @notice Maps `asset` to `token`, of which at most `limit` base units of the asset are paid in any period.
     function setAsset(
         uint16 asset,
@@ -186,6 +226,10 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         uint256 amount
     ) external onlyRole(DEFAULT_ADMIN_ROLE) {
         token.safeTransfer(recipient, amount);
+    }
+
+    function _recordUnfreezing() internal override {
+        if (nextSequence > reviewEndSequence) reviewEndSequence = nextSequence;
     }
 
     /// @dev `entries` are verified. It returns the next sequence number, and whether the rate limit stops that one.
@@ -222,7 +266,10 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
             uint64(receipt.readUint64(AMOUNT_OFFSET))
         );
         bytes32 sender = receipt.readWord(SENDER_OFFSET);
-        Outcome outcome = _transferTokens(sender, recipient, asset, amount, ReserveAccess.SenderQuota, TRANSFER_GAS);
+        Outcome outcome =
+            sequence < reviewEndSequence
+                ? Outcome.NeedsReview
+                : _transferTokens(sender, recipient, asset, amount, ReserveAccess.SenderQuota, TRANSFER_GAS);
         if (outcome == Outcome.RateLimited) return false;
         if (outcome != Outcome.Paid) {
             Payment memory payment = Payment(recipient, asset, amount);
@@ -235,6 +282,9 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
     function _payParked(uint64 sequence, address recipient, ReserveAccess access) private nonReentrant {
         _checkUsable();
         Payment memory payment = _removeParked(sequence);
+        // An entry from `nextSequence` on is of an abandoned fork, and the continuing chain's payment will replace it.
+        require(sequence < nextSequence, NotParked(sequence));
+        require(sequence >= reviewEndSequence || access == ReserveAccess.Full, StillUnpayable(Outcome.NeedsReview));
         // A failure reverts, so the caller gains nothing by withholding gas.
         Outcome outcome = _transferTokens(0, recipient, payment.asset, payment.amount, access, gasleft());
         require(outcome == Outcome.Paid, StillUnpayable(outcome));

@@ -10,7 +10,7 @@ import {SetSummary, ValidatorSets, Witness} from "./ValidatorSets.sol";
 /// @title A light client of a Tilbury chain
 /// @notice Anyone may submit proofs. Every change of the trusted state is signed by a quorum of a held set within the
 /// trusting period, except `trustHeader`. Two conflicting proofs freeze the client.
-contract TilburyLightClient is AccessControl {
+abstract contract TilburyLightClient is AccessControl {
     using Headers for Header;
     using Proofs for ChainParameters;
 
@@ -62,12 +62,20 @@ contract TilburyLightClient is AccessControl {
     /// @dev The set of term `t` is at index `t % 2`.
     HeldSet[2] private _sets;
     CheckpointSigner private _checkpointSigner;
+    /// @notice The slot of the latest header of `trustHeader`. A proof up to that slot can be of an abandoned
+    /// fork with the same validators, so it neither advances nor freezes the client, and proves no payment.
+    uint64 public trustedSlot;
+    /// @notice Whether the client is frozen for good.
+    bool public isRetired;
 
     event SetLearned(uint256 indexed term, bytes32 setHash);
     event HeaderTrusted(uint256 height, bytes32 hash);
     event Frozen();
 
     error ClientFrozen();
+    error ClientRetired();
+    /// @notice The proof is not later than `trustedSlot`.
+    error PrecedesTrustedHeader();
     error ClientExpired(uint256 expiryMs);
     /// @notice `trustHeader` needs a frozen or expired client.
     error ClientUsable();
@@ -101,7 +109,7 @@ contract TilburyLightClient is AccessControl {
         Witness calldata witness
     ) external returns (uint256 provenHeight, bool isFrozen) {
         Header memory proven;
-        (proven, isFrozen) = _applyProof(proof, witness);
+        (proven, isFrozen) = _applyProof(proof, witness, false);
         return (proven.height, isFrozen);
     }
 
@@ -116,6 +124,7 @@ contract TilburyLightClient is AccessControl {
         (Update memory first, ) = _verifyProof(chain, _progress, firstProof, firstWitness);
         (Update memory second, ) = _verifyProof(chain, _progress, secondProof, secondWitness);
         require(chain.areConflicting(first.proven, second.proven), NoConflict());
+        require(!_precedesTrustedHeader(first) && !_precedesTrustedHeader(second), PrecedesTrustedHeader());
         _freezeClient();
     }
 
@@ -124,15 +133,23 @@ contract TilburyLightClient is AccessControl {
         _freezeClient();
     }
 
+    /// @notice Freezes the client for good, so that another contract can take its place.
+    function retireClient() external onlyRole(DEFAULT_ADMIN_ROLE) {
+        isRetired = true;
+        _freezeClient();
+    }
+
     /// @notice Starts a new client, or recovers a frozen or expired one, from a header that the caller knows is final.
+    /// After a fork, that header must be later than every block of the abandoned chain.
     /// @param seats The set that the header names for its own term.
     /// @param ys The y coordinate of each of its keys.
     function trustHeader(
         bytes calldata encodedHeader,
         bytes calldata seats,
         bytes calldata ys
-    ) external onlyRole(DEFAULT_ADMIN_ROLE) {
+    ) public onlyRole(DEFAULT_ADMIN_ROLE) {
         (ChainParameters memory chain, Progress memory progress) = (getChainParameters(), _progress);
+        require(!isRetired, ClientRetired());
         require(progress.isFrozen || _getTimeMs() > _getExpiryMs(progress), ClientUsable());
         Header memory header = Headers.decodeHeader(encodedHeader);
         uint256 timestampMs = chain.getTimestampMs(header.slot);
@@ -144,6 +161,8 @@ contract TilburyLightClient is AccessControl {
                 ValidatorSets.hashSeats(seats) == header.validatorSetHash,
             UnusableHeader()
         );
+        trustedSlot = uint64(header.slot);
+        if (progress.isFrozen) _recordUnfreezing();
         uint256 term = chain.getTerm(header.height);
         _storeSet(term, header.validatorSetHash, ValidatorSets.summarizeSeats(seats, ys));
         _progress = Progress(uint64(header.height), uint64(timestampMs), uint64(term), false, false);
@@ -161,6 +180,11 @@ contract TilburyLightClient is AccessControl {
         return (_progress, _finalized.hash, _sets);
     }
 
+    /// @notice Contracts of 0.4.0 and earlier do not support the selector of `retireClient`.
+    function supportsInterface(bytes4 interfaceId) public view override returns (bool) {
+        return interfaceId == this.retireClient.selector || super.supportsInterface(interfaceId);
+    }
+
     function getChainParameters() public view returns (ChainParameters memory) {
         return
             ChainParameters(
@@ -174,18 +198,25 @@ contract TilburyLightClient is AccessControl {
     }
 
     /// @dev A conflict must not revert, because that would undo the freeze. The caller then acts on nothing.
+    /// @param isAnchor Whether the caller acts on the proven block.
     function _applyProof(
         bytes calldata proof,
-        Witness calldata witness
+        Witness calldata witness,
+        bool isAnchor
     ) internal returns (Header memory proven, bool isFrozen) {
         (ChainParameters memory chain, Progress memory progress) = (getChainParameters(), _progress);
         (Update memory update, bool isSignerHeld) = _verifyProof(chain, progress, proof, witness);
         Header memory highest = update.highest;
         Header memory finalized = _loadFinalized(progress.finalizedHeight);
-        if (
+        bool isConflict =
             chain.areConflicting(highest, finalized) ||
-            (update.proven.hash != highest.hash && chain.areConflicting(update.proven, finalized))
-        ) {
+                (update.proven.hash != highest.hash && chain.areConflicting(update.proven, finalized));
+        // A handoff below the finalized header only supplies a set that this header names.
+        require(
+            !_precedesTrustedHeader(update) || !(isAnchor || isConflict || highest.height > progress.finalizedHeight),
+            PrecedesTrustedHeader()
+        );
+        if (isConflict) {
             _freezeClient();
             return (update.proven, true);
         }
@@ -224,8 +255,11 @@ contract TilburyLightClient is AccessControl {
             anchor = Proofs.readCertifiedHeader(proof);
             if (anchor.hash == _finalized.hash) return (anchor, false);
         }
-        return _applyProof(proof, witness);
+        return _applyProof(proof, witness, true);
     }
+
+    /// @dev `trustHeader` calls it for a frozen client.
+    function _recordUnfreezing() internal virtual;
 
     function _checkUsable() internal view {
         _checkUsable(_progress);
@@ -286,6 +320,10 @@ contract TilburyLightClient is AccessControl {
         (header.height, header.hash, header.parentHash) = (height, _finalized.hash, _finalized.parentHash);
         (header.sourceHeight, header.sourceHash) = (_finalized.sourceHeight, _finalized.sourceHash);
         (header.validatorSetHash, header.electedSetHash) = (_finalized.validatorSetHash, _finalized.electedSetHash);
+    }
+
+    function _precedesTrustedHeader(Update memory update) private view returns (bool) {
+        return update.certifiedSlot <= trustedSlot && update.highest.hash != _finalized.hash;
     }
 
     function _checkUsable(Progress memory progress) private view {

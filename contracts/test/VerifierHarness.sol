@@ -24,7 +24,7 @@ contract VerifierHarness is TilburyLightClient {
         Witness calldata witness,
         Headers.BlockReceipts calldata receipts
     ) external returns (uint256 provenHeight) {
-        (Header memory proven, bool isFrozen) = _applyProof(proof, witness);
+        (Header memory proven, bool isFrozen) = _applyProof(proof, witness, true);
         require(!isFrozen, ClientFrozen());
         return Headers.checkReceipts(receipts, proven).height;
     }
@@ -32,6 +32,9 @@ contract VerifierHarness is TilburyLightClient {
     function parseAddress(bytes calldata text) external pure returns (address) {
         return PartnerAddresses.parseAddress(text);
     }
+
+    // solhint-disable-next-line no-empty-blocks
+    function _recordUnfreezing() internal override {}
 
     function _getTimeMs() internal view override returns (uint256) {
         return _timeMs;

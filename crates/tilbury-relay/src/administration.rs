@@ -6,7 +6,8 @@ use tilbury_light::LightClient;
 use tilbury_types::{Address as Account, Amount, AssetId, ChainId, ChainParameters, Lane, encode};
 
 use crate::calldata::{convert_parameters, encode_key_ys, encode_seats};
-use crate::contract::TilburyBridge;
+use crate::contract::TilburyBridge::{self, EarlierPayouts, LaneConfig};
+use crate::lane_move::is_retired;
 use crate::{Partner, RelayError};
 
 /// The values of a contract that never change.
@@ -22,8 +23,8 @@ pub struct BridgeConfig {
     pub period_s: u64,
 }
 
-/// Deploys a contract whose administrator is the account of `partner`. It is frozen until [`start_bridge`]. If
-/// `partner` resumes the transaction of that function, it returns that transaction's contract.
+/// Deploys a contract whose administrator is the account of `partner`. It is frozen until [`start_bridge`], and its rate
+/// limits count `earlier_payouts`. If `partner` resumes the transaction of that function, it returns that transaction's contract.
 ///
 /// # Errors
 /// Returns the error of [`Partner::send_transaction`].
@@ -32,6 +33,7 @@ pub async fn deploy_bridge(
     chain_id: &ChainId,
     parameters: &ChainParameters,
     config: BridgeConfig,
+    earlier_payouts: Vec<EarlierPayouts>,
 ) -> Result<Address, RelayError> {
     let BridgeConfig { account, lane, first_sequence, period_s } = config;
     if let Some((hash, contract)) = partner.fetch_resumed_contract().await? {
@@ -47,23 +49,31 @@ pub async fn deploy_bridge(
         provider,
         chain,
         admin,
-        account.0.into(),
-        lane.0,
-        first_sequence,
-        U256::from(period_s),
+        LaneConfig {
+            account: account.0.into(),
+            lane: lane.0,
+            firstSequence: first_sequence,
+            periodS: U256::from(period_s),
+        },
+        earlier_payouts,
     );
     let receipt = partner.send_transaction(builder.into_transaction_request()).await?;
     receipt.contract_address.ok_or_else(|| RelayError::Partner("the receipt has no contract address".into()))
 }
 
-/// As [`trust_header`], but it has no effect on a contract that was ever started. So it never undoes a freeze.
+/// As [`recover_bridge`], but it has no effect on a contract that was ever started. So it never undoes a freeze.
 ///
 /// # Errors
 /// As [`trust_header`].
-pub async fn start_bridge(partner: &mut Partner, contract: Address, client: &LightClient) -> Result<(), RelayError> {
+pub async fn start_bridge(
+    partner: &mut Partner,
+    contract: Address,
+    client: &LightClient,
+    fork_sequence: Option<u64>,
+) -> Result<(), RelayError> {
     let is_new =
         async |partner: &Partner| Ok::<_, RelayError>(partner.fetch_state(contract).await?.set_hashes.is_empty());
-    let request = build_trust_request(partner, contract, client).await?;
+    let request = build_trust_request(partner, contract, client, fork_sequence).await?;
     // The pending transaction of an earlier run can start it.
     if is_new(partner).await? && partner.fetch_resumed_contract().await?.is_none() {
         partner.wait_for_free_nonce(&request).await?;
@@ -77,9 +87,22 @@ pub async fn start_bridge(partner: &mut Partner, contract: Address, client: &Lig
 /// Starts or recovers `contract` from the finalized header of `client`.
 ///
 /// # Errors
-/// Returns [`RelayError::UnusableState`], or the error of [`Partner::send_transaction`].
+/// Returns [`RelayError::UnusableState`], [`RelayError::Retired`], or the error of [`Partner::send_transaction`].
 pub async fn trust_header(partner: &mut Partner, contract: Address, client: &LightClient) -> Result<(), RelayError> {
-    let request = build_trust_request(partner, contract, client).await?;
+    recover_bridge(partner, contract, client, None).await
+}
+
+/// As [`trust_header`]. With `fork_sequence`, from [`crate::find_fork_sequence`], the lane returns to that number.
+///
+/// # Errors
+/// As [`trust_header`].
+pub async fn recover_bridge(
+    partner: &mut Partner,
+    contract: Address,
+    client: &LightClient,
+    fork_sequence: Option<u64>,
+) -> Result<(), RelayError> {
+    let request = build_trust_request(partner, contract, client, fork_sequence).await?;
     partner.send_transaction(request).await.map(drop)
 }
 
@@ -87,11 +110,18 @@ async fn build_trust_request(
     partner: &Partner,
     contract: Address,
     client: &LightClient,
+    fork_sequence: Option<u64>,
 ) -> Result<TransactionRequest, RelayError> {
     let bridge = TilburyBridge::new(contract, partner.get_provider().clone());
     let chain = bridge.getChainParameters().call().await.map_err(|error| partner.convert_error(error))?;
     if chain.chainId.0 != client.get_chain_id().0 {
         return Err(RelayError::UnusableState("for another chain than the contract"));
+    }
+    if is_retired(partner, contract).await? {
+        return Err(RelayError::Retired);
+    }
+    if fork_sequence.is_some() && !partner.has_fork_recovery(contract).await? {
+        return Err(RelayError::NoForkRecovery);
     }
     if client.get_conflict().is_some() {
         return Err(RelayError::UnusableState("frozen"));
@@ -99,8 +129,11 @@ async fn build_trust_request(
     let header = client.get_finalized().get_header();
     let set = client.get_validator_set(client.get_parameters().get_term(header.height));
     let set = set.ok_or(RelayError::UnusableState("at the root of a term: run `tilbury light sync`"))?;
-    let call = bridge.trustHeader(encode(header).into(), encode_seats(set), encode_key_ys(set));
-    Ok(call.into_transaction_request())
+    let (header, seats, ys) = (encode(header).into(), encode_seats(set), encode_key_ys(set));
+    Ok(match fork_sequence {
+        Some(sequence) => bridge.recoverFromFork(header, seats, ys, sequence).into_transaction_request(),
+        None => bridge.trustHeader(header, seats, ys).into_transaction_request(),
+    })
 }
 
 /// Maps `asset`, which has `decimals`, to `token`. At most `limit` is paid per period.

@@ -22,7 +22,7 @@ impl Default for BatchSize {
 }
 
 impl BatchSize {
-    /// Halves the size after a payout that was too slow to fetch, or too large to simulate.
+    /// Halves the size after a payout that was too slow to fetch, or too large to simulate or to send.
     pub(crate) fn record_failure(&mut self) {
         self.payment_count = self.payment_count.div_ceil(2);
     }

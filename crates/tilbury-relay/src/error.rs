@@ -78,6 +78,17 @@ pub enum RelayError {
     /// The contract verifies nothing until its administrator recovers it.
     #[error("the contract is {0}: its administrator must run `tilbury relay trust`")]
     Unusable(&'static str),
+    /// Another contract has taken over the lane.
+    #[error(
+        "the contract is retired, because its lane has moved to another one; a recovery would repeat that one's payouts"
+    )]
+    Retired,
+    /// The contract is of release 0.4.0 or earlier.
+    #[error(
+        "a contract of 0.4.0 or earlier would pay the abandoned fork's payments and skip others: move its lane with \
+         `tilbury relay deploy --previous-contract` and the same --fork-height"
+    )]
+    NoForkRecovery,
     /// A light client's state cannot start or recover the contract.
     #[error("the light client's state is {0}")]
     UnusableState(&'static str),

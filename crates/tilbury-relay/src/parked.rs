@@ -16,7 +16,7 @@ const PAGE_SEQUENCE_COUNT: u64 = 1000;
 /// Number of parked payments that one call returns.
 const PAGE_ENTRY_COUNT: u8 = 100;
 /// The contract's `Outcome`, by value.
-const CAUSE_NAMES: [&str; 8] = [
+const CAUSE_NAMES: [&str; 9] = [
     "Paid",
     "UnknownAsset",
     "BadAddress",
@@ -25,6 +25,7 @@ const CAUSE_NAMES: [&str; 8] = [
     "TransferFailed",
     "RateLimited",
     "AboveSenderQuota",
+    "NeedsReview",
 ];
 
 /// A payment that the contract has processed and not paid.

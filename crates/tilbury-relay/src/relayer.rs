@@ -38,6 +38,8 @@ pub struct Relayer {
     batch_sizes: Vec<BatchSize>,
     max_gas: u64,
     retries: Retries,
+    /// Whether a retry was mined since the last attempt of a payout.
+    has_retried: bool,
     step_count: usize,
 }
 
@@ -54,6 +56,7 @@ impl Relayer {
             pool,
             batch_sizes,
             retries: Retries::default(),
+            has_retried: false,
             step_count: 0,
             max_gas: DEFAULT_MAX_GAS,
         }
@@ -120,14 +123,10 @@ impl Relayer {
         if source.head.get_proven_header().height < state.finalized.height {
             return Ok(None);
         }
-        // Parked payments are older than the next ones. Their retries do not refresh the contract.
-        if !is_refresh_due(state, &source.head) {
-            match self.retries.retry_next_payment(&mut self.partner, self.contract, state.next_sequence).await {
-                Ok(Some(receipt)) => return Ok(Some(Step::from_receipt("retry", self.contract, &receipt))),
-                Ok(None) => {}
-                Err(cause @ RelayError::NotMined { .. }) => return Err(cause),
-                Err(cause) => tracing::warn!(%cause, "retry of a parked payment failed"),
-            }
+        // Parked payments are older than the next ones, but one sender can park any number, so the two take turns.
+        let has_retried = std::mem::take(&mut self.has_retried);
+        if !has_retried && let Some(step) = self.retry_parked_payment(state, &source).await? {
+            return Ok(Some(step));
         }
         let result = self.relay_payments(&planner, &source, index).await;
         self.adjust_batch_size(index, &result);
@@ -137,15 +136,42 @@ impl Relayer {
             _ if source.fork.get().is_none() && is_refresh_due(state, &source.head) => {
                 self.refresh_contract(&planner, &source).await
             }
+            _ if has_retried && source.fork.get().is_none() => match self.retry_parked_payment(state, &source).await {
+                Ok(None) => result,
+                retry_result => retry_result,
+            },
             _ => result,
         };
         self.views.fork = source.fork.into_inner();
         result
     }
 
+    async fn retry_parked_payment(&mut self, state: &BridgeState, source: &Source) -> Result<Option<Step>, RelayError> {
+        // A retry does not refresh the contract.
+        if is_refresh_due(state, &source.head) {
+            return Ok(None);
+        }
+        match self.retries.retry_next_payment(&mut self.partner, self.contract, state.next_sequence).await {
+            Ok(receipt) => {
+                self.has_retried = receipt.is_some();
+                Ok(receipt.map(|receipt| Step::from_receipt("retry", self.contract, &receipt)))
+            }
+            Err(cause @ RelayError::NotMined { .. }) => Err(cause),
+            Err(cause) => {
+                tracing::warn!(%cause, "retry of a parked payment failed");
+                Ok(None)
+            }
+        }
+    }
+
     fn adjust_batch_size(&mut self, index: usize, result: &Result<Option<Step>, RelayError>) {
         match result {
-            Err(RelayError::SimulationFailed(_) | RelayError::Gateway(GatewayError::Timeout(_))) => {
+            // A node can refuse the size or the total fee of a transaction, and each words that differently.
+            Err(
+                RelayError::Partner(_)
+                | RelayError::SimulationFailed(_)
+                | RelayError::Gateway(GatewayError::Timeout(_)),
+            ) => {
                 self.batch_sizes[index].record_failure();
             }
             Ok(Some(step)) if step.paid.len() + step.parked.len() > 0 => {}
@@ -168,7 +194,14 @@ impl Relayer {
         let (mut anchor, known_term) = (fetch_recent_proof(planner, source).await?, planner.state.get_known_term());
         let parameters = &planner.state.parameters;
         if anchor.get_signer_term(parameters) > known_term {
+            let trusted_slot = self.partner.fetch_trusted_slot(self.contract).await?;
+            // A gateway's claim of an early handoff causes a set change only if the contract's block is after the election.
+            let is_elected = parameters.get_elected_term(planner.state.finalized.height) > known_term;
             anchor = match planner.fetch_handoff(known_term).await {
+                // A handoff from before the contract's start or recovery proves no payment.
+                Ok(handoff) if is_elected && handoff.finality.header.slot <= trusted_slot => {
+                    return self.relay_set(planner, source).await;
+                }
                 Ok(handoff) if handoff.finality.get_proven_header().height >= payment_height => handoff.finality,
                 // An older payment needs no further set, so a gateway cannot charge for one in each term that it waits.
                 _ if parameters.get_term(payment_height) >= known_term => return self.relay_set(planner, source).await,

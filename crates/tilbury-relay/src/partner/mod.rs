@@ -10,9 +10,10 @@ use alloy::primitives::{Address, Bytes, TxHash};
 use alloy::providers::{DynProvider, Provider, ProviderBuilder};
 use alloy::rpc::types::{BlockOverrides, Header, TransactionRequest};
 use alloy::signers::local::PrivateKeySigner;
+use alloy::sol_types::SolCall;
 use alloy::transports::http::reqwest::{Client, Url};
 use alloy::transports::{TransportError, TransportResult};
-use tilbury_types::{Address as Account, BlockId, ChainId, ChainParameters, Hash, Height, Lane, Term};
+use tilbury_types::{Address as Account, BlockId, ChainId, ChainParameters, Hash, Height, Lane, Slot, Term};
 
 use self::transactions::Submissions;
 pub(crate) use self::transactions::add_gas_margin;
@@ -170,6 +171,22 @@ impl Partner {
             is_frozen: progress.isFrozen,
             set_hashes,
         })
+    }
+
+    /// Returns whether `contract` is later than release 0.4.0, and so can recover from a fork and retire.
+    pub(crate) async fn has_fork_recovery(&self, contract: Address) -> Result<bool, RelayError> {
+        let (bridge, selector) =
+            (TilburyBridge::new(contract, &self.provider), TilburyBridge::retireClientCall::SELECTOR);
+        bridge.supportsInterface(selector.into()).call().await.map_err(|error| self.convert_error(error))
+    }
+
+    /// Returns the slot up to which `contract` accepts only its finalized block as the anchor of a payout.
+    pub(crate) async fn fetch_trusted_slot(&self, contract: Address) -> Result<Slot, RelayError> {
+        if !self.has_fork_recovery(contract).await? {
+            return Ok(Slot(0));
+        }
+        let bridge = TilburyBridge::new(contract, &self.provider);
+        bridge.trustedSlot().call().await.map(Slot).map_err(|error| self.convert_error(error))
     }
 
     pub(crate) async fn fetch_header(&self, block: EvmBlockId) -> Result<Header, RelayError> {

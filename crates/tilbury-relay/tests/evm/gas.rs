@@ -19,7 +19,7 @@ async fn evm_gas_stays_within_its_limits() {
     let token = fixture.add_token(0, 6).await;
     let mut measurements = Vec::new();
     fixture.chain.extend_to(Height(4));
-    for (height, signer_count, limit) in [(1, 45, 256_700), (2, 31, 334_000)] {
+    for (height, signer_count, limit) in [(1, 45, 259_700), (2, 31, 337_000)] {
         let mut proof = fixture.chain.prove_finality(Height(height));
         add_signers(&fixture.chain, &mut proof, signer_count);
         let gas = fixture.send_call(&build_update(&fixture.chain, &Proof::Finality(proof))).await.unwrap().gas_used;
@@ -50,10 +50,10 @@ async fn evm_gas_stays_within_its_limits() {
     let transfer_gas = fixture.admin.send_transaction(transfer).await.unwrap().gas_used - 21_000 - 572 - 4_800;
     let payment_gas = (batch_gas - measurements[0].1) / 20 - transfer_gas;
     println!("batch of 20: {batch_gas}; the token's transfer: {transfer_gas}");
-    measurements.push(("each payment of 20 in a block of 2,250".into(), payment_gas, 16_240));
+    measurements.push(("each payment of 20 in a block of 2,250".into(), payment_gas, 16_340));
 
     fixture.chain.extend_to(Height(30));
-    for (term, signer_count, limit) in [(1, 31, 496_000), (2, 45, 435_500)] {
+    for (term, signer_count, limit) in [(1, 31, 499_000), (2, 45, 438_500)] {
         let mut proof = fixture.chain.prove_handoff(Term(term));
         assert_eq!(proof.difference.changes.len(), 15);
         add_signers(&fixture.chain, &mut proof.finality, signer_count);

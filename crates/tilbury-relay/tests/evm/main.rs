@@ -7,6 +7,7 @@ mod node;
 mod node_proxy;
 mod parked;
 mod payouts;
+mod recovery;
 mod relayer;
 mod support;
 mod transactions;

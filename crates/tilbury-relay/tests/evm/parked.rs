@@ -87,3 +87,19 @@ async fn evm_one_step_passes_many_unpayable_payments() {
     fixture.add_token(0, 2).await;
     assert_eq!(create_relayer(&fixture, &gateways).run_step().await.unwrap().unwrap().paid, [122]);
 }
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_retries_and_payouts_take_turns() {
+    let (mut fixture, gateways) = (Fixture::create().await, [MockGateway::start_server().await]);
+    let (mut lane, mut relayer) =
+        (LaneChain { chain: fixture.chain.clone(), positions: Vec::new() }, create_relayer(&fixture, &gateways));
+    let build_receipt = |sequence| build_payment(sequence, 0, 1, &RECIPIENT.to_string());
+    lane.append_receipts((1..=4).map(build_receipt).collect());
+    gateways[0].serve_chain(&mut lane, 3);
+    assert_eq!(run_steps(&mut relayer, 1).await, ["parked"]);
+    fixture.add_token(0, 2).await;
+    lane.append_receipts(vec![build_receipt(5)]);
+    gateways[0].serve_chain(&mut lane, 7);
+    assert_eq!(run_steps(&mut relayer, 5).await, ["retry", "payout", "retry", "retry", "retry"]);
+}

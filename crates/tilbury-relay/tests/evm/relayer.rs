@@ -178,6 +178,20 @@ async fn evm_relayer_shrinks_a_batch_that_exceeds_the_block_gas_limit() {
 
 #[tokio::test]
 #[ignore = "needs anvil"]
+async fn evm_relayer_shrinks_a_batch_that_its_node_refuses() {
+    let Setup { fixture, token, mut lane, gateways, .. } = create_setup().await;
+    let partner = connect_through_proxy(&fixture.node, |request| {
+        request["method"] != "eth_sendRawTransaction" || request["params"][0].as_str().unwrap().len() < 24_000
+    });
+    let mut relayer = create_relayer_with_partner(partner.await, &fixture, &gateways[..1]);
+    lane.append_receipts((1..=200).map(|sequence| build_payment(sequence, 0, 1, &RECIPIENT.to_string())).collect());
+    gateways[0].serve_chain(&mut lane, 6);
+    run_steps(&mut relayer, 20).await;
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, 200);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
 async fn evm_relayer_fills_the_gas_that_its_operator_allows() {
     for max_gas in [3_000_000, tilbury_relay::DEFAULT_MAX_GAS] {
         let Setup { fixture, token, mut lane, gateways, relayer } = create_setup().await;

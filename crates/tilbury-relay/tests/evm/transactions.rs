@@ -155,8 +155,9 @@ async fn evm_deployment_resumes_from_either_transaction_and_undoes_no_freeze() {
         let mut partner = connect_partner(&fixture.node, 0);
         let block = partner.get_provider().get_block_by_number(block_number.into()).await.unwrap().unwrap();
         partner.resume_transaction(block.transactions.hashes().next().unwrap());
-        let contract = deploy_bridge(&mut partner, &state.chain_id, client.get_parameters(), config).await.unwrap();
-        start_bridge(&mut partner, contract, &client).await.unwrap();
+        let contract =
+            deploy_bridge(&mut partner, &state.chain_id, client.get_parameters(), config, Vec::new()).await.unwrap();
+        start_bridge(&mut partner, contract, &client, None).await.unwrap();
         assert_eq!((contract, fixture.fetch_state().await.is_frozen), (*fixture.bridge.address(), true));
     }
 }

@@ -113,14 +113,19 @@ fn evm_balances_equal_the_payments_across_kills_a_second_relayer_a_stuck_transac
 
     let administrator = node.keys[0].parse::<PrivateKeySigner>().unwrap().address();
     let data = alloy::hex::encode_prefixed(&alloy::primitives::keccak256("freezeClient()")[..4]);
-    call_node("eth_sendTransactionSync", json!([{"from": administrator, "to": contract, "data": data}]));
-    let move_command =
-        format!("relay deploy {} --previous-contract {contract}", arguments.split(" --first").next().unwrap());
-    assert_eq!(workspace.run_command(&move_command)[0]["next_sequence"], status["next_sequence"]);
+    let freeze_contract =
+        || call_node("eth_sendTransactionSync", json!([{"from": administrator, "to": contract, "data": data}]));
+    freeze_contract();
+    let move_command = format!(
+        "relay deploy {} --previous-contract {contract} --no-fork",
+        arguments.split(" --first").next().unwrap()
+    );
     assert!(
         workspace.run_failing_command(&format!("{move_command} --lane 1")).contains("another chain, account or lane")
     );
     let trust_command = format!("relay trust {} --state light.state", format_target(0));
+    assert!(workspace.run_failing_command(&trust_command).contains("pass --fork-height"));
+    let (fork_command, trust_command) = (format!("{trust_command} {gateways}"), format!("{trust_command} --no-fork"));
     assert!(workspace.run_failing_command(&trust_command).contains("--state has height 0, below"));
     drop(relayers);
     assert_eq!(workspace.run_command(&format!("{trust_command} --allow-lower-height"))[0]["status"], "usable");
@@ -140,10 +145,20 @@ fn evm_balances_equal_the_payments_across_kills_a_second_relayer_a_stuck_transac
     assert_eq!(workspace.run_command(&next_command)[0]["next_sequence"], next_sequence + 1);
 
     // That payment names no recipient.
-    let _relayer = start_relayer(1);
+    let relayer = start_relayer(1);
     wait_until("the payment is parked", || fetch_status()["parked"] != json!([]));
     let parked = &fetch_status()["parked"][0];
     assert_eq!((&parked["sequence"], &parked["cause"]), (&json!(next_sequence), &json!("BadAddress")));
+
+    // Only that payment is above this height.
+    drop(relayer);
+    freeze_contract();
+    let recovery =
+        workspace.run_command(&format!("{fork_command} --fork-height {}", status["finalized_height"])).remove(0);
+    assert_eq!((&recovery["status"], &recovery["next_sequence"]), (&json!("usable"), &json!(next_sequence)));
+    freeze_contract();
+    assert_eq!(workspace.run_command(&move_command)[0]["next_sequence"], next_sequence);
+    assert!(workspace.run_failing_command(&trust_command).contains("the contract is retired"));
 }
 
 #[test]

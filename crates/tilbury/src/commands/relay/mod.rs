@@ -1,5 +1,7 @@
 //! `tilbury relay`: deploys, administers and serves the bridge contract on an EVM chain.
 
+mod history;
+
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -7,15 +9,17 @@ use std::time::Duration;
 use alloy::primitives::{Address as EvmAddress, TxHash};
 use anyhow::{Context, anyhow, ensure};
 use serde_json::{Value, json};
+use tilbury_api::ReceiptStream;
 use tilbury_client::{GatewayPool, create_http_client_builder};
 use tilbury_consumer::read_light_client;
 use tilbury_keys::{read_secret_file, resolve_secret_argument};
 use tilbury_relay::{
     BridgeConfig, BridgeState, ParkedPayment, Partner, PartnerConfig, RelayError, Relayer, check_first_sequence,
-    deploy_bridge, fetch_first_sequence, set_asset, start_bridge, trust_header,
+    deploy_bridge, fetch_earlier_payouts, fetch_first_sequence, recover_bridge, retire_bridge, set_asset, start_bridge,
 };
 use tilbury_types::{Address, Lane};
 
+use self::history::HistoryArguments;
 use super::client_arguments::{GatewayArguments, GenesisArguments, create_lane_parser, create_runtime};
 use crate::output::Output;
 
@@ -70,9 +74,8 @@ enum Command {
         lane: Lane,
         #[command(flatten)]
         start: StartArguments,
-        /// A gateway that proves the payments before a --first-sequence above 1. Repeat it for failover.
-        #[arg(long = "gateway", value_name = "URL", value_delimiter = ',', value_parser = resolve_secret_argument)]
-        gateway_urls: Vec<String>,
+        #[command(flatten)]
+        history: HistoryArguments,
         /// The length of a period of the rate limit.
         #[arg(long, default_value_t = 86_400, value_parser = clap::value_parser!(u64).range(1..))]
         period_s: u64,
@@ -99,7 +102,8 @@ enum Command {
     },
     /// Recover a frozen or expired contract from a light client's finalized header. It needs the administrator's key.
     #[command(
-        after_help = "Example:\n  tilbury relay trust --rpc-url URL --key admin.key --contract 0x... --state light.state"
+        after_help = "Example:\n  tilbury relay trust --rpc-url URL --key admin.key --contract 0x... --state light.state \
+                      --no-fork"
     )]
     Trust {
         #[command(flatten)]
@@ -112,6 +116,8 @@ enum Command {
         /// Confirm that the contract's height is that of a false chain, which is longer than the true one.
         #[arg(long)]
         allow_lower_height: bool,
+        #[command(flatten)]
+        history: HistoryArguments,
     },
     /// Show what the contract trusts, its next sequence number, and its parked payments.
     #[command(after_help = "Example:\n  tilbury relay status --rpc-url URL --key relayer.key --contract 0x...")]
@@ -213,26 +219,42 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
             let relayer = Relayer::new(partner, target.contract, gateways.create_pool()?).with_max_gas(max_gas);
             return run_relayer(relayer, Duration::from_millis(poll_interval_ms), output).await;
         }
-        Command::Deploy { partner, transaction, state, address, lane, start, gateway_urls, period_s } => {
+        Command::Deploy { partner, transaction, state, address, lane, start, history, period_s } => {
             // The state's height bounds the earlier payments, so it is read before a key that can block.
-            let client = read_light_client(&state)?;
+            let (mut client, gateway_urls) = (read_light_client(&state)?, &history.gateway_urls);
             let mut partner = transaction.create_partner(&partner)?;
             let mut config =
                 BridgeConfig { account: address, lane, first_sequence: start.first_sequence.unwrap_or(1), period_s };
+            ensure!(
+                history.fork_height.is_none() || start.previous_contract.is_some(),
+                "--fork-height needs --previous-contract"
+            );
+            let (mut earlier_payouts, mut fork_sequence) = (Vec::new(), None);
             if let Some(contract) = start.previous_contract {
-                config.first_sequence =
+                let sequences =
                     fetch_first_sequence(&partner, contract, (*client.get_chain_id(), address, lane)).await?;
+                let stream = ReceiptStream::new(address, Some(lane));
+                fork_sequence = (history
+                    .locate_fork(&state, &mut client, stream, sequences.start, transaction.resume.is_some())
+                    .await?)
+                    .or(sequences.clone().next());
+                (config.first_sequence, earlier_payouts) =
+                    (sequences.end, fetch_earlier_payouts(&partner, contract).await?);
+                (retire_bridge(&mut partner, contract).await.map_err(|error| add_resume_hint(error, SAME_COMMAND)))
+                    .with_context(|| format!("contract {contract} is not retired, which needs its administrator"))?;
             } else if config.first_sequence > 1 {
                 ensure!(
                     !gateway_urls.is_empty(),
                     "--first-sequence {} needs a --gateway that proves the earlier payments",
                     config.first_sequence
                 );
-                check_first_sequence(&config, &client, GatewayPool::new(&gateway_urls)?).await?;
+                check_first_sequence(&config, &client, GatewayPool::new(gateway_urls)?).await?;
             }
-            let contract = (deploy_bridge(&mut partner, client.get_chain_id(), client.get_parameters(), config).await)
-                .map_err(|error| add_resume_hint(error, SAME_COMMAND))?;
-            (start_bridge(&mut partner, contract, &client).await)
+            let contract =
+                (deploy_bridge(&mut partner, client.get_chain_id(), client.get_parameters(), config, earlier_payouts)
+                    .await)
+                    .map_err(|error| add_resume_hint(error, SAME_COMMAND))?;
+            (start_bridge(&mut partner, contract, &client, fork_sequence).await)
                 .map_err(|error| add_resume_hint(error, SAME_COMMAND))
                 .with_context(|| format!("contract {contract} is deployed, but its start, which `tilbury relay trust` can also make, is not confirmed"))?;
             (partner, contract)
@@ -254,16 +276,20 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
             .map_err(|error| add_resume_hint(error, SAME_COMMAND))?;
             (partner, target.contract)
         }
-        Command::Trust { target, transaction, state, allow_lower_height } => {
-            let (mut partner, client) = (transaction.create_partner(&target.partner)?, read_light_client(&state)?);
-            let (height, contract_height) =
-                (client.get_finalized_height(), partner.fetch_state(target.contract).await?.finalized.height);
+        Command::Trust { target, transaction, state, allow_lower_height, history } => {
+            let (mut partner, mut client) = (transaction.create_partner(&target.partner)?, read_light_client(&state)?);
+            let BridgeState { account, lane, next_sequence, finalized, .. } =
+                partner.fetch_state(target.contract).await?;
+            let stream = ReceiptStream::new(account, Some(lane));
+            let fork_sequence =
+                history.locate_fork(&state, &mut client, stream, next_sequence, transaction.resume.is_some()).await?;
+            let (height, contract_height) = (client.get_finalized_height(), finalized.height);
             ensure!(
                 height >= contract_height || allow_lower_height,
                 "--state has height {height}, below the contract's {contract_height}: run `tilbury light sync`, or \
                  pass --allow-lower-height if the contract has followed a false chain"
             );
-            trust_header(&mut partner, target.contract, &client)
+            recover_bridge(&mut partner, target.contract, &client, fork_sequence)
                 .await
                 .map_err(|error| add_resume_hint(error, SAME_COMMAND))?;
             (partner, target.contract)
