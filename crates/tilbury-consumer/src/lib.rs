@@ -15,6 +15,7 @@ mod bridge;
 mod consumer;
 mod guard;
 mod migrations;
+mod replaced_keys;
 mod sink;
 mod state_path;
 mod terminal;
@@ -26,6 +27,7 @@ pub use consumer::{
     PaymentHandler, PaymentRecord, Refund, RepeatRule, Total, add_to_checksum, prune_payment_records,
     read_consumer_role, read_gaps, read_payment_records, read_pruned_ranges, read_skipped_ranges,
 };
+pub use replaced_keys::is_operator_key_replaced;
 pub use rusqlite;
 #[cfg(feature = "postgres")]
 pub use sink::PostgresLedger;

@@ -1,16 +1,17 @@
 //! The newest checkpoint file of each known operator. Clients verify its signature themselves; the gateway checks it
-//! only so that nobody else can replace the file.
+//! so that nobody else can replace the file. It serves only blocks of its own chain, so a leaked key cannot use it to
+//! distribute a false file, or to displace a true one.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Mutex, RwLock};
 use tilbury_api::ErrorCode;
-use tilbury_light::CheckpointFile;
+use tilbury_light::{CheckpointFile, CheckpointFileError};
 use tilbury_storage::{
     FileFormat, FileLock, IoContext, StorageError, lock_directory, read_atomic_file, write_atomic_file,
 };
-use tilbury_types::{Address, ChainId, Slot};
+use tilbury_types::{Address, ChainId, ChainParameters, Genesis, Header, Slot};
 
 use crate::ChainNode;
 use crate::failure::{Failure, Result};
@@ -20,6 +21,7 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TLBYCKPT", version: 1 };
 pub(crate) struct CheckpointStore {
     directory: PathBuf,
     chain_id: ChainId,
+    parameters: ChainParameters,
     /// The operators besides the current keys of the chain's authority.
     configured_operators: Vec<Address>,
     /// It includes the files of former operators.
@@ -28,16 +30,39 @@ pub(crate) struct CheckpointStore {
     directory_lock: Mutex<Option<FileLock>>,
 }
 
+/// Checks that `header` is in the finalized history of `node`.
+fn check_final(node: &dyn ChainNode, header: &Header) -> Result<()> {
+    let (stores, height) = (node.get_stores(), header.height);
+    let end_height = stores.history.read_end_height()?;
+    let (code, cause) = match stores.history.read_header(height)? {
+        Some(own_header) if own_header == *header => return Ok(()),
+        Some(_) => (ErrorCode::ForeignChain, "has finalized another block"),
+        None if height >= end_height => (ErrorCode::NotCaughtUp, "has finalized no block yet"),
+        None => (ErrorCode::Pruned, "holds no header"),
+    };
+    Err(Failure::new(code, format!("the gateway {cause} at the checkpoint's height {height}")))
+}
+
+/// Returns whether the `header` of a stored file is still final for `node`, or is older than its history. The node can have
+/// changed to another fork, and releases up to 0.4.0 stored files without [`check_final`].
+fn is_servable(node: &dyn ChainNode, header: &Header) -> Result<bool> {
+    let stores = node.get_stores();
+    Ok(header.height < stores.history.read_end_height()?
+        && stores.history.read_header(header.height)?.is_none_or(|own_header| own_header == *header))
+}
+
 impl CheckpointStore {
     /// Loads the files in `directory`. An unusable file is ignored until its operator publishes again.
     pub(crate) fn open(
         directory: &Path,
-        chain_id: ChainId,
+        genesis: &Genesis,
         configured_operators: Vec<Address>,
     ) -> std::result::Result<Self, StorageError> {
         let directory_lock = Mutex::new(Some(lock_directory(directory)?));
         let files = RwLock::default();
-        let store = Self { directory: directory.into(), chain_id, configured_operators, files, directory_lock };
+        let (chain_id, parameters) = (genesis.compute_chain_id(), genesis.parameters);
+        let store =
+            Self { directory: directory.into(), chain_id, parameters, configured_operators, files, directory_lock };
         for entry in std::fs::read_dir(directory).add_context("list", directory)? {
             let name = entry.add_context("list", directory)?.file_name();
             let Ok(operator) = name.to_string_lossy().parse() else { continue };
@@ -63,10 +88,12 @@ impl CheckpointStore {
         let file =
             CheckpointFile::from_bytes(bytes).map_err(|error| Failure::new(ErrorCode::MalformedRequest, error))?;
         match file.verify_signature(&self.chain_id, operator) {
-            Ok(()) => Ok(file),
-            Err(error @ tilbury_light::CheckpointFileError::ForeignChain(_)) => {
-                Err(Failure::new(ErrorCode::ForeignChain, error))
+            Ok(()) if file.is_consistent(&self.parameters) => Ok(file),
+            Ok(()) => Err(Failure::new(ErrorCode::MalformedRequest, CheckpointFileError::Inconsistent)),
+            Err(error @ CheckpointFileError::ImpossibleHeight { .. }) => {
+                Err(Failure::new(ErrorCode::MalformedRequest, error))
             }
+            Err(error @ CheckpointFileError::ForeignChain(_)) => Err(Failure::new(ErrorCode::ForeignChain, error)),
             Err(_) => Err(Failure::new(ErrorCode::InvalidSignature, format!("checkpoint is not signed by {operator}"))),
         }
     }
@@ -92,7 +119,13 @@ impl CheckpointStore {
     pub(crate) fn get_file(&self, node: &dyn ChainNode, operator: &Address) -> Result<CheckpointFile> {
         self.check_operator(node, operator)?;
         let file = self.files.read().get(operator).cloned();
-        file.ok_or_else(|| Failure::new(ErrorCode::NotFound, format!("{operator} has published no checkpoint here")))
+        let file = file
+            .ok_or_else(|| Failure::new(ErrorCode::NotFound, format!("{operator} has published no checkpoint here")))?;
+        if !is_servable(node, file.get_header())? {
+            let message = format!("the checkpoint of {operator} is not a final block of this gateway");
+            return Err(Failure::new(ErrorCode::NotFound, message));
+        }
+        Ok(file)
     }
 
     /// Returns the encoded file `bytes` if `operator` may publish, and has signed it.
@@ -106,16 +139,17 @@ impl CheckpointStore {
         self.verify_file(operator, bytes)
     }
 
-    /// Stores the verified `file` durably, unless `operator` has published a newer one that `node` does not know to be
-    /// from another fork. It blocks.
+    /// Stores the verified `file` durably, unless the gateway serves a newer one of `operator`. It fails unless `node`
+    /// has finalized that block. It blocks.
     pub(crate) fn publish_file(&self, node: &dyn ChainNode, operator: &Address, file: CheckpointFile) -> Result<()> {
         let directory_lock = self.directory_lock.lock();
         if directory_lock.is_none() {
             return Err(Failure::new(ErrorCode::Internal, "the gateway is shutting down"));
         }
+        check_final(node, file.get_header())?;
         let stored = self.files.read().get(operator).map(|stored| stored.get_header().clone());
         let is_replaced = match stored.filter(|stored| stored.height >= file.get_header().height) {
-            Some(stored) => node.get_stores().history.read_header(stored.height)?.is_some_and(|own| own != stored),
+            Some(stored) => !is_servable(node, &stored)?,
             None => true,
         };
         if is_replaced {

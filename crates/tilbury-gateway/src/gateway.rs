@@ -149,7 +149,7 @@ impl Gateway {
         let fork_check = Arc::new(ForkCheck::open(&store, &receipt_directory, &receipts.imported.read())?);
         let checkpoints = Arc::new(CheckpointStore::open(
             &data_directory.join("checkpoints"),
-            genesis.compute_chain_id(),
+            &genesis,
             config.checkpoint_operators.clone(),
         )?);
         let subscribers = Arc::new(SubscriberRegistry::default());

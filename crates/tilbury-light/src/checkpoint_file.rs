@@ -3,7 +3,8 @@
 use alloc::vec::Vec;
 
 use tilbury_types::{
-    Address, ChainId, DecodeError, Domain, Ed25519SecretKey, Ed25519Signature, Header, Height, Slot, decode, encode,
+    Address, ChainId, ChainParameters, DecodeError, Domain, Ed25519SecretKey, Ed25519Signature, Header, Height, Slot,
+    decode, encode,
 };
 
 use crate::state_encoding::StoredTrust;
@@ -59,6 +60,14 @@ pub enum CheckpointFileError {
         /// The lowest last slot of the delegations.
         last_slot: Slot,
     },
+    /// The header is of no chain, because each slot has at most one block.
+    #[error("checkpoint file is false: its height {height} exceeds its slot {slot}")]
+    ImpossibleHeight {
+        /// The header's height.
+        height: Height,
+        /// The header's slot.
+        slot: Slot,
+    },
     /// The file's header does not name its sets.
     #[error("checkpoint file has validator sets that its header does not name")]
     Inconsistent,
@@ -84,7 +93,8 @@ impl CheckpointFile {
     /// Checks that `operator_key`, or its delegate, signed this file for the chain `chain_id`.
     ///
     /// # Errors
-    /// Returns [`CheckpointFileError`] for another chain, an invalid signature, or an invalid or expired delegation.
+    /// Returns [`CheckpointFileError`] for another chain, an invalid signature, an invalid or expired delegation, or an
+    /// impossible height.
     pub fn verify_signature(&self, chain_id: &ChainId, operator_key: &Address) -> Result<(), CheckpointFileError> {
         if self.chain_id != *chain_id {
             return Err(CheckpointFileError::ForeignChain(self.chain_id));
@@ -93,7 +103,13 @@ impl CheckpointFile {
         delegations.verify_delegations(chain_id, self.trust.header.slot)?;
         let is_valid = delegations.get_operator_key() == *operator_key
             && self.signature.is_valid(&delegations.get_signer().0, &build_message(chain_id, &self.trust));
-        is_valid.then_some(()).ok_or(CheckpointFileError::InvalidSignature)
+        is_valid.then_some(()).ok_or(CheckpointFileError::InvalidSignature)?;
+        check_height(self.get_header())
+    }
+
+    /// Returns whether the header names the file's validator sets, on a chain with `parameters`.
+    pub fn is_consistent(&self, parameters: &ChainParameters) -> bool {
+        self.trust.to_trusted_state(parameters).is_some()
     }
 
     /// Returns the content of the file.
@@ -130,7 +146,16 @@ fn build_message(chain_id: &ChainId, trust: &StoredTrust) -> Vec<u8> {
     encode(&(Domain::CheckpointFile as u8, CHECKPOINT_FILE_FORMAT_VERSION, chain_id, trust))
 }
 
+fn check_height(&Header { height, slot, .. }: &Header) -> Result<(), CheckpointFileError> {
+    (height.0 <= slot.0).then_some(()).ok_or(CheckpointFileError::ImpossibleHeight { height, slot })
+}
+
 impl LightClient {
+    /// Returns whether the finalized header is of no chain. Releases up to 0.4.0 imported such checkpoint files.
+    pub fn has_impossible_height(&self) -> bool {
+        check_height(self.get_finalized().get_header()).is_err()
+    }
+
     /// Signs this client's trusted state with `operator_key`.
     ///
     /// # Errors
@@ -161,13 +186,13 @@ impl LightClient {
 
     /// Replaces the trusted state with that of `file`, and unfreezes the client. Call it only for a local command.
     ///
-    /// The client must be expired, frozen, or still at the genesis block.
+    /// The client must be expired, frozen, or still at the genesis block. One with an impossible height counts as new.
     ///
     /// # Errors
     /// Returns [`CheckpointFileError`] and leaves the client unchanged if it needs no checkpoint, or `file` is not
     /// signed by its operator key, is not above its finalized height, or is not current.
     pub fn import_checkpoint(&mut self, file: &CheckpointFile, now_ms: u64) -> Result<(), CheckpointFileError> {
-        let finalized_height = self.get_finalized_height();
+        let finalized_height = if self.has_impossible_height() { Height(0) } else { self.get_finalized_height() };
         if self.check_usable(now_ms).is_ok() && finalized_height > Height(0) {
             return Err(CheckpointFileError::ClientUsable);
         }

@@ -48,6 +48,8 @@ impl DelegationChain {
 
     /// Appends a delegation, which `sign_message` must sign with the key of [`Self::get_signer`].
     ///
+    /// It lowers `last_slot` to that of the signer, because the signature is also valid after the signer's renewal.
+    ///
     /// # Errors
     /// Returns the error of `sign_message`.
     pub fn add_delegate<E>(
@@ -57,6 +59,7 @@ impl DelegationChain {
         last_slot: Slot,
         sign_message: impl FnOnce(&[u8]) -> Result<Ed25519Signature, E>,
     ) -> Result<(), E> {
+        let last_slot = self.find_last_slot().map_or(last_slot, |signer_last_slot| signer_last_slot.min(last_slot));
         let signature = sign_message(&self.build_message(chain_id, delegate, last_slot))?;
         self.delegations.push(Delegation { delegate, last_slot, signature });
         Ok(())

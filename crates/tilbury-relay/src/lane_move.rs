@@ -68,7 +68,9 @@ pub async fn fetch_earlier_payouts(partner: &Partner, contract: Address) -> Resu
                 (window.as_limbs()[2], end_subperiod * period_s / U256::from(SUBPERIOD_COUNT))
             }
             _ => {
-                return Err(RelayError::Partner(format!("contract {contract} has returned no record of asset {asset}")));
+                return Err(RelayError::Partner(format!(
+                    "contract {contract} has returned no record of asset {asset}"
+                )));
             }
         };
         payouts.extend((amount > 0).then_some(EarlierPayouts { asset, amount, timeS: time_s }));

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
-use tilbury_api::paths;
+use futures_util::future::{BoxFuture, join_all};
+use tilbury_api::{ErrorCode, paths};
 use tilbury_light::{CheckpointFile, CheckpointFileError, LightClient, VerifyError};
 use tilbury_types::{Address, BlockId, Genesis, Header, Height, Proof, ValidatorSet};
+use tokio::time::{Instant, sleep};
 
-use super::QueryClient;
+use super::{POLL_INTERVAL, QueryClient, QueryConfig};
 use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms, limit_response_time};
 
 /// Returns whether `light_client` is new, and needs a checkpoint file because its genesis block has expired.
@@ -53,31 +54,67 @@ pub(super) async fn fetch_initial_states(
     states
 }
 
+/// Returns the block that `verifier` accepts at `height`. The future is boxed, because every query can import a checkpoint.
+fn fetch_final_block(mut verifier: QueryClient, height: Height) -> BoxFuture<'static, Result<BlockId, ClientError>> {
+    Box::pin(async move { Ok(verifier.fetch_finality_proof(height).await?.get_proven_header().compute_id()) })
+}
+
 impl QueryClient {
-    /// Replaces an expired, frozen or new state with the checkpoint file of its operator key that a gateway serves.
-    /// For a state that is not new, call it only on the user's command.
+    /// Replaces an expired, frozen or new state with the highest checkpoint file of its operator key that the gateways
+    /// serve. For a state that is not new, call it only on the user's command.
     ///
     /// # Errors
-    /// Returns [`ClientError`] if the state needs no checkpoint or has no operator key, or no gateway serves a current
-    /// file above the finalized height.
+    /// Returns [`ClientError`] if the state needs no checkpoint or has no operator key, no gateway serves a current
+    /// file above the finalized height, or the gateways' files are not proven to be on one chain.
     pub async fn import_checkpoint(&mut self) -> Result<(), ClientError> {
         let height = self.light_client.get_finalized_height();
-        if height > Height(0) && self.light_client.check_usable(get_unix_time_ms()).is_ok() {
+        if height > Height(0)
+            && !self.light_client.has_impossible_height()
+            && self.light_client.check_usable(get_unix_time_ms()).is_ok()
+        {
             return Err(ClientError::Checkpoint(CheckpointFileError::ClientUsable));
         }
         let operator_key = self.light_client.get_settings().operator_key;
         let operator_key = operator_key.ok_or(ClientError::Checkpoint(CheckpointFileError::NoOperatorKey))?;
         let (path, original) = (&paths::fill_path(paths::CHECKPOINT, operator_key), &self.light_client.clone());
-        let result = self.send_request(|gateway| async move {
+        let import_file = |gateway: Arc<Gateway>| async move {
             let (bytes, mut imported) = (gateway.fetch_bytes(path).await?, original.clone());
             (CheckpointFile::from_bytes(&bytes).and_then(|file| imported.import_checkpoint(&file, get_unix_time_ms())))
                 .map_err(GatewayError::InvalidCheckpoint)?;
-            Ok(imported)
-        });
-        self.light_client = result.await.map_err(|error| match error {
+            Ok((gateway, imported))
+        };
+        let first_state = self.send_request(import_file).await.map_err(|error| match error {
             ClientError::Unavailable(failures) => ClientError::NoCheckpoint { operator_key, failures },
             error => error,
         })?;
+        let requests: Vec<_> = (self.get_pool().get_gateways().iter())
+            .filter(|gateway| !Arc::ptr_eq(gateway, &first_state.0))
+            .map(|gateway| limit_response_time(self.get_response_timeout(), import_file(gateway.clone())))
+            .collect();
+        let mut states: Vec<_> = join_all(requests).await.into_iter().flatten().chain([first_state]).collect();
+        states.sort_by_key(|(_, state)| state.get_finalized().get_id());
+        states.dedup_by_key(|(_, state)| state.get_finalized().get_id());
+        let (gateway, highest_state) = states.pop().expect("the list has the first state");
+        // A leaked key can sign any block, but the validators of a true checkpoint prove only those of their chain.
+        for (other_gateway, lower_state) in states {
+            let config = QueryConfig {
+                max_staleness: Duration::from_millis(lower_state.get_parameters().trusting_period_ms),
+                ..self.config
+            };
+            let verifier = Self::new(self.get_pool().clone(), lower_state, config);
+            let block = highest_state.get_finalized().get_id();
+            let mut failures = match fetch_final_block(verifier, block.height).await {
+                Ok(final_block) if final_block == block => continue,
+                Err(ClientError::Unavailable(failures)) => failures,
+                _ => Vec::new(),
+            };
+            let message = format!(
+                "its checkpoint is not proven to follow that of {other_gateway}, so the operator key may have leaked"
+            );
+            failures.insert(0, (gateway.to_string(), GatewayError::Malformed(message)));
+            return Err(ClientError::NoCheckpoint { operator_key, failures });
+        }
+        self.light_client = highest_state;
         self.save_state()
     }
 
@@ -117,9 +154,19 @@ impl QueryClient {
         file: &CheckpointFile,
     ) -> Vec<(String, GatewayError)> {
         let (path, timeout) = (&paths::fill_path(paths::CHECKPOINT, operator_key), self.config.response_timeout);
+        let deadline = Instant::now() + self.config.retry_timeout;
         let requests = self.get_pool().get_gateways().iter().map(|gateway| async move {
-            let result = limit_response_time(timeout, gateway.post_binary::<()>(path, file.to_bytes())).await;
-            result.err().map(|error| (gateway.to_string(), error))
+            loop {
+                match limit_response_time(timeout, gateway.post_binary::<()>(path, file.to_bytes())).await.err()? {
+                    // The block can be newer than this gateway's finalized one.
+                    GatewayError::Refused(error)
+                        if error.code == ErrorCode::NotCaughtUp && Instant::now() < deadline =>
+                    {
+                        sleep(POLL_INTERVAL).await
+                    }
+                    error => return Some((gateway.to_string(), error)),
+                }
+            }
         });
         join_all(requests).await.into_iter().flatten().collect()
     }

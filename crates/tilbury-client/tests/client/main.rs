@@ -1,6 +1,7 @@
 //! Tests of the SDK against mock gateways, honest and lying, on loopback ports.
 
 mod catch_up;
+mod checkpoints;
 mod cross_check;
 mod denials;
 mod failover;

@@ -59,17 +59,24 @@ async fn hand_over_of_the_authority_passes_the_right_to_publish() {
 }
 
 #[tokio::test]
-async fn lower_checkpoint_replaces_one_of_another_fork() {
+async fn checkpoint_of_another_fork_is_refused_and_a_stored_one_is_replaced_by_a_lower_one() {
     let config = GatewayConfig { checkpoint_operators: vec![get_address(2)], ..GatewayConfig::default() };
-    let (mut chain, mut fork) = (ScriptedChain::start_with(config), ScriptedChain::start());
+    let (mut chain, mut fork) = (ScriptedChain::start_with(config.clone()), ScriptedChain::start_with(config));
     fork.produce_blocks(2, 1).await;
     chain.produce_blocks(1, 0).await;
     let files = [&fork, &chain].map(|chain| sign_checkpoint(chain, 2));
+    assert_eq!(publish_checkpoint(&chain, 2, &files[0]).await, Err(ErrorCode::NotCaughtUp));
     chain.produce_blocks(1, 0).await;
-    for file in &files {
-        assert_eq!(publish_checkpoint(&chain, 2, file).await, Ok(()));
-    }
+    assert_eq!(publish_checkpoint(&chain, 2, &files[0]).await, Err(ErrorCode::ForeignChain));
+
+    // The gateway has stored the file while it followed the fork.
+    assert_eq!(publish_checkpoint(&fork, 2, &files[0]).await, Ok(()));
+    let name = format!("checkpoints/{}", get_address(2));
+    std::fs::copy(fork.directory.path().join(&name), chain.directory.path().join(&name)).unwrap();
+    chain.restart_gateway().await;
     let path = paths::fill_path(paths::CHECKPOINT, get_address(2));
+    assert_eq!(chain.get_error_code(&path).await, ErrorCode::NotFound);
+    assert_eq!(publish_checkpoint(&chain, 2, &files[1]).await, Ok(()));
     assert_eq!(send_request(chain.build_get(&path)).await.unwrap(), files[1]);
 }
 

@@ -4,7 +4,7 @@ use tilbury_light::test_chain::{Churn, TestChain};
 use tilbury_light::{
     CheckpointFile, CheckpointFileError, DelegationChain, LightClient, MAX_DELEGATION_COUNT, Settings, VerifyError,
 };
-use tilbury_types::{Ed25519SecretKey, Height, Slot, Term};
+use tilbury_types::{ChainId, Ed25519SecretKey, Header, Height, Slot, Term, decode, encode};
 
 use crate::support::*;
 
@@ -145,4 +145,59 @@ fn refuses_delegations_that_are_foreign_interrupted_expired_or_too_many() {
     assert_eq!(get_file_refusal(&[(7, 8, 0), (9, 9, 0)], 9), InvalidDelegation);
     assert_eq!(get_file_refusal(&[(7, 7, 0); MAX_DELEGATION_COUNT + 1], 7), InvalidDelegation);
     assert!(matches!(get_file_refusal(&[(7, 8, -1), (8, 9, 100)], 9), DelegationExpired { .. }));
+}
+
+/// Returns a chain in which key 7 delegates to key 8 until `last_slot`.
+fn create_delegation(last_slot: u64) -> DelegationChain {
+    let mut chain = DelegationChain::new(derive_operator_key().get_address());
+    append_delegation(&mut chain, 7, last_slot);
+    chain
+}
+
+fn append_delegation(chain: &mut DelegationChain, issuer_seed: u8, last_slot: u64) {
+    let [issuer, delegate] = [issuer_seed, issuer_seed + 1].map(|seed| Ed25519SecretKey::from_seed([seed; 32]));
+    let sign_message = |message: &[u8]| Ok::<_, VerifyError>(issuer.sign(message));
+    chain.add_delegate(&ChainId([1; 32]), delegate.get_address(), Slot(last_slot), sign_message).unwrap();
+}
+
+/// Appends the last delegation of `handover` to a renewal of key 8 until slot 1000, and checks it for slot 500.
+fn verify_after_renewal(handover: &DelegationChain) -> Result<(), CheckpointFileError> {
+    const DELEGATION_SIZE: usize = 104;
+    let [renewal, handover] =
+        [&create_delegation(1000), handover].map(|chain| *encode(chain).last_chunk::<DELEGATION_SIZE>().unwrap());
+    let spliced: DelegationChain =
+        decode(&encode(&(derive_operator_key().get_address(), vec![renewal, handover]))).unwrap();
+    spliced.verify_delegations(&ChainId([1; 32]), Slot(500))
+}
+
+#[test]
+fn renewal_of_a_delegate_does_not_extend_its_successor() {
+    let mut handover = create_delegation(100);
+    append_delegation(&mut handover, 8, 900);
+    let expected_error = CheckpointFileError::DelegationExpired { slot: Slot(500), last_slot: Slot(100) };
+    assert_eq!(verify_after_renewal(&handover), Err(expected_error));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the handover is valid again")]
+fn known_issue_renewal_extends_a_handover_of_an_earlier_release() {
+    // Release 0.4.0 signed these bytes although the delegation of key 8 ended at slot 100.
+    let mut handover = create_delegation(900);
+    append_delegation(&mut handover, 8, 900);
+    assert!(verify_after_renewal(&handover).is_err(), "known issue: the handover is valid again");
+}
+
+#[test]
+fn refuses_a_height_above_the_slot_and_replaces_a_state_that_has_one() {
+    let chain = build_short_epoch_chain(Churn::Replace, 6, 5);
+    let (new_client, now_ms) = (build_pinned_client(&chain, 0), chain.get_time_ms());
+    let header = Header { height: Height(1 << 40), ..chain.get_header(Height(1)).clone() };
+    let expected_error = CheckpointFileError::ImpossibleHeight { height: header.height, slot: header.slot };
+    let (chain_id, parameters) = (*new_client.get_chain_id(), *new_client.get_parameters());
+    let client = LightClient::from_trusted_header(chain_id, parameters, header, chain.get_set(Term(0)).clone());
+    let mut client = client.unwrap().with_settings(*new_client.get_settings());
+    let file = client.export_checkpoint(&derive_operator_key(), now_ms).unwrap();
+    assert_eq!(get_refusal(&new_client, |client| client.import_checkpoint(&file, now_ms)), expected_error);
+    client.import_checkpoint(&export_checkpoint(&chain, 5), now_ms).unwrap();
+    assert_eq!(client.get_finalized_height(), Height(30));
 }

@@ -54,8 +54,8 @@ fn open_or_create_store(path: &Path, initial_client: &LightClient) -> anyhow::Re
     Ok(open_state_store(path)?)
 }
 
-/// Returns the empty file which records that another operator key has replaced `key` in the default state at `path`.
-fn get_replacement_marker_path(path: &Path, key: Address) -> PathBuf {
+/// Returns the empty file which records that another operator key has replaced `key` in the state file at `path`.
+pub(super) fn get_replacement_marker_path(path: &Path, key: Address) -> PathBuf {
     path.with_extension(format!("{key}.replaced"))
 }
 
@@ -78,7 +78,7 @@ fn record_pinned_key(path: &Path, key: Address) -> anyhow::Result<()> {
 }
 
 /// Makes `key` the operator key of the default state at `path`. The previous one can have leaked, and still be in a script.
-fn pin_operator_key(path: &Path, genesis: &Genesis, key: Address) -> anyhow::Result<()> {
+pub(super) fn pin_operator_key(path: &Path, genesis: &Genesis, key: Address) -> anyhow::Result<()> {
     let store = open_or_create_store(path, &LightClient::from_genesis(genesis)?)?;
     let stored = store.load_light_client()?;
     let settings = *stored.get_settings();
@@ -133,7 +133,9 @@ impl TrustArguments {
             // The marker outlives a deleted state file, whose key is then the authority's again.
             let marker_path =
                 path.as_ref().map(|path| get_replacement_marker_path(path, operator_key)).filter(|path| path.exists());
-            if let Err(VerifyError::Expired { .. }) = light_client.check_usable(get_unix_time_ms()) {
+            if light_client.has_impossible_height()
+                || matches!(light_client.check_usable(get_unix_time_ms()), Err(VerifyError::Expired { .. }))
+            {
                 // Either key can be the one that has leaked.
                 ensure!(operator == self.operator, "the state needs a checkpoint, and {}", warning.unwrap_or_default());
                 if let Some(marker_path) = &marker_path {
@@ -173,9 +175,11 @@ impl TrustedState {
         let write_state = || {
             let store = open_or_create_store(path, &light_client)?;
             let mut stored = store.load_light_client()?;
-            if stored.cross_check(&light_client).is_err() {
+            if !stored.has_impossible_height() && stored.cross_check(&light_client).is_err() {
                 store.save_light_client(&stored)?;
-            } else if light_client.get_finalized_height() > stored.get_finalized_height() {
+            } else if stored.has_impossible_height()
+                || light_client.get_finalized_height() > stored.get_finalized_height()
+            {
                 // Another command can have replaced the operator key meanwhile.
                 let settings = *light_client.get_settings();
                 let operator_key = stored.get_settings().operator_key.or(settings.operator_key);

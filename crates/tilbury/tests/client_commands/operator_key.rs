@@ -1,11 +1,11 @@
 //! The operator key of the default trusted state.
 
 use tilbury_light::test_chain::{Churn, TestChain};
-use tilbury_types::ChainParameters;
 use tilbury_types::fixtures::derive_account_key;
+use tilbury_types::{ChainParameters, Slot};
 
 use crate::sender::Sender;
-use crate::workspace::Workspace;
+use crate::workspace::{Workspace, wait_until};
 
 #[test]
 fn default_state_ignores_a_replaced_operator_key() {
@@ -67,4 +67,43 @@ fn expired_state_imports_no_checkpoint_of_another_key_than_the_named_one() {
     std::fs::remove_file(workspace.get_path(&format!("state/tilbury/{}.state", genesis.compute_chain_id()))).unwrap();
     let error = workspace.run_failing_command(&command);
     assert!(error.contains(&format!("operator key {} has been replaced", genesis.authority)), "{error}");
+}
+
+#[test]
+fn import_pins_a_replaced_operator_key_only_on_request() {
+    const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+    let (workspace, now_ms) = (Workspace::create(), tilbury_client::get_unix_time_ms());
+    let mut chain = TestChain::new(ChainParameters::new(now_ms - 20 * DAY_MS, 4), Churn::Pool);
+    workspace.write_file("genesis.json", serde_json::to_vec(chain.get_genesis()).unwrap());
+    let height = chain.append_edited_block(Vec::new(), |header| header.slot = Slot(10 * DAY_MS / 750));
+    chain.append_block(Vec::new());
+    let mut client = chain.create_client();
+    client.verify_finality(&chain.prove_finality(height), chain.get_time_ms()).unwrap();
+    let [old_key, new_key] = [1, 2].map(derive_account_key).map(|key| {
+        let file = client.export_checkpoint(&key, now_ms).unwrap();
+        workspace.write_file(&format!("{}.checkpoint", key.get_address()), file.to_bytes());
+        key.get_address()
+    });
+    let terminal = format!(
+        "terminal --genesis genesis.json --gateway http://127.0.0.1:0 --state till.db --address {old_key} --operator {old_key}"
+    );
+    let process = workspace.spawn_command(&terminal, "terminal.out");
+    wait_until("the terminal has started", || workspace.read_output("terminal.out").len() > 1);
+    drop(process);
+    let read_client = |name| tilbury_consumer::read_light_client(&workspace.get_path(name)).unwrap();
+    workspace.write_file("light.state", read_client("till.db").to_bytes());
+
+    for name in ["till.db", "light.state"] {
+        let format_import = |key| format!("light import-checkpoint --state {name} --operator {key} {key}.checkpoint");
+        workspace.run_command(&format_import(new_key));
+        let expired_client = chain.create_client().with_settings(*read_client(name).get_settings());
+        tilbury_consumer::open_state_store(&workspace.get_path(name))
+            .unwrap()
+            .save_light_client(&expired_client)
+            .unwrap();
+        let error = workspace.run_failing_command(&format_import(old_key));
+        assert!(error.starts_with(&format!("another key has replaced the operator key {old_key}")), "{error}");
+        workspace.run_command(&format!("{} --allow-replaced-operator", format_import(old_key)));
+        assert_eq!(read_client(name).get_settings().operator_key, Some(old_key));
+    }
 }

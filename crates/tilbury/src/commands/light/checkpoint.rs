@@ -6,11 +6,12 @@ use anyhow::{Context, ensure};
 use clap::ArgGroup;
 use serde_json::json;
 use tilbury_api::FinalityMode;
+use tilbury_client::database::is_database;
 use tilbury_client::{
     GatewayPool, QueryClient, QueryConfig, StateFile, describe_failures, get_unix_time_ms, read_small_file,
-    to_finality_rule,
+    to_finality_rule, write_file_atomically,
 };
-use tilbury_consumer::{open_state_store, read_light_client};
+use tilbury_consumer::{is_operator_key_replaced, open_state_store, read_light_client};
 use tilbury_keys::resolve_secret_argument;
 use tilbury_light::{CheckpointFile, DelegationChain, LightClient, Settings};
 use tilbury_types::{Address, BlockId, Hash, Height};
@@ -23,6 +24,7 @@ use crate::commands::client_arguments::{
     GenesisArguments, check_chain, create_finality_parser, create_runtime, explain_error, parse_operator,
 };
 use crate::commands::output_file::write_output_file;
+use crate::commands::trust_arguments::get_replacement_marker_path;
 use crate::output::Output;
 
 /// Create a state file that trusts a genesis document, and optionally a later checkpoint.
@@ -173,6 +175,9 @@ pub(super) struct ImportArguments {
     /// The operator key to pin. It replaces a pinned one, as after a change of the authority.
     #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
     operator: Option<Address>,
+    /// Pin --operator although another key has replaced it in this state. Never pass it for a key that has leaked.
+    #[arg(long, requires = "operator")]
+    allow_replaced_operator: bool,
     /// The chain's genesis document, whose authority is the operator of a state that has none.
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
@@ -188,6 +193,19 @@ impl ImportArguments {
         let (settings, is_frozen) = (*stored_client.get_settings(), stored_client.get_conflict().is_some());
         let operator_key = (self.operator.or(settings.operator_key).or(genesis.map(|genesis| genesis.authority)))
             .context("the state has no operator key; pass --genesis for the chain's authority, or --operator")?;
+        let replaced_key = settings.operator_key.filter(|key| *key != operator_key);
+        let (is_database, marker_path) =
+            (is_database(&self.state)?, get_replacement_marker_path(&self.state, operator_key));
+        let was_replaced = if is_database {
+            replaced_key.is_some() && is_operator_key_replaced(&self.state, operator_key)?
+        } else {
+            marker_path.exists()
+        };
+        ensure!(
+            !was_replaced || self.allow_replaced_operator,
+            "another key has replaced the operator key {operator_key} in --state. Pass the current key with --operator, or \
+             add --allow-replaced-operator if the replacement was a mistake"
+        );
         let mut light_client = stored_client.with_settings(Settings { operator_key: Some(operator_key), ..settings });
         match &self.checkpoint {
             Some(path) => import_file(&mut light_client, path)?,
@@ -197,7 +215,14 @@ impl ImportArguments {
             // The abandoned fork can have given an index to another asset.
             remove_default_list(light_client.get_chain_id())?;
         }
+        // A database records the replaced key itself.
+        if let Some(key) = replaced_key.filter(|_| !is_database) {
+            write_file_atomically(&get_replacement_marker_path(&self.state, key), &[])?;
+        }
         store.save_light_client(&light_client)?;
+        if was_replaced && !is_database {
+            std::fs::remove_file(marker_path)?;
+        }
         print_state(&light_client, json!({}), output)
     }
 }

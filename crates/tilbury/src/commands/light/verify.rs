@@ -7,7 +7,7 @@ use tilbury_client::{ClientError, GatewayPool, QueryClient, QueryConfig, get_uni
 use tilbury_consumer::open_state_store;
 use tilbury_keys::resolve_secret_argument;
 use tilbury_light::{Recovery, VerifyError};
-use tilbury_types::{HeaderProof, Proof};
+use tilbury_types::{FinalityProof, Header, HeaderProof, Proof};
 
 use super::StateArguments;
 use super::report::print_verified;
@@ -67,11 +67,18 @@ impl Arguments {
         let header_proof = match &mut proof {
             Proof::Payment(proof) => &mut proof.header,
             Proof::Account(proof) => &mut proof.header,
-            _ => bail!("--gateway needs the proof of a payment or of an account"),
+            Proof::Governance(proof) => &mut proof.header,
+            Proof::Finality(proof) => return self.fetch_current_proof(proof.get_proven_header()).map(Proof::Finality),
+            Proof::Handoff(_) | Proof::Checkpoint(_) => bail!("--gateway cannot renew the proof of a validator set"),
         };
+        *header_proof = HeaderProof::Finality(self.fetch_current_proof(header_proof.get_proven_header())?);
+        Ok(proof)
+    }
+
+    fn fetch_current_proof(&self, header: &Header) -> anyhow::Result<FinalityProof> {
         let (pool, store) = (GatewayPool::new(&self.gateways)?, open_state_store(&self.state.state)?);
         let mut client = QueryClient::with_store(pool, store, QueryConfig::default())?;
-        let saved = header_proof.get_proven_header().compute_id();
+        let saved = header.compute_id();
         let current_proof = (self.state.run_query(client.fetch_finality_proof(saved.height))).with_context(|| {
             format!("cannot tell whether the proof is valid, without a proof of block {}", saved.height)
         })?;
@@ -82,14 +89,14 @@ impl Arguments {
             saved.hash,
             saved.height
         );
-        *header_proof = HeaderProof::Finality(current_proof);
-        Ok(proof)
+        Ok(current_proof)
     }
 
     fn explain_refusal(&self, error: VerifyError, proof: &Proof) -> anyhow::Error {
         let header_proof = match proof {
             Proof::Payment(proof) => Some(&proof.header),
             Proof::Account(proof) => Some(&proof.header),
+            Proof::Governance(proof) => Some(&proof.header),
             _ => None,
         };
         // An ancestry path leads to one header, and so stops verifying when the state advances.
