@@ -29,16 +29,25 @@ export async function reviewHoldRequest(client, gatewayUrls, request) {
  * @param {LightClient} client
  * @param {(string | URL)[]} gatewayUrls
  * @param {string} request
+ * @param {import("./clock.js").ChainClock} clock
  * @param {{ signal?: AbortSignal, onError?: (error: Error) => void }} [options]
  */
-export async function waitForHold(client, gatewayUrls, request, { signal, onError } = {}) {
+export async function waitForHold(client, gatewayUrls, request, clock, { signal, onError } = {}) {
+  // A state proof omits the receipts of its own block, and a gateway that is behind proves a hold that has ended since.
+  const { finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: slotDurationMs } = client.getStatus();
+  const startTimeMs = performance.now();
+  const buildTimeLimits = () => {
+    const chainTimeMs = clock.estimateTimeMs();
+    return { chainTimeMs, sinceMs: Math.max(finalizedTimeMs + 1, chainTimeMs - Math.ceil(performance.now() - startTimeMs) - slotDurationMs) };
+  };
   const { expiresMs } = await reviewHoldRequest(client, gatewayUrls, request);
   let deadline = performance.now() + Math.max(expiresMs - Date.now(), 0) + PROOF_TIMEOUT_MS;
   const reportError = createErrorReporter(onError);
   const pollGateway = async (gatewayUrl) => {
     for (let index = 1; performance.now() < deadline; index += 1) {
       signal?.throwIfAborted();
-      const outcome = await client.fetchHoldOutcome(gatewayUrl, request, { isStateProof: index % POLLS_PER_STATE_PROOF === 0 }).catch(reportError);
+      const options = { isStateProof: index % POLLS_PER_STATE_PROOF === 0, ...buildTimeLimits() };
+      const outcome = await client.fetchHoldOutcome(gatewayUrl, request, options).catch(reportError);
       if (outcome) return outcome;
       await sleep(POLL_INTERVAL_MS);
     }

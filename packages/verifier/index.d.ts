@@ -52,6 +52,8 @@ export interface Receipt {
   fee: Amount;
   /** The Unix time of its block, in the results of the `fetch` methods. */
   timestamp_ms?: number;
+  /** The height of its block, likewise. */
+  height?: number;
   /** Every value except `success` means "not paid". */
   result: string;
   /** Set for a refund, a capture, or another step of a hold. */
@@ -134,7 +136,7 @@ export class LightClient {
   fetchGovernance(gatewayUrl: string | URL): Promise<VerifiedBlock>;
   /** Returns the final receipt of a transaction, successful or not. `null` is the gateway's claim that it has none. */
   fetchReceipt(gatewayUrl: string | URL, id: string): Promise<Receipt | null>;
-  /** As `fetchReceipt`, for a receipt with the idempotency key of the receipt `id`, and with any deadline or content. */
+  /** As `fetchReceipt`, for the first receipt with the idempotency key of the receipt `id`, and with any deadline or content. */
   fetchKeyReceipt(gatewayUrl: string | URL, id: string): Promise<Receipt | null>;
   /** Submits a hexadecimal transaction. Neither acceptance nor refusal proves anything; see `settlePayment`. */
   submitTransaction(gatewayUrl: string | URL, transaction: string): Promise<void>;
@@ -146,8 +148,11 @@ export class LightClient {
   ): HoldRequest;
   /** Returns the content of a request's URI, whose asset the client must know. */
   parseHoldRequest(request: string): HoldRequest;
-  /** Returns what the hold's receipt proves, or `null`. With `isStateProof` it uses the state, which also shows an older hold and the request's expiry. */
-  fetchHoldOutcome(gatewayUrl: string | URL, request: string, options?: { isStateProof?: boolean }): Promise<HoldOutcome | null>;
+  /**
+   * Returns what the hold's receipt proves, or `null`. With `isStateProof` it uses the state, which also shows an older hold and the request's expiry.
+   * `placed` needs the newest verified block, from `sinceMs` on, and at most 5 s and 4 slots before `chainTimeMs`, by default the local time.
+   */
+  fetchHoldOutcome(gatewayUrl: string | URL, request: string, options?: { isStateProof?: boolean; sinceMs?: number; chainTimeMs?: number }): Promise<HoldOutcome | null>;
   /** Returns the address of an Ed25519 public key. */
   formatAddress(publicKey: Bytes): string;
   /** Returns the ID and the transfer of a payment's receipt, the bytes to sign and, given their signature, the transaction; see `signPayment`. */

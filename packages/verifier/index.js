@@ -17,8 +17,13 @@ const BASE_BACKOFF_MS = 500;
 const MAX_BACKOFF_MS = 60_000;
 const MIN_PAGE_LENGTH = 16;
 const MAX_PAGE_LENGTH = 256;
-/** Number of hexadecimal digits that the IDs of all receipts of an idempotency key share. */
-const KEY_PREFIX_LENGTH = 48;
+/** Number of hexadecimal digits that the IDs of all receipts of an idempotency key share. It is internal to the package. */
+export const KEY_PREFIX_LENGTH = 48;
+
+/** The end of the ID of a key's first receipt, which is its leg index. */
+const FIRST_LEG_SUFFIX = "0000";
+/** The encoded size of each `TransactionState`, by its tag. The first is `Unknown`. */
+const TRANSACTION_STATE_SIZES = [1, 1, 11, 1];
 
 export class VerifierError extends Error {
   name = "VerifierError";
@@ -80,6 +85,9 @@ export function applyRule(name, ...values) {
 /** @param {ArrayBuffer | Uint8Array} bytes */
 export const encodeHex = (bytes) => Array.from(new Uint8Array(bytes), (byte) => byte.toString(16).padStart(2, "0")).join("");
 
+/** @param {string} text */
+export const decodeHex = (text) => Uint8Array.from(text.match(/../g), (digits) => parseInt(digits, 16));
+
 /** Rethrows `error`, unless it is a gateway's claim that a receipt is not final. */
 function ignoreAbsence(error) {
   if (!["not_found", "not_final"].includes(error.code)) throw error;
@@ -99,24 +107,33 @@ function splitCredentials(url) {
   return { publicUrl, headers: credentials === ":" ? {} : { authorization: `Basic ${btoa(bytes)}` } };
 }
 
-async function readErrorCode(body) {
+/**
+ * Returns the code of a refusal and, if it denies a receipt, the first and the last height that the gateway has searched.
+ * @param {Blob} body
+ * @returns {Promise<{ code?: string, searchedHeights?: number[] }>}
+ */
+async function readRefusal(body) {
   try {
-    return JSON.parse(await body.text()).code;
+    const { code, message, searched_heights: heights } = JSON.parse(await body.text());
+    // Gateways of 0.4.0 name the heights only in the message.
+    const bounds = heights ? [heights.first_height, heights.last_height] : /^heights (\d+) to (\d+) have no receipt/.exec(message)?.slice(1);
+    return { code, searchedHeights: bounds?.map(Number) };
   } catch {
-    return null;
+    return {};
   }
 }
 
 /**
  * `fetch` follows the status codes 301 to 303 with a `GET` request, so this repeats the request at the final URL.
  * @param {URL} url
- * @param {string} body
+ * @param {string | Uint8Array} body JSON or binary.
  * @param {{ headers: Record<string, string>, signal: AbortSignal }} options `headers` go only to the origin of `url`.
  */
-async function postJson(url, body, { headers, signal }) {
+async function postBody(url, body, { headers, signal }) {
+  const mediaType = typeof body === "string" ? "application/json" : "application/octet-stream";
   const sendRequest = (targetUrl) => {
     const credentials = targetUrl.origin === url.origin && headers;
-    return fetch(targetUrl, { method: "POST", headers: { ...credentials, "content-type": "application/json" }, body, signal });
+    return fetch(targetUrl, { method: "POST", headers: { ...credentials, "content-type": mediaType }, body, signal });
   };
   const response = await sendRequest(url);
   if (response.ok || !response.redirected) return response;
@@ -139,8 +156,8 @@ function parseBackoffMs({ status, headers }) {
   return status === 429 ? BASE_BACKOFF_MS : null;
 }
 
-/** Sends a `GET` request or, with `jsonBody`, a `POST` request. */
-async function fetchBytes(url, maxSize, { jsonBody, timeoutMs = RESPONSE_TIMEOUT_MS } = {}) {
+/** Sends a `GET` request or, with `requestBody`, a `POST` request. */
+async function fetchBytes(url, maxSize, { requestBody, timeoutMs = RESPONSE_TIMEOUT_MS } = {}) {
   const { publicUrl, headers } = splitCredentials(url);
   const gatewayUrl = publicUrl.origin + publicUrl.pathname.replace(/(.*)\/v1\/.*/, "$1");
   const backoff = backoffs.get(gatewayUrl);
@@ -161,7 +178,7 @@ async function fetchBytes(url, maxSize, { jsonBody, timeoutMs = RESPONSE_TIMEOUT
   try {
     restartTimer();
     const { signal } = controller;
-    response = await (jsonBody ? postJson(publicUrl, jsonBody, { headers, signal }) : fetch(publicUrl, { headers, signal }));
+    response = await (requestBody ? postBody(publicUrl, requestBody, { headers, signal }) : fetch(publicUrl, { headers, signal }));
     const reader = response.body.getReader();
     for (let size = 0, chunk; (chunk = (await reader.read()).value); chunks.push(chunk)) {
       restartTimer();
@@ -179,8 +196,8 @@ async function fetchBytes(url, maxSize, { jsonBody, timeoutMs = RESPONSE_TIMEOUT
   const body = new Blob(chunks);
   if (response.ok) return new Uint8Array(await body.arrayBuffer());
   const message = `${publicUrl} answered ${response.status}: ${await body.slice(0, 500).text()}`;
-  const [bodyCode, delayMs] = [await readErrorCode(body), parseBackoffMs(response)];
-  if (delayMs === null) throw buildGatewayError(message, bodyCode);
+  const [{ code: bodyCode, searchedHeights }, delayMs] = [await readRefusal(body), parseBackoffMs(response)];
+  if (delayMs === null) throw Object.assign(buildGatewayError(message, bodyCode), searchedHeights && { searchedHeights });
   // The refusal of a proxy has no code.
   const code = bodyCode ?? (response.status === 429 ? "rate_limited" : "overloaded");
   backoffs.set(gatewayUrl, { endTimeMs: performance.now() + delayMs + BASE_BACKOFF_MS * Math.random(), message, code });
@@ -348,7 +365,7 @@ export class LightClient {
       throw error;
     });
     if (performance.now() - startTimeMs < RESPONSE_TIMEOUT_MS / 4 && blocks.length > 0) scaleLength(2);
-    return blocks.flatMap(({ receipts, timestamp_ms }) => receipts.map((receipt) => ({ ...receipt, timestamp_ms })));
+    return blocks.flatMap(({ receipts, height, timestamp_ms }) => receipts.map((receipt) => ({ ...receipt, height, timestamp_ms })));
   }
 
   async fetchOutgoingReceipts(gatewayUrl, { address, fromSequence }) {
@@ -376,13 +393,32 @@ export class LightClient {
     return block;
   }
 
-  fetchReceipt(gatewayUrl, id, { body } = {}) {
-    return this.#fetchFirstReceipt(gatewayUrl, "payment", body ? `${id}?transaction=${body}` : id, (receiptId) => receiptId === id.toLowerCase());
+  fetchReceipt(gatewayUrl, id, { body, onDenial } = {}) {
+    return this.#fetchFirstReceipt(gatewayUrl, "payment", body ? `${id}?transaction=${body}` : id, (receiptId) => receiptId === id.toLowerCase(), onDenial);
   }
 
-  fetchKeyReceipt(gatewayUrl, id) {
+  fetchKeyReceipt(gatewayUrl, id, { onDenial } = {}) {
     const prefix = id.slice(0, KEY_PREFIX_LENGTH).toLowerCase();
-    return this.#fetchFirstReceipt(gatewayUrl, "key", prefix, (receiptId) => receiptId.slice(0, KEY_PREFIX_LENGTH) === prefix);
+    return this.#fetchFirstReceipt(gatewayUrl, "key", prefix, (receiptId) => receiptId.startsWith(prefix) && receiptId.endsWith(FIRST_LEG_SUFFIX), onDenial);
+  }
+
+  /**
+   * Returns for each of the receipt IDs `ids` the gateway's claim of whether its key has executed. It is internal to the package.
+   * @param {string | URL} gatewayUrl
+   * @param {string[]} ids
+   */
+  async lookUpKeys(gatewayUrl, ids) {
+    const requestBody = decodeHex(`00000000${ids.map((id) => id.slice(0, KEY_PREFIX_LENGTH)).join("")}`);
+    new DataView(requestBody.buffer).setUint32(0, ids.length, true);
+    const states = await fetchBytes(buildUrl(gatewayUrl, "/v1/key-lookup"), MAX_RESPONSE_SIZE, { requestBody });
+    let offset = Uint32Array.BYTES_PER_ELEMENT;
+    const results = ids.map(() => {
+      const tag = states[offset];
+      offset += TRANSACTION_STATE_SIZES[tag];
+      return tag !== 0;
+    });
+    if (offset !== states.length) throw buildGatewayError(`the answer is not a list of ${ids.length} states`);
+    return results;
   }
 
   /**
@@ -390,13 +426,17 @@ export class LightClient {
    * @param {"payment" | "key"} route
    * @param {string} id
    * @param {(receiptId: string) => boolean} isRequested
+   * @param {(searchedHeights?: number[]) => void} [onDenial]
    */
-  async #fetchFirstReceipt(gatewayUrl, route, id, isRequested) {
+  async #fetchFirstReceipt(gatewayUrl, route, id, isRequested, onDenial) {
     const url = buildUrl(gatewayUrl, `/v1/proofs/${route}/${id}`);
-    const block = await this.#fetchVerified(gatewayUrl, "verify_proof", () => url).catch(ignoreAbsence);
+    const block = await this.#fetchVerified(gatewayUrl, "verify_proof", () => url).catch((error) => {
+      ignoreAbsence(error);
+      onDenial?.(error.searchedHeights);
+    });
     if (!block) return null;
     if (!block.receipts || !isRequested(block.receipts[0].id)) throw buildGatewayError(`proof is not the receipt of ${id}`);
-    return { ...block.receipts[0], timestamp_ms: block.timestamp_ms };
+    return { ...block.receipts[0], height: block.height, timestamp_ms: block.timestamp_ms };
   }
 
   async submitTransaction(gatewayUrl, transaction) {
@@ -405,7 +445,7 @@ export class LightClient {
   }
 
   async submitTransactions(gatewayUrl, transactions) {
-    const answer = await fetchJson(buildUrl(gatewayUrl, "/v1/transactions"), { jsonBody: JSON.stringify({ transactions }) });
+    const answer = await fetchJson(buildUrl(gatewayUrl, "/v1/transactions"), { requestBody: JSON.stringify({ transactions }) });
     const buildRefusal = (result) => buildGatewayError(`transaction is refused: ${JSON.stringify(result ?? null).slice(0, 500)}`, result?.error?.code);
     return transactions.map((_, index) => answer?.results?.[index]).map((result) => (result?.is_accepted ? null : buildRefusal(result)));
   }
@@ -425,12 +465,34 @@ export class LightClient {
     return { ...content, request };
   }
 
-  async fetchHoldOutcome(gatewayUrl, request, { isStateProof = false } = {}) {
+  async fetchHoldOutcome(gatewayUrl, request, { isStateProof = false, sinceMs, chainTimeMs } = {}) {
     const { holdId, receiptId } = this.parseHoldRequest(request);
     const url = buildUrl(gatewayUrl, isStateProof ? `/v1/proofs/hold/${holdId}` : `/v1/proofs/payment/${receiptId}`);
-    const verifyBody = (body) => this.#callWithFields("verify_hold", { request, isStateProof, proof: encodeHex(body) });
+    const verifyBody = (body) => this.#callWithFields("verify_hold", { request, isStateProof, sinceMs, chainTimeMs, proof: encodeHex(body) });
     const verdict = await this.#fetchVerified(gatewayUrl, verifyBody, () => url).catch(ignoreAbsence);
     return verdict && verdict.status !== "pending" ? verdict : null;
+  }
+
+  /**
+   * It is internal to the package.
+   * @param {string | URL} gatewayUrl
+   * @param {string} holdId
+   * @returns {Promise<{ timestamp_ms: number, holder: string | null }>} The holder, if the hold is open before that block.
+   */
+  fetchHolder(gatewayUrl, holdId) {
+    const verifyBody = (body) => this.#callWithFields("verify_holder", { holdId, proof: encodeHex(body) });
+    return this.#fetchVerified(gatewayUrl, verifyBody, () => buildUrl(gatewayUrl, `/v1/proofs/hold/${holdId}`));
+  }
+
+  /**
+   * Fetches the assets unless the client knows `code`. A stored state has only those of genesis. It is internal to the package.
+   * @param {string | URL} gatewayUrl
+   * @param {string} code
+   */
+  async learnAsset(gatewayUrl, code) {
+    const isKnown = () => this.#callJson("list_assets").includes(code);
+    if (!isKnown()) await this.fetchGovernance(gatewayUrl);
+    if (!isKnown()) throw buildGatewayError(`the governance proof lacks the asset ${code}`);
   }
 
   describeQuote(quote) {

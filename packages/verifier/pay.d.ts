@@ -42,13 +42,14 @@ export interface SignedPayment {
 
 /**
  * `paid` (for a hold, `held`), `failed` and `expired` are proven and final; only after the last two is it safe to sign the payment anew.
- * The exception is a key that the command line retries: `failed` describes its latest attempt, so stop such retries before you use another key.
+ * `held` means that the hold is open, and `ended` that it was placed, and has since been captured, released or has expired.
+ * The exception is a key that the command line of 0.4.0 retries: `failed` describes its latest attempt, so stop such retries before you use another key.
  * `unknown` means that no gateway proved a result in time: call `settlePayment` again.
  * `conflict` means that the idempotency key has executed with another payment or deadline, or that the command line has placed its hold
  * under another ID. A payment with a key is never
  * `expired`, because an earlier attempt can have executed: after `unknown`, sign it anew with the same key and deadline.
  */
-export type PaymentResult = { status: "paid" | "held" | "failed" | "conflict"; receipt: Receipt } | { status: "expired" | "unknown" };
+export type PaymentResult = { status: "paid" | "held" | "ended" | "failed" | "conflict"; receipt: Receipt } | { status: "expired" | "unknown" };
 
 export interface SettleOptions {
   /** The time after which no gateway is tried again. By default it ends 60 s after the payment's expiry. */
@@ -69,8 +70,8 @@ export function signPayment(
 ): Promise<SignedPayment>;
 
 /**
- * Submits `payment` to one gateway after another until its result is proven. It can be repeated, after a crash too. It
- * throws only if the client's state is expired or frozen, or an argument is invalid.
+ * Submits `payment` to one more gateway every 2 s until its result is proven. It can be repeated, after a crash too. It
+ * throws only if the client's state is expired or frozen, an argument is invalid, or `payment` is for another chain (`foreign_chain`).
  */
 export function settlePayment(
   client: LightClient,
@@ -96,7 +97,7 @@ export function signHold(
 /** Returns what the URI of a merchant's request asks for. Show it to the customer before `signRequestedHold`. */
 export function reviewHoldRequest(client: LightClient, gatewayUrls: (string | URL)[], request: string): Promise<HoldRequest>;
 
-/** As `signHold`, for a merchant's request. The ledger places it once: any later attempt is `failed`, with the result `hold_exists`. */
+/** As `signHold`, for a merchant's request. The ledger places it once: a later attempt has the result `hold_exists`, and is `failed` unless that hold is the signer's and open. */
 export function signRequestedHold(
   client: LightClient,
   gatewayUrls: (string | URL)[],

@@ -1,8 +1,9 @@
 // Signs payments, holds and quotes. pay.d.ts documents it.
 import { parseAmount, toBaseUnits } from "./amounts.js";
-import { VerifierError, encodeHex } from "./index.js";
+import { VerifierError, decodeHex, encodeHex } from "./index.js";
 import { reviewHoldRequest } from "./hold.js";
-import { fetchAssets, tryGateways } from "./search.js";
+import { fetchAssets, isGatewayError, tryGateways } from "./search.js";
+import { MAX_KEY_LIFETIME_MS } from "./settlement.js";
 
 export { settlePayment, settlePayments } from "./settlement.js";
 export { reviewHoldRequest };
@@ -10,15 +11,12 @@ export { reviewHoldRequest };
 const OPTION_NAMES = ["recipient", "asset", "amount", "reference", "lane", "idempotencyKey", "deadlineMs", "validityMs", "acceptsHighFee"];
 const DEFAULT_VALIDITY_MS = 30_000;
 const MAX_VALIDITY_MS = 240_000;
-const MAX_KEY_LIFETIME_MS = 15 * 24 * 3_600_000;
 /** Time from the block that publishes a higher fee to the first that charges it. */
 const FEE_NOTICE_MS = 300_000;
 /** Time for which a payment waits for a gateway that is temporarily unavailable, before it is signed. */
 const TERMS_TIMEOUT_MS = 60_000;
 /** The PKCS #8 encoding of an Ed25519 private key before its seed (RFC 8410, section 10.3). */
 const PKCS8_PREFIX = "302e020100300506032b657004220420";
-
-const decodeHex = (text) => Uint8Array.from(text.match(/../g), (digits) => parseInt(digits, 16));
 
 function parseKeyFile(text) {
   try {
@@ -109,7 +107,9 @@ function checkOptions(options) {
   const { validityMs = DEFAULT_VALIDITY_MS } = options;
   const unknownName = Object.keys(options).find((name) => !OPTION_NAMES.includes(name));
   if (unknownName) throw new TypeError(`unknown field \`${unknownName}\`, expected one of ${OPTION_NAMES.join(", ")}`);
-  if (!(validityMs > 0 && validityMs <= MAX_VALIDITY_MS)) throw new RangeError(`validityMs ${validityMs} is not in 1 to ${MAX_VALIDITY_MS}`);
+  if (!(Number.isInteger(validityMs) && validityMs > 0 && validityMs <= MAX_VALIDITY_MS)) {
+    throw new RangeError(`validityMs ${JSON.stringify(validityMs)} is not an integer in 1 to ${MAX_VALIDITY_MS}`);
+  }
   return validityMs;
 }
 
@@ -169,13 +169,32 @@ export async function reviewQuote(client, gatewayUrls, quote) {
   return client.describeQuote(quote);
 }
 
+/**
+ * Checks that the quote's own signatures authorize `dealer` according to every gateway that answers, because controls have no proof.
+ * The customer's signature could otherwise complete those of a shared account. It returns the controls.
+ * @param {import("./index.js").LightClient} client
+ * @param {(string | URL)[]} gatewayUrls
+ * @param {string} dealer
+ * @param {{ quote: string, customer: string, deadlineS: number }} fields
+ */
+async function checkDealer(client, gatewayUrls, dealer, fields) {
+  const requests = gatewayUrls.map((gatewayUrl) => client.fetchControls(gatewayUrl, dealer));
+  const answers = await Promise.allSettled(requests);
+  const claims = answers.filter(({ status }) => status === "fulfilled").map(({ value }) => value);
+  const errors = answers.filter(({ status }) => status === "rejected").map(({ reason }) => reason);
+  for (const controls of claims) client.buildExchange({ ...fields, controls });
+  const isSignedByDealer = Object.keys(JSON.parse(fields.quote).signatures).join() === dealer;
+  if (claims.length > (isSignedByDealer ? 0 : errors.length) && errors.every(isGatewayError)) return claims[0];
+  throw errors.find((error) => !isGatewayError(error)) ?? errors[0];
+}
+
 export async function signQuote(client, gatewayUrls, signer, quote, { idempotencyKey, deadlineMs }) {
   const { account } = await requestTerms(client, gatewayUrls, signer, 0);
   const { order, dealer, expires_ms: validUntilMs } = client.describeQuote(quote);
   if (order !== idempotencyKey) throw new VerifierError({ message: "the quote's order is not idempotencyKey", recovery: null });
   const { deadlineS } = buildKeyFields(client, { idempotencyKey, deadlineMs }, validUntilMs).key;
-  const controls = await tryGateways(client, gatewayUrls, (gatewayUrl) => client.fetchControls(gatewayUrl, dealer));
-  const fields = { quote, customer: account.address, deadlineS, controls };
+  const fields = { quote, customer: account.address, deadlineS };
+  fields.controls = await checkDealer(client, gatewayUrls, dealer, fields);
   const signature = encodeHex(await signer.sign(new Uint8Array(client.buildExchange(fields).message)));
   const { id, transaction, transfer, witness } = client.buildExchange({ ...fields, signature });
   return { id, transaction, sender: account.address, validUntilMs, fromSequence: account.outgoing_sequence + 1, keyedTransfer: transfer, witness };

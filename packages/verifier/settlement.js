@@ -1,8 +1,22 @@
-// Submits signed payments, and proves their results. pay.d.ts documents it.
-import { VerifierError } from "./index.js";
+// Submits signed payments, and finds their receipts. pay.d.ts documents it.
+import { searchGateways } from "./denials.js";
+import { KEY_PREFIX_LENGTH, VerifierError } from "./index.js";
+import { FINAL_RESULTS, deriveStatus, fetchCountedReceipts, fetchResult } from "./results.js";
 import { TEMPORARY_CODES, createErrorReporter, sleep } from "./search.js";
 
-/** @typedef {import("./pay.js").SignedPayment} SignedPayment */
+/**
+ * @typedef {import("./pay.js").SignedPayment} SignedPayment
+ * @typedef {import("./index.js").Receipt} Receipt
+ * @typedef {import("./results.js").Settlement} Settlement
+ *
+ * @typedef {object} Attempt What the gateways' loops for one payment share.
+ * @property {SignedPayment} payment Audits advance its `fromSequence`.
+ * @property {number} deadline The monotonic time at which they end.
+ * @property {boolean} isKeyChecked Whether the payment may be submitted.
+ * @property {Promise<Receipt | null | undefined>} [keySearch]
+ * @property {boolean} [isSubmitted]
+ * @property {boolean} [isSettled]
+ */
 
 /** Time after a payment's expiry for which gateways are asked for a proof of its result. */
 const PROOF_TIMEOUT_MS = 60_000;
@@ -14,181 +28,277 @@ const MAX_SUBMISSION_LENGTH = 1024;
 const PROGRESS_TIMEOUT_MS = 4_000;
 /** Number of payments that `settlePayments` settles singly at a time. */
 const MAX_SINGLE_SETTLEMENT_COUNT = 32;
-/** The results after which the command line does not retry a key's name. */
-const FINAL_RESULTS = ["success", "held", "cancelled"];
+export const MAX_KEY_LIFETIME_MS = 15 * 24 * 3_600_000;
+/** Number of hexadecimal digits of the chain ID with which a transaction starts. */
+const CHAIN_PREFIX_LENGTH = 8;
 
-/** @param {import("./index.js").PaymentContent} [transfer] */
-const describeTransfer = (transfer) =>
-  [transfer?.recipient, transfer?.lane, transfer?.amount.asset, transfer?.amount.value, transfer?.reference?.kind, transfer?.reference?.hex].join();
+/** @param {Receipt} receipt Its ID has the deadline of its key, in seconds, after the key's prefix. */
+const getKeyDeadlineMs = ({ id }) => 1000 * parseInt(id.slice(KEY_PREFIX_LENGTH, KEY_PREFIX_LENGTH + 8), 16);
 
 /**
- * Returns the status that `receipt` proves. With a key, it can be the receipt of another attempt.
- * @param {SignedPayment} payment
- * @param {import("./index.js").Receipt} receipt
+ * @param {import("./index.js").LightClient} client
+ * @param {(string | URL)[]} gatewayUrls
+ * @param {SignedPayment[]} payments
+ * @param {(error: VerifierError) => void} [onError]
+ * @returns {Settlement}
  */
-function deriveStatus({ id, keyedTransfer, holdId }, receipt) {
-  const hasOtherContent = keyedTransfer && receipt.result !== "cancelled" && describeTransfer(receipt.transfer) !== describeTransfer(keyedTransfer);
-  const status = { success: "paid", held: "held" }[receipt.result] ?? "failed";
-  return receipt.id !== id || hasOtherContent || status === (holdId ? "paid" : "held") ? "conflict" : status;
+function createSettlement(client, gatewayUrls, payments, onError) {
+  if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
+  const { chain_id: chainId, finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: slotDurationMs } = client.getStatus();
+  // A chain that starts from an exported state has the balances that such a payment has changed, and not its receipt.
+  const foreignPayment = payments.find(({ transaction }) => transaction && !transaction.startsWith(chainId.slice(0, CHAIN_PREFIX_LENGTH)));
+  if (foreignPayment) {
+    const message = `payment ${foreignPayment.id} is signed for another chain than ${chainId}, and can have executed there`;
+    throw new VerifierError({ message, recovery: null, code: "foreign_chain" });
+  }
+  return { client, gatewayUrls, reportError: createErrorReporter(onError), sinceMs: Math.max(Date.now() - slotDurationMs, finalizedTimeMs + 1) };
 }
 
 /**
- * Returns the result that `receipt` proves. The success of a keyed hold or of a quote also needs the receipt that has its terms.
+ * Gives `client` what it needs to verify the receipts of `payment`, and to compare them.
  * @param {import("./index.js").LightClient} client
  * @param {string | URL} gatewayUrl
  * @param {SignedPayment} payment
- * @param {import("./index.js").Receipt} receipt
- * @param {() => boolean} recordDenial Returns whether every gateway has now denied that receipt.
  */
-async function fetchResult(client, gatewayUrl, payment, receipt, recordDenial) {
-  const [status, { witness }] = [deriveStatus(payment, receipt), payment];
-  if (!witness || !["paid", "held"].includes(status)) return { status, receipt };
-  const found = await client.fetchReceipt(gatewayUrl, witness.id, witness);
-  if (!found && !recordDenial()) return undefined;
-  const isOwn = witness.transfer ? describeTransfer(found?.transfer) === describeTransfer(witness.transfer) : ["success", "sponsored"].includes(found?.result);
-  return { status: isOwn ? status : "conflict", receipt };
+async function prepareClient(client, gatewayUrl, { keyedTransfer }) {
+  await client.startFromCheckpoint(gatewayUrl);
+  if (keyedTransfer) await client.learnAsset(gatewayUrl, keyedTransfer.amount.asset);
 }
 
 /**
- * Returns the payment's receipt, `null` if it is proven never to execute, or else `undefined`. It reads the sender's receipts
- * until `deadline`, and moves `payment.fromSequence` past them, so that the next gateway continues.
+ * Searches for a receipt of the key of `payment` before its submission, because the ledger forgets a key after its deadline.
+ * @param {Settlement} settlement
+ * @param {SignedPayment} payment
+ * @param {(gatewayUrl: string | URL) => Promise<void>} [lookUpOtherKeys] It ends before that gateway's denial counts.
  */
-async function auditPayment(client, gatewayUrl, payment, deadline) {
-  const { id, sender, validUntilMs } = payment;
-  const { timestamp_ms, account } = await client.fetchAccount(gatewayUrl, sender);
-  if (timestamp_ms <= validUntilMs) return undefined;
+function searchKey(settlement, payment, lookUpOtherKeys) {
+  const { client } = settlement;
+  const { finalized_height: height, finalized_timestamp_ms: timeMs, slot_duration_ms: slotDurationMs } = client.getStatus();
+  const request = async (gatewayUrl, onDenial) => {
+    await prepareClient(client, gatewayUrl, payment);
+    const receipt = await client.fetchKeyReceipt(gatewayUrl, payment.id, { onDenial });
+    await lookUpOtherKeys?.(gatewayUrl);
+    return receipt;
+  };
+  const firstHeight = height + Math.ceil((Math.max(Date.now() - timeMs, 0) - MAX_KEY_LIFETIME_MS) / slotDurationMs);
+  // With commit certificates, the client's block can be one above every finalized one.
+  return searchGateways(settlement, request, { firstHeight, lastHeight: height - 1, isConclusion: false });
+}
+
+/**
+ * Returns the payment's receipt, `null` if it is proven never to execute, or else `undefined`. It moves `fromSequence` past the sender's
+ * other receipts, so that the other gateways continue.
+ * @param {import("./index.js").LightClient} client
+ * @param {string | URL} gatewayUrl
+ * @param {Attempt} attempt
+ */
+async function auditPayment(client, gatewayUrl, attempt) {
+  const { payment } = attempt;
+  const { timestamp_ms, account } = await client.fetchAccount(gatewayUrl, payment.sender);
+  if (timestamp_ms <= payment.validUntilMs) return undefined;
   for (let pageCount = 0; payment.fromSequence <= account.outgoing_sequence; pageCount += 1) {
-    if (pageCount > 0 && performance.now() > deadline) return undefined;
+    if (pageCount > 0 && performance.now() > attempt.deadline) return undefined;
     const { fromSequence } = payment;
-    const receipts = await client.fetchOutgoingReceipts(gatewayUrl, { address: sender, fromSequence });
-    if (receipts.length === 0) {
-      throw new VerifierError({ message: `gateway withheld receipt ${fromSequence} of ${sender}`, recovery: "change_gateway" });
-    }
-    const receipt = receipts.find((it) => it.id === id);
+    const receipts = await fetchCountedReceipts(client, gatewayUrl, { address: payment.sender, fromSequence });
+    const receipt = receipts.find(({ id }) => id === payment.id);
     if (receipt) return receipt;
-    payment.fromSequence += receipts.length;
+    payment.fromSequence = Math.max(payment.fromSequence, fromSequence + receipts.length);
   }
   return null;
 }
 
-/** Submits `payment` to one gateway, and polls it. The result is that of `auditPayment`. */
-async function pollGateway(client, gatewayUrl, payment, reportError) {
-  await client.startFromCheckpoint(gatewayUrl);
-  let [isSubmissionDue, refusal] = [true, null];
-  for (const deadline = performance.now() + RESUBMISSION_INTERVAL_MS; performance.now() < deadline; ) {
-    if (isSubmissionDue && Date.now() <= payment.validUntilMs) {
-      // A refusal proves nothing: another gateway, or an earlier call, can have passed the payment on.
-      refusal = await client.submitTransaction(gatewayUrl, payment.transaction).catch((error) => error);
-      if (refusal && refusal.code !== "forbidden") reportError(refusal);
-      isSubmissionDue = refusal?.code === "not_caught_up";
-    }
-    const receipt = await (payment.keyedTransfer ? client.fetchKeyReceipt(gatewayUrl, payment.id) : client.fetchReceipt(gatewayUrl, payment.id));
-    if (receipt) return receipt;
-    if (refusal?.code === "forbidden") throw refusal;
-    if (Date.now() > payment.validUntilMs) return auditPayment(client, gatewayUrl, payment, deadline);
-    await sleep(POLL_INTERVAL_MS);
-  }
-}
-
 /**
- * Returns the latest attempt with the key of `payment`, and its receipt. The command line retries a failure with the name's next key.
- * The result is `undefined` if no gateway answers.
- * @param {import("./index.js").LightClient} client
- * @param {(string | URL)[]} gatewayUrls
- * @param {SignedPayment} payment
- * @param {import("./index.js").Receipt} receipt
- * @param {(error: VerifierError) => void} reportError
- */
-async function fetchLatestAttempt(client, gatewayUrls, payment, receipt, reportError) {
-  const fields = payment.keyedFields;
-  for (let partIndex = 1; fields && !FINAL_RESULTS.includes(receipt.result); partIndex += 1) {
-    const { id } = client.buildPayment({ ...fields, key: { ...fields.key, partIndex } });
-    const answers = await Promise.all(gatewayUrls.map((gatewayUrl) => client.fetchKeyReceipt(gatewayUrl, id).catch(reportError)));
-    if (!answers.some(Boolean)) return answers.includes(null) ? { payment, receipt } : undefined;
-    receipt = answers.find(Boolean);
-    // A hold that a retry has placed has another ID than `payment.holdId`, so it is a conflict.
-    if (receipt.result !== "held") payment = { ...payment, id };
-  }
-  return { payment, receipt };
-}
-
-export async function settlePayment(client, gatewayUrls, { ...payment }, { timeoutMs, onError } = {}) {
-  if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
-  const deadline = performance.now() + (timeoutMs ?? Math.max(payment.validUntilMs - Date.now(), 0) + PROOF_TIMEOUT_MS);
-  const reportError = createErrorReporter(onError);
-  const [auditedUrls, denyingUrls] = [new Set(), new Set()];
-  let forbiddenCount = 0;
-  const endTurn = (error) => {
-    if (error.code === "forbidden") forbiddenCount += 1;
-    reportError(error);
-  };
-  // Each gateway has a turn, so that a slow first one cannot use up the time of every call.
-  for (let index = 0; index < gatewayUrls.length || performance.now() < deadline; index += 1) {
-    const gatewayUrl = gatewayUrls[index % gatewayUrls.length];
-    const receipt = await pollGateway(client, gatewayUrl, payment, reportError).catch(endTurn);
-    const recordDenial = () => denyingUrls.add(gatewayUrl).size === gatewayUrls.length;
-    const attempt = receipt && (await fetchLatestAttempt(client, gatewayUrls, payment, receipt, reportError));
-    const result = attempt && (await fetchResult(client, gatewayUrl, attempt.payment, attempt.receipt, recordDenial).catch(reportError));
-    if (result) return result;
-    // A token's permissions do not change.
-    if (forbiddenCount > index && forbiddenCount === gatewayUrls.length) break;
-    if (receipt === null && !payment.keyedTransfer) return { status: "expired" };
-    // This attempt has not executed, but another gateway can have the receipt of an earlier one.
-    if (receipt === null && auditedUrls.add(gatewayUrl).size === gatewayUrls.length) break;
-    await sleep(POLL_INTERVAL_MS);
-  }
-  return { status: "unknown" };
-}
-
-/**
- * Submits the values of `openPayments`, which have one sender, and reads that sender's receipts while they settle some. It moves each
- * settled payment to `receipts`, under the same ID.
+ * Returns the receipt of `payment`, or else another of its key.
  * @param {import("./index.js").LightClient} client
  * @param {string | URL} gatewayUrl
- * @param {{ address: string, fromSequence: number }} position It is advanced, so that the next gateway continues.
- * @param {Map<string, SignedPayment>} openPayments
- * @param {Map<string, import("./index.js").Receipt>} receipts
+ * @param {SignedPayment} payment
+ * @param {Receipt | null} [keyReceipt] One that is known already.
  */
-async function followPayments(client, gatewayUrl, position, openPayments, receipts) {
+async function fetchOwnReceipt(client, gatewayUrl, { id, keyedTransfer }, keyReceipt) {
+  if (!keyedTransfer) return client.fetchReceipt(gatewayUrl, id);
+  const receipt = keyReceipt ?? (await client.fetchKeyReceipt(gatewayUrl, id));
+  // A key can execute again after its deadline.
+  return receipt && receipt.id !== id ? ((await client.fetchReceipt(gatewayUrl, id)) ?? receipt) : receipt;
+}
+
+/**
+ * Submits the payment to one gateway if that is due, and asks it once. Returns the result, `null` if this gateway has none, or else `undefined`.
+ * @param {Settlement} settlement
+ * @param {{ url: string | URL, submissionTime: number }} gateway `submissionTime` is the monotonic time of its next submission.
+ * @param {Attempt} attempt
+ */
+async function pollGateway(settlement, gateway, attempt) {
+  const [{ client, gatewayUrls, reportError }, { payment }] = [settlement, attempt];
+  await prepareClient(client, gateway.url, payment);
+  let keyReceipt, refusal;
+  if (!attempt.isKeyChecked && Date.now() <= payment.validUntilMs) {
+    keyReceipt = await (attempt.keySearch ??= searchKey(settlement, payment));
+    if (keyReceipt === undefined) attempt.keySearch = undefined;
+    attempt.isKeyChecked ||= keyReceipt === null;
+  }
+  if (attempt.isKeyChecked && !attempt.isSettled && performance.now() >= gateway.submissionTime && Date.now() <= payment.validUntilMs) {
+    attempt.isSubmitted = true;
+    // A refusal proves nothing: another gateway, or an earlier call, can have passed the payment on.
+    refusal = await client.submitTransaction(gateway.url, payment.transaction).catch((error) => error);
+    if (refusal) reportError(refusal);
+    if (refusal?.code !== "not_caught_up") gateway.submissionTime = performance.now() + gatewayUrls.length * RESUBMISSION_INTERVAL_MS;
+  }
+  const receipt = await fetchOwnReceipt(client, gateway.url, payment, keyReceipt);
+  // A key whose deadline has passed does not keep the submitted transaction from executing.
+  const isLapsed = receipt && receipt.id !== payment.id && attempt.isSubmitted && getKeyDeadlineMs(receipt) < payment.validUntilMs;
+  if (receipt && !isLapsed) return fetchResult(settlement, gateway.url, payment, receipt);
+  // A token's permissions do not change.
+  if (refusal?.code === "forbidden") return null;
+  const auditedReceipt = Date.now() > payment.validUntilMs ? await auditPayment(client, gateway.url, attempt) : undefined;
+  if (auditedReceipt === undefined) return undefined;
+  if (auditedReceipt ?? receipt) return fetchResult(settlement, gateway.url, payment, auditedReceipt ?? receipt);
+  // This attempt has not executed, but another gateway can have the receipt of an earlier one.
+  return payment.keyedTransfer ? null : { status: "expired" };
+}
+
+/**
+ * Polls the first gateway, and adds the next one after each failure or interval. None waits for another's response.
+ * @param {Settlement} settlement
+ * @param {SignedPayment} payment
+ * @param {number} [timeoutMs]
+ * @returns {Promise<import("./pay.js").PaymentResult>}
+ */
+function settleSingly(settlement, { ...payment }, timeoutMs) {
+  const deadline = performance.now() + (timeoutMs ?? Math.max(payment.validUntilMs - Date.now(), 0) + PROOF_TIMEOUT_MS);
+  /** @type {Attempt} */
+  const attempt = { payment, deadline, isKeyChecked: !payment.keyedTransfer };
+  const ownSettlement = { ...settlement, reportError: (error) => void (attempt.isSettled || settlement.reportError(error)) };
+  let [startedCount, timer] = [0, undefined];
+  return new Promise((resolve, reject) => {
+    const followGateway = async (url, startNext) => {
+      const gateway = { url, submissionTime: -Infinity };
+      // Each gateway has a turn, so that a slow first one cannot use up the time of every call.
+      do {
+        const result = await pollGateway(ownSettlement, gateway, attempt).catch((error) => (ownSettlement.reportError(error), startNext()));
+        if (result !== undefined) return result && resolve(result);
+        await sleep(POLL_INTERVAL_MS * startedCount);
+      } while (performance.now() < attempt.deadline);
+    };
+    const followGateways = async () => {
+      const loops = [];
+      for (const url of settlement.gatewayUrls) {
+        if (attempt.isSettled) break;
+        startedCount += 1;
+        await new Promise((startNext) => {
+          timer = setTimeout(startNext, RESUBMISSION_INTERVAL_MS);
+          loops.push(followGateway(url, startNext).then(() => sleep(0).then(startNext), reject));
+        });
+        clearTimeout(timer);
+      }
+      await Promise.all(loops);
+      resolve({ status: "unknown" });
+    };
+    followGateways();
+  }).finally(() => {
+    Object.assign(attempt, { deadline: -Infinity, isSettled: true });
+    clearTimeout(timer);
+  });
+}
+
+export async function settlePayment(client, gatewayUrls, payment, { timeoutMs, onError } = {}) {
+  return settleSingly(createSettlement(client, gatewayUrls, [payment], onError), payment, timeoutMs);
+}
+
+/**
+ * Returns those of `payments` that may be submitted. A look-up of many keys names no heights, so one unused key's denial vouches for it.
+ * @param {Settlement} settlement
+ * @param {SignedPayment[]} payments
+ */
+async function selectUnusedKeys(settlement, payments) {
+  const [keyedPayments, usedIds] = [payments.filter(({ keyedTransfer }) => keyedTransfer), new Set()];
+  const lookUpKeys = async (gatewayUrl) => {
+    for (let offset = 0; offset < keyedPayments.length; offset += MAX_SUBMISSION_LENGTH) {
+      const ids = keyedPayments.slice(offset, offset + MAX_SUBMISSION_LENGTH).map(({ id }) => id);
+      (await settlement.client.lookUpKeys(gatewayUrl, ids)).forEach((isUsed, index) => isUsed && usedIds.add(ids[index]));
+    }
+  };
+  for (const payment of keyedPayments) {
+    if (usedIds.has(payment.id)) continue;
+    const receipt = await searchKey(settlement, payment, lookUpKeys);
+    if (receipt === undefined) return payments.filter(({ keyedTransfer }) => !keyedTransfer);
+    if (receipt === null) break;
+    usedIds.add(payment.id);
+  }
+  return payments.filter(({ id }) => !usedIds.has(id));
+}
+
+/**
+ * @typedef {object} Batch The payments of one sender, by ID.
+ * @property {string} address
+ * @property {number} fromSequence The sender's first receipt that no gateway has served.
+ * @property {Map<string, SignedPayment>} openPayments
+ * @property {Map<string, Receipt>} receipts
+ */
+
+/**
+ * Submits the open payments, and reads the sender's receipts while they settle some. Progress extends `turn.deadline`.
+ * @param {import("./index.js").LightClient} client
+ * @param {string | URL} gatewayUrl
+ * @param {Batch} batch
+ * @param {{ deadline: number }} turn
+ */
+async function followPayments(client, gatewayUrl, batch, turn) {
   await client.startFromCheckpoint(gatewayUrl);
+  const { address, openPayments, receipts } = batch;
   const [queue, acceptedIds] = [[...openPayments.values()].filter(({ validUntilMs }) => Date.now() <= validUntilMs), new Set()];
-  for (let deadline = performance.now() + PROGRESS_TIMEOUT_MS; queue.length + acceptedIds.size > 0 && performance.now() < deadline; ) {
-    for (let isBusy = false; queue.length > 0 && !isBusy; ) {
+  while (queue.length + acceptedIds.size > 0 && openPayments.size > 0 && performance.now() < turn.deadline) {
+    for (let isBusy = false; queue.length > 0 && openPayments.size > 0 && !isBusy; ) {
       const payments = queue.splice(0, MAX_SUBMISSION_LENGTH);
       const refusals = await client.submitTransactions(gatewayUrl, payments.map(({ transaction }) => transaction));
       const deferredPayments = payments.filter((_, index) => TEMPORARY_CODES.includes(refusals[index]?.code));
       payments.forEach(({ id }, index) => !refusals[index] && openPayments.has(id) && acceptedIds.add(id));
       queue.push(...deferredPayments);
       isBusy = deferredPayments.length > 0;
-      if (!isBusy) deadline = performance.now() + PROGRESS_TIMEOUT_MS;
+      if (!isBusy) turn.deadline = performance.now() + PROGRESS_TIMEOUT_MS;
     }
-    const page = await client.fetchOutgoingReceipts(gatewayUrl, position);
-    position.fromSequence += page.length;
+    const { fromSequence } = batch;
+    const page = await client.fetchOutgoingReceipts(gatewayUrl, { address, fromSequence });
+    batch.fromSequence = Math.max(batch.fromSequence, fromSequence + page.length);
     for (const receipt of page.filter(({ id }) => openPayments.delete(id))) {
       receipts.set(receipt.id, receipt);
       acceptedIds.delete(receipt.id);
-      deadline = performance.now() + PROGRESS_TIMEOUT_MS;
+      turn.deadline = performance.now() + PROGRESS_TIMEOUT_MS;
     }
     if (page.length === 0) await sleep(POLL_INTERVAL_MS);
   }
 }
 
-export async function settlePayments(client, gatewayUrls, payments, options = {}) {
-  if (payments.some(({ sender }) => sender !== payments[0].sender)) throw new RangeError("payments must have one sender");
-  const [openPayments, receipts] = [new Map(payments.map((payment) => [payment.id, payment])), new Map()];
-  const position = { address: payments[0]?.sender, fromSequence: payments.reduce((sequence, it) => Math.min(sequence, it.fromSequence), Infinity) };
-  for (let index = 0, idleTurnCount = 0; openPayments.size > 0 && idleTurnCount < gatewayUrls.length; index += 1) {
-    const [gatewayUrl, settledCount] = [gatewayUrls[index % gatewayUrls.length], receipts.size];
-    await followPayments(client, gatewayUrl, position, openPayments, receipts).catch(createErrorReporter(options.onError));
-    idleTurnCount = receipts.size > settledCount ? 0 : idleTurnCount + 1;
+/**
+ * Gives each gateway a turn, until a round settles no payment. A turn that stalls continues beside the next one.
+ * @param {Settlement} settlement
+ * @param {Batch} batch
+ */
+async function settleBatch({ client, gatewayUrls, reportError }, batch) {
+  const turns = [];
+  for (let index = 0, idleTurnCount = 0; batch.openPayments.size > 0 && idleTurnCount < gatewayUrls.length; index += 1) {
+    const [turn, settledCount] = [{ deadline: performance.now() + PROGRESS_TIMEOUT_MS }, batch.receipts.size];
+    turns.push(followPayments(client, gatewayUrls[index % gatewayUrls.length], batch, turn).catch(reportError));
+    const completion = Promise.allSettled([turns.at(-1)]).then(() => (turn.deadline = -Infinity));
+    while (performance.now() < turn.deadline) await Promise.race([completion, sleep(POLL_INTERVAL_MS)]);
+    idleTurnCount = batch.receipts.size > settledCount ? 0 : idleTurnCount + 1;
   }
+  if (batch.openPayments.size > 0 || client.getStatus().is_frozen) await Promise.all(turns);
+}
+
+export async function settlePayments(client, gatewayUrls, payments, { timeoutMs, onError } = {}) {
+  if (payments.some(({ sender }) => sender !== payments[0].sender)) throw new RangeError("payments must have one sender");
+  const settlement = createSettlement(client, gatewayUrls, payments, onError);
+  const openPayments = new Map((await selectUnusedKeys(settlement, payments)).map((payment) => [payment.id, payment]));
+  const fromSequence = payments.reduce((sequence, it) => Math.min(sequence, it.fromSequence), Infinity);
+  const batch = { address: payments[0]?.sender, fromSequence, openPayments, receipts: new Map() };
+  await settleBatch(settlement, batch);
   // The others were refused, have expired, or can have the receipt of another attempt.
   const [results, entries] = [[], payments.entries()];
   const settleEntries = async () => {
     for (const [index, payment] of entries) {
-      const receipt = !payment.witness && receipts.get(payment.id);
+      const receipt = !payment.witness && !payment.holdId && batch.receipts.get(payment.id);
       const isFinal = receipt && (!payment.keyedFields || FINAL_RESULTS.includes(receipt.result));
-      results[index] = isFinal ? { status: deriveStatus(payment, receipt), receipt } : await settlePayment(client, gatewayUrls, payment, options);
+      results[index] = isFinal ? { status: deriveStatus(payment, receipt), receipt } : await settleSingly(settlement, payment, timeoutMs);
     }
   };
   await Promise.all(Array.from({ length: MAX_SINGLE_SETTLEMENT_COUNT }, settleEntries));

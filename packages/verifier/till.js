@@ -213,8 +213,9 @@ export class Till {
 
   async waitForHold(request, options) {
     if (!this.#gatewayUrls) throw new InvoiceError("waitForHold needs a running followLane");
+    await this.#lastChange;
     // The client's state is stored, also if a conflict has frozen it.
-    return waitForHold(this.#client, this.#gatewayUrls, request, options).finally(() => this.#changeState(() => {}));
+    return waitForHold(this.#client, this.#gatewayUrls, request, this.#clock, options).finally(() => this.#changeState(() => {}));
   }
 
   async cancelInvoice(reference) {

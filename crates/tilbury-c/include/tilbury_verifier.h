@@ -544,7 +544,8 @@ enum TilburyCode tilbury_create_hold_request(const struct TilburyClient *client,
  * Verifies an answer of `/v1/proofs/hold/HOLD_ID` if `is_state_proof`, and otherwise one of
  * `/v1/proofs/payment/RECEIPT_ID`, and writes what it shows of the hold with `terms`.
  *
- * The receipt is final as early as a payment. Only the state shows an older hold, and the request's expiry.
+ * The receipt is final as early as a payment. Only the state shows an older hold, and the request's expiry. A
+ * placement is pending if the client has verified a later block, or its block is over 5 s and 4 slots before `now_ms`.
  *
  * # Safety
  * `data` must point to `size` bytes.

@@ -4,7 +4,9 @@ use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
 
 use tilbury_offer::{HoldRequest, PaymentRequest, parse_reference_text};
-use tilbury_terminal::hold::{HoldProofError, HoldVerdict, compute_hold_times, verify_state_proof, verify_terms_proof};
+use tilbury_terminal::hold::{
+    HoldProofError, HoldVerdict, compute_hold_times, compute_min_time_ms, verify_state_proof, verify_terms_proof,
+};
 use tilbury_types::{Address, Amount, AssetId, Lane, MAX_LANE_COUNT, state::is_valid_asset_definition};
 
 use crate::boundary::{CallError, TilburyCode, read_input, require_argument, run_call};
@@ -135,7 +137,8 @@ pub extern "C" fn tilbury_create_hold_request(
 /// Verifies an answer of `/v1/proofs/hold/HOLD_ID` if `is_state_proof`, and otherwise one of
 /// `/v1/proofs/payment/RECEIPT_ID`, and writes what it shows of the hold with `terms`.
 ///
-/// The receipt is final as early as a payment. Only the state shows an older hold, and the request's expiry.
+/// The receipt is final as early as a payment. Only the state shows an older hold, and the request's expiry. A
+/// placement is pending if the client has verified a later block, or its block is over 5 s and 4 slots before `now_ms`.
 ///
 /// # Safety
 /// `data` must point to `size` bytes.
@@ -152,8 +155,8 @@ pub unsafe extern "C" fn tilbury_verify_hold(
     run_verification(client, now_ms, |client| {
         let (request, verdict) = (build_request(terms)?, require_argument(verdict, "verdict")?);
         let verify_proof = if is_state_proof { verify_state_proof } else { verify_terms_proof };
-        let (status, bytes) = match verify_proof(client, request.get_hold(), unsafe { read_input(data, size) }?, now_ms)
-        {
+        let (proof, min_time_ms) = (unsafe { read_input(data, size) }?, compute_min_time_ms(client, now_ms));
+        let (status, bytes) = match verify_proof(client, request.get_hold(), proof, now_ms, min_time_ms) {
             Ok(HoldVerdict::Pending) => (TilburyHoldStatus::Pending, [0; 32]),
             Ok(HoldVerdict::Placed(holder)) => (TilburyHoldStatus::Placed, holder.0),
             Ok(HoldVerdict::Expired) => (TilburyHoldStatus::Expired, [0; 32]),

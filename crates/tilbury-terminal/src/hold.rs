@@ -2,11 +2,15 @@
 //!
 //! A driver polls the terms receipt, which is final as early as a payment. Less often it polls the state, which shows a
 //! hold whose receipt is withheld or old, and the request's expiry.
+//!
+//! A proof of a placement stays valid after the hold has ended. So it counts only if the client has verified no later block, and
+//! its own block is not before `min_time_ms`.
 
 use serde::Serialize;
-use tilbury_light::{LightClient, VerifyError};
-use tilbury_types::{Address, Hold, HoldingKey, HoldingProof, HoldingValue, Proof, decode};
+use tilbury_light::{LightClient, VerifiedHeader, VerifyError};
+use tilbury_types::{Address, Hold, HoldId, HoldingKey, HoldingProof, HoldingValue, Proof, decode};
 
+use crate::audit::{DEFAULT_MAX_STALENESS_MS, compute_max_block_age_ms};
 use crate::invoice::compute_expiry_ms;
 
 /// Maximum time for which a customer can answer a request.
@@ -28,7 +32,7 @@ pub fn compute_hold_times(chain_time_ms: u64, expires_in_s: u32, hold_for_s: u32
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "status", content = "holder", rename_all = "snake_case")]
 pub enum HoldVerdict {
-    /// The hold is not open, and a customer can still place it.
+    /// The hold is not open and a customer can still place it, or the proof is too old to tell.
     Pending,
     /// This account has placed it. Only the recipient can end it before its expiry.
     Placed(Address),
@@ -47,6 +51,11 @@ pub enum HoldProofError {
     OtherSubject,
 }
 
+/// Returns the `min_time_ms` that excludes the blocks of a gateway that is behind at `now_ms`.
+pub fn compute_min_time_ms(client: &LightClient, now_ms: u64) -> u64 {
+    now_ms.saturating_sub(compute_max_block_age_ms(client.get_parameters().slot_duration_ms, DEFAULT_MAX_STALENESS_MS))
+}
+
 /// Verifies `bytes`, the payment proof of the terms receipt of `hold`.
 ///
 /// # Errors
@@ -56,6 +65,7 @@ pub fn verify_terms_proof(
     hold: &Hold,
     bytes: &[u8],
     now_ms: u64,
+    min_time_ms: u64,
 ) -> Result<HoldVerdict, HoldProofError> {
     let (Proof::Payment(proof), Some(id)) = (decode(bytes).map_err(VerifyError::Decode)?, hold.compute_requested_id())
     else {
@@ -63,13 +73,11 @@ pub fn verify_terms_proof(
     };
     let verified = client.verify_payment(&proof, now_ms)?;
     let receipt = verified.get_receipts().iter().find(|receipt| receipt.id == id.to_terms_id());
-    let holder = receipt.ok_or(HoldProofError::OtherSubject)?.sender;
+    let (holder, block) = (receipt.ok_or(HoldProofError::OtherSubject)?.sender, verified.get_block());
     // The recipient learns of a hold when the child of its block is complete, so any later block can have ended it.
-    let can_have_ended = client.get_finalized_height() > verified.get_block().get_height().next();
-    Ok(match judge_placement(client, hold, holder, now_ms) {
-        HoldVerdict::Placed(_) if can_have_ended => HoldVerdict::Pending,
-        verdict => verdict,
-    })
+    let is_current =
+        client.get_finalized_height() <= block.get_height().next() && block.get_timestamp_ms() >= min_time_ms;
+    Ok(judge_placement(client, hold, is_current.then_some(holder), now_ms))
 }
 
 /// Verifies `bytes`, the proof that `hold` is open or that it is not.
@@ -81,20 +89,42 @@ pub fn verify_state_proof(
     hold: &Hold,
     bytes: &[u8],
     now_ms: u64,
+    min_time_ms: u64,
 ) -> Result<HoldVerdict, HoldProofError> {
-    let proof: HoldingProof = decode(bytes).map_err(VerifyError::Decode)?;
-    let value = hold.compute_requested_id().and_then(|id| proof.verify_path(&HoldingKey::Hold(id)).ok());
-    let value = value.ok_or(HoldProofError::OtherSubject)?.cloned();
-    let time_ms = client.verify_proof(&Proof::Governance(proof.governance), now_ms)?.get_block().get_timestamp_ms();
-    Ok(match value {
-        Some(HoldingValue::Hold(open)) => judge_placement(client, hold, open.holder, now_ms),
-        _ if hold.has_request_expired(time_ms) => HoldVerdict::Expired,
-        _ => HoldVerdict::Pending,
+    let id = hold.compute_requested_id().ok_or(HoldProofError::OtherSubject)?;
+    let (block, holder) = verify_holder(client, id, bytes, now_ms)?;
+    let is_current = client.get_finalized_height() <= block.get_height() && block.get_timestamp_ms() >= min_time_ms;
+    Ok(match holder {
+        Some(holder) => judge_placement(client, hold, is_current.then_some(holder), now_ms),
+        None if hold.has_request_expired(block.get_timestamp_ms()) => HoldVerdict::Expired,
+        None => HoldVerdict::Pending,
     })
 }
 
-/// A proof of a placement stays valid after the hold has expired, when it must release no goods.
-fn judge_placement(client: &LightClient, hold: &Hold, holder: Address, now_ms: u64) -> HoldVerdict {
+/// Verifies the state proof `bytes`. Returns its block, and the holder if the hold `id` is open before that block.
+///
+/// # Errors
+/// Returns [`HoldProofError`].
+pub fn verify_holder(
+    client: &mut LightClient,
+    id: HoldId,
+    bytes: &[u8],
+    now_ms: u64,
+) -> Result<(VerifiedHeader, Option<Address>), HoldProofError> {
+    let proof: HoldingProof = decode(bytes).map_err(VerifyError::Decode)?;
+    let holder = match proof.verify_path(&HoldingKey::Hold(id)).map_err(|_| HoldProofError::OtherSubject)? {
+        Some(HoldingValue::Hold(open)) => Some(open.holder),
+        _ => None,
+    };
+    Ok((client.verify_governance(&proof.governance, now_ms)?.get_block().clone(), holder))
+}
+
+/// `holder` is `None` if the proof of the placement is not current.
+fn judge_placement(client: &LightClient, hold: &Hold, holder: Option<Address>, now_ms: u64) -> HoldVerdict {
     let time_s = now_ms.max(client.get_finalized().get_timestamp_ms()) / 1000;
-    if time_s > hold.expiry_s.into() { HoldVerdict::Expired } else { HoldVerdict::Placed(holder) }
+    if time_s > hold.expiry_s.into() {
+        HoldVerdict::Expired
+    } else {
+        holder.map_or(HoldVerdict::Pending, HoldVerdict::Placed)
+    }
 }

@@ -5,8 +5,10 @@ use serde_json::{Value, json};
 use tilbury_api::ControlsView;
 use tilbury_light::LightClient;
 use tilbury_offer::{HoldRequest, PaymentRequest, Quote, parse_reference_text};
-use tilbury_terminal::hold::{HoldProofError, compute_hold_times, verify_state_proof, verify_terms_proof};
-use tilbury_types::{Address, AssetRecord, Authorization, ChainId, Ed25519Signature, Transfer, encode};
+use tilbury_terminal::hold::{
+    HoldProofError, compute_hold_times, compute_min_time_ms, verify_holder, verify_state_proof, verify_terms_proof,
+};
+use tilbury_types::{Address, AssetRecord, Authorization, ChainId, Ed25519Signature, HoldId, Transfer, encode};
 
 use crate::error::CallError;
 use crate::payment::{TransferFields, build_transfer, describe_transfer};
@@ -26,6 +28,18 @@ struct RequestFields {
 struct HoldProof {
     request: String,
     is_state_proof: bool,
+    /// The chain's time, if the caller has a better estimate than the local clock.
+    chain_time_ms: Option<u64>,
+    #[serde(default)]
+    since_ms: u64,
+    #[serde(with = "hex")]
+    proof: Vec<u8>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct HolderProof {
+    hold_id: HoldId,
     #[serde(with = "hex")]
     proof: Vec<u8>,
 }
@@ -75,13 +89,25 @@ pub(crate) fn verify_hold(
     input: &[u8],
     now_ms: u64,
 ) -> Result<Value, CallError> {
-    let HoldProof { request, is_state_proof, proof } = parse_json(input)?;
+    let HoldProof { request, is_state_proof, chain_time_ms, since_ms, proof } = parse_json(input)?;
     let request = HoldRequest::parse_uri(&request, *client.get_chain_id(), assets).map_err(CallError::from_input)?;
     let verify_proof = if is_state_proof { verify_state_proof } else { verify_terms_proof };
-    match verify_proof(client, request.get_hold(), &proof, now_ms) {
-        Ok(verdict) => Ok(json!(verdict)),
-        Err(HoldProofError::Verify(error)) => Err(error.into()),
-        Err(error) => Err(CallError { message: error.to_string(), recovery: Some("change_gateway") }),
+    let min_time_ms = compute_min_time_ms(client, chain_time_ms.unwrap_or(now_ms)).max(since_ms);
+    Ok(json!(verify_proof(client, request.get_hold(), &proof, now_ms, min_time_ms)?))
+}
+
+pub(crate) fn describe_holder(client: &mut LightClient, input: &[u8], now_ms: u64) -> Result<Value, CallError> {
+    let HolderProof { hold_id, proof } = parse_json(input)?;
+    let (block, holder) = verify_holder(client, hold_id, &proof, now_ms)?;
+    Ok(json!({ "timestamp_ms": block.get_timestamp_ms(), "holder": holder }))
+}
+
+impl From<HoldProofError> for CallError {
+    fn from(error: HoldProofError) -> Self {
+        match error {
+            HoldProofError::Verify(error) => error.into(),
+            error => Self { message: error.to_string(), recovery: Some("change_gateway") },
+        }
     }
 }
 

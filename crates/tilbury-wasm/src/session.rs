@@ -71,6 +71,8 @@ pub(crate) fn call_method(
         b"describe_quote" => offers::describe_quote(chain_id, &session.assets, input)?,
         b"build_exchange" => offers::build_exchange(chain_id, &session.assets, input)?,
         b"verify_hold" => offers::verify_hold(&mut session.client, &session.assets, input, now_ms)?,
+        b"verify_holder" => offers::describe_holder(&mut session.client, input, now_ms)?,
+        b"list_assets" => session.assets.iter().map(|record| record.code.as_str()).collect(),
         _ => return Err(CallError::from_input("unknown method")),
     };
     Ok(output.to_string().into_bytes())

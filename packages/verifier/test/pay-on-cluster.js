@@ -10,7 +10,7 @@ import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { LightClient } from "@tilbury/verifier";
-import { importKeyFile, settlePayment, signPayment } from "@tilbury/verifier/pay";
+import { importKeyFile, settlePayment, settlePayments, signPayment } from "@tilbury/verifier/pay";
 import { watchPayments } from "@tilbury/verifier/watch";
 
 /** A page of receipts without a proof, from a gateway at height 0. */
@@ -148,7 +148,7 @@ test("a key pays once across concurrent attempts, changed orders and the command
   assert.equal(JSON.parse(output).id, results[0].receipt.id);
 });
 
-test("a failed key has the result of the command line's retry", async () => {
+test("a failed key has the result of the command line's retry, also at a gateway that denies it", async (context) => {
   const [issuer, sender] = [await importKeyFile(readFileSync("issuer.key", "utf8")), client.formatAddress(signer.publicKey)];
   const order = { recipient, asset: "EUR", amount: "0.5", idempotencyKey: "order-8", deadlineMs: Date.now() + 3_600_000 };
   const fundSender = async (amount) => settlePayment(client, [gatewayUrl], await signPayment(client, [gatewayUrl], issuer, { recipient: sender, asset: "EUR", amount }));
@@ -156,10 +156,16 @@ test("a failed key has the result of the command line's retry", async () => {
   await fundSender("0.4");
   assert.equal((await payOrder()).status, "failed");
   await fundSender("0.4");
-  const command = `transfer --json --genesis genesis.json --gateway ${gatewayUrl} --key payer.key --to ${recipient} --asset EUR --amount 0.5`;
-  const output = execFileSync(tilburyPath, [...command.split(" "), "--batch", order.idempotencyKey, "--deadline", new Date(order.deadlineMs).toISOString()]);
-  const { status, receipt } = await payOrder();
-  assert.deepEqual([status, receipt.id], ["paid", JSON.parse(output).id]);
+  // Release 0.4.0 retries a failure with the name's next key.
+  const payment = await signPayment(client, [gatewayUrl], signer, order);
+  const fields = { ...payment.keyedFields, key: { ...payment.keyedFields.key, partIndex: 1 } };
+  const signature = Buffer.from(await signer.sign(new Uint8Array(client.buildPayment(fields).message))).toString("hex");
+  const { id, transaction } = client.buildPayment({ ...fields, signature });
+  assert.equal((await settlePayment(client, [gatewayUrl], { ...payment, id, transaction })).status, "paid");
+  for (const url of [gatewayUrl, await startProxy(context, (path) => (path.includes(id.slice(0, 48)) ? null : path))]) {
+    const { status, receipt } = await settlePayment(client, [url], payment);
+    assert.deepEqual([status, receipt.id], ["paid", id]);
+  }
 });
 
 test("reports a failed payment with its cause", async () => {
@@ -184,4 +190,35 @@ test("refuses invalid input before signing", async () => {
   await assert.rejects(signDollars({ idempotencyKey: "order", deadlineMs: Date.now() + 16 * 86_400_000 }), /over 15 days/);
   await assert.rejects(signDollars({ lane: 256 }), /lane/);
   await assert.rejects(importKeyFile('{"secret": x123'), /^TypeError: keyFileText is not an account key file$/);
+});
+
+test("an order whose key has lapsed is not sent under a new deadline", async (context) => {
+  const order = { idempotencyKey: "order-9", deadlineMs: Date.now() + 3_600_000 };
+  const { receipt } = await settlePayment(client, [gatewayUrl], await signDollars(order));
+  // The ledger would execute this transaction after the first deadline, so it must reach no gateway.
+  const payment = await signDollars({ ...order, deadlineMs: order.deadlineMs + 60_000 });
+  const submission = context.mock.method(client, "submitTransactions");
+  const results = [await settlePayment(client, [gatewayUrl], payment), ...(await settlePayments(client, [gatewayUrl], [payment]))];
+  assert.deepEqual([results, submission.mock.callCount()], [Array(2).fill({ status: "conflict", receipt }), 0]);
+});
+
+test("a stored payment of another chain is not expired", async () => {
+  const payment = await signDollars({ validityMs: 1 });
+  const otherClient = await LightClient.create({ genesis: JSON.stringify({ ...JSON.parse(genesis), authority: recipient }) });
+  await assert.rejects(settlePayment(otherClient, [gatewayUrl], payment, { timeoutMs: 1 }), { code: "foreign_chain" });
+});
+
+test("a restarted wallet settles a failed order in an asset that genesis lacks, although a spare gateway is down", async () => {
+  const issuer = await importKeyFile(readFileSync("issuer.key", "utf8"));
+  const order = { recipient, asset: "EUR", amount: "5000", idempotencyKey: "order-10", deadlineMs: Date.now() + 3_600_000 };
+  const payment = await signPayment(client, [gatewayUrl], issuer, order);
+  const restartedClient = await LightClient.create({ genesis, state: client.getState() });
+  assert.equal((await settlePayment(restartedClient, [gatewayUrl, "http://127.0.0.1:0"], payment)).status, "failed");
+});
+
+test("gateways that never answer keep no payment from a later one", async (context) => {
+  const [submitTransactions, gatewayUrls] = [client.submitTransactions.bind(client), [`${gatewayUrl}/hung`, gatewayUrl]];
+  context.mock.method(client, "submitTransactions", (url, transactions) => (url === gatewayUrl ? submitTransactions(url, transactions) : new Promise(() => {})));
+  const results = [await settlePayment(client, gatewayUrls, await signDollars()), ...(await settlePayments(client, gatewayUrls, [await signDollars()]))];
+  assert.deepEqual(results.map(({ status }) => status), ["paid", "paid"]);
 });

@@ -16,22 +16,37 @@ const [alice, bob] = signers.map(({ publicKey }) => client.formatAddress(publicK
 const fetchStatus = async (signing) => (await pay.settlePayment(client, urls, await signing)).status;
 const runCommand = (text) => JSON.parse(execFileSync(tilburyPath, `--json ${text} --genesis genesis.json --gateway ${gatewayUrl}`.split(" ")));
 
-async function checkRequestedHold() {
+/** @param {import("node:test").TestContext} context */
+async function checkRequestedHold(context) {
   const till = new Till(await LightClient.create({ genesis }), { genesis, address: bob, lane: 7, records: [], saveRecords() {} });
   const updates = till.followLane(urls);
   await updates.next();
   const terms = { asset: "KES", amount: "90", holdForS: 600 };
   const [{ request, holdId }, unanswered] = [await till.requestHold({ ...terms, reference: "pump e\u0301" }), await till.requestHold({ ...terms, expiresInS: 1 })];
   const outcomes = Promise.all([till.waitForHold(request), till.waitForHold(unanswered.request)]);
+  const hold = await pay.signRequestedHold(client, urls, signers[0], request);
+  assert.equal(await fetchStatus(hold), "held");
   assert.equal(await fetchStatus(pay.signRequestedHold(client, urls, signers[0], request)), "held");
   assert.equal(await fetchStatus(pay.signRequestedHold(client, urls, signers[2], request)), "failed");
   assert.deepEqual(await outcomes, [{ status: "placed", holder: alice }, { status: "expired" }]);
   await assert.rejects(pay.signRequestedHold(client, urls, signers[0], unanswered.request), { code: "expired" });
   assert.equal(runCommand(`hold create --key alice.key --request ${request}`).hold_id, holdId);
   assert.deepEqual(await till.waitForHold(request), { status: "placed", holder: alice });
+  const [oldState, oldProof] = [client.getState(), await (await fetch(`${gatewayUrl}/v1/proofs/hold/${holdId}`)).arrayBuffer()];
   runCommand(`hold capture --key bob.key --hold ${holdId} --amount 1`);
   assert.equal(await client.fetchHoldOutcome(gatewayUrl, request), null);
+  assert.equal(await fetchStatus(hold), "ended");
   await updates.return();
+
+  // A gateway that is cut off from the chain still proves the open hold, to a client with a later block and to one with a later time.
+  const { fetch: fetchResponse } = globalThis;
+  context.mock.method(globalThis, "fetch", (url, options) => (url.pathname.includes("/proofs/hold/") ? new Response(oldProof) : fetchResponse(url, options)));
+  const restartedClient = await LightClient.create({ genesis, state: oldState });
+  for (const [verifier, chainTimeMs] of [[client, 0], [restartedClient, Date.now() + 60_000]]) {
+    // After a change of the validators, the client refuses the proof.
+    const outcome = await verifier.fetchHoldOutcome(gatewayUrl, request, { isStateProof: true, chainTimeMs }).catch(({ recovery }) => recovery);
+    assert.ok([null, "request_ancestry"].includes(outcome), JSON.stringify(outcome));
+  }
 }
 
 async function checkKeyedHold() {
@@ -47,14 +62,16 @@ async function checkRetriedHold() {
   await fundHolder("5");
   assert.equal(await fetchStatus(pay.signHold(client, urls, signers[1], order)), "failed");
   await fundHolder("505");
-  // At the start of a second, the command gets the same expiry as the order.
-  await new Promise((resolve) => setTimeout(resolve, 1050 - (Date.now() % 1000)));
-  const expiry = `--deadline ${new Date(deadlineMs).toISOString()} --expires-in-s ${deadlineMs / 1000 - Math.ceil(Date.now() / 1000)}`;
-  runCommand(`hold create --key bob.key --batch retried --to ${alice} --amount 500 --asset KES ${expiry}`);
+  // Release 0.4.0 retries a failure with the name's next key.
+  const payment = await pay.signHold(client, urls, signers[1], order);
+  const fields = { ...payment.keyedFields, key: { ...payment.keyedFields.key, partIndex: 1 } };
+  const signature = Buffer.from(await signers[1].sign(new Uint8Array(client.buildPayment(fields).message))).toString("hex");
+  assert.equal(await fetchStatus({ ...payment, ...client.buildPayment({ ...fields, signature }) }), "held");
   assert.equal(await fetchStatus(pay.signHold(client, urls, signers[1], order)), "conflict");
 }
 
-async function checkQuotes() {
+/** @param {import("node:test").TestContext} context */
+async function checkQuotes(context) {
   const [quote, otherQuote] = [19, 18].map((amount) => {
     const terms = `--customer ${alice} --amount 20 --asset KES --to ${bob} --payout-amount ${amount} --payout-asset KES`;
     runCommand(`exchange quote --key issuer.key --batch order --deadline ${new Date(deadlineMs).toISOString()} --output ${amount}.json ${terms}`);
@@ -66,7 +83,34 @@ async function checkQuotes() {
   await assert.rejects(acceptQuote(quote, { idempotencyKey: "other" }), /order is not/);
   await assert.rejects(acceptQuote(quote, { deadlineMs: deadlineMs + 1000 }), /deadline/);
   await assert.rejects(acceptQuote(JSON.stringify({ ...JSON.parse(quote), offer: JSON.parse(otherQuote).offer })), /signature does not match/);
+  // Only the second gateway reveals that the dealer needs two signatures.
+  const controls = await client.fetchControls(gatewayUrl, client.describeQuote(quote).dealer);
+  context.mock.method(client, "fetchControls").mock.mockImplementationOnce(async () => ({ ...controls, threshold: 2 }), 1);
+  await assert.rejects(pay.signQuote(client, [gatewayUrl, gatewayUrl], signers[0], quote, { idempotencyKey: "order", deadlineMs }), /do not authorize/);
   assert.deepEqual([await acceptQuote(quote), await acceptQuote(quote), await acceptQuote(otherQuote)], ["paid", "paid", "conflict"]);
+}
+
+/** @param {import("node:test").TestContext} context */
+async function checkSponsoredQuotes(context) {
+  const quotes = [1, 2].map((commission) => {
+    const terms = `--customer ${alice} --amount 5 --asset KES --to ${bob} --commission ${commission} --commission-to ${bob}`;
+    runCommand(`exchange sponsor --key issuer.key --batch sponsored --deadline ${new Date(deadlineMs).toISOString()} --output sponsored-${commission}.json ${terms}`);
+    return readFileSync(`sponsored-${commission}.json`, "utf8");
+  });
+  const payments = await Promise.all(quotes.map((quote) => pay.signQuote(client, urls, signers[0], quote, { idempotencyKey: "sponsored", deadlineMs })));
+  await client.submitTransactions(gatewayUrl, payments.map(({ transaction }) => transaction));
+  const statuses = await Promise.all(payments.map(fetchStatus));
+  assert.deepEqual(statuses.toSorted(), ["conflict", "paid"]);
+
+  // At first, one backend proves the key's second receipt, and another has not reached the block of the witness.
+  const [payment, { fetch }, paths] = [payments[statuses.indexOf("paid")], globalThis, new Set()];
+  context.mock.method(globalThis, "fetch", (url, options) => {
+    const isFirst = paths.size < paths.add(url.pathname).size;
+    if (isFirst && url.pathname.includes("/proofs/key/")) return fetch(`${gatewayUrl}/v1/proofs/payment/${payment.id.slice(0, -1)}1`);
+    const denial = { code: "not_found", searched_heights: { first_height: 1, last_height: 1 } };
+    return isFirst && url.pathname.endsWith(payment.witness.id) ? Response.json(denial, { status: 404 }) : fetch(url, options);
+  });
+  assert.equal(await fetchStatus(payment), "paid");
 }
 
 async function checkBulkPayments() {
@@ -81,4 +125,5 @@ test("a till verifies the hold that one customer places, and the expiry of an un
 test("a key places one hold, and pays nothing else", checkKeyedHold);
 test("a hold that the command's retry has placed is a conflict", checkRetriedHold);
 test("one quote of an order is paid", checkQuotes);
+test("one sponsored quote of an order is paid, whatever a backend claims", checkSponsoredQuotes);
 test("each of many orders is paid once", checkBulkPayments);
