@@ -32,6 +32,11 @@ pub enum AmountCellError {
          groups and with at most {0} decimal places"
     )]
     AmbiguousArgument(u8),
+    /// A separator follows the letters of a currency, as in `Ksh.500`.
+    #[error(
+        "has a separator that can end the currency's abbreviation or start a fraction; remove it, or write 0 before it"
+    )]
+    AbbreviationPoint,
     /// The text is in scientific notation, to which a spreadsheet rounds a long number.
     #[error("is in scientific notation, which can be rounded; format the column as a number with all its digits")]
     Scientific,
@@ -74,12 +79,12 @@ fn split_digits(number: &str, separator: DecimalSeparator) -> Option<Digits<'_>>
     (is_grouping_valid && has_only_digits).then_some(Digits { integer, fraction })
 }
 
-/// Returns the decimal separator of `text` if it is a number with only one of the two.
-pub(super) fn detect_separator(text: &str, asset: &AssetRecord) -> Option<DecimalSeparator> {
+/// Returns the decimal separator of `text` and its number of decimal places, if it is a number with only one of the two.
+pub(super) fn detect_separator(text: &str, asset: &AssetRecord) -> Option<(DecimalSeparator, usize)> {
     let number = strip_currency(text, asset);
     match (split_digits(number, DecimalSeparator::Point), split_digits(number, DecimalSeparator::Comma)) {
-        (Some(_), None) => Some(DecimalSeparator::Point),
-        (None, Some(_)) => Some(DecimalSeparator::Comma),
+        (Some(digits), None) => Some((DecimalSeparator::Point, digits.fraction.len())),
+        (None, Some(digits)) => Some((DecimalSeparator::Comma, digits.fraction.len())),
         _ => None,
     }
 }
@@ -108,6 +113,11 @@ pub(super) fn parse_amount_cell(
     separator: Option<DecimalSeparator>,
 ) -> Result<Amount, AmountCellError> {
     let number = strip_currency(text, asset);
+    if number.starts_with(['.', ','])
+        && text.strip_suffix(number).is_some_and(|it| it.trim_end().ends_with(char::is_alphabetic))
+    {
+        return Err(AmountCellError::AbbreviationPoint);
+    }
     if number.contains(['e', 'E']) && number.replace(',', ".").parse::<f64>().is_ok() {
         return Err(AmountCellError::Scientific);
     }

@@ -64,6 +64,10 @@ pub(super) fn check_cell_type(row: &Row, column: Column, column_name: &'static s
         {
             "is in scientific notation, to which a spreadsheet rounds a long number; enter it as text"
         }
+        None if column == Column::PartnerAddress && cell.starts_with(['=', '\'']) => {
+            "starts with a spreadsheet's mark of a formula or of text; enter only the address"
+        }
+        Some(CellType::ConditionallyStruck) => "has a conditional format that can strike it out; remove that rule",
         Some(CellType::Reformatted) => "has a format that shows other text; enter that text",
         Some(CellType::Number(format))
             if matches!(column, Column::Invoice | Column::PartnerAddress) && !format.displays_exactly(cell) =>

@@ -3,9 +3,12 @@
 use std::collections::HashSet;
 use std::io::Read;
 
+use csv::StringRecord;
 use tilbury_types::Address;
 
-use crate::table::is_address_like;
+use crate::column::{is_descriptive_name, is_ignored_name, is_note_name};
+use crate::error::quote_cell;
+use crate::table::{DELIMITERS, contains_address, create_reader, is_address_like};
 use crate::workbook::{CellType, WORKBOOK_PREFIX, read_workbook};
 use crate::{PaymentFileError, decode_text, read_bytes};
 
@@ -23,27 +26,48 @@ pub enum HolderFileError {
     NoRows,
 }
 
-/// Returns each distinct address in `input` with its first line number. Other cells, and rows above the first address,
-/// are not interpreted.
+/// Returns each distinct address in `input` with its first line number. The last row above the first address is the header,
+/// by which each other cell of a holder must be descriptive.
 ///
 /// # Errors
-/// Returns [`HolderFileError`] for the first row with a damaged address, several or none, and for a hidden or struck one.
+/// Returns [`HolderFileError`] for the first row with a damaged address, several or none, for a hidden or struck one, and
+/// for one with another cell that could exclude it.
 pub fn read_holder_file(input: impl Read, sheet_name: Option<&str>) -> Result<Vec<(u64, Address)>, HolderFileError> {
-    let (bytes, mut holders) = (read_bytes(input)?, Vec::new());
-    let mut add_row = |line_number, text: &str, is_excluded| {
-        let address = parse_row(text, holders.is_empty(), is_excluded);
-        holders.extend(
-            address.map_err(|cause| HolderFileError::InvalidRow(line_number, cause))?.map(|it| (line_number, it)),
-        );
+    read_holders_without_columns(input, sheet_name, &[])
+}
+
+/// As [`read_holder_file`], and skips the columns with `ignored_names`.
+///
+/// # Errors
+/// As [`read_holder_file`].
+pub fn read_holders_without_columns(
+    input: impl Read,
+    sheet_name: Option<&str>,
+    ignored_names: &[String],
+) -> Result<Vec<(u64, Address)>, HolderFileError> {
+    let (bytes, mut holders, mut header) = (read_bytes(input)?, Vec::new(), StringRecord::new());
+    let mut add_row = |line_number, cells: StringRecord, is_excluded| {
+        let to_error = |cause| HolderFileError::InvalidRow(line_number, cause);
+        match parse_row(&Vec::from_iter(&cells).join(" "), holders.is_empty(), is_excluded).map_err(to_error)? {
+            Some(address) => {
+                check_other_cells(&cells, &header, ignored_names).map_err(to_error)?;
+                holders.push((line_number, address));
+            }
+            None if holders.is_empty() && !cells.as_slice().trim().is_empty() => header = cells,
+            None => {}
+        }
         Ok::<_, HolderFileError>(())
     };
     if bytes.starts_with(WORKBOOK_PREFIX) {
         for row in read_workbook(&bytes, sheet_name)? {
-            let is_struck = (0..row.record.len()).any(|index| row.get_cell_type(index) == Some(&CellType::Struck));
-            add_row(row.get_line_number(), &Vec::from_iter(&row.record).join(" "), row.is_hidden || is_struck)?;
+            let mut cell_types = (0..row.record.len()).map(|index| row.get_cell_type(index));
+            let is_struck = cell_types.any(|it| matches!(it, Some(CellType::Struck | CellType::ConditionallyStruck)));
+            add_row(row.get_line_number(), row.record, row.is_hidden || is_struck)?;
         }
     } else {
-        (1..).zip(decode_text(&bytes).lines()).try_for_each(|(line_number, line)| add_row(line_number, line, false))?;
+        for (line_number, line) in (1..).zip(decode_text(&bytes).lines()) {
+            add_row(line_number, split_line(line), false)?;
+        }
     }
     let mut addresses = HashSet::new();
     holders.retain(|(_, address)| addresses.insert(*address));
@@ -63,4 +87,36 @@ fn parse_row(text: &str, can_be_title: bool, is_excluded: bool) -> Result<Option
         (None, _) if words.any(|word| !can_be_title || is_address_like(word)) => Err("the row has no address".into()),
         (None, _) => Ok(None),
     }
+}
+
+/// Returns the cells of `line`, with the delimiter that yields most.
+fn split_line(line: &str) -> StringRecord {
+    let delimiters = DELIMITERS.into_iter().filter(|delimiter| line.as_bytes().contains(delimiter));
+    let records = delimiters.filter_map(|delimiter| create_reader(line, delimiter).into_records().next()?.ok());
+    records.max_by_key(StringRecord::len).unwrap_or_else(|| StringRecord::from_iter([line]))
+}
+
+/// Refuses text beside the address in `cells`, such as a status, unless `header` shows that it cannot exclude the holder.
+fn check_other_cells(cells: &StringRecord, header: &StringRecord, ignored_names: &[String]) -> Result<(), String> {
+    for (index, cell) in cells.iter().map(str::trim).enumerate() {
+        let word_count = cell.split(|it: char| !it.is_alphanumeric()).filter(|word| !word.is_empty()).count();
+        let (name, value) = (header.get(index).map(str::trim), || quote_cell(cell));
+        match name {
+            _ if cell.is_empty() || (contains_address(cell) && word_count == 1) => {}
+            _ if contains_address(cell) => return Err(format!("{:?} has text beside the address", value())),
+            // Data-frame libraries write the row index as a first column without a name.
+            Some("") if index == 0 => {}
+            None | Some("") => return Err(format!("{:?} is in a column without a name; add a header", value())),
+            Some(name)
+                if is_ignored_name(name, ignored_names) || (is_descriptive_name(name) && !is_note_name(name)) => {}
+            Some(name) => {
+                return Err(format!(
+                    "{:?} could exclude this holder; delete the rows that must not count, and pass --ignore-column {:?}",
+                    value(),
+                    quote_cell(name)
+                ));
+            }
+        }
+    }
+    Ok(())
 }

@@ -8,8 +8,9 @@ use crate::cell::{
     parse_reference,
 };
 use crate::column::strip_column_name;
-use crate::currency::{check_markers, list_name_markers};
+use crate::currency::{check_markers, iterate_markers, list_name_markers};
 use crate::error::quote_cell;
+use crate::notation::Notations;
 use crate::table::{AmountSplit, Row, RowKind, Table, contains_address};
 use crate::totals::{Total, Totals};
 use crate::workbook::CellType;
@@ -28,7 +29,7 @@ pub(super) fn parse_rows(
     if conventions.row_count > MAX_ROW_COUNT {
         return Err(PaymentFileError::TooLarge);
     }
-    let parsed = parse_section(table, assets, options, conventions)?;
+    let parsed = parse_section(table, assets, options, &conventions)?;
     totals.add_rows(&parsed.rows, parsed.totals);
     totals.check_totals(assets).map(|()| (parsed.rows, parsed.skipped_rows))
 }
@@ -45,12 +46,11 @@ pub(super) fn parse_section(
     table: &Table,
     assets: &[AssetRecord],
     options: ReadOptions,
-    conventions: Conventions,
+    conventions: &Conventions,
 ) -> Result<ParsedSection, PaymentFileError> {
     let (mut parser, mut rows) = (RowParser::new(table, assets, options), Vec::new());
     parser.is_next_column_filled = conventions.is_next_column_filled && !conventions.has_short_row;
-    let separator = conventions.separator.filter(|_| !conventions.has_both_separators);
-    parser.options.decimal_separator = options.decimal_separator.or(separator);
+    parser.notations.clone_from(&conventions.notations);
     table.visit_rows(|kind, row| {
         let line_number = row.line_number;
         rows.extend(parser.parse_row(kind, row).map(|transfer| PaymentRow { line_number, transfer }));
@@ -61,11 +61,10 @@ pub(super) fn parse_section(
 }
 
 /// What the rows of a file have in common.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Conventions {
     row_count: usize,
-    separator: Option<DecimalSeparator>,
-    has_both_separators: bool,
+    notations: Notations,
     has_short_row: bool,
     is_next_column_filled: bool,
 }
@@ -84,8 +83,9 @@ impl Conventions {
                 conventions.is_next_column_filled |= row.detect_amount_split(assets) == Some(AmountSplit::Impossible);
                 if let (Ok(asset), Some(cell)) = (parser.parse_asset(row), row.get_cell(Column::Amount))
                     && row.get_cell_type(Column::Amount).is_none()
+                    && let Some((separator, length)) = amount::detect_separator(cell, &assets[usize::from(asset.0)])
                 {
-                    conventions.add_separator(amount::detect_separator(cell, &assets[usize::from(asset.0)]));
+                    conventions.notations.record_amount(asset, separator, length);
                 }
             }
             Ok(())
@@ -93,14 +93,9 @@ impl Conventions {
         Ok(conventions)
     }
 
-    fn add_separator(&mut self, separator: Option<DecimalSeparator>) {
-        self.has_both_separators |= separator.is_some_and(|it| *self.separator.get_or_insert(it) != it);
-    }
-
     pub(super) fn merge_from(&mut self, other: Self) {
-        self.add_separator(other.separator);
+        self.notations.merge_from(other.notations);
         self.row_count += other.row_count;
-        self.has_both_separators |= other.has_both_separators;
         self.has_short_row |= other.has_short_row;
         self.is_next_column_filled |= other.is_next_column_filled;
     }
@@ -111,6 +106,9 @@ struct RowParser<'a> {
     options: ReadOptions,
     /// The currency symbols in the header of the amounts.
     header_labels: Vec<String>,
+    /// The assets whose codes are above the header.
+    title_assets: Vec<AssetId>,
+    notations: Notations,
     /// Whether the file shows that its author fills the column after the amount, and omits no cell. A split amount
     /// then makes its row too long.
     is_next_column_filled: bool,
@@ -121,12 +119,22 @@ struct RowParser<'a> {
 
 impl<'a> RowParser<'a> {
     fn new(table: &Table, assets: &'a [AssetRecord], options: ReadOptions) -> Self {
-        let (totals, problems, skipped_rows) = Default::default();
+        let (title_assets, notations, totals, problems, skipped_rows) = Default::default();
         let markers = list_name_markers(table.get_amount_name(), assets);
         let header_labels = Vec::from_iter(markers.iter().map(|marker| strip_column_name(marker).to_owned()));
         let header_asset = header_labels.iter().find_map(|label| find_asset(assets, label));
         let options = ReadOptions { default_asset: options.default_asset.or(header_asset), ..options };
-        Self { assets, options, header_labels, skipped_rows, is_next_column_filled: false, totals, problems }
+        Self {
+            assets,
+            options,
+            header_labels,
+            title_assets,
+            notations,
+            skipped_rows,
+            is_next_column_filled: false,
+            totals,
+            problems,
+        }
     }
 
     /// Returns the row's payment if it is one, and records all of its problems.
@@ -153,7 +161,9 @@ impl<'a> RowParser<'a> {
         None
     }
 
-    fn check_title(&self, row: &Row) -> Result<(), RowProblem> {
+    fn check_title(&mut self, row: &Row) -> Result<(), RowProblem> {
+        let markers = row.iterate_cells().flat_map(|cell| iterate_markers(cell, self.assets));
+        self.title_assets.extend(markers.filter_map(|marker| find_asset(self.assets, marker)));
         let is_amount = |cell: &str| {
             let is_number =
                 |asset| !matches!(amount::parse_amount_cell(cell, asset, None), Err(AmountCellError::Malformed(_)));
@@ -202,7 +212,7 @@ impl<'a> RowParser<'a> {
                     asset,
                     amount_cell: cell.into(),
                     format_labels: get_format_labels(row).into(),
-                    separator: self.get_separator(row),
+                    separator: self.get_separator(row).or_else(|| self.notations.find_common_separator()),
                     is_grand_total,
                 });
             }
@@ -241,14 +251,26 @@ impl<'a> RowParser<'a> {
         let record = &self.assets[usize::from(asset.0)];
         check_markers("the header", &self.header_labels, record)?;
         check_markers("the number format", get_format_labels(row), record)?;
+        if let Some(title_asset) = self.title_assets.first().filter(|_| !self.title_assets.contains(&asset))
+            && row.get_cell(Column::Asset).is_none()
+            && self.header_labels.is_empty()
+        {
+            check_markers("a title", std::slice::from_ref(&self.assets[usize::from(title_asset.0)].code), record)?;
+        }
         if self.is_amount_split(row) {
             return Err(RowProblem::SplitAmount(quote_cell(cell)));
         }
-        amount::parse_amount_cell(&get_amount_text(row, record), record, self.get_separator(row))
-            .map_err(|cause| RowProblem::from_invalid_cell("amount", cell, cause))
+        let text = get_amount_text(row, record);
+        let result = match amount::parse_amount_cell(&text, record, self.get_separator(row)) {
+            Err(AmountCellError::Ambiguous) => {
+                amount::parse_amount_cell(&text, record, self.notations.infer_separator(&text, asset, record))
+            }
+            result => result,
+        };
+        result.map_err(|cause| RowProblem::from_invalid_cell("amount", cell, cause))
     }
 
-    /// Returns the decimal separator of the amount of `row`, if it is known.
+    /// Returns the decimal separator of the amount of `row`, if its type or the user states it.
     fn get_separator(&self, row: &Row) -> Option<DecimalSeparator> {
         match row.get_cell_type(Column::Amount) {
             Some(CellType::Number(_)) => Some(DecimalSeparator::Point),

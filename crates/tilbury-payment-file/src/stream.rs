@@ -47,7 +47,7 @@ pub fn stream_payment_file(
     };
     map_sections(&mut input, &table, |section| Conventions::detect(section, assets, options), merge_conventions)?;
     let parse_rows = |section: &Table| {
-        let mut parsed = parse_section(section, assets, options, conventions)?;
+        let mut parsed = parse_section(section, assets, options, &conventions)?;
         parsed.skipped_rows.splice(..0, check_unused_columns(section, &parsed.rows, assets, &[])?);
         Ok(parsed)
     };

@@ -11,7 +11,7 @@ use super::error::{MAX_TITLE_ROW_COUNT, PaymentFileError, RowProblem};
 use super::sections::Section;
 use super::workbook::{CellType, SheetRow};
 
-const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
+pub(super) const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// A word of this length in the recipients' column is a damaged or foreign address, and no label.
 const MIN_ADDRESS_LENGTH: usize = 25;
 const TOTAL_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
@@ -231,7 +231,10 @@ impl Row<'_> {
 
     /// Returns the cell at `index`, or `None` if it is empty or absent.
     pub(super) fn get_cell_at(&self, index: usize) -> Option<&str> {
-        self.record.get(index).map(str::trim).filter(|cell| !cell.is_empty())
+        let cell = self.record.get(index)?.trim();
+        // Exports protect leading zeros in a CSV file with a formula that yields the text.
+        let text = cell.strip_prefix("=\"").and_then(|it| it.strip_suffix('"')).filter(|it| !it.contains('"'));
+        Some(text.map_or(cell, str::trim)).filter(|cell| !cell.is_empty())
     }
 
     /// Returns the cell in `column`, or `None` if it is empty or absent.

@@ -6,12 +6,12 @@ use crate::column::{is_descriptive_name, is_ignored_name, is_note_name};
 use crate::currency::{is_marker_of, iterate_markers};
 use crate::error::quote_cell;
 use crate::table::Table;
-use crate::{Column, PaymentFileError, PaymentRow, Uninterpreted};
+use crate::{PaymentFileError, PaymentRow, Uninterpreted};
 
 struct UnusedColumn<'a> {
     index: usize,
     name: &'a str,
-    /// Whether it holds prose, which can name the currency of a row that has no asset cell.
+    /// Whether it holds prose, which can name another currency or exclude its row.
     is_note: bool,
     is_uninterpreted: bool,
 }
@@ -54,7 +54,7 @@ pub(super) fn check_unused_columns(
             }
             // Data-frame libraries write the row index as a first column without a name.
             column.is_uninterpreted |= column.name.is_empty() && column.index > 0;
-            column.is_uninterpreted |= column.is_note && row.get_cell(Column::Asset).is_none();
+            column.is_uninterpreted |= column.is_note;
         }
         Ok(())
     })?;

@@ -4,12 +4,14 @@ use std::io::Cursor;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use calamine::{DataRef, Reader, Xlsx, XlsxError};
+use calamine::{DataRef, Dimensions, Reader, Xlsx, XlsxError};
 use csv::StringRecord;
 
 use super::error::{MAX_FILE_SIZE, PaymentFileError};
 use super::hidden_rows::list_hidden_rows;
 use super::number_format::NumberFormat;
+use super::strikethrough::{StruckCells, find_struck_cells};
+use super::workbook_xml::find_sheet_path;
 
 /// The start of a ZIP archive.
 pub(super) const WORKBOOK_PREFIX: &[u8] = b"PK\x03\x04";
@@ -44,6 +46,8 @@ pub(super) enum CellType {
     Rounded,
     /// Any value in a strikethrough font.
     Struck,
+    /// Any value that a conditional format can strike out.
+    ConditionallyStruck,
 }
 
 /// A row that has a value or an uncalculated formula.
@@ -53,6 +57,7 @@ pub(super) struct SheetRow {
     pub(super) record: StringRecord,
     /// The types by column index, in ascending order.
     cell_types: Vec<(usize, CellType)>,
+    /// The types that a range or rich text imposes, which take precedence.
     merged_columns: Vec<(RangeInclusive<usize>, CellType)>,
     pub(super) is_hidden: bool,
 }
@@ -169,8 +174,7 @@ fn read_sheet(workbook: &mut Workbook, name: &str) -> Result<Vec<SheetRow>, Paym
         rows.push(row);
     }
     for range in merged_ranges {
-        let first_index = rows.partition_point(|row| row.index < range.start.0);
-        for row in rows[first_index..].iter_mut().take_while(|row| row.index <= range.end.0) {
+        for row in select_rows(&mut rows, range) {
             count_cells(1, 0)?;
             let (first_column_index, cell_type) = match row.index == range.start.0 {
                 true => (range.start.1 + 1, CellType::MergedWithinRow),
@@ -180,6 +184,25 @@ fn read_sheet(workbook: &mut Workbook, name: &str) -> Result<Vec<SheetRow>, Paym
         }
     }
     Ok(rows)
+}
+
+fn mark_struck_cells(rows: &mut [SheetRow], cells: StruckCells) -> Result<(), PaymentFileError> {
+    let rich_ranges =
+        cells.rich_text_positions.into_iter().map(|it| (Dimensions { start: it, end: it }, CellType::Struck));
+    let conditional_ranges = cells.conditional_ranges.into_iter().map(|range| (range, CellType::ConditionallyStruck));
+    let mut remaining_count = MAX_SHEET_SIZE / CELL_SIZE;
+    for (range, cell_type) in rich_ranges.chain(conditional_ranges) {
+        for row in select_rows(rows, range) {
+            remaining_count = remaining_count.checked_sub(1).ok_or(PaymentFileError::TooLarge)?;
+            row.merged_columns.push((range.start.1 as usize..=range.end.1 as usize, cell_type.clone()));
+        }
+    }
+    Ok(())
+}
+
+fn select_rows(rows: &mut [SheetRow], range: Dimensions) -> impl Iterator<Item = &mut SheetRow> {
+    let first_index = rows.partition_point(|row| row.index < range.start.0);
+    rows[first_index..].iter_mut().take_while(move |row| row.index <= range.end.0)
 }
 
 /// Returns the rows of the sheet `selected_name` of the workbook `bytes`, or else of its only sheet that has content.
@@ -208,7 +231,9 @@ pub(super) fn read_workbook(bytes: &[u8], selected_name: Option<&str>) -> Result
         }
     }
     let Some((name, mut rows)) = filled_sheet else { return Ok(Vec::new()) };
-    let hidden_line_numbers = list_hidden_rows(&mut archive, &name)?;
+    let sheet_path = find_sheet_path(&mut archive, &name)?;
+    mark_struck_cells(&mut rows, find_struck_cells(&mut archive, &sheet_path)?)?;
+    let hidden_line_numbers = list_hidden_rows(&mut archive, &sheet_path)?;
     rows.iter_mut().for_each(|row| row.is_hidden = hidden_line_numbers.contains(&row.get_line_number()));
     Ok(rows)
 }

@@ -80,7 +80,7 @@ fn ambiguous_amount_takes_its_separator_from_the_file_or_an_option() {
         transfers.map(|transfers| transfers.iter().map(|transfer| transfer.amount.0).collect::<Vec<_>>())
     };
     assert_eq!(read_amounts("ADDRESS;1.200\nADDRESS;3,50", None), Ok(vec![120_000, 350]));
-    assert_eq!(read_amounts("ADDRESS;1.200\nADDRESS;3.50", None), Ok(vec![120, 350]));
+    assert_eq!(read_amounts("ADDRESS;1.200\nADDRESS;0.500", None), Ok(vec![120, 50]));
     assert_eq!(read_amounts("ADDRESS;1.200", Some(DecimalSeparator::Comma)), Ok(vec![120_000]));
     let expected = "the file has invalid rows, and nothing was sent:\n  line 2: amount \"1.200\" is ambiguous, \
                     because its separator can mark thousands or decimals; set --decimal-separator";
@@ -157,7 +157,7 @@ fn refuses_a_column_or_title_that_may_change_a_payment() {
     assert_refused("to,amount,\nADDRESS,1,x\n", "column 3, \"\"");
     assert_refused("to,amount,note\nADDRESS,1,NGN\n", "column 3, \"note\"");
     assert_refused(&format!("payee,to,amount\n{},ADDRESS,1\n", get_address(2)), "column 1, \"payee\"");
-    assert_refused("Amounts in NGN\nto,amount\nADDRESS,1\n", "line 1, \"Amounts in NGN\", is above the header");
+    assert_refused("Amounts in NGN\nto,amount\nADDRESS,1\n", "line 3: a title shows the amount with \"NGN\"");
     assert_refused("ADDRESS,5\nto,amount\nADDRESS,1\n", "line 1: a payment is above the header");
     assert_eq!(read_amounts(",Employee ID,to,amount,\n0,E-1,ADDRESS,1,\n"), Ok(vec![100]));
     let text = fill_addresses("to,amount,Gross Pay\nADDRESS,1,2.00\n");
@@ -274,7 +274,8 @@ fn split_amount_is_refused_with_a_currency_or_one_decimal_place() {
         assert_refused(&format!("to,amount,note\nADDRESS,{amount}\n"), "line 2: amount \"1");
     }
     assert_eq!(read_amounts("to,amount,reference\nADDRESS,12,5\n"), Ok(vec![1200]));
-    assert_eq!(read_amounts("asset,to,amount,note\nUSD,ADDRESS,12,250 bricks\n"), Ok(vec![1200]));
+    let text = "asset,to,amount,note\nUSD,ADDRESS,12,250 bricks\n";
+    assert_eq!(crate::control_total::confirm_text(text, &[], &[1200]), Ok(vec![1200]));
 }
 
 #[test]
@@ -284,4 +285,55 @@ fn payment_above_the_header_is_refused_in_any_column() {
         crate::control_total::confirm_text("Sender,ADDRESS,2027-01-08\nto,amount\nADDRESS,1\n", &[], &[100]),
         Ok(vec![100])
     );
+}
+
+#[test]
+fn point_of_an_abbreviation_is_no_decimal_point() {
+    let shilling = AssetRecord { code: "KES".into(), ..build_assets()[0].clone() };
+    for text in ["Ksh.500", "Ksh.50", "KES.25000", "Ksh .50", "KSh,50"] {
+        let error = parse_typed_amount(text, &shilling).unwrap_err().to_string();
+        assert!(error.contains("abbreviation"), "{text}: {error}");
+    }
+    assert_eq!(parse_typed_amount("Ksh0.50", &shilling), Ok(Amount(50)));
+    assert_eq!(read_amounts("to,amount\nADDRESS,$.50\n"), Ok(vec![50]));
+    assert_refused("to,amount\nADDRESS,USD.500\n", "line 2: amount \"USD.500\" has a separator");
+}
+
+#[test]
+fn other_amounts_decide_a_separator_only_if_they_have_the_same_notation() {
+    for rows in [
+        "ADDRESS;$25,000;USD\nADDRESS;12,50;NGN",
+        "ADDRESS;25,000;USD\nADDRESS;12,50;USD",
+        "ADDRESS;25.000;JPY\nADDRESS;12.50;USD",
+        "ADDRESS;1.500;KWD\nADDRESS;12,50;NGN",
+    ] {
+        let result = read_amounts(&format!("to;amount;asset\n{rows}"));
+        assert!(result.as_ref().is_err_and(|error| error.contains("is ambiguous")), "{rows}: {result:?}");
+    }
+    for (rows, expected) in [
+        ("ADDRESS;1,500;NGN\nADDRESS;12.50;USD", 150_000),
+        ("ADDRESS;1,500;USD\nADDRESS;12.50;USD\nADDRESS;12,50;NGN", 150_000),
+        ("ADDRESS;1.200;USD\nADDRESS;0.500;USD", 120),
+        ("ADDRESS;1.500;KWD\nADDRESS;2.5;KWD", 1500),
+    ] {
+        assert_eq!(read_amounts(&format!("to;amount;asset\n{rows}")).map(|it| it[0]), Ok(expected), "{rows}");
+    }
+}
+
+#[test]
+fn text_formula_has_the_value_that_a_spreadsheet_shows() {
+    let reference = Reference::PartnerAddress(ShortBytes::new(b"0012345678").unwrap());
+    for cell in [r#"="0012345678""#, r#""=""0012345678""""#] {
+        let transfers = read_transfers(&format!("to,amount,partner_address\nADDRESS,1,{cell}\n"), DEFAULT_OPTIONS);
+        assert_eq!(transfers.unwrap()[0].reference, reference, "{cell}");
+    }
+    for cell in ["=B2&C2", "'0012345678", r#"="00"&"12""#] {
+        assert_refused(&format!("to,amount,partner_address\nADDRESS,1,{cell}\n"), "line 2: partner_address");
+    }
+}
+
+#[test]
+fn note_needs_a_control_total_although_its_row_has_an_asset() {
+    assert_refused("to,amount,asset,note\nADDRESS,9,USD,\nADDRESS,70,USD,DO NOT PAY\n", "column 4, \"note\"");
+    assert_eq!(read_amounts("to,amount,asset,note\nADDRESS,9,USD,\n"), Ok(vec![900]));
 }

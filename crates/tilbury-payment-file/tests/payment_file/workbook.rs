@@ -1,6 +1,6 @@
 //! Payment files in the .xlsx format.
 
-use rust_xlsxwriter::{ExcelDateTime, Format, Formula, Workbook, Worksheet};
+use rust_xlsxwriter::{ConditionalFormatFormula, ExcelDateTime, Format, Formula, Workbook, Worksheet};
 use tilbury_payment_file::{
     Layout, PaymentFileError, PaymentRow, ReadOptions, UnconfirmedFile, Uninterpreted, read_payment_file,
     read_unconfirmed_file,
@@ -250,5 +250,24 @@ fn error_of_binary_arithmetic_is_no_fraction_of_a_base_unit() {
             sheet.write_column(4, 2, [number; 2]).unwrap().write(5, 1, "Total").unwrap();
         });
         assert_eq!(rows.map(|rows| rows[0].transfer.amount.0), Ok(expected));
+    }
+}
+
+#[test]
+fn strikethrough_in_rich_text_or_in_a_conditional_format_is_refused() {
+    let address = get_address(1).to_string();
+    for (format, is_struck) in [(Format::new().set_font_strikethrough(), true), (Format::new().set_bold(), false)] {
+        let result = read_workbook(2, |sheet, _| {
+            let runs = [(&format, &address[..9]), (&format, &address[9..])];
+            sheet.write(4, 2, 1).unwrap().write_rich_string(4, 1, &runs).unwrap();
+        });
+        assert_eq!(result.is_err_and(|error| error.contains("line 5: recipient is struck out")), is_struck);
+        let rule = ConditionalFormatFormula::new().set_rule("=$E5=\"left\"").set_format(&format);
+        for (last_index, has_payment) in [(3, false), (9, true)] {
+            let result = read_workbook(2, |sheet, _| {
+                sheet.write(4, 2, 1).unwrap().add_conditional_format(3, 0, last_index, 3, &rule).unwrap();
+            });
+            assert_eq!(result.as_ref().is_err(), is_struck && has_payment, "{result:?}");
+        }
     }
 }

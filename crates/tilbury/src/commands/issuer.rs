@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use tilbury_client::parse_reference_text;
 use tilbury_client::statement::{PaymentSearch, find_payment};
 use tilbury_payer::{BatchName, PrunedDeposits, Row, build_deposit_rows};
-use tilbury_payment_file::read_holder_file;
+use tilbury_payment_file::read_holders_without_columns;
 use tilbury_types::{
     Address, Amount, AssetId, GovernanceAction, Lane, Leg, Receipt, Reference, ShortBytes, TransactionId, Transfer,
 };
@@ -52,12 +52,15 @@ struct HolderArguments {
     /// The holder's account.
     #[arg(long, value_name = "ADDRESS", required_unless_present = "file", conflicts_with = "file")]
     holder: Option<Address>,
-    /// A text, CSV or .xlsx file with one holder's address per row. Its other columns are not read.
+    /// A text, CSV or .xlsx file with one holder's address per row. Other columns must be descriptive, such as `name`.
     #[arg(long, value_name = "FILE")]
     file: Option<PathBuf>,
     /// The sheet of --file, if several have content.
     #[arg(long, value_name = "NAME", requires = "file")]
     sheet: Option<String>,
+    /// A column of --file that excludes no holder. Repeat it for each.
+    #[arg(long = "ignore-column", value_name = "NAME", requires = "file")]
+    ignored_names: Vec<String>,
     #[command(flatten)]
     issuer: AssetArguments,
 }
@@ -172,7 +175,13 @@ impl HolderArguments {
         build_leg: fn(AssetId, Address) -> anyhow::Result<Leg>,
     ) -> anyhow::Result<()> {
         let (AssetArguments { asset, sender: arguments }, file) = (&self.issuer, self.file.as_deref());
-        let read_file = |path| anyhow::Ok(read_holder_file(std::fs::File::open(path)?, self.sheet.as_deref())?);
+        let read_file = |path| {
+            anyhow::Ok(read_holders_without_columns(
+                std::fs::File::open(path)?,
+                self.sheet.as_deref(),
+                &self.ignored_names,
+            )?)
+        };
         let holders = match file {
             Some(path) => read_file(path).with_context(|| format!("--file {}", path.display()))?,
             None => Vec::from_iter(self.holder.map(|holder| (1, holder))),
