@@ -179,6 +179,7 @@ impl MockGateway {
             .route(paths::TRANSACTIONS, post(accept_transactions))
             .route(paths::CATCH_UP, get(serve_page))
             .route(paths::ACCOUNT_PROOF, get(serve_account))
+            .route(paths::ACCOUNT_PROOFS, post(serve_accounts))
             .route(paths::GOVERNANCE_PROOF, get(serve_governance))
             .route(paths::RECEIPT_PROOFS, get(serve_receipts))
             .route(paths::STREAM_RANGE, get(serve_stream_range))
@@ -358,6 +359,13 @@ async fn serve_account(State(server): SharedServer, Path(address): Path<Address>
     let proof = Proof::Account(server.lock_chain().prove_account(address));
     server.chain.append_blocks(usize::from(server.get_fault() == Fault::BlockAfterEachAccountProof));
     encode(&proof)
+}
+
+async fn serve_accounts(State(server): SharedServer, body: Bytes) -> Vec<u8> {
+    let (state, request) = (server.lock_chain(), decode::<tilbury_api::AccountsRequest>(&body).unwrap());
+    let header = HeaderProof::Finality(state.prove_block(state.get_finalized_height()));
+    let paths = request.addresses.into_iter().map(|address| state.prove_account(address).path).collect();
+    encode(&tilbury_api::AccountsProof { header, paths })
 }
 
 async fn serve_governance(State(server): SharedServer) -> Result<Vec<u8>, axum::http::StatusCode> {

@@ -88,7 +88,7 @@ impl QueryClient {
 
     async fn search_hold(&mut self, id: HoldId, accepts_recent: bool) -> Result<Search<HoldState>, ClientError> {
         let (mut present, mut end_search) = (self.start_present_query(), None);
-        loop {
+        let scope = loop {
             let (open_state, block) = self.fetch_open_hold(id).await?;
             let scope = SearchScope::Retained { last_height: get_parent_height(&block) };
             match open_state {
@@ -109,10 +109,18 @@ impl QueryClient {
                     return self.check_usable().map(|()| Search::Found(state));
                 }
                 is_present = present.accept_block(self, &block) => if is_present? {
-                    return self.find_ended_hold(id, scope).await;
+                    break scope;
                 }
             }
+        };
+        let search = self.find_ended_hold(id, scope).await?;
+        // A restricted gateway refuses another customer's open hold as it refuses an absent one, but not its terms receipt.
+        if let Search::Absent(_) = search
+            && let Search::Unknown(failures) = self.find_receipt(&id.to_terms_id(), scope).await?
+        {
+            return Ok(Search::Unknown(failures));
         }
+        Ok(search)
     }
 
     async fn find_ended_hold(&mut self, id: HoldId, scope: SearchScope) -> Result<Search<HoldState>, ClientError> {

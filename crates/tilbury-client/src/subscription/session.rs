@@ -252,6 +252,12 @@ impl Session {
     }
 
     fn create_stall_monitor(&self, stale_height: Height) -> Box<StallMonitor> {
-        Box::new(StallMonitor::new(self.pool.clone(), self.gateway_index, stale_height, self.config.response_timeout))
+        Box::new(StallMonitor::new(
+            self.pool.clone(),
+            self.gateway_index,
+            stale_height,
+            self.config.response_timeout,
+            self.config.audit_interval,
+        ))
     }
 }

@@ -1,51 +1,80 @@
 //! The search for a gateway that is ahead of a stale one.
 //!
 //! In a stall of the chain, every terminal finds its gateway stale at the same time. Each keeps its connection, so that
-//! it receives the first final block at once, and asks one other gateway at a time for its status, with backoff.
+//! it receives the first final block at once, and asks each gateway for its status, with backoff.
 
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use backon::ExponentialBackoff;
-use futures_util::FutureExt;
+use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
 use tilbury_types::Height;
 use tokio::time::sleep;
 
 use crate::gateway::{GatewayPool, create_backoff, is_ahead, limit_response_time};
 
-/// Range of the delay between two probes, before jitter.
+/// Range of the delay between two probes of one gateway, before jitter, for each gateway of the pool.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(500);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(8);
+
+/// It yields a gateway's index, the delays of its next probes, and its claimed height, which is zero if it is unusable.
+type Probe = BoxFuture<'static, (usize, ExponentialBackoff, Height)>;
 
 pub(super) struct StallMonitor {
     pool: GatewayPool,
     /// The finalized height that the stale gateway has shown.
     stale_height: Height,
-    /// The gateway of the latest probe. The stale gateway's own URL is probed too, because it can be a load balancer.
-    probe_index: usize,
-    probe: BoxFuture<'static, Height>,
+    /// One for each gateway. The stale gateway's own URL is probed too, because it can be a load balancer.
+    probes: FuturesUnordered<Probe>,
     probe_timeout: Duration,
-    backoff: ExponentialBackoff,
     /// The index and the claimed height of a gateway that was ahead.
     leader: Option<(usize, Height)>,
 }
 
 impl StallMonitor {
-    pub(super) fn new(pool: GatewayPool, stale_index: usize, stale_height: Height, probe_timeout: Duration) -> Self {
-        let probe_index = stale_index + 1;
-        let probe = start_probe(&pool, probe_index, Duration::ZERO, probe_timeout);
-        let backoff = create_backoff(MIN_PROBE_DELAY, MAX_PROBE_DELAY);
-        Self { pool, stale_height, probe_index, probe, probe_timeout, backoff, leader: None }
+    /// Creates a monitor that probes each gateway at least once per `audit_interval`.
+    pub(super) fn new(
+        pool: GatewayPool,
+        stale_index: usize,
+        stale_height: Height,
+        probe_timeout: Duration,
+        audit_interval: Option<Duration>,
+    ) -> Self {
+        let gateway_count = pool.get_gateways().len();
+        // Jitter doubles a delay at most.
+        let max_delay = audit_interval.map_or(Duration::MAX, |interval| interval / 2);
+        let max_delay = max_delay.clamp(MIN_PROBE_DELAY, MAX_PROBE_DELAY * gateway_count as u32);
+        let min_delay = max_delay.min(MIN_PROBE_DELAY * gateway_count as u32);
+        let monitor = Self { pool, stale_height, probes: FuturesUnordered::new(), probe_timeout, leader: None };
+        for offset in 0..gateway_count {
+            let (index, delay) =
+                ((stale_index + 1 + offset) % gateway_count, min_delay.min(MIN_PROBE_DELAY * offset as u32));
+            monitor.start_probe(index, delay, create_backoff(min_delay, max_delay));
+        }
+        monitor
+    }
+
+    fn start_probe(&self, index: usize, delay: Duration, backoff: ExponentialBackoff) {
+        let (gateway, timeout) = (self.pool.get_gateway(index).clone(), self.probe_timeout);
+        self.probes.push(Box::pin(async move {
+            sleep(delay).await;
+            let status = limit_response_time(timeout, gateway.probe_status()).await.ok();
+            (
+                index,
+                backoff,
+                status.filter(|status| status.is_caught_up).map_or(Height(0), |status| status.finalized_height),
+            )
+        }));
     }
 
     /// Is ready whenever a gateway claims to be ahead of the stale one.
     pub(super) fn poll_leader(&mut self, context: &mut Context<'_>) -> Poll<()> {
         loop {
-            let (height, index) = (ready!(self.probe.poll_unpin(context)), self.probe_index);
-            self.probe_index += 1;
-            let delay = self.backoff.next().unwrap_or(MAX_PROBE_DELAY);
-            self.probe = start_probe(&self.pool, self.probe_index, delay, self.probe_timeout);
+            let (index, mut backoff, height) =
+                ready!(self.probes.poll_next_unpin(context)).expect("each probe starts the next");
+            self.start_probe(index, backoff.next().unwrap_or(MAX_PROBE_DELAY), backoff);
             if is_ahead(height, self.stale_height) {
                 self.leader = Some((index, height));
                 return Poll::Ready(());
@@ -58,14 +87,4 @@ impl StallMonitor {
         self.stale_height = height;
         self.leader.take().filter(|(_, leader_height)| is_ahead(*leader_height, height)).map(|(index, _)| index)
     }
-}
-
-/// Returns the finalized height that the gateway at `index` claims after `delay`, or zero if it is unusable.
-fn start_probe(pool: &GatewayPool, index: usize, delay: Duration, timeout: Duration) -> BoxFuture<'static, Height> {
-    let gateway = pool.get_gateway(index).clone();
-    Box::pin(async move {
-        sleep(delay).await;
-        let status = limit_response_time(timeout, gateway.probe_status()).await.ok();
-        status.filter(|status| status.is_caught_up).map_or(Height(0), |status| status.finalized_height)
-    })
 }

@@ -96,3 +96,18 @@ async fn silent_gateway_holds_no_query_and_no_check_before_a_submission() {
         assert!(matches!(search, Ok(Search::Absent(_))), "{search:?}");
     }
 }
+
+/// A probe of the second gateway outlasts the test.
+#[tokio::test]
+async fn stalled_subscription_probes_each_gateway_without_waiting_for_another() {
+    let stalled_chain = MockChain::new();
+    let chain = stalled_chain.create_fork();
+    chain.execute_transfers([build_transfer(1, "")]);
+    let gateways = [(&stalled_chain, Fault::None), (&stalled_chain, Fault::Hung), (&chain, Fault::None)]
+        .map(|(chain, fault)| MockGateway::start(chain, fault));
+    let config =
+        SubscriptionConfig { response_timeout: 2 * TEST_TIMEOUT, silence_timeout: TEST_TIMEOUT, ..Default::default() };
+    let mut subscription = subscribe_lane(create_pool(&gateways), chain.create_client(), 1, config);
+    limit_time(async { while !matches!(subscription.receive_event().await.unwrap().kind, EventKind::Receipts(_)) {} })
+        .await;
+}

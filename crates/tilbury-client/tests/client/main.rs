@@ -7,6 +7,7 @@ mod denials;
 mod failover;
 mod hedging;
 mod load_balancers;
+mod multiplexing;
 mod payment_request;
 mod present_state;
 mod query_model;

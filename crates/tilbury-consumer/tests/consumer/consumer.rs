@@ -1,5 +1,6 @@
 mod acceptance;
 mod forks;
+mod lagging_gateways;
 mod links;
 mod migrations;
 mod recovery;

@@ -22,7 +22,8 @@ pub struct MultiplexedConfig {
     /// See [`SubscriptionConfig::max_staleness`].
     pub max_staleness: Duration,
     /// Time in which every account is audited once, and so in which a withholding gateway is replaced. An account's
-    /// audit takes about 1 KB, and a gateway answers at most 2,560 per second.
+    /// audit takes about 1 KB, and a gateway answers at most 2,560 per second. Without WebSockets, receipts arrive with
+    /// these audits.
     pub audit_interval: Duration,
 }
 

@@ -3,12 +3,14 @@
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
 use itertools::Itertools;
-use tilbury_api::{MAX_RESPONSE_BODY_SIZE, MAX_STREAM_CHANGE_COUNT, MultiplexedQuery, MultiplexedRequest};
+use tilbury_api::{MAX_RESPONSE_BODY_SIZE, MAX_STREAM_CHANGE_COUNT, MultiplexedQuery, MultiplexedRequest, StreamTable};
 use tilbury_light::{LightClient, VerifiedHeader};
-use tilbury_types::{ChainParameters, encode};
+use tilbury_types::{Address, ChainParameters, encode};
 
 use super::MultiplexedConfig;
+use super::polling::PollingConnection;
 use crate::gateway::{GatewaySelector, SocketLimits, check_age, limit_response_time};
 use crate::subscription::audit::AuditSchedule;
 use crate::subscription::stall::StallMonitor;
@@ -17,8 +19,13 @@ use crate::{GatewayError, get_unix_time_ms};
 
 const SOCKET_LIMITS: SocketLimits = SocketLimits { buffer_size: 256 << 10, max_message_size: MAX_RESPONSE_BODY_SIZE };
 
+enum Transport {
+    WebSocket(Box<WebSocketConnection>),
+    Polling(Box<PollingConnection>),
+}
+
 pub(super) struct Connection {
-    pub(super) socket: WebSocketConnection,
+    transport: Transport,
     pub(super) audits: AuditSchedule,
     pub(super) start_time_ms: u64,
     response_timeout: Duration,
@@ -46,13 +53,20 @@ impl Connection {
         async move {
             let (gateway, path) = (attempt.await, query.to_path_and_query());
             let websocket =
-                limit_response_time(response_timeout, gateway.require_websocket(&path, chain_id, SOCKET_LIMITS))
-                    .await?;
+                limit_response_time(response_timeout, gateway.open_websocket(&path, chain_id, SOCKET_LIMITS)).await?;
             let mut audits = AuditSchedule::new(None);
             audits.request_audit(Duration::ZERO);
-            let socket = WebSocketConnection::new(websocket, response_timeout, silence_timeout);
+            let transport = match websocket {
+                Some(socket) => {
+                    Transport::WebSocket(WebSocketConnection::new(socket, response_timeout, silence_timeout).into())
+                }
+                None => {
+                    gateway.check_chain(chain_id, response_timeout).await?;
+                    Transport::Polling(PollingConnection::new(gateway, response_timeout).into())
+                }
+            };
             let start_time_ms = get_unix_time_ms();
-            Ok(Self { socket, audits, start_time_ms, response_timeout, stall_monitor: None, successor_index: None })
+            Ok(Self { transport, audits, start_time_ms, response_timeout, stall_monitor: None, successor_index: None })
         }
     }
 
@@ -62,8 +76,29 @@ impl Connection {
         changes: impl IntoIterator<Item = T>,
         build_request: fn(Vec<T>) -> MultiplexedRequest,
     ) {
+        let Transport::WebSocket(socket) = &mut self.transport else { return };
         for chunk in &changes.into_iter().chunks(MAX_STREAM_CHANGE_COUNT) {
-            self.socket.queue_message(encode(&build_request(chunk.collect())));
+            socket.queue_message(encode(&build_request(chunk.collect())));
+        }
+    }
+
+    pub(super) fn send_audit(&mut self, addresses: Vec<Address>) {
+        match &mut self.transport {
+            Transport::WebSocket(socket) => socket.queue_message(encode(&MultiplexedRequest::Audit(addresses))),
+            Transport::Polling(connection) => connection.request_audit(addresses),
+        }
+    }
+
+    /// Polls for the next message. `light_client` and `table` reflect all earlier messages.
+    pub(super) fn poll_message(
+        &mut self,
+        context: &mut Context<'_>,
+        light_client: &LightClient,
+        table: &StreamTable,
+    ) -> Poll<Result<Bytes, GatewayError>> {
+        match &mut self.transport {
+            Transport::WebSocket(socket) => socket.poll_message(context),
+            Transport::Polling(connection) => connection.poll_message(context, light_client, table),
         }
     }
 
@@ -85,16 +120,22 @@ impl Connection {
         block: &VerifiedHeader,
         parameters: &ChainParameters,
         selector: &GatewaySelector,
-        max_staleness: Duration,
+        config: &MultiplexedConfig,
     ) -> Result<Option<GatewayError>, GatewayError> {
         let age_ms = get_unix_time_ms().saturating_sub(block.get_timestamp_ms());
-        let Err(error) = check_age(parameters, age_ms, max_staleness) else {
+        let Err(error) = check_age(parameters, age_ms, config.max_staleness) else {
             self.stall_monitor = None;
             return Ok(None);
         };
         let Some(monitor) = &mut self.stall_monitor else {
             let (pool, index) = (selector.get_pool().clone(), selector.get_gateway_index());
-            self.stall_monitor = Some(StallMonitor::new(pool, index, block.get_height(), self.response_timeout));
+            self.stall_monitor = Some(StallMonitor::new(
+                pool,
+                index,
+                block.get_height(),
+                self.response_timeout,
+                Some(config.audit_interval),
+            ));
             return Ok(Some(error));
         };
         self.successor_index = monitor.record_stale_audit(block.get_height());

@@ -7,6 +7,7 @@ mod audit_round;
 mod config;
 mod connection;
 mod event;
+mod polling;
 mod recovery;
 
 use std::collections::VecDeque;
@@ -19,7 +20,7 @@ use tilbury_api::{
     StreamStart, StreamTable,
 };
 use tilbury_light::{LightClient, Settings};
-use tilbury_types::{decode, encode};
+use tilbury_types::decode;
 use tokio::time::Instant;
 
 use self::audit_round::AuditRound;
@@ -197,10 +198,9 @@ impl MultiplexedSubscription {
             }
             State::Connected(connection) => {
                 while connection.poll_audit(context, self.light_client.get_parameters())?.is_ready() {
-                    let request = MultiplexedRequest::Audit(self.audit_round.start_batch(&self.table));
-                    connection.socket.queue_message(encode(&request));
+                    connection.send_audit(self.audit_round.start_batch(&self.table));
                 }
-                let message = ready!(connection.socket.poll_message(context))?;
+                let message = ready!(connection.poll_message(context, &self.light_client, &self.table))?;
                 return Poll::Ready(match MultiplexedReply::matches_tag(&message) {
                     true => self.handle_reply(decode(&message).map_err(GatewayError::from)?),
                     false => self.handle_message(decode(&message).map_err(GatewayError::from)?, message.len()),
@@ -246,7 +246,7 @@ impl MultiplexedSubscription {
         let block = self.audit_round.verify_answer(&proof, &mut self.light_client, &self.table, is_recovering)?;
         connection.audits.request_audit(self.audit_round.get_batch_interval(self.config.audit_interval));
         let parameters = self.light_client.get_parameters();
-        let stall = connection.check_progress(&block, parameters, &self.selector, self.config.max_staleness)?;
+        let stall = connection.check_progress(&block, parameters, &self.selector, &self.config)?;
         self.selector.record_success();
         Ok(stall.map(MultiplexedEvent::Stalled))
     }
