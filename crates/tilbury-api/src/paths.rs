@@ -80,6 +80,9 @@ pub const RECEIPT_EXPORT: &str = "/v1/receipts";
 /// `GET`: the newest binary `tilbury_light::CheckpointFile` that `operator` has signed. `POST` publishes one.
 pub const CHECKPOINT: &str = "/v1/checkpoints/{operator}";
 
+/// `POST`: a binary `tilbury_terminal::position::SignedPosition` yields a binary `PositionReply`.
+pub const POSITIONS: &str = "/v1/positions";
+
 /// `GET`: status 200 if [`crate::Status::is_ready`], and a refusal otherwise.
 pub const READINESS: &str = "/ready";
 /// `GET`: the OpenAPI document.

@@ -131,6 +131,15 @@ pub(crate) fn describe_refusal(error: &ApiError) -> String {
 }
 
 impl ClientError {
+    /// For [`Self::NoCheckpoint`], returns the error of a gateway that has not answered, and so can have a usable file.
+    pub fn find_temporary_checkpoint_error(&self) -> Option<&GatewayError> {
+        let Self::NoCheckpoint { failures, .. } = self else { return None };
+        failures
+            .iter()
+            .map(|(_, error)| error)
+            .find(|error| !error.is_missing_item() && **error != GatewayError::HttpStatus(404))
+    }
+
     /// Returns whether no gateway has served the request, and one has answered that the client's access token does not
     /// permit it.
     pub fn is_forbidden(&self) -> bool {
@@ -330,6 +339,40 @@ pub enum PositionError {
         /// The lane's proven counter.
         proven_count: u64,
         /// The consumer's next sequence number.
+        next_sequence: u64,
+    },
+    /// A gateway has a position that another copy of this database has signed.
+    #[error(
+        "this database was rolled back or cloned: a gateway proves that another copy of it has run, and may have processed \
+         the payments up to #{}. Stop that copy if it still exists, and pass --first-sequence {next_sequence} to continue \
+         after them",
+        next_sequence - 1
+    )]
+    Superseded {
+        /// The first payment that the other copy had not processed.
+        next_sequence: u64,
+    },
+    /// The database is new, and a gateway claims to know another consumer of its lane.
+    #[error(
+        "this database is new, and a gateway knows another consumer of lane {0}. Both would act on each payment, so pass an \
+         unused --lane. If the other one has stopped for good, pass --first-sequence with the first payment that it has not \
+         processed, which is 1 if it has processed none"
+    )]
+    OtherConsumer(tilbury_types::Lane),
+    /// A process on this machine holds the lock of the lane.
+    #[error("another consumer of this lane is running on this machine, and holds {}; stop it first", .0.display())]
+    LaneInUse(PathBuf),
+    /// A sink has taken over the lane.
+    #[error(
+        "a sink has taken over this lane: {} shows payouts up to payment #{}. To leave the sink, stop all its bridges, delete \
+         that file, and start a new database with --first-sequence",
+        marker_path.display(),
+        next_sequence - 1
+    )]
+    TakenOver {
+        /// The sink's marker.
+        marker_path: PathBuf,
+        /// The sink's cursor when this machine last read it.
         next_sequence: u64,
     },
     /// No gap starts at this sequence number.

@@ -28,7 +28,7 @@ pub struct Bridge;
 
 impl Bridge {
     /// Stores in `marker_directory` that a sink has every payment of `lane_id` below `next_sequence`. A bridge's database
-    /// with [that directory](crate::ConsumerDatabase::open_with_marker_directory) then refuses a start that would repeat one.
+    /// with [that directory](crate::ConsumerDatabase::open_with_marker_directory) then processes no further payment.
     ///
     /// # Errors
     /// Returns the system's error if `marker_directory` is not writable.
@@ -37,7 +37,7 @@ impl Bridge {
         lane_id: crate::LaneId,
         next_sequence: u64,
     ) -> std::io::Result<()> {
-        crate::consumer::write_sink_marker(marker_directory, lane_id, Self::ROLE, next_sequence)
+        crate::SinkMarker::new(marker_directory, lane_id).write_position(next_sequence)
     }
 
     /// Returns the partner ledger in the database at `path`, in order of address and asset. The bridge can be running.

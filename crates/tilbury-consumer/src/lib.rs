@@ -24,8 +24,9 @@ mod webhook;
 pub use bridge::{Bridge, PartnerBalance};
 pub use consumer::{
     AssetTotals, Completeness, Consumer, ConsumerDatabase, ConsumerSetup, Demand, Outcome, Payment, PaymentFilter,
-    PaymentHandler, PaymentRecord, Refund, RepeatRule, Total, add_to_checksum, prune_payment_records,
-    read_consumer_role, read_gaps, read_payment_records, read_pruned_ranges, read_skipped_ranges,
+    PaymentHandler, PaymentRecord, Refund, RepeatRule, SinkMarker, Total, add_to_checksum, prune_payment_records,
+    read_abandoned_records, read_consumer_role, read_gaps, read_payment_records, read_pruned_ranges,
+    read_skipped_ranges,
 };
 pub use replaced_keys::is_operator_key_replaced;
 pub use rusqlite;
@@ -34,4 +35,10 @@ pub use sink::PostgresLedger;
 pub use sink::{LaneId, PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup};
 pub use state_path::{open_state_store, read_light_client};
 pub use terminal::{Checkout, Invoice, InvoiceState, InvoiceStatus, Terminal, generate_reference};
-pub use webhook::{HoldWebhook, Webhook, WebhookError};
+pub use webhook::{HoldWebhook, NoticeRecord, Webhook, WebhookError};
+
+/// Returns the message of `error`, followed by those of its sources.
+fn describe_error(error: &dyn std::error::Error) -> String {
+    let messages = std::iter::successors(Some(error), |error| error.source()).map(ToString::to_string);
+    messages.collect::<Vec<_>>().join(": ")
+}

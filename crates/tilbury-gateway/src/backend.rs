@@ -8,6 +8,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use tilbury_api::{ReceiptStream, Refusal, Status};
 use tilbury_light::CatchUpPage;
+use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::state::StatePath;
 use tilbury_types::{Address, AncestryProof, FinalityProof, HandoffProof, Height, PaymentProof, Term, Transaction};
 
@@ -70,6 +71,9 @@ pub(crate) trait Backend: Send + Sync {
 
     /// Passes `transactions` towards the validators, and returns the refused ones in ascending order of index.
     async fn submit_transactions(&self, transactions: Vec<Transaction>) -> Result<Vec<Refusal>>;
+
+    /// Stores a consumer's position, and returns its latest one.
+    async fn exchange_position(&self, signed: SignedPosition) -> Result<PositionReply>;
 
     /// Answers a `request` whose `handler` needs a node.
     async fn serve_node_request(self: Arc<Self>, request: Request, handler: Next) -> Result<Response>;

@@ -22,6 +22,7 @@ use crate::config::ServerConfig;
 use crate::limits::Limits;
 use crate::node_backend::NodeBackend;
 use crate::node_events::consume_events;
+use crate::position_store::PositionStore;
 use crate::prover::{ProofCaches, Prover, check_heights};
 use crate::push::{Dispatcher, SubscriberRegistry};
 use crate::read_queues::ReadQueues;
@@ -251,6 +252,8 @@ impl Gateway {
             chain_id,
             prover: Arc::new(prover),
             checkpoints: self.checkpoints.clone(),
+            positions: PositionStore::start(self.receipt_directory.with_file_name("positions.db"), chain_id)
+                .map_err(GatewayError::Thread)?,
             limits: limits.clone(),
             queues,
         });

@@ -33,6 +33,7 @@ mod limits;
 mod metered_stream;
 mod node_backend;
 mod node_events;
+mod position_store;
 mod prover;
 mod push;
 mod read_queue;

@@ -10,6 +10,7 @@ use tilbury_api::{ErrorCode, ReceiptStream, Refusal, Status};
 use tilbury_light::CatchUpPage;
 use tilbury_node::SubmitError;
 use tilbury_storage::HistoryStore;
+use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::state::StatePath;
 use tilbury_types::{Address, AncestryProof, ChainId, FinalityProof, Genesis, HandoffProof, Height, Term, Transaction};
 
@@ -17,6 +18,7 @@ use crate::backend::{Backend, BacklogPage};
 use crate::checkpoint_store::CheckpointStore;
 use crate::failure::{Failure, Result};
 use crate::limits::Limits;
+use crate::position_store::PositionStore;
 use crate::prover::{Prover, StreamPage, build_payment_proof};
 use crate::read_queues::ReadQueues;
 
@@ -25,6 +27,7 @@ pub(crate) struct NodeBackend {
     pub(crate) chain_id: ChainId,
     pub(crate) prover: Arc<Prover>,
     pub(crate) checkpoints: Arc<CheckpointStore>,
+    pub(crate) positions: Arc<PositionStore>,
     pub(crate) limits: Arc<Limits>,
     pub(crate) queues: Arc<ReadQueues>,
 }
@@ -122,6 +125,10 @@ impl Backend for NodeBackend {
             Some(Refusal { index, error: Failure::from(result.err()?).0 })
         };
         Ok((0..).zip(self.prover.node.submit(transactions).await).filter_map(to_refusal).collect())
+    }
+
+    async fn exchange_position(&self, signed: SignedPosition) -> Result<PositionReply> {
+        self.positions.exchange_position(signed).await
     }
 
     async fn serve_node_request(self: Arc<Self>, mut request: Request, handler: Next) -> Result<Response> {

@@ -9,6 +9,8 @@ use crate::audit::AuditRecord;
 
 /// The reason for parking a payment whose invoice another payment has settled.
 pub const ALREADY_PAID_REASON: &str = "invoice_already_paid";
+/// The reason for parking a payment whose invoice a lost database may have settled or cancelled.
+pub const POSSIBLY_PAID_REASON: &str = "invoice_possibly_paid";
 
 /// An amount of an asset. `A` is the driver's identifier of an asset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -126,6 +128,9 @@ impl<A: PartialEq> IncomingPayment<A> {
             Phase::Open if is_late => Some("invoice_expired"),
             Phase::Open if price.asset != self.value.asset => Some("wrong_asset"),
             Phase::Open if price.base_units != self.value.base_units => Some("wrong_amount"),
+            // The holder chooses the reference, and the merchant has captured the hold in return for something else.
+            Phase::Open if self.is_capture => Some("capture_names_invoice"),
+            Phase::Open if lifetime.first_sequence == 0 => Some(POSSIBLY_PAID_REASON),
             Phase::Open => None,
         }
     }

@@ -13,5 +13,6 @@ pub mod clock;
 pub mod gaps;
 pub mod hold;
 pub mod invoice;
+pub mod position;
 pub mod refunds;
 pub mod start;

@@ -92,3 +92,16 @@ fn acceptance_has_a_margin_above_the_later_of_both_clocks() {
         assert_eq!(record.compute_later_block_time_ms(START_TIME_MS), START_TIME_MS + expected_delay_ms);
     }
 }
+
+#[test]
+fn capture_and_payment_for_a_restored_invoice_are_parked() {
+    let price = AssetAmount { asset: 0, base_units: 5 };
+    for (is_capture, first_sequence, expected_reason) in
+        [(true, 1, "capture_names_invoice"), (false, 0, "invoice_possibly_paid")]
+    {
+        let invoice =
+            NamedInvoice { price, phase: Phase::Open, lifetime: Lifetime { first_sequence, expiry_ms: None } };
+        let payment = IncomingPayment { value: price, timestamp_ms: 0, has_invoice_reference: true, is_capture };
+        assert_eq!(payment.find_parked_reason(Some(&invoice)), Some(expected_reason));
+    }
+}

@@ -123,6 +123,8 @@ pub enum Domain {
     AccessGrant = 61,
     /// An account's consent that a customer of a gateway's operator reads it.
     ReadConsent = 62,
+    /// The position that a terminal or bridge leaves with its gateways.
+    ConsumerPosition = 70,
     /// The receipt ID from which a hold's ID is derived.
     HoldId = 48,
     /// A requested hold.

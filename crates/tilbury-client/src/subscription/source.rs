@@ -212,11 +212,8 @@ impl Source {
 
 pub(super) async fn start_from_checkpoint(mut client: Box<QueryClient>) -> Recovered {
     let result = client.import_checkpoint().await.map(|()| vec![EventKind::Advanced]);
-    // A gateway that has not answered can have a usable file.
-    let is_temporary = |error: &&GatewayError| !error.is_missing_item() && **error != GatewayError::HttpStatus(404);
     let result = result.map_err(|error| {
-        let ClientError::NoCheckpoint { failures, .. } = &error else { return Failure::Client(error) };
-        let temporary_error = failures.iter().map(|(_, error)| error).find(is_temporary).cloned();
+        let temporary_error = error.find_temporary_checkpoint_error().cloned();
         temporary_error.map_or(Failure::Client(error), Failure::Gateway)
     });
     (client, result)

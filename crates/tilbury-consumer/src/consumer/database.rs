@@ -9,12 +9,12 @@ use tilbury_light::{LightClient, Settings};
 use tilbury_types::{Address, Lane};
 
 use super::audit_record::read_audit_record;
-use super::effects::{check_checksum, record_unknown_acceptances};
+use super::effects::check_checksum;
 use super::payment::PaymentHandler;
 use super::position::decision::{StartAction, StartDecision, StartRequest};
-use super::position::identity::{record_identity, record_successors};
+use super::position::identity::{bind_to_file, record_identity, record_lost_effects, record_successors};
 use super::position::marker::MarkerFiles;
-use super::position::{Progress, StoredPosition};
+use super::position::{Progress, StoredPosition, published};
 use super::ranges::{self, MISSING, Range, SKIPPED};
 use super::refunds;
 use super::schema::{check_role, has_invoices, read_lane_id, read_light_client, write_light_client};
@@ -90,14 +90,13 @@ impl ConsumerDatabase {
             Err(StorageError::Io { .. } | StorageError::Corrupt(_)) => {}
             result => upgrade_database(&result?, path)?,
         }
-        let mut is_new = false;
         let connection = Database::open_or_create(path, &FORMAT, |database| {
-            is_new = true;
             database.execute_batch(H::SCHEMA)?;
             let ConsumerSetup { light_client, address, lane, .. } = setup;
             let insert = "INSERT INTO consumer (role, address, lane, next_sequence, light_client, is_confirmed) \
                           VALUES (?, ?, ?, 1, ?, FALSE)";
-            Ok(database.execute(insert, params![H::ROLE, address.0, lane.0, light_client.to_bytes()]).map(drop)?)
+            database.execute(insert, params![H::ROLE, address.0, lane.0, light_client.to_bytes()])?;
+            bind_to_file(database, path).map(drop)
         })?;
         connection.check_pages()?;
         let (LaneId { address, lane, .. }, markers) =
@@ -123,7 +122,7 @@ impl ConsumerDatabase {
         }
         check_checksum::<H>(&transaction)?;
         // This commit also syncs a file that was copied or restored.
-        let is_copy = record_identity(&transaction, path)? && !is_new;
+        let is_copy = record_identity(&transaction, path)?;
         // The previous process can have had another `marker_directory`.
         let previous_markers = database.markers.read_own_markers()?;
         let directory = marker_directory.map(std::path::absolute).transpose().map_err(StorageError::from_io(path))?;
@@ -131,6 +130,8 @@ impl ConsumerDatabase {
         transaction.execute("UPDATE consumer SET marker_directory = ?", [directory_bytes])?;
         database.markers = MarkerFiles::locate_files(&transaction, path)?;
         database.markers.prepare_directory()?;
+        database.markers.check_takeover()?;
+        published::check_first_sequence(&transaction, setup.first_sequence)?;
         let has_history = is_copy
             || ranges::read_next_sequence(&transaction)? > 1
             || read_audit_record(&transaction)?.block_time_ms > 0;
@@ -144,7 +145,7 @@ impl ConsumerDatabase {
         })?;
         record_successors(&transaction, &evidence)?;
         let previous_start = ranges::read_first_unprocessed_sequence(&transaction)?;
-        database.pending_skip = database.apply_decision::<H>(decision)?;
+        database.pending_skip = database.apply_decision(decision)?;
         if setup.first_sequence.is_some() {
             database.clear_undated_start()?;
         }
@@ -182,8 +183,12 @@ impl ConsumerDatabase {
     }
 
     /// Stores `decision`, and returns the payments to skip once a proof has shown them.
-    fn apply_decision<H: PaymentHandler>(&self, decision: StartDecision) -> Result<Option<Range>, StorageError> {
-        decision.adopted_progress.map_or(Ok(()), |progress| self.adopt_progress::<H>(progress))?;
+    fn apply_decision(&self, decision: StartDecision) -> Result<Option<Range>, StorageError> {
+        if let Some(marked) = decision.adopted_progress {
+            // Only the lane's latest marker shows that no invoice has ended since the backup.
+            let is_latest = marked.gaps.is_some() && decision.action == StartAction::Confirm;
+            self.adopt_progress(marked, is_latest)?;
+        }
         match decision.action {
             StartAction::Continue => {}
             StartAction::Confirm => self.mark_confirmed()?,
@@ -196,7 +201,7 @@ impl ConsumerDatabase {
     }
 
     /// Skips the payments that the lost database with the progress `marked` has processed, and takes over its gaps.
-    fn adopt_progress<H: PaymentHandler>(&self, marked: Progress) -> Result<(), StorageError> {
+    fn adopt_progress(&self, marked: Progress, is_latest: bool) -> Result<(), StorageError> {
         let (database, stored) = (&self.connection, StoredPosition::read_tables(&self.connection)?);
         database.execute("UPDATE consumer SET is_confirmed = FALSE, creation_time_ms = NULL", [])?;
         if marked.next_sequence > stored.next_sequence {
@@ -206,10 +211,10 @@ impl ConsumerDatabase {
         }
         let open_gaps = marked.gaps.filter(|_| Guard::MarkedGap.is_enabled()).unwrap_or_default();
         ranges::skip_missing_except(database, &open_gaps)?;
-        if marked.revision > stored.revision {
-            database.execute("UPDATE consumer_effects SET revision = ?", [marked.revision])?;
-            record_unknown_acceptances(database)?;
-            H::handle_start(database, 0)?;
+        database.execute("UPDATE published_position SET is_known_copy = TRUE", [])?;
+        if marked.revision > stored.revision || !is_latest {
+            database.execute("UPDATE consumer_effects SET revision = max(revision, ?)", [marked.revision])?;
+            record_lost_effects(database)?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ mod database;
 mod effects;
 #[cfg(test)]
 mod model;
+mod notices;
 mod operator_keys;
 mod payment;
 mod position;
@@ -32,15 +33,20 @@ pub(crate) use payment::list_payments;
 pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund, RepeatRule};
 pub(crate) use position::Progress;
 pub(crate) use position::identity::{bind_to_file, is_bound_to_file, read_creation_time};
-pub(crate) use position::marker::{MarkerRecord, read_marker_directory, write_sink_marker};
+pub(crate) use position::marker::{MarkerRecord, read_marker_directory};
+use position::publisher::PositionPublisher;
+pub use position::takeover::SinkMarker;
 use ranges::Range;
 pub(crate) use ranges::{
     MISSING, SKIPPED, insert_range, read_first_complete_sequence, read_first_unprocessed_sequence,
     read_last_skipped_sequence, read_ranges,
 };
 use recorder::Recorder;
-pub use records::{AssetTotals, PaymentFilter, Total, prune_payment_records, read_payment_records};
+pub use records::{
+    AssetTotals, PaymentFilter, Total, prune_payment_records, read_abandoned_records, read_payment_records,
+};
 pub(crate) use records::{read_record_page, read_refundable_payments, read_unrefunded_payments};
+pub(crate) use recovery::{has_refusal, is_abandoned};
 pub(crate) use refunds::{
     create_query_client, is_refund_of, read_next_outgoing_sequence, read_refund_gaps, restart_refund_search,
     update_refunded_flag,
@@ -55,7 +61,7 @@ use search::{Finding, HeadRequests, request_heads, search_receipts, wait_for_lat
 pub(crate) use shared_writer::{ConsumerState, commit_repeatable_write, commit_shared_write};
 use skipped::SkippedPayments;
 use tilbury_api::ReceiptStream;
-use tilbury_light::{VerifiedHeader, VerifiedReceipts};
+use tilbury_light::{LightClient, VerifiedHeader, VerifiedReceipts};
 use tilbury_types::Term;
 use tokio::time::{Instant, sleep_until};
 
@@ -77,6 +83,8 @@ enum Input {
     /// Events of the subscription, and the error that followed them.
     Group(Vec<Event>, Option<ClientError>),
     Finding(Box<Finding>),
+    /// An event of the hold notices.
+    Notice(Box<Event>),
 }
 
 /// An input, the client that has fetched the skipped payments that it can repeat, and those payments.
@@ -89,6 +97,16 @@ type DelayedInput = (Input, QueryClient, Result<SkippedPayments, ClientError>);
 pub struct Consumer<H> {
     recorder: Recorder<H>,
     subscription: Subscription,
+    pool: GatewayPool,
+    config: SubscriptionConfig,
+    publisher: PositionPublisher,
+    /// The next input, while it waits for [`Self::publisher`].
+    unpublished_input: Option<Input>,
+    /// Whether the last records can be of an abandoned fork.
+    needs_fork_check: bool,
+    follows_notices: bool,
+    /// The subscription to hold notices. It starts once the position is proven, so that the validator sets are downloaded once.
+    notices: Option<Box<Subscription>>,
     /// The term of the stored copy of the subscription's confirmed state.
     confirmed_term: Term,
     stream: ReceiptStream,
@@ -126,7 +144,7 @@ impl<H: PaymentHandler> Consumer<H> {
         database.connection.execute("UPDATE consumer SET gateway_urls = ?", [urls.join("\n")])?;
         let (recorder, next_sequence) = Recorder::new(database, handler)?;
         let config = SubscriptionConfig { skips_gaps: true, refills_gaps: true, ..config };
-        let mut subscription = Subscription::new(pool, light_client, stream, next_sequence, config);
+        let mut subscription = Subscription::new(pool.clone(), light_client, stream, next_sequence, config);
         match read_confirmed_client(&recorder.database.connection)? {
             Some(client) if client.check_usable(get_unix_time_ms()).is_ok() => {
                 subscription.set_confirmed_client(client)
@@ -135,6 +153,13 @@ impl<H: PaymentHandler> Consumer<H> {
         }
         let (deferred_error, next_demand_time) = (None, Instant::now());
         let mut consumer = Self {
+            publisher: PositionPublisher::new(&recorder.database.connection, pool.clone(), config)?,
+            needs_fork_check: recovery::needs_fork_check(&recorder.database.connection)?,
+            pool,
+            config,
+            unpublished_input: None,
+            follows_notices: false,
+            notices: None,
             recorder,
             confirmed_term: subscription.get_confirmed_client().get_term(),
             subscription,
@@ -156,6 +181,58 @@ impl<H: PaymentHandler> Consumer<H> {
     /// Makes the consumer expect a payment whatever its handler says, for a caller that waits for one itself.
     pub fn set_always_expecting(&mut self, is_always_expecting: bool) {
         (self.is_always_expecting, self.next_demand_time) = (is_always_expecting, Instant::now());
+    }
+
+    /// Makes the consumer store the notices of its lane's holds for a [`crate::HoldWebhook`].
+    pub fn follow_hold_notices(&mut self) {
+        self.follows_notices = true;
+    }
+
+    /// Stores the hold notices of all blocks below the finalized one, if the consumer follows them.
+    ///
+    /// # Errors
+    /// As [`Self::process_event`].
+    pub async fn finish_hold_notices(&mut self) -> Result<(), ClientError> {
+        self.start_notices()?;
+        let light_client = self.subscription.get_light_client();
+        let (end_height, slot_duration_ms) =
+            (light_client.get_finalized_height(), light_client.get_parameters().slot_duration_ms);
+        let mut audit_delay = Duration::ZERO;
+        while let Some(notices) = &mut self.notices {
+            notices.set_expecting(true);
+            notices.request_audit(std::mem::replace(&mut audit_delay, Duration::from_millis(slot_duration_ms)));
+            let result = notices.receive_event().await;
+            let kind = self.check_notice(result)?.kind;
+            notices::commit_notices(&self.recorder.database, &kind)?;
+            if kind.get_audit().is_some_and(|account| account.get_block().get_height() >= end_height) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn start_notices(&mut self) -> Result<(), StorageError> {
+        if self.follows_notices && self.notices.is_none() {
+            self.notices = notices::subscribe_to_notices(
+                &self.recorder.database,
+                &self.subscription,
+                self.pool.clone(),
+                self.config,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Returns the `result` of the notices' subscription, after comparing its trusted state with the lane's.
+    fn check_notice(&mut self, result: Result<Event, ClientError>) -> Result<Event, ClientError> {
+        let copy = self.notices.as_ref().map(|notices| notices.get_light_client().clone());
+        copy.map_or(Ok(()), |copy| self.compare_state(&copy)).and(result)
+    }
+
+    /// Returns whether the database is new or a copy, and no final block follows its start yet. A block's timestamp can precede
+    /// its proposal, so meanwhile a new payment can look older than the database, and stop the consumer.
+    pub fn is_starting(&self) -> bool {
+        self.recorder.is_first_start() && !self.recorder.is_position_proven()
     }
 
     /// Makes the consumer process no payment after `last_sequence`. Its subscription can pass them, and the next consumer of
@@ -198,10 +275,13 @@ impl<H: PaymentHandler> Consumer<H> {
         if let Some(error) = self.deferred_error.take() {
             return Err(error);
         }
+        if self.needs_fork_check {
+            Box::pin(self.leave_abandoned_fork()).await?;
+        }
         let delayed_input = match &mut self.delayed_input {
             Some(delayed_input) => delayed_input,
             None => {
-                let input = self.receive_input().await?;
+                let input = self.receive_published_input().await?;
                 let ranges = self.recorder.list_unexamined_ranges(&self.list_blocks(&input))?;
                 if ranges.is_empty() {
                     return self.commit_input(input);
@@ -217,6 +297,39 @@ impl<H: PaymentHandler> Consumer<H> {
         self.commit_input(input)
     }
 
+    async fn leave_abandoned_fork(&mut self) -> Result<(), ClientError> {
+        let mut client = self.subscription.create_query_client();
+        let result = recovery::leave_abandoned_fork(&mut self.recorder.database, &mut client).await;
+        self.compare_copy(&client).and(result)?;
+        if self.recorder.follow_rewind()? {
+            let (database, light_client) =
+                (&self.recorder.database.connection, self.subscription.get_light_client().clone());
+            let next_sequence = read_first_unprocessed_sequence(database).map_err(StorageError::from)?;
+            self.subscription =
+                Subscription::new(self.pool.clone(), light_client, self.stream, next_sequence, self.config);
+            self.publisher = PositionPublisher::new(database, self.pool.clone(), self.config)?;
+        }
+        self.needs_fork_check = false;
+        Ok(())
+    }
+
+    /// Returns the next input, once a gateway knows that this database processes its payments.
+    async fn receive_published_input(&mut self) -> Result<Input, ClientError> {
+        if self.unpublished_input.is_none() {
+            let input = self.receive_input().await?;
+            // No gateway may be reachable, and such an input has no effect.
+            let is_failure = |event: &Event| matches!(event.kind, EventKind::Disconnected(_));
+            if matches!(&input, Input::Group(events, _) if events.iter().all(is_failure)) {
+                return Ok(input);
+            }
+            self.unpublished_input = Some(input);
+        }
+        let next_sequence =
+            self.unpublished_input.as_ref().and_then(|it| self.recorder.find_next_sequence(&self.list_blocks(it)));
+        self.publisher.prepare_commit(&mut self.recorder.database, next_sequence).await?;
+        Ok(self.unpublished_input.take().expect("the input is stored above"))
+    }
+
     /// Returns the lane's payments in `input`.
     fn list_blocks<'a>(&self, input: &'a Input) -> Vec<&'a VerifiedReceipts> {
         let get_block =
@@ -226,6 +339,7 @@ impl<H: PaymentHandler> Consumer<H> {
             Input::Finding(finding) => {
                 finding.page.iter().flatten().filter(|_| finding.stream == self.stream).collect()
             }
+            Input::Notice(_) => Vec::new(),
         }
     }
 
@@ -246,6 +360,10 @@ impl<H: PaymentHandler> Consumer<H> {
         match input {
             Input::Group(events, error) => self.commit_group(events, error),
             Input::Finding(finding) => self.commit_finding(*finding),
+            Input::Notice(event) => {
+                notices::commit_notices(&self.recorder.database, &event.kind)?;
+                Ok((Event::new(EventKind::Advanced, event.gateway_index), Vec::new()))
+            }
         }
     }
 
@@ -284,6 +402,9 @@ impl<H: PaymentHandler> Consumer<H> {
                     self.compare_copy(&client)?;
                     self.record_later_block(result?)?;
                     return self.collect_group(Ok(event));
+                }
+                Some(result) = OptionFuture::from(self.notices.as_mut().map(|it| it.receive_event())), if !is_delaying => {
+                    return Ok(Input::Notice(self.check_notice(result)?.into()));
                 }
                 result = self.subscription.receive_event(), if !is_delaying => {
                     match result.inspect(|event| self.start_head_requests(&event.kind)) {
@@ -347,7 +468,11 @@ impl<H: PaymentHandler> Consumer<H> {
 
     /// Stores the conflict and fails, if the state of `client` is frozen or contradicts that of the subscription.
     fn compare_copy(&mut self, client: &QueryClient) -> Result<(), ClientError> {
-        let Err(error) = self.subscription.compare_copy(client.get_light_client()) else { return Ok(()) };
+        self.compare_state(client.get_light_client())
+    }
+
+    fn compare_state(&mut self, copy: &LightClient) -> Result<(), ClientError> {
+        let Err(error) = self.subscription.compare_copy(copy) else { return Ok(()) };
         self.recorder.database.save_light_client(self.subscription.get_light_client())?;
         Err(error)
     }
@@ -359,7 +484,13 @@ impl<H: PaymentHandler> Consumer<H> {
             self.subscription.request_audit(Duration::ZERO);
         }
         let (demand, chain_time_ms) = self.recorder.read_demand()?;
-        self.subscription.set_expecting(self.is_always_expecting || demand.is_expecting);
+        self.publisher.poll_gateways(&self.recorder.database.connection)?;
+        if self.recorder.is_position_proven() {
+            self.start_notices()?;
+        }
+        for subscription in self.notices.as_deref_mut().into_iter().chain([&mut self.subscription]) {
+            subscription.set_expecting(self.is_always_expecting || demand.is_expecting);
+        }
         // The first block after a deadline is final between one and three slots later. Audits get rarer if it is not.
         let slot_duration_ms = self.subscription.get_light_client().get_parameters().slot_duration_ms;
         if let Some(overdue_ms) = demand.deadline_ms.and_then(|it| chain_time_ms.checked_sub(it + slot_duration_ms)) {
@@ -475,6 +606,8 @@ impl<H: PaymentHandler> Consumer<H> {
         stream: ReceiptStream,
         ranges: Vec<Range>,
     ) -> Option<BoxFuture<'static, Finding>> {
+        // Each audit adds a range of outgoing receipts, and each request has its own cross-check.
+        let ranges = if stream == self.stream { ranges } else { ranges::join_adjacent_ranges(&ranges) };
         let min_gateway_count = self.subscription.get_min_gateway_count();
         (!ranges.is_empty()).then(|| search_receipts(client, stream, ranges, min_gateway_count).boxed())
     }

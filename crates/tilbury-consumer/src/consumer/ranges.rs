@@ -39,6 +39,11 @@ pub(super) fn intersect_ranges(first: &Range, second: &Range) -> Range {
     *first.start().max(second.start())..=*first.end().min(second.end())
 }
 
+pub(super) fn join_adjacent_ranges(ranges: &[Range]) -> Vec<Range> {
+    let runs = ranges.chunk_by(|earlier, later| earlier.end() + 1 == *later.start());
+    runs.map(|run| *run[0].start()..=*run[run.len() - 1].end()).collect()
+}
+
 /// Returns the ranges with `status`, in ascending order.
 pub(crate) fn read_ranges(database: &Connection, status: &str) -> rusqlite::Result<Vec<Range>> {
     let query = "SELECT first_sequence, last_sequence FROM gaps WHERE status = ? ORDER BY 1";

@@ -8,7 +8,7 @@ use rusqlite::params;
 use tilbury_light::{LightClient, VerifiedAccount, VerifiedHeader, VerifiedReceipts};
 use tilbury_terminal::audit::AuditRecord;
 use tilbury_terminal::clock::{AuditAge, MIN_CLOCK_OFFSET_MS};
-use tilbury_types::{Height, Receipt, encode};
+use tilbury_types::{Height, ShortBytes, encode};
 
 use super::audit_record::{read_audit_record, read_pending_request, write_audit_record};
 use super::chain_clock::ChainClock;
@@ -16,10 +16,10 @@ use super::database::{ConsumerDatabase, Origin};
 use super::payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, list_payments};
 use super::position::identity::mark_as_copy;
 use super::ranges::{self, MISSING, Range, SKIPPED, intersect_ranges};
-use super::refunds;
 use super::schema::check_role;
 use super::skipped::SkippedPayments;
 use super::start::{FirstStart, Start};
+use super::{recovery, refunds};
 use crate::add_to_checksum;
 use crate::guard::Guard;
 use tilbury_client::database::begin_write;
@@ -83,6 +83,20 @@ impl<H: PaymentHandler> Recorder<H> {
             window: next_sequence..=u64::MAX,
         };
         Ok((recorder, first_requested))
+    }
+
+    /// Follows a rewind of the database, which precedes every commit of this process. Returns whether the position has changed.
+    pub(super) fn follow_rewind(&mut self) -> Result<bool, StorageError> {
+        let next_sequence = ranges::read_first_unprocessed_sequence(&self.database.connection)?;
+        let has_changed = next_sequence != *self.window.start();
+        self.unproven_start.iter_mut().for_each(|start| start.next_sequence = next_sequence);
+        self.window = next_sequence..=*self.window.end();
+        Ok(has_changed)
+    }
+
+    /// Returns the sequence number after the last payment in `blocks` that this process may apply, if they have any payment.
+    pub(super) fn find_next_sequence(&self, blocks: &[&VerifiedReceipts]) -> Option<u64> {
+        blocks.last().map(|verified| *get_range(verified).end().min(self.window.end()) + 1)
     }
 
     /// Returns whether this process is the first of a new or copied database, and has processed no payment.
@@ -389,23 +403,29 @@ impl<H: PaymentHandler> Recorder<H> {
         let (database, block) = (&self.database.connection, verified.get_block().get_id());
         let timestamp_ms = verified.get_block().get_timestamp_ms();
         let skipped_ranges = ranges::read_ranges(database, SKIPPED)?;
-        let apply_receipt = |(payment, receipt): (Payment, &Receipt)| {
-            let outcome = match self.find_repeat_reason(&payment, &skipped_ranges)? {
-                Some(reason) => Outcome::Parked(reason.into()),
-                None => self.handler.handle_payment(database, &payment)?,
+        add_to_checksum(database, range.end() + 1 - range.start())?;
+        let (receipts, mut records) = (list_payments(verified).zip(verified.get_receipts()), Vec::new());
+        for (payment, receipt) in receipts.filter(|(payment, _)| range.contains(&payment.sequence)) {
+            let earlier_outcome = recovery::take_abandoned_outcome(database, &payment)?;
+            let is_new = earlier_outcome.is_none();
+            let (outcome, accepted_reference) = match earlier_outcome {
+                Some(earlier_outcome) => earlier_outcome,
+                None => match self.find_repeat_reason(&payment, &skipped_ranges)? {
+                    Some(reason) => (Outcome::Parked(reason.into()), None),
+                    None => (self.handler.handle_payment(database, &payment)?, None),
+                },
             };
             let parked_reason = match &outcome {
                 Outcome::Fulfilled => None,
                 Outcome::Parked(reason) => Some(reason),
             };
+            let (bytes, reference) = (encode(receipt), accepted_reference.as_ref().map(ShortBytes::as_slice));
             let values =
-                params![payment.sequence, block.height.0, block.hash.0, encode(receipt), parked_reason, timestamp_ms];
-            database.prepare_cached("INSERT INTO payments VALUES (?, ?, ?, ?, ?, ?, NULL, FALSE)")?.execute(values)?;
-            Ok(PaymentRecord::new(payment, outcome))
-        };
-        add_to_checksum(database, range.end() + 1 - range.start())?;
-        let receipts = list_payments(verified).zip(verified.get_receipts());
-        receipts.filter(|(payment, _)| range.contains(&payment.sequence)).map(apply_receipt).collect()
+                params![payment.sequence, block.height.0, block.hash.0, bytes, parked_reason, timestamp_ms, reference];
+            database.prepare_cached("INSERT INTO payments VALUES (?, ?, ?, ?, ?, ?, ?, FALSE)")?.execute(values)?;
+            records.extend(is_new.then(|| PaymentRecord::new(payment, outcome)));
+        }
+        Ok(records)
     }
 
     /// Returns the reason to park `payment`, if it repeats a skipped payment, or may do so.
@@ -414,6 +434,9 @@ impl<H: PaymentHandler> Recorder<H> {
         payment: &Payment,
         skipped_ranges: &[Range],
     ) -> rusqlite::Result<Option<&'static str>> {
+        if recovery::is_possibly_processed(&self.database.connection, payment)? {
+            return Ok(Some("possibly_processed"));
+        }
         if skipped_ranges.is_empty() {
             return Ok(None);
         }

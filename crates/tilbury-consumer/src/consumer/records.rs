@@ -12,7 +12,7 @@ use tilbury_types::{Amount, AssetId, BlockId, Hash, Height, Receipt, ShortBytes,
 use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund, sum_confirmed_refunds};
 use super::ranges;
 use super::refunds::{RefundReceipts, fetch_refunds, is_refund_of, read_refunds};
-use super::schema::{open_shared_database, read_lane_id};
+use super::schema::{open_any_database, open_shared_database, read_lane_id};
 use super::{add_to_checksum, commit_shared_write};
 use crate::consumer::create_query_client;
 use crate::guard::Guard;
@@ -54,25 +54,51 @@ pub struct AssetTotals {
     pub refunded: Total,
 }
 
-fn read_record(database: &Connection, row: &Row) -> Result<PaymentRecord, StorageError> {
+const RECORD_COLUMNS: &str = "height, block_hash, receipt, parked_reason, timestamp_ms, accepted_reference";
+
+/// Returns the record in `row`, which has [`RECORD_COLUMNS`], without its refunds.
+fn read_record(row: &Row) -> Result<PaymentRecord, StorageError> {
     let block = BlockId { height: Height(row.get(0)?), hash: Hash(row.get(1)?) };
     let payment = Payment::from_receipt(&decode(&row.get::<_, Vec<u8>>(2)?)?, block, row.get(4)?);
     let accepted_reference = row.get::<_, Option<Vec<u8>>>(5)?.and_then(|bytes| ShortBytes::new(&bytes).ok());
     let payment = payment.ok_or(StorageError::Corrupt("a receipt is not a payment"))?;
     let outcome = row.get::<_, Option<String>>(3)?.map_or(Outcome::Fulfilled, Outcome::Parked);
-    let refunds = if outcome == Outcome::Fulfilled { Vec::new() } else { read_refunds(database, payment.sequence)? };
-    Ok(PaymentRecord { payment, outcome, accepted_reference, refunds })
+    Ok(PaymentRecord { payment, outcome, accepted_reference, refunds: Vec::new() })
 }
 
-fn query_records(
+pub(super) fn query_records(
     database: &Connection,
     clauses: &str,
     values: impl Params,
 ) -> Result<Vec<PaymentRecord>, StorageError> {
-    let query = format!(
-        "SELECT height, block_hash, receipt, parked_reason, timestamp_ms, accepted_reference FROM payments {clauses}"
-    );
-    database.prepare_cached(&query)?.query_and_then(values, |row| read_record(database, row))?.collect()
+    let read_with_refunds = |row: &Row| {
+        let mut record = read_record(row)?;
+        if record.outcome != Outcome::Fulfilled {
+            record.refunds = read_refunds(database, record.payment.sequence)?;
+        }
+        Ok(record)
+    };
+    let query = format!("SELECT {RECORD_COLUMNS} FROM payments {clauses}");
+    database.prepare_cached(&query)?.query_and_then(values, read_with_refunds)?.collect()
+}
+
+pub(super) fn query_abandoned_records(
+    database: &Connection,
+    clauses: &str,
+    values: impl Params,
+) -> Result<Vec<PaymentRecord>, StorageError> {
+    let query = format!("SELECT {RECORD_COLUMNS} FROM abandoned_payments {clauses}");
+    database.prepare_cached(&query)?.query_and_then(values, read_record)?.collect()
+}
+
+/// Returns the payments that the consumer at `path` has processed on an abandoned fork, and that the continuing chain has not
+/// executed so far. Their effects are not reversed.
+///
+/// # Errors
+/// Returns [`StorageError`] if `path` is not a readable database of a consumer.
+pub fn read_abandoned_records(path: &Path) -> Result<Vec<PaymentRecord>, StorageError> {
+    DatabaseReader::new(open_any_database(path)?)
+        .read_snapshot(|database| query_abandoned_records(database, "ORDER BY rowid", []))
 }
 
 /// Returns the payments that were parked and are not fully refunded, in sequence order.
@@ -120,6 +146,12 @@ pub struct PaymentFilter {
 }
 
 impl PaymentFilter {
+    /// Returns whether the filter selects `payment`.
+    pub fn is_selected(&self, payment: &Payment) -> bool {
+        let contains_payment = |period_ms: &Range<u64>| payment.timestamp_ms.is_some_and(|it| period_ms.contains(&it));
+        payment.sequence >= self.first_sequence && self.period_ms.as_ref().is_none_or(contains_payment)
+    }
+
     /// Passes each selected record of the application `H` at `path` to `visit_record`, in sequence order.
     ///
     /// # Errors
@@ -138,11 +170,7 @@ impl PaymentFilter {
                 return Err(StorageError::UnlistedPeriod { listed_since_ms }.into());
             }
         }
-        let is_selected = |record: &PaymentRecord| {
-            let contains_record =
-                |period_ms: &Range<u64>| record.payment.timestamp_ms.is_some_and(|it| period_ms.contains(&it));
-            self.period_ms.as_ref().is_none_or(contains_record)
-        };
+        let is_selected = |record: &PaymentRecord| self.is_selected(&record.payment);
         let mut next_sequence = self.first_sequence;
         loop {
             let records = reader.read_snapshot(|database| read_record_page(database, next_sequence, PAGE_LENGTH))?;

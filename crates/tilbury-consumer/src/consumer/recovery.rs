@@ -1,20 +1,158 @@
-//! What a database can no longer assume once a checkpoint has ended its freeze: it can have followed an abandoned fork.
+//! Continues a database after a checkpoint has replaced its trusted state, which can have followed an abandoned fork.
+//!
+//! The continuing chain reuses the sequence numbers of that fork. So the next consumer compares its last records with the chain,
+//! moves those of the fork to `abandoned_payments`, and continues at the first of them. A payment that both chains have executed
+//! moves back with its outcome, and has no second effect. If the fork had payments without a record, any payment up to
+//! `max_uncertain_height` can be one of them, and is parked.
 
-use rusqlite::Connection;
+use std::time::Duration;
+
+use rusqlite::{Connection, params};
+use tilbury_api::ErrorCode;
+use tilbury_client::database::begin_write;
+use tilbury_client::{ClientError, GatewayError, QueryClient, StorageError};
+use tilbury_types::{BlockId, ShortBytes};
 
 use super::effects::{record_unknown_acceptances, record_unknown_invoices};
+use super::ranges::MISSING;
+use super::records::{query_abandoned_records, query_records};
 use super::refunds::restart_refund_search;
-use super::schema::write_confirmed_client;
+use super::schema::{has_invoices, read_light_client, write_confirmed_client};
+use crate::{ConsumerDatabase, Outcome, Payment, Terminal, add_to_checksum};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Prepares `database` to continue from a checkpoint, inside an open transaction.
 pub(super) fn record_recovery(database: &Connection) -> rusqlite::Result<()> {
     write_confirmed_client(database, None)?;
-    // The continuing chain reuses the outgoing sequence numbers of the abandoned one, so the search for refunds starts again.
+    // The continuing chain reuses the outgoing sequence numbers of the abandoned one, so refunds and hold notices are read again.
     restart_refund_search(database)?;
     database.execute_batch(
-        "UPDATE refunds SET precedes_freeze = TRUE;
+        "UPDATE webhook SET next_notice_sequence = 1;
+        DELETE FROM hold_notices;
+        UPDATE refunds SET precedes_freeze = TRUE;
         UPDATE payments SET is_fully_refunded = FALSE WHERE sequence IN (SELECT payment_sequence FROM refunds);",
     )?;
     record_unknown_acceptances(database)?;
     record_unknown_invoices(database)
+}
+
+pub(super) fn needs_fork_check(database: &Connection) -> rusqlite::Result<bool> {
+    database.query_row("SELECT needs_fork_check FROM consumer", [], |row| row.get(0))
+}
+
+/// Returns whether the chain of `client` has another block at the height of `block`.
+pub(crate) async fn is_abandoned(client: &mut QueryClient, block: BlockId) -> Result<bool, ClientError> {
+    Ok(client.fetch_finality_proof(block.height).await?.get_proven_header().compute_hash() != block.hash)
+}
+
+/// Returns whether a gateway has answered the failed request with `code`.
+pub(crate) fn has_refusal(error: &ClientError, code: ErrorCode) -> bool {
+    let is_match = |error: &GatewayError| matches!(error, GatewayError::Refused(refusal) if refusal.code == code);
+    matches!(error, ClientError::Unavailable(failures) if failures.iter().any(|(_, error)| is_match(error)))
+}
+
+/// Rewinds `database` to the first payment that it has from another chain than that of `client`. It is safe to cancel.
+pub(super) async fn leave_abandoned_fork(
+    database: &mut ConsumerDatabase,
+    client: &mut QueryClient,
+) -> Result<(), ClientError> {
+    let mut abandoned_payments: Vec<Payment> = Vec::new();
+    loop {
+        let end_sequence = abandoned_payments.last().map_or(i64::MAX.cast_unsigned(), |payment| payment.sequence);
+        let clauses = "WHERE sequence < ? ORDER BY sequence DESC LIMIT 1";
+        let Some(record) = query_records(&database.connection, clauses, [end_sequence])?.pop() else { break };
+        let is_same_block = abandoned_payments.last().is_some_and(|later| later.block == record.payment.block);
+        if !is_same_block && !wait_for_comparison(client, &record.payment).await? {
+            break;
+        }
+        abandoned_payments.push(record.payment);
+    }
+    Ok(rewind_database(database, &abandoned_payments)?)
+}
+
+/// Returns whether the block of `payment` is abandoned, once a gateway shows that.
+async fn wait_for_comparison(client: &mut QueryClient, payment: &Payment) -> Result<bool, ClientError> {
+    let light_client = client.get_light_client();
+    let age_ms = light_client.get_finalized().get_timestamp_ms().saturating_sub(payment.timestamp_ms.unwrap_or(0));
+    let is_old = age_ms > light_client.get_parameters().trusting_period_ms;
+    loop {
+        match is_abandoned(client, payment.block).await {
+            // Gateways delete only headers that are older than the trusting period, and waiting would not bring them back.
+            Err(error) if is_old && has_refusal(&error, ErrorCode::Pruned) => return Ok(false),
+            Err(error @ ClientError::Unavailable(_)) => {
+                tracing::warn!(%error, "cannot tell yet whether payment #{} is from an abandoned fork", payment.sequence);
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Moves `abandoned_payments`, which are the last records in descending order, out of the lane.
+fn rewind_database(database: &mut ConsumerDatabase, abandoned_payments: &[Payment]) -> Result<(), StorageError> {
+    let transaction = begin_write(&database.connection)?;
+    transaction.execute("UPDATE consumer SET needs_fork_check = FALSE", [])?;
+    let Some(first_sequence) = abandoned_payments.last().map(|payment| payment.sequence) else {
+        return Ok(transaction.commit()?);
+    };
+    record_recovery(&transaction)?;
+    for payment in abandoned_payments.iter().rev() {
+        let insert = "INSERT INTO abandoned_payments SELECT ?, height, block_hash, receipt, parked_reason, timestamp_ms, \
+                      accepted_reference FROM payments WHERE sequence = ? RETURNING 1 + (accepted_reference IS NOT NULL)";
+        let checksum: u64 = transaction.query_row(insert, params![payment.id.0, payment.sequence], |row| row.get(0))?;
+        add_to_checksum(&transaction, checksum.wrapping_neg())?;
+    }
+    let update = "UPDATE consumer SET max_uncertain_height = ? \
+                  WHERE EXISTS (SELECT 1 FROM gaps WHERE first_sequence > ? AND status != ?)";
+    transaction
+        .execute(update, params![read_light_client(&transaction)?.get_finalized_height().0, first_sequence, MISSING])?;
+    for statement in [
+        "DELETE FROM payments WHERE sequence >= ?",
+        "DELETE FROM gaps WHERE first_sequence >= ?",
+        "DELETE FROM refunds WHERE payment_sequence >= ?",
+        "DELETE FROM unknown_acceptances WHERE sequence >= ?",
+        "UPDATE consumer SET next_sequence = ?",
+        "UPDATE webhook SET next_sequence = min(next_sequence, ?1), numeric_id_end_sequence = min(numeric_id_end_sequence, ?1)",
+    ] {
+        transaction.execute(statement, [first_sequence])?;
+    }
+    // A crash must not leave a marker ahead of the database.
+    database.markers.write_locked_progress(&transaction)?;
+    transaction.commit()?;
+    database.pending_skip = database.pending_skip.take().map(|range| first_sequence..=*range.end());
+    let last_sequence = abandoned_payments[0].sequence;
+    tracing::warn!(
+        "payments #{first_sequence} to #{last_sequence} were from an abandoned fork; `tilbury payments` lists them"
+    );
+    Ok(())
+}
+
+/// The outcome that a payment has had on an abandoned fork, and the invoice for which it was accepted there.
+pub(super) type EarlierOutcome = (Outcome, Option<ShortBytes>);
+
+/// Removes `payment` from the abandoned ones if it is among them, inside an open transaction.
+pub(super) fn take_abandoned_outcome(
+    database: &Connection,
+    payment: &Payment,
+) -> Result<Option<EarlierOutcome>, StorageError> {
+    // The ID of a payment with an idempotency key does not cover its content.
+    let Some(record) = query_abandoned_records(database, "WHERE id = ?", [payment.id.0])?
+        .into_iter()
+        .find(|record| (record.payment.sender, &record.payment.transfer) == (payment.sender, &payment.transfer))
+    else {
+        return Ok(None);
+    };
+    let delete = "DELETE FROM abandoned_payments WHERE id = ? AND block_hash = ?";
+    database.execute(delete, [payment.id.0, record.payment.block.hash.0])?;
+    add_to_checksum(database, u64::from(record.accepted_reference.is_some()))?;
+    if has_invoices(database)? {
+        Terminal::renumber_payment(database, &record, payment.sequence)?;
+    }
+    Ok(Some((record.outcome, record.accepted_reference)))
+}
+
+/// Returns whether `payment` can be one that another database has processed on an abandoned fork.
+pub(super) fn is_possibly_processed(database: &Connection, payment: &Payment) -> rusqlite::Result<bool> {
+    database.prepare_cached("SELECT 1 FROM consumer WHERE max_uncertain_height >= ?")?.exists([payment.block.height.0])
 }

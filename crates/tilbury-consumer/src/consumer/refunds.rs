@@ -168,10 +168,9 @@ pub(super) fn match_refunds(database: &Connection) -> Result<(), StorageError> {
     Ok(())
 }
 
-/// Returns whether a payment of a block after `since_ms` is parked, and neither accepted nor fully refunded.
+/// Returns whether a payment of a block after `since_ms` was parked, and is not fully refunded. An accepted one can have an excess.
 pub(super) fn has_recent_parked_payment(database: &Connection, since_ms: u64) -> rusqlite::Result<bool> {
-    let query = "SELECT 1 FROM payments WHERE parked_reason IS NOT NULL AND NOT is_fully_refunded AND timestamp_ms > ? \
-                 AND accepted_reference IS NULL";
+    let query = "SELECT 1 FROM payments WHERE parked_reason IS NOT NULL AND NOT is_fully_refunded AND timestamp_ms > ?";
     database.prepare_cached(query)?.exists([since_ms])
 }
 

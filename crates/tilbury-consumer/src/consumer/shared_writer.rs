@@ -15,7 +15,7 @@ use super::schema::{read_light_client, write_light_client};
 use crate::migrations::{FORMAT, has_old_format, is_unbound_copy, upgrade_database};
 use tilbury_client::database::{Database, begin_write};
 use tilbury_client::internal::try_lock_file;
-use tilbury_client::{StateStore, StorageError};
+use tilbury_client::{StateStore, StorageError, get_unix_time_ms};
 
 /// Commits `write` to `database`, whose file is `path` and whose consumer can be running, after the checks that the
 /// consumer makes too. It migrates an older format, whose consumer must then be stopped.
@@ -98,6 +98,8 @@ impl StateStore for ConsumerState {
     fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
         let stored_client = self.load_light_client()?;
         let is_recovered = light_client.get_conflict().is_none() && stored_client.get_conflict().is_some();
+        let is_renewed =
+            [&stored_client, light_client].map(|it| it.check_usable(get_unix_time_ms()).is_ok()) == [false, true];
         let replaced_key = find_replaced_key(&stored_client, light_client);
         // With a newer header, a copy without a file identity would look like its original.
         if is_recovered || replaced_key.is_some() || is_unbound_copy(&self.database, &self.path)? {
@@ -109,6 +111,9 @@ impl StateStore for ConsumerState {
             }
             replaced_key.map_or(Ok(()), |key| record_replaced_key(&transaction, key))?;
             transaction.commit()?;
+        }
+        if (is_recovered || is_renewed) && !has_old_format(&self.database)? {
+            self.database.execute("UPDATE consumer SET needs_fork_check = TRUE", [])?;
         }
         write_light_client(&self.database, light_client)
     }

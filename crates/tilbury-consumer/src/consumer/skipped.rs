@@ -63,7 +63,7 @@ impl SkippedPayments {
         for part in self.unexamined_parts.remove(&range).unwrap_or_else(|| vec![range.clone()]) {
             let (mut next_sequence, last_sequence) = part.into_inner();
             while next_sequence <= last_sequence {
-                match client.fetch_receipts(stream, next_sequence, Some(last_sequence)).await {
+                match client.fetch_reachable_receipts(stream, next_sequence, Some(last_sequence)).await {
                     Ok(ReceiptsResult::Pruned { first_retained_sequence }) => {
                         let pool = client.get_pool();
                         if !(0..pool.get_gateways().len()).all(|index| pool.is_available(index)) {

@@ -5,7 +5,8 @@
 //! | 1 | 0.1.0 | none |
 //! | 2 | 0.2.0 | a marker, and the webhook's position |
 //! | 3 | 0.3.0 | also the webhook's ID offset; elsewhere a second marker, its start, and that offset again |
-//! | 4 | | a marker; elsewhere a second one |
+//! | 4 | 0.4.0 | a marker; elsewhere a second one |
+//! | 5 | | the same |
 
 mod file_times;
 mod markers;
@@ -31,6 +32,7 @@ pub(crate) const FORMAT: DatabaseFormat = DatabaseFormat {
         tables::migrate_to_version_2,
         tables::migrate_to_version_3,
         tables::migrate_to_version_4,
+        tables::migrate_to_version_5,
     ],
 };
 
@@ -55,8 +57,11 @@ pub(crate) fn upgrade_database(database: &Database, path: &Path) -> Result<(), S
         } else if !has_file_id {
             bind_to_file(transaction, path)?;
         }
-        tables::infer_listed_skip(transaction, previous_version)?;
-        webhook_files::import_files(transaction, path, previous_version)
+        if previous_version < 4 {
+            tables::infer_listed_skip(transaction, previous_version)?;
+            webhook_files::import_files(transaction, path, previous_version)?;
+        }
+        Ok(())
     })?;
     webhook_files::delete_position_file(path);
     Ok(())

@@ -135,6 +135,30 @@ pub(super) fn migrate_to_version_4(database: &Connection) -> Result<(), StorageE
     Ok(())
 }
 
+/// The modules `position::published`, `recovery` and `notices` describe the tables.
+pub(super) fn migrate_to_version_5(database: &Connection) -> Result<(), StorageError> {
+    database.execute_batch(
+        "CREATE TABLE published_position (
+            secret BLOB NOT NULL, counter INTEGER NOT NULL, nonce INTEGER NOT NULL, next_sequence INTEGER NOT NULL,
+            revision INTEGER NOT NULL, is_admitted INTEGER NOT NULL, is_known_copy INTEGER NOT NULL,
+            is_superseded INTEGER NOT NULL
+        ) STRICT;
+        ALTER TABLE consumer ADD COLUMN needs_fork_check INTEGER NOT NULL DEFAULT FALSE;
+        ALTER TABLE consumer ADD COLUMN max_uncertain_height INTEGER NOT NULL DEFAULT 0;
+        CREATE TABLE abandoned_payments (
+            id BLOB NOT NULL, height INTEGER NOT NULL, block_hash BLOB NOT NULL, receipt BLOB NOT NULL, parked_reason TEXT,
+            timestamp_ms INTEGER, accepted_reference BLOB
+        ) STRICT;
+        CREATE INDEX abandoned_payment_ids ON abandoned_payments (id);
+        CREATE TABLE hold_notices (
+            sequence INTEGER PRIMARY KEY, receipt BLOB NOT NULL, height INTEGER NOT NULL, timestamp_ms INTEGER NOT NULL
+        ) STRICT;",
+    )?;
+    // A new database has no row in `consumer` yet.
+    let insert = "INSERT INTO published_position VALUES (?, 0, 0, 1, 0, EXISTS (SELECT 1 FROM consumer), FALSE, FALSE)";
+    Ok(database.execute(insert, [rand::random::<[u8; 32]>()]).map(drop)?)
+}
+
 /// Stores whether a list of invoices has followed the latest skip, in a database that had the format `previous_version`.
 pub(super) fn infer_listed_skip(database: &Connection, previous_version: usize) -> rusqlite::Result<()> {
     if !has_invoices(database)? {

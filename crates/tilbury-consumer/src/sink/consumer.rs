@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use tilbury_api::ErrorCode;
 use tilbury_client::{
     ClientError, Event, EventKind, GatewayPool, PositionError, QueryClient, StateStore, Subscription,
     SubscriptionConfig,
@@ -10,8 +11,8 @@ use tilbury_client::{
 use tilbury_light::LightClient;
 
 use super::{LaneId, PaymentSink, SinkCursor, SinkError, SinkSetup};
-use crate::consumer::{MAX_GROUP_EVENT_COUNT, list_payments};
-use crate::{Payment, PaymentRecord};
+use crate::consumer::{MAX_GROUP_EVENT_COUNT, has_refusal, is_abandoned, list_payments};
+use crate::{Payment, PaymentRecord, SinkMarker};
 
 /// Time between two attempts at an unavailable sink, or at payments that no gateway has served.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,6 +24,8 @@ const MAX_CURSOR_LEAD: u64 = 16_384;
 pub struct SinkConsumer<S> {
     sink: S,
     setup: SinkSetup,
+    /// The arguments of [`Self::set_takeover`].
+    takeover: Option<(SinkMarker, bool)>,
     lane_id: LaneId,
     store: Box<dyn StateStore>,
     /// The content of `store`.
@@ -59,6 +62,7 @@ impl<S: PaymentSink> SinkConsumer<S> {
         Ok(Self {
             sink,
             setup,
+            takeover: None,
             lane_id,
             store,
             stored_client,
@@ -70,6 +74,12 @@ impl<S: PaymentSink> SinkConsumer<S> {
             last_sequence: u64::MAX,
             max_commit_length: usize::MAX,
         })
+    }
+
+    /// Makes the creation of the cursor stop the lane's previous [`crate::Bridge`] for good, through `marker`. That bridge must be
+    /// on this machine, and exactly at [`SinkSetup::first_sequence`], unless the operator states that it `is_lost`.
+    pub fn set_takeover(&mut self, marker: SinkMarker, is_lost: bool) {
+        self.takeover = Some((marker, is_lost));
     }
 
     /// Makes the consumer commit no payment after `last_sequence`.
@@ -93,11 +103,7 @@ impl<S: PaymentSink> SinkConsumer<S> {
     pub async fn process_event(&mut self) -> Result<(Event, Vec<PaymentRecord>), SinkError> {
         loop {
             match self.try_process_event().await {
-                Err(
-                    error @ (SinkError::Unavailable(_)
-                    | SinkError::Timeout(_)
-                    | SinkError::Client(ClientError::Unavailable(_))),
-                ) => {
+                Err(error) if is_temporary(&error) => {
                     tracing::warn!(%error, "retrying");
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
@@ -144,7 +150,7 @@ impl<S: PaymentSink> SinkConsumer<S> {
             self.read_cursor().await?
         } else {
             let mut client = QueryClient::new(self.pool.clone(), self.stored_client.clone(), Default::default());
-            let result = self.setup.prepare_cursor(&mut self.sink, self.lane_id, &mut client).await;
+            let result = self.prepare_cursor(&mut client).await;
             // A subscription compares forks from its first state, so only a conflict is worth storing here.
             if client.get_light_client().get_conflict().is_some() {
                 self.save_light_client(client.get_light_client().clone())?;
@@ -155,6 +161,31 @@ impl<S: PaymentSink> SinkConsumer<S> {
         self.subscription = Some(Subscription::new(pool, light_client, stream, cursor.next_sequence, self.config));
         self.cursor = Some(cursor);
         Ok(())
+    }
+
+    /// Returns the cursor at which this process starts, unless the payment before it is from another fork.
+    async fn prepare_cursor(&mut self, client: &mut QueryClient) -> Result<SinkCursor, SinkError> {
+        let cursor = self.setup.prepare_cursor(&mut self.sink, self.lane_id, client, self.takeover.as_ref()).await?;
+        let sequence = cursor.next_sequence - 1;
+        let Some(block) = self.sink.read_block(self.lane_id, sequence).await? else { return Ok(cursor) };
+        // A stalled chain proves an old block too.
+        *client = QueryClient::new(self.pool.clone(), client.get_light_client().clone(), self.config.to_query_config());
+        match is_abandoned(client, block).await {
+            Ok(true) => Err(SinkError::ForkedPayment(sequence)),
+            Err(error) if !has_refusal(&error, ErrorCode::Pruned) => Err(error.into()),
+            _ => Ok(cursor),
+        }
+    }
+
+    /// Fails if another consumer has committed the last of `payments` below `cursor` from another block.
+    async fn compare_committed_payment(&mut self, payments: &[Payment], cursor: SinkCursor) -> Result<(), SinkError> {
+        let Some(payment) = payments.iter().rfind(|payment| payment.sequence < cursor.next_sequence) else {
+            return Ok(());
+        };
+        match self.sink.read_block(self.lane_id, payment.sequence).await? {
+            Some(block) if block != payment.block => Err(SinkError::ForkedPayment(payment.sequence)),
+            _ => Ok(()),
+        }
     }
 
     async fn read_cursor(&mut self) -> Result<SinkCursor, SinkError> {
@@ -175,6 +206,9 @@ impl<S: PaymentSink> SinkConsumer<S> {
         &mut self,
         payments: &[Payment],
     ) -> Result<(Vec<PaymentRecord>, SinkCursor), SinkError> {
+        if let Some(cursor) = self.cursor.filter(|cursor| find_payment(payments, *cursor).is_some()) {
+            self.compare_committed_payment(payments, cursor).await?;
+        }
         // The first attempt assumes that no other consumer was faster.
         let mut first_index = self.cursor.and_then(|cursor| find_payment(payments, cursor)).unwrap_or(0);
         loop {
@@ -184,6 +218,7 @@ impl<S: PaymentSink> SinkConsumer<S> {
                 return Ok(result);
             }
             let cursor = self.read_cursor().await?;
+            self.compare_committed_payment(payments, cursor).await?;
             match find_payment(payments, cursor) {
                 Some(index) => first_index = index,
                 None => return Ok((Vec::new(), cursor)),
@@ -223,6 +258,14 @@ impl<S: PaymentSink> SinkConsumer<S> {
             EventKind::Gap(_) => EventKind::Advanced,
             kind => kind,
         })
+    }
+}
+
+fn is_temporary(error: &SinkError) -> bool {
+    match error {
+        SinkError::Unavailable(_) | SinkError::Timeout(_) | SinkError::Client(ClientError::Unavailable(_)) => true,
+        SinkError::Client(error) => error.find_temporary_checkpoint_error().is_some(),
+        _ => false,
     }
 }
 

@@ -8,12 +8,14 @@ mod consumer;
 mod postgres;
 mod setup;
 
+use std::path::PathBuf;
+
 pub use consumer::SinkConsumer;
 #[cfg(feature = "postgres")]
 pub use postgres::PostgresLedger;
 pub use setup::SinkSetup;
 use tilbury_client::{ClientError, PositionError, StorageError};
-use tilbury_types::{Address, ChainId, Height, Lane};
+use tilbury_types::{Address, BlockId, ChainId, Height, Lane};
 
 use crate::{Outcome, Payment};
 
@@ -44,6 +46,19 @@ pub trait PaymentSink {
     /// # Errors
     /// [`SinkError::Unavailable`] and [`SinkError::Timeout`] are retried, and any other error stops the consumer.
     fn read_cursor(&mut self, lane_id: LaneId) -> impl Future<Output = Result<Option<SinkCursor>, SinkError>> + Send;
+
+    /// Returns the block of the stored payment `sequence`, if the sink has it. The consumer stops if that block is not on its
+    /// chain. Without this method, a sink that has followed an abandoned fork can skip payments of the continuing chain.
+    ///
+    /// # Errors
+    /// As [`Self::read_cursor`].
+    fn read_block(
+        &mut self,
+        _lane_id: LaneId,
+        _sequence: u64,
+    ) -> impl Future<Output = Result<Option<BlockId>, SinkError>> + Send {
+        std::future::ready(Ok(None))
+    }
 
     /// Stores `cursor` for `lane_id`, unless it has one.
     ///
@@ -99,6 +114,46 @@ pub enum SinkError {
         "a gateway serves payment #{0}, which is in no gap: remove --skip-gap, or pass a --first-sequence of at most {0}"
     )]
     RetainedPayment(u64),
+    /// [`SinkSetup::first_sequence`] is below the position of a bridge on this machine.
+    #[error(
+        "--first-sequence is too low: {} shows that a bridge has processed the payments up to #{}. Pass --first-sequence \
+         {next_sequence}",
+        marker_path.display(),
+        next_sequence - 1
+    )]
+    RepeatedPayment {
+        /// That bridge's marker.
+        marker_path: PathBuf,
+        /// Its next payment.
+        next_sequence: u64,
+    },
+    /// The bridge that has processed the payments below [`SinkSetup::first_sequence`] cannot be stopped from this machine.
+    #[error(
+        "no bridge on this machine has processed payments #{next_sequence} to #{}, and one on another machine would pay each \
+         later payment too when it restarts. Correct --first-sequence, or run this command once on that machine, with that \
+         bridge's user and XDG_STATE_HOME. If its database no longer exists, pass --previous-bridge-lost",
+        first_sequence - 1
+    )]
+    UnknownPredecessor {
+        /// The requested first payment.
+        first_sequence: u64,
+        /// The first payment that no bridge on this machine has processed.
+        next_sequence: u64,
+    },
+    /// The previous bridge has open gaps, which a sink cannot fill.
+    #[error(
+        "the previous bridge has {missing_count} payments in gaps. Run it until it has filled them, or with --skip-gap"
+    )]
+    PredecessorGap {
+        /// The number of those payments.
+        missing_count: u64,
+    },
+    /// The sink has the payment with this sequence number from a block that the consumer's chain lacks.
+    #[error(
+        "the sink has payment #{0} from another fork than that of the gateways, so payments would be skipped; see \"Recover a \
+         sink\" in docs/sinks.md"
+    )]
+    ForkedPayment(u64),
     /// The cursor contradicts the operator or the chain.
     #[error(transparent)]
     Position(#[from] PositionError),

@@ -5,6 +5,7 @@ use tilbury_client::{PositionError, QueryClient, ReceiptsResult};
 use tilbury_types::{Address, Height, Lane};
 
 use super::{LaneId, PaymentSink, SinkCursor, SinkError};
+use crate::SinkMarker;
 
 /// The lane of a [`crate::SinkConsumer`], and where it starts.
 #[derive(Clone, Copy, Debug)]
@@ -31,11 +32,17 @@ impl SinkSetup {
         sink: &mut impl PaymentSink,
         lane_id: LaneId,
         client: &mut QueryClient,
+        takeover: Option<&(SinkMarker, bool)>,
     ) -> Result<SinkCursor, SinkError> {
         // Another process can win each write, so the result is always read back.
         loop {
             match (sink.read_cursor(lane_id).await?, self.first_sequence) {
-                (None, _) => sink.create_cursor(lane_id, self.prove_first_cursor(client).await?).await?,
+                (None, _) => {
+                    let cursor = self.prove_first_cursor(client).await?;
+                    takeover
+                        .map_or(Ok(()), |(marker, is_lost)| marker.take_over_lane(cursor.next_sequence, *is_lost))?;
+                    sink.create_cursor(lane_id, cursor).await?;
+                }
                 (Some(SinkCursor { next_sequence, .. }), Some(first_sequence)) if first_sequence > next_sequence => {
                     if self.skipped_gap_sequence != Some(next_sequence) {
                         return Err(PositionError::FirstSequenceConflict { first_sequence, next_sequence }.into());
@@ -79,7 +86,7 @@ impl SinkSetup {
             },
             Some(0 | 1) => Ok(initial_cursor),
             Some(next_sequence) => match client
-                .fetch_receipts(stream, next_sequence - 1, Some(next_sequence - 1))
+                .fetch_reachable_receipts(stream, next_sequence - 1, Some(next_sequence - 1))
                 .await?
             {
                 ReceiptsResult::Page(page) if page.is_empty() => Err(SinkError::UnprovenFirstSequence(next_sequence)),

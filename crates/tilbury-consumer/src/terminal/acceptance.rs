@@ -4,11 +4,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rusqlite::Connection;
-use rusqlite::types::Type;
 use tilbury_api::ReceiptStream;
 use tilbury_terminal::audit::MAX_AUDIT_AGE_MS;
 use tilbury_terminal::invoice::{self, AssetAmount, SelectionError, UnresolvedPayment};
-use tilbury_types::{Address, Height, Receipt, Reference, decode};
+use tilbury_types::{Address, Height, Reference};
 
 use super::invoices::Invoice;
 use crate::Payment;
@@ -50,26 +49,15 @@ pub(super) fn select_payments(
     Ok(payments)
 }
 
-/// Returns whether parked payments that name `invoice` cover its price, and another database may have accepted them.
-pub(super) fn is_possibly_settled(database: &Connection, invoice: &Invoice) -> rusqlite::Result<bool> {
-    let query =
-        "SELECT receipt FROM unknown_acceptances JOIN payments USING (sequence) WHERE accepted_reference IS NULL";
-    let (mut statement, mut parked_amount) = (database.prepare_cached(query)?, 0_u64);
-    for bytes in statement.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
-        let receipt: Receipt =
-            decode(&bytes?).map_err(|error| rusqlite::Error::FromSqlConversionFailure(0, Type::Blob, error.into()))?;
-        if let Some((transfer, _)) = receipt.get_payment()
-            && (transfer.asset, &transfer.reference) == (invoice.asset, &Reference::Invoice(invoice.reference.clone()))
-        {
-            parked_amount = parked_amount.saturating_add(transfer.amount.0);
-        }
-    }
-    Ok(parked_amount >= invoice.amount.0)
-}
-
-/// Checks that the terminal knows every refund of `payment` up to [`MAX_AUDIT_AGE_MS`] ago.
-pub(super) fn check_unrefunded(database: &Connection, payment: &Payment) -> Result<(), StorageError> {
-    let (sequence, gaps) = (payment.sequence, read_refund_gaps(database, payment.block.height)?);
+/// Checks that the terminal knows every refund of `payment` among the outgoing receipts below `end_sequence`, and has
+/// audited the account within [`MAX_AUDIT_AGE_MS`].
+pub(super) fn check_unrefunded(
+    database: &Connection,
+    payment: &Payment,
+    end_sequence: u64,
+) -> Result<(), StorageError> {
+    let (sequence, mut gaps) = (payment.sequence, read_refund_gaps(database, payment.block.height)?);
+    gaps.retain(|gap| *gap.start() < end_sequence);
     if let Some((first, last)) = gaps.first().zip(gaps.last()).filter(|_| Guard::UnexaminedRefund.is_enabled()) {
         return Err(
             InvoiceError::RefundGap { sequence, first_sequence: *first.start(), last_sequence: *last.end() }.into()

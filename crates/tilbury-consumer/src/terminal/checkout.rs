@@ -15,8 +15,8 @@ use super::acceptance::{RefundCheck, check_unrefunded, select_payments};
 use super::invoices::{Invoice, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
 use crate::consumer::{
     ConsumerState, add_to_checksum, commit_shared_write, open_shared_database, raise_revision, read_audit_record,
-    read_first_complete_sequence, read_first_unprocessed_sequence, read_light_client, read_unrefunded_payments,
-    request_later_audit,
+    read_first_complete_sequence, read_first_unprocessed_sequence, read_light_client, read_next_outgoing_sequence,
+    read_unrefunded_payments, request_later_audit,
 };
 use crate::migrations::DatabaseReader;
 use crate::{Payment, PaymentRecord};
@@ -230,7 +230,8 @@ impl Checkout {
         result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
-    /// As [`Self::accept_payments`], without blocking. A running terminal makes the search, and has about 13 s for it.
+    /// As [`Self::accept_payments`], without blocking. A running terminal makes the search, and has about 13 s
+    /// for its audit and as long for the receipts.
     ///
     /// # Errors
     /// As [`Self::accept_payments`].
@@ -249,7 +250,7 @@ impl Checkout {
         reference: &ShortBytes,
         sequences: &[u64],
     ) -> Result<InvoiceState, StorageError> {
-        self.commit_acceptance(reference, sequences, check_unrefunded)
+        self.commit_acceptance(reference, sequences, |database, payment| check_unrefunded(database, payment, u64::MAX))
     }
 
     async fn search_and_accept(
@@ -279,10 +280,19 @@ impl Checkout {
                 return self.commit_acceptance(reference, &sequences, |_, _| Ok(()));
             }
         }
-        let (deadline, mut error) = (Instant::now() + timeout, InvoiceError::NoCurrentAudit(sequences[0]));
+        let (mut deadline, mut error) = (Instant::now() + timeout, InvoiceError::NoCurrentAudit(sequences[0]));
+        let mut end_sequence = None;
         while !is_stopped && Instant::now() < deadline {
-            if read_audit_record(&self.reader.stored)?.block_time_ms >= chain_time_ms {
-                match self.commit_acceptance(reference, &sequences, check_unrefunded) {
+            // An account that keeps sending always has unexamined receipts. Those after this audit follow the call.
+            if end_sequence.is_none() && read_audit_record(&self.reader.stored)?.block_time_ms >= chain_time_ms {
+                end_sequence = Some(read_next_outgoing_sequence(&self.reader.stored)?);
+                // A silent gateway delays the cross-check of the audit, and then that of the receipts.
+                deadline = Instant::now() + timeout;
+            }
+            if let Some(end_sequence) = end_sequence {
+                let check_payment =
+                    |database: &Connection, payment: &Payment| check_unrefunded(database, payment, end_sequence);
+                match self.commit_acceptance(reference, &sequences, check_payment) {
                     Err(StorageError::Invoice(gap_error @ InvoiceError::RefundGap { .. })) => error = gap_error,
                     result => return result,
                 }
@@ -313,7 +323,7 @@ impl Checkout {
         &self,
         reference: &ShortBytes,
         sequences: &[u64],
-        check_payment: fn(&Connection, &Payment) -> Result<(), StorageError>,
+        check_payment: impl Fn(&Connection, &Payment) -> Result<(), StorageError>,
     ) -> Result<InvoiceState, StorageError> {
         self.commit_write(|transaction| {
             let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;

@@ -13,7 +13,9 @@ pub use checkout::{Checkout, InvoiceState, InvoiceStatus, generate_reference};
 pub use invoices::Invoice;
 use invoices::{expire_invoices, insert_invoice, read_invoice};
 use rusqlite::{Connection, params};
-use tilbury_terminal::invoice::{ALREADY_PAID_REASON, AssetAmount, IncomingPayment, NamedInvoice, Phase};
+use tilbury_terminal::invoice::{
+    ALREADY_PAID_REASON, AssetAmount, IncomingPayment, NamedInvoice, POSSIBLY_PAID_REASON, Phase,
+};
 use tilbury_types::{HoldId, Reference, Transfer};
 
 use crate::consumer::{
@@ -21,10 +23,8 @@ use crate::consumer::{
     read_last_skipped_sequence,
 };
 use crate::guard::Guard;
-use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, RepeatRule};
+use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, RepeatRule};
 use tilbury_client::StorageError;
-
-const POSSIBLY_PAID_REASON: &str = "invoice_possibly_paid";
 
 /// The [`PaymentHandler`] of a merchant terminal. A release is the payment's record with [`Outcome::Fulfilled`].
 /// [`Checkout`] runs its sales.
@@ -45,7 +45,7 @@ impl Terminal {
         Self::import_list(path, invoices, false)
     }
 
-    /// As [`Self::add_invoices`], with the caller's statement that no skipped payment has settled any of `invoices`.
+    /// As [`Self::add_invoices`], with the caller's statement that no other database has settled or cancelled any of `invoices`.
     ///
     /// # Errors
     /// As [`Self::add_invoices`].
@@ -60,7 +60,7 @@ impl Terminal {
             let is_first_list = transaction.query_row(query, [skipped_sequence], |row| row.get(0))?;
             let previous_sequence = read_first_unprocessed_sequence(transaction)? - 1;
             let first_sequence = if is_first_list { skipped_sequence } else { previous_sequence }.max(1);
-            let update = "UPDATE invoices SET first_sequence = max(first_sequence, ? + 1) WHERE reference = ? AND first_sequence > 0";
+            let update = "UPDATE invoices SET first_sequence = max(first_sequence, ? + 1) WHERE reference = ?";
             let mut has_new_invoice = false;
             for invoice in invoices {
                 has_new_invoice |= insert_invoice(transaction, invoice, None, first_sequence)?;
@@ -83,6 +83,21 @@ impl Terminal {
         let update = "UPDATE invoices SET first_sequence = max(?1 - 1, 1) \
                       WHERE status = 'open' AND expiry_ms IS NULL AND first_sequence BETWEEN ?1 AND ?2 - 1";
         database.execute(update, [start, wrong_start]).map(drop)
+    }
+
+    /// Gives the invoice that `record` has settled on an abandoned fork the payment's `sequence` on the continuing chain.
+    pub(crate) fn renumber_payment(
+        database: &Connection,
+        record: &PaymentRecord,
+        sequence: u64,
+    ) -> rusqlite::Result<()> {
+        let ((Some(reference), _) | (None, Reference::Invoice(reference))) =
+            (&record.accepted_reference, &record.payment.transfer.reference)
+        else {
+            return Ok(());
+        };
+        let update = "UPDATE invoices SET paid_by_sequence = ? WHERE reference = ? AND paid_by_sequence = ?";
+        database.execute(update, params![sequence, reference.as_slice(), record.payment.sequence]).map(drop)
     }
 }
 
@@ -113,9 +128,6 @@ impl PaymentHandler for Terminal {
         }
         if let Some(reason) = incoming.find_parked_reason(Some(&invoice)) {
             return Ok(Outcome::Parked(reason.into()));
-        }
-        if stored.lifetime.first_sequence == 0 && acceptance::is_possibly_settled(database, &stored.invoice)? {
-            return Ok(Outcome::Parked(POSSIBLY_PAID_REASON.into()));
         }
         invoices::set_phase(database, &stored.invoice.reference, Phase::Paid(payment.sequence))
             .map(|()| Outcome::Fulfilled)

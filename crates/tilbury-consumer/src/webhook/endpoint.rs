@@ -11,6 +11,7 @@ use sha2::Sha256;
 use tilbury_client::{StorageError, create_http_client_builder, get_unix_time_ms};
 
 use super::WebhookError;
+use crate::describe_error;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -29,7 +30,9 @@ impl Endpoint {
     pub(super) fn new(url: &str, secret: &str) -> Result<Self, WebhookError> {
         let url =
             Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or(WebhookError::Url)?;
-        let key = BASE64_STANDARD.decode(secret.trim().trim_start_matches("whsec_")).ok();
+        // `openssl rand -base64` wraps its lines.
+        let secret: String = secret.split_whitespace().collect();
+        let key = BASE64_STANDARD.decode(secret.trim_start_matches("whsec_")).ok();
         let key = key.filter(|key| key.len() >= MIN_SECRET_SIZE).ok_or(WebhookError::Secret)?;
         let signer = Hmac::<Sha256>::new_from_slice(&key).expect("HMAC takes a key of any size");
         // A redirect would turn the request into a GET, whose success says nothing about the payment.
@@ -49,7 +52,8 @@ impl Endpoint {
             .header("webhook-timestamp", timestamp_s)
             .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(tag)));
         // The URL can contain a credential.
-        let response = request.body(body.to_owned()).send().await.map_err(|error| error.without_url().to_string())?;
+        let response =
+            request.body(body.to_owned()).send().await.map_err(|error| describe_error(&error.without_url()))?;
         if response.status().is_success() { Ok(()) } else { Err(format!("status {}", response.status())) }
     }
 

@@ -13,7 +13,7 @@ mod holds;
 use std::path::Path;
 
 use endpoint::{Endpoint, MIN_SECRET_SIZE};
-pub use holds::HoldWebhook;
+pub use holds::{HoldWebhook, NoticeRecord};
 use rusqlite::Connection;
 use tilbury_client::database::Database;
 use tilbury_client::internal::try_lock_file;

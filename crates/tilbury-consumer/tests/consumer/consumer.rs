@@ -1,8 +1,10 @@
+mod abandoned_forks;
 mod acceptance;
 mod forks;
 mod lagging_gateways;
 mod links;
 mod migrations;
+mod published_positions;
 mod recovery;
 mod restores;
 mod sinks;
@@ -225,7 +227,7 @@ fn database_belongs_to_one_process_role_account_and_lane() {
     Connection::open(&path).unwrap().pragma_update(None, "user_version", 99).unwrap();
     assert_eq!(
         get_message(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup)),
-        "stored format version is 99, expected 1 to 4"
+        "stored format version is 99, expected 1 to 5"
     );
 }
 

@@ -52,7 +52,7 @@ impl TestHandler for Terminal {
 
     fn initialize_tables(path: &Path) {
         let invoices: Vec<_> = (1..=PAYMENT_COUNT).map(|sequence| build_invoice(&sequence.to_string(), 100)).collect();
-        Terminal::add_invoices(path, &invoices).unwrap();
+        Terminal::add_unpaid_invoices(path, &invoices).unwrap();
     }
 
     fn assert_effects(path: &Path, payment_count: u64) {
@@ -223,6 +223,8 @@ async fn check_crashes<H: TestHandler>() {
     copy_database(&path, &committed_path);
 
     for sequence in 1..=PAYMENT_COUNT {
+        // Unlike a crash, a copy makes the open invoices unknown.
+        H::initialize_tables(&get_copy_path(sequence));
         fixture.assert_rollback_and_recovery::<H>(&get_copy_path(sequence)).await;
     }
     assert_eq!(read_light_client(&committed_path).unwrap(), *consumer.get_subscription().get_light_client());

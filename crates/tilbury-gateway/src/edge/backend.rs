@@ -8,6 +8,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use tilbury_api::{ErrorCode, ReceiptStream, Refusal, Status};
 use tilbury_light::CatchUpPage;
+use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::state::StatePath;
 use tilbury_types::{Address, AncestryProof, ChainId, FinalityProof, Genesis, HandoffProof, Height, Term, Transaction};
 
@@ -133,6 +134,10 @@ impl Backend for EdgeBackend {
 
     async fn submit_transactions(&self, transactions: Vec<Transaction>) -> Result<Vec<Refusal>> {
         self.submissions.submit_transactions(transactions).await
+    }
+
+    async fn exchange_position(&self, signed: SignedPosition) -> Result<PositionReply> {
+        super::positions::exchange_position(&self.upstream, &self.chain_id, signed).await
     }
 
     async fn serve_node_request(self: Arc<Self>, request: Request, _handler: Next) -> Result<Response> {

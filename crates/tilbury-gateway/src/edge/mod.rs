@@ -15,6 +15,7 @@ mod follower;
 mod forwarding;
 mod gateway_link;
 mod lookups;
+mod positions;
 mod proofs;
 mod retention;
 mod submissions;

@@ -69,7 +69,7 @@ async fn apply_rule(
         // Their handlers charge the quota.
         paths::TRANSACTIONS | paths::SUBMISSION_STREAM => {}
         // Their handlers call `Client::check_accounts` on the body, or on each message.
-        paths::ACCOUNT_PROOFS | paths::MULTIPLEXED_SUBSCRIPTION => {}
+        paths::ACCOUNT_PROOFS | paths::MULTIPLEXED_SUBSCRIPTION | paths::POSITIONS => {}
         paths::ACCOUNT | paths::ACCOUNT_PROOF | paths::HOLDER_PROOF => {
             grant.check_account(request.extract_parts::<Path<Address>>().await?.0)?;
         }

@@ -9,6 +9,7 @@ mod governance;
 mod holdings;
 mod listener;
 mod openapi;
+mod positions;
 mod proofs;
 mod request;
 mod response;

@@ -55,6 +55,7 @@ use super::{block_feed, chain, governance, holdings, proofs, retention, submissi
         retention::export_receipts,
         retention::get_checkpoint,
         retention::publish_checkpoint,
+        super::positions::exchange_position,
     ),
     components(schemas(ApiError))
 )]

@@ -53,6 +53,7 @@ fn build_shared_routes(service: &Arc<ApiService>) -> Router<Arc<ApiService>> {
         .route(paths::STATUS, get(chain::get_status))
         .route(paths::GENESIS, get(chain::get_genesis))
         .route(paths::OPENAPI, get(openapi::get_document))
+        .route(paths::POSITIONS, post(super::positions::exchange_position))
         .route(paths::BLOCK_FEED, get(block_feed::open_block_feed))
         .route(paths::RECENT_BLOCK, get(block_feed::get_recent_block))
         // A set change is valid at any age, and a client checks the timestamp of a page's head.

@@ -162,7 +162,7 @@ async fn check_every_route(has_edge: bool) {
             paths::TRANSACTION | paths::PAYMENT_PROOF => (Audience::Parties, fill_route(&id)),
             paths::KEY_PROOF => (Audience::Parties, fill_route(&prefix)),
             paths::HOLD_PROOF => (Audience::Parties, fill_route(&hold_id)),
-            paths::ACCOUNT | paths::ACCOUNT_PROOF | paths::ACCOUNT_PROOFS | paths::HOLDER_PROOF => {
+            paths::ACCOUNT | paths::ACCOUNT_PROOF | paths::ACCOUNT_PROOFS | paths::HOLDER_PROOF | paths::POSITIONS => {
                 (Audience::Sender, fill_route(&address))
             }
             paths::STREAM_RANGE => (Audience::Sender, format!("{route}?address={address}")),
@@ -177,6 +177,8 @@ async fn check_every_route(has_edge: bool) {
             let is_websocket = operation["responses"].get("101").is_some();
             let check_client = async |(token, level): &(Option<String>, Audience)| {
                 let body = encode(&AccountsRequest { min_height: Default::default(), addresses: vec![address] });
+                let body =
+                    if route == paths::POSITIONS { encode(&crate::positions::sign_position(&chain, 1)) } else { body };
                 let mut request =
                     if method == "post" { chain.build_binary_post(&path, body) } else { chain.build_get(&path) };
                 if is_websocket {

@@ -13,6 +13,7 @@ mod lookup_floods;
 mod lying_proxy;
 mod lying_servers;
 mod multiplexing;
+mod positions;
 mod proofs;
 mod retention;
 mod scripted_chain;

@@ -3,15 +3,16 @@
 use anyhow::{Context, bail, ensure};
 use tilbury_client::{EventKind, StateFile, StateStore, SubscriptionConfig};
 use tilbury_consumer::{
-    Bridge, LaneId, PaymentHandler, PostgresLedger, SinkConsumer, SinkError, SinkSetup, open_state_store,
+    Bridge, LaneId, PaymentHandler, PostgresLedger, SinkConsumer, SinkError, SinkMarker, SinkSetup, open_state_store,
     read_consumer_role,
 };
 use tilbury_keys::resolve_secret_argument;
+use tilbury_light::Settings;
 use tilbury_types::Genesis;
 
 use super::client_arguments::{check_chain, explain_error};
-use super::consumer::ConsumerArguments;
-use super::trust_arguments::find_state_directory;
+use super::consumer::{ConsumerArguments, warn_of_replaced_key};
+use super::trust_arguments::{find_state_directory, get_replacement_marker_path, pin_operator_key};
 use crate::output::Output;
 
 /// Run the bridge, which pays out each final payment on a partner ledger exactly once.
@@ -27,19 +28,24 @@ pub(crate) struct Arguments {
     /// URL from a private file. Any number of bridges can share a sink, and each --state then holds only a trusted state.
     #[arg(long, value_name = "URL", value_parser = resolve_secret_argument, conflicts_with_all = ["webhook", "skip_refund_gaps"])]
     sink: Option<String>,
+    /// State that the database of the bridge that has processed the payments below --first-sequence no longer exists.
+    #[arg(long, requires_all = ["sink", "first_sequence"])]
+    previous_bridge_lost: bool,
     /// Pay out on the first gateway's proof. By default, a bridge with several gateways works as with --cross-check.
     #[arg(long, conflicts_with_all = ["cross_check", "min_gateways"])]
     no_cross_check: bool,
 }
 
 pub(crate) fn run_command(
-    Arguments { consumer, sink, no_cross_check }: Arguments,
+    Arguments { consumer, sink, previous_bridge_lost, no_cross_check }: Arguments,
     output: Output,
 ) -> anyhow::Result<()> {
     let (genesis, mut config) = (consumer.genesis.read_genesis()?, consumer.build_config(!no_cross_check)?);
     config.comparison_timeout = None;
     match sink {
-        Some(url) => run_with_sink(&consumer, &genesis, PostgresLedger::new(&url)?, config, output),
+        Some(url) => {
+            run_with_sink(&consumer, &genesis, PostgresLedger::new(&url)?, previous_bridge_lost, config, output)
+        }
         None => {
             consumer.run_consumer(&genesis, consumer.open_database::<Bridge>(&genesis, output)?, Bridge, config, output)
         }
@@ -49,7 +55,8 @@ pub(crate) fn run_command(
 fn run_with_sink(
     arguments: &ConsumerArguments,
     genesis: &Genesis,
-    ledger: PostgresLedger,
+    mut ledger: PostgresLedger,
+    is_previous_bridge_lost: bool,
     config: SubscriptionConfig,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -61,13 +68,20 @@ fn run_with_sink(
         "with --sink, pass --skip-gap once, and --first-sequence with the payment after that gap"
     );
     let setup = SinkSetup { address, lane, first_sequence, skipped_gap_sequence: skip_gap.first().copied() };
-    let store =
-        open_state_file(arguments, genesis).with_context(|| format!("cannot open --state {}", state.display()))?;
+    let store = open_state_file(arguments, genesis, output)
+        .with_context(|| format!("cannot open --state {}", state.display()))?;
     let pool = arguments.gateways.create_pool()?;
-    let mut consumer = SinkConsumer::new(ledger, setup, store, pool.clone(), config)?;
-    consumer.set_last_sequence(until_sequence.unwrap_or(u64::MAX));
     let lane_id = LaneId { chain_id: genesis.compute_chain_id(), address, lane };
     let mut marker_directory = find_state_directory();
+    let marker = marker_directory.as_ref().map(|directory| SinkMarker::new(directory, lane_id));
+    if marker.as_ref().is_some_and(|marker| marker.get_path().exists()) {
+        ledger = ledger.with_existing_tables();
+    }
+    let mut consumer = SinkConsumer::new(ledger, setup, store, pool.clone(), config)?;
+    consumer.set_last_sequence(until_sequence.unwrap_or(u64::MAX));
+    if let Some(marker) = marker {
+        consumer.set_takeover(marker, is_previous_bridge_lost);
+    }
     arguments.run_event_loop::<Bridge>(genesis, &pool, output, async move |mut printer| {
         loop {
             let (event, records) = consumer.process_event().await.map_err(|error| match error {
@@ -98,20 +112,28 @@ fn run_with_sink(
     })
 }
 
-fn open_state_file(arguments: &ConsumerArguments, genesis: &Genesis) -> anyhow::Result<Box<dyn StateStore>> {
-    let (path, initial_client) = (&arguments.state, arguments.create_initial_client(genesis)?);
+fn open_state_file(
+    arguments: &ConsumerArguments,
+    genesis: &Genesis,
+    output: Output,
+) -> anyhow::Result<Box<dyn StateStore>> {
+    let (path, initial_client) = (&std::path::absolute(&arguments.state)?, arguments.create_initial_client(genesis)?);
+    let is_replaced = |key| get_replacement_marker_path(path, key).exists();
     if !path.try_exists()? {
-        return Ok(Box::new(StateFile::create(path, &initial_client)?));
+        // The record of a replaced key outlives a deleted state file.
+        let settings = *initial_client.get_settings();
+        let operator_key = settings.operator_key.filter(|key| !is_replaced(*key));
+        StateFile::create(path, &initial_client.with_settings(Settings { operator_key, ..settings }))?;
     }
     // Its counter would fall behind the sink's, and a later run without --sink would pay out again.
     if let Ok(role) = read_consumer_role(path) {
         bail!("it is the database of a {role}, and a {} with --sink needs a file of its own", Bridge::ROLE);
     }
     check_chain(path, genesis)?;
-    let store = open_state_store(path)?;
-    ensure!(
-        arguments.operator.is_none() || arguments.operator == store.load_light_client()?.get_settings().operator_key,
-        "it has pinned another key than --operator. Remove the flag, or replace the key with `tilbury light import-checkpoint --operator`"
-    );
-    Ok(store)
+    match arguments.operator {
+        Some(key) if is_replaced(key) => warn_of_replaced_key(key, output),
+        Some(key) => pin_operator_key(path, genesis, key)?,
+        None => {}
+    }
+    Ok(open_state_store(path)?)
 }

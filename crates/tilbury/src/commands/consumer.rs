@@ -119,10 +119,7 @@ impl ConsumerArguments {
         if let Some(key) = self.operator
             && !database.pin_operator_key(key)?
         {
-            output.print_warning(format_args!(
-                "--operator {key} is ignored, because another key has replaced it in --state. Remove the flag; only \
-                 `tilbury light import-checkpoint --operator` pins a replaced key again"
-            ));
+            warn_of_replaced_key(key, output);
         }
         self.skip_refund_gaps.map_or(Ok(()), |last_sequence| database.skip_refund_gaps(last_sequence))?;
         self.skip_gap.iter().try_for_each(|first_sequence| database.skip_gap(*first_sequence))?;
@@ -153,6 +150,9 @@ impl ConsumerArguments {
         let mut consumer = Consumer::new(database, handler, pool.clone(), config)?;
         self.until_sequence.map_or(Ok(()), |last_sequence| consumer.set_last_sequence(last_sequence))?;
         consumer.set_always_expecting(self.until_current || self.until_sequence.is_some());
+        if H::ROLE == Terminal::ROLE && self.webhook.is_enabled() {
+            consumer.follow_hold_notices();
+        }
         self.run_event_loop::<H>(genesis, &pool, output, async move |printer| {
             self.process_events(consumer, printer, output).await
         })
@@ -182,20 +182,12 @@ impl ConsumerArguments {
             let stop_signal = watch_signals(&signal_runtime)?;
             // A commit of SQLite does not yield, so a signal ends the process between two commits, and after their output.
             create_runtime()?.block_on(async {
-                let (change_sender, mut changes) = watch::channel(AssetId(0));
+                let (change_sender, changes) = watch::channel(AssetId(0));
                 let fetch_assets = assets.fetch_needed_assets(changes.clone());
                 let hold_webhook = webhook.as_ref().filter(|_| H::ROLE == Terminal::ROLE);
-                let hold_webhook = hold_webhook.map(|it| it.open_hold_webhook(&self.state)).transpose()?;
-                let run_holds = deliver_notices(hold_webhook, self.build_config(false)?, changes.clone(), &assets);
-                // A change that the consumer announces before it ends is still received.
-                let run_webhook = async {
-                    loop {
-                        deliver_records::<H>(&mut webhook, &assets, output).await?;
-                        if changes.changed().await.is_err() {
-                            return Ok(());
-                        }
-                    }
-                };
+                let mut hold_webhook = hold_webhook.map(|it| it.open_hold_webhook(&self.state)).transpose()?;
+                let run_holds = repeat_after_changes(changes.clone(), async || deliver_notices(&mut hold_webhook, &assets).await);
+                let run_webhook = repeat_after_changes(changes, async || deliver_records::<H>(&mut webhook, &assets, output).await);
                 let run_events = process_events(EventPrinter::new(H::ROLE, self.lane, &assets, change_sender));
                 let run_assets = async {
                     fetch_assets.await;
@@ -232,10 +224,20 @@ impl ConsumerArguments {
         output: Output,
     ) -> anyhow::Result<()> {
         consumer.read_gaps()?.iter().try_for_each(|gap| print_gap(gap, output))?;
+        // Callers pay after `subscribed`, so it is printed once a new payment cannot stop the consumer.
+        let mut subscribed_event = None;
         while !self.has_reached_sequence(&consumer)? {
             let (event, records) =
                 consumer.process_event().await.map_err(|error| explain_error(error, Some(&self.state)))?;
-            printer.print_event(&event, &records, consumer.get_subscription().get_next_sequence())?;
+            let next_sequence = consumer.get_subscription().get_next_sequence();
+            if consumer.is_starting() && event.kind == EventKind::Subscribed {
+                subscribed_event = Some((event, next_sequence));
+                continue;
+            }
+            if let Some((event, next_sequence)) = subscribed_event.take_if(|_| !consumer.is_starting()) {
+                printer.print_event(&event, &[], next_sequence)?;
+            }
+            printer.print_event(&event, &records, next_sequence)?;
             if let EventKind::Incomplete(gaps) = &event.kind {
                 self.check_exit_is_possible(gaps)?;
             }
@@ -243,7 +245,7 @@ impl ConsumerArguments {
                 break;
             }
         }
-        Ok(())
+        consumer.finish_hold_notices().await.map_err(|error| explain_error(error, Some(&self.state)))
     }
 
     fn has_reached_sequence<H: PaymentHandler>(&self, consumer: &Consumer<H>) -> anyhow::Result<bool> {
@@ -263,6 +265,25 @@ impl ConsumerArguments {
             None => Ok(()),
         }
     }
+}
+
+pub(super) fn warn_of_replaced_key(key: Address, output: Output) {
+    output.print_warning(format_args!(
+        "--operator {key} is ignored, because another key has replaced it in --state. Remove the flag; only \
+         `tilbury light import-checkpoint --allow-replaced-operator` pins a replaced key again"
+    ));
+}
+
+/// Calls `deliver` at once, after each of the consumer's `changes`, and a last time after the consumer has ended.
+async fn repeat_after_changes(
+    mut changes: watch::Receiver<AssetId>,
+    mut deliver: impl AsyncFnMut() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    deliver().await?;
+    while changes.changed().await.is_ok() {
+        deliver().await?;
+    }
+    deliver().await
 }
 
 /// Returns a task of `runtime` that ends at SIGINT or SIGTERM. Its own thread lets it interrupt a wait for a lock.

@@ -6,7 +6,7 @@ use serde_json::json;
 use tilbury_api::AmountView;
 use tilbury_consumer::{
     AssetTotals, Bridge, PaymentFilter, PaymentHandler, Terminal, Total, Webhook, prune_payment_records,
-    read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges,
+    read_abandoned_records, read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges,
 };
 use tilbury_types::{AssetId, AssetRecord};
 
@@ -91,6 +91,13 @@ fn print_records<H: PaymentHandler>(
                 format_args!("{event}: payments #{first} to #{last} were {fate}, and are not listed or counted"),
             )?;
         }
+    }
+    for record in read_abandoned_records(path)?.iter().filter(|record| filter.is_selected(&record.payment)) {
+        let view = RecordView::new(H::ROLE, assets, record);
+        output.print_result(
+            &json!({ "event": "abandoned", "record": view }),
+            format_args!("abandoned: only an abandoned fork has this payment, which is not counted: {view}"),
+        )?;
     }
     if arguments.totals {
         let gateways = arguments.gateways.create_pool()?;

@@ -22,7 +22,7 @@ pub(crate) struct Arguments {
     /// A CSV file in the format of `transfer --file`. Each row for this address and lane is an invoice.
     #[arg(id = "file", long = "invoices", value_name = "FILE")]
     invoices: Option<PathBuf>,
-    /// States that no payment below --first-sequence has paid a row of --invoices. Pass it once, if no gateway retains them.
+    /// States that no earlier database has settled or cancelled a row of --invoices. Pass it once, after a restore.
     #[arg(long, requires = "file")]
     invoices_unpaid: bool,
     #[command(flatten)]

@@ -5,12 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde_json::json;
 use tilbury_api::{AmountView, ReferenceView};
-use tilbury_client::SubscriptionConfig;
-use tilbury_consumer::{HoldWebhook, PaymentHandler, PaymentRecord, Webhook};
+use tilbury_consumer::{HoldWebhook, NoticeRecord, PaymentHandler, PaymentRecord, Webhook};
 use tilbury_keys::resolve_secret_argument;
-use tilbury_light::VerifiedReceipts;
-use tilbury_types::{AssetId, HoldNotice, HoldStep};
-use tokio::sync::watch;
+use tilbury_types::{HoldNotice, HoldStep};
 
 use super::consumer_assets::ConsumerAssets;
 use crate::output::Output;
@@ -30,6 +27,10 @@ pub(super) struct WebhookArguments {
 }
 
 impl WebhookArguments {
+    pub(super) fn is_enabled(&self) -> bool {
+        self.webhook.is_some()
+    }
+
     pub(super) fn open_webhook(&self, database_path: &Path) -> anyhow::Result<Option<Webhook>> {
         let Some((url, path)) = self.webhook.as_ref().zip(self.webhook_secret.as_ref()) else {
             return Ok(None);
@@ -55,16 +56,14 @@ pub(super) async fn deliver_records<H: PaymentHandler>(
     Ok(webhook.deliver_prepared_records::<H, _>(prepare_body, |message| output.print_warning(message)).await?)
 }
 
-/// Delivers the steps of the lane's holds until the consumer closes `commits`, if there is a `webhook`.
+/// Delivers the stored steps of the lane's holds, if there is a `webhook`.
 pub(super) async fn deliver_notices(
-    webhook: Option<HoldWebhook>,
-    config: SubscriptionConfig,
-    commits: watch::Receiver<AssetId>,
+    webhook: &mut Option<HoldWebhook>,
     assets: &ConsumerAssets<'_>,
 ) -> anyhow::Result<()> {
     let Some(webhook) = webhook else { return Ok(()) };
-    let prepare_body = async |notice: &HoldNotice, receipts: &VerifiedReceipts| {
-        let (HoldNotice { hold_id, step, transfer, expiry_s, has_hash_lock }, block) = (notice, receipts.get_block());
+    let prepare_body = async |NoticeRecord { notice, height, timestamp_ms }: &NoticeRecord| {
+        let HoldNotice { hold_id, step, transfer, expiry_s, has_hash_lock } = notice;
         assets.wait_for_asset(transfer.asset).await;
         let AmountView { asset, value } =
             AmountView::new(&assets.list.borrow().records, transfer.asset, transfer.amount);
@@ -80,10 +79,10 @@ pub(super) async fn deliver_notices(
             "asset": asset, "authorized_amount": value,
             "hold_reference": ReferenceView::new(&transfer.reference).map(|view| view.text.unwrap_or(view.hex)),
             "expires_ms": u64::from(*expiry_s) * 1000, "has_hash_lock": has_hash_lock,
-            "height": block.get_height(), "timestamp_ms": block.get_timestamp_ms(),
+            "height": height, "timestamp_ms": timestamp_ms,
         });
         body.to_string()
     };
     let report_warning = |message| assets.output.print_warning(message);
-    Ok(webhook.deliver_notices((assets.pool.clone(), config), commits, prepare_body, report_warning).await?)
+    Ok(webhook.deliver_notices(prepare_body, report_warning).await?)
 }

@@ -1,5 +1,7 @@
 //! `tilbury bridge --sink` with a real PostgreSQL server.
 
+mod incidents;
+
 use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::Duration;
@@ -163,6 +165,8 @@ fn postgres_sink_takes_over_from_a_database_and_refuses_a_wrong_password_or_cert
         assert!(error.contains(expected_text), "{error}");
     }
 
+    let arguments = sender.format_consumer("bridge --state bridge.state --first-sequence 2 --until-sequence 1");
+    assert!(build_sink_command(workspace, &server, &arguments).status().unwrap().success());
     // The tables exist, so a role that cannot create any suffices.
     let grant = "CREATE ROLE writer LOGIN PASSWORD 'correct-horse'; GRANT SELECT, INSERT, UPDATE ON ALL TABLES IN SCHEMA public TO writer";
     server.run_query(grant).unwrap();

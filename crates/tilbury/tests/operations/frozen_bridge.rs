@@ -95,17 +95,16 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     assert!(asset_path.exists());
     workspace.run_command("light import-checkpoint --state partner.db today.checkpoint");
     assert!(!asset_path.exists(), "the cached assets can be those of the abandoned chain");
-    let error = workspace.run_failing_command(&format!("{bridge} --gateway {url} --until-current"));
-    assert!(error.starts_with("the lane has 1 payments, but the next one to process is #3"), "{error}");
 
-    // Step 6: a filler transfer uses up the second sequence number, and the first is settled by hand.
-    pay_bridge(&url, "--amount 0.01");
-    let terminal = format!("terminal --genesis genesis.json --gateway {url} --state unpaid.db --address {address}");
-    let unpaid = workspace.run_command(&format!("{terminal} --first-sequence 1 --until-sequence 2"));
-    assert_eq!(select_events(&unpaid, "parked"), [json!([1, "1.00"]), json!([2, "0.01"])]);
-
-    // Step 7.
+    // Step 6.
+    let lines = workspace.run_command(&format!("{bridge} --gateway {url} --until-current"));
+    assert_eq!(select_events(&lines, "paid"), [json!([1, "1.00"])]);
     pay_bridge(&url, "--amount 3 --partner-address DE-3");
-    let lines = workspace.run_command(&format!("{bridge} --gateway {url} --until-sequence 3"));
-    assert_eq!(select_events(&lines, "paid"), [json!([3, "3.00"])]);
+    let lines = workspace.run_command(&format!("{bridge} --gateway {url} --until-sequence 2"));
+    assert_eq!(select_events(&lines, "paid"), [json!([2, "3.00"])]);
+
+    // Step 8.
+    let lines = workspace.run_command("payments --genesis genesis.json --state partner.db");
+    let abandoned_records = lines.iter().filter(|line| line["event"] == "abandoned").map(|line| &line["record"]);
+    assert!(abandoned_records.eq(&records), "{lines:?}");
 }

@@ -35,6 +35,13 @@ pub(crate) fn mark_as_copy(database: &Connection) -> rusqlite::Result<()> {
     Ok(())
 }
 
+/// Stores that another copy of `database` can have accepted any parked payment, and ended any open invoice. The chain shows neither.
+pub(crate) fn record_lost_effects(database: &Connection) -> rusqlite::Result<()> {
+    database.execute("UPDATE published_position SET is_known_copy = TRUE", [])?;
+    record_unknown_acceptances(database)?;
+    record_unknown_invoices(database)
+}
+
 /// Treats `database` as a copy if its `evidence` shows that a database at another path has continued the lane.
 pub(crate) fn record_successors(database: &Connection, evidence: &Evidence) -> rusqlite::Result<()> {
     let Some(revision) = evidence.find_successor_revision() else { return Ok(()) };
@@ -63,6 +70,7 @@ pub(crate) fn record_identity(database: &Connection, path: &Path) -> Result<bool
     let is_copy = bind_to_file(database, path)? && Guard::FileIdentity.is_enabled();
     if is_copy {
         mark_as_copy(database)?;
+        record_lost_effects(database)?;
     }
     Ok(is_copy)
 }

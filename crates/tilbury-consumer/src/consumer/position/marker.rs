@@ -14,8 +14,9 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use sha2::{Digest, Sha256};
-use tilbury_client::StorageError;
 use tilbury_client::database::begin_write;
+use tilbury_client::{PositionError, StorageError};
+use tilbury_files::FileLock;
 use tilbury_types::{decode, encode};
 
 use super::decision::{Evidence, Marker};
@@ -41,7 +42,7 @@ pub(crate) struct MarkerRecord {
 }
 
 /// Returns a value that differs for a copy of the file `path` in another directory or on another machine.
-fn compute_location(path: &Path) -> io::Result<[u8; 32]> {
+pub(super) fn compute_location(path: &Path) -> io::Result<[u8; 32]> {
     let directory_id = read_file_id(path.parent().unwrap_or(path))?;
     Ok(Sha256::digest(encode(&(directory_id, path.as_os_str().as_bytes()))).into())
 }
@@ -64,24 +65,49 @@ fn hash_name(bytes: &[u8]) -> String {
     hex::encode(&Sha256::digest(bytes)[..16])
 }
 
-fn compute_lane_prefix(lane_id: LaneId, role: &str) -> String {
+pub(super) fn compute_lane_prefix(lane_id: LaneId, role: &str) -> String {
     hash_name(&encode(&(lane_id, role)))
 }
 
-/// Stores in `directory` that a sink has every payment below `next_sequence`. To the lane's databases with `role`, that
-/// sink is then a database at another path.
-pub(crate) fn write_sink_marker(directory: &Path, lane_id: LaneId, role: &str, next_sequence: u64) -> io::Result<()> {
-    let path = directory.join(format!("{}-sink.position", compute_lane_prefix(lane_id, role)));
-    let progress = Progress { next_sequence, settled_count: next_sequence.saturating_sub(1), revision: 0, gaps: None };
-    if !path.exists() {
-        tilbury_files::create_directory(directory)?;
+/// Returns the marker `path`, if it exists and belongs to `expected_lane_id`.
+pub(super) fn read_marker(path: &Path, expected_lane_id: LaneId) -> io::Result<Option<Marker>> {
+    let bytes = read_bytes(path)?;
+    if bytes.is_empty() {
+        return Ok(None);
     }
-    let record = MarkerRecord { lane_id, progress, location: compute_location(&path)?, start_sequence: 1 };
-    update_file(&path, &encode(&record)).map(drop)
+    let MarkerRecord { lane_id, mut progress, location, start_sequence } = (decode(&bytes).ok())
+        .or_else(|| migrations::decode_old_marker(&bytes, path))
+        .ok_or_else(|| io::Error::other("the file is damaged; delete it only if the database is the latest copy"))?;
+    if location != compute_location(path)? && Guard::CopiedMarker.is_enabled() {
+        progress.gaps = None;
+    }
+    Ok((lane_id == expected_lane_id).then(|| Marker { progress, path: path.into(), start_sequence }))
+}
+
+/// Returns the markers of `lane_id` beside `own_path` whose names start with `lane_prefix`.
+pub(super) fn read_other_markers(own_path: &Path, lane_prefix: &str, lane_id: LaneId) -> Vec<Marker> {
+    // The lane's lock reports a directory that is inaccessible.
+    let entries = own_path.parent().into_iter().flat_map(std::fs::read_dir).flatten().flatten();
+    entries
+        .filter(|entry| entry.file_name().as_bytes().starts_with(lane_prefix.as_bytes()) && entry.path() != *own_path)
+        .filter_map(|entry| read_marker(&entry.path(), lane_id).ok()?)
+        .collect()
+}
+
+pub(super) fn get_sink_marker_path(directory: &Path, lane_prefix: &str) -> PathBuf {
+    directory.join(format!("{lane_prefix}-sink.position"))
+}
+
+/// Excludes every other database with `lane_prefix` and the marker directory `directory`, which it creates.
+pub(super) fn lock_lane(directory: &Path, lane_prefix: &str) -> Result<FileLock, StorageError> {
+    let path = directory.join(format!("{lane_prefix}.lock"));
+    let lock = tilbury_files::create_directory(directory).and_then(|()| FileLock::try_acquire(&path));
+    let lock = lock.map_err(|cause| StorageError::MarkerDirectory { directory: directory.into(), cause })?;
+    Ok(lock.ok_or(PositionError::LaneInUse(path))?)
 }
 
 /// Stores `bytes` in the marker `path`, and returns whether that has replaced the file.
-fn update_file(path: &Path, bytes: &[u8]) -> io::Result<bool> {
+pub(super) fn update_file(path: &Path, bytes: &[u8]) -> io::Result<bool> {
     let stored_bytes = read_bytes(path)?;
     if bytes == stored_bytes {
         return Ok(false);
@@ -110,8 +136,9 @@ pub(crate) struct MarkerFiles {
     second_path: Option<PathBuf>,
     /// The start of the name of the second marker of every database with this lane and role.
     lane_prefix: String,
-    /// Only the consumer creates the directory of `second_path`. One that another user has created may not be writable for it.
-    owns_directory: bool,
+    /// Only the consumer holds it, and creates the directory of `second_path`. One that another user has created may not be
+    /// writable for it.
+    lane_lock: Option<FileLock>,
 }
 
 impl MarkerFiles {
@@ -123,13 +150,15 @@ impl MarkerFiles {
         let name = hash_name(first_path.as_os_str().as_bytes());
         let directory = read_marker_directory(database)?.filter(|_| Guard::SecondMarker.is_enabled());
         let second_path = directory.map(|directory| directory.join(format!("{lane_prefix}-{name}.position")));
-        Ok(Self { lane_id, first_path, second_path, lane_prefix, owns_directory: false })
+        Ok(Self { lane_id, first_path, second_path, lane_prefix, lane_lock: None })
     }
 
     /// Returns the position of `database`, which must hold its write lock, with all markers of its lane.
     pub(crate) fn collect_evidence(&self, database: &Connection) -> Result<Evidence, StorageError> {
         let (stored, own_markers) = (StoredPosition::read_tables(database)?, self.read_own_markers()?);
-        Ok(Evidence { stored, own_markers, other_markers: self.read_other_markers() })
+        let other_markers =
+            self.second_path.iter().flat_map(|path| read_other_markers(path, &self.lane_prefix, self.lane_id));
+        Ok(Evidence { stored, own_markers, other_markers: other_markers.collect() })
     }
 
     /// Fails if a marker is ahead of `database`, which must hold its write lock. Only a failure scans a directory.
@@ -138,13 +167,13 @@ impl MarkerFiles {
         if self.read_own_markers()?.iter().any(|marker| marker.progress.is_ahead_of(&stored)) {
             self.collect_evidence(database)?.check_own_markers()?;
         }
-        Ok(())
+        self.check_takeover()
     }
 
     pub(crate) fn read_own_markers(&self) -> Result<Vec<Marker>, StorageError> {
         let mut markers = Vec::new();
         for path in [&self.first_path].into_iter().chain(&self.second_path).filter(|_| Guard::Marker.is_enabled()) {
-            match self.read_marker(path) {
+            match read_marker(path, self.lane_id) {
                 Err(error) if *path != self.first_path && error.kind() == ErrorKind::PermissionDenied => {}
                 result => markers.extend(result.map_err(StorageError::from_io(path))?),
             }
@@ -152,32 +181,16 @@ impl MarkerFiles {
         Ok(markers)
     }
 
-    fn read_other_markers(&self) -> Vec<Marker> {
-        let Some(own_path) = &self.second_path else { return Vec::new() };
-        // `prepare_directory` reports a directory that is inaccessible.
-        let entries = own_path.parent().into_iter().flat_map(std::fs::read_dir).flatten().flatten();
-        entries
-            .filter(|entry| {
-                entry.file_name().as_bytes().starts_with(self.lane_prefix.as_bytes()) && entry.path() != *own_path
-            })
-            .filter_map(|entry| self.read_marker(&entry.path()).ok()?)
-            .collect()
-    }
-
-    /// Returns the marker `path`, if it exists and belongs to this lane.
-    fn read_marker(&self, path: &Path) -> io::Result<Option<Marker>> {
-        let bytes = read_bytes(path)?;
-        if bytes.is_empty() {
-            return Ok(None);
+    /// Fails if a sink has taken over the lane.
+    pub(crate) fn check_takeover(&self) -> Result<(), StorageError> {
+        let Some(directory) = self.second_path.as_deref().and_then(Path::parent) else { return Ok(()) };
+        let marker_path = get_sink_marker_path(directory, &self.lane_prefix);
+        match read_marker(&marker_path, self.lane_id).map_err(StorageError::from_io(&marker_path))? {
+            Some(marker) => {
+                Err(PositionError::TakenOver { marker_path, next_sequence: marker.progress.next_sequence }.into())
+            }
+            None => Ok(()),
         }
-        let MarkerRecord { lane_id, mut progress, location, start_sequence } =
-            (decode(&bytes).ok()).or_else(|| migrations::decode_old_marker(&bytes, path)).ok_or_else(|| {
-                io::Error::other("the file is damaged; delete it only if the database is the latest copy")
-            })?;
-        if location != compute_location(path)? && Guard::CopiedMarker.is_enabled() {
-            progress.gaps = None;
-        }
-        Ok((lane_id == self.lane_id).then(|| Marker { progress, path: path.into(), start_sequence }))
     }
 
     /// Runs `write` on the path of the second marker, if there is one.
@@ -186,28 +199,30 @@ impl MarkerFiles {
         write(path).map_err(|cause| StorageError::MarkerDirectory { directory: path.with_file_name(""), cause })
     }
 
-    /// Creates the directory of the second marker, and fails unless that marker is writable. [`Self::write_progress`] skips
+    /// Locks the lane, and fails unless the second marker is writable. [`Self::write_progress`] skips
     /// a marker that is current, so it would fail only after the commit of the next payment.
     pub(crate) fn prepare_directory(&mut self) -> Result<(), StorageError> {
-        self.owns_directory = true;
-        self.write_second_path(|path| {
-            tilbury_files::create_directory(&path.with_file_name(""))?;
-            match File::options().write(true).open(path) {
-                Err(error) if error.kind() != ErrorKind::NotFound => replace_file(path, &std::fs::read(path)?),
-                _ => Ok(()),
-            }
+        let directory = self.second_path.as_ref().map(|path| path.with_file_name(""));
+        self.lane_lock = directory.map(|directory| lock_lane(&directory, &self.lane_prefix)).transpose()?;
+        self.write_second_path(|path| match File::options().write(true).open(path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => replace_file(path, &std::fs::read(path)?),
+            _ => Ok(()),
         })
     }
 
     /// Records the progress that `database` has committed.
     pub(crate) fn write_progress(&self, database: &Connection) -> Result<(), StorageError> {
-        let transaction = begin_write(database)?;
-        let progress = StoredPosition::read_tables(&transaction)?.to_progress();
-        let start_sequence = self.compute_start_sequence(&transaction)?;
+        self.write_locked_progress(&*begin_write(database)?)
+    }
+
+    /// Records the progress of `database`, which holds its write lock. It must not exceed the committed one.
+    pub(crate) fn write_locked_progress(&self, database: &Connection) -> Result<(), StorageError> {
+        let progress = StoredPosition::read_tables(database)?.to_progress();
+        let start_sequence = self.compute_start_sequence(database)?;
         self.write_marker(&self.first_path, &progress, start_sequence)
             .map_err(StorageError::from_io(&self.first_path))?;
         self.write_second_path(|path| {
-            if self.owns_directory && !path.exists() {
+            if self.lane_lock.is_some() && !path.exists() {
                 tilbury_files::create_directory(&path.with_file_name(""))?;
             }
             self.write_marker(path, &progress, start_sequence)
@@ -219,7 +234,7 @@ impl MarkerFiles {
         if ranges::read_next_sequence(database)? == 1 {
             return ranges::read_first_unprocessed_sequence(database);
         }
-        let marker = self.second_path.as_ref().and_then(|path| self.read_marker(path).ok()?);
+        let marker = self.second_path.as_ref().and_then(|path| read_marker(path, self.lane_id).ok()?);
         let pass_range = |next, range: &Range| if *range.start() == next { range.end() + 1 } else { next };
         let first_unskipped_sequence = ranges::read_ranges(database, SKIPPED)?.iter().fold(1, pass_range);
         Ok(marker.map_or(1, |marker| marker.start_sequence.min(first_unskipped_sequence)))

@@ -1,7 +1,7 @@
 -- A concurrent commit holds the cursor's row lock. When that ends, PostgreSQL evaluates the condition again on the new row.
 WITH advanced_cursor AS (
-    UPDATE tilbury_cursors SET next_sequence = $4, height = $5
-    WHERE chain_id = $1 AND address = $2 AND lane = $3 AND next_sequence = $6 AND {has_foreign_key}
+    UPDATE tilbury_cursors SET next_sequence = {next_sequence}, height = {height}
+    WHERE (chain_id, address, lane) = ({lane_values}) AND next_sequence = {expected_sequence} AND {has_foreign_key}
     RETURNING cursor_id
 ), payments AS (
     INSERT INTO tilbury_payments (
@@ -9,12 +9,12 @@ WITH advanced_cursor AS (
     )
     SELECT advanced_cursor.cursor_id, sequence, receipt_id, sender, asset, amount, partner_address, parked_reason, height,
         block_hash, timestamp_ms
-    FROM advanced_cursor, json_populate_recordset(NULL::tilbury_payments, $7::json)
+    FROM advanced_cursor, json_populate_recordset(NULL::tilbury_payments, {rows}::json)
     RETURNING partner_address, asset, amount
 ), balances AS (
     -- The order prevents a deadlock with the commit of another lane.
     INSERT INTO tilbury_partner_balances AS balance (chain_id, partner_address, asset, amount)
-    SELECT $1, partner_address, asset, sum(amount) FROM payments WHERE partner_address IS NOT NULL
+    SELECT '{chain_id}', partner_address, asset, sum(amount) FROM payments WHERE partner_address IS NOT NULL
     GROUP BY partner_address, asset ORDER BY partner_address, asset
     ON CONFLICT (chain_id, partner_address, asset) DO UPDATE SET amount = balance.amount + excluded.amount
 )

@@ -1,26 +1,21 @@
-//! The connection to a PostgreSQL server: its settings, its timeout, and which of its errors are transient.
+//! The connection to a PostgreSQL server: its settings and its timeouts.
 
-use std::error::Error as _;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use tilbury_client::internal::build_system_config;
 use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode, TargetSessionAttrs};
-use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, Config, Error, Row};
+use tokio_postgres::{Client, Config, Error, SimpleQueryMessage, SimpleQueryRow};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Parameter;
-use crate::SinkError;
+use super::errors::convert_error;
+use crate::{SinkError, describe_error};
 
 /// Time in which a host must accept a TCP connection, unless the URL has a `connect_timeout`.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time in which a statement must complete.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The SQLSTATE classes "connection exception", "transaction rollback", "insufficient resources", "object not in prerequisite
-/// state", "operator intervention" and "system error".
-const TRANSIENT_CLASSES: [&str; 6] = ["08", "40", "53", "55", "57", "58"];
+/// Time in which the server must answer. It exceeds the `statement_timeout` of `settings.sql`.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(35);
 
 /// A client, and the task that drives its socket.
 type Session = (Client, AbortOnDropHandle<Result<(), Error>>);
@@ -30,27 +25,25 @@ pub(super) struct Connector {
     /// The settings of each host. The one that accepted the latest login is first.
     host_configs: Vec<Config>,
     idle_session: Option<Session>,
+    /// Whether the settings have given access to the sink's tables.
+    pub(super) has_succeeded: bool,
 }
 
 impl Connector {
     pub(super) fn new(url: &str) -> Result<Self, SinkError> {
-        Ok(Self { host_configs: split_config(&parse_config(url)?)?, idle_session: None })
+        Ok(Self { host_configs: split_config(&parse_config(url)?)?, idle_session: None, has_succeeded: false })
     }
 
-    pub(super) async fn run_query(
-        &mut self,
-        statement: &str,
-        parameters: &[Parameter<'_>],
-    ) -> Result<Vec<Row>, SinkError> {
-        let session = self.take_session().await?;
-        let rows = limit_response_time(RESPONSE_TIMEOUT, session.0.query_typed(statement, parameters)).await?;
+    /// Runs the statements of `script` in one transaction, and returns the first row of the last. They are one message of the
+    /// simple query protocol. In the extended one, the server would keep its locks until a further message arrives.
+    pub(super) async fn run_script(&mut self, script: &str) -> Result<Option<SimpleQueryRow>, SinkError> {
+        let (session, script) = (self.take_session().await?, [include_str!("settings.sql"), script].concat());
+        let messages =
+            limit_response_time(RESPONSE_TIMEOUT, self.has_succeeded, session.0.simple_query(&script)).await?;
         self.idle_session = Some(session);
-        Ok(rows)
-    }
-
-    /// Runs the statements of `script` in one transaction.
-    pub(super) async fn run_script(&mut self, script: &str) -> Result<(), SinkError> {
-        limit_response_time(RESPONSE_TIMEOUT, self.take_session().await?.0.batch_execute(script)).await
+        // The last message completes the last statement.
+        let get_row = |message| if let SimpleQueryMessage::Row(row) = message { Some(row) } else { None };
+        Ok(messages.into_iter().rev().skip(1).map_while(get_row).last())
     }
 
     async fn take_session(&mut self) -> Result<Session, SinkError> {
@@ -62,7 +55,13 @@ impl Connector {
             let config = &self.host_configs[0];
             // One timeout is for the TCP connection, and one for the login.
             let timeout = config.get_connect_timeout().unwrap_or(&CONNECT_TIMEOUT).saturating_mul(2);
-            match limit_response_time(timeout, config.connect(MakeRustlsConnect::new(build_system_config()))).await {
+            match limit_response_time(
+                timeout,
+                self.has_succeeded,
+                config.connect(MakeRustlsConnect::new(build_system_config())),
+            )
+            .await
+            {
                 Ok((client, connection)) => return Ok((client, AbortOnDropHandle::new(tokio::spawn(connection)))),
                 Err(SinkError::Timeout(cause) | SinkError::Unavailable(cause)) => errors.push(cause),
                 Err(error) => return Err(error),
@@ -110,25 +109,13 @@ fn split_config(config: &Config) -> Result<Vec<Config>, SinkError> {
 
 async fn limit_response_time<T>(
     timeout: Duration,
+    has_succeeded: bool,
     request: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, SinkError> {
     let Ok(result) = tokio::time::timeout(timeout, request).await else {
         return Err(SinkError::Timeout(format!("no response within {} s", timeout.as_secs())));
     };
-    // A primary that a failover has demoted is read-only.
-    let is_transient = |state: &SqlState| {
-        *state == SqlState::READ_ONLY_SQL_TRANSACTION
-            || TRANSIENT_CLASSES.iter().any(|class| state.code().starts_with(class))
-    };
-    result.map_err(|error| match error.code().is_none_or(is_transient) {
-        true if error.code() == Some(&SqlState::QUERY_CANCELED) => SinkError::Timeout(describe_error(&error)),
-        true => SinkError::Unavailable(describe_error(&error)),
-        false => SinkError::Unusable(describe_error(&error)),
-    })
-}
-
-fn describe_error(error: &Error) -> String {
-    error.source().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"))
+    result.map_err(|error| convert_error(&error, has_succeeded))
 }
 
 fn parse_config(url: &str) -> Result<Config, SinkError> {
@@ -138,6 +125,10 @@ fn parse_config(url: &str) -> Result<Config, SinkError> {
         |cause| SinkError::Unusable(format!("expected postgres://USER:PASSWORD@HOST:PORT/DATABASE: {cause}"));
     if !url.starts_with("postgres://") && !url.starts_with("postgresql://") {
         return Err(format_error("the URL has another scheme".into()));
+    }
+    // The library would take the end of such a password for a host or an option, and repeat it in an error.
+    if url.matches('@').count() > 1 {
+        return Err(format_error("write every @ except the one before the host as %40".into()));
     }
     let mut config: Config = url.parse().map_err(|error| format_error(describe_error(&error)))?;
     if config.get_hosts().is_empty() {
@@ -184,6 +175,7 @@ mod tests {
             "mysql://bridge:hunter2@host/ledger",
             "postgres://bridge:hunter2@host:port/",
             "postgres://bridge:hunter2@/",
+            "postgres://bridge:a@b?hunter2=c@host/ledger",
         ] {
             let message = parse_config(url).unwrap_err().to_string();
             assert!(message.contains("expected postgres://") && !message.contains("hunter2"), "{message}");

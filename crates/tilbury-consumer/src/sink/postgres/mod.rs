@@ -1,15 +1,19 @@
 //! A partner ledger in PostgreSQL.
 //!
-//! A commit is one statement, which the server completes by itself. A bridge that is paused or cut off therefore holds no
+//! A commit is one message, which the server completes by itself. A bridge that is paused or cut off therefore holds no
 //! lock that another bridge needs.
 
 mod connection;
+mod errors;
+
+use std::num::NonZeroU64;
+use std::str::FromStr;
 
 use connection::Connector;
+use postgres_protocol::escape::escape_literal;
 use serde_json::{Value, json};
-use tilbury_types::Height;
-use tokio_postgres::Row;
-use tokio_postgres::types::{ToSql, Type};
+use tilbury_types::{BlockId, Height};
+use tokio_postgres::SimpleQueryRow;
 
 use super::{LaneId, PaymentSink, SinkCursor, SinkError};
 use crate::bridge::parse_partner_address;
@@ -19,13 +23,11 @@ use crate::{Outcome, Payment};
 const HAS_FOREIGN_KEY: &str = "EXISTS (SELECT FROM pg_constraint \
     WHERE conrelid = to_regclass('tilbury_payments') AND confrelid = to_regclass('tilbury_cursors'))";
 
-type Parameter<'a> = (&'a (dyn ToSql + Sync), Type);
-
 /// The [`PaymentSink`] of the bridge. It records each payment in the table `tilbury_payments`, and credits it in
-/// `tilbury_partner_balances`, by the rules of [`crate::Bridge`]. It creates its tables if they do not exist.
+/// `tilbury_partner_balances`, by the rules of [`crate::Bridge`]. It creates its tables with the first cursor.
 pub struct PostgresLedger {
     connector: Connector,
-    has_tables: bool,
+    expects_tables: bool,
 }
 
 impl PostgresLedger {
@@ -37,60 +39,87 @@ impl PostgresLedger {
     /// # Errors
     /// Returns [`SinkError::Unusable`] if `url` is invalid. The error does not repeat it.
     pub fn new(url: &str) -> Result<Self, SinkError> {
-        Ok(Self { connector: Connector::new(url)?, has_tables: false })
+        Ok(Self { connector: Connector::new(url)?, expects_tables: false })
     }
 
-    /// Runs `statement`, whose parameters are the three fields of `lane_id` and then `parameters`.
-    async fn query_lane(
-        &mut self,
-        statement: &str,
-        lane_id: LaneId,
-        parameters: &[Parameter<'_>],
-    ) -> Result<Vec<Row>, SinkError> {
-        // A role that may only change rows cannot run CREATE TABLE IF NOT EXISTS.
-        let table_query = "SELECT WHERE to_regclass('tilbury_cursors') IS NOT NULL";
-        if !self.has_tables && self.connector.run_query(table_query, &[]).await?.is_empty() {
-            self.connector.run_script(include_str!("schema.sql")).await?;
-        }
-        self.has_tables = true;
-        let (chain_id, address) = (lane_id.chain_id.to_string(), lane_id.address.to_string());
-        let lane = i32::from(lane_id.lane.0);
-        let lane_parameters: [Parameter; _] = [(&chain_id, Type::TEXT), (&address, Type::TEXT), (&lane, Type::INT4)];
-        let result = self.connector.run_query(statement, &[&lane_parameters, parameters].concat()).await;
-        if let Err(SinkError::Unusable(_)) = result {
-            self.check_schema().await?;
-        }
-        result
+    /// Makes the ledger wait for missing tables instead of creating them. Use it for a sink that has had them: tables that precede
+    /// a restore would accept payments before the restore has created their triggers.
+    #[must_use]
+    pub fn with_existing_tables(self) -> Self {
+        Self { expects_tables: true, ..self }
     }
 
-    /// Returns [`SinkError::Unavailable`] while a restore has not completed the tables.
-    async fn check_schema(&mut self) -> Result<(), SinkError> {
-        if self.connector.run_query(&format!("SELECT WHERE {HAS_FOREIGN_KEY}"), &[]).await?.is_empty() {
-            let cause = "tilbury_payments has no foreign key to tilbury_cursors, as during a restore";
-            return Err(SinkError::Unavailable(cause.into()));
-        }
-        Ok(())
+    /// Returns whether the tables exist, and [`SinkError::Unavailable`] while a restore has not completed them.
+    async fn check_schema(&mut self) -> Result<bool, SinkError> {
+        let query = format!("SELECT {HAS_FOREIGN_KEY} WHERE to_regclass('tilbury_cursors') IS NOT NULL");
+        let cause = match self.connector.run_script(&query).await? {
+            None if !self.expects_tables => return Ok(false),
+            None => {
+                "its tables are missing, as before a restore. To start a new sink instead, stop this bridge, and delete the \
+                 lane's *-sink.position in $XDG_STATE_HOME/tilbury"
+            }
+            Some(row) if row.get(0) == Some("t") => return Ok(true),
+            Some(_) => "tilbury_payments has no foreign key to tilbury_cursors, as during a restore",
+        };
+        // The privileges follow the foreign key.
+        (self.expects_tables, self.connector.has_succeeded) = (true, true);
+        Err(SinkError::Unavailable(cause.into()))
     }
+}
+
+/// Returns the SQL values of the columns `chain_id`, `address` and `lane`. They have only letters and digits.
+fn format_lane(LaneId { chain_id, address, lane }: LaneId) -> String {
+    format!("'{chain_id}', '{address}', {lane}")
+}
+
+fn parse_column<T: FromStr>(row: &SimpleQueryRow, name: &str) -> Result<T, SinkError> {
+    row.get(name)
+        .and_then(|text| text.parse().ok())
+        .ok_or_else(|| SinkError::Unusable(format!("a stored {name} is invalid")))
 }
 
 impl PaymentSink for PostgresLedger {
     async fn read_cursor(&mut self, lane_id: LaneId) -> Result<Option<SinkCursor>, SinkError> {
-        let query =
-            "SELECT next_sequence, height FROM tilbury_cursors WHERE chain_id = $1 AND address = $2 AND lane = $3";
-        let Some(row) = self.query_lane(&format!("{query} AND {HAS_FOREIGN_KEY}"), lane_id, &[]).await?.pop() else {
-            return self.check_schema().await.map(|()| None);
-        };
-        match [0, 1].map(|index| u64::try_from(row.try_get::<_, i64>(index).ok()?).ok()) {
-            [Some(next_sequence @ 1..), Some(height)] => Ok(Some(SinkCursor { next_sequence, height: Height(height) })),
-            _ => Err(SinkError::Unusable("next_sequence or height in tilbury_cursors is out of range".into())),
+        if !self.check_schema().await? {
+            return Ok(None);
         }
+        // One statement reads the cursor and the foreign key, because a restore can start or end between two.
+        let query = format!(
+            "SELECT next_sequence, height FROM (SELECT WHERE {HAS_FOREIGN_KEY}) AS complete_schema \
+             LEFT JOIN tilbury_cursors ON (chain_id, address, lane) = ({})",
+            format_lane(lane_id)
+        );
+        let row = self.connector.run_script(&query).await?;
+        (self.expects_tables, self.connector.has_succeeded) = (true, true);
+        let row = row.ok_or_else(|| {
+            SinkError::Unavailable("a restore has dropped the foreign key of tilbury_payments".into())
+        })?;
+        if row.get("next_sequence").is_none() {
+            return Ok(None);
+        }
+        let next_sequence = parse_column::<NonZeroU64>(&row, "next_sequence")?.get();
+        Ok(Some(SinkCursor { next_sequence, height: Height(parse_column(&row, "height")?) }))
+    }
+
+    async fn read_block(&mut self, lane_id: LaneId, sequence: u64) -> Result<Option<BlockId>, SinkError> {
+        let query = format!(
+            "SELECT payment.height, block_hash FROM tilbury_payments AS payment JOIN tilbury_cursors USING (cursor_id) \
+             WHERE (chain_id, address, lane) = ({}) AND sequence = {sequence}",
+            format_lane(lane_id)
+        );
+        let Some(row) = self.connector.run_script(&query).await? else { return Ok(None) };
+        Ok(Some(BlockId { height: Height(parse_column(&row, "height")?), hash: parse_column(&row, "block_hash")? }))
     }
 
     async fn create_cursor(&mut self, lane_id: LaneId, cursor: SinkCursor) -> Result<(), SinkError> {
-        let insert = "INSERT INTO tilbury_cursors (chain_id, address, lane, next_sequence, height) \
-                      VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING";
-        let [next_sequence, height] = [cursor.next_sequence, cursor.height.0].map(u64::cast_signed);
-        self.query_lane(insert, lane_id, &[(&next_sequence, Type::INT8), (&height, Type::INT8)]).await.map(drop)
+        // A role that may only change rows cannot run CREATE TABLE IF NOT EXISTS.
+        let schema = if self.check_schema().await? { "" } else { include_str!("schema.sql") };
+        let (lane_values, SinkCursor { next_sequence, height }) = (format_lane(lane_id), cursor);
+        let script = format!(
+            "{schema} INSERT INTO tilbury_cursors (chain_id, address, lane, next_sequence, height) \
+             VALUES ({lane_values}, {next_sequence}, {height}) ON CONFLICT DO NOTHING"
+        );
+        self.connector.run_script(&script).await.map(drop)
     }
 
     async fn commit_payments(
@@ -100,17 +129,17 @@ impl PaymentSink for PostgresLedger {
         cursor: SinkCursor,
         payments: &[Payment],
     ) -> Result<Option<Vec<Outcome>>, SinkError> {
-        let [next_sequence, height, expected_sequence] =
-            [cursor.next_sequence, cursor.height.0, expected_sequence].map(u64::cast_signed);
-        let rows = payments.iter().map(format_row).collect::<Value>().to_string();
-        let parameters: [Parameter; _] = [
-            (&next_sequence, Type::INT8),
-            (&height, Type::INT8),
-            (&expected_sequence, Type::INT8),
-            (&rows, Type::TEXT),
-        ];
-        let statement = format!(include_str!("commit.sql"), has_foreign_key = HAS_FOREIGN_KEY);
-        let is_committed = !self.query_lane(&statement, lane_id, &parameters).await?.is_empty();
+        let statement = format!(
+            include_str!("commit.sql"),
+            chain_id = lane_id.chain_id,
+            lane_values = format_lane(lane_id),
+            expected_sequence = expected_sequence,
+            next_sequence = cursor.next_sequence,
+            height = cursor.height,
+            rows = escape_literal(&payments.iter().map(format_row).collect::<Value>().to_string()),
+            has_foreign_key = HAS_FOREIGN_KEY,
+        );
+        let is_committed = self.connector.run_script(&statement).await?.is_some();
         let get_outcome = |payment| match parse_partner_address(payment) {
             Ok(_) => Outcome::Fulfilled,
             Err(reason) => Outcome::Parked(reason.into()),

@@ -61,7 +61,8 @@ fn second_marker_of_format_3_absorbs_its_start_file() {
     let (path, setup) = copy_till("terminal-v3", directory.path());
     let open_till = || {
         ConsumerDatabase::open_with_marker_directory::<Terminal>(&path, &setup, Some(marker_directory.path())).unwrap();
-        Vec::from_iter(fs::read_dir(marker_directory.path()).unwrap().map(|entry| entry.unwrap().path()))
+        let paths = fs::read_dir(marker_directory.path()).unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension().unwrap() != "lock"))
     };
     // The name of a second marker depends on the path of its database.
     let marker_paths = open_till();

@@ -68,7 +68,7 @@ async fn invoice_that_a_pruned_skipped_payment_can_have_paid_is_not_released() {
 }
 
 #[tokio::test]
-async fn copy_does_not_release_an_invoice_that_its_original_can_have_settled_with_a_parked_payment() {
+async fn copy_does_not_release_an_invoice_that_its_original_can_have_settled_or_cancelled() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let (gateway, [path, copy_path]) =
         (MockGateway::start(&chain, Fault::None), ["till.db", "copy.db"].map(|name| directory.path().join(name)));
@@ -81,8 +81,13 @@ async fn copy_does_not_release_an_invoice_that_its_original_can_have_settled_wit
     let setup = ConsumerSetup { first_sequence: Some(3), ..build_setup(&chain) };
     drop(ConsumerDatabase::open_or_create::<Terminal>(&copy_path, &setup).unwrap());
     let mut terminal = open_consumer(&copy_path, &chain, create_pool([&gateway]), Terminal::default());
-    chain.execute_transfers([build_transfer(2, "A"), build_transfer(2, "B")]);
-    assert_eq!(list_outcomes(&wait_for_records(&mut terminal).await), [(3, "invoice_possibly_paid"), (4, "fulfilled")]);
+    Checkout::open(&copy_path).unwrap().open_invoice(&build_invoice("C", 2), None).unwrap();
+    chain.execute_transfers(["A", "B", "C"].map(|reference| build_transfer(2, reference)));
+    let reason = "invoice_possibly_paid";
+    assert_eq!(list_outcomes(&wait_for_records(&mut terminal).await), [(3, reason), (4, reason), (5, "fulfilled")]);
+    Terminal::add_unpaid_invoices(&copy_path, &[build_invoice("B", 2)]).unwrap();
+    chain.execute_transfers([build_transfer(2, "B")]);
+    assert_eq!(list_outcomes(&wait_for_records(&mut terminal).await), [(6, "fulfilled")]);
 }
 
 #[tokio::test]

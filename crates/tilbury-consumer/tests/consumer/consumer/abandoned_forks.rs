@@ -1,0 +1,76 @@
+//! A consumer that has processed payments of an abandoned fork, and continues on the other chain.
+
+use std::path::Path;
+
+use tilbury_client::get_unix_time_ms;
+use tilbury_consumer::{
+    Bridge, Checkout, InvoiceStatus, PaymentHandler, PaymentRecord, Terminal, open_state_store, read_abandoned_records,
+    read_payment_records,
+};
+use tilbury_test_support::mock_chain::{MockChain, build_transfer};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_types::Transfer;
+
+use super::{build_invoice, build_payout, build_setup, open_consumer, process_until_audit};
+
+fn list_amounts(records: Vec<PaymentRecord>) -> Vec<u64> {
+    records.iter().map(|record| record.payment.transfer.amount.0).collect()
+}
+
+/// Runs the consumer until it is current, and returns the amounts that it reports.
+async fn run_consumer<H: PaymentHandler + Default>(path: &Path, chain: &MockChain) -> Vec<u64> {
+    let gateway = MockGateway::start(chain, Fault::None);
+    list_amounts(
+        process_until_audit(&mut open_consumer(path, chain, create_pool([&gateway]), H::default())).await.unwrap(),
+    )
+}
+
+/// The abandoned fork has the amounts 1, 2, 4, 8 and 16. The continuing chain has 1, the same transaction with 4, and then 32.
+async fn recover_from_fork<H: PaymentHandler + Default>(
+    path: &Path,
+    chain: &MockChain,
+    build_payment: fn(u64) -> Transfer,
+) {
+    chain.execute_transfers([build_payment(1)]);
+    let (fork, shared_transaction) = (chain.create_fork(), chain.sign_transfer(build_payment(4), 60_000));
+    fork.execute_transfers([build_payment(2)]);
+    for (chain, amounts) in [(&fork, &[8, 16][..]), (chain, &[32])] {
+        chain.lock().queued_transactions.push(shared_transaction.clone());
+        chain.execute_transfers(amounts.iter().copied().map(build_payment));
+    }
+    chain.append_blocks(6);
+    assert_eq!(run_consumer::<H>(path, &fork).await, [1, 2, 4, 8, 16]);
+
+    let store = open_state_store(path).unwrap();
+    let mut frozen_client = store.load_light_client().unwrap();
+    let proof = chain.lock().prove_block(frozen_client.get_finalized_height());
+    frozen_client.verify_finality(&proof, get_unix_time_ms()).unwrap_err();
+    assert!(frozen_client.get_conflict().is_some());
+    [frozen_client, build_setup(chain).light_client].iter().for_each(|client| store.save_light_client(client).unwrap());
+    drop(store);
+
+    assert_eq!(run_consumer::<H>(path, chain).await, [32]);
+    chain.execute_transfers([build_payment(64)]);
+    assert_eq!(run_consumer::<H>(path, chain).await, [64]);
+    assert_eq!(list_amounts(read_payment_records::<H>(path, 1, u32::MAX).unwrap()), [1, 4, 32, 64]);
+    assert_eq!(list_amounts(read_abandoned_records(path).unwrap()), [2, 8, 16]);
+}
+
+#[tokio::test]
+async fn recovered_bridge_pays_each_payment_of_the_continuing_chain_once() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("partner.db");
+    recover_from_fork::<Bridge>(&path, &chain, |amount| build_payout(amount, b"A")).await;
+    assert_eq!(Bridge::read_balances(&path).unwrap()[0].amount.0, 127);
+}
+
+#[tokio::test]
+async fn recovered_till_renumbers_the_payment_of_an_invoice() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (path, invoice) = (directory.path().join("till.db"), build_invoice("A", 4));
+    drop(tilbury_consumer::ConsumerDatabase::open_or_create::<Terminal>(&path, &build_setup(&chain)).unwrap());
+    let checkout = Checkout::open(&path).unwrap();
+    checkout.open_invoice(&invoice, None).unwrap();
+    recover_from_fork::<Terminal>(&path, &chain, |amount| build_transfer(amount, "A")).await;
+    assert_eq!(checkout.read_invoice(&invoice.reference).unwrap().status, InvoiceStatus::Paid { sequence: 2 });
+}

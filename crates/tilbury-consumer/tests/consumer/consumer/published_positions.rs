@@ -1,0 +1,189 @@
+//! Rollbacks of a whole disk and second consumers, which only a gateway can reveal.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use tilbury_api::paths;
+use tilbury_client::{ClientError, GatewayPool, PositionError, StorageError, SubscriptionConfig};
+use tilbury_consumer::{Checkout, Consumer, ConsumerDatabase, ConsumerSetup, PaymentRecord, Terminal};
+use tilbury_terminal::position::{PositionReply, SignedPosition};
+use tilbury_test_support::mock_chain::{MockChain, build_transfer};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway};
+use tilbury_test_support::{TEST_TIMEOUT, limit_time};
+use tilbury_types::{Lane, decode, encode};
+
+use super::{build_invoice, build_setup, list_outcomes, process_until_audit};
+
+struct Scenario {
+    chain: MockChain,
+    gateway: MockGateway,
+    /// A second gateway, which serves only positions.
+    position_url: String,
+    directory: tempfile::TempDir,
+    path: PathBuf,
+}
+
+impl Scenario {
+    /// Creates a till with the open invoice A. The gateway passes each reply through `edit_reply`.
+    async fn start(edit_reply: fn(&mut PositionReply)) -> Self {
+        let positions = Arc::new(Mutex::new(HashMap::<_, SignedPosition>::new()));
+        let exchange_position = async move |body: axum::body::Bytes| {
+            let (signed, mut positions) = (decode::<SignedPosition>(&body).unwrap(), positions.lock().unwrap());
+            let latest = positions.entry(signed.consumer_key).or_insert(signed.clone());
+            if signed.position.counter > latest.position.counter {
+                *latest = signed;
+            }
+            let mut reply = PositionReply { latest: latest.clone(), has_other_consumer: positions.len() > 1 };
+            edit_reply(&mut reply);
+            encode(&reply)
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let position_url = format!("http://{}", listener.local_addr().unwrap());
+        let router = axum::Router::new().route(paths::POSITIONS, axum::routing::post(exchange_position));
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
+        let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("till.db"));
+        let scenario = Self { chain, gateway, position_url, directory, path };
+        scenario.run_till(Some(1)).await.unwrap();
+        Terminal::add_invoices(&scenario.path, &[build_invoice("A", 5)]).unwrap();
+        scenario
+    }
+
+    fn open_till(&self, path: &Path, first_sequence: Option<u64>) -> Result<Consumer<Terminal>, StorageError> {
+        let database = ConsumerDatabase::open_or_create::<Terminal>(
+            path,
+            &ConsumerSetup { first_sequence, ..build_setup(&self.chain) },
+        )?;
+        let config =
+            SubscriptionConfig { max_staleness: TEST_TIMEOUT, silence_timeout: TEST_TIMEOUT, ..Default::default() };
+        let pool = GatewayPool::new([self.gateway.get_url(), self.position_url.clone()]).unwrap();
+        Consumer::new(database, Terminal::default(), pool, config)
+    }
+
+    async fn run_till(&self, first_sequence: Option<u64>) -> Result<Vec<PaymentRecord>, ClientError> {
+        process_until_audit(&mut self.open_till(&self.path, first_sequence)?).await
+    }
+
+    /// Returns a function that rewrites the database and its marker in place, with their present content.
+    fn take_snapshot(&self) -> impl FnOnce() {
+        let files = [self.path.clone(), self.path.with_added_extension("position")]
+            .map(|path| (fs::read(&path).unwrap(), path));
+        || files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap())
+    }
+}
+
+#[track_caller]
+fn assert_refusal(result: Result<Vec<PaymentRecord>, ClientError>, expected_error: PositionError) {
+    assert!(
+        matches!(&result, Err(ClientError::Storage(StorageError::Position(it))) if *it == expected_error),
+        "{result:?}"
+    );
+}
+
+async fn wait_for_records(till: &mut Consumer<Terminal>) -> Result<Vec<PaymentRecord>, ClientError> {
+    loop {
+        let (_, records) = limit_time(till.process_event()).await?;
+        if !records.is_empty() {
+            return Ok(records);
+        }
+    }
+}
+
+#[tokio::test]
+async fn rolled_back_till_stays_stopped_until_the_operator_passes_its_payments() {
+    let scenario = Scenario::start(|_| {}).await;
+    let restore_snapshot = scenario.take_snapshot();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "fulfilled")]);
+    let payment_time_ms = scenario.chain.lock().get_finalized_time_ms();
+    restore_snapshot();
+    for first_sequence in [Some(1), None, None, Some(1)] {
+        assert_refusal(scenario.run_till(first_sequence).await, PositionError::Superseded { next_sequence: 2 });
+    }
+    tilbury_test_support::wait_until(|| tilbury_client::get_unix_time_ms() > payment_time_ms).await;
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    assert_eq!(list_outcomes(&scenario.run_till(Some(2)).await.unwrap()), [(2, "invoice_already_paid")]);
+}
+
+#[tokio::test]
+async fn till_that_was_rolled_back_past_a_cancellation_parks_its_payment() {
+    let scenario = Scenario::start(|_| {}).await;
+    let restore_snapshot = scenario.take_snapshot();
+    Checkout::open(&scenario.path).unwrap().cancel_invoice(&build_invoice("A", 5).reference).unwrap();
+    scenario.run_till(None).await.unwrap();
+    restore_snapshot();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "invoice_possibly_paid")]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the cancelled invoice is released")]
+async fn known_issue_rollback_forgets_a_cancellation_at_a_stopped_till() {
+    let scenario = Scenario::start(|_| {}).await;
+    let restore_snapshot = scenario.take_snapshot();
+    Checkout::open(&scenario.path).unwrap().cancel_invoice(&build_invoice("A", 5).reference).unwrap();
+    restore_snapshot();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    let records = scenario.run_till(None).await.unwrap();
+    assert_ne!(list_outcomes(&records), [(1, "fulfilled")], "known issue: the cancelled invoice is released");
+}
+
+#[tokio::test]
+async fn only_one_of_two_running_copies_releases_a_payment() {
+    let scenario = Scenario::start(|_| {}).await;
+    let copy_path = scenario.directory.path().join("copy.db");
+    fs::copy(&scenario.path, &copy_path).unwrap();
+    let [mut original, mut copy] = [&scenario.path, &copy_path].map(|path| scenario.open_till(path, Some(1)).unwrap());
+    for till in [&mut original, &mut copy] {
+        process_until_audit(till).await.unwrap();
+    }
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    wait_for_records(&mut copy).await.unwrap();
+    assert_refusal(wait_for_records(&mut original).await, PositionError::Superseded { next_sequence: 2 });
+}
+
+#[tokio::test]
+async fn second_till_of_a_lane_is_refused_and_the_first_continues() {
+    let scenario = Scenario::start(|_| {}).await;
+    for _ in 0..2 {
+        let mut second_till = scenario.open_till(&scenario.directory.path().join("second.db"), None).unwrap();
+        assert_refusal(process_until_audit(&mut second_till).await, PositionError::OtherConsumer(Lane(0)));
+    }
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "fulfilled")]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: both tills process the payment")]
+async fn known_issue_replaced_database_on_another_machine_keeps_acting() {
+    let scenario = Scenario::start(|_| {}).await;
+    let mut successor = scenario.open_till(&scenario.directory.path().join("second.db"), Some(1)).unwrap();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    wait_for_records(&mut successor).await.unwrap();
+    assert!(scenario.run_till(None).await.is_err(), "known issue: both tills process the payment");
+}
+
+#[tokio::test]
+async fn false_replies_stop_no_till() {
+    let scenario = Scenario::start(|reply| {
+        (reply.latest.position.counter, reply.latest.position.next_sequence, reply.has_other_consumer) = (9, 9, true);
+    })
+    .await;
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "fulfilled")]);
+}
+
+#[tokio::test]
+async fn crash_between_the_publication_and_the_commit_needs_no_operator() {
+    let scenario = Scenario::start(|_| {}).await;
+    let database = tilbury_consumer::rusqlite::Connection::open(&scenario.path).unwrap();
+    database
+        .execute_batch("CREATE TRIGGER crash AFTER INSERT ON payments BEGIN SELECT raise(ABORT, 'crash'); END")
+        .unwrap();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    assert!(matches!(scenario.run_till(None).await, Err(ClientError::Storage(StorageError::Database(_)))));
+    database.execute_batch("DROP TRIGGER crash").unwrap();
+    assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "fulfilled")]);
+}

@@ -1,0 +1,34 @@
+//! The positions of consumers, through an edge.
+
+use tilbury_api::paths;
+use tilbury_terminal::position::{Position, PositionReply, SignedPosition};
+use tilbury_types::{Lane, decode, encode};
+
+use crate::lying_proxy::LyingProxy;
+use crate::scripted_chain::{ScriptedChain, get_address, send_request};
+
+pub(crate) fn sign_position(chain: &ScriptedChain, counter: u64) -> SignedPosition {
+    Position { address: get_address(0), lane: Lane(0), counter, nonce: 0, next_sequence: 1 }
+        .sign(&chain.genesis.compute_chain_id(), [1; 32])
+}
+
+async fn exchange_position(chain: &ScriptedChain, counter: u64) -> SignedPosition {
+    let request = chain.build_binary_post(paths::POSITIONS, encode(&sign_position(chain, counter)));
+    decode::<PositionReply>(&send_request(request).await.unwrap()).unwrap().latest
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edge_stores_a_position_at_every_gateway_and_returns_the_latest_valid_one() {
+    let (first, mut second) = (ScriptedChain::start(), ScriptedChain::start());
+    exchange_position(&second, 5).await;
+    let proxy = LyingProxy::start(&first.address, |path, answer| match decode::<PositionReply>(&answer) {
+        Ok(mut reply) if path == paths::POSITIONS => {
+            reply.latest.position.counter = 99;
+            vec![encode(&reply)]
+        }
+        _ => vec![answer],
+    });
+    second.start_edge(&[&proxy.address, &second.address.clone()]);
+    assert_eq!(exchange_position(&second, 3).await, sign_position(&second, 5));
+    assert_eq!(exchange_position(&first, 1).await, sign_position(&first, 3));
+}

@@ -1,0 +1,157 @@
+//! Takeovers, restores, forks and server settings of a PostgreSQL sink.
+
+use super::*;
+
+/// Runs a bridge with the sink `server` until it is current, and returns its standard error if it fails.
+fn run_bridge(sender: &Sender, server: &PostgresServer, arguments: &str) -> Result<(), String> {
+    sender.workspace.write_secret_file("sink.url", server.format_url());
+    let arguments = sender.format_consumer(&format!("bridge --state bridge.state --until-current {arguments}"));
+    let output = build_sink_command(&sender.workspace, server, &arguments).output().unwrap();
+    if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+}
+
+#[track_caller]
+fn assert_refused(result: Result<(), String>, expected_text: &str) {
+    assert!(result.as_ref().is_err_and(|error| error.contains(expected_text)), "{result:?}");
+}
+
+/// Waits until the running `bridge` has logged `expected_text`.
+fn wait_for_warning(sender: &Sender, bridge: &mut Process, expected_text: &str) {
+    wait_until(&format!("the bridge logs {expected_text:?}"), || {
+        let log = String::from_utf8_lossy(&sender.workspace.read_file("bridge.err")).into_owned();
+        assert_eq!(bridge.poll_success(), None, "{log}");
+        log.lines().any(|line| line.contains("retrying") && line.contains(expected_text))
+    });
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_takeover_needs_the_position_of_the_stopped_bridge_and_stops_it_for_good() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    sender.run_transfer("--to TO --amount 1 --partner-address A");
+    let previous_bridge = sender.start_consumer("bridge --state partner.db --first-sequence 1", "previous.out");
+    assert_refused(run_bridge(&sender, &server, "--first-sequence 2"), "is running on this machine");
+    drop(previous_bridge);
+    assert_refused(run_bridge(&sender, &server, "--first-sequence 1"), "Pass --first-sequence 2");
+    run_bridge(&sender, &server, "--first-sequence 2").unwrap();
+    let error =
+        sender.workspace.run_failing_command(&sender.format_consumer("bridge --state partner.db --until-current"));
+    assert!(error.contains("a sink has taken over"), "{error}");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_takeover_on_another_machine_is_refused_unless_the_previous_bridge_is_lost() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    sender.run_transfer("--to TO --amount 1 --partner-address A");
+    assert_refused(run_bridge(&sender, &server, "--first-sequence 2"), "--previous-bridge-lost");
+    run_bridge(&sender, &server, "--first-sequence 2 --previous-bridge-lost").unwrap();
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_commit_is_synchronous_and_has_a_timeout_whatever_the_role_sets() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    run_bridge(&sender, &server, "").unwrap();
+    server
+        .run_query("ALTER ROLE bridge SET synchronous_commit = off; CREATE TABLE settings (a text, b text, c bool)")
+        .unwrap();
+    // Only the simple query protocol has several statements in one message.
+    let values =
+        "current_setting('synchronous_commit'), current_setting('statement_timeout'), current_query() ~ 'set_config'";
+    create_trigger(&server, &format!("INSERT INTO settings VALUES ({values})"));
+    sender.run_transfer("--to TO --amount 1 --partner-address A");
+    run_bridge(&sender, &server, "").unwrap();
+    assert_eq!(server.run_query("TABLE settings").unwrap(), "on|30s|t");
+}
+
+/// Returns a sink that has lost all tables after one payout, and the dump from before that payout.
+fn lose_tables() -> (Sender, PostgresServer, String) {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    run_bridge(&sender, &server, "").unwrap();
+    server.run_query("CREATE TABLE postings (sequence bigint)").unwrap();
+    create_trigger(&server, "INSERT INTO postings VALUES (NEW.sequence)");
+    let dump = server.dump_database();
+    sender.run_transfer("--to TO --amount 1 --partner-address A");
+    server.run_query("DROP SCHEMA public CASCADE; CREATE SCHEMA public").unwrap();
+    (sender, server, dump[dump.find("CREATE FUNCTION").unwrap()..].into())
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_bridge_that_starts_before_a_restore_creates_no_tables() {
+    let (sender, server, dump) = lose_tables();
+    let mut bridge = start_bridge(&sender, &server, &server.format_url());
+    wait_for_warning(&sender, &mut bridge, "tables are missing");
+    server.run_query(&dump).unwrap();
+    wait_for_payouts(&server, 1);
+    assert_eq!(server.run_query("TABLE postings").unwrap(), "1");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+#[should_panic(expected = "known issue: the bridge pays without the trigger")]
+fn known_issue_postgres_bridge_without_a_marker_starts_an_empty_sink() {
+    let (sender, server, _) = lose_tables();
+    std::fs::remove_dir_all(sender.workspace.get_path("state")).unwrap();
+    assert_refused(run_bridge(&sender, &server, ""), "pass --first-sequence");
+    assert!(server.run_query("TABLE tilbury_cursors").is_err());
+    assert!(
+        run_bridge(&sender, &server, "--first-sequence 1").is_err(),
+        "known issue: the bridge pays without the trigger"
+    );
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_bridge_waits_for_a_missing_database_and_for_its_privileges() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    run_bridge(&sender, &server, "").unwrap();
+    let privileges = "SELECT, INSERT, UPDATE ON ALL TABLES IN SCHEMA public";
+    server
+        .run_query(&format!("CREATE ROLE writer LOGIN PASSWORD 'correct-horse'; GRANT {privileges} TO writer"))
+        .unwrap();
+    let copy_database = |name: &str| server.run_query(&format!("CREATE DATABASE {name} TEMPLATE postgres")).unwrap();
+    let drop_ledger = || server.run_query("DROP DATABASE ledger WITH (FORCE)").unwrap();
+    copy_database("ledger");
+    copy_database("complete");
+    server.run_query(&format!("REVOKE {privileges} FROM writer")).unwrap();
+    let mut bridge = start_bridge(
+        &sender,
+        &server,
+        &server.format_url().replace("bridge", "writer").replace("/postgres?", "/ledger?"),
+    );
+    sender.workspace.wait_for_consumer("bridge.out");
+    drop_ledger();
+    sender.run_transfer("--to TO --amount 1 --partner-address A");
+    wait_for_warning(&sender, &mut bridge, "does not exist");
+    copy_database("ledger");
+    wait_for_warning(&sender, &mut bridge, "permission denied");
+    drop_ledger();
+    server.run_query("ALTER DATABASE complete RENAME TO ledger").unwrap();
+    wait_until("the payout is printed", || {
+        sender.workspace.read_output("bridge.out").iter().any(|it| it["event"] == "paid")
+    });
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_bridge_stops_if_the_last_payout_is_from_another_fork() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    sender.run_transfer("--to TO --amount 1 --partner-address A");
+    run_bridge(&sender, &server, "--first-sequence 1").unwrap();
+    run_bridge(&sender, &server, "").unwrap();
+    server.run_query("UPDATE tilbury_payments SET block_hash = reverse(block_hash)").unwrap();
+    assert_refused(run_bridge(&sender, &server, ""), "payment #1 from another fork");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_bridge_replaces_its_operator_key_for_good() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    for key in [&sender.address, &sender.recipient, &sender.address] {
+        run_bridge(&sender, &server, &format!("--operator {key}")).unwrap();
+    }
+    let light_client = tilbury_consumer::read_light_client(&sender.workspace.get_path("bridge.state")).unwrap();
+    assert_eq!(light_client.get_settings().operator_key.unwrap().to_string(), sender.recipient);
+}
