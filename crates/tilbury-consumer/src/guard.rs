@@ -52,6 +52,14 @@ pub(crate) enum Guard {
     ClockStep,
     /// Pruning keeps the records that a webhook has yet to deliver.
     UndeliveredRecord,
+    /// A restored database releases nothing for an invoice that was open in its backup.
+    RestoredInvoice,
+    /// The capture of a hold settles no invoice.
+    Capture,
+    /// A gateway's position reveals a rollback of the whole disk.
+    PublishedPosition,
+    /// A recovered database processes the payments that have the sequence numbers of an abandoned fork's.
+    Rewind,
 }
 
 impl Guard {

@@ -58,7 +58,7 @@ pub(crate) use schema::{
 use schema::{read_confirmed_client, write_confirmed_client};
 pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges};
 use search::{Finding, HeadRequests, request_heads, search_receipts, wait_for_later_block};
-pub(crate) use shared_writer::{ConsumerState, commit_repeatable_write, commit_shared_write};
+pub(crate) use shared_writer::{ConsumerState, commit_repeatable_write, commit_shared_write, store_conflict};
 use skipped::SkippedPayments;
 use tilbury_api::ReceiptStream;
 use tilbury_light::{LightClient, VerifiedHeader, VerifiedReceipts};
@@ -212,7 +212,7 @@ impl<H: PaymentHandler> Consumer<H> {
     }
 
     fn start_notices(&mut self) -> Result<(), StorageError> {
-        if self.follows_notices && self.notices.is_none() {
+        if self.follows_notices && self.notices.is_none() && self.recorder.is_position_proven() {
             self.notices = notices::subscribe_to_notices(
                 &self.recorder.database,
                 &self.subscription,
@@ -322,6 +322,10 @@ impl<H: PaymentHandler> Consumer<H> {
             if matches!(&input, Input::Group(events, _) if events.iter().all(is_failure)) {
                 return Ok(input);
             }
+            // A published payment that the commit refuses would count as processed for every other copy of the database.
+            if let Input::Group(events, _) = &input {
+                self.recorder.check_payments(events, self.subscription.get_light_client())?;
+            }
             self.unpublished_input = Some(input);
         }
         let next_sequence =
@@ -403,9 +407,6 @@ impl<H: PaymentHandler> Consumer<H> {
                     self.record_later_block(result?)?;
                     return self.collect_group(Ok(event));
                 }
-                Some(result) = OptionFuture::from(self.notices.as_mut().map(|it| it.receive_event())), if !is_delaying => {
-                    return Ok(Input::Notice(self.check_notice(result)?.into()));
-                }
                 result = self.subscription.receive_event(), if !is_delaying => {
                     match result.inspect(|event| self.start_head_requests(&event.kind)) {
                         Ok(event) if self.needs_heads(&event.kind) => self.undated_payment = Some(event),
@@ -413,6 +414,9 @@ impl<H: PaymentHandler> Consumer<H> {
                         Ok(event) if self.recorder.refutes_position(&event.kind) => self.delay_audit(event),
                         result => return self.collect_group(result),
                     }
+                }
+                Some(result) = OptionFuture::from(self.notices.as_mut().map(|it| it.receive_event())), if !is_delaying => {
+                    return Ok(Input::Notice(self.check_notice(result)?.into()));
                 }
             }
         }
@@ -485,9 +489,7 @@ impl<H: PaymentHandler> Consumer<H> {
         }
         let (demand, chain_time_ms) = self.recorder.read_demand()?;
         self.publisher.poll_gateways(&self.recorder.database.connection)?;
-        if self.recorder.is_position_proven() {
-            self.start_notices()?;
-        }
+        self.start_notices()?;
         for subscription in self.notices.as_deref_mut().into_iter().chain([&mut self.subscription]) {
             subscription.set_expecting(self.is_always_expecting || demand.is_expecting);
         }

@@ -221,6 +221,14 @@ impl<H: PaymentHandler> Recorder<H> {
         Err(PositionError::Unconfirmed { next_sequence: *self.window.start() }.into())
     }
 
+    /// Fails if `events` start with a payment at which [`Self::commit_events`] would refuse the position.
+    pub(super) fn check_payments(&mut self, events: &[Event], light_client: &LightClient) -> Result<(), StorageError> {
+        let Some(kind @ EventKind::Receipts(_)) = events.first().map(|event| &event.kind) else { return Ok(()) };
+        self.clock.record_final_block(light_client.get_finalized());
+        self.check_first_payment(events)?;
+        self.unproven_start.map_or(Ok(()), |start| self.check_start(start, kind).map(drop))
+    }
+
     /// Records a block that was final after this process had started.
     pub(super) fn record_later_block(&mut self, block: &VerifiedHeader) -> rusqlite::Result<()> {
         self.clock.record_final_block(block);

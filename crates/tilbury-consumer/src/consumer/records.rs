@@ -13,7 +13,7 @@ use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund, su
 use super::ranges;
 use super::refunds::{RefundReceipts, fetch_refunds, is_refund_of, read_refunds};
 use super::schema::{open_any_database, open_shared_database, read_lane_id};
-use super::{add_to_checksum, commit_shared_write};
+use super::{add_to_checksum, commit_shared_write, store_conflict};
 use crate::consumer::create_query_client;
 use crate::guard::Guard;
 use crate::migrations::DatabaseReader;
@@ -220,6 +220,8 @@ impl PaymentFilter {
             Ok(false) => Some("the gateways prove no new block, or lack outgoing receipts of the account".into()),
             Err(error) => Some(error.to_string()),
         };
+        let failure_cause =
+            store_conflict(path, client.get_light_client()).err().map(|error| error.to_string()).or(failure_cause);
         let find_refunds = |payment: &Payment| {
             let receipts =
                 refunds.get(&payment.id).into_iter().flatten().filter(|receipt| is_refund_of(receipt, payment));

@@ -3,7 +3,8 @@
 //! The continuing chain reuses the sequence numbers of that fork. So the next consumer compares its last records with the chain,
 //! moves those of the fork to `abandoned_payments`, and continues at the first of them. A payment that both chains have executed
 //! moves back with its outcome, and has no second effect. If the fork had payments without a record, any payment up to
-//! `max_uncertain_height` can be one of them, and is parked.
+//! `max_uncertain_height` can be one of them, and is parked. So are those up to `max_uncertain_sequence`, which the operator has
+//! listed with another database, to settle them by hand.
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use super::ranges::MISSING;
 use super::records::{query_abandoned_records, query_records};
 use super::refunds::restart_refund_search;
 use super::schema::{has_invoices, read_light_client, write_confirmed_client};
+use crate::guard::Guard;
 use crate::{ConsumerDatabase, Outcome, Payment, Terminal, add_to_checksum};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -90,10 +92,15 @@ async fn wait_for_comparison(client: &mut QueryClient, payment: &Payment) -> Res
 }
 
 /// Moves `abandoned_payments`, which are the last records in descending order, out of the lane.
-fn rewind_database(database: &mut ConsumerDatabase, abandoned_payments: &[Payment]) -> Result<(), StorageError> {
+pub(super) fn rewind_database(
+    database: &mut ConsumerDatabase,
+    abandoned_payments: &[Payment],
+) -> Result<(), StorageError> {
     let transaction = begin_write(&database.connection)?;
     transaction.execute("UPDATE consumer SET needs_fork_check = FALSE", [])?;
-    let Some(first_sequence) = abandoned_payments.last().map(|payment| payment.sequence) else {
+    let Some(first_sequence) =
+        abandoned_payments.last().filter(|_| Guard::Rewind.is_enabled()).map(|payment| payment.sequence)
+    else {
         return Ok(transaction.commit()?);
     };
     record_recovery(&transaction)?;
@@ -107,6 +114,9 @@ fn rewind_database(database: &mut ConsumerDatabase, abandoned_payments: &[Paymen
                   WHERE EXISTS (SELECT 1 FROM gaps WHERE first_sequence > ? AND status != ?)";
     transaction
         .execute(update, params![read_light_client(&transaction)?.get_finalized_height().0, first_sequence, MISSING])?;
+    if let Some(sequence) = database.markers.find_last_listed_sequence(first_sequence) {
+        transaction.execute("UPDATE consumer SET max_uncertain_sequence = ?", [sequence])?;
+    }
     for statement in [
         "DELETE FROM payments WHERE sequence >= ?",
         "DELETE FROM gaps WHERE first_sequence >= ?",
@@ -152,7 +162,8 @@ pub(super) fn take_abandoned_outcome(
     Ok(Some((record.outcome, record.accepted_reference)))
 }
 
-/// Returns whether `payment` can be one that another database has processed on an abandoned fork.
+/// Returns whether another database can have processed `payment`, before this one was rewound.
 pub(super) fn is_possibly_processed(database: &Connection, payment: &Payment) -> rusqlite::Result<bool> {
-    database.prepare_cached("SELECT 1 FROM consumer WHERE max_uncertain_height >= ?")?.exists([payment.block.height.0])
+    let query = "SELECT 1 FROM consumer WHERE max_uncertain_height >= ? OR max_uncertain_sequence >= ?";
+    database.prepare_cached(query)?.exists([payment.block.height.0, payment.sequence])
 }

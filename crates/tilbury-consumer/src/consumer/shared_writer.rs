@@ -15,7 +15,7 @@ use super::schema::{read_light_client, write_light_client};
 use crate::migrations::{FORMAT, has_old_format, is_unbound_copy, upgrade_database};
 use tilbury_client::database::{Database, begin_write};
 use tilbury_client::internal::try_lock_file;
-use tilbury_client::{StateStore, StorageError, get_unix_time_ms};
+use tilbury_client::{InvoiceError, StateStore, StorageError, get_unix_time_ms};
 
 /// Commits `write` to `database`, whose file is `path` and whose consumer can be running, after the checks that the
 /// consumer makes too. It migrates an older format, whose consumer must then be stopped.
@@ -117,4 +117,22 @@ impl StateStore for ConsumerState {
         }
         write_light_client(&self.database, light_client)
     }
+}
+
+/// Fails if `copy` of the trusted state is frozen, and then freezes the database `path` unless its consumer owns that state.
+pub(crate) fn store_conflict(path: &Path, copy: &LightClient) -> Result<(), StorageError> {
+    if copy.get_conflict().is_none() {
+        return Ok(());
+    }
+    match ConsumerState::open(path) {
+        Err(StorageError::Locked(_)) => {}
+        result => {
+            let store = result?;
+            let mut stored_client = store.load_light_client()?;
+            if stored_client.cross_check(copy).is_err() {
+                store.save_light_client(&stored_client)?;
+            }
+        }
+    }
+    Err(InvoiceError::Frozen.into())
 }

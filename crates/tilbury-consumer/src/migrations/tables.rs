@@ -145,6 +145,7 @@ pub(super) fn migrate_to_version_5(database: &Connection) -> Result<(), StorageE
         ) STRICT;
         ALTER TABLE consumer ADD COLUMN needs_fork_check INTEGER NOT NULL DEFAULT FALSE;
         ALTER TABLE consumer ADD COLUMN max_uncertain_height INTEGER NOT NULL DEFAULT 0;
+        ALTER TABLE consumer ADD COLUMN max_uncertain_sequence INTEGER NOT NULL DEFAULT 0;
         CREATE TABLE abandoned_payments (
             id BLOB NOT NULL, height INTEGER NOT NULL, block_hash BLOB NOT NULL, receipt BLOB NOT NULL, parked_reason TEXT,
             timestamp_ms INTEGER, accepted_reference BLOB

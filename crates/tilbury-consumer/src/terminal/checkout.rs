@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rusqlite::{Connection, params};
-use tilbury_light::LightClient;
 use tilbury_terminal::audit::MAX_AUDIT_AGE_MS;
 use tilbury_terminal::invoice::{Phase, compute_expiry_ms};
 use tilbury_types::{Address, Lane, Reference, ShortBytes};
@@ -14,14 +13,14 @@ use super::Terminal;
 use super::acceptance::{RefundCheck, check_unrefunded, select_payments};
 use super::invoices::{Invoice, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
 use crate::consumer::{
-    ConsumerState, add_to_checksum, commit_shared_write, open_shared_database, raise_revision, read_audit_record,
+    add_to_checksum, commit_shared_write, open_shared_database, raise_revision, read_audit_record,
     read_first_complete_sequence, read_first_unprocessed_sequence, read_light_client, read_next_outgoing_sequence,
-    read_unrefunded_payments, request_later_audit,
+    read_unrefunded_payments, request_later_audit, store_conflict,
 };
 use crate::migrations::DatabaseReader;
 use crate::{Payment, PaymentRecord};
 use tilbury_client::internal::try_lock_file;
-use tilbury_client::{GatewayPool, InvoiceError, PaymentRequest, StateStore, StorageError, get_unix_time_ms};
+use tilbury_client::{GatewayPool, InvoiceError, PaymentRequest, StorageError, get_unix_time_ms};
 
 /// Time in which a terminal that was idle notices a new invoice, connects and audits.
 const FIRST_AUDIT_TIMEOUT_MS: u64 = 3_000;
@@ -274,7 +273,7 @@ impl Checkout {
         }
         if let Some(mut search) = search {
             let result = search.check_unrefunded(&payments, chain_time_ms, timeout).await;
-            self.store_conflict(search.client.get_light_client())?;
+            store_conflict(&self.path, search.client.get_light_client())?;
             if !matches!(result, Err(InvoiceError::NoCurrentAudit(_))) {
                 result?;
                 return self.commit_acceptance(reference, &sequences, |_, _| Ok(()));
@@ -300,23 +299,6 @@ impl Checkout {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Err(error.into())
-    }
-
-    /// Fails if `copy` of the trusted state is frozen, and then freezes the database unless its terminal owns that state.
-    fn store_conflict(&self, copy: &LightClient) -> Result<(), StorageError> {
-        if copy.get_conflict().is_none() {
-            return Ok(());
-        }
-        match ConsumerState::open(&self.path) {
-            Err(StorageError::Locked(_)) => {}
-            result => {
-                let (store, mut stored_client) = (result?, read_light_client(&self.reader.stored)?);
-                if stored_client.cross_check(copy).is_err() {
-                    store.save_light_client(&stored_client)?;
-                }
-            }
-        }
-        Err(InvoiceError::Frozen.into())
     }
 
     fn commit_acceptance(

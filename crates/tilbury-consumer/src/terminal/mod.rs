@@ -108,7 +108,7 @@ impl PaymentHandler for Terminal {
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
         let Transfer { asset, amount, reference, .. } = &payment.transfer;
         let reference = if let Reference::Invoice(reference) = reference { Some(reference) } else { None };
-        let incoming = IncomingPayment {
+        let mut incoming = IncomingPayment {
             value: AssetAmount { asset: *asset, base_units: amount.0 },
             timestamp_ms: payment.timestamp_ms.unwrap_or(0),
             has_invoice_reference: reference.is_some(),
@@ -126,6 +126,10 @@ impl PaymentHandler for Terminal {
         if !Guard::LatePayment.is_enabled() {
             invoice.lifetime.expiry_ms = None;
         }
+        if !Guard::RestoredInvoice.is_enabled() {
+            invoice.lifetime.first_sequence = 1;
+        }
+        incoming.is_capture &= Guard::Capture.is_enabled();
         if let Some(reason) = incoming.find_parked_reason(Some(&invoice)) {
             return Ok(Outcome::Parked(reason.into()));
         }

@@ -224,3 +224,16 @@ fn totals_count_the_refund_of_a_sale() {
     assert_eq!([&totals["released_amount"], &totals["refunded_amount"]], ["5.00", "5.00"], "{totals}");
     assert_eq!(totals.get("refund_error"), Some(&json!(null)));
 }
+
+#[test]
+#[should_panic(expected = "known issue: both customers are debited")]
+fn known_issue_two_customers_pay_an_invoice_without_an_expiry() {
+    let [first, second] = [(); 2].map(|()| crate::sender::Sender::create());
+    first.workspace.run_command(&first.format_consumer("terminal --state till.db --until-current"));
+    let invoice = first.workspace.run_command("invoice --genesis genesis.json --state till.db --amount 5 --asset USD");
+    let command = first.format_transfer_through(&first.get_gateway_url(), "--request");
+    let command = format!("{command} {}", invoice[0]["request"].as_str().unwrap());
+    first.workspace.run_command(&command);
+    let output = second.workspace.build_command(&command).output().unwrap();
+    assert!(!output.status.success(), "known issue: both customers are debited");
+}

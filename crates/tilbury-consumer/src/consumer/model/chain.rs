@@ -11,6 +11,7 @@ use tilbury_types::{
 pub(super) const LANE: Lane = Lane(0);
 const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
 
+#[derive(Clone)]
 pub(super) struct Chain {
     pub(super) blocks: TestChain,
     pub(super) address: Address,
@@ -62,8 +63,12 @@ impl Chain {
 
     /// Finalizes a block with `transfer`.
     pub(super) fn append_payment(&mut self, transfer: Transfer) {
+        self.append_receipt(create_transaction_id(self.get_payment_count() + 1), transfer);
+    }
+
+    /// As [`Self::append_payment`], for the receipt `id`.
+    pub(super) fn append_receipt(&mut self, id: TransactionId, transfer: Transfer) {
         let sequence = self.get_payment_count() + 1;
-        let id = create_transaction_id(sequence);
         let detail = ReceiptDetail::Transfer { transfer, incoming_sequence: sequence };
         let (sender, code) = (derive_account_key(0).get_address(), ResultCode::SUCCESS);
         let receipt = Receipt { id, sender, outgoing_sequence: sequence, fee: FEE, code, detail };

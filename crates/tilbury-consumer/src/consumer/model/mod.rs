@@ -8,6 +8,7 @@ mod clocks;
 mod operator;
 mod process;
 mod till;
+mod transitions;
 
 use operator::Operator;
 use rayon::prelude::*;

@@ -25,7 +25,7 @@ use super::{Progress, StoredPosition};
 use crate::consumer::ranges::{self, Range, SKIPPED};
 use crate::consumer::schema::{read_lane_id, read_role};
 use crate::guard::Guard;
-use crate::{LaneId, migrations};
+use crate::{LaneId, PaymentHandler, Terminal, migrations};
 
 /// A write of at most this size leaves the old or the new content after a power loss.
 const SECTOR_SIZE: usize = 512;
@@ -179,6 +179,16 @@ impl MarkerFiles {
             }
         }
         Ok(markers)
+    }
+
+    /// Returns the last payment of a terminal's database at another path that has started at `first_sequence`.
+    pub(crate) fn find_last_listed_sequence(&self, first_sequence: u64) -> Option<u64> {
+        let lane_prefix = compute_lane_prefix(self.lane_id, Terminal::ROLE);
+        let markers = read_other_markers(self.second_path.as_ref()?, &lane_prefix, self.lane_id).into_iter();
+        markers
+            .filter(|marker| marker.start_sequence == first_sequence)
+            .map(|marker| marker.progress.next_sequence - 1)
+            .max()
     }
 
     /// Fails if a sink has taken over the lane.

@@ -16,8 +16,9 @@ use tilbury_terminal::position::{Position, PositionReply, SignedPosition};
 use super::identity::{mark_as_copy, record_lost_effects};
 use crate::LaneId;
 use crate::consumer::ranges::{self, MISSING};
+use crate::guard::Guard;
 
-pub(super) fn read_position(database: &Connection, lane_id: LaneId) -> rusqlite::Result<SignedPosition> {
+pub(crate) fn read_position(database: &Connection, lane_id: LaneId) -> rusqlite::Result<SignedPosition> {
     let query = "SELECT secret, counter, nonce, next_sequence FROM published_position";
     let (secret, counter, nonce, next_sequence) =
         database.prepare_cached(query)?.query_row([], |row| row.try_into())?;
@@ -26,7 +27,7 @@ pub(super) fn read_position(database: &Connection, lane_id: LaneId) -> rusqlite:
 }
 
 /// Stores a new position, which covers the processed payments and those below `next_sequence`.
-pub(super) fn advance_position(database: &Connection, next_sequence: u64) -> rusqlite::Result<()> {
+pub(crate) fn advance_position(database: &Connection, next_sequence: u64) -> rusqlite::Result<()> {
     let update = "UPDATE published_position SET counter = counter + 1, nonce = ?, next_sequence = ?, is_known_copy = FALSE, \
                   is_admitted = TRUE, revision = (SELECT revision FROM consumer_effects)";
     let values = [rand::random::<u64>() >> 1, next_sequence.max(ranges::read_next_sequence(database)?)];
@@ -58,7 +59,7 @@ pub(crate) fn check_first_sequence(database: &Connection, first_sequence: Option
 
 /// Applies `reply` to `database`, whose latest position is `own` and whose process has started at the payment `start_sequence`.
 /// Returns whether that has changed the position.
-pub(super) fn apply_reply(
+pub(crate) fn apply_reply(
     database: &Connection,
     lane_id: LaneId,
     own: &SignedPosition,
@@ -69,7 +70,7 @@ pub(super) fn apply_reply(
     if reply.has_other_consumer && !is_set("is_admitted")? {
         return Err(PositionError::OtherConsumer(lane_id.lane).into());
     }
-    if !own.is_superseded_by(&reply.latest, &lane_id.chain_id) {
+    if !own.is_superseded_by(&reply.latest, &lane_id.chain_id) || !Guard::PublishedPosition.is_enabled() {
         return Ok(false);
     }
     let (transaction, other) = (begin_write(database)?, reply.latest.position);

@@ -4,14 +4,14 @@ use std::path::Path;
 
 use tilbury_client::get_unix_time_ms;
 use tilbury_consumer::{
-    Bridge, Checkout, InvoiceStatus, PaymentHandler, PaymentRecord, Terminal, open_state_store, read_abandoned_records,
-    read_payment_records,
+    Bridge, Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceStatus, PaymentHandler, PaymentRecord,
+    Terminal, open_state_store, read_abandoned_records, read_payment_records,
 };
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_types::Transfer;
 
-use super::{build_invoice, build_payout, build_setup, open_consumer, process_until_audit};
+use super::{build_invoice, build_payout, build_setup, list_outcomes, open_consumer, process_until_audit};
 
 fn list_amounts(records: Vec<PaymentRecord>) -> Vec<u64> {
     records.iter().map(|record| record.payment.transfer.amount.0).collect()
@@ -26,7 +26,8 @@ async fn run_consumer<H: PaymentHandler + Default>(path: &Path, chain: &MockChai
 }
 
 /// The abandoned fork has the amounts 1, 2, 4, 8 and 16. The continuing chain has 1, the same transaction with 4, and then 32.
-async fn recover_from_fork<H: PaymentHandler + Default>(
+/// The consumer processes the fork, freezes, and gets a new trusted state.
+async fn follow_abandoned_fork<H: PaymentHandler + Default>(
     path: &Path,
     chain: &MockChain,
     build_payment: fn(u64) -> Transfer,
@@ -47,8 +48,14 @@ async fn recover_from_fork<H: PaymentHandler + Default>(
     frozen_client.verify_finality(&proof, get_unix_time_ms()).unwrap_err();
     assert!(frozen_client.get_conflict().is_some());
     [frozen_client, build_setup(chain).light_client].iter().for_each(|client| store.save_light_client(client).unwrap());
-    drop(store);
+}
 
+async fn recover_from_fork<H: PaymentHandler + Default>(
+    path: &Path,
+    chain: &MockChain,
+    build_payment: fn(u64) -> Transfer,
+) {
+    follow_abandoned_fork::<H>(path, chain, build_payment).await;
     assert_eq!(run_consumer::<H>(path, chain).await, [32]);
     chain.execute_transfers([build_payment(64)]);
     assert_eq!(run_consumer::<H>(path, chain).await, [64]);
@@ -68,9 +75,47 @@ async fn recovered_bridge_pays_each_payment_of_the_continuing_chain_once() {
 async fn recovered_till_renumbers_the_payment_of_an_invoice() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (path, invoice) = (directory.path().join("till.db"), build_invoice("A", 4));
-    drop(tilbury_consumer::ConsumerDatabase::open_or_create::<Terminal>(&path, &build_setup(&chain)).unwrap());
+    drop(ConsumerDatabase::open_or_create::<Terminal>(&path, &build_setup(&chain)).unwrap());
     let checkout = Checkout::open(&path).unwrap();
     checkout.open_invoice(&invoice, None).unwrap();
     recover_from_fork::<Terminal>(&path, &chain, |amount| build_transfer(amount, "A")).await;
     assert_eq!(checkout.read_invoice(&invoice.reference).unwrap().status, InvoiceStatus::Paid { sequence: 2 });
+}
+
+#[tokio::test]
+async fn recovered_bridge_parks_the_payments_that_were_listed_for_manual_settlement() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let ([path, listing_path], marker_directory) =
+        (["partner.db", "unpaid.db"].map(|name| directory.path().join(name)), Some(directory.path()));
+    follow_abandoned_fork::<Bridge>(&path, &chain, |amount| build_payout(amount, b"A")).await;
+    tilbury_test_support::wait_until(|| get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let config =
+        tilbury_client::SubscriptionConfig { max_staleness: tilbury_test_support::TEST_TIMEOUT, ..Default::default() };
+    let setup = ConsumerSetup { first_sequence: Some(2), ..build_setup(&chain) };
+    let database =
+        ConsumerDatabase::open_with_marker_directory::<Terminal>(&listing_path, &setup, marker_directory).unwrap();
+    process_until_audit(&mut Consumer::new(database, Terminal::default(), create_pool([&gateway]), config).unwrap())
+        .await
+        .unwrap();
+
+    chain.execute_transfers([build_payout(64, b"A")]);
+    let database =
+        ConsumerDatabase::open_with_marker_directory::<Bridge>(&path, &build_setup(&chain), marker_directory).unwrap();
+    let records =
+        process_until_audit(&mut Consumer::new(database, Bridge, create_pool([&gateway]), config).unwrap()).await;
+    assert_eq!(list_outcomes(&records.unwrap()), [(3, "possibly_processed"), (4, "fulfilled")]);
+}
+
+#[tokio::test]
+async fn totals_that_reveal_a_fork_freeze_the_stopped_till() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (fork, path) = (chain.create_fork(), directory.path().join("till.db"));
+    chain.execute_transfers([build_transfer(5, "A")]);
+    fork.append_blocks(3);
+    run_consumer::<Terminal>(&path, &chain).await;
+    let gateway = MockGateway::start(&fork, Fault::None);
+    let filter = tilbury_consumer::PaymentFilter::default();
+    let (_, failure_cause) = filter.fetch_totals_from::<Terminal>(&path, Some(&create_pool([&gateway]))).await.unwrap();
+    assert!(tilbury_consumer::read_light_client(&path).unwrap().get_conflict().is_some(), "{failure_cause:?}");
 }

@@ -222,3 +222,12 @@ async fn first_webhook_of_format_2_asks_for_its_ids() {
     };
     assert_id_needs_confirmation(1, create_till).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: another lane has the same webhook-id")]
+async fn known_issue_payment_of_format_3_keeps_a_numeric_webhook_id() {
+    let (directory, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
+    let (path, setup) = copy_till("terminal-v3", directory.path());
+    write_id_offset(directory.path(), &setup, "0");
+    assert_ne!(receiver.deliver_payments(&path).await, ["3"], "known issue: another lane has the same webhook-id");
+}

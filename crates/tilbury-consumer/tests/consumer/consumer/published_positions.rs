@@ -187,3 +187,16 @@ async fn crash_between_the_publication_and_the_commit_needs_no_operator() {
     database.execute_batch("DROP TRIGGER crash").unwrap();
     assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "fulfilled")]);
 }
+
+#[tokio::test]
+async fn refused_start_of_a_backup_does_not_stop_the_original() {
+    let scenario = Scenario::start(|_| {}).await;
+    let backup_path = scenario.directory.path().join("backup.db");
+    fs::copy(&scenario.path, &backup_path).unwrap();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    let payment_time_ms = scenario.chain.lock().get_finalized_time_ms();
+    tilbury_test_support::wait_until(|| tilbury_client::get_unix_time_ms() > payment_time_ms).await;
+    let result = process_until_audit(&mut scenario.open_till(&backup_path, None).unwrap()).await;
+    assert_refusal(result, PositionError::Unconfirmed { next_sequence: 1 });
+    assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "fulfilled")]);
+}
