@@ -439,8 +439,11 @@ impl QueryClient {
             attempts.deadline = Instant::now() + self.config.retry_timeout;
             return Ok(None);
         }
-        attempts.last_errors.insert(gateway_index, (gateway.to_string(), error));
+        let is_first_failure = attempts.last_errors.insert(gateway_index, (gateway.to_string(), error)).is_none();
         let has_tried_all = attempts.last_errors.len() == self.selector.get_pool().get_gateways().len();
+        if has_tried_all && is_first_failure {
+            attempts.deadline = Instant::now() + self.config.retry_timeout;
+        }
         // Without a token, this answer is a fault like any other, and must not end the retries of other gateways.
         let is_forbidden = attempts.last_errors.iter().any(|(index, (_, error))| {
             error.is_forbidden() && self.selector.get_pool().get_gateway(*index).has_credentials()

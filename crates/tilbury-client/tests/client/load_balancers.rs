@@ -90,3 +90,12 @@ async fn subscription_names_the_chain_of_a_foreign_gateway() {
     let mut subscription = subscribe_lane(create_pool([&gateway]), client, 1, Default::default());
     assert_eq!(limit_time(subscription.receive_event()).await.unwrap().kind, EventKind::Disconnected(error));
 }
+
+#[tokio::test]
+async fn timeout_at_a_paused_backend_leaves_time_for_a_retry() {
+    let (chain, (listener, pool)) = (MockChain::new(), bind_listener().await);
+    let gateways = [Fault::Hung, Fault::None].map(|fault| MockGateway::start(&chain, fault));
+    tokio::spawn(run_balancer(listener, gateways.iter().map(|gateway| gateway.address).collect()));
+    let mut client = QueryClient::new(pool, chain.create_client(), QueryConfig::default());
+    client.fetch_json::<tilbury_api::Status>(tilbury_api::paths::STATUS).await.unwrap();
+}

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tilbury_api::{AssetView, GovernanceView};
-use tilbury_client::{QueryClient, QueryConfig};
+use tilbury_client::{ClientError, GatewayError, QueryClient, QueryConfig, get_unix_time_ms};
 use tilbury_light::VerifiedGovernance;
 use tilbury_types::{Genesis, Proof, encode};
 
@@ -69,6 +69,7 @@ impl ChainArguments {
         let mut client = QueryClient::new(pool, state.light_client.clone(), config);
         let result = create_runtime()?.block_on(client.fetch_governance(demand != Demand::Optional));
         state.save_state(client.get_light_client(), output);
+        let result = result.inspect_err(|error| report_stall(error, &client, output));
         let (governance, proof) = result.map_err(|error| state.explain_error(error))?;
         assets.update_records(&governance.get_state().assets, output);
         Ok((governance, proof))
@@ -79,13 +80,13 @@ impl ChainArguments {
         &self,
         genesis: &Genesis,
         output: Output,
-        query: impl AsyncFnOnce(&mut QueryClient) -> Result<T, tilbury_client::ClientError>,
+        query: impl AsyncFnOnce(&mut QueryClient) -> Result<T, ClientError>,
     ) -> anyhow::Result<T> {
         let state = self.trust.load_state(genesis, &self.gateways.create_pool()?)?;
         let mut client = state.create_client();
         let result = create_runtime()?.block_on(query(&mut client));
         state.save_state(client.get_light_client(), output);
-        result.map_err(|error| state.explain_error(error))
+        result.inspect_err(|error| report_stall(error, &client, output)).map_err(|error| state.explain_error(error))
     }
 
     /// Runs `parse_input`, and again after a failure if the chain has assets that `assets` lacked.
@@ -98,9 +99,24 @@ impl ChainArguments {
     ) -> anyhow::Result<T> {
         parse_input(assets).or_else(|error| {
             let known_count = assets.records.len();
-            let _ = self.fetch_governance(genesis, assets, Demand::Settled, output);
+            if let Err(cause) = self.fetch_governance(genesis, assets, Demand::Settled, output) {
+                output.print_warning(format_args!(
+                    "the chain can have assets that this machine does not know: {cause:#}"
+                ));
+            }
             if assets.records.len() > known_count { parse_input(assets) } else { Err(error) }
         })
+    }
+}
+
+/// States how old the verified state of `client` is, if `error` says that no gateway has proven a later block.
+fn report_stall(error: &ClientError, client: &QueryClient, output: Output) {
+    if let ClientError::Unavailable(failures) = error
+        && failures.iter().any(|(_, error)| matches!(error, GatewayError::Stale { .. }))
+    {
+        let block = client.get_light_client().get_finalized();
+        let (height, age_s) = (block.get_height(), get_unix_time_ms().saturating_sub(block.get_timestamp_ms()) / 1000);
+        output.print_warning(format_args!("the latest verified block has height {height}, and is {age_s} s old"));
     }
 }
 
