@@ -50,12 +50,23 @@ async fn start_pruned_chain(directory: &TempDir) -> ScriptedChain {
     let mut chain = ScriptedChain::start_with(configure_directory(directory, false));
     chain.produce_blocks(128, 3).await;
     wait_for_objects(directory.path(), "receipts/catalog", 2).await;
+    wait_for_pruning(&mut chain, 120).await;
+    chain
+}
+
+/// Produces empty blocks until the gateway has deleted its receipts of `height`.
+async fn wait_for_pruning(chain: &mut ScriptedChain, height: u64) {
     let deadline = Instant::now() + TIMEOUT;
-    while fetch_first_stored_height(&chain).await <= 120 {
+    while fetch_first_stored_height(chain).await <= height {
         assert!(Instant::now() < deadline, "the archived receipts are not pruned");
         chain.produce_blocks(1, 0).await;
     }
-    chain
+}
+
+async fn assert_first_receipt_is_served(chain: &ScriptedChain) {
+    for path in list_first_receipt_paths(chain) {
+        send_request(chain.build_get(&path)).await.expect(&path);
+    }
 }
 
 fn get_receipt_id(chain: &ScriptedChain, height: usize) -> TransactionId {
@@ -204,17 +215,90 @@ async fn default_archive_is_a_directory_whose_indexes_are_merged() {
 }
 
 #[tokio::test]
-async fn directory_at_its_share_of_the_disk_stops_growing_and_pruning_continues() {
+async fn large_directory_keeps_growing_while_its_disk_has_space() {
     let directory = TempDir::new().unwrap();
     let statistics = rustix::fs::statvfs(directory.path()).unwrap();
     let sparse_file = std::fs::File::create(directory.path().join("earlier-objects")).unwrap();
     sparse_file.set_len(statistics.f_blocks * statistics.f_frsize / 8).unwrap();
-    let mut chain = ScriptedChain::start_with(configure_directory(&directory, false));
+    assert_first_receipt_is_served(&start_pruned_chain(&directory).await).await;
+}
+
+#[tokio::test]
+async fn retention_limit_keeps_an_existing_default_archive() {
+    let mut chain = ScriptedChain::start();
+    let directory = chain.directory.path().join("archive");
+    chain.produce_blocks(64, 1).await;
+    wait_for_objects(&directory, "receipts/catalog", 1).await;
+    (chain.config.max_receipt_bytes, chain.config.receipt_retention_s) = (Some(1 << 30), NonZeroU64::new(12));
+    chain.restart_gateway().await;
+    chain.produce_blocks(64, 1).await;
+    wait_for_pruning(&mut chain, 64).await;
+    assert_first_receipt_is_served(&chain).await;
+    wait_for_objects(&directory, "receipts/catalog", 2).await;
+}
+
+#[tokio::test]
+async fn uploads_of_a_new_gateway_do_not_turn_a_mount_point_into_the_archive() {
+    let (directory, volume) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let mut chain = start_pruned_chain(&directory).await;
+    let outage_height = chain.finalizations.len() as u64 + 1;
+    chain.stop_gateway().await;
+    let chain_directory = directory.path().read_dir().unwrap().next().unwrap().unwrap().path();
+    std::fs::rename(&chain_directory, volume.path().join("archive")).unwrap();
+    let mut new_chain = ScriptedChain::start_with(configure_directory(&directory, false));
+    new_chain.produce_blocks(96, 3).await;
+    wait_for_objects(directory.path(), "receipts/catalog", 1).await;
+    new_chain.stop_gateway().await;
+
+    chain.start_gateway();
+    chain.produce_blocks(128, 1).await;
+    assert!(fetch_first_stored_height(&chain).await <= outage_height);
+    assert_eq!(list_objects(directory.path(), "receipts/catalog").len(), 1);
+    std::fs::rename(&chain_directory, volume.path().join("hidden")).unwrap();
+    std::fs::rename(volume.path().join("archive"), &chain_directory).unwrap();
+    wait_for_pruning(&mut chain, outage_height + 64).await;
+    Subscriber::connect(&chain, get_lane_stream(1), 1).await.verify_through(512).await;
+    // The new gateway adopts the older archive, and so prunes its second segment.
+    new_chain.start_gateway();
+    wait_for_pruning(&mut new_chain, 100).await;
+}
+
+#[tokio::test]
+async fn gateway_starts_without_the_directory_of_a_known_archive() {
+    let (directory, volume) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let mut chain = start_pruned_chain(&directory).await;
+    chain.stop_gateway().await;
+    std::fs::rename(directory.path(), volume.path().join("archive")).unwrap();
+    chain.start_gateway();
+    chain.produce_blocks(1, 1).await;
+    assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
+    assert!(!directory.path().exists());
+    std::fs::rename(volume.path().join("archive"), directory.path()).unwrap();
+    assert_first_receipt_is_served(&chain).await;
+}
+
+#[tokio::test]
+async fn read_only_gateway_retains_what_the_archive_lacks() {
+    let directory = TempDir::new().unwrap();
+    let mut chain = ScriptedChain::start_with(configure_directory(&directory, true));
     chain.produce_blocks(80, 1).await;
-    let deadline = Instant::now() + TIMEOUT;
-    while fetch_first_stored_height(&chain).await <= 64 {
-        assert!(Instant::now() < deadline, "the full archive prevents pruning");
-        chain.produce_blocks(1, 0).await;
-    }
-    assert_eq!(list_objects(directory.path(), "").len(), 1);
+    assert_first_receipt_is_served(&chain).await;
+}
+
+#[tokio::test]
+async fn heights_that_are_lost_during_an_outage_of_the_archive_are_not_denied() {
+    let directory = TempDir::new().unwrap();
+    let mut chain = ScriptedChain::start_with(configure_directory(&directory, true));
+    chain.skip_blocks(1, 0).await;
+    chain.produce_blocks(1, 0).await;
+    // This denial follows a listing.
+    let absent_path = paths::fill_path(paths::PAYMENT_PROOF, TransactionId::ZERO);
+    assert_eq!(chain.get_error_code(&absent_path).await, ErrorCode::NotFound);
+    // No listing can pass through a file.
+    std::fs::write(directory.path().join(chain.genesis.compute_chain_id().to_string()), "").unwrap();
+    chain.skip_blocks(2, 1).await;
+    chain.produce_blocks(1, 1).await;
+    chain.finalizations.drain(..2);
+    let codes = fetch_error_codes(&chain).await;
+    assert!(codes.iter().all(|code| code.is_retryable()), "{codes:?}");
 }

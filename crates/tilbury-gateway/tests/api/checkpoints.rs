@@ -6,13 +6,13 @@ use tilbury_types::{GovernanceAction, PROTOCOL_VERSION_2, SignerSet};
 use crate::scripted_chain::{NOW_MS, ScriptedChain, get_address, send_request};
 
 /// Returns a checkpoint file of the finalized block, signed by account `signer_index`.
-fn sign_checkpoint(chain: &ScriptedChain, signer_index: usize) -> Vec<u8> {
+pub(crate) fn sign_checkpoint(chain: &ScriptedChain, signer_index: usize) -> Vec<u8> {
     let mut light_client = chain.create_light_client();
     light_client.verify_finality(&chain.finalizations.last().unwrap().1, NOW_MS).unwrap();
     light_client.export_checkpoint(&derive_account_key(signer_index), NOW_MS).unwrap().to_bytes()
 }
 
-async fn publish_checkpoint(chain: &ScriptedChain, operator_index: usize, file: &[u8]) -> Result<(), ErrorCode> {
+pub(crate) async fn publish_checkpoint(chain: &ScriptedChain, operator_index: usize, file: &[u8]) -> Result<(), ErrorCode> {
     let request =
         chain.build_binary_post(&paths::fill_path(paths::CHECKPOINT, get_address(operator_index)), file.into());
     send_request(request).await.map(drop).map_err(|error| error.code)

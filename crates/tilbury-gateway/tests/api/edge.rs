@@ -27,7 +27,7 @@ fn start_observed_edge(chain: &mut ScriptedChain) -> (LyingProxy, impl Fn(&str) 
     (proxy, move |prefix: &str| paths.lock().iter().filter(|path| path.starts_with(prefix)).count())
 }
 
-async fn wait_until(condition: impl Fn() -> bool) {
+pub(crate) async fn wait_until(condition: impl Fn() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !condition() {
         assert!(Instant::now() < deadline, "the condition is false after {TIMEOUT:?}");
@@ -35,7 +35,7 @@ async fn wait_until(condition: impl Fn() -> bool) {
     }
 }
 
-async fn wait_for_height(chain: &ScriptedChain, height: u64) {
+pub(crate) async fn wait_for_height(chain: &ScriptedChain, height: u64) {
     chain.wait_for_status(|status| status.finalized_height == Height(height)).await;
 }
 
@@ -300,12 +300,7 @@ async fn edge_completes_the_lookup_of_a_gateway_that_is_behind() {
     behind.start_edge(&[&behind.address.clone(), &proxy.address]);
     wait_for_height(&behind, 2).await;
     let path = paths::fill_path(paths::TRANSACTION, current.finalizations[1].0[0].receipts[0].id);
-    let is_final = |body: Vec<u8>| matches!(serde_json::from_slice(&body), Ok(TransactionStatus::Final { .. }));
-    // A gateway whose feed is late for 300 ms is not asked, so a busy machine can fail single look-ups.
-    let (deadline, mut consecutive_count) = (Instant::now() + TIMEOUT, 0);
-    while consecutive_count < 5 {
-        assert!(Instant::now() < deadline, "the edge does not know a transaction of its finalized block");
-        let result = send_request(behind.build_get(&path)).await;
-        consecutive_count = if result.is_ok_and(is_final) { consecutive_count + 1 } else { 0 };
+    for _ in 0..5 {
+        assert!(matches!(behind.get_json(&path).await, TransactionStatus::Final { .. }));
     }
 }

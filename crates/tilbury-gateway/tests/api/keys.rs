@@ -29,7 +29,7 @@ pub(crate) fn start_chain() -> (ScriptedChain, u32) {
 }
 
 /// Signs one instruction of account 0 with the key `name`, whose legs pay 1 to `leg_count`.
-fn sign_keyed(chain: &mut ScriptedChain, name: &str, deadline_s: u32, leg_count: u64) -> Transaction {
+pub(crate) fn sign_keyed(chain: &mut ScriptedChain, name: &str, deadline_s: u32, leg_count: u64) -> Transaction {
     let (recipient, reference) = (get_address(1), Reference::Invoice(ShortBytes::new(&[0; 32]).unwrap()));
     let transfer = Transfer { recipient, lane: Lane(0), asset: PAYMENT_ASSET, amount: Amount(0), reference };
     let legs = (1..=leg_count).map(|amount| Leg::Transfer(Transfer { amount: Amount(amount), ..transfer.clone() }));
@@ -37,7 +37,7 @@ fn sign_keyed(chain: &mut ScriptedChain, name: &str, deadline_s: u32, leg_count:
     chain.sign_action(derive_account_key(0), Compound::new(Some(key), legs.collect()).into())
 }
 
-async fn execute_keyed(chain: &mut ScriptedChain, name: &str, deadline_s: u32, leg_count: u64) {
+pub(crate) async fn execute_keyed(chain: &mut ScriptedChain, name: &str, deadline_s: u32, leg_count: u64) {
     let transaction = sign_keyed(chain, name, deadline_s, leg_count);
     chain.execute_block(&[transaction]).await;
     chain.finalize_blocks(1).await;

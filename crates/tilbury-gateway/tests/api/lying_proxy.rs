@@ -1,5 +1,6 @@
 //! A proxy that changes, repeats, drops or holds the answers of a real server.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -10,6 +11,7 @@ use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use futures_util::{SinkExt, StreamExt};
+use parking_lot::Mutex;
 use tilbury_api::{BlockFeedMessage, ServerMessage, Status, paths};
 use tilbury_types::{Height, PaymentProof, decode, encode};
 use tokio::runtime::Runtime;
@@ -25,6 +27,10 @@ struct ProxyState {
     server_address: String,
     edit_answer: Box<EditAnswer>,
     is_paused: watch::Sender<bool>,
+    /// The answers that need no request to the server, by path.
+    fixed_answers: Mutex<HashMap<String, Bytes>>,
+    /// Each hanging request holds a clone.
+    hanging_requests: Arc<()>,
     http: reqwest::Client,
 }
 
@@ -44,6 +50,8 @@ impl LyingProxy {
             server_address: server_address.into(),
             edit_answer: Box::new(edit_answer),
             is_paused: watch::Sender::new(false),
+            fixed_answers: Mutex::default(),
+            hanging_requests: Arc::default(),
             http: reqwest::Client::builder().no_proxy().build().unwrap(),
         });
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -53,6 +61,14 @@ impl LyingProxy {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         runtime.spawn(async { axum::serve(tokio::net::TcpListener::from_std(listener).unwrap(), router).await });
         Self { address, state, runtime: Some(runtime) }
+    }
+
+    pub(crate) fn set_answer(&self, path: String, answer: Vec<u8>) {
+        self.state.fixed_answers.lock().insert(path, answer.into());
+    }
+
+    pub(crate) fn count_hanging_requests(&self) -> usize {
+        Arc::strong_count(&self.state.hanging_requests) - 1
     }
 
     /// Holds all answers while `is_paused`.
@@ -83,15 +99,22 @@ async fn relay_request(
     if let Ok(upgrade) = upgrade {
         return Ok(upgrade.on_upgrade(async move |socket| _ = relay_messages(&state, &uri, socket).await));
     }
+    if let Some(answer) = state.fixed_answers.lock().get(uri.path()) {
+        return Ok(answer.clone().into_response());
+    }
     let request = state.http.request(method, format!("http://{}{uri}", state.server_address));
     let response = request.headers(headers).body(body).send().await.map_err(|_| StatusCode::BAD_GATEWAY)?;
+    let searched_heights = response.headers().get("tilbury-searched-heights").cloned();
     let (status, answer) = (response.status(), response.bytes().await.map_err(|_| StatusCode::BAD_GATEWAY)?);
     if !status.is_success() {
         return Ok((status, answer).into_response());
     }
     match state.replace_answer(&uri, answer).await.pop() {
-        Some(answer) => Ok(answer.into_response()),
-        None => std::future::pending().await,
+        Some(answer) => Ok((searched_heights.map(|it| [("tilbury-searched-heights", it)]), answer).into_response()),
+        None => {
+            let _request = state.hanging_requests.clone();
+            std::future::pending().await
+        }
     }
 }
 

@@ -6,6 +6,8 @@ mod archive;
 mod bad_input;
 mod checkpoints;
 mod edge;
+mod edge_denials;
+mod faulty_gateways;
 mod forks;
 mod keys;
 mod load_balancers;

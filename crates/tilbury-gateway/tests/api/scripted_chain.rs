@@ -210,8 +210,8 @@ impl ScriptedChain {
         self.gateway = Some(gateway);
     }
 
-    /// Starts an edge that follows `gateway_addresses`, makes it the server at `address`, and waits until it is ready.
-    pub(crate) fn start_edge(&mut self, gateway_addresses: &[&str]) {
+    /// Starts an edge that follows `gateway_addresses`, and makes it the server at `address`.
+    pub(crate) fn spawn_edge(&mut self, gateway_addresses: &[&str]) {
         let gateways = gateway_addresses.iter().map(|address| format!("http://{address}")).collect();
         let config = EdgeConfig {
             gateways,
@@ -221,6 +221,11 @@ impl ScriptedChain {
             ..EdgeConfig::default()
         };
         self.address = self.edge.insert(Edge::start(&config, self.genesis.clone()).unwrap()).get_address().to_string();
+    }
+
+    /// As [`Self::spawn_edge`], and waits until the edge is ready.
+    pub(crate) fn start_edge(&mut self, gateway_addresses: &[&str]) {
+        self.spawn_edge(gateway_addresses);
         let is_ready = || {
             let mut stream = std::net::TcpStream::connect(&self.address).unwrap();
             std::io::Write::write_all(&mut stream, b"GET /ready HTTP/1.0\r\n\r\n").unwrap();

@@ -8,7 +8,7 @@ use tilbury_light::{CatchUpPage, LightClient};
 use tilbury_types::fixtures::derive_account_key;
 use tilbury_types::{
     Action, Amount, AssetFees, AssetId, Capture, Compound, Genesis, GovernanceAction, Hold, Lane, Leg,
-    PROTOCOL_VERSION_2, Reference, Stake, StakingAction, Transaction, Transfer,
+    PROTOCOL_VERSION_2, Reference, ResultCode, Stake, StakingAction, Transaction, Transfer,
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -178,4 +178,28 @@ async fn browser_shows_only_the_capture_of_a_hold_as_paid() {
     let scenario =
         json!({ "url": url, "width": WIDTHS[1], "now_ms": 1000 * u64::from(start_s + 60), "hold_ids": hold_ids });
     follow_script(&mut chain, "holds.js", &scenario, &[]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Chromium and `npm ci`"]
+async fn browser_shows_a_stored_setting_as_no_failure() {
+    let ((mut chain, start_s), asset) = (crate::keys::start_chain(), AssetId(0));
+    let leg = Leg::SetKeyQuota { fee_asset: asset, asset, quota: Some(1000) };
+    let transaction = chain.sign_action(derive_authority_key(), Compound::new(None, vec![leg]).into());
+    let (url, setting_id) = (format!("http://{}/", chain.address), chain.get_id(&transaction));
+    chain.execute_block(&[transaction]).await;
+    chain.finalize_blocks(1).await;
+    let scenario =
+        json!({ "url": url, "width": WIDTHS[1], "now_ms": 1000 * u64::from(start_s + 60), "setting_id": setting_id });
+    follow_script(&mut chain, "settings.js", &scenario, &[]).await;
+}
+
+/// The page reports a result that it does not list as a failure.
+#[test]
+fn page_lists_every_result_that_is_no_failure() {
+    let script = include_str!("../../status_page/lookup.js");
+    let effective_codes = (1..=u16::MAX).map(ResultCode).filter(|code| code.is_effective());
+    for code in effective_codes.chain([ResultCode::SPONSORED, ResultCode::CANCELLED]) {
+        assert!(script.contains(&format!("\n  {code}: ")), "lookup.js lacks the result {code}");
+    }
 }
