@@ -1,11 +1,18 @@
 //! Which receipts a gateway has, and their transfer to another gateway.
 
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tilbury_types::{Address, Height, Lane, Receipt};
 use utoipa::{IntoParams, ToSchema};
 
-/// One or more consecutive blocks.
+/// The header in which the answer to a look-up has a [`HeightRange`]. Each unknown item was searched in all those final blocks.
+pub const SEARCHED_HEIGHTS_HEADER: &str = "tilbury-searched-heights";
+
+/// One or more consecutive blocks. Its text is `FIRST-LAST`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct HeightRange {
     /// The lowest block.
@@ -14,6 +21,21 @@ pub struct HeightRange {
     /// The highest block.
     #[schema(value_type = u64)]
     pub last_height: Height,
+}
+
+impl fmt::Display for HeightRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.first_height.0, self.last_height.0)
+    }
+}
+
+impl FromStr for HeightRange {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        let (first, last) = text.split_once('-').unwrap_or((text, ""));
+        Ok(Self { first_height: Height(first.parse()?), last_height: Height(last.parse()?) })
+    }
 }
 
 /// Selects a stream of receipts.

@@ -12,7 +12,15 @@ pub enum ArchiveError {
     /// The location or its credentials are unusable.
     #[error("invalid archive location: {0}")]
     Location(String),
-    /// A request failed, or an object that the catalog implies is missing.
+    /// A read failed, or an object that the catalog implies is missing.
+    #[error("cannot read archive object {path}: {cause}")]
+    Read {
+        /// The object's name.
+        path: String,
+        /// The store's error.
+        cause: object_store::Error,
+    },
+    /// Another request failed.
     #[error("archive request failed: {0}")]
     Store(object_store::Error),
     /// An object fails its check.
@@ -29,14 +37,9 @@ pub enum ArchiveError {
     /// The uploader's receipts do not match its own header.
     #[error("the local receipts of block {0} do not match its header")]
     InvalidReceipts(Height),
-    /// A local archive has reached its share of the disk.
-    #[error("the archive directory has {size} bytes, and is limited to {limit} on this disk")]
-    Full {
-        /// The size of its files.
-        size: u64,
-        /// Its share of the disk.
-        limit: u64,
-    },
+    /// The location has led to another store since its identity was read.
+    #[error("the archive was unmounted or replaced during an operation")]
+    Replaced,
     /// The directory of a local archive does not exist.
     #[error("archive directory {} does not exist", .0.display())]
     MissingDirectory(PathBuf),

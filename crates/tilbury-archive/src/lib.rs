@@ -9,6 +9,7 @@
 mod blocks;
 mod catalog;
 mod error;
+mod identity;
 mod index;
 mod location;
 mod objects;
@@ -24,8 +25,9 @@ mod tests;
 pub use blocks::BlockSegmentWriter;
 pub use catalog::Coverage;
 pub use error::ArchiveError;
+pub use identity::ArchiveId;
 pub use location::ArchiveLocation;
-pub use objects::{Archive, SpaceLimit};
+pub use objects::Archive;
 pub use receipts::{ReceiptSegmentWriter, VerifiedGroup};
 pub use search::{ArchivedReceipt, HeaderSource, ReceiptSearch};
 pub use segment::Manifest;

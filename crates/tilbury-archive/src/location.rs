@@ -2,17 +2,13 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 
 use crate::error::{ArchiveError, Result};
-
-const MAX_RETRY_COUNT: usize = 3;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A directory or a bucket.
 #[derive(Clone, Debug, Default)]
@@ -32,29 +28,43 @@ fn report_invalid(reason: impl ToString) -> ArchiveError {
     ArchiveError::Location(reason.to_string())
 }
 
+/// Creates the client of `directory`, whose file system can be unmounted now.
+fn create_directory_store(directory: &Path) -> Result<Arc<dyn ObjectStore>> {
+    let directory = std::path::absolute(directory).map_err(report_invalid)?;
+    let root = directory.ancestors().find(|path| path.is_dir()).unwrap_or(&directory);
+    let suffix = directory.strip_prefix(root).expect("the root is an ancestor").to_string_lossy();
+    let prefix = object_store::path::Path::parse(suffix).map_err(report_invalid)?;
+    Ok(Arc::new(PrefixStore::new(LocalFileSystem::new_with_prefix(root)?.with_fsync(true), prefix)))
+}
+
 impl ArchiveLocation {
     /// Returns the directory, unless `url` has a scheme.
     pub fn get_directory(&self) -> Option<&Path> {
         (!self.url.contains("://")).then(|| Path::new(&self.url))
     }
 
+    /// Checks that the directory exists, unless the location is a bucket.
+    ///
+    /// # Errors
+    /// Returns [`ArchiveError::MissingDirectory`].
+    pub fn check_directory(&self) -> Result<()> {
+        let missing_directory = self.get_directory().filter(|directory| !directory.is_dir());
+        missing_directory.map_or(Ok(()), |directory| Err(ArchiveError::MissingDirectory(directory.into())))
+    }
+
     /// Creates the client. It sends no request.
-    pub(crate) fn create_store(&self) -> Result<Arc<dyn ObjectStore>> {
+    pub(crate) fn create_store(&self, retry: RetryConfig) -> Result<Arc<dyn ObjectStore>> {
         if let Some(directory) = self.get_directory() {
             if self.endpoint.is_some() || self.region.is_some() || self.credentials_file.is_some() {
                 return Err(report_invalid("an endpoint, a region or credentials need a URL that starts with s3://"));
             }
-            if !directory.is_dir() {
-                return Err(ArchiveError::MissingDirectory(directory.into()));
-            }
-            return Ok(Arc::new(LocalFileSystem::new_with_prefix(directory)?.with_fsync(true)));
+            return create_directory_store(directory);
         }
         let path = self.url.strip_prefix("s3://").unwrap_or_default();
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
         if bucket.is_empty() || path.contains('@') {
             return Err(report_invalid("expected a directory, or s3://BUCKET/PREFIX without credentials"));
         }
-        let retry = RetryConfig { max_retries: MAX_RETRY_COUNT, retry_timeout: RETRY_TIMEOUT, ..Default::default() };
         let mut builder = self.add_credentials(AmazonS3Builder::new())?.with_bucket_name(bucket).with_retry(retry);
         if let Some(endpoint) = &self.endpoint {
             if !(endpoint.starts_with("http://") || endpoint.starts_with("https://"))
@@ -71,7 +81,9 @@ impl ArchiveLocation {
         if !is_name(bucket) || !is_name(region) {
             return Err(report_invalid("a bucket or a region consists of letters, digits, '.', '-' and '_'"));
         }
-        Ok(Arc::new(PrefixStore::new(builder.with_region(region).build()?, prefix)))
+        // AWS requires a checksum of each upload to a bucket with an object lock.
+        let store = builder.with_region(region).with_checksum_algorithm(Checksum::SHA256).build()?;
+        Ok(Arc::new(PrefixStore::new(store, prefix)))
     }
 
     /// Always sets a key or fails. Without one, the client would query the cloud's instance-metadata address.

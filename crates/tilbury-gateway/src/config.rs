@@ -15,6 +15,8 @@ use crate::{AccessConfig, ArchiveStoreConfig, TlsConfig};
 
 /// Upper bound of the size at which a segment ends. With the largest block, a segment stays below 4 GiB.
 const MAX_SEGMENT_SIZE: u64 = 2 << 30;
+/// Pruning deletes whole segments, and an import leaves a margin of two.
+const MIN_SEGMENTS_PER_SIZE_LIMIT: u64 = 8;
 /// At 3,000 transfers per second, a run of this size covers about two days (`journal/receipt-retention.md`).
 const MAX_RUN_SIZE: u64 = 32 << 30;
 const MIN_DEFAULT_RETENTION_MS: u64 = 7 * 24 * 60 * 60 * 1000;
@@ -43,17 +45,17 @@ pub struct GatewayConfig {
     /// Age above which receipts are deleted. The default is 1.5 trusting periods, and at least 7 days, so that every
     /// client that can still catch up finds its receipts.
     pub receipt_retention_s: Option<NonZeroU64>,
-    /// Size of the receipt log above which the oldest receipts are deleted, whatever their age. The default is 55%
-    /// of the disk space that is available to receipts at start.
+    /// Size of the receipt log above which the oldest receipts are deleted, even if no archive has them. Without it,
+    /// archived receipts are deleted while the log exceeds twice the free space.
     pub max_receipt_bytes: Option<u64>,
-    /// Size of one file of the receipt log, which is the unit of deletion. Values above 2 GiB count as 2 GiB.
+    /// Size of one file of the receipt log, which is the unit of deletion. At most 2 GiB, and an eighth of `max_receipt_bytes`, apply.
     pub segment_bytes: u64,
     /// URLs of gateways from which this one imports the receipts that it lacks. Without any, it asks its peers.
     pub receipt_sources: Vec<String>,
     /// The accounts whose checkpoint files the gateway stores and serves, besides the chain's authority.
     pub checkpoint_operators: Vec<Address>,
-    /// The archive of old blocks and receipts. The default is `archive` in the data directory, unless `archive`,
-    /// `receipt_retention_s` or `max_receipt_bytes` already says what this disk keeps.
+    /// The archive of old blocks and receipts. The default is `archive` in the data directory. That is created unless
+    /// `archive`, `receipt_retention_s` or `max_receipt_bytes` already says what this disk keeps.
     pub archive_store: Option<ArchiveStoreConfig>,
 }
 
@@ -83,10 +85,12 @@ impl GatewayConfig {
     pub fn get_retention(&self, parameters: &ChainParameters) -> ReceiptRetention {
         let default_age_ms = (parameters.trusting_period_ms / 2).saturating_mul(3).max(MIN_DEFAULT_RETENTION_MS);
         let age_ms = self.receipt_retention_s.map_or(default_age_ms, |age_s| age_s.get().saturating_mul(1000));
+        let max_total_size = self.max_receipt_bytes.filter(|_| !self.archive);
+        let max_segment_size = MAX_SEGMENT_SIZE.min(max_total_size.unwrap_or(u64::MAX) / MIN_SEGMENTS_PER_SIZE_LIMIT);
         ReceiptRetention {
             max_age_ms: (!self.archive).then_some(age_ms),
-            max_total_size: self.max_receipt_bytes.filter(|_| !self.archive),
-            segment_size: self.segment_bytes.min(MAX_SEGMENT_SIZE),
+            max_total_size,
+            segment_size: self.segment_bytes.min(max_segment_size),
             max_run_size: MAX_RUN_SIZE,
         }
     }

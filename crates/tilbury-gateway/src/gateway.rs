@@ -10,7 +10,7 @@ use std::thread::JoinHandle;
 use tilbury_api::ExportQuery;
 use tilbury_client::{GatewayConfigError, GatewayPool};
 use tilbury_node::{ChainEvent, GatewayRole};
-use tilbury_storage::{IoContext, StorageError};
+use tilbury_storage::StorageError;
 use tilbury_types::{Genesis, Height, encode};
 use tokio::sync::{mpsc, oneshot};
 
@@ -26,7 +26,7 @@ use crate::position_store::PositionStore;
 use crate::prover::{ProofCaches, Prover, check_heights};
 use crate::push::{Dispatcher, SubscriberRegistry};
 use crate::read_queues::ReadQueues;
-use crate::receipts::disk_budget::measure_log_budget;
+use crate::receipts::disk_budget::DiskBudget;
 use crate::receipts::fork_check::ForkCheck;
 use crate::receipts::import_sources::ImportSources;
 use crate::receipts::imported_stores::ImportedStores;
@@ -121,14 +121,10 @@ impl Gateway {
         // An error must precede the migrations, so that the previous release can still start.
         let server_config = config.load_server_config()?;
         let receipt_directory = data_directory.join("receipts");
-        if config.max_receipt_bytes.is_none() && !config.archive {
-            if config.archive_store.is_none() && config.receipt_retention_s.is_none() {
-                config.archive_store = Some(ArchiveStoreConfig::create_default(data_directory)?);
-            }
-            let max_receipt_bytes =
-                measure_log_budget(&receipt_directory).add_context("measure", &receipt_directory)?;
-            tracing::info!(max_receipt_bytes, "size limit of the receipt log, derived from the free disk space");
-            config.max_receipt_bytes = Some(max_receipt_bytes);
+        if config.archive_store.is_none() {
+            let has_limit =
+                config.archive || config.max_receipt_bytes.is_some() || config.receipt_retention_s.is_some();
+            config.archive_store = ArchiveStoreConfig::open_default(data_directory, !has_limit)?;
         }
         let retention = config.get_retention(&genesis.parameters);
         migrate_receipts(&receipt_directory, &genesis, retention)?;
@@ -141,8 +137,9 @@ impl Gateway {
             tips.recent_blocks.clone(),
             store.get_source().clone(),
             retention.max_total_size,
+            DiskBudget::new(&receipt_directory, retention),
         ));
-        if config.archive_store.as_ref().is_some_and(|archive| !archive.is_read_only) {
+        if config.archive_store.is_some() {
             // Nothing counts as archived until the uploader has listed the archive.
             receipts.first_unarchived_height.store(0, Ordering::Relaxed);
         }
@@ -239,6 +236,7 @@ impl Gateway {
         let queues = Arc::new(ReadQueues::start(thread_count).map_err(GatewayError::Thread)?);
         let prover = Prover {
             node,
+            parameters,
             archive,
             tips: self.tips.clone(),
             receipts: self.receipts.clone(),

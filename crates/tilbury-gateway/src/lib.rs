@@ -41,6 +41,7 @@ mod read_queues;
 mod receipt_block;
 mod receipts;
 mod recent_blocks;
+mod searched_heights;
 mod service;
 mod telemetry;
 mod terminal_list;

@@ -21,6 +21,7 @@ use crate::limits::Limits;
 use crate::position_store::PositionStore;
 use crate::prover::{Prover, StreamPage, build_payment_proof};
 use crate::read_queues::ReadQueues;
+use crate::searched_heights::get_first_complete_height;
 
 pub(crate) struct NodeBackend {
     pub(crate) genesis: Arc<Genesis>,
@@ -64,7 +65,7 @@ impl Backend for NodeBackend {
             head_height,
             head_timestamp_ms: parameters.get_slot_start_ms(head_slot),
             justified_height: progress.justified_height.clamp(tip.header.height, head_height),
-            first_receipt_height: missing_receipt_ranges.last().map_or(Height(1), |range| range.last_height.next()),
+            first_receipt_height: get_first_complete_height(&missing_receipt_ranges),
             missing_receipt_ranges,
             ..tip.build_status(&self.genesis, self.chain_id, self)
         }

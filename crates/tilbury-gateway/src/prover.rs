@@ -7,6 +7,7 @@ use quick_cache::sync::Cache;
 use tilbury_api::{ErrorCode, FinalityMode, HeightRange, MAX_PAGE_RECEIPT_COUNT, ReceiptStream, StreamRange};
 use tilbury_light::{CatchUpPage, CatchUpPlanner, SignedRoot, TermSource};
 use tilbury_storage::{HistoryStore, StorageError, TermArchive};
+use tilbury_sync::HistoryRetention;
 use tilbury_types::merkle::{compute_root_from_path, hash_history_leaf};
 use tilbury_types::{
     AncestryProof, ChainParameters, FinalityProof, HandoffProof, Hash, Header, HeaderProof, Height, MAX_LANE_COUNT,
@@ -23,6 +24,7 @@ use crate::receipts::fork_check::ForkCheck;
 use crate::receipts::local::{LocalReader, LocalReceipts};
 use crate::receipts::store::BlockReceiptProofs;
 use crate::receipts::stream_search::StreamSearch;
+use crate::searched_heights::get_first_complete_height;
 
 /// Number of blocks by which the gateway may trail its node's finalized height and still answer as current.
 pub(crate) const MAX_EVENT_LAG: u64 = 8;
@@ -79,16 +81,19 @@ fn report_missing_headers(history: &HistoryStore, first_height: Height, last_hei
     match history.find_gap(last_height).and_then(|gap| Ok((gap, history.read_end_height()?))) {
         Ok((Some(gap), end_height)) if last_height < end_height && first_height <= *gap.end() => {
             let message = format!("this gateway lacks the headers from height {} to {}", gap.start(), gap.end());
-            Failure::new(ErrorCode::Pruned, message)
+            // A gateway prunes no header, and downloads those that it lacks.
+            Failure::new(ErrorCode::NotCaughtUp, message)
         }
         Ok(_) => report_missing_header(last_height),
         Err(error) => error.into(),
     }
 }
 
-fn report_missing_election(terms: &TermArchive, term: Term) -> Failure {
+/// The node downloads the terms from `first_retained_term` on that it lacks.
+fn report_missing_election(terms: &TermArchive, term: Term, first_retained_term: Term) -> Failure {
+    let code = if term < first_retained_term { ErrorCode::Pruned } else { ErrorCode::NotCaughtUp };
     match terms.read_end_term() {
-        Ok(end_term) if term < end_term => Failure::new(ErrorCode::Pruned, format!("this gateway lacks term {term}")),
+        Ok(end_term) if term < end_term => Failure::new(code, format!("this gateway lacks term {term}")),
         Ok(_) => Failure::new_pending_election(term),
         Err(error) => error.into(),
     }
@@ -167,6 +172,7 @@ pub(crate) fn check_stream_position(stream: &ReceiptStream, from_sequence: u64) 
 /// Answers questions about the final chain.
 pub(crate) struct Prover {
     pub(crate) node: Arc<dyn ChainNode>,
+    pub(crate) parameters: ChainParameters,
     pub(crate) tips: Arc<ChainTips>,
     pub(crate) receipts: Arc<LocalReceipts>,
     pub(crate) archive: Option<Arc<ArchiveLookups>>,
@@ -228,7 +234,7 @@ impl Prover {
 
     /// Returns the height from which no receipt is missing.
     pub(crate) fn get_first_receipt_height(&self) -> Height {
-        self.list_missing_ranges().last().map_or(Height(1), |range| range.last_height.next())
+        get_first_complete_height(&self.list_missing_ranges())
     }
 
     pub(crate) fn get_history(&self) -> HistoryStore {
@@ -246,19 +252,26 @@ impl Prover {
         self.caches.ancestry_proofs.get_or_insert_async(&(height, anchor_height), read_proof).await
     }
 
+    fn get_first_retained_term(&self) -> Term {
+        HistoryRetention::AllHeaders.get_first_term(&self.parameters, self.tips.get_finalized_height())
+    }
+
     pub(crate) async fn prove_handoff(&self, term: Term) -> Result<Arc<HandoffProof>> {
         let terms = ArchivedTerms(self.node.get_stores().terms.clone());
+        let first_term = self.get_first_retained_term();
         let read = move || match terms.read_handoff(term)? {
             Some(proof) => Ok(Arc::new(proof)),
             None if term == Term(0) => Err(Failure::new_genesis_handoff()),
-            None => Err(report_missing_election(&terms.0, term)),
+            None => Err(report_missing_election(&terms.0, term, first_term)),
         };
         self.caches.handoffs.get_or_insert_async(&term, self.queues.header_reads.run_read(read)).await
     }
 
     pub(crate) async fn read_validator_set(&self, term: Term) -> Result<Arc<ValidatorSet>> {
         let terms = ArchivedTerms(self.node.get_stores().terms.clone());
-        let read = move || terms.read_validator_set(term)?.ok_or_else(|| report_missing_election(&terms.0, term));
+        let first_term = self.get_first_retained_term();
+        let read =
+            move || terms.read_validator_set(term)?.ok_or_else(|| report_missing_election(&terms.0, term, first_term));
         self.queues.bulk_reads.run_read(read).await
     }
 

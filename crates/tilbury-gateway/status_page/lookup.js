@@ -20,6 +20,15 @@ const HOLD_RESULTS = {
   hold_released: HOLD_RELEASED,
   hold_expired: ["Hold expired", "The amount is free again, and the recipient was not paid."],
 };
+/** The explanation of each other result that is no failure. The receipt is encoded as a transfer, whose fields mean no payment. */
+const ACTION_RESULTS = {
+  quota_set: "It is a change of an asset's key quota, which succeeded.",
+  configured: "It is a change of the chain's settings, which succeeded.",
+  admission_set: "It is a change of a holder's admission, which succeeded.",
+  restriction_set: "It is a change of an asset's restriction, which succeeded.",
+  cancelled: "It is the cancellation of an order, which succeeded.",
+  sponsored: "It records a fee that the sender paid for another account's transfer. That transfer has its own receipt and result.",
+};
 const FAILURE_CAUSES = {
   insufficient_funds: "The sender's balance was too low.",
   zero_amount: "The amount was zero.",
@@ -70,6 +79,10 @@ function describeReceipt({ receipt, block }, isVerified) {
     const outcome = isSuccess ? "succeeded" : `failed: ${receipt.result.replaceAll("_", " ")}`;
     const detail = `It is a ${kind} action, which ${outcome}. ${source}`;
     return { level: "warning", title: "Final, not a payment", detail, rows };
+  }
+  if (receipt.result in ACTION_RESULTS) {
+    const detail = `${ACTION_RESULTS[receipt.result]} ${source}`;
+    return { level: "warning", title: "Final, not a payment", detail, rows: listReceiptRows({ ...receipt, transfer: null }, block) };
   }
   if (receipt.result in HOLD_RESULTS) {
     const [title, explanation] = HOLD_RESULTS[receipt.result];

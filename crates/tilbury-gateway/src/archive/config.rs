@@ -24,11 +24,13 @@ pub struct ArchiveStoreConfig {
 }
 
 impl ArchiveStoreConfig {
-    /// Creates the directory of the default archive in `data_directory`.
-    pub(crate) fn create_default(data_directory: &Path) -> Result<Self, StorageError> {
+    /// Returns the default archive in `data_directory`, if it exists or `is_required`.
+    pub(crate) fn open_default(data_directory: &Path, is_required: bool) -> Result<Option<Self>, StorageError> {
         let directory = data_directory.join("archive");
-        std::fs::create_dir_all(&directory).add_context("create", &directory)?;
-        Ok(Self { url: directory.display().to_string(), ..Self::default() })
+        if is_required && !directory.is_symlink() {
+            std::fs::create_dir_all(&directory).add_context("create", &directory)?;
+        }
+        Ok(directory.symlink_metadata().ok().map(|_| Self { url: directory.display().to_string(), ..Self::default() }))
     }
 
     /// Makes its relative paths relative to `directory`.

@@ -41,7 +41,7 @@ impl Prover {
     ) -> Result<Vec<Option<BlockReceiptProofs>>> {
         let Some((archive, ranges)) = &self.select_archive(from_height) else { return Ok(vec![None; selectors.len()]) };
         let search_archive = |selector| async move {
-            let catalog = archive.wait_for_catalog().await?;
+            let catalog = archive.wait_for_catalog(ranges).await?;
             let coverage = catalog.readable.select_spans(ranges);
             if let Some(span) = coverage.get_spans().last().filter(|_| selectors.len() > MAX_SEARCHED_ID_COUNT) {
                 let height = span.get_range().last_height.min(ranges[ranges.len() - 1].last_height);
@@ -52,13 +52,8 @@ impl Prover {
                 return Err(Failure::new(ErrorCode::RequestTooLarge, message));
             }
             let block = archive.find_receipt(coverage, selector).await?;
-            if block.is_none()
-                && ranges.iter().any(|it| catalog.readable.list_gaps(*it) != catalog.listed.list_gaps(*it))
-            {
-                return Err(Failure::new(
-                    ErrorCode::Pruned,
-                    "this gateway lacks the headers of some archived receipts",
-                ));
+            if block.is_none() {
+                catalog.check_completeness(ranges)?;
             }
             Ok(block)
         };
@@ -108,8 +103,12 @@ impl Prover {
         sequences: RangeInclusive<u64>,
     ) -> Result<Vec<BlockReceiptProofs>> {
         let Some((archive, ranges)) = self.select_archive(Height(0)) else { return Ok(Vec::new()) };
-        let coverage = archive.wait_for_catalog().await?.readable.select_spans(&ranges);
-        archive.prove_stream(coverage, stream, sequences).await
+        let catalog = archive.wait_for_catalog(&ranges).await?;
+        let blocks = archive.prove_stream(catalog.readable.select_spans(&ranges), stream, sequences).await?;
+        if blocks.is_empty() {
+            catalog.check_completeness(&ranges)?;
+        }
+        Ok(blocks)
     }
 
     /// Adds the archived receipts of `stream` to the `stored` ones.
@@ -118,7 +117,8 @@ impl Prover {
             return Ok(stored);
         };
         let StreamRange { first_sequence, last_sequence, earlier_ranges: mut ranges } = stored;
-        let coverage = archive.wait_for_catalog().await?.readable.select_spans(&heights);
+        let catalog = archive.wait_for_catalog(&heights).await?;
+        let coverage = catalog.readable.select_spans(&heights);
         ranges.extend(archive.list_sequence_ranges(coverage, stream, first_sequence - 1).await?);
         ranges.push(SequenceRange { first_sequence, last_sequence });
         ranges.sort_unstable_by_key(|range| range.first_sequence);
@@ -129,6 +129,9 @@ impl Prover {
             }
         }));
         let first_sequence = earlier_ranges.pop().map_or(first_sequence, |range| range.first_sequence);
+        if first_sequence > 1 {
+            catalog.check_completeness(&heights)?;
+        }
         Ok(StreamRange { first_sequence, last_sequence, earlier_ranges })
     }
 }

@@ -11,13 +11,14 @@ use tilbury_archive::{
     Archive, ArchiveError, ArchiveLocation, ArchivedReceipt, Coverage, HeaderSource, ReceiptSearch, ReceiptSelector,
 };
 use tilbury_types::ChainId;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 
 use crate::GatewayError;
 use crate::background_runtime::BackgroundRuntime;
 use crate::failure::{Failure, Result};
 use crate::receipts::store::BlockReceiptProofs;
+use crate::searched_heights::contains_range;
 
 /// Limit of a search by ID or key, and of the wait for the catalog. It is below the clients' timeout of 5 s.
 pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,6 +35,30 @@ pub(crate) struct Catalog {
     pub(crate) listed: Coverage,
     /// The part of `listed` whose headers the gateway has.
     pub(crate) readable: Coverage,
+    /// The heights that the gateway's disk lacked before the latest listing, unless that has failed.
+    checked_ranges: Option<Vec<HeightRange>>,
+}
+
+impl Catalog {
+    /// Returns a part of the unstored `ranges` that the archive may have received since its latest successful listing.
+    fn find_unchecked_range(&self, ranges: &[HeightRange]) -> Option<HeightRange> {
+        let mut gaps = ranges.iter().flat_map(|range| self.listed.list_gaps(*range));
+        gaps.find(|gap| !self.checked_ranges.iter().flatten().any(|checked| contains_range(*checked, *gap)))
+    }
+
+    /// Fails unless `readable` has all that the archive has of the unstored `ranges`, so that a miss there is conclusive.
+    pub(super) fn check_completeness(&self, ranges: &[HeightRange]) -> Result<()> {
+        if let Some(range) = self.find_unchecked_range(ranges) {
+            let message = format!("this gateway cannot list its archive, which may have heights {range}");
+            return Err(Failure::new(ErrorCode::Overloaded, message));
+        } else if ranges.iter().any(|range| self.readable.list_gaps(*range) != self.listed.list_gaps(*range)) {
+            return Err(Failure::new(
+                ErrorCode::NotCaughtUp,
+                "this gateway lacks the headers of some archived receipts",
+            ));
+        }
+        Ok(())
+    }
 }
 
 /// One kind of search, with its own connections.
@@ -43,8 +68,10 @@ struct SearchPool {
 }
 
 pub(crate) struct ArchiveLookups {
-    /// It is `None` until a listing has succeeded.
+    /// It is `None` until the first listing has ended.
     catalog: watch::Sender<Option<Arc<Catalog>>>,
+    /// Makes the uploader list the archive before its next round is due.
+    pub(super) listing_request: Notify,
     /// Separate from `stream_searches`, so that a flood of unknown IDs delays no subscriber's backlog.
     selector_searches: Arc<SearchPool>,
     stream_searches: Arc<SearchPool>,
@@ -82,6 +109,7 @@ impl ArchiveLookups {
         };
         Ok(Self {
             catalog: watch::Sender::default(),
+            listing_request: Notify::new(),
             selector_searches: create_pool()?,
             stream_searches: create_pool()?,
             misses: Cache::new(MAX_CACHED_MISS_COUNT),
@@ -94,16 +122,30 @@ impl ArchiveLookups {
         self.catalog.borrow().clone().unwrap_or_default()
     }
 
-    /// Returns the catalog once a listing has succeeded.
-    pub(crate) async fn wait_for_catalog(&self) -> Result<Arc<Catalog>> {
+    /// Returns the catalog once a listing accounts for the unstored `ranges`, or has failed.
+    pub(crate) async fn wait_for_catalog(&self, ranges: &[HeightRange]) -> Result<Arc<Catalog>> {
+        let is_usable = |catalog: &Option<Arc<Catalog>>| {
+            let Some(catalog) = catalog else { return false };
+            let is_outdated = catalog.checked_ranges.is_some() && catalog.find_unchecked_range(ranges).is_some();
+            if is_outdated {
+                self.listing_request.notify_one();
+            }
+            !is_outdated
+        };
         let wait =
-            async { self.catalog.subscribe().wait_for(Option::is_some).await.map(drop).map_err(Failure::new_internal) };
+            async { self.catalog.subscribe().wait_for(is_usable).await.map(drop).map_err(Failure::new_internal) };
         limit_duration(LOOKUP_TIMEOUT, wait).await.map(|()| self.get_catalog())
     }
 
-    pub(super) fn extend_catalog(&self, listed: &Coverage, readable: &Coverage) {
+    pub(super) fn extend_catalog(
+        &self,
+        listed: &Coverage,
+        readable: &Coverage,
+        checked_ranges: Option<Vec<HeightRange>>,
+    ) {
         let old = self.get_catalog();
-        let catalog = Catalog { listed: old.listed.join_spans(listed), readable: old.readable.join_spans(readable) };
+        let (listed, readable) = (old.listed.join_spans(listed), old.readable.join_spans(readable));
+        let catalog = Catalog { listed, readable, checked_ranges };
         self.catalog.send_replace(Some(Arc::new(catalog)));
     }
 

@@ -1,7 +1,6 @@
 //! A gateway's use of the archive on object storage. No push and no block waits for anything here.
 
 mod config;
-mod disk_share;
 mod fallback;
 mod lookups;
 mod seen_spans;

@@ -1,54 +1,85 @@
-//! Remembers the archived spans across restarts. An unmounted directory or a mistyped prefix lists as an empty archive, whose
-//! receipts would otherwise count as pruned.
+//! Remembers the archive's identity and spans across restarts. An unmounted directory or a mistyped prefix lists as another
+//! archive. Uploads to that one would allow pruning, and the next mount would hide them.
 
 use std::path::{Path, PathBuf};
 
+use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use tilbury_api::HeightRange;
-use tilbury_archive::{Coverage, Span};
+use tilbury_archive::{ArchiveId, Coverage, Span};
 use tilbury_storage::{FileFormat, StorageError, read_atomic_file, write_atomic_file};
 use tilbury_types::{decode, encode};
 
+use super::segment_upload::UploadError;
+
 const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRSPN", version: 1 };
+const ID_FORMAT: FileFormat = FileFormat { magic: *b"TLBYRAID", version: 1 };
 
 pub(super) struct SeenSpans {
     path: PathBuf,
-    coverage: Mutex<Coverage>,
+    id_path: PathBuf,
+    state: Mutex<(Option<ArchiveId>, Coverage)>,
+}
+
+fn read_value<T: BorshDeserialize>(path: &Path, format: FileFormat) -> Result<Option<T>, StorageError> {
+    let decode_value = |bytes: Vec<u8>| decode(&bytes).map_err(|cause| StorageError::new_corrupt(path, 0, cause));
+    read_atomic_file(path, format)?.map(decode_value).transpose()
+}
+
+/// Returns the heights of `seen` that `listed` lacks.
+fn list_lost_ranges(seen: &Coverage, listed: &Coverage) -> Vec<HeightRange> {
+    seen.list_ranges().into_iter().flat_map(|range| listed.list_gaps(range)).collect()
 }
 
 impl SeenSpans {
     pub(super) fn open(receipt_directory: &Path) -> Result<Self, StorageError> {
-        let path = receipt_directory.join("archived-spans");
-        let pairs: Vec<(u32, u64)> = match read_atomic_file(&path, FORMAT)? {
-            Some(bytes) => decode(&bytes).map_err(|cause| StorageError::new_corrupt(&path, 0, cause))?,
-            None => Vec::new(),
-        };
-        let coverage = Mutex::new(pairs.into_iter().map(|(level, number)| Span { level, number }).collect());
-        Ok(Self { path, coverage })
+        let [path, id_path] = ["archived-spans", "archive-id"].map(|name| receipt_directory.join(name));
+        let pairs: Vec<(u32, u64)> = read_value(&path, FORMAT)?.unwrap_or_default();
+        let coverage = pairs.into_iter().map(|(level, number)| Span { level, number }).collect();
+        Ok(Self { state: Mutex::new((read_value(&id_path, ID_FORMAT)?, coverage)), path, id_path })
     }
 
-    /// Durably adds `listed`, and returns all spans that were ever listed.
-    pub(super) fn add_spans(&self, listed: &Coverage) -> Result<Coverage, StorageError> {
-        let mut coverage = self.coverage.lock();
-        let joined = coverage.join_spans(listed);
-        if joined != *coverage {
+    pub(super) fn get_id(&self) -> Option<ArchiveId> {
+        self.state.lock().0
+    }
+
+    /// Returns all spans that were ever listed.
+    pub(super) fn get_coverage(&self) -> Coverage {
+        self.state.lock().1.clone()
+    }
+
+    /// Durably adds the spans `listed` of the store with `listed_id`, unless that is another store than the archive.
+    ///
+    /// A gateway whose first start finds an empty mount point creates an archive there. So an older archive replaces a newer
+    /// one, once it has all its spans.
+    pub(super) fn add_listing(&self, listed_id: Option<ArchiveId>, listed: &Coverage) -> Result<(), UploadError> {
+        let (id, seen) = &mut *self.state.lock();
+        let lost_ranges = list_lost_ranges(seen, listed);
+        let is_archive = match *id {
+            _ if seen.get_spans().is_empty() => true,
+            // Release 0.4.0 recorded only spans.
+            None => lost_ranges != seen.list_ranges(),
+            id => listed_id == id || (listed_id < id && lost_ranges.is_empty()),
+        };
+        if !is_archive {
+            return Err(UploadError::OtherArchive(self.path.clone()));
+        }
+        if let Some(new_id) = listed_id.filter(|_| listed_id != *id) {
+            write_atomic_file(&self.id_path, ID_FORMAT, &encode(&new_id))?;
+            *id = listed_id;
+        }
+        let joined = seen.join_spans(listed);
+        if joined != *seen {
             let pairs = Vec::from_iter(joined.get_spans().iter().map(|span| (span.level, span.number)));
             write_atomic_file(&self.path, FORMAT, &encode(&pairs))?;
-            coverage.clone_from(&joined);
+            *seen = joined;
         }
-        Ok(joined)
+        Ok(())
     }
 
-    /// Returns whether spans were seen and `listed` has none of their heights, so that it is the listing of another store.
-    pub(super) fn is_other_store(&self, listed: &Coverage) -> bool {
-        let ranges = self.coverage.lock().list_ranges();
-        !ranges.is_empty() && ranges.into_iter().all(|range| listed.list_gaps(range).into_iter().eq([range]))
-    }
-
-    /// Describes the first heights that were seen and that `listed` lacks.
-    pub(super) fn describe_loss(&self, listed: &Coverage) -> Option<String> {
-        let HeightRange { first_height, last_height } =
-            self.coverage.lock().list_ranges().into_iter().flat_map(|range| listed.list_gaps(range)).next()?;
+    /// Describes the first heights of `seen` that `listed`, which is a later listing, lacks.
+    pub(super) fn describe_loss(&self, seen: &Coverage, listed: &Coverage) -> Option<String> {
+        let HeightRange { first_height, last_height } = *list_lost_ranges(seen, listed).first()?;
         let path = self.path.display();
         Some(format!(
             "the archive has lost heights {first_height} to {last_height}; restore them, or stop the gateway and delete {path}"

@@ -1,5 +1,6 @@
 //! Copies one segment from the gateway's own stores to the archive.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -20,6 +21,11 @@ pub(super) enum UploadError {
     Storage(#[from] StorageError),
     #[error("this gateway no longer has block {0}")]
     Pruned(Height),
+    #[error(
+        "the location is not this gateway's archive, or that has lost its objects; mount or restore the archive. To accept \
+         its loss, stop the gateway and delete {}", .0.display()
+    )]
+    OtherArchive(PathBuf),
 }
 
 /// The final blocks and receipts on the gateway's disk.
@@ -57,7 +63,7 @@ impl LocalChain {
         }
     }
 
-    /// Exempts the heights of `series` from `first_height` on from pruning by age.
+    /// Exempts the heights of `series` from `first_height` on from pruning, except by a configured size limit.
     pub(super) fn retain_heights(&self, series: Series, first_height: Height) {
         let height = match series {
             Series::Receipts => &self.receipts.first_unarchived_height,

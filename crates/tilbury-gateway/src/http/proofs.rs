@@ -7,9 +7,7 @@ use tilbury_api::{
     HeightRange, MAX_PROVEN_ACCOUNT_COUNT, PaymentQuery, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
 };
 use tilbury_archive::ReceiptSelector;
-use tilbury_types::{
-    AccountProof, Address, HeaderProof, Height, MAX_KEY_LIFETIME_S, Proof, ReceiptPrefix, Term, TransactionId, decode,
-};
+use tilbury_types::{AccountProof, Address, HeaderProof, Height, Proof, ReceiptPrefix, Term, TransactionId, decode};
 
 use super::admission::Client;
 use super::request::{BufferedBody, Path, Query};
@@ -19,6 +17,7 @@ use crate::failure::{Failure, Result};
 use crate::limits::check_item_count;
 use crate::node_backend::{NodeBackend, NodeState};
 use crate::prover::{StreamPage, build_finality_proof, build_payment_proof, check_stream_position};
+use crate::searched_heights::{SearchStart, compute_first_key_height};
 use crate::service::SharedService;
 
 /// Proves that a block is final.
@@ -129,26 +128,26 @@ async fn prove_receipt(
     let encode_proof = move |tip: &Tip, block| {
         build_payment_proof(&history, tip, anchor_height, block).map(|proof| Binary::encode(&Proof::Payment(proof)))
     };
-    let encode_stored = encode_proof.clone();
+    let (encode_stored, start) = (encode_proof.clone(), SearchStart::new(prover));
     let read = prover.read_receipts(&state.queues.selector_reads, move |reader, tip| {
-        Ok((reader.prove_receipt(selector)?.map(|block| encode_stored(&tip, block)), tip.header.height))
+        let proof = reader.prove_receipt(selector)?.map(|block| encode_stored(&tip, block));
+        Ok((proof, reader.unconfirmed_height, tip.header.height))
     });
-    let (proof, last_height) = read.await?;
+    let (proof, unconfirmed_height, last_height) = read.await?;
     if let Some(proof) = proof {
         return proof;
     }
     // A payer can ask for a key before it pays, so that must not depend on the archive of keys that have lapsed.
-    let key_slot_count = (u64::from(MAX_KEY_LIFETIME_S + 1) * 1000).div_ceil(state.genesis.parameters.slot_duration_ms);
     let from_height = match selector {
         ReceiptSelector::Id(_) => Height(0),
-        ReceiptSelector::Key(_) => Height(last_height.0.saturating_sub(key_slot_count)),
+        ReceiptSelector::Key(_) => compute_first_key_height(&prover.parameters, last_height),
     };
     match prover.find_unstored_receipts(&[selector], from_height).await?.remove(0) {
         Some(block) => {
             prover.read_receipts(&state.queues.selector_reads, move |_, tip| encode_proof(&tip, block)).await
         }
         None => {
-            let first_height = prover.get_first_receipt_height().max(from_height);
+            let first_height = start.get_first_searched_height(prover).max(from_height).max(unconfirmed_height.next());
             let message = format!("heights {first_height} to {last_height} have no receipt for {selector}");
             let heights = HeightRange { first_height, last_height };
             Err(Failure(ApiError::new(ErrorCode::NotFound, message).with_searched_heights(heights)))

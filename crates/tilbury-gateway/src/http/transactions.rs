@@ -4,8 +4,8 @@ use axum::Json;
 use axum::extract::Extension;
 use axum::http::HeaderMap;
 use tilbury_api::{
-    ErrorCode, LookupRequest, MAX_LOOKUP_ID_COUNT, QUEUED_PREFERENCE, ReceiptView, TransactionState, TransactionStatus,
-    paths,
+    ErrorCode, HeightRange, LookupRequest, MAX_LOOKUP_ID_COUNT, QUEUED_PREFERENCE, ReceiptView, TransactionState,
+    TransactionStatus, paths,
 };
 use tilbury_archive::ReceiptSelector;
 use tilbury_types::{Height, Receipt, ReceiptPrefix, TransactionId, decode};
@@ -16,6 +16,7 @@ use crate::failure::{Failure, Result};
 use crate::limits::check_item_count;
 use crate::node_backend::{NodeBackend, NodeState};
 use crate::prover::read_header;
+use crate::searched_heights::{SearchStart, build_searched_header};
 
 /// Number of IDs per turn on a reader thread, so that a large look-up delays other requests only briefly.
 const LOOKUP_CHUNK_SIZE: usize = 512;
@@ -50,15 +51,17 @@ async fn mark_queued(state: &NodeBackend, outcomes: &mut [Outcome], selectors: &
     }
 }
 
+/// Returns the outcome of each of `selectors`, and the heights that were searched for the unknown ones.
 async fn find_transactions(
     state: &NodeBackend,
     selectors: Vec<ReceiptSelector>,
     from_height: Height,
     reports_queued: bool,
-) -> Result<Vec<Outcome>> {
+) -> Result<(Vec<Outcome>, HeightRange)> {
+    let (start, has_keys) = (SearchStart::new(&state.prover), matches!(selectors[..], [ReceiptSelector::Key(_), ..]));
     // A block leaves this list only after it is final, so reading the list first cannot miss it.
     let pending_blocks = state.prover.tips.pending_blocks.borrow().clone();
-    let outcomes = state.prover.read_receipts(&state.queues.lookup_reads, move |reader, _| {
+    let outcomes = state.prover.read_receipts(&state.queues.lookup_reads, move |reader, tip| {
         let find_outcome = |selector| {
             let found = match selector {
                 ReceiptSelector::Id(id) => reader.find_receipt(&id, from_height)?,
@@ -71,16 +74,17 @@ async fn find_transactions(
                 Some((height, _)) if height <= reader.unconfirmed_height => {
                     let message =
                         format!("this gateway lacks the header that confirms its receipts of height {height}");
-                    return Err(Failure::new(ErrorCode::Pruned, message));
+                    return Err(Failure::new(ErrorCode::NotCaughtUp, message));
                 }
                 Some((height, receipt)) => Outcome::Final(height, Box::new(receipt)),
                 None if pending_blocks.iter().any(|block| block.find_receipt(selector).is_some()) => Outcome::Pending,
                 None => Outcome::Unknown,
             })
         };
-        Ok((selectors.iter().copied().map(find_outcome).collect::<Result<Vec<_>>>()?, selectors))
+        let confirmed = HeightRange { first_height: reader.unconfirmed_height.next(), last_height: tip.header.height };
+        Ok((selectors.iter().copied().map(find_outcome).collect::<Result<Vec<_>>>()?, selectors, confirmed))
     });
-    let (mut outcomes, selectors) = outcomes.await?;
+    let (mut outcomes, selectors, confirmed) = outcomes.await?;
     if reports_queued {
         mark_queued(state, &mut outcomes, &selectors).await;
     }
@@ -94,7 +98,10 @@ async fn find_transactions(
             *outcome = Outcome::Final(block.height, Box::new(block.receipts.remove(0).receipt));
         }
     }
-    Ok(outcomes)
+    let get_first_height =
+        if has_keys { SearchStart::get_first_stored_height } else { SearchStart::get_first_searched_height };
+    let first_height = get_first_height(&start, &state.prover).max(from_height).max(confirmed.first_height);
+    Ok((outcomes, HeightRange { first_height, ..confirmed }))
 }
 
 /// Returns what the gateway knows about a transaction. Only its payment proof is verifiable. A transaction that has used an
@@ -106,10 +113,10 @@ pub(super) async fn get_transaction(
     Extension(state): NodeState,
     Path(id): Path<TransactionId>,
     headers: HeaderMap,
-) -> Result<Json<TransactionStatus>> {
-    let mut outcomes =
+) -> Result<(HeaderMap, Json<TransactionStatus>)> {
+    let (mut outcomes, heights) =
         find_transactions(&state, vec![ReceiptSelector::Id(id)], Height(0), prefers_queued(&headers)).await?;
-    Ok(Json(match outcomes.remove(0) {
+    let status = match outcomes.remove(0) {
         Outcome::Unknown => TransactionStatus::Unknown,
         Outcome::Queued => TransactionStatus::Queued,
         Outcome::Pending => TransactionStatus::Pending,
@@ -120,7 +127,8 @@ pub(super) async fn get_transaction(
             let receipt = Box::new(ReceiptView::new(&state.prover.node.list_assets(), &receipt));
             TransactionStatus::Final { height, timestamp_ms, receipt }
         }
-    }))
+    };
+    Ok((build_searched_header(Some(heights)), Json(status)))
 }
 
 /// Returns the state of each of up to 8,192 transactions.
@@ -131,7 +139,7 @@ pub(super) async fn look_up_transactions(
     Extension(state): NodeState,
     headers: HeaderMap,
     body: BufferedBody,
-) -> Result<Binary> {
+) -> Result<(HeaderMap, Binary)> {
     let LookupRequest { from_height, ids } = decode(body.get_bytes())?;
     look_up_states(
         &state,
@@ -147,7 +155,7 @@ pub(super) async fn look_up_transactions(
 #[utoipa::path(post, path = paths::KEY_LOOKUP, tag = "transactions",
     request_body(description = "Borsh `Vec<ReceiptPrefix>`", content = BinaryBody, content_type = "application/octet-stream"),
     responses((status = 200, description = "Borsh `Vec<TransactionState>`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn look_up_keys(Extension(state): NodeState, body: BufferedBody) -> Result<Binary> {
+pub(super) async fn look_up_keys(Extension(state): NodeState, body: BufferedBody) -> Result<(HeaderMap, Binary)> {
     let prefixes: Vec<ReceiptPrefix> = decode(body.get_bytes())?;
     look_up_states(&state, body, prefixes.into_iter().map(ReceiptSelector::Key).collect(), Height(0), false).await
 }
@@ -159,12 +167,14 @@ async fn look_up_states(
     selectors: Vec<ReceiptSelector>,
     from_height: Height,
     reports_queued: bool,
-) -> Result<Binary> {
+) -> Result<(HeaderMap, Binary)> {
     check_item_count("IDs", selectors.len(), MAX_LOOKUP_ID_COUNT)?;
     let _reservation = body.into_read_reservation(&state.limits)?;
-    let mut states = Vec::with_capacity(selectors.len());
+    let (mut states, mut searched) = (Vec::with_capacity(selectors.len()), None);
     for chunk in selectors.chunks(LOOKUP_CHUNK_SIZE) {
-        let outcomes = find_transactions(state, chunk.to_vec(), from_height, reports_queued).await?;
+        let (outcomes, heights) = find_transactions(state, chunk.to_vec(), from_height, reports_queued).await?;
+        let common_heights = searched.get_or_insert(heights);
+        common_heights.first_height = common_heights.first_height.max(heights.first_height);
         states.extend(outcomes.into_iter().map(|outcome| match outcome {
             Outcome::Unknown => TransactionState::Unknown,
             Outcome::Queued => TransactionState::Queued,
@@ -172,5 +182,5 @@ async fn look_up_states(
             Outcome::Final(height, receipt) => TransactionState::Final { height, code: receipt.code },
         }));
     }
-    Ok(Binary::encode(&states))
+    Ok((build_searched_header(searched), Binary::encode(&states)))
 }

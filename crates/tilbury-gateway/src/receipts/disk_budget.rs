@@ -1,55 +1,59 @@
-//! The default of `max_receipt_bytes`, which keeps receipts from filling the disk.
+//! The free space of a gateway's disks: its reports, and how much of it archived receipts may take.
 
-use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-/// The log's share of the space that receipts can use. The index adds about a third of the log, which leaves a quarter
-/// of that space for index merges, blocks, snapshots and a local archive.
-const LOG_SHARE_PERCENT: u64 = 55;
+use super::store::ReceiptRetention;
 
-/// Returns the size limit of the log in `receipt_directory`, which need not exist yet.
-pub(crate) fn measure_log_budget(receipt_directory: &Path) -> io::Result<u64> {
-    let (mut log_size, mut total_size) = (0, 0);
-    for entry in walkdir::WalkDir::new(receipt_directory).into_iter().filter(|_| receipt_directory.exists()) {
-        let entry = entry?;
-        let size = entry.metadata()?.len();
-        total_size += size;
-        log_size += if entry.path().extension().is_some_and(|extension| extension == "log") { size } else { 0 };
-    }
-    let existing_directory = receipt_directory.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."));
-    Ok(compute_log_budget(log_size, total_size, measure_free_size(existing_directory)?))
+/// The ratio of the logs' size to the free space above which archived receipts are deleted. The index adds about a third of
+/// the logs, which leaves a quarter of their common space free for index merges, blocks, snapshots and a local archive.
+const MAX_LOG_RATIO: u64 = 2;
+const WARNING_FREE_PERCENT: u64 = 10;
+
+/// Reports the free space of one directory.
+pub(crate) struct SpaceMonitor {
+    label: &'static str,
+    has_warned: AtomicBool,
 }
 
-/// Returns the bytes that this user can still write to the file system of `directory`.
-pub(crate) fn measure_free_size(directory: &Path) -> io::Result<u64> {
-    let statistics = rustix::fs::statvfs(directory)?;
-    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
-}
-
-/// The result is at least `log_size`, so that no restart or upgrade deletes receipts. It does not grow when receipts
-/// replace free space, so restarts do not raise it either.
-fn compute_log_budget(log_size: u64, total_size: u64, free_size: u64) -> u64 {
-    (total_size.saturating_add(free_size) / 100 * LOG_SHARE_PERCENT).max(log_size)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn budget_is_stable_across_restarts_and_covers_the_stored_log() {
-        assert_eq!(compute_log_budget(0, 0, 1000), 550);
-        assert_eq!(compute_log_budget(550, 730, 270), 550);
-        assert_eq!(compute_log_budget(700, 930, 70), 700);
+impl SpaceMonitor {
+    pub(crate) fn new(label: &'static str) -> Self {
+        Self { label, has_warned: AtomicBool::new(false) }
     }
 
-    #[test]
-    fn log_that_exceeds_its_share_is_kept() {
-        let directory = tempfile::tempdir().unwrap();
-        let receipt_directory = directory.path().join("receipts");
-        let log_size = 3 * measure_log_budget(&receipt_directory).unwrap();
-        std::fs::create_dir(&receipt_directory).unwrap();
-        std::fs::File::create(receipt_directory.join("0.log")).unwrap().set_len(log_size).unwrap();
-        assert_eq!(measure_log_budget(&receipt_directory).unwrap(), log_size);
+    /// Reports and returns the bytes that this user can still write to the file system of `directory`, if that exists.
+    pub(crate) fn measure_free_size(&self, directory: &Path) -> Option<u64> {
+        let statistics = rustix::fs::statvfs(directory).ok()?;
+        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        metrics::gauge!("tilbury_gateway_free_disk_bytes", "directory" => self.label).set(free_bytes as f64);
+        let threshold = statistics.f_blocks / 100 * WARNING_FREE_PERCENT;
+        if statistics.f_bavail > 2 * threshold {
+            self.has_warned.store(false, Ordering::Relaxed);
+        } else if statistics.f_bavail < threshold && !self.has_warned.swap(true, Ordering::Relaxed) {
+            let directory = directory.display();
+            tracing::warn!(%directory, free_bytes, "the disk is almost full; enlarge it, or move the archive");
+        }
+        Some(free_bytes)
+    }
+}
+
+/// The space of the receipt logs. It never requires the deletion of a receipt that the archive lacks.
+pub(crate) struct DiskBudget {
+    directory: PathBuf,
+    /// The settings `archive` and `max_receipt_bytes` replace it.
+    is_enabled: bool,
+    monitor: SpaceMonitor,
+}
+
+impl DiskBudget {
+    pub(crate) fn new(receipt_directory: &Path, retention: ReceiptRetention) -> Self {
+        let is_enabled = retention.max_age_ms.is_some() && retention.max_total_size.is_none();
+        Self { directory: receipt_directory.into(), is_enabled, monitor: SpaceMonitor::new("receipts") }
+    }
+
+    /// Returns the size of the logs above which archived receipts are deleted.
+    pub(crate) fn measure_log_budget(&self) -> u64 {
+        let free_size = self.monitor.measure_free_size(&self.directory).filter(|_| self.is_enabled);
+        free_size.map_or(u64::MAX, |size| size.saturating_mul(MAX_LOG_RATIO))
     }
 }

@@ -113,6 +113,15 @@ impl ImportedStores {
                 self.remove_store(number)?;
             }
         }
+        while let Some(source) = self.local.find_source_above_budget()
+            && let Some((&number, store)) = self.stores.iter_mut().find(|(_, store)| source.is_source_of(store))
+        {
+            if !source.has_sealed_segment() && store.get_last_block().is_some_and(|(it, _)| it < required_height) {
+                self.remove_store(number)?;
+            } else if !store.remove_archived_segment()? {
+                break;
+            }
+        }
         Ok(())
     }
 

@@ -19,14 +19,16 @@ use crate::receipts::import_sources::{ImportSource, ImportSources, SourceError};
 use crate::receipts::imported_stores::{ImportLimit, ImportedStores, MAX_STORE_COUNT};
 use crate::receipts::local::{LocalReceipts, find_first_match};
 use crate::receipts::store::BlockReceipts;
+use crate::searched_heights::compute_first_key_height;
 
 /// Time after which the sources are asked again for blocks that none of them had.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// The time that one source gets before the next is asked. It doubles while it is too short for any block.
 const MIN_TURN_DURATION: Duration = Duration::from_secs(10);
 const MAX_TURN_DURATION: Duration = Duration::from_secs(1280);
-/// The highest value that a chain's block limit can have.
-const MAX_BLOCK_RECEIPT_COUNT: u32 = 1 << 20;
+/// Above the receipts of any valid block. The highest block limit is 2^20 legs, each of which has up to two receipts per unit
+/// of its weight. The expiries of holds add to those.
+const MAX_BLOCK_RECEIPT_COUNT: u32 = 1 << 22;
 
 #[derive(Debug, thiserror::Error)]
 enum ImportError {
@@ -67,7 +69,7 @@ impl ReceiptImporter {
         let (mut previous_ranges, mut turns) = (Vec::new(), Turns { first_index: 0, duration: MIN_TURN_DURATION });
         if let Some(archive) = &self.archive {
             // If the archive does not answer, the other gateways are the only source.
-            let _ = archive.wait_for_catalog().await;
+            let _ = archive.wait_for_catalog(&[]).await;
         }
         loop {
             self.fork_check.compare_headers(&self.history)?;
@@ -111,7 +113,8 @@ impl ReceiptImporter {
         self.stores.prune_stores(self.get_finalized_time_ms())
     }
 
-    /// Returns the missing heights that are within the retention period and not archived, newest first.
+    /// Returns the missing heights that are within the retention period, newest first. Archived ones count only while
+    /// their idempotency keys can be in force, because no payer may depend on the archive.
     fn list_required_ranges(&self) -> Result<Vec<HeightRange>, StorageError> {
         let max_age_ms = self.stores.retention.max_age_ms.unwrap_or(u64::MAX);
         let oldest_time_ms = self.get_finalized_time_ms().saturating_sub(max_age_ms);
@@ -122,7 +125,18 @@ impl ReceiptImporter {
         let (stored_height, mut ranges) = (*self.tips.stored_height.borrow(), Vec::new());
         let catalog = self.archive.as_ref().map(|archive| archive.get_catalog()).unwrap_or_default();
         let missing_ranges = self.local.list_missing_ranges(stored_height);
-        for range in missing_ranges.into_iter().flat_map(|range| catalog.listed.list_gaps(range)).rev() {
+        // The margin keeps the receipts that the budget has deleted from being imported again.
+        let first_key_height = match 2 * self.local.sum_log_sizes() < self.local.budget.measure_log_budget() {
+            true => compute_first_key_height(&self.parameters, stored_height),
+            false => Height(u64::MAX),
+        };
+        let list_parts = |range: HeightRange| {
+            let old_part = HeightRange { last_height: range.last_height.min(first_key_height), ..range };
+            let new_part = HeightRange { first_height: range.first_height.max(old_part.last_height.next()), ..range };
+            let parts = catalog.listed.list_gaps(old_part).into_iter().chain([new_part]);
+            parts.filter(|part| part.first_height <= part.last_height)
+        };
+        for range in missing_ranges.into_iter().flat_map(list_parts).rev() {
             if is_retained(range.last_height.0)? {
                 let first_height = Height(find_first_match(range.first_height.0..range.last_height.0, is_retained)?);
                 ranges.push(HeightRange { first_height, ..range });

@@ -11,6 +11,7 @@ use tilbury_archive::ReceiptSelector;
 use tilbury_storage::StorageError;
 use tilbury_types::{Height, Receipt, TransactionId};
 
+use crate::receipts::disk_budget::DiskBudget;
 use crate::receipts::store::{BlockReceiptProofs, ReceiptReader, ReceiptSource};
 use crate::recent_blocks::{IndexedBlock, RecentBlocks};
 
@@ -22,13 +23,26 @@ pub(crate) struct LocalReceipts {
     pub(crate) imported: RwLock<Vec<ReceiptSource>>,
     /// The limit of all stores' logs together.
     max_size: Option<u64>,
-    /// No block from this height on is pruned for its age.
+    pub(crate) budget: DiskBudget,
+    /// Only `max_size` deletes the blocks from this height on.
     pub(crate) first_unarchived_height: AtomicU64,
 }
 
 impl LocalReceipts {
-    pub(crate) fn new(recent: RecentBlocks, executed: ReceiptSource, max_size: Option<u64>) -> Self {
-        Self { recent, executed, imported: RwLock::default(), max_size, first_unarchived_height: u64::MAX.into() }
+    pub(crate) fn new(
+        recent: RecentBlocks,
+        executed: ReceiptSource,
+        max_size: Option<u64>,
+        budget: DiskBudget,
+    ) -> Self {
+        Self {
+            recent,
+            executed,
+            imported: RwLock::default(),
+            max_size,
+            budget,
+            first_unarchived_height: u64::MAX.into(),
+        }
     }
 
     pub(crate) fn get_first_unarchived_height(&self) -> Height {
@@ -47,6 +61,11 @@ impl LocalReceipts {
     pub(crate) fn find_excess_source(&self) -> Option<ReceiptSource> {
         self.max_size.filter(|limit| self.sum_log_sizes() > *limit)?;
         self.find_oldest_source().map(|(_, source)| source)
+    }
+
+    /// If the logs exceed their share of the disk, returns the store that should delete its oldest archived receipts.
+    pub(crate) fn find_source_above_budget(&self) -> Option<ReceiptSource> {
+        (self.sum_log_sizes() > self.budget.measure_log_budget()).then(|| Some(self.find_oldest_source()?.1))?
     }
 
     /// Returns the lowest height that can be deleted, and its store. The executed store keeps its newest segment.
@@ -248,7 +267,8 @@ mod tests {
         let (blocks, directory) = (execute_blocks(), tempfile::TempDir::new().unwrap());
         let retention = GatewayConfig::default().get_retention(&ChainParameters::new(0, 4));
         let mut store = ReceiptStore::open(directory.path(), retention).unwrap();
-        let local = LocalReceipts::new(Default::default(), store.get_source().clone(), None);
+        let budget = DiskBudget::new(directory.path(), retention);
+        let local = LocalReceipts::new(Default::default(), store.get_source().clone(), None, budget);
         blocks.iter().for_each(|block| local.recent.add_block(block.clone()));
         let stream = ReceiptStream::Incoming { address: derive_account_key(1).get_address(), lane: Lane(0) };
         let read_answers = || {

@@ -52,6 +52,9 @@ pub(crate) fn run_writer(
                 while local.find_excess_source().is_some_and(|source| source.is_source_of(&store)) {
                     store.remove_oldest_segment()?;
                 }
+                while local.find_source_above_budget().is_some_and(|source| source.is_source_of(&store))
+                    && store.remove_archived_segment()?
+                {}
                 metrics::histogram!("tilbury_gateway_store_block_seconds").record(start_time.elapsed());
             }
             WriterCommand::Complete(height) => tips.stored_height.send_modify(|stored| *stored = height.max(*stored)),

@@ -12,7 +12,11 @@ pub(crate) fn sign_checkpoint(chain: &ScriptedChain, signer_index: usize) -> Vec
     light_client.export_checkpoint(&derive_account_key(signer_index), NOW_MS).unwrap().to_bytes()
 }
 
-pub(crate) async fn publish_checkpoint(chain: &ScriptedChain, operator_index: usize, file: &[u8]) -> Result<(), ErrorCode> {
+pub(crate) async fn publish_checkpoint(
+    chain: &ScriptedChain,
+    operator_index: usize,
+    file: &[u8],
+) -> Result<(), ErrorCode> {
     let request =
         chain.build_binary_post(&paths::fill_path(paths::CHECKPOINT, get_address(operator_index)), file.into());
     send_request(request).await.map(drop).map_err(|error| error.code)

@@ -89,7 +89,7 @@ async fn receipt_below_a_snapshot_is_not_reported_as_final_without_a_header() {
     chain.start_gateway();
     for _ in 0..2 {
         chain.produce_blocks(1, 0).await;
-        assert_eq!(look_up_payment(&chain, &fork).await, Err(ErrorCode::Pruned));
+        assert_eq!(look_up_payment(&chain, &fork).await, Err(ErrorCode::NotCaughtUp));
         chain.restart_gateway().await;
     }
 }

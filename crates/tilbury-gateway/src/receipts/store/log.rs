@@ -201,15 +201,17 @@ impl ReceiptLog {
         let oldest_timestamp_ms = self.retention.max_age_ms.map_or(0, |age_ms| timestamp_ms.saturating_sub(age_ms));
         while !self.sealed_segments.is_empty() {
             let is_too_large = self.retention.max_total_size.is_some_and(|limit| self.get_total_size() > limit);
-            let is_too_old = self.load_first_block(1)?.is_some_and(|next| {
-                next.timestamp_ms <= oldest_timestamp_ms && next.height <= self.first_required_height
-            });
-            if !(is_too_large || is_too_old) {
+            let is_too_old = self.load_first_block(1)?.is_some_and(|next| next.timestamp_ms <= oldest_timestamp_ms);
+            if !(is_too_large || (is_too_old && self.is_oldest_segment_archived()?)) {
                 break;
             }
             self.remove_oldest_segment()?;
         }
         Ok(())
+    }
+
+    pub(super) fn is_oldest_segment_archived(&mut self) -> Result<bool> {
+        Ok(self.load_first_block(1)?.is_some_and(|next| next.height <= self.first_required_height))
     }
 
     /// Removes the oldest sealed segment, and returns whether there was one. [`Self::delete_pruned_files`] must follow.

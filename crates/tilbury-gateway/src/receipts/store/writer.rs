@@ -190,6 +190,11 @@ impl ReceiptStore {
         self.finish_pruning().map(|()| is_removed)
     }
 
+    /// As [`Self::remove_oldest_segment`], unless [`Self::retain_heights`] exempts one of its blocks.
+    pub(crate) fn remove_archived_segment(&mut self) -> Result<bool> {
+        Ok(self.log.is_oldest_segment_archived()? && self.remove_oldest_segment()?)
+    }
+
     fn finish_pruning(&mut self) -> Result<()> {
         // The heights must count as missing before any reader can miss their receipts.
         self.publish_log();

@@ -23,6 +23,9 @@ use super::output_file::{check_output_path, replace_output_file};
 use super::time_arguments::PeriodArguments;
 use crate::output::Output;
 
+/// The longest outage of the object store that a run outlasts. S3 refuses a request whose signature is 15 minutes old.
+const RETRY_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(600);
+
 /// Verify all blocks and receipts of a period from an archive, and write every receipt as CSV.
 ///
 /// The archive needs no trust. One final block, which a gateway proves or --trust-block names, commits to all earlier
@@ -91,8 +94,12 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let ledger =
         allocations.map(|path| load_ledger(&path).with_context(|| format!("--allocations {}", path.display())));
     let (ledger, chain_id, parameters) = (ledger.transpose()?, genesis.compute_chain_id(), genesis.parameters);
-    let archive = Archive::open(&ArchiveLocation { url, endpoint, region, credentials_file }, &chain_id)?;
-    let runtime = tokio::runtime::Runtime::new()?;
+    let (location, runtime) =
+        (ArchiveLocation { url, endpoint, region, credentials_file }, tokio::runtime::Runtime::new()?);
+    // A wrong location fails here, without the long retries.
+    location.check_directory()?;
+    runtime.block_on(Archive::open(&location, &chain_id)?.list_coverage(Series::Receipts, Height(0)..=Height(0)))?;
+    let archive = Archive::open_with_retries(&location, &chain_id, RETRY_TIMEOUT)?;
 
     let mut heights = runtime.block_on(locate_period(&archive, &parameters, &period_ms))?;
     heights.last_height = trust_block.map_or(heights.last_height, |block| block.height);
