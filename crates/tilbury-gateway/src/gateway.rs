@@ -244,7 +244,7 @@ impl Gateway {
             queues: queues.clone(),
             caches: ProofCaches::new(parameters),
         };
-        let (chain_id, limits) = (self.genesis.compute_chain_id(), Arc::new(Limits::new(&config)));
+        let (chain_id, limits) = (self.genesis.compute_chain_id(), Arc::new(Limits::new(&config, 0)));
         let backend = Arc::new(NodeBackend {
             genesis: self.genesis.clone(),
             chain_id,

@@ -86,9 +86,10 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    pub(crate) fn new(config: &ServerConfig) -> Self {
+    /// Returns the limits of a server that needs `upstream_socket_count` descriptors besides the reserved ones.
+    pub(crate) fn new(config: &ServerConfig, upstream_socket_count: usize) -> Self {
         let file_limit = rlimit::Resource::NOFILE.get_soft().map_or(usize::MAX, |limit| limit as usize);
-        let available_file_count = file_limit - RESERVED_FILE_COUNT.min(file_limit / 2);
+        let available_file_count = file_limit - (RESERVED_FILE_COUNT + upstream_socket_count).min(file_limit / 2);
         let connection_limit = config.max_connections.get().min(available_file_count).min(u32::MAX as usize);
         tracing::info!(connection_limit, file_limit, "client connection limit");
         let subscription_limit = connection_limit - connection_limit / REQUEST_CONNECTION_DIVISOR;

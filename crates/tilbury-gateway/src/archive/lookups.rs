@@ -69,7 +69,7 @@ struct SearchPool {
 
 pub(crate) struct ArchiveLookups {
     /// It is `None` until the first listing has ended.
-    catalog: watch::Sender<Option<Arc<Catalog>>>,
+    pub(super) catalog: watch::Sender<Option<Arc<Catalog>>>,
     /// Makes the uploader list the archive before its next round is due.
     pub(super) listing_request: Notify,
     /// Separate from `stream_searches`, so that a flood of unknown IDs delays no subscriber's backlog.

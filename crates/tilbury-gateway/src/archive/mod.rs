@@ -2,6 +2,7 @@
 
 mod config;
 mod fallback;
+mod header_import;
 mod lookups;
 mod seen_spans;
 mod segment_upload;

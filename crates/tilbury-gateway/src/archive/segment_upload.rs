@@ -26,6 +26,8 @@ pub(super) enum UploadError {
          its loss, stop the gateway and delete {}", .0.display()
     )]
     OtherArchive(PathBuf),
+    #[error("the archived headers of heights {0} are damaged, or of another fork")]
+    ForeignHeaders(HeightRange),
 }
 
 /// The final blocks and receipts on the gateway's disk.

@@ -16,6 +16,7 @@ use tilbury_archive::{
 use tilbury_types::{ChainId, Height};
 use tokio::sync::watch;
 
+use super::header_import::import_headers;
 use super::seen_spans::SeenSpans;
 use super::segment_upload::{LocalChain, UploadError};
 use super::{ArchiveLookups, ArchiveStoreConfig};
@@ -83,7 +84,19 @@ impl Uploader {
             tokio::join!(join_all(merges), self.upload_continuously(series, &coverage));
         };
         let series = [Series::Receipts].into_iter().chain((!self.is_read_only).then_some(Series::Blocks));
-        join_all(series.map(run_series)).await;
+        tokio::join!(join_all(series.map(run_series)), self.import_headers_continuously());
+    }
+
+    async fn import_headers_continuously(&self) {
+        let mut listings = self.lookups.catalog.subscribe();
+        loop {
+            match import_headers(&self.archive, &self.lookups.get_catalog().listed, &self.chain.stores.history).await {
+                Ok(true) => self.lookups.listing_request.notify_one(),
+                Ok(false) => {}
+                Err(error) => report_failure(Series::Receipts, &error),
+            }
+            let _ = listings.changed().await;
+        }
     }
 
     async fn upload_continuously(&self, series: Series, coverage: &watch::Sender<Coverage>) {

@@ -22,6 +22,7 @@ use crate::backend::{Backend, BacklogPage};
 use crate::failure::{Failure, Result};
 use crate::limits::Limits;
 use crate::prover::MAX_EVENT_LAG;
+use crate::searched_heights::get_first_complete_height;
 
 pub(super) struct EdgeBackend {
     genesis: Arc<Genesis>,
@@ -83,7 +84,7 @@ impl Backend for EdgeBackend {
             head_height,
             head_timestamp_ms,
             justified_height: gateway.justified_height.clamp(own_status.finalized_height, head_height),
-            first_receipt_height: missing_receipt_ranges.last().map_or(Height(1), |range| range.last_height.next()),
+            first_receipt_height: get_first_complete_height(&missing_receipt_ranges),
             missing_receipt_ranges,
             ..own_status
         }

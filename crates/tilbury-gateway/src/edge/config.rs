@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tilbury_types::Address;
 
 use crate::access::TokenVerifier;
 use crate::config::ServerConfig;
@@ -19,6 +20,9 @@ pub struct EdgeConfig {
     pub genesis_file: PathBuf,
     /// URLs of the gateways to follow. Requests go to the first one that is healthy.
     pub gateways: Vec<String>,
+    /// The key from whose checkpoint the edge starts once the gateways have pruned the first terms. The default is the
+    /// genesis authority.
+    pub checkpoint_operator: Option<Address>,
     /// Where the edge serves `/metrics` and `/v1/terminals`, if anywhere.
     pub metrics_address: Option<SocketAddr>,
     /// See [`GatewayConfig::listen_address`].
@@ -46,6 +50,7 @@ impl Default for EdgeConfig {
         Self {
             genesis_file: "genesis.json".into(),
             gateways: Vec::new(),
+            checkpoint_operator: None,
             metrics_address: None,
             simulated_delays_us: Vec::new(),
             listen_address: gateway.listen_address,

@@ -1,4 +1,4 @@
-//! What a gateway's answer to a request for receipts or for a certificate must prove.
+//! What a gateway's answer to a request for receipts, state or a certificate must prove.
 
 use axum::RequestExt;
 use axum::extract::Request;
@@ -7,7 +7,8 @@ use tilbury_api::{
 };
 use tilbury_archive::ReceiptSelector;
 use tilbury_client::GatewayError;
-use tilbury_types::{Height, PaymentProof, Proof, decode};
+use tilbury_light::VerifyError;
+use tilbury_types::{GovernanceProof, Height, HoldingKey, HoldingProof, PaymentProof, Proof, decode};
 
 use super::proofs::UpstreamProofs;
 use super::verifier::CheckResult;
@@ -65,6 +66,9 @@ pub(super) enum ExpectedProof {
     /// That of this receipt, with this anchor height.
     Payment(ReceiptSelector, Option<Height>),
     Page(ExpectedPage),
+    /// Those of the state, each with the edge's finalized height before the request.
+    Governance(Height),
+    Holding(HoldingKey, Height),
 }
 
 impl ExpectedProof {
@@ -95,6 +99,13 @@ impl ExpectedProof {
                     tip_height,
                 })
             }
+            paths::GOVERNANCE_PROOF => Self::Governance(tip_height),
+            paths::HOLD_PROOF => {
+                Self::Holding(HoldingKey::Hold(request.extract_parts::<Path<_>>().await?.0), tip_height)
+            }
+            paths::HOLDER_PROOF => {
+                Self::Holding(HoldingKey::Holder(request.extract_parts::<Path<_>>().await?.0), tip_height)
+            }
             _ => return Ok(None),
         }))
     }
@@ -102,8 +113,15 @@ impl ExpectedProof {
     pub(super) async fn verify_answer(self, source: &UpstreamProofs, body: &[u8]) -> CheckResult<()> {
         if let Self::Page(page) = self {
             return page.verify_page(source, body).await.map(drop);
+        } else if let Self::Holding(key, tip_height) = self {
+            let proof: HoldingProof = decode(body)?;
+            proof.verify_path(&key).map_err(|error| GatewayError::Malformed(error.to_string()))?;
+            return verify_governance(source, proof.governance, tip_height).await;
         }
         match (self, decode(body)?) {
+            (Self::Governance(tip_height), Proof::Governance(proof)) => {
+                verify_governance(source, proof, tip_height).await
+            }
             (Self::Finality(first_height, last_height), Proof::Finality(proof))
                 if (first_height..=last_height).contains(&proof.get_proven_header().height) =>
             {
@@ -117,4 +135,11 @@ impl ExpectedProof {
             _ => Err(GatewayError::Malformed("the proof is for another request".into())),
         }
     }
+}
+
+async fn verify_governance(source: &UpstreamProofs, proof: GovernanceProof, tip_height: Height) -> CheckResult<()> {
+    if proof.path.compute_state_root() != proof.header.get_proven_header().state_root {
+        return Err(GatewayError::InvalidProof(VerifyError::StateRootMismatch));
+    }
+    source.verifier.verify_state_header(proof.header, tip_height).await.map(drop)
 }

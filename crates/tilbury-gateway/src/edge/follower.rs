@@ -1,7 +1,8 @@
 //! Follows the block feeds of an edge's gateways, and publishes each certificate from whichever feed has it first.
 //!
 //! No client trusts the edge. It verifies certificates only so that one faulty gateway cannot stop it, or make it send
-//! proofs that its clients refuse. For that, its light client needs no trusting period, and so no checkpoint.
+//! proofs that its clients refuse. For that, its light client needs no trusting period. It needs a checkpoint only once the
+//! gateways have pruned the terms that follow its state.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -12,12 +13,13 @@ use parking_lot::Mutex;
 use tilbury_api::{BlockFeedMessage, FinalityMode};
 use tilbury_client::GatewayError;
 use tilbury_client::internal::{BlockFeed, create_backoff};
-use tilbury_light::{CatchUpPage, FinalityRule, LightClient, Recovery, Settings, VerifyError};
+use tilbury_light::{CatchUpPage, CheckpointFileError, FinalityRule, LightClient, Recovery, Settings, VerifyError};
 use tilbury_node::get_time_ms;
-use tilbury_types::{BlockId, FinalityCertificate, FinalityProof, Genesis, GenesisError, Height, Term};
+use tilbury_types::{Address, BlockId, FinalityCertificate, FinalityProof, Genesis, GenesisError, Height, Term};
 
 use super::block_downloads::BlockDownloads;
-use super::gateway_link::{UpstreamRequest, UpstreamResponse};
+use super::checkpoints::fetch_checkpoint;
+use super::gateway_link::{UpstreamRequest, UpstreamResponse, parse_status};
 use super::proofs::{UpstreamProofs, apply_handoff, build_handoff_request, build_page_request};
 use super::upstream::{RequestKind, Upstream};
 use crate::push::{Dispatcher, MAX_PREPARED_BLOCK_COUNT};
@@ -35,11 +37,15 @@ pub(super) struct ChainFollower {
     dispatcher: Arc<Mutex<Dispatcher>>,
     /// A feed holds it from the verification of a certificate until its publication.
     light_client: tokio::sync::Mutex<LightClient>,
+    /// It has the chain's trusting period, and so accepts the same checkpoints as any new client.
+    genesis_client: LightClient,
+    checkpoint_operator: Address,
 }
 
 impl ChainFollower {
     pub(super) fn new(
         genesis: &Genesis,
+        checkpoint_operator: Option<Address>,
         upstream: Arc<Upstream>,
         proofs: Arc<UpstreamProofs>,
         dispatcher: Dispatcher,
@@ -48,7 +54,10 @@ impl ChainFollower {
         let light_client = light_client.expect("the genesis block is the root of its set").into();
         let dispatcher = Arc::new(Mutex::new(dispatcher));
         let downloads = BlockDownloads::new(upstream.clone(), dispatcher.clone());
-        Ok(Self { upstream, proofs, downloads, dispatcher, light_client })
+        let checkpoint_operator = checkpoint_operator.unwrap_or(genesis.authority);
+        let settings = Settings { operator_key: Some(checkpoint_operator), ..Settings::default() };
+        let genesis_client = LightClient::from_genesis(genesis)?.with_settings(settings);
+        Ok(Self { upstream, proofs, downloads, dispatcher, light_client, genesis_client, checkpoint_operator })
     }
 
     /// Follows the gateway at `gateway_index`, with reconnections, until a certificate contradicts an earlier one.
@@ -74,12 +83,11 @@ impl ChainFollower {
     async fn read_feed(&self, gateway_index: usize) -> Result<Infallible> {
         let link = &self.upstream.links[gateway_index];
         let mut feed = BlockFeed::open(&link.feed_client, self.proofs.verifier.chain_id).await?;
-        link.state.write().finalized_height = Height(0);
+        link.finalized_height.send_replace(Height(0));
         loop {
             match feed.receive_message().await? {
                 BlockFeedMessage::Status(text) => {
-                    let status =
-                        serde_json::from_str(&text).map_err(|error| GatewayError::Malformed(error.to_string()))?;
+                    let status = parse_status(&text)?;
                     if link.state.write().status.replace((status, Instant::now())).is_none() {
                         tracing::info!(gateway = %link.feed_client, "following a gateway");
                     }
@@ -93,15 +101,21 @@ impl ChainFollower {
     async fn handle_certificate(&self, proof: Arc<FinalityProof>, gateway_index: usize) -> Result<()> {
         let (id, tips) = (proof.get_proven_header().compute_id(), &self.upstream.tips);
         let is_commit = matches!(proof.certificate, FinalityCertificate::Commit(_));
-        if !is_commit {
-            self.upstream.links[gateway_index].state.write().finalized_height = id.height;
+        let mode = if is_commit { FinalityMode::Commit } else { FinalityMode::DirectChild };
+        let is_published = || id.height <= tips.get_tip(mode).id.height;
+        let record_height = || {
+            if !is_commit {
+                self.upstream.links[gateway_index].finalized_height.send_replace(id.height);
+            }
+        };
+        if !is_published() {
+            self.fetch_sets(proof.get_signer_term(&self.proofs.verifier.parameters), gateway_index).await?;
         }
         let light_client = &mut *self.light_client.lock().await;
-        let mode = if is_commit { FinalityMode::Commit } else { FinalityMode::DirectChild };
-        if id.height <= tips.get_tip(mode).id.height {
+        if is_published() {
+            record_height();
             return Ok(());
         }
-        self.fetch_sets(light_client, proof.get_signer_term(light_client.get_parameters()), gateway_index).await?;
         // Only here are commit certificates acceptable: most clients would refuse a handoff that has one.
         let settings = *light_client.get_settings();
         let mut copy = light_client.clone().with_settings(Settings { finality_rule: FinalityRule::Commit, ..settings });
@@ -112,6 +126,7 @@ impl ChainFollower {
         };
         *light_client = copy.with_settings(settings);
         if !is_commit {
+            record_height();
             self.proofs.verifier.record_certificate(&proof);
             self.publish_finalized(proof, gateway_index).await;
             self.prefetch_handoff(light_client, id.height, gateway_index).await;
@@ -141,17 +156,58 @@ impl ChainFollower {
         self.downloads.forget_blocks(tip_id.height);
     }
 
-    /// Brings `light_client` to the set of `term` or a later one.
-    async fn fetch_sets(&self, light_client: &mut LightClient, term: Term, gateway_index: usize) -> Result<()> {
-        while light_client.get_known_term() < term {
-            let request = build_page_request(light_client.get_known_term(), Height(0));
+    /// Brings the light client to the set of `term` or a later one. `term` is one gateway's claim, so no request holds the lock.
+    async fn fetch_sets(&self, term: Term, gateway_index: usize) -> Result<()> {
+        loop {
+            let mut copy = self.light_client.lock().await.clone();
+            let known_term = copy.get_known_term();
+            if known_term >= term {
+                return Ok(());
+            }
             let verify_steps = |client: &mut LightClient, response: &UpstreamResponse| {
                 let page = CatchUpPage::from_bytes(&response.body).map_err(GatewayError::InvalidProof)?;
-                client
-                    .verify_page(&CatchUpPage { head: None, ..page }, get_time_ms())
-                    .map_err(GatewayError::InvalidProof)
+                let page = CatchUpPage { head: None, ..page };
+                client.verify_page(&page, get_time_ms()).map(|_| page).map_err(GatewayError::InvalidProof)
             };
-            self.advance_client(light_client, request, gateway_index, verify_steps).await?;
+            let request = build_page_request(known_term, Height(0));
+            match self.advance_client(&mut copy, request, gateway_index, verify_steps).await {
+                Ok(page) => {
+                    // Another feed can have advanced it meanwhile, so the copy cannot replace it.
+                    let mut light_client = self.light_client.lock().await;
+                    if light_client.get_known_term() == known_term {
+                        light_client.verify_page(&page, get_time_ms()).map_err(GatewayError::InvalidProof)?;
+                    }
+                }
+                Err(error) if self.has_expired(&copy) => self.import_checkpoint().await.map_err(|cause| {
+                    let operator = self.checkpoint_operator;
+                    GatewayError::Transport(format!(
+                        "no gateway proves the sets after term {known_term} ({error}), so the edge needs a current checkpoint \
+                         of `checkpoint_operator` {operator}: {cause}"
+                    ))
+                })?,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn has_expired(&self, client: &LightClient) -> bool {
+        let parameters = self.genesis_client.get_parameters();
+        let timestamp_ms = parameters.get_slot_start_ms(client.get_finalized().get_header().slot);
+        get_time_ms().saturating_sub(timestamp_ms) > parameters.trusting_period_ms
+    }
+
+    /// Replaces the expired light client with one at the operator's checkpoint.
+    async fn import_checkpoint(&self) -> Result<()> {
+        let (verifier, mut imported) = (&self.proofs.verifier, self.genesis_client.clone());
+        let file = fetch_checkpoint(verifier, RequestKind::Feed, self.checkpoint_operator).await?;
+        imported.import_checkpoint(&file, get_time_ms()).map_err(GatewayError::InvalidCheckpoint)?;
+        let client = verifier
+            .convert_client(&imported)
+            .ok_or(GatewayError::InvalidCheckpoint(CheckpointFileError::Inconsistent))?;
+        let mut light_client = self.light_client.lock().await;
+        if self.has_expired(&light_client) {
+            tracing::info!(height = file.get_header().height.0, "continuing from a checkpoint");
+            *light_client = client;
         }
         Ok(())
     }

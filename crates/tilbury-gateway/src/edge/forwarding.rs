@@ -2,28 +2,42 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{MatchedPath, Request};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Json, RequestExt};
 use quick_cache::sync::Cache;
-use tilbury_api::paths;
+use tilbury_api::{BINARY_MEDIA_TYPE, HeightRange, SEARCHED_HEIGHTS_HEADER, paths};
 use tilbury_types::Height;
 
+use super::checkpoints::{fetch_checkpoint, publish_checkpoint};
 use super::expected_proofs::ExpectedProof;
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
-use super::lookups::complete_lookup;
+use super::lookups::look_up_states;
 use super::proofs::UpstreamProofs;
-use super::retention::merge_stream_ranges;
-use super::upstream::{RequestKind, Upstream, decode_json};
+use super::retention::fetch_stream_range;
+use super::upstream::{MAX_BLOCK_SIZE, RequestKind, Upstream};
 use crate::failure::Result;
-use crate::http::BufferedBody;
+use crate::http::{BufferedBody, Path};
 use crate::limits::Limits;
+use crate::prover::MAX_EVENT_LAG;
+use crate::searched_heights::compute_first_key_height;
 
 const PREFER: HeaderName = HeaderName::from_static("prefer");
 /// The headers that are passed on. A client's credentials are for the edge, which has its own in its gateways' URLs.
 const REQUEST_HEADERS: [HeaderName; 2] = [header::CONTENT_TYPE, PREFER];
-const RESPONSE_HEADERS: [HeaderName; 2] = [header::CONTENT_TYPE, header::CACHE_CONTROL];
+const RESPONSE_HEADERS: [HeaderName; 3] =
+    [header::CONTENT_TYPE, header::CACHE_CONTROL, HeaderName::from_static(SEARCHED_HEIGHTS_HEADER)];
+/// The routes that report the present state. A client that has seen the edge's tip expects answers that include it.
+const STATE_ROUTES: [&str; 7] = [
+    paths::ACCOUNT,
+    paths::ACCOUNT_CONTROLS,
+    paths::GOVERNANCE,
+    paths::GOVERNANCE_PROOF,
+    paths::HOLD_PROOF,
+    paths::HOLDER_PROOF,
+    paths::VALIDATORS,
+];
 const MAX_SHARED_READ_COUNT: usize = 4096;
 
 pub(super) struct Forwarder {
@@ -49,51 +63,80 @@ impl Forwarder {
         let (route, tip_height) =
             (matched_path.as_ref().map_or("", MatchedPath::as_str), self.upstream.tips.get_finalized_height());
         let expected = ExpectedProof::parse_request(route, &mut request, tip_height).await?;
-        let (is_block, is_lookup) =
-            (route == paths::BLOCK_CONTENTS, [paths::TRANSACTION, paths::TRANSACTION_LOOKUP].contains(&route));
-        let kind = if is_block { RequestKind::ForwardedBlock } else { RequestKind::Forwarded };
-        let path_and_query = request.uri().path_and_query().map(ToString::to_string).unwrap_or_default();
-        // A URL parser reads a backslash as a slash, which would lead to another route than the admitted one.
-        let mut forwarded = UpstreamRequest::new_get(path_and_query.replace('\\', "%5C"));
+        let mut forwarded =
+            UpstreamRequest::new_get(request.uri().path_and_query().map(ToString::to_string).unwrap_or_default());
         forwarded.headers = select_headers(request.headers(), REQUEST_HEADERS);
-        if request.uri().path() == paths::STREAM_RANGE {
-            return Ok(Json(merge_stream_ranges(self.upstream.ask_every_gateway(&forwarded, decode_json).await?))
-                .into_response());
+        if route == paths::STREAM_RANGE {
+            return Ok(Json(fetch_stream_range(&self.upstream, &forwarded).await?).into_response());
         }
         let response = if request.method() == Method::POST {
             let body = BufferedBody::read_request(request, &self.limits).await?;
             (forwarded.method, forwarded.body) = (Method::POST, body.get_bytes().to_vec().into());
             let _reservation = body.into_read_reservation(&self.limits)?;
-            self.send_request(kind, &forwarded, expected).await?
+            if route == paths::CHECKPOINT {
+                return Ok(publish_checkpoint(&self.upstream, &forwarded).await.into_response());
+            }
+            self.send_request(route, forwarded, expected, tip_height).await?
+        } else if route == paths::CHECKPOINT {
+            let Path(operator) = request.extract_parts().await?;
+            let file = fetch_checkpoint(&self.proofs.verifier, RequestKind::Forwarded, operator).await?;
+            return Ok(([(header::CONTENT_TYPE, BINARY_MEDIA_TYPE)], file.to_bytes()).into_response());
         } else {
             let preference = forwarded.headers.get(PREFER).cloned();
             let key = (forwarded.path_and_query.clone(), preference, tip_height);
-            let read = async { Ok::<_, std::convert::Infallible>(self.send_request(kind, &forwarded, expected).await) };
+            let read = async {
+                Ok::<_, std::convert::Infallible>(self.send_request(route, forwarded, expected, tip_height).await)
+            };
             let Ok(result) = self.reads.get_or_insert_async(&key, read).await;
             self.reads.remove_if(&key, |_| true);
             result?
         };
-        let headers = select_headers(&response.headers, RESPONSE_HEADERS);
-        let body = if is_lookup {
-            complete_lookup(&self.upstream, &forwarded, response, tip_height).await?
-        } else {
-            response.body
+        Ok((select_headers(&response.headers, RESPONSE_HEADERS), response.body).into_response())
+    }
+
+    /// Returns the heights that the search of a receipt on `route` must cover, if `request` is one.
+    fn find_required_heights(&self, route: &str, request: &UpstreamRequest, tip_height: Height) -> Option<HeightRange> {
+        let first_height = match route {
+            paths::TRANSACTION | paths::PAYMENT_PROOF => Height(1),
+            // A `LookupRequest` starts with its `from_height`.
+            paths::TRANSACTION_LOOKUP => Height(request.body.first_chunk().copied().map_or(0, u64::from_le_bytes)),
+            // A gateway counts that period from its own tip, which can be ahead.
+            paths::KEY_LOOKUP | paths::KEY_PROOF => {
+                compute_first_key_height(&self.proofs.verifier.parameters, Height(tip_height.0 + MAX_EVENT_LAG))
+            }
+            _ => return None,
         };
-        Ok((headers, body).into_response())
+        Some(HeightRange { first_height: first_height.max(Height(1)), last_height: tip_height })
     }
 
     async fn send_request(
         &self,
-        kind: RequestKind,
-        request: &UpstreamRequest,
+        route: &str,
+        mut request: UpstreamRequest,
         expected: Option<ExpectedProof>,
+        tip_height: Height,
     ) -> Result<UpstreamResponse> {
+        let kind = match route {
+            paths::BLOCK_CONTENTS => RequestKind::ForwardedBlock,
+            paths::TRANSACTION | paths::TRANSACTION_LOOKUP => RequestKind::StateById,
+            paths::PAYMENT_PROOF => RequestKind::ProofById,
+            _ => RequestKind::Forwarded,
+        };
+        if kind == RequestKind::ForwardedBlock {
+            request.max_response_size = MAX_BLOCK_SIZE;
+        } else if STATE_ROUTES.contains(&route) {
+            request.min_height = tip_height;
+        }
+        match (self.find_required_heights(route, &request, tip_height), expected) {
+            (Some(heights), None) => return look_up_states(&self.upstream, kind, &request, heights).await,
+            (heights, _) => request.required_heights = heights,
+        }
         let verify_response = |response: UpstreamResponse| async move {
             if let Some(expected) = expected {
                 expected.verify_answer(&self.proofs, &response.body).await?;
             }
             Ok(response)
         };
-        self.upstream.send_request(kind, request, verify_response).await
+        self.upstream.send_request(kind, &request, verify_response).await
     }
 }

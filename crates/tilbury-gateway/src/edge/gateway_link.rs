@@ -6,12 +6,15 @@ use std::time::{Duration, Instant};
 use axum::http::{HeaderMap, HeaderValue, Method, header};
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tilbury_api::{BINARY_MEDIA_TYPE, BLOCK_FEED_HEARTBEAT_MS, Status};
+use tilbury_api::{BINARY_MEDIA_TYPE, BLOCK_FEED_HEARTBEAT_MS, HeightRange, MAX_RESPONSE_BODY_SIZE, Status};
 use tilbury_client::{Gateway, GatewayError};
 use tilbury_types::Height;
+use tokio::sync::watch;
 
 /// Time without a message after which a gateway's requests are not waited for.
 const SILENCE_THRESHOLD: Duration = Duration::from_millis(3 * BLOCK_FEED_HEARTBEAT_MS);
+/// Time for which a request waits for a gateway that is silent or behind, if no other can answer it.
+pub(super) const LAG_TIMEOUT: Duration = Duration::from_secs(2);
 /// A backlog of the chain looks like lost submissions, so the first penalty is short.
 const MIN_SUBMISSION_PENALTY: Duration = Duration::from_secs(30);
 const MAX_SUBMISSION_PENALTY: Duration = Duration::from_secs(3600);
@@ -20,8 +23,6 @@ const MAX_SUBMISSION_PENALTY: Duration = Duration::from_secs(3600);
 pub(super) struct LinkState {
     /// The latest status and its arrival, while the feed is connected.
     pub(super) status: Option<(Status, Instant)>,
-    /// The height of the feed's latest direct-child certificate.
-    pub(super) finalized_height: Height,
     /// When a request last failed, or another gateway answered it first.
     pub(super) failure_time: Option<Instant>,
     /// The start and the length of the latest period in which the gateway ranked last for submissions.
@@ -43,18 +44,29 @@ impl LinkState {
         self.submission_penalty.is_some_and(|(start_time, length)| start_time.elapsed() < length)
     }
 
-    /// Returns whether the gateway claims all receipts from `first_height` to `last_height`.
-    pub(super) fn has_receipts(&self, first_height: Height, last_height: Height) -> bool {
-        let is_complete =
-            |status: &Status| status.missing_receipt_ranges.iter().all(|it| it.last_height < first_height);
-        self.finalized_height >= last_height && self.status.as_ref().is_some_and(|(status, _)| is_complete(status))
+    pub(super) fn is_silent(&self) -> bool {
+        self.is_silent_for(SILENCE_THRESHOLD)
     }
 
-    pub(super) fn is_silent(&self) -> bool {
-        self.status.as_ref().is_none_or(|(_, arrival_time)| arrival_time.elapsed() > SILENCE_THRESHOLD)
+    pub(super) fn is_silent_for(&self, duration: Duration) -> bool {
+        self.status.as_ref().is_none_or(|(_, arrival_time)| arrival_time.elapsed() > duration)
     }
 }
 
+/// Decodes the status of a block feed. Its missing ranges are disjoint, in ascending order, and each has a successor.
+pub(super) fn parse_status(text: &str) -> Result<Status, GatewayError> {
+    let status: Status = serde_json::from_str(text).map_err(|error| GatewayError::Malformed(error.to_string()))?;
+    let mut end_height = Height(u64::MAX);
+    for range in status.missing_receipt_ranges.iter().rev() {
+        if !(range.first_height..end_height).contains(&range.last_height) {
+            return Err(GatewayError::Malformed(format!("missing_receipt_ranges has the misplaced range {range}")));
+        }
+        end_height = range.first_height;
+    }
+    Ok(status)
+}
+
+#[derive(Clone)]
 pub(super) struct UpstreamRequest {
     pub(super) method: Method,
     pub(super) path_and_query: String,
@@ -64,6 +76,11 @@ pub(super) struct UpstreamRequest {
     pub(super) preferred_index: Option<usize>,
     /// The gateway not to ask, because it has answered already.
     pub(super) excluded_index: Option<usize>,
+    /// A gateway is asked only once its feed has proven this height.
+    pub(super) min_height: Height,
+    /// For the search of a receipt, the heights that one gateway's denial must cover to suffice.
+    pub(super) required_heights: Option<HeightRange>,
+    pub(super) max_response_size: usize,
 }
 
 impl UpstreamRequest {
@@ -75,6 +92,9 @@ impl UpstreamRequest {
             body: Bytes::new(),
             preferred_index: None,
             excluded_index: None,
+            min_height: Height(0),
+            required_heights: None,
+            max_response_size: MAX_RESPONSE_BODY_SIZE,
         }
     }
 
@@ -109,6 +129,8 @@ pub(super) struct GatewayLink {
     pub(super) feed_client: Arc<Gateway>,
     pub(super) api_client: Arc<Gateway>,
     pub(super) state: RwLock<LinkState>,
+    /// The height of the feed's latest direct-child certificate. It never exceeds a verified one.
+    pub(super) finalized_height: watch::Sender<Height>,
 }
 
 impl GatewayLink {
@@ -116,23 +138,34 @@ impl GatewayLink {
         self.state.write().failure_time = Some(Instant::now());
     }
 
-    pub(super) async fn wait_for_silence(&self) {
-        while !self.state.read().is_silent() {
+    pub(super) fn get_finalized_height(&self) -> Height {
+        *self.finalized_height.borrow()
+    }
+
+    /// Waits for [`LAG_TIMEOUT`], and then until the feed has been silent for as long.
+    pub(super) async fn wait_for_outage(&self) {
+        tokio::time::sleep(LAG_TIMEOUT).await;
+        while !self.state.read().is_silent_for(LAG_TIMEOUT) {
             tokio::time::sleep(Duration::from_millis(BLOCK_FEED_HEARTBEAT_MS)).await;
         }
     }
 
-    /// Sends `request` once, and reads a body of at most `max_size` bytes.
+    /// Sends `request` once.
     pub(super) async fn send_request(
         &self,
         request: &UpstreamRequest,
         is_for_feed: bool,
-        max_size: usize,
     ) -> Result<UpstreamResponse, GatewayError> {
-        let UpstreamRequest { method, path_and_query, headers, body, .. } = request;
+        let UpstreamRequest { method, path_and_query, headers, body, min_height, max_response_size, .. } = request;
+        let mut heights = self.finalized_height.subscribe();
+        if tokio::time::timeout(LAG_TIMEOUT, heights.wait_for(|height| height >= min_height)).await.is_err() {
+            let height = self.get_finalized_height();
+            return Err(GatewayError::Transport(format!("it is at finalized height {height}, below {min_height}")));
+        }
         let client = if is_for_feed { &self.feed_client } else { &self.api_client };
-        let (headers, body) =
-            client.relay_request(method.clone(), path_and_query, headers.clone(), body.clone(), max_size).await?;
+        let (headers, body) = client
+            .relay_request(method.clone(), path_and_query, headers.clone(), body.clone(), *max_response_size)
+            .await?;
         Ok(UpstreamResponse { gateway_index: self.index, headers, body })
     }
 }

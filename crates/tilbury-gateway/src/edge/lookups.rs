@@ -1,42 +1,112 @@
-//! Completes the look-ups of transactions that one gateway has pruned or has not reached, and another retains.
+//! Completes the look-ups of transactions and keys that one gateway has pruned or has not reached, and another retains.
 
 use axum::http::Method;
 use bytes::Bytes;
-use tilbury_api::{TransactionState, TransactionStatus};
-use tilbury_types::{Height, decode, encode};
+use tilbury_api::{HeightRange, SEARCHED_HEIGHTS_HEADER, TransactionState, TransactionStatus};
+use tilbury_client::GatewayError;
+use tilbury_types::{decode, encode};
 
+use super::denials::SearchedHeights;
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
-use super::upstream::{Upstream, decode_json};
+use super::upstream::{RequestKind, Upstream, decode_json};
+use super::verifier::CheckResult;
 use crate::failure::Result;
+use crate::searched_heights::build_searched_header;
 
-/// Returns the body of `response` to the look-up `request`, with each `unknown` replaced by another gateway's answer.
-/// `tip_height` was the edge's finalized height before the request.
-pub(super) async fn complete_lookup(
-    upstream: &Upstream,
-    request: &UpstreamRequest,
-    response: UpstreamResponse,
-    tip_height: Height,
-) -> Result<Bytes> {
-    // A `LookupRequest` starts with its `from_height`, and a `GET` request has none.
-    let from_height = Height(request.body.first_chunk().copied().map_or(0, u64::from_le_bytes));
-    if upstream.links[response.gateway_index].state.read().has_receipts(from_height, tip_height) {
-        return Ok(response.body);
+/// How far a transaction has advanced. Of two gateways' answers, the higher one holds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    Unknown,
+    Queued,
+    Pending,
+    Final,
+}
+
+fn get_progress(state: &TransactionState) -> Progress {
+    match state {
+        TransactionState::Unknown => Progress::Unknown,
+        TransactionState::Queued => Progress::Queued,
+        TransactionState::Pending => Progress::Pending,
+        TransactionState::Final { .. } => Progress::Final,
     }
-    if request.method == Method::GET {
-        let is_known = |body: &Bytes| !matches!(decode_json(body), Ok(TransactionStatus::Unknown));
-        if is_known(&response.body) {
-            return Ok(response.body);
+}
+
+enum Answer {
+    /// The body of a [`TransactionStatus`].
+    Status(Progress, Bytes),
+    States(Vec<TransactionState>),
+}
+
+impl Answer {
+    fn parse_body(request: &UpstreamRequest, body: &Bytes) -> CheckResult<Self> {
+        if request.method == Method::POST {
+            return Ok(Self::States(decode(body)?));
         }
-        let bodies = upstream.ask_every_gateway(request, |body| Ok(body.clone())).await?;
-        return Ok(bodies.into_iter().find(is_known).unwrap_or(response.body));
+        let progress = match decode_json(body)? {
+            TransactionStatus::Unknown => Progress::Unknown,
+            TransactionStatus::Queued => Progress::Queued,
+            TransactionStatus::Pending => Progress::Pending,
+            TransactionStatus::Final { .. } => Progress::Final,
+        };
+        Ok(Self::Status(progress, body.clone()))
     }
-    let mut states: Vec<TransactionState> = decode(&response.body).unwrap_or_default();
-    if !states.contains(&TransactionState::Unknown) {
-        return Ok(response.body);
+
+    fn get_lowest_progress(&self) -> Progress {
+        match self {
+            Self::Status(progress, _) => *progress,
+            Self::States(states) => states.iter().map(get_progress).min().unwrap_or(Progress::Final),
+        }
     }
-    for other_states in upstream.ask_every_gateway(request, |body| Ok(decode::<Vec<_>>(body)?)).await? {
-        let pairs = states.iter_mut().zip(other_states);
-        pairs.filter(|(state, _)| **state == TransactionState::Unknown).for_each(|(state, other)| *state = other);
+
+    fn merge_answer(&mut self, other: Self) -> CheckResult<()> {
+        match (&mut *self, other) {
+            (Self::States(states), Self::States(others)) if states.len() != others.len() => {
+                return Err(GatewayError::Malformed(format!("{} states, expected {}", others.len(), states.len())));
+            }
+            (Self::States(states), Self::States(others)) => {
+                states
+                    .iter_mut()
+                    .zip(others)
+                    .for_each(|(it, other)| *it = std::cmp::max_by_key(other, *it, get_progress));
+            }
+            (own, other) if other.get_lowest_progress() > own.get_lowest_progress() => *own = other,
+            _ => {}
+        }
+        Ok(())
     }
-    Ok(encode(&states).into())
+}
+
+/// Returns the answer to the look-up `request`. It has `unknown` only after a search of `required_heights`, or of every gateway.
+pub(super) async fn look_up_states(
+    upstream: &Upstream,
+    kind: RequestKind,
+    request: &UpstreamRequest,
+    required_heights: HeightRange,
+) -> Result<UpstreamResponse> {
+    let parse_response =
+        |it: UpstreamResponse| std::future::ready(Answer::parse_body(request, &it.body).map(|answer| (answer, it)));
+    let (mut answer, mut response) = upstream.send_request(kind, request, parse_response).await?;
+    let mut searched = SearchedHeights::default();
+    let mut is_conclusive = |response: &UpstreamResponse, answer: &Answer| {
+        let heights = response.headers.get(SEARCHED_HEIGHTS_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        searched.add_denial(&upstream.links[response.gateway_index], heights);
+        answer.get_lowest_progress() == Progress::Final || searched.covers_range(required_heights)
+    };
+    if !is_conclusive(&response, &answer) {
+        let request = UpstreamRequest { excluded_index: Some(response.gateway_index), ..request.clone() };
+        let add_response = |other: UpstreamResponse| {
+            answer.merge_answer(Answer::parse_body(&request, &other.body)?)?;
+            Ok(is_conclusive(&other, &answer))
+        };
+        let result = upstream.ask_every_gateway(kind, &request, add_response).await;
+        if answer.get_lowest_progress() == Progress::Unknown {
+            result?;
+        }
+    }
+    response.headers.extend(build_searched_header(searched.get_stated_range()));
+    response.body = match answer {
+        Answer::Status(_, body) => body,
+        Answer::States(states) => encode(&states).into(),
+    };
+    Ok(response)
 }

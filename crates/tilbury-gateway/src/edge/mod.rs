@@ -8,8 +8,10 @@ mod backend;
 mod backlog;
 mod batcher;
 mod block_downloads;
+mod checkpoints;
 mod config;
 mod deliveries;
+mod denials;
 mod expected_proofs;
 mod follower;
 mod forwarding;
@@ -37,7 +39,7 @@ use self::backend::EdgeBackend;
 pub use self::config::EdgeConfig;
 use self::follower::ChainFollower;
 use self::proofs::UpstreamProofs;
-use self::upstream::Upstream;
+use self::upstream::{UPSTREAM_SOCKET_COUNT, Upstream};
 use self::verifier::ProofVerifier;
 use crate::background_runtime::BackgroundRuntime;
 use crate::chain_tips::ChainTips;
@@ -103,12 +105,14 @@ impl Edge {
         let dispatcher =
             Dispatcher::new(genesis.parameters, tips.clone(), subscribers.clone()).map_err(EdgeError::Thread)?;
         let follower =
-            ChainFollower::new(&genesis, upstream.clone(), proofs.clone(), dispatcher).map_err(EdgeError::Genesis)?;
+            ChainFollower::new(&genesis, config.checkpoint_operator, upstream.clone(), proofs.clone(), dispatcher)
+                .map_err(EdgeError::Genesis)?;
         let (follower, mut feeds) = (Arc::new(follower), JoinSet::new());
         for gateway_index in 0..config.gateways.len() {
             feeds.spawn_on(follower.clone().follow_gateway(gateway_index), feed_runtime.get_handle());
         }
-        let (chain_id, limits) = (genesis.compute_chain_id(), Arc::new(Limits::new(&server_config)));
+        let (chain_id, limits) =
+            (genesis.compute_chain_id(), Arc::new(Limits::new(&server_config, UPSTREAM_SOCKET_COUNT)));
         let backend = Arc::new(EdgeBackend::start(&genesis, upstream, proofs, limits.clone()));
         let service = ApiService { genesis, chain_id, tips, subscribers, limits, terminals, tokens, backend };
         let address = crate::http::start_server(&runtime, &server_config, service)

@@ -10,14 +10,13 @@ use tilbury_client::internal::check_account_paths;
 use tilbury_light::{CatchUpPage, LightClient, PlanError};
 use tilbury_node::get_time_ms;
 use tilbury_types::state::StatePath;
-use tilbury_types::{Address, FinalityProof, HandoffProof, HeaderProof, Height, Proof, Term, decode, encode};
+use tilbury_types::{Address, FinalityProof, HandoffProof, Height, Proof, Term, decode, encode};
 
 use super::batcher::Batcher;
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
 use super::upstream::RequestKind;
 use super::verifier::{CheckResult, ProofVerifier};
 use crate::failure::{Failure, Result};
-use crate::recent_blocks::CACHED_BLOCK_COUNT;
 
 /// It delays a payment only if that arrives during an audit.
 const MIN_ACCOUNT_BATCH_INTERVAL: Duration = Duration::from_millis(5);
@@ -132,15 +131,7 @@ async fn fetch_accounts(
     let parse_proof = |response: UpstreamResponse| async move {
         let accounts: AccountsProof = decode(&response.body)?;
         check_account_paths(&accounts, &query.addresses)?;
-        let HeaderProof::Finality(proof) = accounts.header else {
-            return Err(GatewayError::Malformed("the proof of the accounts has no certificate".into()));
-        };
-        let height = proof.get_proven_header().height;
-        // A node publishes its tip before its state, so the header can be slightly below `min_height`.
-        if query.min_height.0.saturating_sub(height.0) > CACHED_BLOCK_COUNT as u64 {
-            return Err(GatewayError::ForeignHeight { height, expected_height: query.min_height });
-        }
-        verifier.verify_finality(&proof).await?;
+        let proof = verifier.verify_state_header(accounts.header, query.min_height).await?;
         Ok((Arc::new(proof), accounts.paths))
     };
     let request = UpstreamRequest::new_post(paths::ACCOUNT_PROOFS, encode(query));

@@ -4,8 +4,26 @@
 
 use tilbury_api::{HeightRange, SequenceRange, StreamRange};
 
+use super::gateway_link::{UpstreamRequest, UpstreamResponse};
+use super::upstream::{RequestKind, Upstream, decode_json};
+use crate::failure::Result;
+
+/// Returns the union of the gateways' answers to `request`. Each must answer, unless a current one has the whole stream.
+pub(super) async fn fetch_stream_range(upstream: &Upstream, request: &UpstreamRequest) -> Result<StreamRange> {
+    let (tip_height, mut ranges) = (upstream.tips.get_finalized_height(), Vec::new());
+    let heights = Vec::from_iter(upstream.links.iter().map(|link| link.get_finalized_height()));
+    let add_response = |response: UpstreamResponse| {
+        let range: StreamRange = decode_json(&response.body)?;
+        let is_complete = range.first_sequence == 1 && heights[response.gateway_index] >= tip_height;
+        ranges.push(range);
+        Ok(is_complete)
+    };
+    upstream.ask_every_gateway(RequestKind::Forwarded, request, add_response).await?;
+    Ok(merge_stream_ranges(ranges))
+}
+
 /// Returns the union of `ranges`, which must not be empty.
-pub(super) fn merge_stream_ranges(ranges: Vec<StreamRange>) -> StreamRange {
+fn merge_stream_ranges(ranges: Vec<StreamRange>) -> StreamRange {
     let last_sequence = ranges.iter().map(|range| range.last_sequence).max().unwrap_or_default();
     let mut parts = Vec::new();
     for StreamRange { first_sequence, earlier_ranges, .. } in ranges {
@@ -23,11 +41,15 @@ pub(super) fn merge_stream_ranges(ranges: Vec<StreamRange>) -> StreamRange {
     StreamRange { first_sequence, last_sequence, earlier_ranges: parts }
 }
 
-/// Returns the heights that are in both `first` and `second`. All three lists are in ascending order.
+/// Returns the heights that are in both `first` and `second`. The ranges of each list are disjoint, and in ascending order.
 pub(super) fn intersect_height_ranges(first: Vec<HeightRange>, second: Vec<HeightRange>) -> Vec<HeightRange> {
     let intersect_pair = |(first, second): (&HeightRange, &HeightRange)| HeightRange {
         first_height: first.first_height.max(second.first_height),
         last_height: first.last_height.min(second.last_height),
     };
-    itertools::iproduct!(&first, &second).map(intersect_pair).filter(|it| it.first_height <= it.last_height).collect()
+    let pairs = first.iter().flat_map(|range| {
+        let later_ranges = &second[second.partition_point(|other| other.last_height < range.first_height)..];
+        later_ranges.iter().take_while(|other| other.first_height <= range.last_height).map(move |other| (range, other))
+    });
+    pairs.map(intersect_pair).collect()
 }

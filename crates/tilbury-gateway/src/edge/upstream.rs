@@ -6,17 +6,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use itertools::Itertools;
 use serde::de::DeserializeOwned;
-use tilbury_api::{ApiError, ErrorCode, MAX_RESPONSE_BODY_SIZE, Status};
+use tilbury_api::{ApiError, ErrorCode, Status};
 use tilbury_client::{GatewayConfigError, GatewayError, GatewayPool};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use super::EdgeConfig;
-use super::gateway_link::{GatewayLink, UpstreamRequest, UpstreamResponse};
+use super::denials::{ErrorRank, SearchedHeights, rank_error, select_error};
+use super::gateway_link::{GatewayLink, LAG_TIMEOUT, UpstreamRequest, UpstreamResponse};
 use crate::chain_tips::ChainTips;
 use crate::failure::{Failure, Result};
 
@@ -28,7 +27,9 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(30);
 const DEMOTION_PERIOD: Duration = Duration::from_secs(5);
 /// The delivery delay above which another gateway gets the submissions.
 const MAX_DELIVERY_DELAY_MS: u32 = 350;
-const MAX_BLOCK_SIZE: usize = 1 << 30;
+pub(super) const MAX_BLOCK_SIZE: usize = 1 << 30;
+/// With the descriptors that every server reserves, it covers [`CONCURRENCY_LIMITS`] for two gateways.
+pub(super) const UPSTREAM_SOCKET_COUNT: usize = 1024;
 
 /// Each kind has its own concurrency limit and response time, so that a flood of one delays no other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,10 +46,13 @@ pub(super) enum RequestKind {
     Forwarded,
     /// A forwarded request for a whole block.
     ForwardedBlock,
+    /// The state of a transaction, and the proof of a receipt, by its ID. An unknown ID can wait for the gateways' archive.
+    StateById,
+    ProofById,
 }
 
-/// The concurrency limit of each [`RequestKind`]. With two gateways, their sockets fit the reserved file descriptors.
-const CONCURRENCY_LIMITS: [usize; 8] = [32, 32, 32, 64, 32, 32, 256, 2];
+/// The concurrency limit of each [`RequestKind`].
+const CONCURRENCY_LIMITS: [usize; 10] = [32, 32, 32, 64, 32, 32, 256, 2, 128, 256];
 
 struct RequestQueue {
     permits: Semaphore,
@@ -62,35 +66,8 @@ pub(super) struct Upstream {
     queues: [RequestQueue; CONCURRENCY_LIMITS.len()],
 }
 
-/// Orders the errors of one request. The client gets the highest.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum ErrorRank {
-    /// The gateway is unusable, and says nothing about the request.
-    Unusable,
-    /// The gateway calls the request invalid, which counts only if no other gateway accepts it.
-    Invalid,
-    /// The gateway lacks the item.
-    Missing,
-    /// The gateway may have the item, so a retry can succeed.
-    Temporary,
-}
-
-fn rank_error(error: &GatewayError) -> ErrorRank {
-    let GatewayError::Refused(ApiError { code, .. }) = error else { return ErrorRank::Unusable };
-    match code {
-        ErrorCode::NotCaughtUp | ErrorCode::Unauthorized | ErrorCode::Forbidden => ErrorRank::Unusable,
-        ErrorCode::NotFound | ErrorCode::Pruned => ErrorRank::Missing,
-        _ if code.is_retryable() => ErrorRank::Temporary,
-        _ => ErrorRank::Invalid,
-    }
-}
-
 pub(super) fn decode_json<T: DeserializeOwned>(body: &Bytes) -> std::result::Result<T, GatewayError> {
     serde_json::from_slice(body).map_err(|error| GatewayError::Malformed(error.to_string()))
-}
-
-fn select_error(errors: Vec<GatewayError>) -> GatewayError {
-    errors.into_iter().max_by_key(rank_error).unwrap_or_else(|| GatewayError::Transport("no feed is connected".into()))
 }
 
 fn to_failure(error: GatewayError) -> Failure {
@@ -103,7 +80,7 @@ fn to_failure(error: GatewayError) -> Failure {
         GatewayError::Refused(error) if !matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Forbidden) => {
             Failure(error)
         }
-        error => Failure::new(ErrorCode::NotCaughtUp, format!("the edge has no usable gateway: {error}")),
+        error => Failure::new(ErrorCode::NotCaughtUp, format!("the edge needs a gateway that has failed: {error}")),
     }
 }
 
@@ -117,7 +94,13 @@ impl Upstream {
         let (feed_pool, api_pool) = (create_pool()?, create_pool()?);
         let create_link = |index| {
             let [feed_client, api_client] = [&feed_pool, &api_pool].map(|pool| pool.get_gateway(index).clone());
-            GatewayLink { index, feed_client, api_client, state: Default::default() }
+            GatewayLink {
+                index,
+                feed_client,
+                api_client,
+                state: Default::default(),
+                finalized_height: Default::default(),
+            }
         };
         let create_queue = |limit| RequestQueue { permits: Semaphore::new(limit), response_time_us: AtomicU64::new(0) };
         Ok(Self {
@@ -154,10 +137,10 @@ impl Upstream {
                     !status.is_ready,
                     state.has_submission_penalty(),
                     status.delivery_delay_ms > Some(MAX_DELIVERY_DELAY_MS)
-                        || state.finalized_height.next() < finalized_height,
+                        || link.get_finalized_height().next() < finalized_height,
                 ],
                 // A client that has seen the edge's tip expects answers that include it.
-                _ => [!status.is_caught_up, false, state.finalized_height < finalized_height],
+                _ => [!status.is_caught_up, false, link.get_finalized_height() < finalized_height],
             };
             let failure_time = state.failure_time.filter(|time| time.elapsed() < DEMOTION_PERIOD);
             Some((state.is_silent(), defects, failure_time))
@@ -179,27 +162,33 @@ impl Upstream {
         self.run_in_queue(kind, self.race_gateways(kind, request, &parse_response)).await
     }
 
-    /// Returns the decoded answers of all usable gateways to `request`, of which there is at least one.
-    pub(super) async fn ask_every_gateway<T>(
+    /// Sends `request` to all gateways, and passes their responses to `add_response` until that returns `true`. It fails
+    /// if that does not happen, unless it has accepted a response of each gateway.
+    pub(super) async fn ask_every_gateway(
         &self,
+        kind: RequestKind,
         request: &UpstreamRequest,
-        decode_body: fn(&Bytes) -> std::result::Result<T, GatewayError>,
-    ) -> Result<Vec<T>> {
-        let fetch_answer = |index: usize| async move {
+        mut add_response: impl FnMut(UpstreamResponse) -> std::result::Result<bool, GatewayError>,
+    ) -> Result<()> {
+        let fetch_response = |index: usize| async move {
             tokio::select! {
-                biased;
-                () = self.links[index].wait_for_silence() => Err(GatewayError::Transport("its feed is silent".into())),
-                response = self.links[index].send_request(request, false, MAX_RESPONSE_BODY_SIZE) => decode_body(&response?.body),
+                response = self.links[index].send_request(request, kind == RequestKind::Feed) => response,
+                () = self.links[index].wait_for_outage() => Err(GatewayError::Timeout(LAG_TIMEOUT)),
             }
         };
-        let fetch_answers = async {
-            let (answers, errors): (Vec<T>, Vec<_>) =
-                join_all((0..self.links.len()).map(fetch_answer)).await.into_iter().partition_result();
-            let error = select_error(errors);
-            let is_incomplete = matches!(rank_error(&error), ErrorRank::Invalid | ErrorRank::Temporary);
-            if answers.is_empty() || is_incomplete { Err(error) } else { Ok(answers) }
+        let fetch_responses = async {
+            let indices = (0..self.links.len()).filter(|index| Some(*index) != request.excluded_index);
+            let (mut responses, mut errors) = (FuturesUnordered::from_iter(indices.map(fetch_response)), Vec::new());
+            while let Some(response) = responses.next().await {
+                match response.and_then(&mut add_response) {
+                    Ok(true) => return Ok(()),
+                    result => errors.extend(result.err()),
+                }
+            }
+            let error_count = errors.len();
+            if error_count == 0 { Ok(()) } else { Err(select_error(errors, error_count)) }
         };
-        self.run_in_queue(RequestKind::Forwarded, fetch_answers).await
+        self.run_in_queue(kind, fetch_responses).await
     }
 
     async fn run_in_queue<T>(
@@ -225,11 +214,9 @@ impl Upstream {
         request: &UpstreamRequest,
         parse_response: &impl Fn(UpstreamResponse) -> F,
     ) -> std::result::Result<T, GatewayError> {
-        let is_block = matches!(kind, RequestKind::Feed | RequestKind::ForwardedBlock);
-        let max_size = if is_block { MAX_BLOCK_SIZE } else { MAX_RESPONSE_BODY_SIZE };
         let run_attempt = |index: usize| async move {
             let start_time = Instant::now();
-            let response = self.links[index].send_request(request, kind == RequestKind::Feed, max_size).await;
+            let response = self.links[index].send_request(request, kind == RequestKind::Feed).await;
             (index, async { parse_response(response?).await }.await, start_time)
         };
         let response_time_us = &self.queues[kind as usize].response_time_us;
@@ -238,17 +225,15 @@ impl Upstream {
             Vec::from_iter(self.rank_links(kind, request.preferred_index).iter().rev().map(|link| link.index));
         unasked.retain(|index| Some(*index) != request.excluded_index);
         let (mut attempts, mut awaited_indices, mut errors) = (FuturesUnordered::new(), Vec::new(), Vec::new());
+        let mut searched = SearchedHeights::default();
         loop {
             if let Some(index) = unasked.pop() {
                 let is_repeated = awaited_indices.len() + errors.len() > 0;
                 metrics::counter!("tilbury_gateway_upstream_requests_total", "attempt" => if is_repeated { "later" } else { "first" }).increment(1);
                 attempts.push(run_attempt(index));
                 awaited_indices.push(index);
-            } else if awaited_indices.is_empty()
-                || (errors.iter().any(|error| rank_error(error) > ErrorRank::Unusable)
-                    && awaited_indices.iter().all(|index| self.links[*index].state.read().is_silent()))
-            {
-                return Err(select_error(errors));
+            } else if let Some(error) = self.conclude_request(kind, request, &errors, &searched, &awaited_indices) {
+                return Err(error);
             }
             let Ok(Some((index, result, start_time))) = timeout(hedge_delay, attempts.next()).await else { continue };
             match result {
@@ -267,10 +252,48 @@ impl Upstream {
                         tracing::debug!(gateway = %self.links[index].api_client, %error, "request failed");
                         self.links[index].record_failure();
                     }
+                    if let GatewayError::Refused(ApiError { code: ErrorCode::NotFound, searched_heights, .. }) = &error
+                    {
+                        searched.add_denial(&self.links[index], *searched_heights);
+                    }
                     awaited_indices.retain(|awaited_index| *awaited_index != index);
                     errors.push(error);
                 }
             }
         }
+    }
+
+    /// Returns the client's error after `errors`, unless it must wait for one of the gateways at `awaited_indices`.
+    fn conclude_request(
+        &self,
+        kind: RequestKind,
+        request: &UpstreamRequest,
+        errors: &[GatewayError],
+        searched: &SearchedHeights,
+        awaited_indices: &[usize],
+    ) -> Option<GatewayError> {
+        let covered_heights = request.required_heights.filter(|heights| searched.covers_range(*heights));
+        let highest_rank = errors.iter().map(rank_error).max();
+        let is_needed = |link: &GatewayLink| match (covered_heights, &highest_rank) {
+            // The complete denial can be a lie.
+            (Some(heights), _) => {
+                !link.state.read().is_silent() && link.get_finalized_height().next() >= heights.last_height
+            }
+            (_, None | Some(ErrorRank::Unusable)) => true,
+            (_, Some(ErrorRank::Missing)) if kind != RequestKind::Feed => !link.state.read().is_silent_for(LAG_TIMEOUT),
+            _ => !link.state.read().is_silent(),
+        };
+        if awaited_indices.iter().any(|index| is_needed(&self.links[*index])) {
+            return None;
+        }
+        let denial = errors.iter().find(|it| matches!(it, GatewayError::Refused(it) if it.code == ErrorCode::NotFound));
+        let error =
+            covered_heights.and(denial.cloned()).unwrap_or_else(|| select_error(errors.to_vec(), self.links.len()));
+        Some(match error {
+            GatewayError::Refused(error) if error.code == ErrorCode::NotFound => {
+                GatewayError::Refused(ApiError { searched_heights: searched.get_stated_range(), ..error })
+            }
+            error => error,
+        })
     }
 }

@@ -20,6 +20,7 @@ use super::gateway_link::UpstreamRequest;
 use super::upstream::{RequestKind, Upstream};
 use crate::failure::{Failure, Result};
 use crate::prover::{compute_history_root, is_ancestor};
+use crate::recent_blocks::CACHED_BLOCK_COUNT;
 
 const MAX_CACHED_ANCESTRY_PROOF_COUNT: usize = 8192;
 const MAX_CACHED_CERTIFICATE_COUNT: usize = 1024;
@@ -56,6 +57,10 @@ fn is_path_to_child(proof: &AncestryProof, header: &Header) -> bool {
         && top_node.is_none_or(|node| hash_root(header.height.0, &node) == header.history_root)
 }
 
+fn ignore_clock(client: LightClient) -> LightClient {
+    client.with_settings(Settings { max_clock_drift_ms: u64::MAX, ..Settings::default() })
+}
+
 fn report_foreign_header(height: Height) -> GatewayError {
     GatewayError::Malformed(format!("the header at height {height} is not on the edge's chain"))
 }
@@ -74,8 +79,14 @@ impl ProofVerifier {
 
     /// Returns a client that trusts `root` and ignores the clock, or `None` if `root` is not a root that names `set`.
     pub(super) fn create_client(&self, root: Header, set: ValidatorSet) -> Option<LightClient> {
-        let client = LightClient::from_trusted_root(self.chain_id, self.parameters, root, Arc::new(set))?;
-        Some(client.with_settings(Settings { max_clock_drift_ms: u64::MAX, ..Settings::default() }))
+        LightClient::from_trusted_root(self.chain_id, self.parameters, root, Arc::new(set)).map(ignore_clock)
+    }
+
+    /// Returns a client that trusts the header of `client`, and ignores the clock.
+    pub(super) fn convert_client(&self, client: &LightClient) -> Option<LightClient> {
+        let (header, set) = (client.get_finalized().get_header(), client.get_validator_set(client.get_term())?);
+        let converted = LightClient::from_trusted_header(self.chain_id, self.parameters, header.clone(), set.clone());
+        converted.map(ignore_clock).or_else(|| self.create_client(header.clone(), (**set).clone()))
     }
 
     /// Returns a client at the root of `term`, once that is final.
@@ -163,6 +174,23 @@ impl ProofVerifier {
             return verify_proof().await;
         }
         self.certificates.get_or_insert_async(&encode(&(&proof.header, &proof.certificate)), verify_proof()).await
+    }
+
+    /// Verifies the `header` of a proof of the state, which was requested at the finalized `min_height`.
+    pub(super) async fn verify_state_header(
+        &self,
+        header: HeaderProof,
+        min_height: Height,
+    ) -> CheckResult<FinalityProof> {
+        let HeaderProof::Finality(proof) = header else {
+            return Err(GatewayError::Malformed("the proof of the state has no certificate".into()));
+        };
+        let height = proof.get_proven_header().height;
+        // A node publishes its tip before its state, so the header can be slightly below `min_height`.
+        if min_height.0.saturating_sub(height.0) > CACHED_BLOCK_COUNT as u64 {
+            return Err(GatewayError::ForeignHeight { height, expected_height: min_height });
+        }
+        self.verify_finality(&proof).await.map(|()| proof)
     }
 
     /// Verifies `proof` for a client that has asked for ancestry proofs up to `anchor_height`, if that is set.

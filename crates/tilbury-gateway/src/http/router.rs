@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::rejection::RawPathParamsRejection;
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
 use axum::http::{HeaderName, HeaderValue, Method, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
@@ -106,6 +107,7 @@ pub(super) fn build_router(service: Arc<ApiService>) -> Router {
     build_shared_routes(&service)
         .merge(build_node_routes(&service))
         .route_layer(middleware::from_fn(refuse_unknown_query))
+        .route_layer(middleware::from_fn(refuse_invalid_parameter))
         .merge(status_page::build_routes())
         .route_layer(middleware::from_fn_with_state(service.clone(), authorize_request))
         .fallback(async |uri: Uri| Failure::new(ErrorCode::NotFound, format!("no such path: {}", uri.path())))
@@ -133,6 +135,22 @@ async fn refuse_unknown_query(path: MatchedPath, request: Request, next: Next) -
             ErrorCode::MalformedRequest,
             format!("unknown query parameter for {}", path.as_str()),
         ));
+    }
+    Ok(next.run(request).await)
+}
+
+/// Every valid path parameter is alphanumeric. A proxy behind an edge can decode any other into a route that is not authorized.
+async fn refuse_invalid_parameter(
+    parameters: std::result::Result<RawPathParams, RawPathParamsRejection>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let parameters = parameters.map_err(|rejection| Failure::new(ErrorCode::MalformedRequest, rejection))?;
+    if let Some((name, value)) =
+        parameters.iter().find(|(_, value)| !value.bytes().all(|byte| byte.is_ascii_alphanumeric()))
+    {
+        let message = format!("the path parameter `{name}` is {value:?}, expected only letters and digits");
+        return Err(Failure::new(ErrorCode::MalformedRequest, message));
     }
     Ok(next.run(request).await)
 }

@@ -62,6 +62,7 @@ async fn find_transactions(
     // A block leaves this list only after it is final, so reading the list first cannot miss it.
     let pending_blocks = state.prover.tips.pending_blocks.borrow().clone();
     let outcomes = state.prover.read_receipts(&state.queues.lookup_reads, move |reader, tip| {
+        let confirmed = HeightRange { first_height: reader.unconfirmed_height.next(), last_height: tip.header.height };
         let find_outcome = |selector| {
             let found = match selector {
                 ReceiptSelector::Id(id) => reader.find_receipt(&id, from_height)?,
@@ -81,7 +82,6 @@ async fn find_transactions(
                 None => Outcome::Unknown,
             })
         };
-        let confirmed = HeightRange { first_height: reader.unconfirmed_height.next(), last_height: tip.header.height };
         Ok((selectors.iter().copied().map(find_outcome).collect::<Result<Vec<_>>>()?, selectors, confirmed))
     });
     let (mut outcomes, selectors, confirmed) = outcomes.await?;

@@ -167,7 +167,8 @@ impl SubscriberRegistry {
             let encoded_parts = (group.chunks(MAX_MESSAGE_RECEIPT_COUNT))
                 .map(|part| encode_part(&*block.executed, part.iter().map(|(_, index, ..)| *index)))
                 .collect();
-            let last_sequence = first_sequence + group.len() as u64 - 1;
+            // An edge prepares blocks that no certificate has confirmed, whose receipts can have any value.
+            let last_sequence = first_sequence.saturating_add(group.len() as u64 - 1);
             let delivery = Delivery { header: header.clone(), first_sequence, last_sequence, encoded_parts };
             block.deliveries.push((stream, generation, Arc::new(delivery)));
         }
@@ -211,4 +212,57 @@ pub(super) fn encode_part(block: &dyn ReceiptBlock, indices: impl ExactSizeItera
         encode_into(&(&receipts[index as usize], index, tree.build_path(index.into())), &mut bytes);
     }
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_ledger::fixture::GenesisBuilder;
+    use tilbury_types::merkle::MerkleTree;
+    use tilbury_types::{Address, Amount, BlockId, Receipt, ReceiptDetail, ResultCode, TransactionId};
+
+    use super::*;
+
+    const STREAM: ReceiptStream = ReceiptStream::Outgoing { address: Address([1; 32]) };
+
+    impl ReceiptBlock for (Header, Vec<Receipt>, MerkleTree) {
+        fn get_id(&self) -> BlockId {
+            self.0.compute_id()
+        }
+
+        fn get_header(&self) -> &Header {
+            &self.0
+        }
+
+        fn get_receipts(&self) -> &[Receipt] {
+            &self.1
+        }
+
+        fn get_tree(&self) -> &MerkleTree {
+            &self.2
+        }
+    }
+
+    /// Returns a block at `height` with the receipts `sequences` of [`STREAM`].
+    fn build_block(height: u64, sequences: impl IntoIterator<Item = u64>) -> PreparedBlock {
+        let build_receipt = |outgoing_sequence| Receipt {
+            id: TransactionId::ZERO,
+            sender: STREAM.get_address(),
+            outgoing_sequence,
+            fee: Amount(1),
+            code: ResultCode::SUCCESS,
+            detail: ReceiptDetail::Staking,
+        };
+        let receipts = Vec::from_iter(sequences.into_iter().map(build_receipt));
+        let tree = MerkleTree::new(receipts.iter().map(Receipt::compute_leaf).collect());
+        let header = Header { height: Height(height), ..GenesisBuilder::new(4, 0, 3).build().0.build_header() };
+        PreparedBlock::new(Arc::new((header, receipts, tree)))
+    }
+
+    #[test]
+    fn uncertified_block_can_have_any_sequence_numbers() {
+        let (registry, mut block) = (Arc::<SubscriberRegistry>::default(), build_block(1, [u64::MAX; 2]));
+        let _registration = registry.register_subscriber(STREAM, FinalityMode::DirectChild);
+        registry.prepare_deliveries(&mut block);
+        assert_eq!(block.deliveries.len(), 1);
+    }
 }

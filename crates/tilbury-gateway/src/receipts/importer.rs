@@ -131,7 +131,10 @@ impl ReceiptImporter {
             false => Height(u64::MAX),
         };
         let list_parts = |range: HeightRange| {
-            let old_part = HeightRange { last_height: range.last_height.min(first_key_height), ..range };
+            let old_part = HeightRange {
+                last_height: range.last_height.min(first_key_height.previous().unwrap_or_default()),
+                ..range
+            };
             let new_part = HeightRange { first_height: range.first_height.max(old_part.last_height.next()), ..range };
             let parts = catalog.listed.list_gaps(old_part).into_iter().chain([new_part]);
             parts.filter(|part| part.first_height <= part.last_height)

@@ -12,12 +12,12 @@ use crate::workspace::wait_until;
 
 const TRUSTING_PERIOD_MS: u64 = 14_000;
 const SLOT_DURATION_MS: u64 = 250;
-const PERIODS: &str = "parameters = { trusting_period_ms = 14000, unbonding_period_ms = 21000 }";
+pub(crate) const PERIODS: &str = "parameters = { trusting_period_ms = 14000, unbonding_period_ms = 21000 }";
 const STORAGE: &str = "storage = { block_retention_s = 1, snapshot_interval_blocks = 8, segment_bytes = 4096 }";
 const RECEIPT_STORAGE: &str = "gateway = { receipt_retention_s = 21, segment_bytes = 1024 }";
 
 /// The operator's daily job.
-fn publish_checkpoint(network: &Network, gateway: &Node) {
+pub(crate) fn publish_checkpoint(network: &Network, gateway: &Node) {
     let (block, url) = (gateway.wait_for_blocks(1).finalized, gateway.get_gateway_url());
     network.workspace.run_command(&format!(
         "light create-checkpoint --key authority.key --genesis genesis.json --height {} --hash {} --gateway {url} \

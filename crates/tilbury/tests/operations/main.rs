@@ -20,6 +20,7 @@ mod new_network;
 mod node;
 mod old_proofs;
 mod payer_history;
+mod pruned_chain;
 mod queued_state;
 mod regulated_network;
 mod saturation;

@@ -14,6 +14,7 @@ use tilbury_types::{
 use super::memory_run::MAX_MEMORY_BLOCK_COUNT;
 use super::run_builder::MERGE_RUN_COUNT;
 use super::*;
+use crate::receipts::disk_budget::DiskBudget;
 use crate::receipts::local::LocalReceipts;
 use crate::receipts::stream_search::StreamSearch;
 
@@ -460,7 +461,8 @@ fn create_sparse_store(sequence: u64) -> (TempDir, ReceiptStore) {
 
 /// Returns the ranges of [`LANE_STREAM`], which has `counter` receipts, below gaps at the `missing_heights`.
 fn list_earlier_ranges(store: &ReceiptStore, counter: u64, missing_heights: &[u64]) -> Vec<(u64, u64)> {
-    let local = LocalReceipts::new(Default::default(), store.get_source().clone(), None);
+    let budget = DiskBudget::new(Path::new("."), ARCHIVE);
+    let local = LocalReceipts::new(Default::default(), store.get_source().clone(), None, budget);
     let gaps = missing_heights.iter().map(|it| HeightRange { first_height: Height(*it), last_height: Height(*it) });
     let create_reader = || local.create_reader(Height(2000));
     let mut search = StreamSearch::start(&mut create_reader(), LANE_STREAM, counter, &Vec::from_iter(gaps)).unwrap();
@@ -619,4 +621,13 @@ fn filter_spares_the_pages_for_absent_ids() {
     let failure_count = (0..10_000).filter(|_| reader.prove_receipt(&TransactionId(rand::random())).is_err()).count();
     assert!(failure_count < 50, "{failure_count}");
     assert!(history.blocks.iter().flat_map(|block| &block.0).all(|receipt| reader.prove_receipt(&receipt.id).is_err()));
+}
+
+#[test]
+fn shortage_of_space_deletes_only_archived_segments() {
+    let (_directory, mut store, mut history) = create_store(ReceiptRetention { segment_size: 1, ..ARCHIVE });
+    history.append_blocks(&mut store, [1; 10]);
+    store.retain_heights(Height(4));
+    while store.remove_archived_segment().unwrap() {}
+    assert_eq!(store.get_source().list_ranges(), [HeightRange { first_height: Height(4), last_height: Height(10) }]);
 }
