@@ -1,6 +1,6 @@
 //! The access tokens of restricted gateways, and the requests on which an operator issues them (`docs/access.md`).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -12,6 +12,8 @@ use tilbury_types::{Address, ChainId, Domain, Ed25519Signature, Hash, decode, en
 
 /// Number of accounts with which a token still fits the 8 KiB that common proxies allow for a header.
 pub const MAX_TOKEN_ACCOUNT_COUNT: usize = 128;
+/// The length of such a token, before the Base64 encoding of the `Basic` scheme.
+pub const MAX_TOKEN_LENGTH: usize = 6080;
 
 /// What the holder of an [`AccessToken`] may do.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -28,6 +30,81 @@ pub struct AccessGrant {
     pub is_peer: bool,
     /// The accounts whose receipts, balances and holds it may read.
     pub accounts: BTreeSet<Address>,
+}
+
+/// An [`AccessGrant`] that is unique, and that covers each account only while the keys that consented to it control that account.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BoundGrant {
+    grant: AccessGrant,
+    nonce: u64,
+    /// Bit `i` is set if the own key of account `i` of `grant` has consented.
+    own_key_mask: u128,
+    /// The keys that have consented for another account than their own.
+    other_keys: BTreeSet<Address>,
+}
+
+impl BoundGrant {
+    /// Returns `grant` for the accounts of `consenting_keys`, of which there are at most [`MAX_TOKEN_ACCOUNT_COUNT`].
+    pub fn new(grant: AccessGrant, consenting_keys: &BTreeMap<Address, BTreeSet<Address>>, nonce: u64) -> Self {
+        let (mut own_key_mask, mut other_keys) = (0, BTreeSet::new());
+        for (index, (account, keys)) in consenting_keys.iter().enumerate() {
+            own_key_mask |= u128::from(keys.contains(account)) << index;
+            other_keys.extend(keys.iter().filter(|key| *key != account));
+        }
+        Self {
+            grant: AccessGrant { accounts: consenting_keys.keys().copied().collect(), ..grant },
+            nonce,
+            own_key_mask,
+            other_keys,
+        }
+    }
+
+    /// Returns the ID under which an operator revokes the token. It is not secret.
+    pub fn compute_id(&self) -> Hash {
+        hash_value(Self::DOMAIN, self)
+    }
+}
+
+/// The content of a token of either format, whose signature is valid. The caller decides whether its operator counts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedToken {
+    /// The signer.
+    pub operator: Address,
+    /// The ID under which the operator revokes it.
+    pub id: Hash,
+    /// Its permissions.
+    pub grant: AccessGrant,
+    /// The last two fields of a [`BoundGrant`].
+    consenting_keys: Option<(u128, BTreeSet<Address>)>,
+}
+
+impl VerifiedToken {
+    /// Returns whether it names the keys that have consented to it. A token of release 0.4.0 does not.
+    pub fn is_bound(&self) -> bool {
+        self.consenting_keys.is_some()
+    }
+
+    /// Returns the number of `signers` of `account` that have consented to it.
+    pub fn count_consenting_keys(&self, account: &Address, signers: &[Address]) -> usize {
+        let index = self.grant.accounts.iter().position(|other| other == account);
+        let Some(((mask, other_keys), index)) = self.consenting_keys.as_ref().zip(index) else { return 0 };
+        let has_own_key = mask.checked_shr(index as u32).is_some_and(|bits| bits & 1 == 1);
+        signers.iter().filter(|key| if *key == account { has_own_key } else { other_keys.contains(key) }).count()
+    }
+}
+
+impl FromStr for VerifiedToken {
+    type Err = SignedTextError;
+
+    fn from_str(text: &str) -> Result<Self, SignedTextError> {
+        if text.starts_with(AccessGrant::PREFIX) {
+            let (operator, grant) = text.parse::<AccessToken>()?.verify_signature()?;
+            return Ok(Self { operator, id: grant.compute_id(), grant, consenting_keys: None });
+        }
+        let (operator, bound) = text.parse::<SignedText<BoundGrant>>()?.verify_signature()?;
+        let (id, BoundGrant { grant, own_key_mask, other_keys, .. }) = (bound.compute_id(), bound);
+        Ok(Self { operator, id, grant, consenting_keys: Some((own_key_mask, other_keys)) })
+    }
 }
 
 /// The consent of one of an account's signers that an operator lets a customer read the account.
@@ -58,6 +135,12 @@ impl SignedContent for AccessGrant {
     const PREFIX: &'static str = "tiltoken1_";
 }
 
+// No encoding of an `AccessGrant` is a prefix of another, so the two formats can share a domain.
+impl SignedContent for BoundGrant {
+    const DOMAIN: Domain = Domain::AccessGrant;
+    const PREFIX: &'static str = "tiltoken2_";
+}
+
 impl SignedContent for ReadConsent {
     const DOMAIN: Domain = Domain::ReadConsent;
     const PREFIX: &'static str = "tilrequest1_";
@@ -71,7 +154,7 @@ pub struct SignedText<T> {
     signature: Ed25519Signature,
 }
 
-/// A grant that a gateway's operator has signed. It is a secret of its holder.
+/// A grant that a gateway's operator has signed, in the first format. It is a secret of its holder.
 pub type AccessToken = SignedText<AccessGrant>;
 /// A consent that an account's signer has signed.
 pub type ReadRequest = SignedText<ReadConsent>;

@@ -73,6 +73,10 @@ impl ArchiveLocation {
             {
                 return Err(report_invalid("the endpoint must be an http:// or https:// URL"));
             }
+            // Each failure of a request repeats its URL.
+            if endpoint.contains('@') {
+                return Err(report_invalid("the endpoint must have no credentials; give a credentials file"));
+            }
             builder = builder.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http://"));
         }
         // The client panics on a request whose URL or headers are invalid.

@@ -10,7 +10,9 @@ use tilbury_api::{ReceiptStream, Refusal, Status};
 use tilbury_light::CatchUpPage;
 use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::state::StatePath;
-use tilbury_types::{Address, AncestryProof, FinalityProof, HandoffProof, Height, PaymentProof, Term, Transaction};
+use tilbury_types::{
+    Address, AncestryProof, FinalityProof, HandoffProof, Height, PaymentProof, SignerSet, Term, Transaction,
+};
 
 use crate::failure::{Failure, Result};
 
@@ -60,6 +62,9 @@ pub(crate) trait Backend: Send + Sync {
 
     /// Returns the proof of the finalized header, and the path of each of `addresses` to that header's state root.
     async fn prove_accounts(&self, addresses: Vec<Address>) -> Result<(Arc<FinalityProof>, Vec<StatePath>)>;
+
+    /// Returns the keys that control the account of `address` in the finalized state.
+    async fn fetch_signers(&self, address: Address) -> Result<SignerSet>;
 
     /// Returns the receipts of `stream` from `from_sequence` on, for a client whose header is at `anchor_height`.
     async fn read_backlog_page(

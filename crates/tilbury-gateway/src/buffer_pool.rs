@@ -53,6 +53,10 @@ impl BufferPool {
         Arc::new(Self { content_name, limit, state: Mutex::default() })
     }
 
+    pub(crate) fn get_limit(&self) -> usize {
+        self.limit
+    }
+
     pub(crate) fn get_used_size(&self) -> usize {
         let state = self.state.lock();
         state.reserved_size + state.evictable_size

@@ -51,12 +51,18 @@ pub struct GatewayConfig {
     /// Size of one file of the receipt log, which is the unit of deletion. At most 2 GiB, and an eighth of `max_receipt_bytes`, apply.
     pub segment_bytes: u64,
     /// URLs of gateways from which this one imports the receipts that it lacks. Without any, it asks its peers.
+    #[serde(deserialize_with = "deserialize_urls")]
     pub receipt_sources: Vec<String>,
     /// The accounts whose checkpoint files the gateway stores and serves, besides the chain's authority.
     pub checkpoint_operators: Vec<Address>,
     /// The archive of old blocks and receipts. The default is `archive` in the data directory. That is created unless
     /// `archive`, `receipt_retention_s` or `max_receipt_bytes` already says what this disk keeps.
     pub archive_store: Option<ArchiveStoreConfig>,
+}
+
+/// The default error for another type repeats the value, which can contain a token.
+pub(crate) fn deserialize_urls<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    Vec::deserialize(deserializer).map_err(|_| serde::de::Error::custom(r#"expected a list of URLs, such as ["URL"]"#))
 }
 
 impl Default for GatewayConfig {

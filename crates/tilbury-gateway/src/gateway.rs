@@ -150,7 +150,7 @@ impl Gateway {
             &genesis,
             config.checkpoint_operators.clone(),
         )?);
-        let subscribers = Arc::new(SubscriberRegistry::default());
+        let subscribers = SubscriberRegistry::new(config.max_buffered_bytes.get());
         let parameters = genesis.parameters;
 
         let (commands, command_receiver) = std::sync::mpsc::sync_channel(WRITER_QUEUE_CAPACITY);
@@ -308,6 +308,9 @@ impl Gateway {
             history: node.get_stores().history.clone(),
             parameters: self.genesis.parameters,
         };
+        if importer.sources.is_none() {
+            self.receipts.last_unavailable_height.store(u64::MAX, Ordering::Relaxed);
+        }
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(GatewayError::Thread)?;
         let (guard, stop_request) = oneshot::channel();

@@ -12,7 +12,9 @@ use tilbury_node::SubmitError;
 use tilbury_storage::HistoryStore;
 use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::state::StatePath;
-use tilbury_types::{Address, AncestryProof, ChainId, FinalityProof, Genesis, HandoffProof, Height, Term, Transaction};
+use tilbury_types::{
+    Address, AncestryProof, ChainId, FinalityProof, Genesis, HandoffProof, Height, SignerSet, Term, Transaction,
+};
 
 use crate::backend::{Backend, BacklogPage};
 use crate::checkpoint_store::CheckpointStore;
@@ -108,6 +110,12 @@ impl Backend for NodeBackend {
         };
         // One path costs less than the wake-up of a thread.
         if is_single { build_paths() } else { self.queues.state_reads.run_read(build_paths).await }
+    }
+
+    async fn fetch_signers(&self, address: Address) -> Result<SignerSet> {
+        self.check_caught_up()?;
+        let (state, _) = self.prover.node.get_proven_state().ok_or(SubmitError::NotCaughtUp)?;
+        Ok(state.get_account_controls(&address).signers.unwrap_or(SignerSet { threshold: 1, keys: vec![address] }))
     }
 
     async fn read_backlog_page(

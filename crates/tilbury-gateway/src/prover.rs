@@ -1,6 +1,7 @@
 //! Builds proofs from the node's stores and the receipt store.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
@@ -322,6 +323,8 @@ impl Prover {
         // so they cost no disk read. It also distinguishes a deleted receipt from a future one.
         let (counter, counted_height) = self.read_counter(&stream).await.unwrap_or_default();
         let from_height = if from_sequence <= counter { Height(0) } else { counted_height.next() };
+        // An import can end during the read.
+        let import_result = if from_sequence <= counter { self.check_imports() } else { Ok(()) };
         let read = move |reader: &mut LocalReader, tip: Arc<Tip>| {
             let blocks = reader.prove_stream(&stream, from_sequence..=last_sequence, from_height)?;
             let receipt_count = blocks.iter().map(|block| block.receipts.len()).sum::<usize>();
@@ -340,6 +343,7 @@ impl Prover {
         // The box keeps this rare state out of the task of every subscription.
         let blocks = Box::pin(self.prove_archived_stream(stream, from_sequence..=last_sequence.min(counter))).await?;
         if blocks.is_empty() {
+            import_result?;
             return Err(self.report_pruned_receipt(from_sequence));
         }
         let read = move |_: &mut LocalReader, tip| encode_page(StreamPage { blocks, tip, is_last: false });
@@ -373,7 +377,7 @@ impl Prover {
         let (last_sequence, counted_height) = self.read_counter(&stream).await?;
         self.tips.wait_for_tip(FinalityMode::DirectChild, counted_height).await?;
         self.tips.wait_for_receipts(&self.tips.stored_height).await?;
-        let missing_ranges = self.list_unstored_ranges();
+        let (import_result, missing_ranges) = (self.check_imports(), self.list_unstored_ranges());
         let start_search =
             move |reader: &mut LocalReader, _| Ok(StreamSearch::start(reader, stream, last_sequence, &missing_ranges)?);
         let mut search = self.read_receipts(&self.queues.lookup_reads, start_search).await?;
@@ -381,12 +385,25 @@ impl Prover {
             let run_step = move |reader: &mut LocalReader, _| Ok(search.run_step(reader).map(|()| search)?);
             search = self.read_receipts(&self.queues.lookup_reads, run_step).await?;
         }
-        self.add_archived_ranges(stream, search.range).await
+        let range = self.add_archived_ranges(stream, search.range).await?;
+        if range.first_sequence > 1 { import_result.map(|()| range) } else { Ok(range) }
+    }
+
+    /// Refuses while an import may still supply missing receipts, because a client skips those that are reported as pruned.
+    fn check_imports(&self) -> Result<()> {
+        let first_height = self.get_first_receipt_height();
+        if first_height.0 - 1 <= self.receipts.last_unavailable_height.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        Err(Failure::new(
+            ErrorCode::NotCaughtUp,
+            format!("this gateway is importing receipts below height {first_height}"),
+        ))
     }
 
     pub(crate) fn report_pruned_receipt(&self, sequence: u64) -> Failure {
         let first_height = self.get_first_receipt_height();
         let message = format!("receipt {sequence} is below height {first_height}, from which this gateway has all");
-        Failure::new(ErrorCode::Pruned, message)
+        self.check_imports().err().unwrap_or_else(|| Failure::new(ErrorCode::Pruned, message))
     }
 }

@@ -1,6 +1,7 @@
 //! Settings whose files can be replaced while the server runs.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
@@ -17,6 +18,10 @@ pub(crate) struct WatchedFiles<T> {
     /// The result of the latest read. Modification times would miss a replaced link or a restored copy.
     contents: Mutex<Result<Vec<Vec<u8>>, ServerConfigError>>,
     value: RwLock<T>,
+    /// Adds the valid parts of invalid contents to the value.
+    pub(crate) apply_valid_parts: fn(&mut T, &[Vec<u8>]),
+    /// Whether the latest contents are unreadable or invalid.
+    has_failed: AtomicBool,
 }
 
 fn read_files(paths: &[PathBuf]) -> Result<Vec<Vec<u8>>, ServerConfigError> {
@@ -34,7 +39,12 @@ impl<T> WatchedFiles<T> {
     pub(crate) fn open(paths: Vec<PathBuf>, parse_contents: Parser<T>) -> Result<Self, ServerConfigError> {
         let contents = read_files(&paths)?;
         let value = parse_contents(&contents).map_err(|cause| ServerConfigError::File(format_paths(&paths), cause))?;
-        Ok(Self { paths, parse_contents, contents: Mutex::new(Ok(contents)), value: RwLock::new(value) })
+        let (contents, value) = (Mutex::new(Ok(contents)), RwLock::new(value));
+        Ok(Self { paths, parse_contents, contents, value, apply_valid_parts: |_, _| {}, has_failed: false.into() })
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.has_failed.load(Ordering::Relaxed)
     }
 
     pub(crate) fn get_value(&self) -> RwLockReadGuard<'_, T> {
@@ -48,7 +58,12 @@ impl<T> WatchedFiles<T> {
             return;
         }
         let files = format_paths(&self.paths);
-        match contents.map_err(|error| error.to_string()).and_then(|contents| (self.parse_contents)(&contents)) {
+        let result = contents.map_err(|error| error.to_string()).and_then(|contents| {
+            (self.parse_contents)(&contents)
+                .inspect_err(|_| (self.apply_valid_parts)(&mut self.value.write(), &contents))
+        });
+        self.has_failed.store(result.is_err(), Ordering::Relaxed);
+        match result {
             Ok(value) => {
                 *self.value.write() = value;
                 tracing::info!(files, "reloaded the changed files");

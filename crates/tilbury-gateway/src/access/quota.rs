@@ -31,7 +31,7 @@ impl TransferQuotas {
         if grant.is_peer() {
             return None;
         }
-        let rate = grant.content.transfers_per_second;
+        let rate = grant.token.grant.transfers_per_second;
         if rate == 0 {
             return Some((0, grant.forbid_action("submit transactions")));
         }

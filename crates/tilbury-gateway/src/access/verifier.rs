@@ -2,17 +2,18 @@
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::http::HeaderValue;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use quick_cache::sync::Cache;
-use tilbury_api::{AccessToken, ErrorCode};
+use tilbury_api::{ErrorCode, VerifiedToken};
 use tilbury_client::get_unix_time_ms;
 use tilbury_types::{Address, ChainId, Domain, Hash, hash_bytes};
 
-use super::{AccessConfig, VerifiedGrant};
+use super::{AccessConfig, SignerCache, VerifiedGrant};
 use crate::ServerConfigError;
 use crate::failure::{Failure, Result};
 use crate::watched_files::WatchedFiles;
@@ -22,6 +23,7 @@ const MAX_CACHED_TOKEN_COUNT: usize = 16_384;
 pub(crate) struct TokenVerifier {
     operators: Vec<Address>,
     pub(crate) revoked_ids: Option<Arc<WatchedFiles<HashSet<Hash>>>>,
+    pub(crate) signers: SignerCache,
     /// The authentic tokens, by the hash of their `Authorization` header.
     grants: Cache<Hash, Arc<VerifiedGrant>>,
 }
@@ -42,11 +44,19 @@ fn parse_authorization(header: &HeaderValue) -> Option<String> {
     }
 }
 
-fn parse_revoked_ids(contents: &[Vec<u8>]) -> std::result::Result<HashSet<Hash>, String> {
+/// Returns the ID, or the error, of each line of a revocation file that has more than a comment.
+fn parse_lines(contents: &[Vec<u8>]) -> Vec<std::result::Result<Hash, String>> {
     let text = String::from_utf8_lossy(&contents[0]);
     let ids = text.trim_start_matches('\u{feff}').lines().map(|line| line.split('#').next().unwrap_or_default().trim());
     let parse_id = |(number, id): (usize, &str)| id.parse().map_err(|_| format!("line {number} is not a token's ID"));
     (1..).zip(ids).filter(|(_, id)| !id.is_empty()).map(parse_id).collect()
+}
+
+fn open_revocation_file(path: PathBuf) -> std::result::Result<Arc<WatchedFiles<HashSet<Hash>>>, ServerConfigError> {
+    let mut file =
+        WatchedFiles::<HashSet<Hash>>::open(vec![path], |contents| parse_lines(contents).into_iter().collect())?;
+    file.apply_valid_parts = |ids, contents| ids.extend(parse_lines(contents).into_iter().flatten());
+    Ok(Arc::new(file))
 }
 
 impl TokenVerifier {
@@ -63,11 +73,11 @@ impl TokenVerifier {
         if config.operators.is_empty() {
             return Err(ServerConfigError::MissingOperator);
         }
-        let open_file = |path| WatchedFiles::open(vec![path], parse_revoked_ids).map(Arc::new);
-        let revoked_ids = config.revocation_file.clone().map(open_file).transpose()?;
+        let revoked_ids = config.revocation_file.clone().map(open_revocation_file).transpose()?;
         Ok(Some(Arc::new(Self {
             operators: config.operators.clone(),
             revoked_ids,
+            signers: SignerCache::new(),
             grants: Cache::new(MAX_CACHED_TOKEN_COUNT),
         })))
     }
@@ -85,25 +95,34 @@ impl TokenVerifier {
             return Ok(grant);
         }
         let text = parse_authorization(header).ok_or_else(|| refuse_token("expected the scheme Basic or Bearer"))?;
-        let (operator, content) = text.parse().and_then(AccessToken::verify_signature).map_err(refuse_token)?;
+        let token: VerifiedToken = text.parse().map_err(refuse_token)?;
+        let (operator, content) = (token.operator, &token.grant);
         if !self.operators.contains(&operator) {
             return Err(refuse_token(format!("its signer {operator} is not an operator of this gateway")));
         }
         if content.chain_id != chain_id {
             return Err(refuse_token(format!("it is for chain {}, expected {chain_id}", content.chain_id)));
         }
-        let grant =
-            Arc::new(VerifiedGrant { id: content.compute_id(), customer: content.customer[..].into(), content });
+        let grant = Arc::new(VerifiedGrant::new(token));
         self.grants.insert(key, grant.clone());
         Ok(grant)
     }
 
+    /// Fails while a token may be accepted although its operator has tried to revoke it.
+    pub(crate) fn check_revocation_file(&self) -> Result<()> {
+        if self.revoked_ids.as_ref().is_some_and(|file| file.has_failed()) {
+            let message = "revocation_file is unreadable, or has an invalid line; the log names the cause";
+            return Err(Failure::new(ErrorCode::Internal, message));
+        }
+        Ok(())
+    }
+
     /// Fails once `grant` has expired or is revoked.
     pub(crate) fn check_validity(&self, grant: &VerifiedGrant) -> Result<()> {
-        if let Some(age_ms) = get_unix_time_ms().checked_sub(grant.content.expires_ms) {
+        if let Some(age_ms) = get_unix_time_ms().checked_sub(grant.token.grant.expires_ms) {
             return Err(refuse_token(format!("it expired {} s ago", age_ms / 1000)));
         }
-        if self.revoked_ids.as_ref().is_some_and(|ids| ids.get_value().contains(&grant.id)) {
+        if self.revoked_ids.as_ref().is_some_and(|ids| ids.get_value().contains(&grant.token.id)) {
             return Err(refuse_token("its operator has revoked it"));
         }
         Ok(())

@@ -10,6 +10,7 @@ use tilbury_types::Height;
 
 use super::lookups::{ArchiveLookups, LOOKUP_TIMEOUT};
 use crate::failure::{Failure, Result};
+use crate::limits::RateKey;
 use crate::prover::Prover;
 use crate::receipts::store::BlockReceiptProofs;
 
@@ -38,6 +39,7 @@ impl Prover {
         &self,
         selectors: &[ReceiptSelector],
         from_height: Height,
+        client: &RateKey,
     ) -> Result<Vec<Option<BlockReceiptProofs>>> {
         let Some((archive, ranges)) = &self.select_archive(from_height) else { return Ok(vec![None; selectors.len()]) };
         let search_archive = |selector| async move {
@@ -51,7 +53,7 @@ impl Prover {
                 );
                 return Err(Failure::new(ErrorCode::RequestTooLarge, message));
             }
-            let block = archive.find_receipt(coverage, selector).await?;
+            let block = archive.find_receipt(coverage, selector, client).await?;
             if block.is_none() {
                 catalog.check_completeness(ranges)?;
             }

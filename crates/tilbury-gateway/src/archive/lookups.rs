@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use crate::GatewayError;
 use crate::background_runtime::BackgroundRuntime;
 use crate::failure::{Failure, Result};
+use crate::limits::RateKey;
 use crate::receipts::store::BlockReceiptProofs;
 use crate::searched_heights::contains_range;
 
@@ -25,6 +26,7 @@ pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Limit of a search of a stream. A client that closes its connection ends it sooner.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_CONCURRENT_SEARCH_COUNT: usize = 16;
+const MAX_CLIENT_QUEUE_COUNT: usize = 4096;
 const MAX_CACHED_MISS_COUNT: usize = 65_536;
 /// It bounds the CPU time of a flood. A low priority would instead add a scheduling delay to every round trip.
 const THREAD_COUNT: usize = 1;
@@ -75,6 +77,8 @@ pub(crate) struct ArchiveLookups {
     /// Separate from `stream_searches`, so that a flood of unknown IDs delays no subscriber's backlog.
     selector_searches: Arc<SearchPool>,
     stream_searches: Arc<SearchPool>,
+    /// A client's further searches wait here, so that another client's waits for at most one round of them.
+    client_queues: Cache<RateKey, Arc<Semaphore>>,
     /// The heights in which a selector was not found. A client that polls for a new receipt then costs one search.
     misses: Cache<ReceiptSelector, Vec<HeightRange>>,
     runtime: BackgroundRuntime,
@@ -112,6 +116,7 @@ impl ArchiveLookups {
             listing_request: Notify::new(),
             selector_searches: create_pool()?,
             stream_searches: create_pool()?,
+            client_queues: Cache::new(MAX_CLIENT_QUEUE_COUNT),
             misses: Cache::new(MAX_CACHED_MISS_COUNT),
             runtime: BackgroundRuntime::start("archive-read", THREAD_COUNT).map_err(GatewayError::Thread)?,
         })
@@ -170,13 +175,20 @@ impl ArchiveLookups {
         &self,
         coverage: Coverage,
         selector: ReceiptSelector,
+        client: &RateKey,
     ) -> Result<Option<BlockReceiptProofs>> {
         let (ranges, pool) = (coverage.list_ranges(), self.selector_searches.clone());
         if ranges.is_empty() || self.misses.get(&selector).is_some_and(|searched| searched == ranges) {
             return Ok(None);
         }
         let search = async move { pool.search.find_receipt(&coverage, selector).await };
-        let receipt = self.run_search(&self.selector_searches, LOOKUP_TIMEOUT, search).await?;
+        let create_queue = || Result::Ok(Arc::new(Semaphore::new(MAX_CONCURRENT_SEARCH_COUNT)));
+        let queue = self.client_queues.get_or_insert_with(client, create_queue)?;
+        let queued_search = async {
+            let _permit = queue.acquire().await;
+            self.run_search(&self.selector_searches, LOOKUP_TIMEOUT, search).await
+        };
+        let receipt = limit_duration(LOOKUP_TIMEOUT, queued_search).await?;
         if receipt.is_none() {
             self.misses.insert(selector, ranges);
         }

@@ -6,18 +6,21 @@ use async_trait::async_trait;
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
-use tilbury_api::{ErrorCode, ReceiptStream, Refusal, Status};
+use tilbury_api::{ControlsView, ErrorCode, ReceiptStream, Refusal, Status, paths};
 use tilbury_light::CatchUpPage;
 use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::state::StatePath;
-use tilbury_types::{Address, AncestryProof, ChainId, FinalityProof, Genesis, HandoffProof, Height, Term, Transaction};
+use tilbury_types::{
+    Address, AncestryProof, ChainId, FinalityProof, Genesis, HandoffProof, Height, SignerSet, Term, Transaction,
+};
 
 use super::backlog::BacklogQuery;
 use super::forwarding::Forwarder;
+use super::gateway_link::{UpstreamRequest, UpstreamResponse};
 use super::proofs::UpstreamProofs;
 use super::retention::intersect_height_ranges;
 use super::submissions::Submissions;
-use super::upstream::{RequestKind, Upstream};
+use super::upstream::{RequestKind, Upstream, decode_json};
 use crate::backend::{Backend, BacklogPage};
 use crate::failure::{Failure, Result};
 use crate::limits::Limits;
@@ -41,7 +44,7 @@ impl EdgeBackend {
         limits: Arc<Limits>,
     ) -> Self {
         let chain_id = proofs.verifier.chain_id;
-        let submissions = Submissions::start(upstream.clone(), chain_id);
+        let submissions = Submissions::start(upstream.clone(), chain_id, limits.request_buffers.get_limit());
         let forwarder = Forwarder::new(upstream.clone(), proofs.clone(), limits);
         Self { genesis: genesis.clone(), chain_id, upstream, proofs, submissions, forwarder }
     }
@@ -122,6 +125,16 @@ impl Backend for EdgeBackend {
 
     async fn prove_accounts(&self, addresses: Vec<Address>) -> Result<(Arc<FinalityProof>, Vec<StatePath>)> {
         self.proofs.prove_accounts(addresses).await
+    }
+
+    async fn fetch_signers(&self, address: Address) -> Result<SignerSet> {
+        self.check_caught_up()?;
+        let mut request = UpstreamRequest::new_get(paths::fill_path(paths::ACCOUNT_CONTROLS, address));
+        request.min_height = self.upstream.tips.get_finalized_height();
+        let parse_view = |response: UpstreamResponse| std::future::ready(decode_json(&response.body));
+        let ControlsView { threshold, signers: keys, .. } =
+            self.upstream.send_request(RequestKind::Forwarded, &request, parse_view).await?;
+        Ok(SignerSet { threshold, keys })
     }
 
     async fn read_backlog_page(

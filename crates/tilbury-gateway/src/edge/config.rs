@@ -19,6 +19,7 @@ pub struct EdgeConfig {
     /// The chain's genesis document, relative to the configuration file.
     pub genesis_file: PathBuf,
     /// URLs of the gateways to follow. Requests go to the first one that is healthy.
+    #[serde(deserialize_with = "crate::config::deserialize_urls")]
     pub gateways: Vec<String>,
     /// The key from whose checkpoint the edge starts once the gateways have pruned the first terms. The default is the
     /// genesis authority.

@@ -98,8 +98,10 @@ impl Edge {
         if let Some(address) = config.metrics_address {
             serve_metrics(address, terminals.clone()).map_err(|error| EdgeError::Listen(address, error))?;
         }
-        let (tips, subscribers) =
-            (Arc::new(ChainTips::new(genesis.build_header())), Arc::<SubscriberRegistry>::default());
+        let (tips, subscribers) = (
+            Arc::new(ChainTips::new(genesis.build_header())),
+            SubscriberRegistry::new(config.max_buffered_bytes.get()),
+        );
         let upstream = Arc::new(Upstream::new(config, tips.clone()).map_err(EdgeError::Gateways)?);
         let proofs = Arc::new(UpstreamProofs::start(ProofVerifier::new(upstream.clone(), &genesis).into()));
         let dispatcher =

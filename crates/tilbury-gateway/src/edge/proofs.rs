@@ -68,9 +68,12 @@ impl UpstreamProofs {
             verifier: verifier.clone(),
             handoffs: Cache::new(MAX_CACHED_HANDOFF_COUNT),
             pages: Cache::new(MAX_CACHED_PAGE_COUNT),
-            accounts: Batcher::start(MAX_PROVEN_ACCOUNT_COUNT, MIN_ACCOUNT_BATCH_INTERVAL, move |addresses| {
-                fetch_accounts(verifier.clone(), addresses)
-            }),
+            accounts: Batcher::start(
+                MAX_PROVEN_ACCOUNT_COUNT,
+                size_of_val,
+                MIN_ACCOUNT_BATCH_INTERVAL,
+                move |addresses| fetch_accounts(verifier.clone(), addresses),
+            ),
         }
     }
 

@@ -5,36 +5,52 @@ use std::time::Duration;
 
 use tilbury_api::{ApiError, ErrorCode, MAX_SUBMIT_TRANSACTION_COUNT, Refusal, paths};
 use tilbury_client::GatewayError;
-use tilbury_types::{ChainId, Transaction, decode, encode};
+use tilbury_types::{ChainId, Transaction, TransactionId, decode, encode};
 
 use super::batcher::Batcher;
-use super::deliveries::Delivery;
+use super::deliveries::Deliveries;
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
 use super::upstream::{RequestKind, Upstream};
 use crate::failure::Result;
+use crate::http::compute_keyed_receipt_id;
 
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
+pub(super) struct EncodedTransaction {
+    pub(super) bytes: Box<[u8]>,
+    pub(super) id: TransactionId,
+    /// The ID of its first receipt, if its idempotency key is accepted.
+    pub(super) keyed_receipt_id: Option<TransactionId>,
+}
+
 /// A transaction with its error, if it is refused.
-type Outcome = Option<Box<(Transaction, ApiError)>>;
+type Outcome = Option<Box<(EncodedTransaction, ApiError)>>;
 
 pub(super) struct Submissions {
     upstream: Arc<Upstream>,
+    chain_id: ChainId,
     /// A batch shares the index of the gateway that has answered it.
-    batcher: Batcher<Transaction, usize, Outcome>,
+    batcher: Batcher<EncodedTransaction, usize, Outcome>,
 }
 
 impl Submissions {
-    pub(super) fn start(upstream: Arc<Upstream>, chain_id: ChainId) -> Self {
-        Self {
-            upstream: upstream.clone(),
-            batcher: Batcher::start(MAX_SUBMIT_TRANSACTION_COUNT, MIN_BATCH_INTERVAL, move |batch| {
-                submit_batch(upstream.clone(), chain_id, batch)
-            }),
-        }
+    /// Accepted transactions are retained within `max_retained_size` bytes.
+    pub(super) fn start(upstream: Arc<Upstream>, chain_id: ChainId, max_retained_size: usize) -> Self {
+        let deliveries = Arc::new(Deliveries::new(upstream.clone(), max_retained_size));
+        let get_size = |transaction: &EncodedTransaction| transaction.bytes.len();
+        let batcher = Batcher::start(MAX_SUBMIT_TRANSACTION_COUNT, get_size, MIN_BATCH_INTERVAL, move |batch| {
+            submit_batch(deliveries.clone(), batch)
+        });
+        Self { upstream, chain_id, batcher }
     }
 
     pub(super) async fn submit_transactions(&self, transactions: Vec<Transaction>) -> Result<Vec<Refusal>> {
+        let encode_transaction = |transaction: Transaction| EncodedTransaction {
+            bytes: encode(&transaction)[..].into(),
+            id: transaction.body.compute_id(&self.chain_id),
+            keyed_receipt_id: compute_keyed_receipt_id(&self.chain_id, &transaction.body),
+        };
+        let transactions = transactions.into_iter().map(encode_transaction).collect();
         let (gateway_index, outcomes) = self.batcher.process_items(transactions).await?;
         let refused = (0..).zip(outcomes).filter_map(|(index, outcome)| Some((index, *outcome?)));
         let (transactions, mut refusals): (Vec<_>, Vec<_>) =
@@ -54,12 +70,13 @@ impl Submissions {
 /// Submits `transactions` to any gateway but `excluded_index`. Returns its index, and its error for each transaction.
 pub(super) async fn send_transactions(
     upstream: &Upstream,
-    transactions: &[impl borsh::BorshSerialize],
+    transactions: &[EncodedTransaction],
     excluded_index: Option<usize>,
 ) -> Result<(usize, Vec<Option<ApiError>>)> {
-    let request =
-        UpstreamRequest { excluded_index, ..UpstreamRequest::new_post(paths::TRANSACTIONS, encode(&transactions)) };
     let count = transactions.len();
+    let mut body = encode(&(count as u32));
+    transactions.iter().for_each(|transaction| body.extend_from_slice(&transaction.bytes));
+    let request = UpstreamRequest { excluded_index, ..UpstreamRequest::new_post(paths::TRANSACTIONS, body) };
     let kind = if excluded_index.is_some() { RequestKind::Resubmission } else { RequestKind::Submission };
     let parse_response = |response: UpstreamResponse| async move {
         let mut errors = vec![None; count];
@@ -76,21 +93,20 @@ pub(super) async fn send_transactions(
 }
 
 async fn submit_batch(
-    upstream: Arc<Upstream>,
-    chain_id: ChainId,
-    transactions: Vec<Transaction>,
+    deliveries: Arc<Deliveries>,
+    transactions: Vec<EncodedTransaction>,
 ) -> Result<(usize, Vec<Outcome>)> {
-    let (gateway_index, errors) = send_transactions(&upstream, &transactions, None).await?;
-    let (mut delivery, mut outcomes) = (Delivery::new(upstream, gateway_index), Vec::with_capacity(errors.len()));
+    let (gateway_index, errors) = send_transactions(&deliveries.upstream, &transactions, None).await?;
+    let (mut accepted, mut outcomes) = (Vec::new(), Vec::with_capacity(errors.len()));
     for (transaction, error) in transactions.into_iter().zip(errors) {
         outcomes.push(match error {
             Some(error) => Some(Box::new((transaction, error))),
             None => {
-                delivery.add_transaction(&chain_id, transaction);
+                accepted.push(transaction);
                 None
             }
         });
     }
-    tokio::spawn(delivery.monitor_delivery());
+    deliveries.start_delivery(gateway_index, accepted);
     Ok((gateway_index, outcomes))
 }

@@ -9,10 +9,11 @@ use axum::http::header;
 use axum::middleware::Next;
 use axum::response::Response;
 use tilbury_client::get_unix_time_ms;
+use tilbury_types::state::StatePath;
 use tilbury_types::{Address, Lane};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::response::buffer_response;
+use super::response::{buffer_response, forbid_shared_caching};
 use crate::access::VerifiedGrant;
 use crate::failure::Result;
 use crate::limits::RateKey;
@@ -25,6 +26,8 @@ pub(crate) struct Client {
     address: IpAddr,
     /// The token of its request. Only the handlers of an open server see none.
     grant: Option<Arc<VerifiedGrant>>,
+    /// That of `grant` at the authorization of its request.
+    exclusion_count: u32,
     /// The entry of the lane that it subscribes to.
     contact: Option<SharedContact>,
     _permit: Arc<OwnedSemaphorePermit>,
@@ -32,7 +35,7 @@ pub(crate) struct Client {
 
 impl Client {
     pub(super) fn new(address: IpAddr, permit: OwnedSemaphorePermit) -> Self {
-        Self { address, grant: None, contact: None, _permit: Arc::new(permit) }
+        Self { address, grant: None, exclusion_count: 0, contact: None, _permit: Arc::new(permit) }
     }
 
     /// Lists the client as a terminal of this lane until it is dropped.
@@ -54,6 +57,21 @@ impl Client {
         service.tokens.as_ref().zip(self.get_grant()).map_or(Ok(()), |(tokens, grant)| tokens.check_validity(grant))
     }
 
+    /// Applies the changes of signers to the client's token. Returns whether it has lost an account since the previous call.
+    pub(crate) async fn update_consent(&mut self, service: &ApiService) -> Result<bool> {
+        let Some((tokens, grant)) = service.tokens.as_ref().zip(self.grant.as_deref()) else { return Ok(false) };
+        if tokens.signers.is_outdated(grant) {
+            Box::pin(tokens.signers.update_consent(grant, &*service.backend)).await?;
+        }
+        Ok(std::mem::replace(&mut self.exclusion_count, grant.get_exclusion_count()) != self.exclusion_count)
+    }
+
+    /// Checks that the client may read `paths`, which prove `addresses`.
+    pub(crate) fn check_paths(&self, addresses: &[Address], paths: &[StatePath]) -> Result<()> {
+        let Some(grant) = self.get_grant() else { return Ok(()) };
+        addresses.iter().zip(paths).try_for_each(|(address, path)| grant.check_path(address, path))
+    }
+
     /// Checks that the client may read each of `addresses`.
     pub(crate) fn check_accounts(&self, addresses: impl IntoIterator<Item = Address>) -> Result<()> {
         self.get_grant()
@@ -64,12 +82,15 @@ impl Client {
     pub(crate) fn admit_message(&self, service: &ApiService) -> Result<()> {
         self.check_token(service)?;
         self.contact.iter().for_each(|entry| *entry.lock() = self.build_contact());
-        match self.get_grant() {
-            // An edge sends the requests of all its customers, each of which it has limited.
-            Some(grant) if grant.is_peer() => Ok(()),
-            Some(grant) => service.limits.check_request_rate(&RateKey::Customer(grant.customer.clone())),
-            None => service.limits.check_request_rate(&RateKey::Address(self.address)),
+        // An edge sends the requests of all its customers, each of which it has limited.
+        if self.get_grant().is_some_and(VerifiedGrant::is_peer) {
+            return Ok(());
         }
+        service.limits.check_request_rate(&self.get_rate_key())
+    }
+
+    pub(super) fn get_rate_key(&self) -> RateKey {
+        self.get_grant().map_or(RateKey::Address(self.address), |grant| RateKey::Customer(grant.customer.clone()))
     }
 }
 
@@ -87,7 +108,10 @@ pub(super) async fn admit_request(
     }
     client.admit_message(&service)?;
     let start_time = Instant::now();
-    let response = next.run(request).await;
+    let mut response = next.run(request).await;
+    if service.tokens.is_some() {
+        forbid_shared_caching(&mut response);
+    }
     if let Some(path) = path {
         metrics::histogram!("tilbury_gateway_request_seconds", "path" => path.as_str().to_owned())
             .record(start_time.elapsed());

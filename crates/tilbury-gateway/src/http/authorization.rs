@@ -29,24 +29,21 @@ struct AddressQuery {
 
 pub(super) async fn authorize_request(
     service: SharedService,
-    Extension(client): Extension<Client>,
+    Extension(mut client): Extension<Client>,
     path: MatchedPath,
-    request: Request,
-    next: Next,
-) -> Result<Response> {
-    match client.get_grant().filter(|grant| !grant.is_peer()) {
-        Some(grant) => Box::pin(apply_rule(grant, &service.chain_id, path.as_str(), request, next)).await,
-        None => Ok(next.run(request).await),
-    }
-}
-
-async fn apply_rule(
-    grant: &VerifiedGrant,
-    chain_id: &ChainId,
-    path: &str,
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
+    if client.get_grant().is_none_or(VerifiedGrant::is_peer) || is_for_any_token(path.as_str()) {
+        return Ok(next.run(request).await);
+    }
+    client.update_consent(&service).await?;
+    request.extensions_mut().insert(client.clone());
+    let grant = client.get_grant().expect("the client has a token");
+    Box::pin(apply_rule(grant, &service.chain_id, path.as_str(), request, next)).await
+}
+
+fn is_for_any_token(path: &str) -> bool {
     match path {
         // These concern the chain, and no account.
         paths::STATUS
@@ -63,11 +60,23 @@ async fn apply_rule(
         | paths::HANDOFF_PROOF
         | paths::CATCH_UP
         | paths::CHECKPOINT
-        | paths::EVIDENCE => {}
+        | paths::EVIDENCE => true,
         // These answer with a height and a result code at most.
-        paths::TRANSACTION_LOOKUP | paths::KEY_LOOKUP => {}
+        paths::TRANSACTION_LOOKUP | paths::KEY_LOOKUP => true,
         // Their handlers charge the quota.
-        paths::TRANSACTIONS | paths::SUBMISSION_STREAM => {}
+        paths::TRANSACTIONS | paths::SUBMISSION_STREAM => true,
+        _ => false,
+    }
+}
+
+async fn apply_rule(
+    grant: &VerifiedGrant,
+    chain_id: &ChainId,
+    path: &str,
+    mut request: Request,
+    next: Next,
+) -> Result<Response> {
+    match path {
         // Their handlers call `Client::check_accounts` on the body, or on each message.
         paths::ACCOUNT_PROOFS | paths::MULTIPLEXED_SUBSCRIPTION | paths::POSITIONS => {}
         paths::ACCOUNT | paths::ACCOUNT_PROOF | paths::HOLDER_PROOF => {

@@ -32,6 +32,7 @@ pub(super) async fn get_status(State(service): SharedService) -> Json<Status> {
 #[utoipa::path(get, path = paths::READINESS, tag = "chain",
     responses((status = 200, description = "The gateway is ready", body = String)))]
 pub(super) async fn check_readiness(State(service): SharedService) -> Result<&'static str> {
+    service.tokens.iter().try_for_each(|tokens| tokens.check_revocation_file())?;
     service.backend.check_ready().map(|()| "ready\n")
 }
 

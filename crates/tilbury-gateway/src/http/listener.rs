@@ -64,6 +64,10 @@ pub(crate) fn start_server(
     tokio::spawn(run_maintenance(service.clone()));
     tokio::spawn(watch_files(config.tls.clone()));
     tokio::spawn(watch_files(config.tokens.as_ref().and_then(|tokens| tokens.revoked_ids.clone())));
+    if let Some(tokens) = config.tokens.clone() {
+        let tips = service.tips.clone();
+        tokio::spawn(async move { tokens.signers.follow_blocks(&tips).await });
+    }
     tokio::spawn(accept_connections(listener, config.tls.clone(), service));
     Ok(bound_address)
 }

@@ -5,6 +5,7 @@ mod authorization;
 mod block_feed;
 mod chain;
 mod connection;
+mod decoded_size;
 mod governance;
 mod holdings;
 mod listener;

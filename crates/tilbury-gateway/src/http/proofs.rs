@@ -101,10 +101,11 @@ pub(super) async fn get_catch_up_page(
     responses((status = 200, description = "Borsh `Proof::Payment`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_payment_proof(
     Extension(state): NodeState,
+    Extension(client): Extension<Client>,
     Path(id): Path<TransactionId>,
     Query(PaymentQuery { anchor_height, .. }): Query<PaymentQuery>,
 ) -> Result<Binary> {
-    prove_receipt(&state, ReceiptSelector::Id(id), anchor_height).await
+    prove_receipt(&state, &client, ReceiptSelector::Id(id), anchor_height).await
 }
 
 /// Proves the first receipt of the latest execution of an idempotency key. The others follow it in its sender's stream.
@@ -112,14 +113,16 @@ pub(super) async fn get_payment_proof(
     responses((status = 200, description = "Borsh `Proof::Payment`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_key_proof(
     Extension(state): NodeState,
+    Extension(client): Extension<Client>,
     Path(prefix): Path<ReceiptPrefix>,
     Query(AnchorQuery { anchor_height }): Query<AnchorQuery>,
 ) -> Result<Binary> {
-    prove_receipt(&state, ReceiptSelector::Key(prefix), anchor_height).await
+    prove_receipt(&state, &client, ReceiptSelector::Key(prefix), anchor_height).await
 }
 
 async fn prove_receipt(
     state: &NodeBackend,
+    client: &Client,
     selector: ReceiptSelector,
     anchor_height: Option<Height>,
 ) -> Result<Binary> {
@@ -142,7 +145,7 @@ async fn prove_receipt(
         ReceiptSelector::Id(_) => Height(0),
         ReceiptSelector::Key(_) => compute_first_key_height(&prover.parameters, last_height),
     };
-    match prover.find_unstored_receipts(&[selector], from_height).await?.remove(0) {
+    match prover.find_unstored_receipts(&[selector], from_height, &client.get_rate_key()).await?.remove(0) {
         Some(block) => {
             prover.read_receipts(&state.queues.selector_reads, move |_, tip| encode_proof(&tip, block)).await
         }
@@ -181,8 +184,13 @@ pub(super) async fn get_receipt_proofs(
 /// Proves an account's record, or its absence, against the latest finalized header.
 #[utoipa::path(get, path = paths::ACCOUNT_PROOF, tag = "proofs", params(("address" = String, Path)),
     responses((status = 200, description = "Borsh `Proof::Account`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn get_account_proof(State(service): SharedService, Path(address): Path<Address>) -> Result<Binary> {
+pub(super) async fn get_account_proof(
+    State(service): SharedService,
+    Extension(client): Extension<Client>,
+    Path(address): Path<Address>,
+) -> Result<Binary> {
     let (proof, path) = service.prove_account(address).await?;
+    client.check_paths(&[address], std::slice::from_ref(&path))?;
     let header = HeaderProof::Finality((*proof).clone());
     Ok(Binary::encode(&Proof::Account(AccountProof { header, address, path })))
 }
@@ -201,6 +209,7 @@ pub(super) async fn prove_accounts(
     client.check_accounts(addresses.iter().copied())?;
     let _reservation = body.into_read_reservation(&service.limits)?;
     service.tips.wait_for_tip(FinalityMode::DirectChild, min_height).await?;
-    let (proof, paths) = service.prove_accounts(addresses).await?;
+    let (proof, paths) = service.prove_accounts(addresses.clone()).await?;
+    client.check_paths(&addresses, &paths)?;
     Ok(Binary::encode(&AccountsProof { header: HeaderProof::Finality((*proof).clone()), paths }))
 }

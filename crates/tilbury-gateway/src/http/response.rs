@@ -40,6 +40,14 @@ impl IntoResponse for Binary {
     }
 }
 
+/// Keeps a proxy from serving `response` to other clients. nginx does that although the request has `Authorization`.
+pub(super) fn forbid_shared_caching(response: &mut Response) {
+    let [(name, cacheable)] = CACHEABLE;
+    if let Some(value) = response.headers_mut().get_mut(name).filter(|value| **value == cacheable) {
+        *value = HeaderValue::from_static("private, max-age=3600");
+    }
+}
+
 /// Moves a large body of `response` into `pool` until the client has read it.
 pub(super) async fn buffer_response(response: Response, pool: &Arc<BufferPool>) -> Result<Response> {
     if axum::body::HttpBody::size_hint(response.body()).lower() <= RESPONSE_CHUNK_SIZE as u64 {

@@ -21,6 +21,7 @@ use tilbury_types::{
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
 use super::admission::Client;
+use super::decoded_size::DecodedSize;
 use super::request::BufferedBody;
 use super::response::{Binary, BinaryBody};
 use super::upgrade::upgrade_connection;
@@ -32,6 +33,7 @@ use crate::websocket::{Closure, Frames, ReadLimits, Socket};
 
 /// Time without a message after which a submission stream is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const READ_BUFFER_SIZE: usize = 16 << 10;
 
 fn count_legs(transaction: &Transaction) -> usize {
@@ -66,18 +68,21 @@ async fn submit_to_backend(
 
 /// Submits the encoded `Vec<Transaction>` in `bytes`.
 async fn submit_binary(service: &ApiService, client: &Client, bytes: &[u8]) -> Result<Vec<Refusal>> {
-    let count = bytes.first_chunk().map_or(0, |prefix| u32::from_le_bytes(*prefix));
-    check_item_count("transactions", count as usize, MAX_SUBMIT_TRANSACTION_COUNT)?;
-    submit_to_backend(service, client, decode(bytes)?).await
+    let mut size = DecodedSize::default();
+    let transactions = size.decode_transactions(bytes)?;
+    let _reservation = size.reserve_memory(&service.limits)?;
+    submit_to_backend(service, client, transactions).await
 }
 
 async fn submit_json(service: &ApiService, client: &Client, bytes: &[u8]) -> Result<SubmitResponse> {
     let request: SubmitRequest = serde_json::from_slice(bytes)?;
     check_item_count("transactions", request.transactions.len(), MAX_SUBMIT_TRANSACTION_COUNT)?;
     let (mut results, mut transactions, mut result_indices) = (Vec::new(), Vec::new(), Vec::new());
+    let mut size = DecodedSize::default();
     for text in &request.transactions {
         results.push(match decode_hex_transaction(text) {
             Ok(transaction) => {
+                size.add_transaction(&transaction)?;
                 let id = transaction.body.compute_id(&service.chain_id);
                 let receipt_id = compute_keyed_receipt_id(&service.chain_id, &transaction.body);
                 transactions.push(transaction);
@@ -87,6 +92,8 @@ async fn submit_json(service: &ApiService, client: &Client, bytes: &[u8]) -> Res
             Err(error) => SubmitResult { id: None, receipt_id: None, is_accepted: false, error: Some(error) },
         });
     }
+    let _reservation = size.reserve_memory(&service.limits)?;
+    drop(request);
     for Refusal { index, error } in submit_to_backend(service, client, transactions).await? {
         let result = &mut results[result_indices[index as usize]];
         (result.is_accepted, result.error) = (false, Some(error));
@@ -176,20 +183,28 @@ async fn serve_submission_stream(
 ) -> std::result::Result<std::convert::Infallible, Closure> {
     let mut replies = FuturesUnordered::<tokio::task::JoinHandle<SubmitReply>>::new();
     // A gateway that is not ready answers what it has read, and then closes, so that the client reconnects elsewhere.
-    let mut is_ready = true;
+    let (mut is_ready, mut message_time) = (true, Instant::now());
     loop {
+        if replies.is_empty() {
+            client.check_token(service).map_err(|failure| failure.record_refusal().code)?;
+        }
         let can_read = is_ready && replies.len() < MAX_SUBMIT_PIPELINE_DEPTH;
         tokio::select! {
             biased;
             Some(reply) = replies.next() => {
                 let reply = reply.map_err(|_| ErrorCode::Internal)?;
-                is_ready &= !matches!(reply.result, Err(ApiError { code: ErrorCode::NotCaughtUp, .. }));
+                is_ready &= !matches!(reply.result, Err(ApiError { code: ErrorCode::NotCaughtUp | ErrorCode::Unauthorized, .. }));
                 let delay_ms = service.backend.get_delivery_delay_ms().filter(|_| reports_delay);
                 let suffix = delay_ms.as_ref().map(encode).unwrap_or_default();
                 socket.send_frames(Frames::from_parts(&[&encode(&reply), &suffix])).await?;
             }
-            message = tokio::time::timeout(IDLE_TIMEOUT, socket.receive_message()), if can_read => {
-                if let Some(message) = message.map_err(|_| Closure::ByGateway(CloseCode::Normal))?? {
+            message = tokio::time::timeout(TOKEN_CHECK_INTERVAL, socket.receive_message()), if can_read => {
+                match message {
+                    Ok(_) => message_time = Instant::now(),
+                    Err(_) if message_time.elapsed() > IDLE_TIMEOUT => return Err(Closure::ByGateway(CloseCode::Normal)),
+                    Err(_) => {}
+                }
+                if let Some(message) = message.unwrap_or(Ok(None))? {
                     // A task per message lets one connection's messages be decoded and verified on several cores.
                     replies.push(tokio::spawn(answer_message(service.clone(), client.clone(), message.into_data())));
                 }

@@ -10,6 +10,7 @@ use tilbury_api::{
 use tilbury_archive::ReceiptSelector;
 use tilbury_types::{Height, Receipt, ReceiptPrefix, TransactionId, decode};
 
+use super::admission::Client;
 use super::request::{BufferedBody, Path};
 use super::response::{Binary, BinaryBody};
 use crate::failure::{Failure, Result};
@@ -54,6 +55,7 @@ async fn mark_queued(state: &NodeBackend, outcomes: &mut [Outcome], selectors: &
 /// Returns the outcome of each of `selectors`, and the heights that were searched for the unknown ones.
 async fn find_transactions(
     state: &NodeBackend,
+    client: &Client,
     selectors: Vec<ReceiptSelector>,
     from_height: Height,
     reports_queued: bool,
@@ -92,7 +94,9 @@ async fn find_transactions(
     let unknown =
         outcomes.iter_mut().zip(selectors).filter(|pair| matches!(pair, (Outcome::Unknown, ReceiptSelector::Id(_))));
     let (unknown, selectors): (Vec<_>, Vec<_>) = unknown.unzip();
-    for (outcome, block) in unknown.into_iter().zip(state.prover.find_unstored_receipts(&selectors, from_height).await?)
+    for (outcome, block) in unknown
+        .into_iter()
+        .zip(state.prover.find_unstored_receipts(&selectors, from_height, &client.get_rate_key()).await?)
     {
         if let Some(mut block) = block {
             *outcome = Outcome::Final(block.height, Box::new(block.receipts.remove(0).receipt));
@@ -111,11 +115,12 @@ async fn find_transactions(
     responses((status = 200, description = "The transaction's state", body = TransactionStatus)))]
 pub(super) async fn get_transaction(
     Extension(state): NodeState,
+    Extension(client): Extension<Client>,
     Path(id): Path<TransactionId>,
     headers: HeaderMap,
 ) -> Result<(HeaderMap, Json<TransactionStatus>)> {
     let (mut outcomes, heights) =
-        find_transactions(&state, vec![ReceiptSelector::Id(id)], Height(0), prefers_queued(&headers)).await?;
+        find_transactions(&state, &client, vec![ReceiptSelector::Id(id)], Height(0), prefers_queued(&headers)).await?;
     let status = match outcomes.remove(0) {
         Outcome::Unknown => TransactionStatus::Unknown,
         Outcome::Queued => TransactionStatus::Queued,
@@ -137,12 +142,14 @@ pub(super) async fn get_transaction(
     responses((status = 200, description = "Borsh `Vec<TransactionState>`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn look_up_transactions(
     Extension(state): NodeState,
+    Extension(client): Extension<Client>,
     headers: HeaderMap,
     body: BufferedBody,
 ) -> Result<(HeaderMap, Binary)> {
     let LookupRequest { from_height, ids } = decode(body.get_bytes())?;
     look_up_states(
         &state,
+        &client,
         body,
         ids.into_iter().map(ReceiptSelector::Id).collect(),
         from_height,
@@ -155,14 +162,20 @@ pub(super) async fn look_up_transactions(
 #[utoipa::path(post, path = paths::KEY_LOOKUP, tag = "transactions",
     request_body(description = "Borsh `Vec<ReceiptPrefix>`", content = BinaryBody, content_type = "application/octet-stream"),
     responses((status = 200, description = "Borsh `Vec<TransactionState>`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn look_up_keys(Extension(state): NodeState, body: BufferedBody) -> Result<(HeaderMap, Binary)> {
+pub(super) async fn look_up_keys(
+    Extension(state): NodeState,
+    Extension(client): Extension<Client>,
+    body: BufferedBody,
+) -> Result<(HeaderMap, Binary)> {
     let prefixes: Vec<ReceiptPrefix> = decode(body.get_bytes())?;
-    look_up_states(&state, body, prefixes.into_iter().map(ReceiptSelector::Key).collect(), Height(0), false).await
+    look_up_states(&state, &client, body, prefixes.into_iter().map(ReceiptSelector::Key).collect(), Height(0), false)
+        .await
 }
 
 /// Answers the look-up of `selectors`, which were decoded from `body`.
 async fn look_up_states(
     state: &NodeBackend,
+    client: &Client,
     body: BufferedBody,
     selectors: Vec<ReceiptSelector>,
     from_height: Height,
@@ -172,7 +185,7 @@ async fn look_up_states(
     let _reservation = body.into_read_reservation(&state.limits)?;
     let (mut states, mut searched) = (Vec::with_capacity(selectors.len()), None);
     for chunk in selectors.chunks(LOOKUP_CHUNK_SIZE) {
-        let (outcomes, heights) = find_transactions(state, chunk.to_vec(), from_height, reports_queued).await?;
+        let (outcomes, heights) = find_transactions(state, client, chunk.to_vec(), from_height, reports_queued).await?;
         let common_heights = searched.get_or_insert(heights);
         common_heights.first_height = common_heights.first_height.max(heights.first_height);
         states.extend(outcomes.into_iter().map(|outcome| match outcome {

@@ -16,6 +16,8 @@ use crate::recent_blocks::IndexedBlock;
 
 /// Maximum number of blocks that are prepared and not final. A further block is prepared when it is finalized.
 pub(crate) const MAX_PREPARED_BLOCK_COUNT: usize = 16;
+/// Number of receipts in those blocks up to which their deliveries are encoded in advance. An edge's gateway can invent them.
+const MAX_PREPARED_RECEIPT_COUNT: usize = 600_000;
 
 type SharedBlock = Arc<Mutex<PreparedBlock>>;
 
@@ -57,9 +59,13 @@ impl Dispatcher {
             return;
         }
         let prepared = self.prepared_blocks.entry(id).or_insert(create_shared_block(&block));
-        // Publishing prepares whatever that thread has not.
-        let _ = self.preparer.try_send(prepared.clone());
         self.tips.pending_blocks.send_modify(|blocks| blocks.push(block));
+        let receipt_count: usize =
+            self.tips.pending_blocks.borrow().iter().map(|it| it.executed.get_receipts().len()).sum();
+        // Publishing prepares whatever that thread has not.
+        if receipt_count <= MAX_PREPARED_RECEIPT_COUNT {
+            let _ = self.preparer.try_send(prepared.clone());
+        }
     }
 
     /// Pushes a committed child of the finalized block. A higher block waits until its parent is final, because the

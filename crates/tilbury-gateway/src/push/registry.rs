@@ -1,12 +1,12 @@
 //! The subscribers of each stream, and the deliveries that are prepared and queued for them.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use hashbrown::HashMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tilbury_api::{FinalityMode, MAX_MESSAGE_RECEIPT_COUNT, ReceiptStream};
 use tilbury_types::{Header, Height, encode_into};
 use tokio::sync::Notify;
@@ -25,8 +25,9 @@ pub(super) struct Delivery {
     pub(super) header: Arc<Header>,
     pub(super) first_sequence: u64,
     pub(super) last_sequence: u64,
-    /// The fields of a `PaymentProof` after its header, for each [`MAX_MESSAGE_RECEIPT_COUNT`] receipts.
-    pub(super) encoded_parts: Vec<Vec<u8>>,
+    /// The fields of a `PaymentProof` after its header, for each [`MAX_MESSAGE_RECEIPT_COUNT`] receipts. It is
+    /// empty once the registry has evicted the delivery.
+    pub(super) encoded_parts: RwLock<Vec<Vec<u8>>>,
 }
 
 /// The deliveries of one block.
@@ -85,8 +86,13 @@ struct StreamTable {
     entries: HashMap<ReceiptStream, StreamEntry>,
 }
 
-#[derive(Default)]
-pub(crate) struct SubscriberRegistry(Mutex<StreamTable>);
+pub(crate) struct SubscriberRegistry {
+    table: Mutex<StreamTable>,
+    /// The deliveries of final blocks that subscribers may still hold, each with its size, oldest first.
+    published: Mutex<VecDeque<(Weak<Delivery>, usize)>>,
+    /// The limit of those, except the newest block's.
+    max_unsent_size: usize,
+}
 
 /// A subscriber's end of the registry. Dropping it unsubscribes.
 pub(super) struct Registration {
@@ -113,7 +119,7 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        let mut table = self.registry.0.lock();
+        let mut table = self.registry.table.lock();
         let entry = table.entries.get_mut(&self.stream).expect("a registered stream has an entry");
         entry.subscribers.retain(|subscriber| !Arc::ptr_eq(&subscriber.queue, &self.queue));
         if entry.subscribers.is_empty() {
@@ -123,10 +129,14 @@ impl Drop for Registration {
 }
 
 impl SubscriberRegistry {
+    pub(crate) fn new(max_unsent_size: usize) -> Arc<Self> {
+        Arc::new(Self { table: Mutex::default(), published: Mutex::default(), max_unsent_size })
+    }
+
     pub(super) fn register_subscriber(self: &Arc<Self>, stream: ReceiptStream, mode: FinalityMode) -> Registration {
         let queue = Arc::<DeliveryQueue>::default();
         let subscriber = Subscriber { mode, queue: queue.clone(), queued_height: Height(0) };
-        let StreamTable { generation, entries } = &mut *self.0.lock();
+        let StreamTable { generation, entries } = &mut *self.table.lock();
         let entry = entries.entry(stream).or_insert_with(|| {
             *generation += 1;
             StreamEntry { generation: *generation, subscribers: Vec::with_capacity(1) }
@@ -137,7 +147,7 @@ impl SubscriberRegistry {
 
     /// Adds to `block` the deliveries of the streams that were subscribed since its last preparation.
     pub(super) fn prepare_deliveries(&self, block: &mut PreparedBlock) {
-        let new_generations = block.generation + 1..=self.0.lock().generation;
+        let new_generations = block.generation + 1..=self.table.lock().generation;
         if new_generations.is_empty() {
             return;
         }
@@ -146,7 +156,7 @@ impl SubscriberRegistry {
         // Sorting groups the matches by stream, in the order of the block.
         let mut matches: Vec<(u64, u32, ReceiptStream, u64)> = Vec::new();
         for (first_index, chunk) in (0..).step_by(MATCH_CHUNK_SIZE).zip(receipts.chunks(MATCH_CHUNK_SIZE)) {
-            let table = self.0.lock();
+            let table = self.table.lock();
             for (index, receipt) in (first_index..).zip(chunk) {
                 ReceiptStream::list_positions(receipt).for_each(|(stream, sequence)| {
                     let generation = table.entries.get(&stream).map(|entry| entry.generation);
@@ -169,7 +179,12 @@ impl SubscriberRegistry {
                 .collect();
             // An edge prepares blocks that no certificate has confirmed, whose receipts can have any value.
             let last_sequence = first_sequence.saturating_add(group.len() as u64 - 1);
-            let delivery = Delivery { header: header.clone(), first_sequence, last_sequence, encoded_parts };
+            let delivery = Delivery {
+                header: header.clone(),
+                first_sequence,
+                last_sequence,
+                encoded_parts: RwLock::new(encoded_parts),
+            };
             block.deliveries.push((stream, generation, Arc::new(delivery)));
         }
     }
@@ -181,6 +196,24 @@ impl SubscriberRegistry {
         // Streams that were subscribed after the block's execution come second, so that they delay no other.
         self.prepare_deliveries(block);
         self.queue_deliveries(&block.deliveries[prepared_count..], height, mode, proof_time);
+        if mode == FinalityMode::DirectChild {
+            self.evict_deliveries(block);
+        }
+    }
+
+    /// Frees the oldest deliveries that slow subscribers hold beyond the limit, and then records those of `block`.
+    fn evict_deliveries(&self, block: &PreparedBlock) {
+        let mut published = self.published.lock();
+        published.retain(|(delivery, _)| delivery.strong_count() > 0);
+        let mut unsent_size: usize = published.iter().map(|(_, size)| size).sum();
+        while let Some((delivery, size)) = published.pop_front_if(|_| unsent_size > self.max_unsent_size) {
+            delivery.upgrade().inspect(|delivery| delivery.encoded_parts.write().clear());
+            unsent_size -= size;
+        }
+        let measure_delivery = |delivery: &Delivery| delivery.encoded_parts.read().iter().map(Vec::capacity).sum();
+        published.extend(
+            block.deliveries.iter().map(|(.., delivery)| (Arc::downgrade(delivery), measure_delivery(delivery))),
+        );
     }
 
     fn queue_deliveries(
@@ -191,7 +224,7 @@ impl SubscriberRegistry {
         proof_time: Instant,
     ) {
         for (stream, generation, delivery) in deliveries {
-            let mut table = self.0.lock();
+            let mut table = self.table.lock();
             let entry = table.entries.get_mut(stream).filter(|entry| entry.generation == *generation);
             for subscriber in entry.into_iter().flat_map(|entry| &mut entry.subscribers) {
                 let accepts_proof = mode == FinalityMode::DirectChild || subscriber.mode == mode;
@@ -260,9 +293,22 @@ mod tests {
 
     #[test]
     fn uncertified_block_can_have_any_sequence_numbers() {
-        let (registry, mut block) = (Arc::<SubscriberRegistry>::default(), build_block(1, [u64::MAX; 2]));
+        let (registry, mut block) = (SubscriberRegistry::new(0), build_block(1, [u64::MAX; 2]));
         let _registration = registry.register_subscriber(STREAM, FinalityMode::DirectChild);
         registry.prepare_deliveries(&mut block);
         assert_eq!(block.deliveries.len(), 1);
+    }
+
+    #[test]
+    fn slow_subscriber_holds_only_the_newest_deliveries_within_the_limit() {
+        let registry = SubscriberRegistry::new(200 * ESTIMATED_RECEIPT_PROOF_SIZE);
+        let registration = registry.register_subscriber(STREAM, FinalityMode::DirectChild);
+        for height in 1..=6 {
+            let mut block = build_block(height, 100 * height..100 * (height + 1));
+            registry.publish_block(&mut block, FinalityMode::DirectChild, Instant::now());
+        }
+        let deliveries = registration.queue.deliveries.lock();
+        let part_counts = deliveries.iter().map(|(delivery, _)| delivery.encoded_parts.read().len());
+        assert_eq!(Vec::from_iter(part_counts), [0, 0, 0, 2, 2, 2]);
     }
 }

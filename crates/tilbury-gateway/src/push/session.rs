@@ -111,6 +111,10 @@ impl Session {
 
     pub(super) async fn send_frames(&mut self, frames: Frames) -> Result<()> {
         self.client.check_token(&self.service)?;
+        if self.client.update_consent(&self.service).await? {
+            let message = "the access token has lost an account, whose signers have changed";
+            return Err(Failure::new(ErrorCode::Forbidden, message).into());
+        }
         SENT_BYTES.increment(frames.get_size() as u64);
         self.socket.send_frames(frames).await.map_err(Ending::Closed)?;
         self.last_send_time = Instant::now();

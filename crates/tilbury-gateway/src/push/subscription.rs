@@ -47,6 +47,22 @@ pub(crate) fn run_subscription(
     }
 }
 
+/// Returns the message of part `part_index` of `delivery` without its first `sent_count` receipts, unless that is evicted.
+fn build_frames(
+    delivery: &Delivery,
+    part_index: usize,
+    sent_count: usize,
+    header_proof: &[u8],
+) -> Result<Option<Frames>> {
+    let parts = delivery.encoded_parts.read();
+    let Some(encoded_part) = parts.get(part_index) else { return Ok(None) };
+    if sent_count == 0 {
+        return Ok(Some(Frames::from_parts(&[&[PAYMENT_TAG], header_proof, encoded_part])));
+    }
+    let (receipt_count, receipts): (u32, Vec<ReceiptProof>) = decode(encoded_part)?;
+    Ok(Some(Frames::from_parts(&[&[PAYMENT_TAG], header_proof, &encode(&(receipt_count, &receipts[sent_count..]))])))
+}
+
 impl Subscription {
     async fn serve_client(&mut self) -> Result<std::convert::Infallible> {
         self.session.send_due_sets().await?;
@@ -96,20 +112,17 @@ impl Subscription {
             let parent_height = delivery.header.height.previous().unwrap_or_default();
             Box::pin(self.replay_through(parent_height, delivery.first_sequence - 1)).await?;
         }
-        let first_sequences = (delivery.first_sequence..).step_by(MAX_MESSAGE_RECEIPT_COUNT);
-        for (first_sequence, encoded_part) in first_sequences.zip(&delivery.encoded_parts) {
+        let first_sequences = (delivery.first_sequence..=delivery.last_sequence).step_by(MAX_MESSAGE_RECEIPT_COUNT);
+        for (part_index, first_sequence) in first_sequences.enumerate() {
             let end_sequence = (first_sequence + MAX_MESSAGE_RECEIPT_COUNT as u64).min(delivery.last_sequence + 1);
             if end_sequence <= self.next_sequence {
                 continue;
             }
             let header_proof = self.session.encode_header_proof(&delivery.header).await?;
-            let frames = match (self.next_sequence - first_sequence) as usize {
-                0 => Frames::from_parts(&[&[PAYMENT_TAG], &header_proof, encoded_part]),
-                sent_count => {
-                    let (receipt_count, receipts): (u32, Vec<ReceiptProof>) = decode(encoded_part)?;
-                    let unsent_part = encode(&(receipt_count, &receipts[sent_count..]));
-                    Frames::from_parts(&[&[PAYMENT_TAG], &header_proof, &unsent_part])
-                }
+            let sent_count = (self.next_sequence - first_sequence) as usize;
+            let Some(frames) = build_frames(delivery, part_index, sent_count, &header_proof)? else {
+                metrics::counter!("tilbury_gateway_slow_subscriber_replays_total").increment(1);
+                return Box::pin(self.replay_through(delivery.header.height, delivery.last_sequence)).await;
             };
             self.session.send_frames(frames).await?;
             self.next_sequence = end_sequence;
@@ -161,6 +174,7 @@ impl Subscription {
             return self.session.send_heartbeat().await;
         }
         let (proof, path) = service.prove_account(address).await?;
+        self.session.client.check_paths(&[address], std::slice::from_ref(&path))?;
         let header = proof.get_proven_header();
         let counter = self.stream.get_counter(path.get_record(&address));
         if counter >= self.next_sequence {

@@ -4,9 +4,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tilbury_api::{ExportedBlock, HeightRange};
+use tilbury_archive::Coverage;
 use tilbury_client::GatewayError;
 use tilbury_storage::{HistoryStore, StorageError};
 use tilbury_types::merkle::MerkleTree;
@@ -71,13 +73,17 @@ impl ReceiptImporter {
             // If the archive does not answer, the other gateways are the only source.
             let _ = archive.wait_for_catalog(&[]).await;
         }
+        let mut has_failed = false;
         loop {
+            let height = stored_height.borrow_and_update().0;
             self.fork_check.compare_headers(&self.history)?;
             self.prune_stores()?;
             let (sources, ranges) = (self.sources.clone(), self.list_required_ranges()?);
             let required_count: u64 = ranges.iter().map(|range| range.last_height.0 - range.first_height.0 + 1).sum();
             metrics::gauge!("tilbury_gateway_missing_receipt_blocks").set(required_count as f64);
             let Some(sources) = sources.filter(|_| !ranges.is_empty()) else {
+                has_failed = false;
+                self.local.last_unavailable_height.fetch_max(height, Ordering::Relaxed);
                 let _ = stored_height.changed().await;
                 continue;
             };
@@ -89,7 +95,16 @@ impl ReceiptImporter {
             if self.stores.count_stores() + due_ranges.len() > MAX_STORE_COUNT / 4 {
                 due_ranges.reverse();
             }
-            if !self.import_next_range(&sources.select_sources().await, &due_ranges, &mut turns).await? {
+            if self.import_next_range(&sources.select_sources().await, &due_ranges, &mut turns).await? {
+                has_failed = false;
+                self.local.last_unavailable_height.store(0, Ordering::Relaxed);
+            } else {
+                // The first round after a start can precede the connections to the peers.
+                if std::mem::replace(&mut has_failed, true)
+                    && (due_ranges.len() == ranges.len() || ranges == previous_ranges)
+                {
+                    self.local.last_unavailable_height.fetch_max(height, Ordering::Relaxed);
+                }
                 previous_ranges = ranges;
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
@@ -130,15 +145,7 @@ impl ReceiptImporter {
             true => compute_first_key_height(&self.parameters, stored_height),
             false => Height(u64::MAX),
         };
-        let list_parts = |range: HeightRange| {
-            let old_part = HeightRange {
-                last_height: range.last_height.min(first_key_height.previous().unwrap_or_default()),
-                ..range
-            };
-            let new_part = HeightRange { first_height: range.first_height.max(old_part.last_height.next()), ..range };
-            let parts = catalog.listed.list_gaps(old_part).into_iter().chain([new_part]);
-            parts.filter(|part| part.first_height <= part.last_height)
-        };
+        let list_parts = |range| list_required_parts(range, &catalog.listed, first_key_height);
         for range in missing_ranges.into_iter().flat_map(list_parts).rev() {
             if is_retained(range.last_height.0)? {
                 let first_height = Height(find_first_match(range.first_height.0..range.last_height.0, is_retained)?);
@@ -278,4 +285,32 @@ async fn skip_damaged_blocks(source: &ImportSource, range: &HeightRange) -> Heig
         }
     }
     Height(end_height)
+}
+
+/// Returns the parts of `range` that are not `archived`, or not below `first_key_height`, in ascending order.
+fn list_required_parts(range: HeightRange, archived: &Coverage, first_key_height: Height) -> Vec<HeightRange> {
+    let new_part = HeightRange { first_height: range.first_height.max(first_key_height), ..range };
+    let old_part = HeightRange { last_height: range.last_height.min(Height(new_part.first_height.0 - 1)), ..range };
+    let mut parts = archived.list_gaps(old_part);
+    parts.extend((new_part.first_height <= new_part.last_height).then_some(new_part));
+    parts
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_archive::Span;
+
+    use super::*;
+
+    #[test]
+    fn archived_receipts_are_imported_only_while_their_keys_can_be_in_force() {
+        let archived = Coverage::from_iter([Span { level: 0, number: 1 }]);
+        let list_parts = |range: &str, first_key_height| {
+            let parts = list_required_parts(range.parse().unwrap(), &archived, Height(first_key_height));
+            itertools::join(parts, " ")
+        };
+        assert_eq!(list_parts("1-140", 100), "1-64 100-140");
+        assert_eq!(list_parts("1-140", u64::MAX), "1-64 129-140");
+        assert_eq!(list_parts("70-140", 0), "70-140");
+    }
 }

@@ -26,6 +26,8 @@ pub(crate) struct LocalReceipts {
     pub(crate) budget: DiskBudget,
     /// Only `max_size` deletes the blocks from this height on.
     pub(crate) first_unarchived_height: AtomicU64,
+    /// No import of the missing blocks up to this height is in progress or due.
+    pub(crate) last_unavailable_height: AtomicU64,
 }
 
 impl LocalReceipts {
@@ -42,6 +44,7 @@ impl LocalReceipts {
             max_size,
             budget,
             first_unarchived_height: u64::MAX.into(),
+            last_unavailable_height: 0.into(),
         }
     }
 

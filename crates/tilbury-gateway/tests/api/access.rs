@@ -19,12 +19,12 @@ use tokio_tungstenite::tungstenite::client::ClientRequestBuilder;
 use crate::scripted_chain::{ScriptedChain, get_address, get_lane_stream, send_request};
 use crate::subscriber::{Socket, receive_bytes};
 
-const OPERATOR: usize = 9;
-const SENDER: usize = 0;
+pub(crate) const OPERATOR: usize = 9;
+pub(crate) const SENDER: usize = 0;
 const RECIPIENT: usize = 1;
-const THIRD_PARTY: usize = 2;
+pub(crate) const THIRD_PARTY: usize = 2;
 
-fn build_grant(chain: &ScriptedChain, account_index: usize) -> AccessGrant {
+pub(crate) fn build_grant(chain: &ScriptedChain, account_index: usize) -> AccessGrant {
     AccessGrant {
         chain_id: chain.genesis.compute_chain_id(),
         customer: format!("customer-{account_index}"),
@@ -35,12 +35,12 @@ fn build_grant(chain: &ScriptedChain, account_index: usize) -> AccessGrant {
     }
 }
 
-fn sign_grant(signer_index: usize, grant: AccessGrant) -> String {
+pub(crate) fn sign_grant(signer_index: usize, grant: AccessGrant) -> String {
     let sign_message = |message: &[u8]| Ok::<_, Infallible>(derive_account_key(signer_index).sign(message));
     AccessToken::sign(grant, get_address(signer_index), sign_message).unwrap().to_string()
 }
 
-fn issue_token(chain: &ScriptedChain, account_index: usize) -> String {
+pub(crate) fn issue_token(chain: &ScriptedChain, account_index: usize) -> String {
     sign_grant(OPERATOR, build_grant(chain, account_index))
 }
 
@@ -49,7 +49,7 @@ fn issue_peer_token(chain: &ScriptedChain) -> String {
 }
 
 /// Starts a restricted gateway with two blocks, and with `has_edge` a restricted edge in front of it.
-async fn start_chain(has_edge: bool, prepare_chain: impl AsyncFnOnce(&mut ScriptedChain)) -> ScriptedChain {
+pub(crate) async fn start_chain(has_edge: bool, prepare_chain: impl AsyncFnOnce(&mut ScriptedChain)) -> ScriptedChain {
     let (mut chain, _) = crate::keys::start_chain();
     prepare_chain(&mut chain).await;
     let revocation_file = chain.directory.path().join("revoked.txt");
@@ -64,22 +64,22 @@ async fn start_chain(has_edge: bool, prepare_chain: impl AsyncFnOnce(&mut Script
     chain
 }
 
-fn build_transfer() -> Transfer {
+pub(crate) fn build_transfer() -> Transfer {
     let (recipient, reference) = (get_address(RECIPIENT), Reference::None);
     Transfer { recipient, lane: Lane(0), asset: PAYMENT_ASSET, amount: Amount(5), reference }
 }
 
-fn sign_legs(chain: &mut ScriptedChain, key: Option<IdempotencyKey>, legs: Vec<Leg>) -> Transaction {
+pub(crate) fn sign_legs(chain: &mut ScriptedChain, key: Option<IdempotencyKey>, legs: Vec<Leg>) -> Transaction {
     chain.sign_action(derive_account_key(SENDER), Compound::new(key, legs).into())
 }
 
-async fn open_socket(chain: &ScriptedChain, path: &str, token: &str) -> Socket {
+pub(crate) async fn open_socket(chain: &ScriptedChain, path: &str, token: &str) -> Socket {
     let request = ClientRequestBuilder::new(format!("ws://{}{path}", chain.address).parse().unwrap());
     tokio_tungstenite::connect_async(request.with_header("authorization", format!("Bearer {token}"))).await.unwrap().0
 }
 
 /// Returns the error that ends a subscription with heartbeats of 100 ms. Nothing else may precede it.
-async fn receive_error(socket: &mut Socket) -> ApiError {
+pub(crate) async fn receive_error(socket: &mut Socket) -> ApiError {
     for _ in 0..200 {
         match decode(&receive_bytes(socket).await).unwrap() {
             ServerMessage::Heartbeat { .. } => {}

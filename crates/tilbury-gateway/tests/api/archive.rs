@@ -8,7 +8,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tilbury_api::{ErrorCode, LookupRequest, Status, StreamRange, TransactionState, paths};
 use tilbury_gateway::{ArchiveStoreConfig, GatewayConfig};
-use tilbury_types::{Height, MAX_KEY_LIFETIME_S, ResultCode, TransactionId, decode, encode};
+use tilbury_types::{Height, ResultCode, TransactionId, decode, encode};
 
 use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
 use crate::subscriber::Subscriber;
@@ -117,26 +117,21 @@ async fn pruned_receipts_are_served_from_the_archive() {
 }
 
 #[tokio::test]
-async fn new_gateway_imports_archived_receipts_only_while_their_keys_can_be_in_force() {
-    // A key lasts for 30 slots, and the window of keys is one block longer.
-    let start_chain = |config| {
-        ScriptedChain::start_with_genesis(config, |genesis| {
-            let parameters = &mut genesis.parameters;
-            parameters.slot_duration_ms = u64::from(MAX_KEY_LIFETIME_S) * 1000 / 30;
-            (parameters.trusting_period_ms, parameters.unbonding_period_ms) = (1 << 40, 1 << 41);
-        })
-    };
+async fn new_gateway_imports_the_archived_receipts_whose_keys_can_be_in_force() {
     let directory = TempDir::new().unwrap();
-    let mut source = start_chain(GatewayConfig { archive: true, ..configure_directory(&directory, false) });
-    source.produce_blocks(70, 0).await;
+    let mut source =
+        ScriptedChain::start_with(GatewayConfig { archive: true, ..configure_directory(&directory, false) });
+    source.produce_blocks(70, 1).await;
     wait_for_objects(directory.path(), "receipts/catalog", 1).await;
-    let mut chain = start_chain(GatewayConfig { archive: true, ..configure_directory(&directory, true) });
-    chain.skip_blocks(70, 0).await;
-    chain.config.receipt_sources = vec![format!("http://{}", source.address)];
+    let mut chain = ScriptedChain::start();
+    chain.skip_blocks(70, 1).await;
+    let receipt_sources = vec![format!("http://{}", source.address)];
+    chain.config = GatewayConfig { archive: true, receipt_sources, ..configure_directory(&directory, true) };
     chain.restart_gateway().await;
-    chain.produce_blocks(1, 0).await;
+    chain.produce_blocks(2, 1).await;
     chain.wait_for_status(|status| status.missing_receipt_ranges.is_empty()).await;
-    assert_eq!(fetch_first_stored_height(&chain).await, 40);
+    assert_eq!(fetch_first_stored_height(&chain).await, 1);
+    Subscriber::connect(&chain, get_lane_stream(1), 1).await.verify_through(72).await;
 }
 
 #[tokio::test]

@@ -57,7 +57,10 @@ impl LyingProxy {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let router = axum::Router::new().fallback(relay_request).with_state(state.clone());
+        let router = axum::Router::new()
+            .fallback(relay_request)
+            .layer(axum::extract::DefaultBodyLimit::disable())
+            .with_state(state.clone());
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         runtime.spawn(async { axum::serve(tokio::net::TcpListener::from_std(listener).unwrap(), router).await });
         Self { address, state, runtime: Some(runtime) }

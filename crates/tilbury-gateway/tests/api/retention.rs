@@ -311,3 +311,33 @@ async fn import_waits_for_the_older_headers_of_its_range() {
     let stores = tilbury_storage::list_file_numbers(&importer.directory.path().join("receipts"), "imported").unwrap();
     assert_eq!(stores, [1]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn receipts_that_are_being_imported_are_not_reported_as_pruned() {
+    let mut source = ScriptedChain::start();
+    source.produce_blocks(3, 1).await;
+    let proxy = crate::lying_proxy::LyingProxy::start(&source.address, |_, answer| vec![answer]);
+    proxy.set_paused(true);
+    let mut chain = ScriptedChain::start_with(configure_sources(&[&proxy.address]));
+    chain.skip_blocks(2, 1).await;
+    chain.produce_blocks(1, 1).await;
+    let paths = [format!("{}?from_sequence=1&", paths::RECEIPT_PROOFS), format!("{}?", paths::STREAM_RANGE)]
+        .map(|prefix| format!("{prefix}address={}&lane=0", get_address(1)));
+    for path in &paths {
+        assert_eq!(chain.get_error_code(path).await, ErrorCode::NotCaughtUp);
+    }
+    proxy.set_paused(false);
+    chain.wait_for_status(|status| status.missing_receipt_ranges.is_empty()).await;
+    send_request(chain.build_get(&paths[0])).await.unwrap();
+}
+
+#[tokio::test]
+async fn size_limit_below_two_default_segments_permits_an_import() {
+    let mut source = ScriptedChain::start();
+    source.produce_blocks(3, 1).await;
+    let config = GatewayConfig { max_receipt_bytes: Some(500_000_000), ..configure_sources(&[&source.address]) };
+    let mut chain = ScriptedChain::start_with(config);
+    chain.skip_blocks(2, 1).await;
+    chain.produce_blocks(1, 1).await;
+    chain.wait_for_status(|status| status.missing_receipt_ranges.is_empty()).await;
+}

@@ -152,6 +152,14 @@ impl Default for StorageSection {
     }
 }
 
+/// Describes `error` in the configuration `text`. The default message quotes the line, which can hold a secret.
+pub fn describe_toml_error(text: &str, mut error: toml::de::Error) -> String {
+    error.set_input(None);
+    let offset = error.span().map_or(0, |span| span.start);
+    let line_number = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+    format!("line {line_number}: {}", error.to_string().trim().replace('\n', " "))
+}
+
 impl NodeConfig {
     /// Reads the TOML file `path`, resolves its relative paths, and adds `passphrase_file` to those of the process.
     ///
@@ -160,17 +168,9 @@ impl NodeConfig {
     pub fn read_file(path: &Path) -> Result<Self, NodeError> {
         let text = std::fs::read_to_string(path).map_err(|error| NodeError::from_file(path, error))?;
         let document = toml::de::DeTable::parse(&text).map(migrations::remove_obsolete_keys);
-        let mut config =
-            document.and_then(|table| Self::deserialize(toml::Deserializer::from(table))).map_err(|mut error| {
-                // The default message quotes the line, which holds the secret if `path` is a key file.
-                error.set_input(None);
-                let offset = error.span().map_or(0, |span| span.start);
-                let line_number = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
-                NodeError::from_file(
-                    path,
-                    format!("line {line_number}: {}", error.to_string().trim().replace('\n', " ")),
-                )
-            })?;
+        let mut config = document
+            .and_then(|table| Self::deserialize(toml::Deserializer::from(table)))
+            .map_err(|error| NodeError::from_file(path, describe_toml_error(&text, error)))?;
         if config.storage.snapshot_interval_blocks == 0 || config.storage.segment_bytes == 0 {
             return Err(NodeError::from_file(path, "snapshot_interval_blocks and segment_bytes must be positive"));
         }

@@ -24,7 +24,9 @@ pub(crate) struct Arguments {
 }
 
 fn read_config(path: &Path) -> anyhow::Result<EdgeConfig> {
-    let mut config: EdgeConfig = toml::from_str(&std::fs::read_to_string(path)?)?;
+    let text = std::fs::read_to_string(path)?;
+    let mut config: EdgeConfig =
+        toml::from_str(&text).map_err(|error| anyhow::anyhow!(tilbury_node::describe_toml_error(&text, error)))?;
     config.genesis_file = path.with_file_name(&config.genesis_file);
     config.tls.iter_mut().for_each(|tls| tls.resolve_paths(path.parent().unwrap_or(path)));
     config.access.iter_mut().for_each(|access| access.resolve_paths(path.parent().unwrap_or(path)));

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tilbury_api::{
-    AccessGrant, AccessToken, ControlsView, MAX_TOKEN_ACCOUNT_COUNT, ReadConsent, ReadRequest, SignedContent,
-    SignedText, paths,
+    AccessGrant, BoundGrant, ControlsView, MAX_TOKEN_ACCOUNT_COUNT, MAX_TOKEN_LENGTH, ReadConsent, ReadRequest,
+    SignedContent, SignedText, VerifiedToken, paths,
 };
 use tilbury_client::{GatewayPool, QueryConfig, fetch_claim, get_unix_time_ms};
 use tilbury_keys::resolve_secret_argument;
@@ -120,7 +120,11 @@ fn verify_request(request: ReadRequest, grant: &AccessGrant, operator: Address) 
 /// Checks that `keys` authorize `account` now. Its own key does not after `set-signers` has replaced it.
 async fn check_signers(pool: GatewayPool, account: Address, keys: &BTreeSet<Address>) -> anyhow::Result<()> {
     let path = paths::fill_path(paths::ACCOUNT_CONTROLS, account);
-    let ControlsView { threshold, signers, .. } = fetch_claim(pool, &path, QueryConfig::default()).await?;
+    let ControlsView { threshold, signers, is_absent, .. } = fetch_claim(pool, &path, QueryConfig::default()).await?;
+    ensure!(
+        !is_absent,
+        "{account} has no account, and a proof of that shows another customer's balances; pay it any amount first"
+    );
     let count = keys.iter().filter(|key| signers.contains(key)).count();
     ensure!(
         count >= threshold.into(),
@@ -132,7 +136,7 @@ async fn check_signers(pool: GatewayPool, account: Address, keys: &BTreeSet<Addr
 fn issue_token(arguments: IssueArguments, output: Output) -> anyhow::Result<()> {
     let IssueArguments { terms, transfers_per_second, requests, gateways, peer: is_peer } = arguments;
     let ((chain_id, key), customer, expires_ms) = (terms.open_key()?, terms.customer, terms.until);
-    let mut grant =
+    let grant =
         AccessGrant { chain_id, customer, expires_ms, transfers_per_second, is_peer, accounts: BTreeSet::new() };
     let mut signers = BTreeMap::<_, BTreeSet<_>>::new();
     for (number, request) in (1..).zip(requests) {
@@ -142,18 +146,26 @@ fn issue_token(arguments: IssueArguments, output: Output) -> anyhow::Result<()> 
     }
     ensure!(signers.len() <= MAX_TOKEN_ACCOUNT_COUNT, "a token covers at most {MAX_TOKEN_ACCOUNT_COUNT} accounts");
     let runtime = create_runtime()?;
-    for (account, keys) in signers {
-        runtime.block_on(check_signers(GatewayPool::new(&gateways)?, account, &keys))?;
-        grant.accounts.insert(account);
+    for (account, keys) in &signers {
+        runtime.block_on(check_signers(GatewayPool::new(&gateways)?, *account, keys))?;
     }
+    let grant = BoundGrant::new(grant, &signers, rand::random());
     let (id, token) = (grant.compute_id(), sign_content(&key, grant)?);
+    let length = token.len();
+    ensure!(
+        length <= MAX_TOKEN_LENGTH,
+        "the token has {length} characters, above the limit of {MAX_TOKEN_LENGTH}; divide its accounts among several tokens"
+    );
     output.print_result(&json!({ "id": id, "token": token }), &token)
 }
 
 fn print_token(text: &str, output: Output) -> anyhow::Result<()> {
-    let token = text.split([':', '@']).find(|part| part.starts_with(AccessGrant::PREFIX)).unwrap_or(text);
-    let (operator, grant) = token.parse().and_then(AccessToken::verify_signature).context("invalid token")?;
-    let (mut fields, id) = (json!(grant), grant.compute_id());
+    let token = text
+        .split([':', '@'])
+        .find(|part| part.starts_with(AccessGrant::PREFIX) || part.starts_with(BoundGrant::PREFIX))
+        .unwrap_or(text);
+    let VerifiedToken { operator, id, grant, .. } = token.parse().context("invalid token")?;
+    let mut fields = json!(grant);
     (fields["id"], fields["operator"]) = (json!(id), json!(operator));
     let mut text = format!(
         "token {id}\nof {:?}, from operator {operator}, until {}",

@@ -4,6 +4,7 @@ mod archive;
 mod backup;
 mod closed_mesh;
 mod compressed_year;
+mod config_secrets;
 mod consumer_history;
 mod delivered_secrets;
 mod deployment;

@@ -21,6 +21,8 @@ fn delete_directories(gateway: &Node, names: &[&str]) {
 fn oldest_receipt_is_proven_by_a_new_edge_and_after_each_repair() {
     let workspace = create_memory_workspace();
     let mut network = Network::start_traced(&workspace, PERIODS, STORAGE);
+    // The genesis state must not expire during the payment.
+    network.gateway.wait_for_status("is older than the trusting period", |status| status.finalized_slot.0 > 14 * 4);
     publish_checkpoint(&network, &network.gateway);
     let (url, payment) = (network.gateway.get_gateway_url(), network.pay_merchant("7"));
     let proof_path = format!("/v1/proofs/payment/{}", payment["id"].as_str().unwrap());

@@ -95,6 +95,7 @@ impl<'a> RegulatedNetwork<'a> {
         self.run_command(&format!(
             "transfer --gateway @payer.url --key payer.key {PASSPHRASES} --to {merchant} --asset USD --amount 5"
         ));
+        self.issue_customer_token("merchant");
         let lines = self.run_command(&format!(
             "terminal --gateway @merchant.url --state till.db --address {merchant} --first-sequence 1 --until-sequence 1"
         ));
@@ -128,7 +129,7 @@ impl<'a> RegulatedNetwork<'a> {
     }
 
     fn check_every_route(&self, peer_token: &str, payer_token: &str) {
-        let (_, grant) = peer_token.parse::<AccessToken>().unwrap().verify_signature().unwrap();
+        let grant = peer_token.parse::<tilbury_api::VerifiedToken>().unwrap().grant;
         let sign_grant = |seed, grant| {
             let key = Ed25519SecretKey::from_seed(seed);
             Some(AccessToken::sign(grant, key.get_address(), |it| Ok::<_, ()>(key.sign(it))).unwrap().to_string())
@@ -185,8 +186,7 @@ fn ceremony_sale_and_rotation_work_with_encrypted_keys_a_closed_mesh_tls_and_res
     let workspace = Workspace::create();
     let mut regulated = RegulatedNetwork::run_ceremony(&workspace);
     let peer_token = regulated.issue_token("peer", "--peer");
-    let [payer_token, _, flooding_token] =
-        ["payer", "merchant", "authority"].map(|it| regulated.issue_customer_token(it));
+    let [payer_token, flooding_token] = ["payer", "authority"].map(|it| regulated.issue_customer_token(it));
     regulated.check_sale_during_flood(&payer_token, &flooding_token);
     regulated.check_every_route(&peer_token, &payer_token);
     regulated.check_rotation();

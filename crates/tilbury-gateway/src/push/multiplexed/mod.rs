@@ -97,6 +97,7 @@ impl MultiplexedSubscription {
                 request = self.session.receive_message() => request?.map_or(Ok(()), |it| self.handle_request(it))?,
                 Some(records) = self.audit_reads.next() => {
                     let records = records?;
+                    self.session.client.check_paths(&records.addresses, &records.paths)?;
                     let counters = self.check_accounts(&records).await?;
                     counters.iter().for_each(|(stream, _)| self.replays.prioritize_stream(*stream));
                     self.audit_answer = Some((records, counters));

@@ -6,6 +6,7 @@ use std::collections::{HashMap, VecDeque};
 use tilbury_api::{ErrorCode, MultiplexedReply, ReceiptStream, StreamStart};
 use tilbury_types::{Height, PaymentProof, decode};
 use tokio::task::JoinSet;
+use tokio::time::{Duration, Instant};
 
 use super::MultiplexedSubscription;
 use crate::backend::BacklogPage;
@@ -16,10 +17,13 @@ const MAX_READ_COUNT: usize = 16;
 /// Number of blocks of a page that get new ancestry proofs if the client's header has changed during its read. The others
 /// are read again, which is faster unless every read is that slow.
 const MAX_REPROVEN_BLOCK_COUNT: usize = 8;
+/// Time after which a failed read of a backlog is repeated. The other streams continue meanwhile.
+const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ReplayState {
     Queued,
+    /// It is being read, or waits for the retry of a failed read.
     Reading,
     Pruned,
 }
@@ -37,13 +41,15 @@ pub(super) struct Replays {
     states: HashMap<ReceiptStream, ReplayState>,
     /// It includes every queued stream. Other entries are skipped.
     queue: VecDeque<ReceiptStream>,
+    /// The streams whose read has failed, each with the time of its retry.
+    retries: VecDeque<(Instant, ReceiptStream)>,
     /// They are tasks, because a read can fill a cache entry that this subscription or another one waits for.
     pub(super) reads: JoinSet<PageRead>,
 }
 
 impl Replays {
     pub(super) fn get_queued_count(&self) -> usize {
-        self.queue.len()
+        self.queue.len() + self.retries.len()
     }
 
     pub(super) fn is_pruned(&self, stream: &ReceiptStream) -> bool {
@@ -73,6 +79,10 @@ impl MultiplexedSubscription {
     }
 
     pub(super) fn start_replays(&mut self) {
+        while let Some((_, stream)) = self.replays.retries.pop_front_if(|(time, _)| *time <= Instant::now()) {
+            self.replays.states.insert(stream, ReplayState::Queued);
+            self.replays.queue.push_back(stream);
+        }
         while self.replays.reads.len() < MAX_READ_COUNT
             && let Some(stream) = self.replays.queue.pop_front()
         {
@@ -99,6 +109,10 @@ impl MultiplexedSubscription {
         // The client can have removed the stream during the read, and added it at another position.
         let next_sequence = self.table.get_next_sequence(&stream);
         let is_complete = match result {
+            Err(failure) if matches!(failure.0.code, ErrorCode::Internal | ErrorCode::Overloaded) => {
+                self.replays.retries.push_back((Instant::now() + RETRY_DELAY, stream));
+                return Ok(());
+            }
             Err(failure) if failure.0.code != ErrorCode::Pruned => return Err(failure.into()),
             Err(_) if next_sequence == Some(from_sequence) => {
                 self.replays.states.insert(stream, ReplayState::Pruned);

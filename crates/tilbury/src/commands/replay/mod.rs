@@ -66,13 +66,13 @@ pub(crate) struct Arguments {
     output: Option<PathBuf>,
 }
 
-/// Returns the proven block at `height`, and updates `assets`.
+/// Returns the proven block at `height` and the finalized height, and updates `assets`.
 fn fetch_final_block(
     chain: &ChainArguments,
     (genesis, assets): (&Genesis, &mut AssetList),
     height: Height,
     output: Output,
-) -> anyhow::Result<BlockId> {
+) -> anyhow::Result<(BlockId, Height)> {
     let state = chain.trust.load_state(genesis, &chain.gateways.create_pool()?)?;
     let mut client = state.create_client();
     let result = super::client_arguments::create_runtime()?.block_on(client.fetch_finality_proof(height));
@@ -81,7 +81,7 @@ fn fetch_final_block(
     if header.get_rules().has_governance {
         chain.fetch_governance(genesis, assets, Demand::Required, output)?;
     }
-    Ok(header.compute_id())
+    Ok((header.compute_id(), client.get_light_client().get_finalized_height()))
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
@@ -114,7 +114,14 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     }
     let trusted_block = match trust_block {
         Some(block) => block,
-        None => fetch_final_block(&chain, (&genesis, &mut assets), heights.last_height, output)?,
+        None => {
+            let (block, finalized_height) =
+                fetch_final_block(&chain, (&genesis, &mut assets), heights.last_height, output)?;
+            if period_ms.end == u64::MAX {
+                period::check_lag(block.height, finalized_height)?;
+            }
+            block
+        }
     };
 
     let progress_bar = if output.is_json { ProgressBar::hidden() } else { ProgressBar::no_length() };

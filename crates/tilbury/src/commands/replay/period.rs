@@ -4,10 +4,13 @@ use std::ops::Range;
 
 use anyhow::{bail, ensure};
 use tilbury_api::HeightRange;
-use tilbury_archive::{Archive, Series, Span};
+use tilbury_archive::{Archive, SEGMENT_BLOCK_COUNT, Series, Span};
 use tilbury_types::{ChainParameters, Height};
 
 use crate::commands::time_arguments::format_time;
+
+/// Number of final blocks, about 6 minutes, that an intact archive can lack.
+const MAX_LAG_BLOCK_COUNT: u64 = 8 * SEGMENT_BLOCK_COUNT;
 
 /// Iterates over the segments that have any of `heights`.
 pub(super) fn iterate_segments(heights: HeightRange) -> impl DoubleEndedIterator<Item = Span> {
@@ -65,6 +68,16 @@ pub(super) async fn check_coverage(archive: &Archive, series: Series, heights: H
     Ok(())
 }
 
+/// Fails if the archive, which ends at `last_height`, is far behind the chain's `finalized_height`.
+pub(super) fn check_lag(last_height: Height, finalized_height: Height) -> anyhow::Result<()> {
+    ensure!(
+        finalized_height.0 <= last_height.0 + MAX_LAG_BLOCK_COUNT,
+        "the archive lacks the receipts of heights {} to {finalized_height}; pass --until to audit only the earlier ones",
+        last_height.next()
+    );
+    Ok(())
+}
+
 /// Fails unless the verified blocks from `first_height`, which have the times `first_ms` to `last_ms`, enclose `period_ms`.
 pub(super) fn check_enclosure(
     period_ms: &Range<u64>,
@@ -81,4 +94,16 @@ pub(super) fn check_enclosure(
         if period_ms.end == u64::MAX { ("--since", period_ms.start) } else { ("--until", period_ms.end) };
     ensure!(time_ms <= last_ms, "the verifiable blocks end at {}, so {option} must not be later", format_time(last_ms));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn archive_that_has_lost_its_end_is_refused() {
+        check_lag(Height(64), Height(200)).unwrap();
+        let error = check_lag(Height(64), Height(900)).unwrap_err();
+        assert!(error.to_string().contains("heights 65 to 900"), "{error}");
+    }
 }

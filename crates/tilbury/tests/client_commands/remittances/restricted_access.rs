@@ -89,7 +89,10 @@ impl RestrictedEdge {
         cluster.workspace.write_secret_file("anonymous.url", format!("https://{}", self.address));
         self.assert_error("anonymous", &format!("balance {bob}"), "needs an access token");
         let issue = self.format_issue("alice", "--key alice.key");
+        assert_ne!(corridor.run_command(&issue)["id"], corridor.run_command(&issue)["id"]);
+        cluster.generate_key("absent.key");
         for (command, expected_text) in [
+            (self.format_issue("absent", "--key absent.key"), "has no account"),
             (
                 self.format_issue("alice", &format!("--key alice.key --account {bob}")),
                 "from 1 of its signers, and has 0",
