@@ -268,10 +268,10 @@ tests:
         exp_alerts:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
-              summary: The gateway's archive is full, failing or slow, so receipts may be pruned for good. Its log names the cause.
+              summary: The gateway's archive is full, failing or slow, so receipts accumulate on its disk. Its log names the cause.
           - exp_labels: { instance: faulty-slow, severity: warning }
             exp_annotations:
-              summary: The gateway's archive is full, failing or slow, so receipts may be pruned for good. Its log names the cause.
+              summary: The gateway's archive is full, failing or slow, so receipts accumulate on its disk. Its log names the cause.
   - interval: 1m
     input_series:
       - { series: 'tilbury_gateway_missing_receipt_blocks{instance="faulty"}', values: 900x30 }
@@ -385,3 +385,14 @@ tests:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
               summary: The validator had a seat within the last hour, and has none. See "Lost seat" in the runbook.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_gateway_free_disk_bytes{instance="faulty"}', values: 1000000-100x90 }
+      - { series: 'tilbury_gateway_free_disk_bytes{instance="healthy"}', values: 1000000-10x90 }
+    alert_rule_test:
+      - eval_time: 80m
+        alertname: TilburyGatewayDiskFilling
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: At the present rate, this disk is full within two weeks. Enlarge it, or move the archive.

@@ -169,7 +169,13 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: The gateway's archive is full, failing or slow, so receipts may be pruned for good. Its log names the cause.
+          summary: The gateway's archive is full, failing or slow, so receipts accumulate on its disk. Its log names the cause.
+      - alert: TilburyGatewayDiskFilling
+        expr: predict_linear(tilbury_gateway_free_disk_bytes[1d], 14 * 86400) < 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: At the present rate, this disk is full within two weeks. Enlarge it, or move the archive.
       - alert: TilburyArchiveIncomplete
         expr: tilbury_archive_missing_blocks > 0 and delta(tilbury_archive_missing_blocks[30m]) == 0
         for: 30m

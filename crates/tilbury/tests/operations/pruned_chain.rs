@@ -39,7 +39,7 @@ fn oldest_receipt_is_proven_by_a_new_edge_and_after_each_repair() {
     });
     let first_segment = network.gateway.get_path("data/receipts/000000000000.log");
     wait_until("the payment is pruned", || !first_segment.exists());
-    wait_for_status(&format!("{url}/v1/proofs/handoff/1"), 410);
+    wait_for_status(&format!("{url}/v1/validator-sets/1"), 410);
     wait_for_status(&format!("{url}/v1/blocks/{}/contents", payment["height"]), 410);
 
     let address = format!("127.0.0.1:{}", select_ports(&network.port_lease, 6)[0]);
