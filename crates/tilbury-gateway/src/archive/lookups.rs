@@ -26,6 +26,7 @@ pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Limit of a search of a stream. A client that closes its connection ends it sooner.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_CONCURRENT_SEARCH_COUNT: usize = 16;
+const CLIENT_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CLIENT_QUEUE_COUNT: usize = 4096;
 const MAX_CACHED_MISS_COUNT: usize = 65_536;
 /// It bounds the CPU time of a flood. A low priority would instead add a scheduling delay to every round trip.
@@ -185,7 +186,8 @@ impl ArchiveLookups {
         let create_queue = || Result::Ok(Arc::new(Semaphore::new(MAX_CONCURRENT_SEARCH_COUNT)));
         let queue = self.client_queues.get_or_insert_with(client, create_queue)?;
         let queued_search = async {
-            let _permit = queue.acquire().await;
+            // A search that starts just before its deadline is cancelled, which closes its connections.
+            let _permit = limit_duration(CLIENT_QUEUE_TIMEOUT, async { Ok(queue.acquire().await) }).await?;
             self.run_search(&self.selector_searches, LOOKUP_TIMEOUT, search).await
         };
         let receipt = limit_duration(LOOKUP_TIMEOUT, queued_search).await?;

@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
 use tilbury_api::{ApiError, ErrorCode, Status};
 use tilbury_client::{GatewayConfigError, GatewayError, GatewayPool};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use super::EdgeConfig;
@@ -189,6 +189,41 @@ impl Upstream {
             if error_count == 0 { Ok(()) } else { Err(select_error(errors, error_count)) }
         };
         self.run_in_queue(kind, fetch_responses).await
+    }
+
+    /// Returns the decoded answers of the gateways to `request`, of which there is at least one. After the first, it waits for
+    /// up to [`LAG_TIMEOUT`], but beyond `min_wait_time` only for gateways that are not silent.
+    pub(super) async fn ask_reachable_gateways<T>(
+        &self,
+        kind: RequestKind,
+        request: &UpstreamRequest,
+        min_wait_time: Duration,
+        parse_body: impl Fn(&[u8]) -> std::result::Result<T, GatewayError>,
+    ) -> Result<Vec<T>> {
+        let (mut values, answered_indices) = (Vec::new(), watch::Sender::new(Vec::new()));
+        let add_response = |response: UpstreamResponse| {
+            values.push(parse_body(&response.body)?);
+            answered_indices.send_modify(|indices| indices.push(response.gateway_index));
+            Ok(false)
+        };
+        let is_awaited =
+            |link: &GatewayLink| !answered_indices.borrow().contains(&link.index) && !link.state.read().is_silent();
+        let wait_for_others = async {
+            let _ = answered_indices.subscribe().wait_for(|indices| !indices.is_empty()).await;
+            let deadline = Instant::now() + LAG_TIMEOUT;
+            tokio::time::sleep(min_wait_time).await;
+            while Instant::now() < deadline && self.links.iter().any(is_awaited) {
+                tokio::time::sleep(MIN_HEDGE_DELAY).await;
+            }
+        };
+        let result = tokio::select! {
+            result = self.ask_every_gateway(kind, request, add_response) => result,
+            () = wait_for_others => Ok(()),
+        };
+        if values.is_empty() {
+            result?;
+        }
+        Ok(values)
     }
 
     async fn run_in_queue<T>(
