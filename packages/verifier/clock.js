@@ -23,7 +23,8 @@ export class ChainClock {
     if (audit && !audit.isStale) this.#staleTurnCount = 0;
     else if (audit || (error && this.#staleTurnCount > 0)) this.#staleTurnCount += 1;
     if (!audit) return;
-    const staleAge = this.#staleTurnCount >= gatewayCount ? "old" : "old_at_one_gateway";
+    // If a gateway has the same time, an old block shows that the gateways are behind, and not that the local clock is ahead.
+    const staleAge = this.#staleTurnCount >= gatewayCount && !audit.isClockConfirmed ? "old" : "old_at_one_gateway";
     const arrivalTime = { unixMs: audit.localTimeMs, monotonicMs: audit.arrivalTimeMs };
     [this.#clock, this.auditRecord] = applyRule("record_audit", this.#clock, this.auditRecord, audit.timestampMs, audit.isStale ? staleAge : "recent", arrivalTime);
   }

@@ -126,10 +126,10 @@ export class LightClient {
   verifyCatchUpPage(page: Bytes, nowMs?: number): { is_complete: boolean };
   /** Fetches and verifies catch-up pages up to the gateway's finalized block. */
   catchUp(gatewayUrl: string | URL): Promise<Status>;
-  /** As `importCheckpoint`, with the operator's latest file at the gateway. */
-  fetchCheckpoint(gatewayUrl: string | URL): Promise<Status>;
+  /** As `importCheckpoint`, with the operator's latest file at the gateway, or a higher one at `gatewayUrls`. All their files must be on one chain. */
+  fetchCheckpoint(gatewayUrl: string | URL, gatewayUrls?: (string | URL)[]): Promise<Status>;
   /** As `fetchCheckpoint`, if the client is new and its genesis block has expired. It refuses a state that is about to expire. */
-  startFromCheckpoint(gatewayUrl: string | URL): Promise<void>;
+  startFromCheckpoint(gatewayUrl: string | URL, gatewayUrls?: (string | URL)[]): Promise<void>;
   /** Returns the gateway's finalized block with the `account` of `address`. The block can be of any age. */
   fetchAccount(gatewayUrl: string | URL, address: string): Promise<VerifiedBlock>;
   /** Returns the gateway's finalized block with the assets, whose codes and precisions the client then knows. */

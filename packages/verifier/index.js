@@ -15,6 +15,8 @@ const CHECKPOINT_MARGIN_MS = 3_600_000;
 /** The backoff after status 429 without `Retry-After`, and the range of the jitter that is added to every backoff. */
 const BASE_BACKOFF_MS = 500;
 const MAX_BACKOFF_MS = 60_000;
+/** A `Date` header has whole seconds, can be cached for one more, and has travelled to the client. */
+const MAX_CLOCK_DIFFERENCE_MS = 3_000;
 const MIN_PAGE_LENGTH = 16;
 const MAX_PAGE_LENGTH = 256;
 /** Number of hexadecimal digits that the IDs of all receipts of an idempotency key share. It is internal to the package. */
@@ -144,6 +146,9 @@ async function postBody(url, body, { headers, signal }) {
 /** @type {Map<string, { endTimeMs: number, message: string, code: string }>} By gateway URL, for all clients of this process. */
 const backoffs = new Map();
 
+/** @type {Map<string, number>} By origin, the latest `Date` header minus the monotonic time of its arrival. */
+const remoteClockOffsetsMs = new Map();
+
 /**
  * Returns the delay that `response` requests, or `null`. `Retry-After` is a number of seconds or a date (RFC 9110, section 10.2.3).
  * @param {Response} response
@@ -179,6 +184,7 @@ async function fetchBytes(url, maxSize, { requestBody, timeoutMs = RESPONSE_TIME
     restartTimer();
     const { signal } = controller;
     response = await (requestBody ? postBody(publicUrl, requestBody, { headers, signal }) : fetch(publicUrl, { headers, signal }));
+    remoteClockOffsetsMs.set(publicUrl.origin, Date.parse(response.headers.get("date")) - performance.now());
     const reader = response.body.getReader();
     for (let size = 0, chunk; (chunk = (await reader.read()).value); chunks.push(chunk)) {
       restartTimer();
@@ -235,6 +241,8 @@ function buildUrl(gatewayUrl, path, query) {
 
 export class LightClient {
   #exports;
+  /** The options of `create`, without the state. */
+  #options;
   /** By gateway URL, the number of receipts that the next page asks for. */
   #pageLengths = new Map();
   #catchUpPageTimeoutMs = RESPONSE_TIMEOUT_MS;
@@ -246,7 +254,7 @@ export class LightClient {
   static async create({ state, ...options }) {
     await loadModule();
     const client = new LightClient(await WebAssembly.instantiate(compiledModule));
-    client.#callWithFields("create", options);
+    client.#callWithFields("create", (client.#options = options));
     if (state) client.#callJson("restore_state", state);
     return client;
   }
@@ -300,10 +308,10 @@ export class LightClient {
     throw buildGatewayError(`the catch-up is incomplete after ${CATCH_UP_TIMEOUT_MS} ms`);
   }
 
-  async startFromCheckpoint(gatewayUrl) {
+  async startFromCheckpoint(gatewayUrl, gatewayUrls = []) {
     const { finalized_height, finalized_timestamp_ms, expiry_ms, operator_key } = this.getStatus();
     if (finalized_height > 0 || expiry_ms >= Date.now() || !operator_key) return;
-    const [genesisState, file] = [this.getState(), await this.#fetchCheckpointFile(gatewayUrl)];
+    const [genesisState, file] = [this.getState(), await this.#selectCheckpointFile(gatewayUrl, gatewayUrls)];
     if (this.getStatus().finalized_height > 0) return;
     this.#importGatewayFile(file);
     // Only a new client imports a file by itself, so it must not keep one that is about to expire.
@@ -315,8 +323,55 @@ export class LightClient {
     throw buildGatewayError("the gateway's checkpoint is about to expire, and it proves no recent block");
   }
 
-  async fetchCheckpoint(gatewayUrl) {
-    return this.#importGatewayFile(await this.#fetchCheckpointFile(gatewayUrl));
+  async fetchCheckpoint(gatewayUrl, gatewayUrls = []) {
+    return this.#importGatewayFile(await this.#selectCheckpointFile(gatewayUrl, gatewayUrls));
+  }
+
+  /**
+   * Returns the highest of the gateways' files. A leaked key can sign any block, so the validators of each other file must prove that one.
+   * @param {string | URL} gatewayUrl It must serve a file.
+   * @param {(string | URL)[]} gatewayUrls
+   */
+  async #selectCheckpointFile(gatewayUrl, gatewayUrls) {
+    const [state, urls] = [this.getState(), [...new Set([gatewayUrl, ...gatewayUrls])]];
+    const importFile = async (url) => {
+      const [file, copy] = [await this.#fetchCheckpointFile(url), await LightClient.create({ ...this.#options, state })];
+      const { finalized_height: height, finalized_hash: hash } = copy.#importGatewayFile(file);
+      return { file, copy, height, hash };
+    };
+    const results = await Promise.allSettled(urls.map(importFile));
+    if (results[0].reason) throw results[0].reason;
+    const [highest, ...others] = results.flatMap(({ value }) => value ?? []).sort((first, second) => second.height - first.height);
+    for (const { copy } of others.filter(({ hash }) => hash !== highest.hash)) {
+      const block = await Promise.any(urls.map((url) => copy.#fetchBlock(url, highest.height))).catch(() => null);
+      if (block?.hash !== highest.hash) throw buildGatewayError("the gateways' checkpoints are not proven to be on one chain, so the operator key may have leaked");
+    }
+    return highest.file;
+  }
+
+  /**
+   * Returns the final block at `height`, by default the gateway's newest, with its `proof`.
+   * @param {string | URL} gatewayUrl
+   * @param {number} [height]
+   */
+  async #fetchBlock(gatewayUrl, height) {
+    const url = buildUrl(gatewayUrl, "/v1/proofs/finality", height && { height });
+    const block = await this.#fetchVerified(gatewayUrl, (proof) => ({ ...this.#callJson("verify_proof", proof), proof }), () => url);
+    if (height && block.height !== height) throw buildGatewayError(`proof is of height ${block.height}, expected ${height}`);
+    return block;
+  }
+
+  /**
+   * Freezes the client if `otherUrl` proves another chain than its own, which is from `gatewayUrl`. It is internal to the package.
+   * @param {string | URL} gatewayUrl
+   * @param {string | URL} otherUrl
+   */
+  async compareGateways(gatewayUrl, otherUrl) {
+    const [state, { finalized_height: height }] = [this.getState(), this.getStatus()];
+    const block = (await this.#fetchBlock(otherUrl, height).catch(ignoreAbsence)) ?? (await this.#fetchBlock(otherUrl));
+    // A concurrent call can have advanced the client beyond that block.
+    if (block.height >= height) this.#callWithState(state, () => this.#callJson("verify_proof", block.proof));
+    else this.#callJson("compare_proofs", [...block.proof, ...(await this.#fetchBlock(gatewayUrl, block.height)).proof]);
   }
 
   #fetchCheckpointFile(gatewayUrl) {
@@ -493,6 +548,15 @@ export class LightClient {
     const isKnown = () => this.#callJson("list_assets").includes(code);
     if (!isKnown()) await this.fetchGovernance(gatewayUrl);
     if (!isKnown()) throw buildGatewayError(`the governance proof lacks the asset ${code}`);
+  }
+
+  /**
+   * Returns whether the gateway's clock, as of its latest response, agrees with the local one. It is internal to the package.
+   * @param {string | URL} gatewayUrl
+   */
+  confirmsLocalClock(gatewayUrl) {
+    const remoteTimeMs = remoteClockOffsetsMs.get(splitCredentials(gatewayUrl).publicUrl.origin) + performance.now();
+    return Math.abs(remoteTimeMs - Date.now()) <= MAX_CLOCK_DIFFERENCE_MS;
   }
 
   describeQuote(quote) {

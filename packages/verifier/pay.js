@@ -44,7 +44,6 @@ const estimateTimeMs = (client) => Math.max(Date.now(), client.getStatus().final
 
 /** Returns the present time, and the sender's account and the assets from blocks that publish every fee that can apply for `validityMs`. */
 async function fetchTerms(client, gatewayUrl, sender, validityMs) {
-  await client.startFromCheckpoint(gatewayUrl);
   const accountBlock = await client.fetchAccount(gatewayUrl, sender);
   // Protocol version 1 has only the assets and the fees of its genesis document.
   const block = client.getStatus().protocol_version >= 2 ? await client.fetchGovernance(gatewayUrl) : accountBlock;
@@ -96,7 +95,8 @@ function buildKeyFields(client, { idempotencyKey, deadlineMs }, validUntilMs) {
 function requestTerms(client, gatewayUrls, signer, validityMs) {
   if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
   const sender = client.formatAddress(signer.publicKey);
-  return tryGateways(client, gatewayUrls, (gatewayUrl) => fetchTerms(client, gatewayUrl, sender, validityMs), TERMS_TIMEOUT_MS);
+  const request = (gatewayUrl) => client.startFromCheckpoint(gatewayUrl, gatewayUrls).then(() => fetchTerms(client, gatewayUrl, sender, validityMs));
+  return tryGateways(client, gatewayUrls, request, TERMS_TIMEOUT_MS);
 }
 
 /**

@@ -63,7 +63,7 @@ export async function tryGateways(client, gatewayUrls, request, timeoutMs = 0) {
  * @param {LightClient} client
  * @param {(string | URL)[]} gatewayUrls
  */
-export const fetchAssets = (client, gatewayUrls) => tryGateways(client, gatewayUrls, (url) => client.startFromCheckpoint(url).then(() => client.fetchGovernance(url)));
+export const fetchAssets = (client, gatewayUrls) => tryGateways(client, gatewayUrls, (url) => client.startFromCheckpoint(url, gatewayUrls).then(() => client.fetchGovernance(url)));
 
 /** The search in one stream: a lane or, without `lane`, an account's outgoing receipts. */
 export class ReceiptSearch {

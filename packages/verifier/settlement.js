@@ -55,13 +55,13 @@ function createSettlement(client, gatewayUrls, payments, onError) {
 }
 
 /**
- * Gives `client` what it needs to verify the receipts of `payment`, and to compare them.
- * @param {import("./index.js").LightClient} client
+ * Gives the client what it needs to verify the receipts of `payment`, and to compare them.
+ * @param {Settlement} settlement
  * @param {string | URL} gatewayUrl
  * @param {SignedPayment} payment
  */
-async function prepareClient(client, gatewayUrl, { keyedTransfer }) {
-  await client.startFromCheckpoint(gatewayUrl);
+async function prepareClient({ client, gatewayUrls }, gatewayUrl, { keyedTransfer }) {
+  await client.startFromCheckpoint(gatewayUrl, gatewayUrls);
   if (keyedTransfer) await client.learnAsset(gatewayUrl, keyedTransfer.amount.asset);
 }
 
@@ -75,7 +75,7 @@ function searchKey(settlement, payment, lookUpOtherKeys) {
   const { client } = settlement;
   const { finalized_height: height, finalized_timestamp_ms: timeMs, slot_duration_ms: slotDurationMs } = client.getStatus();
   const request = async (gatewayUrl, onDenial) => {
-    await prepareClient(client, gatewayUrl, payment);
+    await prepareClient(settlement, gatewayUrl, payment);
     const receipt = await client.fetchKeyReceipt(gatewayUrl, payment.id, { onDenial });
     await lookUpOtherKeys?.(gatewayUrl);
     return receipt;
@@ -129,7 +129,7 @@ async function fetchOwnReceipt(client, gatewayUrl, { id, keyedTransfer }, keyRec
  */
 async function pollGateway(settlement, gateway, attempt) {
   const [{ client, gatewayUrls, reportError }, { payment }] = [settlement, attempt];
-  await prepareClient(client, gateway.url, payment);
+  await prepareClient(settlement, gateway.url, payment);
   let keyReceipt, refusal;
   if (!attempt.isKeyChecked && Date.now() <= payment.validUntilMs) {
     keyReceipt = await (attempt.keySearch ??= searchKey(settlement, payment));
@@ -237,13 +237,13 @@ async function selectUnusedKeys(settlement, payments) {
 
 /**
  * Submits the open payments, and reads the sender's receipts while they settle some. Progress extends `turn.deadline`.
- * @param {import("./index.js").LightClient} client
+ * @param {Settlement} settlement
  * @param {string | URL} gatewayUrl
  * @param {Batch} batch
  * @param {{ deadline: number }} turn
  */
-async function followPayments(client, gatewayUrl, batch, turn) {
-  await client.startFromCheckpoint(gatewayUrl);
+async function followPayments({ client, gatewayUrls }, gatewayUrl, batch, turn) {
+  await client.startFromCheckpoint(gatewayUrl, gatewayUrls);
   const { address, openPayments, receipts } = batch;
   const [queue, acceptedIds] = [[...openPayments.values()].filter(({ validUntilMs }) => Date.now() <= validUntilMs), new Set()];
   while (queue.length + acceptedIds.size > 0 && openPayments.size > 0 && performance.now() < turn.deadline) {
@@ -273,11 +273,11 @@ async function followPayments(client, gatewayUrl, batch, turn) {
  * @param {Settlement} settlement
  * @param {Batch} batch
  */
-async function settleBatch({ client, gatewayUrls, reportError }, batch) {
-  const turns = [];
+async function settleBatch(settlement, batch) {
+  const [{ client, gatewayUrls, reportError }, turns] = [settlement, []];
   for (let index = 0, idleTurnCount = 0; batch.openPayments.size > 0 && idleTurnCount < gatewayUrls.length; index += 1) {
     const [turn, settledCount] = [{ deadline: performance.now() + PROGRESS_TIMEOUT_MS }, batch.receipts.size];
-    turns.push(followPayments(client, gatewayUrls[index % gatewayUrls.length], batch, turn).catch(reportError));
+    turns.push(followPayments(settlement, gatewayUrls[index % gatewayUrls.length], batch, turn).catch(reportError));
     const completion = Promise.allSettled([turns.at(-1)]).then(() => (turn.deadline = -Infinity));
     while (performance.now() < turn.deadline) await Promise.race([completion, sleep(POLL_INTERVAL_MS)]);
     idleTurnCount = batch.receipts.size > settledCount ? 0 : idleTurnCount + 1;

@@ -1,5 +1,6 @@
 // Follows a lane across gateways. watch.d.ts documents it.
 import { readLocalTime } from "./clock.js";
+import { GatewayComparison } from "./comparison.js";
 import { VerifierError, applyRule, loadModule } from "./index.js";
 import { PositionCheck } from "./position.js";
 import { ReceiptSearch, isGatewayError, sleep } from "./search.js";
@@ -31,6 +32,7 @@ class Watcher {
   #turnIndex = 0;
   #isAuditDue;
   #gapSearch;
+  #comparison;
   #positionCheck;
   #provenCount;
   /** The search for the payments of gaps that runs in the background. It gets `page` or `error` when it ends. */
@@ -43,6 +45,7 @@ class Watcher {
     [this.#client, this.#gatewayUrls, this.#lane] = [client, gatewayUrls, { address, lane }];
     [this.#maxAgeMs, this.#position] = [maxAgeMs, { fromSequence, gaps }];
     this.#gapSearch = new ReceiptSearch(client, gatewayUrls, this.#lane);
+    this.#comparison = new GatewayComparison(client, gatewayUrls);
     this.#start = { finalizedTimeMs: client.getStatus().finalized_timestamp_ms, monotonicMs: readLocalTime().monotonicMs };
   }
 
@@ -75,7 +78,7 @@ class Watcher {
 
   /** Yields the payments that `gatewayUrl` serves, and an empty update after each audit, until the gateway fails. */
   async *#followGateway(gatewayUrl) {
-    await this.#client.startFromCheckpoint(gatewayUrl);
+    await this.#client.startFromCheckpoint(gatewayUrl, this.#gatewayUrls);
     for (let auditTimeMs = 0; ; ) {
       const hasFilledGap = yield* this.#fillGap();
       const fromSequence = this.#position.fromSequence;
@@ -92,7 +95,9 @@ class Watcher {
   /** Yields the next page of payments, and returns its length. */
   async *#readPage(gatewayUrl) {
     const payments = await this.#fetchPayments(gatewayUrl, this.#position.fromSequence);
-    if (payments.length > 0) yield this.#recordPayments(this.#position.fromSequence, payments);
+    if (payments.length === 0) return 0;
+    await this.#comparison.checkChain(gatewayUrl);
+    yield this.#recordPayments(this.#position.fromSequence, payments);
     return payments.length;
   }
 
@@ -113,7 +118,8 @@ class Watcher {
     if (status === "withheld") throw buildError(`gateway withheld or delayed payments ${this.#position.fromSequence} to ${counter}`);
     this.#startGapSearch();
     const isStale = ageMs > this.#maxAgeMs;
-    const audit = { height, timestampMs, arrivalTimeMs, localTimeMs, outgoingSequence: account.outgoing_sequence, isStale };
+    const isClockConfirmed = this.#gatewayUrls.some((url) => this.#client.confirmsLocalClock(url));
+    const audit = { height, timestampMs, arrivalTimeMs, localTimeMs, outgoingSequence: account.outgoing_sequence, isStale, isClockConfirmed };
     // An old block still proves the lane up to its own time.
     if (isStale) throw Object.assign(buildError(`gateway's finalized block is ${ageMs} ms old`), { audit });
     yield { ...this.#buildUpdate([]), audit };

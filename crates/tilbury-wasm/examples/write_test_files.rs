@@ -93,6 +93,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let rival_proof = later_chain.prove_finality(Height(PAYMENT_HEIGHT.0 + 3));
     later_client.verify_finality(&rival_proof, now_ms)?;
     let (new_asset_page, governance_proof) = prove_new_asset(chain.clone())?;
+    fork.extend_to(Height(PAYMENT_HEIGHT.0 + 5));
+    let (mut fork_client, fork_head) = (chain.create_client(), fork.prove_finality(Height(PAYMENT_HEIGHT.0 + 4)));
+    fork_client.verify_page(&CatchUpPlanner::new(parameters).plan_page(&fork, Term(0), &fork_head)?, now_ms)?;
     let addresses = serde_json::json!({ "merchant": MERCHANT, "operator": operator_key.get_address() });
     for (name, content) in [
         ("genesis.json", serde_json::to_vec(chain.get_genesis())?),
@@ -109,6 +112,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("governance-proof", encode(&governance_proof)),
         ("proof-without-new-asset", encode(&Proof::Finality(rival_proof))),
         ("later-checkpoint-file", later_client.export_checkpoint(&operator_key, now_ms)?.to_bytes()),
+        ("fork-checkpoint-file", fork_client.export_checkpoint(&operator_key, now_ms)?.to_bytes()),
+        ("head-proof", encode(&Proof::Finality(head.clone()))),
         ("later-proof", encode(&Proof::Finality(later_chain.prove_finality(PAYMENT_HEIGHT.next())))),
         ("failure-proof", encode(&Proof::Payment(failure.clone()))),
         ("failure-message", encode(&ServerMessage::Payment(failure))),

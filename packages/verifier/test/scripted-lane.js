@@ -8,6 +8,7 @@ import { Till } from "@tilbury/verifier/till";
  * @property {boolean} [isDown]
  * @property {number} [delayMs] The time of each answer.
  * @property {number} [lagMs] The age of its finalized block, beyond the usual.
+ * @property {boolean} [sendsDate] The client sees its `Date` header.
  * @property {number} [pageLength]
  * @property {number[]} [missingIncoming]
  * @property {number[]} [missingOutgoing]
@@ -39,6 +40,8 @@ function createClient(lane) {
     getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: lane.chainSlotDurationMs, is_frozen: lane.isFrozen }),
     getState: () => new Uint8Array(),
     startFromCheckpoint: async () => {},
+    compareGateways: async () => {},
+    confirmsLocalClock: ({ sendsDate = false }) => sendsDate && lane.clockErrorMs === 0,
     fetchGovernance: answer(() => ({ governance: { assets: [...JSON.parse(genesis).assets, { code: "EUR", decimals: 2 }] } })),
     fetchAccount: answer(({ lagMs = 0 }) => {
       const slotStartMs = lane.timeMs - (lane.timeMs % (lane.slotDurationMs ?? 1));

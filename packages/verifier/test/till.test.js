@@ -50,6 +50,13 @@ test("an invoice expires on a till whose clock is an hour ahead, and a suspensio
   assert.ok((await measureLifetime(till, lane)) >= 60);
 });
 
+test("the only gateway's lag is not taken for a clock that is ahead, if it has the same time", async (context) => {
+  const { lane, startTill, advanceTime } = createLane(context);
+  const till = startTill([{ lagMs: 30_000, sendsDate: true }]);
+  await advanceTime(20_000);
+  assert.equal(await measureLifetime(till, lane), 60);
+});
+
 test("neither a lagging gateway nor a stall shortens an invoice", async (context) => {
   const { lane, startTill, advanceTime } = createLane(context);
   const stalledGateway = {};

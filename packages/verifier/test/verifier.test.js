@@ -335,3 +335,35 @@ test("the terminal example exits if it cannot print a payment", { timeout: 60_00
   assert.match(message, /cannot print payments 1 to 2/);
   assert.equal(exitCode, 1);
 });
+
+test("a gateway's Date header confirms only a correct clock", async (context) => {
+  const [client, gatewayUrl, { now }] = [await LightClient.create({ genesis }), await startGateway(context, getHonestBody), Date];
+  await client.fetchAccount(gatewayUrl, merchant);
+  assert.ok(client.confirmsLocalClock(gatewayUrl));
+  context.mock.method(Date, "now", () => now() + 10_000);
+  assert.ok(!client.confirmsLocalClock(gatewayUrl));
+});
+
+test("adopts the highest checkpoint only if it follows from that of the other gateway", async (context) => {
+  const serveFile = (name) => startGateway(context, ({ pathname }) => readTestFile(pathname.startsWith("/v1/checkpoints/") ? name : "proof-without-new-asset"));
+  const [lowerUrl, higherUrl, forkUrl] = await Promise.all(["checkpoint-file", "later-checkpoint-file", "fork-checkpoint-file"].map(serveFile));
+  const client = await LightClient.create({ genesis, operatorKey: operator });
+  await assert.rejects(client.fetchCheckpoint(forkUrl, [lowerUrl]), /may have leaked/);
+  assert.equal((await client.fetchCheckpoint(lowerUrl, [higherUrl])).finalized_height, HEAD_HEIGHT + 3);
+});
+
+test("yields no payment of a chain that another gateway contradicts, also with a shorter one", async (context) => {
+  // No comparison times out.
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const forkUrl = await startGateway(context, ({ searchParams }, _, response) => {
+    if (Number(searchParams.get("height")) <= HEAD_HEIGHT) return readTestFile("conflicting-proof");
+    response.statusCode = 404;
+    return JSON.stringify({ code: "not_final" });
+  });
+  const gatewayUrl = await startGateway(context, (url) => (url.pathname === "/v1/proofs/finality" ? readTestFile("head-proof") : getHonestBody(url)));
+  for (const name of ["head-proof", "proof-without-new-asset"]) {
+    const client = await createCurrentClient();
+    client.verifyProof(readTestFile(name));
+    await assert.rejects(watchPayments(client, [gatewayUrl, forkUrl], { address: merchant, lane: 0 }).next(), /conflicts with/);
+  }
+});
