@@ -4,6 +4,7 @@ import { createErrorReporter, fetchAssets, sleep } from "./search.js";
 /** @typedef {import("./index.js").LightClient} LightClient */
 
 const POLL_INTERVAL_MS = 100;
+const MS_PER_SECOND = 1_000;
 /** Number of requests for the receipt per request for the state. */
 const POLLS_PER_STATE_PROOF = 10;
 /** Time after a request's expiry for which gateways are asked for a proof of its outcome. */
@@ -40,14 +41,22 @@ export async function waitForHold(client, gatewayUrls, request, clock, { signal,
     const chainTimeMs = clock.estimateTimeMs();
     return { chainTimeMs, sinceMs: Math.max(finalizedTimeMs + 1, chainTimeMs - Math.ceil(performance.now() - startTimeMs) - slotDurationMs) };
   };
-  const { expiresMs } = await reviewHoldRequest(client, gatewayUrls, request);
+  const { expiresMs, transfer } = await reviewHoldRequest(client, gatewayUrls, request);
   let deadline = performance.now() + Math.max(expiresMs - Date.now(), 0) + PROOF_TIMEOUT_MS;
   const reportError = createErrorReporter(onError);
+  const denyingUrls = new Set();
   const pollGateway = async (gatewayUrl) => {
+    let blockTimeMs = 0;
+    // A restricted gateway does not prove that a hold is not open. Its refusal counts once it has proven a block after the request's expiry.
+    const recordRefusal = async (error) => {
+      if (error.code !== "forbidden") throw error;
+      if (blockTimeMs >= expiresMs + MS_PER_SECOND && denyingUrls.add(gatewayUrl).size === new Set(gatewayUrls).size) return { status: "expired" };
+      blockTimeMs = (await client.fetchAccount(gatewayUrl, transfer.recipient)).timestamp_ms;
+    };
     for (let index = 1; performance.now() < deadline; index += 1) {
       signal?.throwIfAborted();
       const options = { isStateProof: index % POLLS_PER_STATE_PROOF === 0, ...buildTimeLimits() };
-      const outcome = await client.fetchHoldOutcome(gatewayUrl, request, options).catch(reportError);
+      const outcome = await client.fetchHoldOutcome(gatewayUrl, request, options).catch(recordRefusal).catch(reportError);
       if (outcome) return outcome;
       await sleep(POLL_INTERVAL_MS);
     }

@@ -559,6 +559,26 @@ export class LightClient {
     return Math.abs(remoteTimeMs - Date.now()) <= MAX_CLOCK_DIFFERENCE_MS;
   }
 
+  /**
+   * Sends a till's position, and returns the gateway's reply. It is internal to the package.
+   * @param {string | URL} gatewayUrl
+   * @param {import("./rollback.js").PublishedPosition & { address: string, lane: number }} position
+   */
+  sendPosition(gatewayUrl, position) {
+    const requestBody = new Uint8Array(this.#callWithFields("describe_position", position).body);
+    return fetchBytes(buildUrl(gatewayUrl, "/v1/positions"), MAX_CATCH_UP_PAGE_SIZE, { requestBody });
+  }
+
+  /**
+   * Returns the position in `reply` if it proves that another copy of the till has acted, or `null`. It is internal to the package.
+   * @param {import("./rollback.js").PublishedPosition & { address: string, lane: number }} position
+   * @param {Uint8Array} reply
+   * @returns {{ counter: number, nextSequence: number } | null}
+   */
+  findLaterPosition(position, reply) {
+    return this.#callWithFields("describe_position", { ...position, reply: [...reply] }).successor;
+  }
+
   describeQuote(quote) {
     return this.#callJson("describe_quote", new TextEncoder().encode(quote));
   }

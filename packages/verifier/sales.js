@@ -4,6 +4,9 @@ import { applyRule } from "./index.js";
 import { countOutgoingReceipts, createRefundSearch, deleteAbandonedRefunds, matchRefunds } from "./refunds.js";
 import { isUnresolved } from "./store.js";
 
+/** The reason for parking a payment on which lost records may have acted. */
+const POSSIBLY_RELEASED_REASON = "possibly_released";
+
 export class InvoiceError extends Error {
   name = "InvoiceError";
 }
@@ -67,6 +70,17 @@ export function recordFreeze(store) {
   Object.assign(store.progress, createRefundSearch());
 }
 
+/**
+ * Newer records have processed the payments below `nextSequence`, and can have settled or cancelled any open invoice.
+ * @param {import("./store.js").TillStore} store
+ * @param {number} nextSequence
+ */
+export function recordRestore({ progress, invoices, payments }, nextSequence) {
+  progress.restoreEndSequence = Math.max(progress.restoreEndSequence ?? 0, nextSequence);
+  for (const invoice of invoices.listRows()) if (invoice.status === "open") invoices.putRow({ ...invoice, firstSequence: 0 });
+  for (const payment of payments.listRows().filter(isUnresolved)) payments.putRow({ ...payment, parkedReason: POSSIBLY_RELEASED_REASON });
+}
+
 const getAssetAmount = ({ asset, amount }) => ({ asset, baseUnits: String(toBaseUnits(amount)) });
 const getLifetime = ({ firstSequence, expiresMs }) => ({ firstSequence, expiresMs });
 
@@ -92,6 +106,10 @@ export function applyPayment(store, { id, sender, purpose, timestamp_ms: timesta
   const incoming = { value: getAssetAmount(payment), timestampMs, hasInvoiceReference, isCapture: purpose === "capture" };
   const phase = invoice?.status === "paid" ? { paid: invoice.sequence } : invoice?.status;
   payment.parkedReason = applyRule("find_parked_reason", incoming, invoice && { price: getAssetAmount(invoice), phase, lifetime: getLifetime(invoice) });
+  const { restoreEndSequence = 0, creationTimeMs = 0 } = store.progress;
+  // No payment from before the records can have a reference that they have generated.
+  const precedesRecords = timestampMs < creationTimeMs && !invoice?.isGenerated && payment.parkedReason === null;
+  if (payment.sequence < restoreEndSequence || precedesRecords) payment.parkedReason = POSSIBLY_RELEASED_REASON;
   if (invoice && payment.parkedReason === null) store.invoices.putRow({ ...invoice, status: "paid", sequence: payment.sequence });
   store.payments.putRow(payment);
   matchRefunds(store, id);

@@ -14,6 +14,8 @@ const MIN_FULL_PAGE_LENGTH = 16;
 /** The codes of a gateway that is starting, was paused or is busy. */
 export const TEMPORARY_CODES = ["no_answer", "not_caught_up", "overloaded", "rate_limited"];
 const ROUND_DELAY_MS = 500;
+/** Time after its failure for which a search asks a gateway only if the others serve nothing. */
+const FAILURE_BACKOFF_MS = 300_000;
 
 /** @param {unknown} error */
 export const isGatewayError = (error) => error instanceof VerifierError && ![null, "import_checkpoint"].includes(error.recovery);
@@ -65,12 +67,30 @@ export async function tryGateways(client, gatewayUrls, request, timeoutMs = 0) {
  */
 export const fetchAssets = (client, gatewayUrls) => tryGateways(client, gatewayUrls, (url) => client.startFromCheckpoint(url, gatewayUrls).then(() => client.fetchGovernance(url)));
 
+/**
+ * Joins adjacent `ranges`, in either order, while one page can cover them.
+ * @param {Range[]} ranges
+ */
+export function mergeShortRanges(ranges) {
+  const mergedRanges = [];
+  for (const [first, last] of ranges) {
+    const [otherFirst, otherLast] = mergedRanges.at(-1) ?? [];
+    const union = [Math.min(first, otherFirst), Math.max(last, otherLast)];
+    const isMergeable = (last + 1 === otherFirst || otherLast + 1 === first) && union[1] - union[0] < MIN_FULL_PAGE_LENGTH;
+    if (isMergeable) mergedRanges.pop();
+    mergedRanges.push(isMergeable ? union : [first, last]);
+  }
+  return mergedRanges;
+}
+
 /** The search in one stream: a lane or, without `lane`, an account's outgoing receipts. */
 export class ReceiptSearch {
   #client;
   #gatewayUrls;
   #stream;
   #gatewayIndex = 0;
+  /** @type {Map<number, number>} By index, the monotonic time until which a gateway is asked last. */
+  #retryTimes = new Map();
 
   /**
    * @param {LightClient} client
@@ -88,17 +108,18 @@ export class ReceiptSearch {
    * @returns {Promise<Page | null>}
    */
   async findPage(ranges, reportError) {
-    let page = null;
-    for (let count = 0; !page && count < this.#gatewayUrls.length; count += 1) {
-      try {
-        page = await this.#searchGateway(this.#gatewayUrls[this.#gatewayIndex % this.#gatewayUrls.length], ranges);
-      } catch (error) {
-        if (!isGatewayError(error)) throw error;
-        reportError?.(error);
-      }
-      if (!page || page.receipts.length < MIN_FULL_PAGE_LENGTH) this.#gatewayIndex += 1;
+    const gatewayCount = this.#gatewayUrls.length;
+    const hasFailed = (index) => performance.now() < (this.#retryTimes.get(index) ?? -Infinity);
+    const indices = this.#gatewayUrls.map((_, offset) => (this.#gatewayIndex + offset) % gatewayCount);
+    for (const index of indices.sort((first, second) => hasFailed(first) - hasFailed(second))) {
+      const page = await this.#searchGateway(this.#gatewayUrls[index], ranges).catch((error) => {
+        createErrorReporter(reportError)(error);
+        this.#retryTimes.set(index, performance.now() + FAILURE_BACKOFF_MS);
+      });
+      this.#gatewayIndex = page?.receipts.length >= MIN_FULL_PAGE_LENGTH ? index : index + 1;
+      if (page) return page;
     }
-    return page;
+    return null;
   }
 
   /**

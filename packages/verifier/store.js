@@ -11,6 +11,9 @@ import { Table } from "./table.js";
  * @property {number} nextOutgoingSequence The first outgoing receipt that no audit has counted.
  * @property {[number, number, number][]} unexaminedRanges The first and last of counted receipts that no gateway has
  *   proven yet, and the latest time that their blocks can have.
+ * @property {import("./rollback.js").PublishedPosition} [published] The first transaction of a process creates it, if it is absent.
+ * @property {number} [creationTimeMs] A payment of an earlier block was final before the first record. Releases up to 0.4.0 stored none.
+ * @property {number} [restoreEndSequence] Lost records have processed the payments below it.
  */
 
 const PROGRESS_KEY = "progress";
@@ -32,8 +35,13 @@ export class TillStore {
   unmatchedRefunds = new Table("id", { paymentId: ({ paymentId }) => paymentId });
   #saveState;
   #saveRecords;
-  /** @type {import("./till.js").StoredRecord[]} The rows of the option `state`, until `saveRecords` has stored them. */
-  #importedRecords = [];
+  /**
+   * The records that the next save must also write: the rows of the option `state`, and those of a rejected save, which can have committed.
+   * @type {import("./till.js").StoredRecord[]}
+   */
+  #unsavedRecords = [];
+  /** Whether the till has started without records and without a state. */
+  isNew;
 
   /**
    * @param {string} identity
@@ -44,6 +52,7 @@ export class TillStore {
     [this.#saveState, this.#saveRecords] = [saveState, saveRecords];
     this.progress = { identity, position: { fromSequence: 1, gaps: [] }, listedSinceMs: 0, ...createRefundSearch() };
     const storedRecords = new Map(records);
+    this.isNew = storedRecords.size === 0 && !state;
     if (storedRecords.size > 0) this.#loadRecords(storedRecords);
     else if (state) this.#importState(migrateState(state));
     if (this.progress.identity !== identity) throw new RangeError(`state is of ${this.progress.identity}, expected ${identity}`);
@@ -65,12 +74,12 @@ export class TillStore {
   #importState(state) {
     this.progress = Object.fromEntries(Object.entries(state).filter(([name]) => !TABLE_NAMES.includes(name)));
     for (const name of TABLE_NAMES) for (const row of state[name]) this[name].commitRow(row);
-    if (this.#saveRecords) this.#importedRecords = formatRecords(this.#mapTables((table) => table.listEntries()));
+    if (this.#saveRecords) this.#unsavedRecords = formatRecords(this.#mapTables((table) => table.listEntries()));
   }
 
-  /** @param {(table: Table<object>) => unknown} getValue */
+  /** @param {(table: Table<object>, name: string) => unknown} getValue */
   #mapTables(getValue) {
-    return Object.fromEntries(TABLE_NAMES.map((name) => [name, getValue(this[name])]));
+    return Object.fromEntries(TABLE_NAMES.map((name) => [name, getValue(this[name], name)]));
   }
 
   /**
@@ -92,9 +101,14 @@ export class TillStore {
       changes = this.#mapTables((table) => table.rollBack());
     }
     const root = { ...progress, ...summary };
-    if (this.#saveRecords) await this.#saveRecords([...new Map([...this.#importedRecords, ...formatRecords(changes), [PROGRESS_KEY, root]])], clientState);
-    else await this.#saveState(root, clientState);
-    [this.progress, this.#importedRecords] = [progress, []];
+    if (this.#saveRecords) {
+      const previousRows = this.#mapTables((table, name) => changes[name].map(([key]) => [key, table.getRow(key)]));
+      this.#unsavedRecords = [...new Map([...this.#unsavedRecords, ...formatRecords(previousRows)])];
+      await this.#saveRecords([...new Map([...this.#unsavedRecords, ...formatRecords(changes), [PROGRESS_KEY, root]])], clientState);
+    } else {
+      await this.#saveState(root, clientState);
+    }
+    [this.progress, this.#unsavedRecords] = [progress, []];
     for (const name of TABLE_NAMES) for (const [key, row] of changes[name]) this[name].commitRow(row, key);
     return result;
   }

@@ -11,7 +11,7 @@ export interface TillOptions {
   genesis: string;
   address: string;
   lane: number;
-  /** Every record that `saveRecords` has stored, in any order. With older ones, the till can release and accept payments again. */
+  /** Every record that `saveRecords` has stored, in any order. The gateways reveal older ones; see "Storage" in the README. */
   records?: Iterable<StoredRecord>;
   /** Stores the changed records and the client's state, atomically and durably. It must not modify the values. It requires `records`. */
   saveRecords?(changedRecords: StoredRecord[], clientState: Uint8Array): void | Promise<void>;
@@ -37,7 +37,7 @@ export interface Payment {
   reference: string | null;
   /** The Unix time of its block. */
   timestampMs: number;
-  /** `null` if it released the goods. */
+  /** `null` if it released the goods. `possibly_released` means that lost records can have acted on it. */
   parkedReason: string | null;
   /** The invoice for which it was accepted. */
   acceptedFor?: string;

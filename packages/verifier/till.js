@@ -1,12 +1,13 @@
 // Runs the sales of one lane. till.d.ts documents it, and docs/checkout.md has the rules.
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
-import { ChainClock } from "./clock.js";
+import { ChainClock, readLocalTime } from "./clock.js";
 import { waitForHold } from "./hold.js";
 import { VerifierError, applyRule, loadModule } from "./index.js";
 import { convertBaseUnits } from "./migrations.js";
 import { examinePage, findUnexaminedRange, isRefundable, pruneRefundSearch, removeExaminedRange, sumRefunds } from "./refunds.js";
+import { PositionPublisher, advancePosition, createPublishedPosition } from "./rollback.js";
 import { InvoiceError, applyAudit, applyPayment, compareSequences, findExpiredInvoices, findInvoice, findOpenInvoice, recordFreeze, selectPayments } from "./sales.js";
-import { ReceiptSearch, isGatewayError, sleep, tryGateways } from "./search.js";
+import { ReceiptSearch, isGatewayError, mergeShortRanges, sleep, tryGateways } from "./search.js";
 import { TillStore } from "./store.js";
 import { watchPayments } from "./watch.js";
 
@@ -19,6 +20,8 @@ const NEWEST_BLOCK_TIMEOUT_MS = 3_000;
 const FIRST_COUNT_TIMEOUT_MS = 5_000;
 /** Two blocks after a final one can have commit certificates, and an audit omits its own block. */
 const SETTLEMENT_BLOCK_COUNT = 3;
+/** Number of slots from the time of a block to its finality. */
+const FINALITY_SLOT_COUNT = 2;
 const DEFAULT_HOLD_REQUEST_LIFETIME_S = 120;
 const POLL_INTERVAL_MS = 25;
 const FROZEN_MESSAGE = "two conflicting proofs have frozen the client";
@@ -46,18 +49,24 @@ export class Till {
   #provenCount = 0;
   /** The monotonic time until which `#provenCount` is awaited. */
   #firstCountDeadline = 0;
+  #publisher;
+  #minCreationTimeMs = 0;
+  #constructionTime = readLocalTime();
 
   constructor(client, options) {
     const { genesis, address, lane } = options;
     [this.#client, this.#lane] = [client, { address: address.toLowerCase(), lane }];
     this.#assets = this.#genesisAssets = JSON.parse(genesis).assets;
     this.#store = new TillStore(`${client.getStatus().chain_id}/${this.#lane.address}/${lane}`, options);
+    this.#publisher = new PositionPublisher(client, () => ({ ...this.#lane, ...this.#store.progress.published }), (change) => this.#changeState(change));
     this.#lastChange = loadModule().then(() => (this.#clock = new ChainClock(client.getStatus().slot_duration_ms)));
   }
 
   /** Runs `change` in a transaction of the store. Changes run one at a time. */
   #changeState(change) {
     const applyChange = () => {
+      this.#store.progress.published ??= createPublishedPosition();
+      if (this.#store.isNew) this.#store.progress.creationTimeMs = this.#estimateCreationTimeMs();
       const value = change(this.#store);
       if (this.#client.getStatus().is_frozen) {
         recordFreeze(this.#store);
@@ -70,20 +79,58 @@ export class Till {
     return result;
   }
 
+  /** Returns the time of the first block that was not final at the construction. Audits and final blocks correct the local clock. */
+  #estimateCreationTimeMs() {
+    const { finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: slotDurationMs } = this.#client.getStatus();
+    const elapsedMs = readLocalTime().monotonicMs - this.#constructionTime.monotonicMs;
+    const timeMs = Math.min(this.#constructionTime.unixMs, this.#clock.estimateTimeMs() - elapsedMs);
+    // The monotonic clock can stop in a suspension, after which a block bounds that time no longer.
+    if (Date.now() - this.#constructionTime.unixMs < elapsedMs + slotDurationMs) this.#minCreationTimeMs = finalizedTimeMs - elapsedMs;
+    return Math.max(timeMs - FINALITY_SLOT_COUNT * slotDurationMs, this.#minCreationTimeMs);
+  }
+
+  /**
+   * Tells the gateways that the till processes `payments`, and learns from them whether its records are restored.
+   * @param {(string | URL)[]} gatewayUrls
+   * @param {import("./index.js").Receipt[]} payments
+   */
+  async #publishPayments(gatewayUrls, payments) {
+    await this.#publisher.checkPosition(gatewayUrls);
+    await this.#changeState((store) => advancePosition(store, { nextSequence: payments.at(-1).transfer.incoming_sequence + 1 }));
+    await this.#publisher.publishPosition(gatewayUrls);
+  }
+
+  /**
+   * Runs `change`, which closes an invoice, and publishes a position, so that a restore of the open invoice is detected.
+   * @param {(store: TillStore) => void} change
+   */
+  async #closeInvoice(change) {
+    await this.#changeState((store) => {
+      change(store);
+      if (this.#publisher.isChecked) advancePosition(store);
+    });
+    // The change is saved, and the next position covers it too.
+    this.#publisher.publishPosition(this.#gatewayUrls ?? []).catch((error) => this.#activeTask.errors.push(error));
+  }
+
   async *followLane(gatewayUrls) {
     const isAuditDue = () => this.#waitingAcceptanceCount > 0 || findExpiredInvoices(this.#store, this.#clock.estimateTimeMs()).length > 0;
     const search = new ReceiptSearch(this.#client, gatewayUrls, { address: this.#lane.address });
     const task = { search, errors: [], isRunning: false, isStopped: false };
     [this.#gatewayUrls, this.#activeTask] = [gatewayUrls, task];
     this.#firstCountDeadline = performance.now() + FIRST_COUNT_TIMEOUT_MS;
+    const startPositionCheck = () => void this.#publisher.checkPosition(gatewayUrls).catch((error) => task.errors.push(error));
     let updateCount = 0;
     try {
       await this.#lastChange;
+      startPositionCheck();
       for await (const update of watchPayments(this.#client, gatewayUrls, { ...this.#lane, ...this.#store.progress.position, isAuditDue })) {
         const { payments, position, provenCount, audit, error } = update;
         [this.#provenCount, updateCount] = [provenCount ?? 0, updateCount + 1];
         // Each update before the first count is the failure of a gateway.
         if (provenCount !== undefined || updateCount === gatewayUrls.length) this.#firstCountDeadline = 0;
+        if (payments.length > 0) await this.#publishPayments(gatewayUrls, payments);
+        else if (!error) startPositionCheck();
         const records = await this.#changeState((store) => {
           if (this.#client.getStatus().is_frozen) throw new VerifierError({ message: FROZEN_MESSAGE, recovery: "import_checkpoint" });
           if (this.#activeTask !== task) throw new Error("a later call of followLane has replaced this one");
@@ -120,7 +167,7 @@ export class Till {
       }
       while (!task.isStopped) {
         // The newest ranges come first, because a new payment waits only for them.
-        const page = await task.search.findPage(this.#store.progress.unexaminedRanges.toReversed(), (error) => task.errors.push(error));
+        const page = await task.search.findPage(mergeShortRanges(this.#store.progress.unexaminedRanges.toReversed()), (error) => task.errors.push(error));
         if (!page || task.isStopped) break;
         await this.#changeState((store) => examinePage(store, page));
       }
@@ -172,7 +219,7 @@ export class Till {
       const expiresMs = expiresInS ? applyRule("compute_expiry", this.#clock.estimateTimeMs(), expiresInS * 1000) : null;
       if (!store.invoices.getRow(terms.reference)) {
         const firstSequence = Math.max(store.progress.position.fromSequence, isGenerated ? this.#provenCount + 1 : 1);
-        store.invoices.putRow({ ...terms, expiresMs, status: "open", firstSequence });
+        store.invoices.putRow({ ...terms, expiresMs, status: "open", firstSequence, isGenerated });
       }
       const invoice = findOpenInvoice(store, reference);
       if (invoice.asset !== terms.asset || invoice.amount !== terms.amount || !invoice.expiresMs !== !expiresMs) {
@@ -185,6 +232,7 @@ export class Till {
   getInvoice(text) {
     const { firstSequence, ...invoice } = findInvoice(this.#store, text);
     const { reference, asset, amount, expiresMs } = invoice;
+    delete invoice.isGenerated;
     const fields = { chain: this.#client.getStatus().chain_id, lane: this.#lane.lane, asset, amount, reference };
     const entries = Object.entries(expiresMs === null ? fields : { ...fields, expires_ms: expiresMs });
     invoice.request = `tilbury:${this.#lane.address}?${entries.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
@@ -219,7 +267,7 @@ export class Till {
   }
 
   async cancelInvoice(reference) {
-    await this.#changeState((store) => {
+    await this.#closeInvoice((store) => {
       if (["cancelled", "expired"].includes(findInvoice(store, reference).status)) return;
       store.invoices.putRow({ ...findOpenInvoice(store, reference), status: "cancelled" });
     });
@@ -239,35 +287,36 @@ export class Till {
     return height;
   }
 
-  /** Returns why a refund of one of `payments` in a block up to `untilMs`, or below `minHeight`, could be unknown. */
-  #findMissingProof(store, payments, untilMs, minHeight) {
-    if (this.#clock.auditRecord.blockTimeMs < untilMs || this.#auditedHeight < minHeight) {
+  /** Returns why a refund of one of `payments` in a block up to `bound.untilMs`, or below `bound.minHeight`, could be unknown. */
+  #findMissingProof(store, payments, bound) {
+    if (this.#clock.auditRecord.blockTimeMs < bound.untilMs || this.#auditedHeight < bound.minHeight) {
       return "followLane has no proof of a block after this call: its gateways fail or lag, or the local clock is ahead";
     }
-    const range = payments.map((payment) => findUnexaminedRange(store, payment)).find(Boolean);
+    // Later audits count only receipts that follow the call, and a busy account always has some.
+    bound.endSequence ??= store.progress.nextOutgoingSequence;
+    const range = payments.map((payment) => findUnexaminedRange(store, payment)).find((it) => it?.[0] < bound.endSequence);
     return range && `no gateway has proven the account's outgoing receipts ${range[0]} to ${range[1]}`;
   }
 
   async acceptPayments(reference, sequences = [], { timeoutMs = ACCEPTANCE_TIMEOUT_MS } = {}) {
     const startTimeMs = performance.now();
     await this.#lastChange;
-    const untilMs = this.#clock.computeLaterBlockTimeMs();
-    let minHeight = 0;
+    const bound = { untilMs: this.#clock.computeLaterBlockTimeMs(), minHeight: Infinity };
     const findRefusal = (store) => {
       this.#checkUnfrozen();
-      return this.#findMissingProof(store, selectPayments(store, reference, sequences), untilMs, minHeight);
+      return this.#findMissingProof(store, selectPayments(store, reference, sequences), bound);
     };
     this.#waitingAcceptanceCount += 1;
     try {
       // It throws for a refusal that no proof can lift.
       findRefusal(this.#store);
       // A local clock that is behind hides the lag of the followed gateway.
-      minHeight = (await this.#fetchNewestHeight(startTimeMs + Math.min(timeoutMs, NEWEST_BLOCK_TIMEOUT_MS))) + SETTLEMENT_BLOCK_COUNT;
+      bound.minHeight = (await this.#fetchNewestHeight(startTimeMs + Math.min(timeoutMs, NEWEST_BLOCK_TIMEOUT_MS))) + SETTLEMENT_BLOCK_COUNT;
       while (findRefusal(this.#store) && performance.now() < startTimeMs + timeoutMs) await sleep(POLL_INTERVAL_MS);
     } finally {
       this.#waitingAcceptanceCount -= 1;
     }
-    await this.#changeState((store) => {
+    await this.#closeInvoice((store) => {
       const refusal = findRefusal(store);
       if (refusal) throw new InvoiceError(`the payments may be refunded: ${refusal}`);
       const [invoice, payments] = [findOpenInvoice(store, reference), selectPayments(store, reference, sequences)];

@@ -5,7 +5,8 @@
  *   terminal run STATE_FILE GATEWAY_URL...
  *
  * Only `init` creates the state file, so a lost file never makes `run` act on old payments again. Payments that no
- * gateway serves become a gap, and are printed when one does.
+ * gateway serves become a gap, and are printed when one does. `run` leaves its position with the gateways, signed with
+ * STATE_FILE.secret, and exits if one of them proves that the state file is an older copy.
  */
 #define _DEFAULT_SOURCE
 #include <curl/curl.h>
@@ -14,6 +15,7 @@
 #include <inttypes.h>
 #include <libgen.h>
 #include <limits.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/file.h>
@@ -23,8 +25,8 @@
 
 #include "tilbury_verifier.h"
 
-enum { PAYMENT_CAPACITY = 16, MAX_STALENESS_MS = 27000 };
-enum { MAX_SEARCH_INTERVAL_MS = 640000, HTTP_STATUS_PRUNED = 410 };
+enum { PAYMENT_CAPACITY = 16, MAX_STALENESS_MS = 27000, POSITION_TIMEOUT_MS = 5000 };
+enum { MAX_SEARCH_INTERVAL_MS = 640000, HTTP_STATUS_PRUNED = 410, HTTP_STATUS_RATE_LIMITED = 429 };
 /* The time for one response, and after which the next gateway continues a catch-up, a backlog or a search. */
 #ifndef GATEWAY_TIMEOUT_MS
 #define GATEWAY_TIMEOUT_MS 30000
@@ -57,6 +59,7 @@ static size_t buffer_size;
 static uint64_t search_time_ms, search_interval_ms;
 static TilburyStartCheck *start_check;
 static bool is_position_proven;
+static TilburySecret secret;
 
 static uint64_t read_clock_ms(clockid_t clock_id) {
     struct timespec now;
@@ -115,6 +118,17 @@ static void save_state(void) {
     if (directory < 0 || fsync(directory) || close(directory)) err(1, "%s", path);
 }
 
+/* Reads the secret, or creates it if is_new or there is none. The next save_state makes its directory entry durable. */
+static void load_secret(bool is_new) {
+    char path[PATH_MAX];
+    int file = open_sibling(".secret", is_new ? O_TRUNC : 0, path);
+    read_file(path);
+    if (buffer_size == sizeof secret) memcpy(&secret, buffer, sizeof secret);
+    else if (getentropy(&secret, sizeof secret) || write(file, &secret, sizeof secret) != sizeof secret)
+        err(1, "%s", path);
+    if (fsync(file) || close(file)) err(1, "%s", path);
+}
+
 /* A frozen state holds the evidence. */
 static void exit_if_unusable(TilburyCode code) {
     if (code != TILBURY_CODE_IMPORT_CHECKPOINT) return;
@@ -159,11 +173,18 @@ static size_t append_response(const char *data, size_t item_size, size_t item_co
     return size;
 }
 
-/* Downloads url to the buffer, and returns the HTTP status. A failure empties the buffer, which the client refuses. */
-static long fetch_url(CURL *curl, const char *url) {
+/* Downloads the formatted URL to the buffer, and returns the HTTP status. A failure empties the buffer, which the
+ * client refuses. */
+__attribute__((format(printf, 2, 3))) static long fetch_url(CURL *curl, const char *format, ...) {
     long http_status = 0;
+    va_list arguments;
+    va_start(arguments, format);
+    /* An access token makes a URL several kilobytes long. libcurl copies it. */
+    int length = vsnprintf((char *)buffer, sizeof buffer, format, arguments);
+    va_end(arguments);
+    if ((size_t)length >= sizeof buffer) errx(1, "a gateway URL exceeds %zu bytes", sizeof buffer);
+    curl_easy_setopt(curl, CURLOPT_URL, (char *)buffer);
     buffer_size = 0;
-    curl_easy_setopt(curl, CURLOPT_URL, url);
     CURLcode code = curl_easy_perform(curl);
     curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &http_status);
     if (code != CURLE_OK) {
@@ -192,11 +213,9 @@ static TilburyCode catch_up(CURL *curl, const char *gateway, bool *is_current) {
     uint64_t deadline_ms = get_uptime_ms() + GATEWAY_TIMEOUT_MS;
     bool is_complete = false;
     while (code == TILBURY_CODE_OK && !is_complete && get_uptime_ms() < deadline_ms) {
-        char url[1024];
         TilburyStatus status = get_status();
-        snprintf(url, sizeof url, "%s/v1/proofs/catch-up?term=%" PRIu64 "&height=%" PRIu64, gateway, status.known_term,
-                 status.finalized.height);
-        fetch_url(curl, url);
+        fetch_url(curl, "%s/v1/proofs/catch-up?term=%" PRIu64 "&height=%" PRIu64, gateway, status.known_term,
+                  status.finalized.height);
         code = tilbury_verify_catch_up_page(client, buffer, buffer_size, get_time_ms(), &is_complete);
     }
     TilburyStatus new_status = get_status();
@@ -207,10 +226,8 @@ static TilburyCode catch_up(CURL *curl, const char *gateway, bool *is_current) {
 
 /* Returns the start of the first range after sequence that the gateway claims to retain, or UINT64_MAX. */
 static uint64_t fetch_retained_sequence(CURL *curl, const char *gateway, uint64_t sequence) {
-    char url[1024];
     uint64_t lowest = UINT64_MAX;
-    snprintf(url, sizeof url, "%s/v1/stream-range?address=%s&lane=0", gateway, progress.address_text);
-    fetch_url(curl, url);
+    fetch_url(curl, "%s/v1/stream-range?address=%s&lane=0", gateway, progress.address_text);
     buffer[MIN(buffer_size, sizeof buffer - 1)] = '\0';
     for (const char *text = (const char *)buffer; (text = strstr(text, FIRST_SEQUENCE_KEY)) != NULL; text++) {
         uint64_t claimed = strtoull(text + strlen(FIRST_SEQUENCE_KEY), NULL, 10);
@@ -221,12 +238,11 @@ static uint64_t fetch_retained_sequence(CURL *curl, const char *gateway, uint64_
 
 /* Downloads the page of payments that starts at sequence, and returns the HTTP status. */
 static long fetch_page(CURL *curl, const char *gateway, uint64_t sequence) {
-    char url[1024];
-    snprintf(url, sizeof url,
-             "%s/v1/proofs/receipts?address=%s&lane=0&from_sequence=%" PRIu64 "&to_sequence=%" PRIu64
-             "&anchor_height=%" PRIu64,
-             gateway, progress.address_text, sequence, sequence + PAYMENT_CAPACITY - 1, get_status().finalized.height);
-    return fetch_url(curl, url);
+    return fetch_url(curl,
+                     "%s/v1/proofs/receipts?address=%s&lane=0&from_sequence=%" PRIu64 "&to_sequence=%" PRIu64
+                     "&anchor_height=%" PRIu64,
+                     gateway, progress.address_text, sequence, sequence + PAYMENT_CAPACITY - 1,
+                     get_status().finalized.height);
 }
 
 static bool has_unused_gap(void) {
@@ -297,9 +313,7 @@ static void search_gaps(CURL *curl, char **gateways, int gateway_count) {
 
 /* Renews the trusting period, and counts the lane's payments below block. */
 static TilburyCode fetch_payment_count(CURL *curl, const char *gateway, uint64_t *payment_count, TilburyBlock *block) {
-    char url[1024];
-    snprintf(url, sizeof url, "%s/v1/proofs/account/%s", gateway, progress.address_text);
-    fetch_url(curl, url);
+    fetch_url(curl, "%s/v1/proofs/account/%s", gateway, progress.address_text);
     TilburyCode code = tilbury_verify_lane(client, buffer, buffer_size, get_time_ms(), &lane, payment_count, block);
     if (code == TILBURY_CODE_OK) save_state();
     return code;
@@ -363,6 +377,39 @@ static TilburyCode audit_gateway(CURL *curl, const char *gateway, bool may_skip,
     return code;
 }
 
+/* Returns a number that rises with each processed payment. */
+static uint64_t compute_position_counter(void) {
+    uint64_t counter = lane.next_sequence;
+    for (const TilburyGap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
+        if (gap->first_sequence != 0) counter -= gap->last_sequence - gap->first_sequence + 1;
+    return counter;
+}
+
+/* Sends the position, and exits if the gateway has a later one. It returns whether the gateway has answered. */
+static bool publish_position(CURL *curl, const char *gateway) {
+    TilburyPosition position;
+    uint64_t later_sequence = 0;
+    check_code(tilbury_sign_position(client, &secret, &lane, compute_position_counter(), &position));
+    struct curl_slist *headers = curl_slist_append(NULL, "Content-Type: application/octet-stream");
+    curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers);
+    curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE, (long)sizeof position.bytes);
+    curl_easy_setopt(curl, CURLOPT_COPYPOSTFIELDS, position.bytes);
+    curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, (long)MIN(POSITION_TIMEOUT_MS, GATEWAY_TIMEOUT_MS));
+    long http_status = fetch_url(curl, "%s/v1/positions", gateway);
+    curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, (long)GATEWAY_TIMEOUT_MS);
+    curl_easy_setopt(curl, CURLOPT_HTTPGET, 1L);
+    curl_easy_setopt(curl, CURLOPT_HTTPHEADER, NULL);
+    curl_slist_free_all(headers);
+    TilburyCode code = tilbury_check_position(client, buffer, buffer_size, &position, &later_sequence);
+    if (later_sequence != 0)
+        errx(1,
+             "%s is an older copy: a newer one has reached payment %" PRIu64
+             ". Run `init` with a new file and FIRST_SEQUENCE %" PRIu64,
+             state_path, later_sequence - 1, later_sequence);
+    /* A gateway of release 0.4.0 lacks the path. */
+    return code == TILBURY_CODE_OK || (http_status / 100 == 4 && http_status != HTTP_STATUS_RATE_LIMITED);
+}
+
 static void run_terminal(char **gateways, int gateway_count) {
     CURL *curl = curl_easy_init();
     if (curl == NULL) errx(1, "cannot initialize libcurl");
@@ -374,12 +421,17 @@ static void run_terminal(char **gateways, int gateway_count) {
     curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, 10L);
     curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 1L);
     curl_easy_setopt(curl, CURLOPT_MAXREDIRS, 5L);
+    curl_easy_setopt(curl, CURLOPT_POSTREDIR, (long)CURL_REDIR_POST_ALL);
     check_code(
         tilbury_create_start_check(client, lane.next_sequence, (uint64_t)gateway_count, get_uptime_ms(), &start_check));
     is_position_proven = lane.next_sequence == 1;
     /* A payment is skipped only after every gateway has failed to serve it. */
-    uint64_t audit_time_ms = 0, failure_count = 0;
+    uint64_t audit_time_ms = 0, failure_count = 0, published_counter = 0;
     for (int index = 0;; nanosleep(&POLL_INTERVAL, NULL)) {
+        /* Only the gateway that the previous process followed has its last position, so the start asks all. */
+        if (published_counter == 0)
+            for (int other_index = 0; other_index < gateway_count; other_index++)
+                if (publish_position(curl, gateways[other_index])) published_counter = compute_position_counter();
         bool is_current = true, may_skip = failure_count >= (uint64_t)gateway_count;
         uint64_t sequence = lane.next_sequence;
         TilburyCode code;
@@ -397,6 +449,9 @@ static void run_terminal(char **gateways, int gateway_count) {
         }
         if (code == TILBURY_CODE_CATCH_UP) code = catch_up(curl, gateways[index], &is_current);
         exit_if_unusable(code);
+        if (published_counter != 0 && published_counter != compute_position_counter() &&
+            publish_position(curl, gateways[index]))
+            published_counter = compute_position_counter();
         if (code != TILBURY_CODE_OK || !is_current) {
             const char *cause = is_position_proven ? "it withholds blocks or payments" : "the position is unconfirmed";
             warnx("gateway %d: %s", index, code == TILBURY_CODE_OK ? cause : tilbury_get_error_message());

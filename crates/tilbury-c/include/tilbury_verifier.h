@@ -20,6 +20,16 @@
 #define TILBURY_MAX_REQUEST_SIZE 512
 
 /**
+ * The size of a terminal's secret.
+ */
+#define TILBURY_SECRET_SIZE 32
+
+/**
+ * The size of a signed position.
+ */
+#define TILBURY_POSITION_SIZE 154
+
+/**
  * Maximum size of any input. No answer of a gateway is larger.
  */
 #define TILBURY_MAX_INPUT_SIZE 2097152
@@ -335,6 +345,16 @@ typedef struct TilburyHoldVerdict {
 } TilburyHoldVerdict;
 
 /**
+ * Random bytes that a terminal creates with its state, and stores beside it. They control no funds.
+ */
+typedef struct TilburySecret {
+  /**
+   * The bytes.
+   */
+  uint8_t bytes[TILBURY_SECRET_SIZE];
+} TilburySecret;
+
+/**
  * The lane that a terminal watches, and its progress.
  */
 typedef struct TilburyLane {
@@ -351,6 +371,16 @@ typedef struct TilburyLane {
    */
   uint64_t next_sequence;
 } TilburyLane;
+
+/**
+ * The body of `POST /v1/positions`.
+ */
+typedef struct TilburyPosition {
+  /**
+   * The encoding.
+   */
+  uint8_t bytes[TILBURY_POSITION_SIZE];
+} TilburyPosition;
 
 /**
  * Payments that exist, and that the terminal has not processed. An unused entry is zero.
@@ -557,6 +587,28 @@ enum TilburyCode tilbury_verify_hold(struct TilburyClient *client,
                                      const struct TilburyHoldTerms *terms,
                                      bool is_state_proof,
                                      struct TilburyHoldVerdict *verdict);
+
+/**
+ * Writes the `position` of `lane`, signed with `secret`. `counter` must rise with each payment that the terminal processes.
+ */
+enum TilburyCode tilbury_sign_position(const struct TilburyClient *client,
+                                       const struct TilburySecret *secret,
+                                       const struct TilburyLane *lane,
+                                       uint64_t counter,
+                                       struct TilburyPosition *position);
+
+/**
+ * Verifies a gateway's answer to `position`, which must be the terminal's latest. If it proves that a newer copy of the state
+ * has existed, it writes that copy's next sequence number to `later_sequence`, and otherwise 0.
+ *
+ * # Safety
+ * `data` must point to `size` bytes.
+ */
+enum TilburyCode tilbury_check_position(const struct TilburyClient *client,
+                                        const uint8_t *data,
+                                        size_t size,
+                                        const struct TilburyPosition *position,
+                                        uint64_t *later_sequence);
 
 /**
  * Records `count` verified payments from `first_sequence` in `lane` and `gaps`. The payments that they pass become a gap.

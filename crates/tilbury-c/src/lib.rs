@@ -8,6 +8,7 @@
 mod boundary;
 mod client;
 mod hold;
+mod position;
 mod terminal;
 mod values;
 mod verification;
@@ -15,6 +16,7 @@ mod verification;
 pub use boundary::{TilburyCode, tilbury_get_error_message};
 pub use client::*;
 pub use hold::*;
+pub use position::*;
 pub use terminal::*;
 pub use values::*;
 pub use verification::*;

@@ -9,6 +9,7 @@
 mod error;
 mod offers;
 mod payment;
+mod position;
 mod rules;
 mod session;
 mod state;

@@ -9,6 +9,7 @@ use tilbury_types::{Address, AssetRecord, Genesis, Proof, decode, encode};
 use crate::error::CallError;
 use crate::offers;
 use crate::payment::{build_payment, format_address};
+use crate::position::describe_position;
 use crate::state::{decode_state, encode_state};
 
 /// A client, and the assets of its genesis document, which give amounts their precision.
@@ -73,6 +74,7 @@ pub(crate) fn call_method(
         b"build_exchange" => offers::build_exchange(chain_id, &session.assets, input)?,
         b"verify_hold" => offers::verify_hold(&mut session.client, &session.assets, input, now_ms)?,
         b"verify_holder" => offers::describe_holder(&mut session.client, input, now_ms)?,
+        b"describe_position" => describe_position(&chain_id, input)?,
         b"list_assets" => session.assets.iter().map(|record| record.code.as_str()).collect(),
         _ => return Err(CallError::from_input("unknown method")),
     };
@@ -179,7 +181,8 @@ impl Session {
     /// Freezes the client if `input` has two finality proofs that conflict. They can be below the finalized header.
     fn compare_proofs(&mut self, input: &[u8], now_ms: u64) -> Result<Value, VerifyError> {
         if let (Proof::Finality(first), Proof::Finality(second)) = decode(input)? {
-            let (first, second) = (self.client.verify_claim(&first, now_ms)?, self.client.verify_claim(&second, now_ms)?);
+            let (first, second) =
+                (self.client.verify_claim(&first, now_ms)?, self.client.verify_claim(&second, now_ms)?);
             self.client.cross_check_claims(&first, &second)?;
         }
         Ok(Value::Null)

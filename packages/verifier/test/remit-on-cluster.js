@@ -36,11 +36,15 @@ async function checkRequestedHold(context) {
   runCommand(`hold capture --key bob.key --hold ${holdId} --amount 1`);
   assert.equal(await client.fetchHoldOutcome(gatewayUrl, request), null);
   assert.equal(await fetchStatus(hold), "ended");
+  // A restricted gateway refuses the proof that a hold is not open.
+  const { fetch: fetchResponse } = globalThis;
+  let answerStateRequest = () => Response.json({ code: "forbidden" }, { status: 403 });
+  context.mock.method(globalThis, "fetch", (url, options) => (url.pathname.includes("/proofs/hold/") ? answerStateRequest() : fetchResponse(url, options)));
+  assert.deepEqual(await till.waitForHold(unanswered.request), { status: "expired" });
   await updates.return();
 
   // A gateway that is cut off from the chain still proves the open hold, to a client with a later block and to one with a later time.
-  const { fetch: fetchResponse } = globalThis;
-  context.mock.method(globalThis, "fetch", (url, options) => (url.pathname.includes("/proofs/hold/") ? new Response(oldProof) : fetchResponse(url, options)));
+  answerStateRequest = () => new Response(oldProof);
   const restartedClient = await LightClient.create({ genesis, state: oldState });
   for (const [verifier, chainTimeMs] of [[client, 0], [restartedClient, Date.now() + 60_000]]) {
     // After a change of the validators, the client refuses the proof.

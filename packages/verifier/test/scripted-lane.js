@@ -40,6 +40,11 @@ function createClient(lane) {
     getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: lane.chainSlotDurationMs, is_frozen: lane.isFrozen }),
     getState: () => new Uint8Array(),
     startFromCheckpoint: async () => {},
+    sendPosition: answer((_, position) => {
+      if (!(lane.positions.get(position.secret)?.counter >= position.counter)) lane.positions.set(position.secret, position);
+      return lane.positions.get(position.secret);
+    }),
+    findLaterPosition: (own, latest) => (latest.counter > own.counter || (latest.counter === own.counter && latest.nonce !== own.nonce) ? latest : null),
     compareGateways: async () => {},
     confirmsLocalClock: ({ sendsDate = false }) => sendsDate && lane.clockErrorMs === 0,
     fetchGovernance: answer(() => ({ governance: { assets: [...JSON.parse(genesis).assets, { code: "EUR", decimals: 2 }] } })),
@@ -72,7 +77,7 @@ function createClient(lane) {
  * @param {number} [jitterSeed]
  */
 export function createLane(context, jitterSeed = 0) {
-  const lane = { timeMs: 1_800_000_000_000, chainSlotDurationMs: SLOT_DURATION_MS, clockErrorMs: 0, suspendedMs: 0, incoming: [], outgoing: [] };
+  const lane = { timeMs: 1_800_000_000_000, chainSlotDurationMs: SLOT_DURATION_MS, clockErrorMs: 0, suspendedMs: 0, incoming: [], outgoing: [], positions: new Map() };
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(Date, "now", () => lane.timeMs + lane.clockErrorMs);
   context.mock.method(performance, "now", () => lane.timeMs - lane.suspendedMs);

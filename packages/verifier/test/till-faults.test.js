@@ -61,3 +61,18 @@ async function runSeed(context, seed) {
 for (let seed = 0; seed < SEED_COUNT; seed += 1) {
   test(`with the faults of seed ${seed}, no payment or refund is lost, and none that is refunded is accepted`, (context) => runSeed(context, seed));
 }
+
+test("a hung spare gateway blocks no acceptance of an account that keeps sending", async (context) => {
+  const { lane, startTill, payInvoice, refundPayment, advanceTime } = createLane(context);
+  const till = startTill([{}, { isDown: true, delayMs: 5_000 }]);
+  await till.openInvoice({ asset: "USD", amount: "5", reference: "A" });
+  payInvoice("A", "6.00");
+  let acceptance;
+  while (lane.outgoing.length < 120) {
+    // Payment 9 does not exist.
+    refundPayment(9, "1.00");
+    await advanceTime(250);
+    if (lane.outgoing.length === 24) acceptance = till.acceptPayments("A").catch((error) => error);
+  }
+  assert.equal((await acceptance).status, "paid");
+});

@@ -15,6 +15,10 @@ function createDatabase() {
       if (value === null) database.values.delete(key);
       else database.values.set(key, JSON.stringify(value));
     }
+    if (records.some(([key]) => key === database.unacknowledgedKey)) {
+      database.unacknowledgedKey = null;
+      throw new Error("connection terminated during COMMIT");
+    }
   };
   const openStorage = () => ({ records: [...database.values].reverse().map(([key, text]) => [key, JSON.parse(text)]), saveRecords });
   return Object.assign(database, { openStorage });
@@ -82,4 +86,39 @@ test("a state of release e9de842 keeps its invoices, totals, gap and unmatched r
   assert.deepEqual([statuses, till.computeTotals(), till.listGaps()], [["paid", "cancelled", "expired", "unknown"], totals, [[1, 1]]]);
   assert.deepEqual(till.getInvoice("open").parkedPayments.map(({ amount }) => amount), ["7.00"]);
   assert.ok(database.values.has("unmatchedRefunds/refund"));
+});
+
+test("a save that commits and then rejects leaves records from which the till starts", async (context) => {
+  const [{ startTill, payInvoice, advanceTime }, database, errors] = [createLane(context), createDatabase(), []];
+  await openInvoice(startTill([{}], undefined, (error) => errors.push(error.message), database.openStorage()), "A");
+  database.unacknowledgedKey = "payments/1";
+  await advanceTime(1_000);
+  payInvoice("A", "5.00");
+  await advanceTime(2_000);
+  const till = startTill([{}], undefined, undefined, database.openStorage());
+  await advanceTime(2_000);
+  assert.deepEqual([errors, till.getInvoice("A").status], [["connection terminated during COMMIT"], "paid"]);
+});
+
+test("restored or lost records release no payment again, and none for a cancelled invoice", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime }, gateway] = [createLane(context), {}];
+  const till = startTill([gateway]);
+  await Promise.all([openInvoice(till, "A"), openInvoice(till, "B")]);
+  const backup = lane.savedState;
+  await advanceTime(1_000);
+  payInvoice("A", "5.00");
+  await advanceTime(2_000);
+  await till.cancelInvoice("B");
+  await advanceTime(1_000);
+  assert.equal(till.getInvoice("A").status, "paid");
+  gateway.isDown = true;
+
+  const tills = [startTill([{}], backup), startTill([{}])];
+  await openInvoice(tills[1], "A");
+  await advanceTime(2_000);
+  for (const restartedTill of tills) await openInvoice(restartedTill, "C");
+  for (const reference of ["B", "C"]) payInvoice(reference, "5.00");
+  await advanceTime(2_000);
+  const listReleased = (it) => it.listPayments().filter(({ parkedReason }) => parkedReason === null).map(({ reference }) => reference);
+  assert.deepEqual(tills.map(listReleased), [["C"], ["C"]]);
 });
