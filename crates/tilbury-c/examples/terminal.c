@@ -474,6 +474,7 @@ int main(int argc, char **argv) {
     if (flock(open_sibling(".lock", 0, lock_path), LOCK_EX | LOCK_NB)) err(1, "%s is in use", state_path);
     if (is_init) create_state(argv[3], argv[4], argv[5], argv[6]);
     else load_state();
+    load_secret(is_init);
     if (is_import && argc == 5) {
         TilburyAddress operator_key;
         check_code(tilbury_parse_address(argv[4], &operator_key));
