@@ -26,6 +26,8 @@ pub struct Config {
     /// The monotonic time since which this process has locked the signer file, if that precedes the engine's start.
     /// No earlier process has signed since then, so the wait at start counts from it.
     pub signer_locked_at_us: Option<u64>,
+    /// Decides whether the node may continue from an old final block.
+    pub restart_evidence: RestartEvidence,
     /// Random bytes that differ at every start. Fence nonces and the order of peers derive from them.
     pub random_seed: [u8; 32],
     /// Signs, aggregates and verifies.
@@ -41,10 +43,20 @@ impl Config {
             vote_key,
             retired_vote_keys: Vec::new(),
             signer_locked_at_us: None,
+            restart_evidence: RestartEvidence::default(),
             random_seed,
             signature_scheme: Arc::new(BlsScheme),
         }
     }
+}
+
+/// What a validator's files show about the time before its start, as Unix times.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RestartEvidence {
+    /// When the node first found that its signer directory is a copy, which can be older than the original.
+    pub copy_time_ms: Option<u64>,
+    /// When the operator confirmed the chain's last final block.
+    pub confirmation_time_ms: Option<u64>,
 }
 
 /// What the driver read from disk at start.

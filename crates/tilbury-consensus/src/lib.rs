@@ -44,6 +44,7 @@ pub use engine::Consensus;
 pub use interface::*;
 pub use message::*;
 pub use migrations::{UpgradeError, Version1SignerState};
+pub use peers::MAX_RESTART_DURATION_MS;
 pub use quorum::*;
 pub use record::StateRecord;
 pub use recovery::*;

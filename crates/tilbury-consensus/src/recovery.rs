@@ -79,7 +79,8 @@ pub enum RecoveryObstacle {
     /// The node's round is below the finalized block or below the key's watermark, so the key could sign nothing.
     #[error(
         "no connected node holds a certificate that ends round {} of term {}, so the rounds cannot continue; start \
-         every validator and gateway that has its data",
+         every validator and gateway that has its data. If all of those run, pass --final-block with the last final \
+         block of the highest one",
         .0.round, .0.term
     )]
     MissingCertificate(RoundId),

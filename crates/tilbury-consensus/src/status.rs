@@ -61,6 +61,9 @@ pub struct Status {
     pub is_suspended: bool,
     /// Whether the round watermark is above `round`, so that the node signs in no round until it has a later certificate.
     pub is_behind_watermark: bool,
+    /// Whether only the age of the final block, or a copied signer directory, prolongs the wait at start. The node then
+    /// needs every seat, or its operator's confirmation.
+    pub needs_confirmation: bool,
     /// The first term in which a fenced node signs again. `None` until its nonce is final.
     pub fence_end_term: Option<Term>,
     /// Stake of the seats of `term` that are neither silent nor suspended and follow the rounds, this node included.

@@ -5,6 +5,7 @@
 #![forbid(unsafe_code)]
 
 mod directory;
+mod identity;
 mod lock;
 mod lock_holders;
 mod lock_wait;
@@ -12,6 +13,7 @@ mod rewrite;
 mod write;
 
 pub use directory::{create_directory, sync_parent};
+pub use identity::{read_creation_time, read_file_id};
 pub use lock::{FileLock, get_lock_path};
 pub use lock_holders::LockedFile;
 pub use lock_wait::{set_lock_timeout, wait_for_lock_retry};

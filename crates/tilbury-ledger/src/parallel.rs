@@ -7,7 +7,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Number of transactions or accounts from which a job runs on the worker threads.
 const MIN_PARALLEL_WORK_COUNT: usize = 8192;
-/// Number of accounts or entries from which [`map_reading_tasks`] starts threads of its own.
+/// Number of accounts or entries from which [`map_reading_tasks`] starts two threads per core.
 const MIN_READING_POOL_WORK_COUNT: usize = 1 << 22;
 /// Maximum number of worker threads.
 const MAX_THREAD_COUNT: usize = 8;
@@ -44,14 +44,16 @@ pub(crate) fn map_tasks<T: Send, U: Send>(
     map_on_pool(find_pool(work_count), tasks, run_task)
 }
 
-/// As [`map_tasks`], for tasks that read from the disk. A large job gets more threads than cores, so that some compute while others wait.
+/// As [`map_tasks`], for tasks that read chunks. They get threads of their own, because a read can wait for a download
+/// whose verification needs the worker threads. A large job gets more than cores, so that some compute while others wait.
 pub(crate) fn map_reading_tasks<T: Send, U: Send>(
     tasks: impl IntoIterator<Item = T>,
     work_count: usize,
     run_task: impl Fn(T) -> U + Send + Sync,
 ) -> Vec<U> {
-    let pool = (work_count >= MIN_READING_POOL_WORK_COUNT).then(|| build_pool("ledger-load", 2)).flatten();
-    map_on_pool(pool.as_ref().or_else(|| find_pool(work_count)), tasks, run_task)
+    let threads_per_core = if work_count >= MIN_READING_POOL_WORK_COUNT { 2 } else { 1 };
+    let pool = (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| build_pool("ledger-load", threads_per_core)).flatten();
+    map_on_pool(pool.as_ref(), tasks, run_task)
 }
 
 fn map_on_pool<T: Send, U: Send>(
@@ -87,6 +89,13 @@ mod tests {
     #[test]
     fn large_job_keeps_the_order_of_its_tasks() {
         assert_eq!(map_tasks(0..4, MIN_PARALLEL_WORK_COUNT, |task| 2 * task), [0, 2, 4, 6]);
+    }
+
+    #[test]
+    fn reading_tasks_occupy_no_worker_thread() {
+        let is_worker_thread = |()| THREAD_POOL.as_ref().unwrap().current_thread_index().is_some();
+        assert_eq!(map_tasks([()], MIN_PARALLEL_WORK_COUNT, is_worker_thread), [true]);
+        assert_eq!(map_reading_tasks([()], MIN_PARALLEL_WORK_COUNT, is_worker_thread), [false]);
     }
 
     #[test]

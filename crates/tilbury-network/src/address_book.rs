@@ -11,7 +11,8 @@ use tokio::time::Instant;
 
 use crate::address::Resolution;
 use crate::limits::{
-    MAX_ADDRESS_LENGTH, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_LEARNED_DIAL_COUNT, MAX_LEARNED_ENDPOINT_COUNT,
+    HANDSHAKE_TIMEOUT, MAX_ADDRESS_LENGTH, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_HANDSHAKE_TIMEOUT, MAX_LEARNED_DIAL_COUNT,
+    MAX_LEARNED_ENDPOINT_COUNT,
 };
 
 /// A learned endpoint is removed when no peer has listed it for this long.
@@ -38,6 +39,8 @@ struct Entry {
     /// `None` while a dial is in progress.
     next_dial_time: Option<Instant>,
     failure_count: u32,
+    /// It doubles after each handshake that has exceeded it, because the round trip is unknown.
+    handshake_timeout: Duration,
     resolution: Arc<Resolution>,
 }
 
@@ -52,6 +55,7 @@ impl AddressBook {
             expiry_time: Some(now),
             next_dial_time: Some(now),
             failure_count: 0,
+            handshake_timeout: HANDSHAKE_TIMEOUT,
             resolution: Arc::default(),
         })
     }
@@ -59,6 +63,18 @@ impl AddressBook {
     pub(crate) fn get_resolution(&self, endpoint: &Endpoint) -> Arc<Resolution> {
         let entry = self.entries.get(&(endpoint.network_key, endpoint.address.clone()));
         entry.map(|entry| entry.resolution.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn get_handshake_timeout(&self, endpoint: &Endpoint) -> Duration {
+        let entry = self.entries.get(&(endpoint.network_key, endpoint.address.clone()));
+        entry.map_or(HANDSHAKE_TIMEOUT, |entry| entry.handshake_timeout)
+    }
+
+    pub(crate) fn record_handshake(&mut self, endpoint: &Endpoint, has_timed_out: bool) {
+        if let Some(entry) = self.entries.get_mut(&(endpoint.network_key, endpoint.address.clone())) {
+            let doubled_timeout = MAX_HANDSHAKE_TIMEOUT.min(2 * entry.handshake_timeout);
+            entry.handshake_timeout = if has_timed_out { doubled_timeout } else { HANDSHAKE_TIMEOUT };
+        }
     }
 
     /// Replaces the seeds and known peers with `endpoints`.

@@ -114,7 +114,7 @@ async fn read_frames(
                 };
                 shared.deliver_message(session, route, frame.payload, permit);
             }
-            FrameKind::Endpoints if now < next_exchange_time => {}
+            FrameKind::Endpoints if now < next_exchange_time || session.restriction.is_some() => {}
             FrameKind::Endpoints => {
                 next_exchange_time = now + ENDPOINT_EXCHANGE_INTERVAL / 2;
                 shared.address_book.lock().learn_endpoints(decode(&frame.payload)?, now);

@@ -129,7 +129,7 @@ async fn dial_session(shared: &Arc<Shared>, endpoint: &Endpoint) -> Result<(), C
     let mut errors = Vec::new();
     loop {
         let address_count = addresses.len();
-        match dial_address(shared, endpoint.network_key, &mut addresses).await {
+        match dial_address(shared, endpoint, &mut addresses).await {
             Err(error) if !error.is_from_expected_peer() => errors.push(error),
             result => return result,
         }
@@ -142,11 +142,14 @@ async fn dial_session(shared: &Arc<Shared>, endpoint: &Endpoint) -> Result<(), C
 /// Offers a session at the first of `addresses` that accepts a connection, and removes that address.
 async fn dial_address(
     shared: &Arc<Shared>,
-    peer: NetworkKey,
+    endpoint: &Endpoint,
     addresses: &mut Vec<SocketAddr>,
 ) -> Result<(), ConnectionError> {
     let sockets = timeout(HANDSHAKE_TIMEOUT, connect_sockets(addresses)).await??;
-    timeout(HANDSHAKE_TIMEOUT, offer_session(shared, peer, sockets)).await?
+    let duration = shared.address_book.lock().get_handshake_timeout(endpoint);
+    let result = timeout(duration, offer_session(shared, endpoint.network_key, sockets)).await;
+    shared.address_book.lock().record_handshake(endpoint, result.is_err());
+    result?
 }
 
 async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, sockets: Vec<TcpStream>) -> Result<(), ConnectionError> {
@@ -175,9 +178,17 @@ async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, sockets: Vec<TcpS
     }
     let stream = &mut streams[Route::Consensus as usize];
     let introduction = read_value::<Reply>(stream).await??.verify(&peer, stream)?;
+    shared.check_fork(&introduction).await?;
     let path = derive_path(stream, &shared.local_key, &peer)?;
     let is_replacement = guard.replaced_session_id.is_some();
-    let parameters = SessionParameters { id: session_id, peer, introduction, path, is_replacement };
+    let parameters = SessionParameters {
+        id: session_id,
+        peer,
+        introduction,
+        path,
+        is_replacement,
+        handshake_duration: Duration::ZERO,
+    };
     start_session(shared, &shared.admit_session(parameters, Role::Dialer)?, streams);
     Ok(())
 }

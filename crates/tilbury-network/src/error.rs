@@ -52,6 +52,8 @@ pub(crate) enum Refusal {
          has loaded lists no such gateway or candidate"
     )]
     NotListed(NetworkKey),
+    #[error("the chain has forked: the two nodes have finalized different blocks at one height")]
+    OtherFork,
 }
 
 /// The reason for which a handshake failed or a session ended.
@@ -75,6 +77,8 @@ pub(crate) enum ConnectionError {
     Unresolved(io::Error),
     #[error("the peer runs a release with another peer protocol")]
     IncompatibleProtocol,
+    #[error("the peer is now listed, so an unrestricted session replaces this one")]
+    RestrictionEnded,
     #[error("timed out")]
     Timeout,
 }

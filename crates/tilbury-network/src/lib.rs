@@ -40,7 +40,7 @@ pub use bytes::Bytes;
 pub use conditions::LinkConditions;
 pub use datagram::monitor::DatagramState;
 pub use error::StartError;
-pub use filter::{HelloCheck, PeerFilter};
+pub use filter::{AttributeCheck, HelloCheck, MessageCheck, PeerFilter};
 pub use message::{Event, Hello, Message, Permit, Receivers};
 pub use metrics::{NetworkMetrics, PeerState, TrafficMetrics};
 pub use network::{Network, NetworkConfig};

@@ -88,3 +88,7 @@ pub const BULK_LIMITS: ConnectionLimits = ConnectionLimits {
 /// The limits of the sync connection.
 pub const SYNC_LIMITS: ConnectionLimits =
     ConnectionLimits { receive_queue_size: 4 * MIB, frames_per_second: 2_000, ..BULK_LIMITS };
+/// Maximum duration of the stages of a handshake that follow the connection. Two round trips of 12 s fit into it.
+pub const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(32);
+/// Maximum length of the attributes in a handshake. Longer ones are ignored.
+pub const MAX_ATTRIBUTES_LENGTH: usize = 1024;

@@ -15,7 +15,7 @@ use crate::connection::start_session;
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::Route;
 use crate::handshake::{Offer, Reply, derive_path, read_value, write_value};
-use crate::limits::{HANDSHAKE_TIMEOUT, MAINTENANCE_INTERVAL, MAX_INBOUND_HANDSHAKE_COUNT};
+use crate::limits::{HANDSHAKE_TIMEOUT, MAINTENANCE_INTERVAL, MAX_HANDSHAKE_TIMEOUT, MAX_INBOUND_HANDSHAKE_COUNT};
 use crate::session::SessionParameters;
 use crate::shared::{Role, Shared};
 use crate::socket::{create_socket, has_spare_descriptors};
@@ -30,6 +30,8 @@ struct OfferedStream {
     peer: NetworkKey,
     offer: Offer,
     stream: Stream,
+    /// The time from the connection to the offer.
+    duration: Duration,
 }
 
 /// The connections of a dial that have arrived so far.
@@ -108,10 +110,10 @@ impl Listener {
         if self.task_handles.len() >= MAX_INBOUND_HANDSHAKE_COUNT {
             self.evict_oldest_handshake();
         }
-        self.task_handles.push_back(self.tasks.spawn(async { timeout(HANDSHAKE_TIMEOUT, task).await? }));
+        self.task_handles.push_back(self.tasks.spawn(async { timeout(MAX_HANDSHAKE_TIMEOUT, task).await? }));
     }
 
-    fn add_stream(&mut self, OfferedStream { peer, offer, stream }: OfferedStream) {
+    fn add_stream(&mut self, OfferedStream { peer, offer, stream, duration }: OfferedStream) {
         let key = (peer, offer.session_id);
         let new_partial =
             || PartialSession { start_time: Instant::now(), streams: Default::default(), consensus_offer: None };
@@ -122,7 +124,7 @@ impl Listener {
         }
         if let Some(offer) = partial.consensus_offer.take_if(|_| partial.streams.iter().all(Option::is_some)) {
             let streams = partial.streams.into_iter().flatten().collect();
-            return self.spawn_handshake(reply_to_offer(self.shared.clone(), peer, offer, streams));
+            return self.spawn_handshake(reply_to_offer(self.shared.clone(), peer, offer, streams, duration));
         }
         if self.partial_sessions.len() >= MAX_INBOUND_HANDSHAKE_COUNT / Route::COUNT {
             let oldest = self.partial_sessions.iter().min_by_key(|(_, partial)| partial.start_time);
@@ -145,13 +147,20 @@ impl Listener {
 }
 
 async fn read_offer(shared: Arc<Shared>, socket: TcpStream) -> TaskResult {
+    let start_time = Instant::now();
     shared.faults.delay_handshake(None).await;
     let (mut stream, peer) = shared.tls.accept(socket).await?;
     let offer = read_value(&mut stream).await?;
-    Ok(Some(OfferedStream { peer, offer, stream }))
+    Ok(Some(OfferedStream { peer, offer, stream, duration: start_time.elapsed() }))
 }
 
-async fn reply_to_offer(shared: Arc<Shared>, peer: NetworkKey, offer: Offer, mut streams: Vec<Stream>) -> TaskResult {
+async fn reply_to_offer(
+    shared: Arc<Shared>,
+    peer: NetworkKey,
+    offer: Offer,
+    mut streams: Vec<Stream>,
+    handshake_duration: Duration,
+) -> TaskResult {
     shared.faults.wait_until_unblocked(&peer).await;
     let stream = &mut streams[Route::Consensus as usize];
     let introduction = offer.introduction.ok_or(ConnectionError::UnboundIntroduction)?.verify(&peer, stream)?;
@@ -160,7 +169,9 @@ async fn reply_to_offer(shared: Arc<Shared>, peer: NetworkKey, offer: Offer, mut
         let role = Role::Listener { replaced_session_id: offer.replaced_session_id };
         let path = derive_path(stream, &shared.local_key, &peer)?;
         let is_replacement = offer.replaced_session_id.is_some();
-        shared.admit_session(SessionParameters { id: offer.session_id, peer, introduction, path, is_replacement }, role)
+        let parameters =
+            SessionParameters { id: offer.session_id, peer, introduction, path, is_replacement, handshake_duration };
+        shared.check_fork(&parameters.introduction).await.and_then(|()| shared.admit_session(parameters, role))
     } else {
         Err(Refusal::ChainMismatch { dialer: offer.chain_id, listener: shared.chain_id })
     };

@@ -59,7 +59,7 @@ fn exchange_endpoints(shared: &Shared, now: Instant) {
     let endpoints = shared.peers.read().list_endpoints();
     shared.address_book.lock().learn_endpoints(endpoints.clone(), now);
     let frame = build_endpoints_frame(endpoints);
-    for session in shared.list_sessions() {
+    for session in shared.list_sessions().iter().filter(|session| session.restriction.is_none()) {
         session.send_frame(Route::Sync, frame.clone());
     }
 }

@@ -16,6 +16,8 @@ pub struct PeerState {
     pub peer: NetworkKey,
     /// The release that it claims to run, in printable ASCII.
     pub version: String,
+    /// The attributes of its handshake.
+    pub attributes: Option<String>,
     /// The measured round trip, injected delays included.
     pub round_trip: Option<Duration>,
     /// How far its clock is ahead of this node's. The error is at most half a round trip.

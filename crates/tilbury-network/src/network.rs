@@ -24,7 +24,9 @@ use crate::shared::{Peers, Shared};
 use crate::tls::Tls;
 use crate::udp::{run_receiver, run_sender};
 use crate::version::format_own_version;
-use crate::{LinkConditions, NetworkMetrics, PeerFilter, PeerState, Receivers, StartError, TrafficMetrics};
+use crate::{
+    AttributeCheck, LinkConditions, NetworkMetrics, PeerFilter, PeerState, Receivers, StartError, TrafficMetrics,
+};
 
 /// The parameters of [`Network::start`].
 #[derive(Clone, Debug)]
@@ -87,7 +89,29 @@ impl Network {
         Self::start_with_lookup(config, filter, look_up_address)
     }
 
+    /// As [`Self::start_with_filter`], but the node neither dials nor answers until [`Self::start_sessions`].
+    ///
+    /// # Errors
+    /// As [`Self::start`].
+    pub fn bind_ports(config: NetworkConfig, filter: Option<PeerFilter>) -> Result<(Self, Receivers), StartError> {
+        Self::bind_with_lookup(config, filter, look_up_address)
+    }
+
+    /// Starts the sessions of a network from [`Self::bind_ports`]. Each handshake must pass `check`.
+    pub fn start_sessions(&self, check: Arc<dyn AttributeCheck>) {
+        self.shared.attribute_check.get_or_init(|| check);
+        self.shared.session_start.cancel();
+    }
+
     fn start_with_lookup(
+        config: NetworkConfig,
+        filter: Option<PeerFilter>,
+        lookup: Lookup,
+    ) -> Result<(Self, Receivers), StartError> {
+        Self::bind_with_lookup(config, filter, lookup).inspect(|(network, _)| network.shared.session_start.cancel())
+    }
+
+    fn bind_with_lookup(
         config: NetworkConfig,
         filter: Option<PeerFilter>,
         lookup: Lookup,
@@ -116,6 +140,8 @@ impl Network {
                 version: format_own_version(),
                 hello: config.hello,
             },
+            attribute_check: Default::default(),
+            session_start: CancellationToken::new(),
             process_key: config.process_key,
             lookup,
             tls: Tls::new(&config.secret_key)?,
@@ -144,8 +170,11 @@ impl Network {
         network.set_known_peers(Vec::new());
         shared.spawn_task(run_sender(shared.clone()));
         shared.spawn_task(run_receiver(shared.clone()));
-        shared.spawn_task(run_listener(shared.clone(), listener));
-        shared.spawn_task(run_maintenance(shared.clone()));
+        network.shared.spawn_task(async move {
+            shared.session_start.cancelled().await;
+            shared.spawn_task(run_listener(shared.clone(), listener));
+            run_maintenance(shared).await;
+        });
         Ok((network, Receivers { events, bulk, sync }))
     }
 

@@ -26,8 +26,8 @@ use crate::ping::{IDLE_PING_INTERVAL, PingState};
 use crate::send_queue::{Schedule, SendQueue};
 use crate::shared_stream::MonitoredStream;
 use crate::token_bucket::TokenBucket;
-use crate::version::parse_release;
-use crate::{DatagramState, PeerState};
+use crate::version::{parse_attributes, parse_release};
+use crate::{DatagramState, MessageCheck, PeerState};
 
 /// Time without a confirmed datagram after which UDP counts as blocked. A silent peer's session ends earlier.
 const BLOCKED_UDP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -97,6 +97,8 @@ pub(crate) struct SessionParameters {
     pub(crate) path: Path,
     /// Whether the dialer still had a session with the listener.
     pub(crate) is_replacement: bool,
+    /// On the listener, the time from the connection to the offer, which includes a round trip. Zero on the dialer.
+    pub(crate) handshake_duration: Duration,
 }
 
 #[derive(Debug)]
@@ -112,8 +114,12 @@ pub(crate) struct Session {
     pub(crate) path: Mutex<Path>,
     pub(crate) ping: Mutex<PingState>,
     pub(crate) closed: CancellationToken,
+    /// See [`crate::PeerFilter::restriction`].
+    pub(crate) restriction: Option<MessageCheck>,
     version: String,
+    attributes: Option<String>,
     start_time: Instant,
+    handshake_duration: Duration,
     is_replacement: bool,
     /// When each connection last received bytes, or `None` while this node itself has paused reading.
     receive_times: [Mutex<Option<Instant>>; Route::COUNT],
@@ -128,7 +134,8 @@ pub(crate) struct Session {
 
 impl Session {
     pub(crate) fn new(
-        SessionParameters { id, peer, introduction, path, is_replacement }: SessionParameters,
+        SessionParameters { id, peer, introduction, path, is_replacement, handshake_duration }: SessionParameters,
+        restriction: Option<MessageCheck>,
         budget: Arc<ReceiveBudget>,
         closed: CancellationToken,
         faults: Arc<FaultInjector>,
@@ -150,6 +157,8 @@ impl Session {
             path: Mutex::new(path),
             ping: Mutex::default(),
             closed,
+            restriction,
+            attributes: parse_attributes(&introduction.version).map(String::from),
             version: parse_release(&introduction.version)
                 .chars()
                 .filter(char::is_ascii_graphic)
@@ -158,6 +167,7 @@ impl Session {
             start_time,
             arrival_bound: Mutex::new(ArrivalBound::new(start_time)),
             is_replacement,
+            handshake_duration,
             receive_times: Route::ALL.map(|_| Mutex::new(Some(start_time))),
             datagram_receive_time: Mutex::new(None),
             frame_buckets: Default::default(),
@@ -179,6 +189,9 @@ impl Session {
         output: &mut Vec<Transmission>,
     ) {
         let PreparedMessage { priority, ref payload, ref shards, schedule } = *message;
+        if self.restriction.is_some_and(|is_allowed| !is_allowed(priority, payload)) {
+            return;
+        }
         let (route, link_delay) = (Route::from(priority), self.faults.get_delay(&self.peer));
         let mut frame = Frame { kind: FrameKind::Message, id: 0, payload: payload.clone() };
         if let Some(contents) = shards
@@ -270,10 +283,7 @@ impl Session {
 
     /// Returns whether the peer's process was heard recently. That proves nothing about a single connection.
     pub(crate) fn is_responsive(&self) -> bool {
-        // The listener hears nothing for the first round trip, however long that is.
-        let awaits_first_frame = *self.receive_times[Route::Consensus as usize].lock() == Some(self.start_time)
-            && self.datagram_receive_time.lock().is_none();
-        awaits_first_frame || self.get_peer_silence(Instant::now()) < REDIAL_SILENCE
+        self.awaits_first_frame() || self.get_peer_silence(Instant::now()) < REDIAL_SILENCE
     }
 
     /// Returns the result of `inspect` for the stream of `route`, if that is open.
@@ -295,7 +305,8 @@ impl Session {
     /// It must be called once per maintenance interval. Signers rely on the timeout being no longer than stated.
     pub(crate) fn has_timed_out(&self, now: Instant) -> bool {
         let silence = self.arrival_bound.lock().record_check(now - self.get_peer_silence(now), now);
-        silence > CONSENSUS_LIMITS.silence_timeout
+        let first_frame_delay = if self.awaits_first_frame() { self.handshake_duration } else { Duration::ZERO };
+        silence > CONSENSUS_LIMITS.silence_timeout + first_frame_delay
             || Route::ALL.into_iter().any(|route| self.get_silence(route, now) > BULK_LIMITS.silence_timeout)
     }
 
@@ -303,6 +314,12 @@ impl Session {
         let path = self.path.lock();
         path.get_state(now) == DatagramState::SizeLimited
             || now - path.monitor.get_confirmation_time().unwrap_or(self.start_time) > BLOCKED_UDP_TIMEOUT
+    }
+
+    /// The listener hears nothing for the first round trip, however long that is.
+    fn awaits_first_frame(&self) -> bool {
+        *self.receive_times[Route::Consensus as usize].lock() == Some(self.start_time)
+            && self.datagram_receive_time.lock().is_none()
     }
 
     fn get_idle_time(&self, route: Route, now: Instant) -> Duration {
@@ -341,6 +358,7 @@ impl Session {
         PeerState {
             peer: self.peer,
             version: self.version.clone(),
+            attributes: self.attributes.clone(),
             round_trip: ping.estimate_round_trip(),
             clock_offset_ms: ping.estimate_clock_offset_ms(),
             datagram_state: self.path.lock().get_state(Instant::now()),

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,8 +27,8 @@ use crate::metrics::Counters;
 use crate::session::{Session, SessionParameters};
 use crate::tls::{Stream, Tls};
 use crate::token_bucket::TokenBucket;
-use crate::version::parse_protocol_version;
-use crate::{Event, Hello, Message, PeerFilter, Permit};
+use crate::version::{parse_attributes, parse_protocol_version};
+use crate::{AttributeCheck, Event, Hello, Message, PeerFilter, Permit};
 
 /// Interval at which a node sends the endpoints of its peers to all of them, in addition to each session's start.
 pub(crate) const ENDPOINT_EXCHANGE_INTERVAL: Duration = Duration::from_secs(30);
@@ -55,7 +55,10 @@ impl Peers {
 
     pub(crate) fn needs_dial(&self, peer: &NetworkKey) -> bool {
         !self.has_responsive_session(peer)
-            && self.filter.as_ref().is_none_or(|filter| filter.network_keys.contains(peer))
+            && self
+                .filter
+                .as_ref()
+                .is_none_or(|filter| filter.dials_unlisted_keys || filter.network_keys.contains(peer))
     }
 
     pub(crate) fn set_reserved_keys(&mut self, keys: HashSet<NetworkKey>) {
@@ -83,7 +86,7 @@ impl Peers {
         let get_endpoint = |session: &Arc<Session>| {
             Some(Endpoint { network_key: session.peer, address: session.advertised_address.clone()? })
         };
-        self.sessions.values().filter_map(get_endpoint).collect()
+        self.sessions.values().filter(|session| session.restriction.is_none()).filter_map(get_endpoint).collect()
     }
 }
 
@@ -99,6 +102,9 @@ pub(crate) struct Shared {
     pub(crate) local_key: NetworkKey,
     pub(crate) chain_id: ChainId,
     pub(crate) introduction: Introduction,
+    pub(crate) attribute_check: OnceLock<Arc<dyn AttributeCheck>>,
+    /// Cancelled when the node starts to dial and to accept connections.
+    pub(crate) session_start: CancellationToken,
     pub(crate) process_key: Ed25519SecretKey,
     pub(crate) lookup: Lookup,
     pub(crate) tls: Tls,
@@ -133,7 +139,21 @@ impl Shared {
     }
 
     pub(crate) fn bind_introduction(&self, stream: &Stream) -> Result<BoundIntroduction, ConnectionError> {
-        BoundIntroduction::sign(self.introduction.clone(), &self.process_key, &self.local_key, stream)
+        let mut introduction = self.introduction.clone();
+        if let Some(check) = self.attribute_check.get() {
+            introduction.version += &format!(".{}", check.encode_attributes());
+        }
+        BoundIntroduction::sign(introduction, &self.process_key, &self.local_key, stream)
+    }
+
+    /// Checks that the attributes in a peer's `introduction` show no other fork.
+    pub(crate) async fn check_fork(&self, introduction: &Introduction) -> Result<(), Refusal> {
+        let attributes = parse_attributes(&introduction.version).map(String::from);
+        let Some((check, attributes)) = self.attribute_check.get().cloned().zip(attributes) else { return Ok(()) };
+        match tokio::task::spawn_blocking(move || check.is_other_fork(&attributes)).await {
+            Ok(true) => Err(Refusal::OtherFork),
+            Ok(false) | Err(_) => Ok(()),
+        }
     }
 
     /// Passes `payload` to the application. A send fails only if that has dropped the receiver, and so has no use for it.
@@ -147,6 +167,7 @@ impl Shared {
                     let _ = self.events.send(Event::Message(message));
                 }
             }
+            Route::Bulk if session.restriction.is_some() => {}
             Route::Bulk => drop(self.bulk.send(message)),
             Route::Sync => drop(self.sync.send(message)),
         }
@@ -159,8 +180,11 @@ impl Shared {
     pub(crate) fn admit_session(&self, parameters: SessionParameters, role: Role) -> Result<Arc<Session>, Refusal> {
         let (peer, process_key) = (parameters.peer, parameters.introduction.process_key);
         let mut peers = self.peers.write();
-        if peers.filter.as_mut().is_some_and(|it| !it.admits_peer(peer, process_key, &parameters.introduction.hello)) {
-            return Err(Refusal::NotListed(peer));
+        let mut restriction = None;
+        if let Some(filter) = &mut peers.filter
+            && !filter.admits_peer(peer, process_key, &parameters.introduction.hello)
+        {
+            restriction = Some(filter.restriction.ok_or(Refusal::NotListed(peer))?);
         }
         let responsive_session = peers.sessions.get(&peer).filter(|session| session.is_responsive());
         if peer == self.local_key || responsive_session.is_some_and(|session| session.process_key != process_key) {
@@ -177,8 +201,11 @@ impl Shared {
         let max_protocol_version = parse_protocol_version(&parameters.introduction.version);
         let permit = budget.try_acquire_hello().ok_or(Refusal::AtCapacity)?;
         let closed = self.shutdown.child_token();
-        let session = Arc::new(Session::new(parameters, budget, closed, self.faults.clone(), &self.counters));
-        session.send_frame(Route::Sync, build_endpoints_frame(peers.list_endpoints()));
+        let session =
+            Arc::new(Session::new(parameters, restriction, budget, closed, self.faults.clone(), &self.counters));
+        if restriction.is_none() {
+            session.send_frame(Route::Sync, build_endpoints_frame(peers.list_endpoints()));
+        }
         self.remove_session(&mut peers, peer);
         peers.sessions.insert(peer, session.clone());
         peers.sessions_by_path_id.insert(path_id, session.clone());
@@ -188,16 +215,23 @@ impl Shared {
         Ok(session)
     }
 
-    /// Replaces the filter, and closes the sessions that it does not admit.
+    /// Replaces the filter, and closes the sessions that it does not admit, and the restricted ones of listed peers.
     pub(crate) fn set_filter(&self, mut filter: PeerFilter) {
         let mut peers = self.peers.write();
-        let sessions = peers.sessions.values().filter(|it| !filter.admits_peer(it.peer, it.process_key, &it.hello));
-        let refused_sessions = Vec::from_iter(sessions.cloned());
+        let find_cause = |session: &Arc<Session>| {
+            let is_listed = filter.admits_peer(session.peer, session.process_key, &session.hello);
+            let cause = match (is_listed, session.restriction.is_some()) {
+                (true, false) => return None,
+                (false, true) if filter.restriction.is_some() => return None,
+                (true, true) => ConnectionError::RestrictionEnded,
+                (false, _) => Refusal::NotListed(session.peer).into(),
+            };
+            Some((session.clone(), cause))
+        };
+        let ended_sessions = Vec::from_iter(peers.sessions.values().filter_map(find_cause));
         peers.filter = Some(filter);
         drop(peers);
-        refused_sessions
-            .iter()
-            .for_each(|session| self.close_session(session, &Refusal::NotListed(session.peer).into()));
+        ended_sessions.iter().for_each(|(session, cause)| self.close_session(session, cause));
     }
 
     pub(crate) fn close_session(&self, session: &Session, cause: &ConnectionError) {

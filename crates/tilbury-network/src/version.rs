@@ -1,8 +1,11 @@
-//! The `version` of an introduction, such as `0.4.0+protocol.4`: the release, and its highest protocol version.
+//! The `version` of an introduction, `RELEASE+protocol.VERSION.ATTRIBUTES`: the release, its highest protocol version,
+//! and the attributes of [`crate::AttributeCheck`].
 //!
-//! Earlier releases decode no further field, so the protocol version is build metadata of the release.
+//! Earlier releases decode no further field, so the last two are build metadata of the release.
 
 use tilbury_types::LATEST_PROTOCOL_VERSION;
+
+use crate::limits::MAX_ATTRIBUTES_LENGTH;
 
 const PROTOCOL_PREFIX: &str = "+protocol.";
 
@@ -18,6 +21,12 @@ pub(crate) fn parse_release(version: &str) -> &str {
 /// Returns the protocol version that `version` reports. Releases up to 0.3.0 report none.
 pub(crate) fn parse_protocol_version(version: &str) -> Option<u16> {
     version.split_once(PROTOCOL_PREFIX)?.1.split('.').next()?.parse().ok()
+}
+
+/// Returns the attributes in `version`. Releases up to 0.4.0 have none.
+pub(crate) fn parse_attributes(version: &str) -> Option<&str> {
+    let (_, attributes) = version.split_once(PROTOCOL_PREFIX)?.1.split_once('.')?;
+    (attributes.len() <= MAX_ATTRIBUTES_LENGTH).then_some(attributes)
 }
 
 #[cfg(test)]

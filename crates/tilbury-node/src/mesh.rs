@@ -1,55 +1,130 @@
 //! Tells the network which peers the chain and the configuration name.
 
-use tilbury_ledger::{FinalizedState, MemberKeys};
-use tilbury_network::{Network, PeerFilter};
-use tilbury_types::{ChainId, Endpoint, Genesis, NetworkKey};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 
+use tilbury_consensus::{Message, SignerMessage};
+use tilbury_ledger::{FinalizedState, MemberKeys};
+use tilbury_network::{MessageCheck, Network, PeerFilter};
+use tilbury_sync::SyncMessage;
+use tilbury_types::{BlsPublicKey, ChainId, Endpoint, Genesis, NetworkKey, Priority, decode};
+
+use crate::peer_attributes::PeerAttributes;
 use crate::peers::{HelloVerifier, parse_claimed_key};
-use crate::{NetworkSection, PeerPolicy};
+use crate::{NodeConfig, PeerPolicy};
 
 pub(crate) struct Mesh {
     chain_id: ChainId,
-    /// The seeds and `listed_peers`, or `None` if the mesh is open.
-    configured_keys: Option<Vec<NetworkKey>>,
+    is_closed: bool,
+    /// With [`PeerPolicy::Auto`], the file whose existence closes the mesh.
+    marker_path: Option<PathBuf>,
+    /// Whether the signer has yet to end its wait at start. Its state can be older than the listing of the running nodes.
+    is_starting: bool,
+    /// The seeds and `listed_peers`.
+    configured_keys: Vec<NetworkKey>,
     members: MemberKeys,
+    /// The seated keys that their owners have replaced, each with the first endpoint that this process has seen since. The
+    /// chain records only the endpoint of the new node.
+    rotating_seats: BTreeMap<BlsPublicKey, Endpoint>,
     /// The seats and the standby, which the network dials.
     known_peers: Vec<Endpoint>,
+}
+
+/// Returns whether `payload` only asks for the vote key's statements or for final blocks.
+fn is_request(priority: Priority, payload: &[u8]) -> bool {
+    match priority {
+        Priority::Sync => matches!(decode(payload), Ok(SyncMessage::Request { .. })),
+        Priority::Consensus | Priority::Periodic => matches!(
+            decode(payload),
+            Ok(Message::Signer(SignerMessage::LeaseRequest(_) | SignerMessage::SignatureRequest { .. }))
+        ),
+        _ => false,
+    }
 }
 
 impl Mesh {
     /// A recovery of the signer opens the mesh. Its state can be older than the listing of the only node that still
     /// holds the last final block, and continuing below that block would fork the chain.
-    pub(crate) fn new(section: &NetworkSection, genesis: &Genesis, is_recovery: bool) -> Self {
+    pub(crate) fn new(config: &NodeConfig, genesis: &Genesis, is_recovery: bool) -> Self {
+        let section = &config.network;
         let keys = section.seeds.iter().map(|seed| seed.network_key).chain(section.listed_peers.iter().copied());
+        let is_automatic = section.peers == PeerPolicy::Auto && config.gateway.is_none() && !is_recovery;
+        let marker_path = is_automatic.then(|| config.data_directory.join("closed-mesh"));
         Self {
             chain_id: genesis.compute_chain_id(),
-            configured_keys: (section.peers == PeerPolicy::Listed && !is_recovery).then(|| keys.collect()),
+            is_closed: (section.peers == PeerPolicy::Listed && !is_recovery)
+                || marker_path.as_ref().is_some_and(|path| path.exists()),
+            marker_path,
+            is_starting: config.vote_key_file.is_some(),
+            configured_keys: keys.collect(),
             members: MemberKeys::from_genesis(genesis),
+            rotating_seats: BTreeMap::new(),
             known_peers: Vec::new(),
         }
     }
 
     pub(crate) fn build_filter(&self) -> Option<PeerFilter> {
-        let network_keys = self.configured_keys.as_ref()?.iter().chain(&self.members.network_keys).copied().collect();
         let (vote_keys, mut verifier) = (self.members.vote_keys.clone(), HelloVerifier::new(self.chain_id));
         let accepts_hello = move |peer, process_key, hello: &[u8]| {
             parse_claimed_key(hello).is_some_and(|vote_key| vote_keys.contains(&vote_key))
                 && verifier.verify_proof(peer, process_key, hello).is_some()
         };
-        Some(PeerFilter { network_keys, accepts_hello: Box::new(accepts_hello) })
+        self.is_closed.then(|| PeerFilter {
+            network_keys: self.configured_keys.iter().chain(&self.members.network_keys).copied().collect(),
+            accepts_hello: Box::new(accepts_hello),
+            dials_unlisted_keys: !self.rotating_seats.is_empty(),
+            restriction: self.is_starting.then_some(is_request as MessageCheck),
+        })
+    }
+
+    fn update_filter(&self, network: &Network) {
+        self.build_filter().into_iter().for_each(|filter| network.set_peer_filter(filter));
+    }
+
+    /// Ends the restricted sessions.
+    pub(crate) fn finish_start(&mut self, network: &Network) {
+        if std::mem::take(&mut self.is_starting) {
+            self.update_filter(network);
+        }
     }
 
     pub(crate) fn apply_state(&mut self, network: &Network, state: &FinalizedState) {
-        let endpoints = state.list_active_endpoints();
+        let previous_seats = std::mem::take(&mut self.rotating_seats);
+        for (vote_key, endpoint) in state.list_rotating_seats() {
+            self.rotating_seats.insert(vote_key, previous_seats.get(&vote_key).cloned().unwrap_or(endpoint));
+        }
+        let mut endpoints = state.list_active_endpoints();
+        let has_closed = self.follow_closed_peers(network, &endpoints);
+        endpoints.extend(self.rotating_seats.values().cloned());
         if self.known_peers != endpoints {
             network.set_known_peers(endpoints.clone());
             self.known_peers = endpoints;
         }
-        let members = self.configured_keys.is_some().then(|| state.list_member_keys());
-        if let Some(members) = members.filter(|members| *members != self.members) {
+        let Some(members) = self.is_closed.then(|| state.list_member_keys()) else { return };
+        if has_closed || members != self.members || previous_seats != self.rotating_seats {
             self.members = members;
-            self.build_filter().into_iter().for_each(|filter| network.set_peer_filter(filter));
+            self.update_filter(network);
         }
+    }
+
+    /// Closes an automatic mesh once over a third of `candidates` have closed theirs. Returns whether it does so now.
+    fn follow_closed_peers(&mut self, network: &Network, candidates: &[Endpoint]) -> bool {
+        let Some(path) = self.marker_path.as_ref().filter(|_| !self.is_closed) else { return false };
+        let closed_peers = network.list_peer_states().into_iter().filter(|state| {
+            candidates.iter().any(|endpoint| endpoint.network_key == state.peer)
+                && state.attributes.as_deref().and_then(PeerAttributes::decode).is_some_and(|it| it.is_mesh_closed)
+        });
+        self.is_closed = 3 * closed_peers.count() > candidates.len();
+        if self.is_closed {
+            tracing::warn!(
+                "network.peers is not set, and over a third of the validators have closed their meshes, so this node \
+                 closes its own; add its gateways to network.listed_peers, or set network.peers = \"any\""
+            );
+            if let Err(error) = tilbury_files::replace_file(path, &[]) {
+                tracing::warn!(path = %path.display(), %error, "cannot record the closed mesh for the next start");
+            }
+        }
+        self.is_closed
     }
 }
 
@@ -64,8 +139,8 @@ mod tests {
     #[test]
     fn unlisted_network_key_needs_its_own_proof_of_a_member_vote_key() {
         let genesis = build_genesis(ChainParameters::new(0, 1), &[Stake(1)], 0).0;
-        let section = NetworkSection { peers: PeerPolicy::Listed, ..NetworkSection::default() };
-        let mut accepts_hello = Mesh::new(&section, &genesis, false).build_filter().unwrap().accepts_hello;
+        let config = toml::from_str(include_str!("../../../deploy/validator.toml")).unwrap();
+        let mut accepts_hello = Mesh::new(&config, &genesis, false).build_filter().unwrap().accepts_hello;
         let [peer, process_key, other_peer] = [1, 2, 3].map(|byte| NetworkKey([byte; 32]));
         let [member_hello, foreign_hello] = [0, 1]
             .map(|index| build_hello(&genesis.compute_chain_id(), peer, process_key, Some(&derive_vote_key(index))));

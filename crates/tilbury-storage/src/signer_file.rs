@@ -16,7 +16,8 @@ use crate::error::{FailureLatch, IoContext, Result};
 use crate::format::FORMAT_PREFIX_SIZE;
 use crate::{FileFormat, FileLock, Migration, StorageError, read_migrated_file, write_atomic_file};
 
-/// Version 1 holds only the state. Version 2 holds a [`SignerIdentity`], the state with its length, and padding.
+/// Version 1 holds only the state. Version 2 holds a [`SignerIdentity`], the state with its length, a trailer of
+/// one byte, and padding. Releases up to 0.4.0 write a trailer of 0, and do not read it.
 const FORMAT: FileFormat = FileFormat { magic: *b"TLBYSIGN", version: 2 };
 /// The size of the payload with which the file, with its prefix and its checksum, has 512 bytes.
 const PAYLOAD_SIZE: usize = 512 - FORMAT_PREFIX_SIZE - size_of::<u32>();
@@ -48,6 +49,7 @@ pub struct SignerFile {
     identity: SignerIdentity,
     /// Whether this process has made the file and its directory entry durable.
     is_written: bool,
+    trailer: u8,
     failure: FailureLatch,
     _lock: FileLock,
 }
@@ -59,7 +61,14 @@ impl SignerFile {
     /// Returns [`StorageError::Locked`] if another process has opened it.
     pub fn open(path: &Path, identity: SignerIdentity) -> Result<Self> {
         let lock = lock_parent_directory(&path.with_added_extension("lock"))?;
-        Ok(Self { path: path.into(), identity, is_written: false, failure: FailureLatch::default(), _lock: lock })
+        Ok(Self {
+            path: path.into(),
+            identity,
+            is_written: false,
+            trailer: 0,
+            failure: FailureLatch::default(),
+            _lock: lock,
+        })
     }
 
     /// Creates and locks a signer file that holds `state`.
@@ -83,7 +92,8 @@ impl SignerFile {
     /// Returns [`StorageError::ForeignFile`], [`StorageError::Migration`], [`StorageError::UnsupportedVersion`] or the
     /// failure of the read or the write.
     pub fn load(&mut self, migrate_state: Migration<'_>) -> Result<SignerContent> {
-        let content = self.read_content(migrate_state)?;
+        let content;
+        (content, self.trailer) = self.read_content_and_trailer(migrate_state)?;
         if let SignerContent::Valid(state) = &content {
             self.write(state)?;
         }
@@ -95,22 +105,40 @@ impl SignerFile {
     /// # Errors
     /// As [`Self::load`].
     pub fn read_content(&self, migrate_state: Migration<'_>) -> Result<SignerContent> {
+        Ok(self.read_content_and_trailer(migrate_state)?.0)
+    }
+
+    /// Returns the trailer that [`Self::load`] has read.
+    pub fn get_trailer(&self) -> u8 {
+        self.trailer
+    }
+
+    /// Sets the trailer of the next writes.
+    pub fn set_trailer(&mut self, trailer: u8) {
+        self.trailer = trailer;
+    }
+
+    fn read_content_and_trailer(&self, migrate_state: Migration<'_>) -> Result<(SignerContent, u8)> {
         let add_identity = |state: &[u8]| Ok(self.encode_payload(&migrate_state(state)?));
         let payload = match read_migrated_file(&self.path, FORMAT, &[&add_identity]) {
             Ok(Some(payload)) => payload,
-            Ok(None) => return Ok(SignerContent::Missing),
-            Err(error @ StorageError::Corrupt { .. }) => return Ok(SignerContent::Corrupt(error.to_string())),
+            Ok(None) => return Ok((SignerContent::Missing, 0)),
+            Err(error @ StorageError::Corrupt { .. }) => return Ok((SignerContent::Corrupt(error.to_string()), 0)),
             Err(error) => return Err(error),
         };
-        let (SignerIdentity { chain_id, vote_key }, state) = match <(_, Vec<u8>)>::deserialize(&mut &payload[..]) {
-            Ok(content) => content,
-            Err(cause) => {
-                return Ok(SignerContent::Corrupt(StorageError::new_corrupt(&self.path, 0, cause).to_string()));
-            }
-        };
+        let (SignerIdentity { chain_id, vote_key }, state, trailer) =
+            match <(_, Vec<u8>, u8)>::deserialize(&mut &payload[..]) {
+                Ok(content) => content,
+                Err(cause) => {
+                    return Ok((
+                        SignerContent::Corrupt(StorageError::new_corrupt(&self.path, 0, cause).to_string()),
+                        0,
+                    ));
+                }
+            };
         self.check_field("chain_id", chain_id, self.identity.chain_id)?;
         self.check_field("vote_key", vote_key, self.identity.vote_key)?;
-        Ok(SignerContent::Valid(state))
+        Ok((SignerContent::Valid(state), trailer))
     }
 
     /// Returns the owner of the file at `path`, without locking or changing it. `None` if the file is missing or
@@ -135,7 +163,7 @@ impl SignerFile {
     }
 
     fn encode_payload(&self, state: &[u8]) -> Vec<u8> {
-        let mut payload = encode(&(self.identity, state));
+        let mut payload = encode(&(self.identity, state, self.trailer));
         assert!(payload.len() <= PAYLOAD_SIZE, "a signer state of {} bytes exceeds one sector", state.len());
         payload.resize(PAYLOAD_SIZE, 0);
         payload

@@ -8,7 +8,7 @@ use super::Consensus;
 use crate::blocks::{Demand, Entry, ImportPlan, Need, check_attestations};
 use crate::interface::Effect;
 use crate::message::{Message, Proposal};
-use crate::peers::SyncView;
+use crate::peers::{SyncView, is_continuation_safe};
 use crate::quorum::{Claim, Quorum};
 use crate::record::StateRecord;
 use crate::rounds::{Action, OwnAck, OwnProposal, RoundView, list_contending_blocks, list_duties};
@@ -63,6 +63,9 @@ impl Consensus {
             finalized_height,
             is_caught_up: self.sync.is_caught_up,
             is_trusted: !self.sync.evidence.is_untrusted,
+            may_start: self.signer.has_ever_started()
+                || !has_vote_key
+                || is_continuation_safe(self.time, self.restart_evidence, &self.tree, sync_view.set, &self.peers),
             is_seated: self.terms.is_seated(self.signer.get_vote_key()),
             stored_extension: self.writer.get_stored_extension(),
         };
@@ -118,6 +121,7 @@ impl Consensus {
             self.ack_base();
             return None;
         }
+        self.ack_recovered_block();
         loop {
             let view = self.build_round_view();
             let (due, later): (Vec<_>, Vec<_>) =

@@ -11,7 +11,7 @@ use tilbury_types::{BlockId, BlsPublicKey, ChainId, FinalizedTip, NetworkKey, Se
 
 use self::recovery::RunningRecovery;
 use crate::blocks::{BlockTree, Entry, ExecutionTimer, Fetches};
-use crate::interface::{Config, Effect, Input, PersistId, RestoredState};
+use crate::interface::{Config, Effect, Input, PersistId, RestartEvidence, RestoredState};
 use crate::migrations::BaseRound;
 use crate::peers::{Peers, Retransmitter, StatusSchedule, SyncTracker};
 use crate::quorum::{Progress, Quorum, RoundId};
@@ -62,6 +62,7 @@ pub struct Consensus {
     starvation: Starvation,
     retransmitter: Retransmitter,
     sync: SyncTracker,
+    restart_evidence: RestartEvidence,
     signer: Signer,
     recovery: Option<RunningRecovery>,
     recovery_outcome: Option<RecoveryOutcome>,
@@ -78,6 +79,7 @@ impl Consensus {
             vote_key,
             retired_vote_keys,
             signer_locked_at_us,
+            restart_evidence,
             random_seed,
             signature_scheme,
         } = config;
@@ -117,6 +119,7 @@ impl Consensus {
             statuses: StatusSchedule::new(timeouts),
             retransmitter: Retransmitter::new(timeouts),
             sync: SyncTracker::new(timeouts, random_seed[0]),
+            restart_evidence,
             recovery: None,
             recovery_outcome: None,
             witness: Witness::new(chain_id, signature_scheme),
@@ -235,6 +238,7 @@ impl Consensus {
             signing,
             is_suspended: self.signer.is_suspended(),
             is_behind_watermark,
+            needs_confirmation: self.signer.needs_confirmation(),
             fence_end_term: self.signer.get_fence_end_term(),
             reachable_stake,
             total_stake: set.set.get_total_stake(),

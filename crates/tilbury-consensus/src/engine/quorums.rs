@@ -11,7 +11,6 @@ use crate::interface::Effect;
 use crate::message::Message;
 use crate::migrations::BaseRound;
 use crate::quorum::{Claim, Quorum, RoundId};
-use crate::quorums::Readiness;
 use crate::rounds::Rounds;
 use crate::verification::Verified;
 use crate::votes::CheckpointSubmitter;
@@ -25,7 +24,7 @@ impl Consensus {
     }
 
     pub(super) fn is_quorum_needed(&self, claim: &Claim) -> bool {
-        self.get_progress().lacks(&self.tree.parameters, claim) && self.pending.has_room_for(claim)
+        self.get_progress().lacks(&self.tree.parameters, claim) && self.pending.has_room_for(claim, &self.tree)
     }
 
     /// Gateways serve commit certificates. A validator saves the pairing unless one would raise its source.
@@ -118,8 +117,9 @@ impl Consensus {
             {
                 self.aggregate_quorum(Claim::Commit(CommitVote { term: self.tree.get_open_term(), block }));
             }
-            let (progress, tree) = (self.get_progress(), &self.tree);
-            let Some(quorum) = self.pending.take_ready(|claim| Readiness::new(claim, &progress, tree)) else { return };
+            self.aggregate_deferred_certificates();
+            let progress = self.get_progress();
+            let Some(quorum) = self.pending.take_ready(&progress, &self.tree) else { return };
             self.retransmitter.record_quorum(self.time.monotonic_us, quorum.claim);
             let (decided, claim) = (self.votes.get_decided(), quorum.claim);
             match claim {
@@ -137,6 +137,17 @@ impl Consensus {
                 Claim::Decision(lock) => self.rounds.count_age_from(RoundId::from_statement(&lock)),
                 _ => self.rounds.reset_age(),
             }
+        }
+    }
+
+    /// Aggregates the round's acks that reached a quorum while the limit of waiting certificates excluded them. Their
+    /// retransmissions are not new to the pool.
+    fn aggregate_deferred_certificates(&mut self) {
+        let round = self.rounds.get_id();
+        let set = &self.terms.get_set(round.term).set;
+        let claims = self.pool.iterate_acked_blocks(round).map(|block| Claim::Certificate(round.with_block(block)));
+        for claim in Vec::from_iter(claims.filter(|claim| set.is_quorum(self.pool.get_stake(claim)))) {
+            self.aggregate_quorum(claim);
         }
     }
 

@@ -1,12 +1,13 @@
 //! Decides when `signer recover` may end the fence. A key that continues from an old block forks the chain, so every
 //! sign of a later one prevents it.
 
-use tilbury_types::{Height, NetworkKey, SeatIndex};
+use tilbury_types::{Height, NetworkKey, SeatIndex, Statement};
 
 use super::Consensus;
 use crate::message::PeerStatus;
 use crate::quorum::RoundId;
 use crate::recovery::{CompletedRecovery, RecoveryObstacle, RecoveryOutcome, RecoveryRequest};
+use crate::rounds::OwnAck;
 use crate::signer::{RoundWatermark, SigningStatus};
 
 #[derive(Default)]
@@ -88,9 +89,30 @@ impl Consensus {
             return Err(obstacle);
         }
         let RoundId { term, round } = progress.round;
-        let can_run_round = (self.base_round.is_some() || self.tree.is_executed(self.rounds.get_parent()))
-            && self.signer.get_state().round_watermark <= Some(RoundWatermark { term, round });
+        // The blocks above the final one are lost with the certificates, and one of them can be committed.
+        let may_certify_final_block = recovery.request.final_block.is_some() && self.lacks_certificates();
+        let can_run_round =
+            (self.base_round.is_some() || self.tree.is_executed(self.rounds.get_parent()) || may_certify_final_block)
+                && self.signer.get_state().round_watermark <= Some(RoundWatermark { term, round });
         if can_run_round { Ok(completed) } else { Err(RecoveryObstacle::MissingCertificate(progress.round)) }
+    }
+
+    /// Returns whether the node has final blocks of its round's term, but no certificate of that term. A sync supplies none.
+    fn lacks_certificates(&self) -> bool {
+        self.rounds.get_certificate().is_none() && self.rounds.get_parent().height < self.tree.get_finalized().height
+    }
+
+    /// On a signer that was recovered without a certificate, acks the final block in the term's first round. A quorum of
+    /// these acks opens the second round with that block as its parent. Any other signer's watermark is above that round.
+    pub(super) fn ack_recovered_block(&mut self) {
+        let (round, block) = (self.rounds.get_id(), self.tree.get_finalized());
+        if self.lacks_certificates()
+            && self.signer.get_state().recovered_height == block.height.next()
+            && self.terms.get_set(round.term).own_seat.is_some()
+            && self.sign_statement(Statement::RoundAck(round.with_block(block)))
+        {
+            self.rounds.record_ack(OwnAck { block, rank: None, is_timely: false });
+        }
     }
 
     /// Checks what no operator can override.

@@ -131,6 +131,18 @@ impl Peers {
         self.iter().filter_map(|(key, peer)| Some((key, &peer.status.as_ref()?.1)))
     }
 
+    /// Iterates over the recent statuses of the peers that have a seat in `set`.
+    pub(super) fn iterate_recent_statuses(
+        &self,
+        now_us: u64,
+        set: &TermSet,
+    ) -> impl Iterator<Item = (SeatIndex, &PeerStatus)> {
+        self.peers.values().filter_map(move |peer| {
+            let (received_at_us, status) = peer.status.as_ref()?;
+            set.find_seat(peer.vote_key).filter(|_| self.is_recent(now_us, Some(*received_at_us))).zip(Some(status))
+        })
+    }
+
     /// Returns the time from which the silence of `vote_key` is measured.
     pub(crate) fn get_signing_time_us(&self, vote_key: BlsPublicKey) -> u64 {
         self.iterate_with_key(vote_key).filter_map(|(_, peer)| peer.signing_at_us).fold(self.started_at_us, u64::max)

@@ -3,5 +3,5 @@
 mod pending;
 mod pool;
 
-pub(crate) use pending::{PendingQuorums, Readiness};
+pub(crate) use pending::PendingQuorums;
 pub(crate) use pool::{MAX_ACK_COUNT_PER_SEAT, SignaturePool};

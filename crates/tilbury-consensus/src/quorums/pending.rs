@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 
 use tilbury_types::NetworkKey;
 
-use crate::blocks::{BlockTree, Demand, Need};
+use crate::blocks::{BlockTree, Branch, Demand, Need};
 use crate::quorum::{Claim, Progress, Quorum};
 use crate::verification::Verified;
 
 /// Of each kind, this many of the lowest and of the highest quorums wait. The lowest ones can take effect first, and
 /// the highest ones lead to the blocks that peers still serve.
 const RETAINED_COUNT_PER_END: usize = 4;
+/// The same for the quorums of rejected blocks, which have a limit of their own. They only save repeated executions.
+const REJECTED_COUNT_PER_END: usize = 16;
 
 /// Whether a quorum can take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Readiness {
+enum Readiness {
     Ready,
     Waiting,
     Obsolete,
@@ -22,7 +24,7 @@ pub(crate) enum Readiness {
 
 impl Readiness {
     /// Returns the readiness of a quorum for `claim` at a node with `progress` and `tree`.
-    pub(crate) fn new(claim: &Claim, progress: &Progress, tree: &BlockTree) -> Self {
+    fn new(claim: &Claim, progress: &Progress, tree: &BlockTree) -> Self {
         if !progress.lacks(&tree.parameters, claim) {
             return Self::Obsolete;
         }
@@ -45,6 +47,8 @@ struct PendingQuorum {
     quorum: Verified<Quorum>,
     /// The peer that sent it, and so holds its block.
     sender: Option<NetworkKey>,
+    /// Whether its block was invalid or not a descendant of the finalized block, when the limit was last applied.
+    is_rejected: bool,
 }
 
 #[derive(Debug, Default)]
@@ -67,34 +71,39 @@ impl PendingQuorums {
         self.0.get(claim).map(|pending| &pending.quorum)
     }
 
-    /// Returns whether a quorum for `claim` is not held yet, and would be retained.
-    pub(crate) fn has_room_for(&self, claim: &Claim) -> bool {
-        !self.0.contains_key(claim) && self.is_near_an_end(claim)
+    /// Returns whether a quorum for `claim` is not held yet, and would take effect or be retained.
+    pub(crate) fn has_room_for(&self, claim: &Claim, tree: &BlockTree) -> bool {
+        let branch = tree.get_branch(claim.get_block());
+        !self.0.contains_key(claim)
+            && (branch == Branch::Executed || self.is_near_an_end(claim, branch == Branch::Rejected))
     }
 
-    fn is_near_an_end(&self, claim: &Claim) -> bool {
-        let count_others =
-            |order| self.0.keys().filter(|other| other.has_same_kind(claim) && other.cmp(&claim) == order).count();
-        count_others(std::cmp::Ordering::Less).min(count_others(std::cmp::Ordering::Greater)) < RETAINED_COUNT_PER_END
+    fn is_near_an_end(&self, claim: &Claim, is_rejected: bool) -> bool {
+        let others = self.0.iter().filter(|(other, it)| other.has_same_kind(claim) && it.is_rejected == is_rejected);
+        let count_others = |order| others.clone().filter(|(other, _)| other.cmp(&claim) == order).count();
+        let limit = if is_rejected { REJECTED_COUNT_PER_END } else { RETAINED_COUNT_PER_END };
+        count_others(std::cmp::Ordering::Less).min(count_others(std::cmp::Ordering::Greater)) < limit
     }
 
     pub(crate) fn insert(&mut self, quorum: Verified<Quorum>, sender: Option<NetworkKey>) {
-        self.0.entry(quorum.claim).or_insert(PendingQuorum { quorum, sender });
+        self.0.entry(quorum.claim).or_insert(PendingQuorum { quorum, sender, is_rejected: false });
     }
 
     /// Drops the obsolete quorums, and takes the first that is ready: a certificate before its round's decision, and
     /// lower attestations before higher ones. If none is ready, it applies the limit.
-    pub(crate) fn take_ready(&mut self, get_readiness: impl Fn(&Claim) -> Readiness) -> Option<Verified<Quorum>> {
+    pub(crate) fn take_ready(&mut self, progress: &Progress, tree: &BlockTree) -> Option<Verified<Quorum>> {
         let mut ready_claim = None;
-        self.0.retain(|claim, _| {
-            let readiness = get_readiness(claim);
+        self.0.retain(|claim, pending| {
+            pending.is_rejected = tree.get_branch(claim.get_block()) == Branch::Rejected;
+            let readiness = Readiness::new(claim, progress, tree);
             ready_claim = ready_claim.or((readiness == Readiness::Ready).then_some(*claim));
             readiness != Readiness::Obsolete
         });
         if let Some(claim) = ready_claim {
             return self.0.remove(&claim).map(|pending| pending.quorum);
         }
-        let excess_claims: Vec<Claim> = self.0.keys().copied().filter(|claim| !self.is_near_an_end(claim)).collect();
+        let excess_quorums = self.0.iter().filter(|(claim, pending)| !self.is_near_an_end(claim, pending.is_rejected));
+        let excess_claims: Vec<Claim> = excess_quorums.map(|(claim, _)| *claim).collect();
         self.0.retain(|claim, _| !excess_claims.contains(claim));
         None
     }

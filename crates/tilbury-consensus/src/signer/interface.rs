@@ -35,6 +35,8 @@ pub struct ChainView<'a> {
     pub is_caught_up: bool,
     /// Whether the node's state is within the trusting period, and has reached the trusted block.
     pub is_trusted: bool,
+    /// Whether the process may continue from its final block. Only a fenced or recovering signer ends its wait otherwise.
+    pub may_start: bool,
     /// Whether the vote key has a seat in any known set. Other keys get no grants.
     pub is_seated: bool,
     /// The least `lease_extension` of the signer file on disk and of its outstanding writes.

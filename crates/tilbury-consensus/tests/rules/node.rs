@@ -59,7 +59,16 @@ impl TestNode {
 
     /// Returns a node that has connected to its peers at `unix_time_ms`.
     pub(crate) fn load(seat: Option<usize>, disk: RestoredState, unix_time_ms: u64) -> Self {
-        let config = Config::new(&GENESIS, seat.map(derive_vote_key), [0; 32]);
+        Self::load_with_evidence(seat, disk, unix_time_ms, RestartEvidence::default())
+    }
+
+    pub(crate) fn load_with_evidence(
+        seat: Option<usize>,
+        disk: RestoredState,
+        unix_time_ms: u64,
+        restart_evidence: RestartEvidence,
+    ) -> Self {
+        let config = Config { restart_evidence, ..Config::new(&GENESIS, seat.map(derive_vote_key), [0; 32]) };
         let time = Time { monotonic_us: 1000 * unix_time_ms, slot_clock_ms: unix_time_ms };
         let mut node = Self {
             engine: Consensus::new(config, disk.clone(), time),

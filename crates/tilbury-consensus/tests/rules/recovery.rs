@@ -112,24 +112,35 @@ fn final_block_overrides_no_verified_evidence() {
 }
 
 /// Recovers from three final blocks, as a sync supplies them. No node holds the certificate of any round.
-fn recover_without_a_certificate() -> Result<Vec<SeatIndex>, RecoveryObstacle> {
+fn recover_without_a_certificate(has_final_block: bool) -> TestNode {
     let chain = build_chain(4);
     let tip = build_tip(&chain, 3, build_proof(&chain, 3), LagState::NEW_CHAIN);
-    finish_recovery(start_recovery_from(RestoredState { tip, ..build_empty_disk() }, None))
+    start_recovery_from(RestoredState { tip, ..build_empty_disk() }, has_final_block.then(|| chain[3].get_id()))
 }
 
-/// A node enters a round only on the previous round's certificate, and no final block records one.
 #[test]
-#[should_panic(expected = "known issue: the recovery stops")]
-fn known_issue_recovery_needs_a_certificate_that_no_sync_supplies() {
-    let outcome = recover_without_a_certificate();
-    assert_eq!(outcome, Ok(vec![]), "known issue: the recovery stops");
+fn recovered_seats_certify_the_named_final_block_if_no_node_holds_a_certificate() {
+    let (mut node, chain) = (recover_without_a_certificate(true), build_chain(3));
+    node.wait_until(END_MS);
+    assert!(node.engine.get_recovery_outcome().unwrap().is_ok());
+    node.restart_node(&chain);
+    assert!(node.find_ack_time_ms(&chain[3], 1).is_some());
+    node.send_signatures(&SIGNERS[..4], Statement::RoundAck(chain[3].in_round(1)));
+    node.wait_until(node.get_now_ms() + 4 * T_MS);
+    let (_, proposal) = node.find_proposal(2).unwrap();
+    assert_eq!(proposal.block.as_ref().unwrap().header.source, chain[3].get_id());
+
+    let disk = RestoredState { tip: node.disk.tip, ..TestNode::build_disk(LagState::NEW_CHAIN) };
+    assert_eq!(TestNode::start(Some(0), disk, END_MS).find_ack_time_ms(&chain[3], 1), None);
 }
 
 #[test]
 fn recovery_fails_if_it_cannot_help() {
     let first_round = RoundId { term: Term(0), round: Round(1) };
-    assert_eq!(recover_without_a_certificate(), Err(RecoveryObstacle::MissingCertificate(first_round)));
+    assert_eq!(
+        finish_recovery(recover_without_a_certificate(false)),
+        Err(RecoveryObstacle::MissingCertificate(first_round))
+    );
 
     let mut node = start_recovery_from(TestNode::build_disk(LagState::NEW_CHAIN), None);
     node.wait_until(END_MS);

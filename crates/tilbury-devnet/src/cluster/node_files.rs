@@ -106,9 +106,10 @@ impl Cluster {
                 listen_address: (listen_ip, node.peer_port).into(),
                 advertised_address: Some(node.get_endpoint().address),
                 seeds: other_gateways.map(NodePlan::get_endpoint).collect(),
+                peers: tilbury_node::PeerPolicy::Any,
                 ..NetworkSection::default()
             },
-            admin: AdminSection { listen_address: (listen_ip, node.admin_port).into() },
+            admin: AdminSection { listen_address: (listen_ip, node.admin_port).into(), token_file: None },
             storage: StorageSection {
                 max_block_log_bytes: self.plan.max_block_log_bytes,
                 segment_bytes: self.plan.max_block_log_bytes / SEGMENTS_PER_BLOCK_LOG,

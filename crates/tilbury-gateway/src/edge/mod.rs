@@ -142,8 +142,11 @@ fn serve_metrics(address: SocketAddr, terminals: Arc<TerminalList>) -> io::Resul
     listener.set_nonblocking(true)?;
     let recorder = &*METRICS_RECORDER;
     crate::telemetry::describe_metrics();
-    let router = build_terminals_route(Arc::new(move || terminals.render_json()))
-        .route(METRICS_PATH, axum::routing::get(async || recorder.render()));
+    let router = build_terminals_route(
+        Arc::new(move || terminals.render_json()),
+        tilbury_node::TerminalAccess::without_token(address),
+    )
+    .route(METRICS_PATH, axum::routing::get(async || recorder.render()));
     tokio::spawn(axum::serve(tokio::net::TcpListener::from_std(listener)?, router).into_future());
     tokio::spawn(async {
         loop {

@@ -16,7 +16,7 @@ use super::subtree::{DecodedPart, Subtree, compute_leaf_path, get_slot_index};
 use super::{ChunkSpec, compute_chunk_id, split_parts};
 use crate::SnapshotError;
 use crate::account::Account;
-use crate::parallel::{map_reading_tasks, map_tasks};
+use crate::parallel::map_reading_tasks;
 use crate::state::accounts::AccountStore;
 use crate::state::entry_set::EntryList;
 use crate::state::snapshot_sections::{ListDigest, SectionReader, StoredLeaf, check_section, read_list};
@@ -133,7 +133,7 @@ impl SectionReader for ChunkLoader<'_> {
             collect_leaves(read_chunk, &[*child], &mut leaves)
                 .map(|()| Vec::from_iter(leaves.into_iter().map(Located::new)))
         };
-        for result in map_tasks(&children, digest.leaf_count as usize, locate_child) {
+        for result in map_reading_tasks(&children, digest.leaf_count as usize, locate_child) {
             located.extend(result?);
         }
         for leaves in [located, leaves.into_iter().map(Located::new).collect()] {

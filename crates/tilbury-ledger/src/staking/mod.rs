@@ -162,6 +162,16 @@ impl Staking {
         owners.iter().filter_map(|owner| Some(self.get_candidate(owner).node.as_ref()?.endpoint.clone())).collect()
     }
 
+    /// See [`crate::FinalizedState::list_rotating_seats`].
+    pub(crate) fn list_rotating_seats(&self) -> Vec<(BlsPublicKey, Endpoint)> {
+        let sets = self.previous_set.iter().chain([&self.validator_set, &self.elected_set]);
+        let find_endpoint = |seat: &Seat| {
+            let node = self.get_candidate(&self.get_key_record(&seat.vote_key).owner).node.as_ref()?;
+            (node.vote_key != seat.vote_key).then(|| (seat.vote_key, node.endpoint.clone()))
+        };
+        sets.flat_map(|set| set.get_seats()).filter_map(find_endpoint).collect()
+    }
+
     /// Iterates over the owners with their bonded plus unbonding stake.
     pub(crate) fn iterate_slashable_stakes(&self) -> impl Iterator<Item = (Address, Stake)> {
         self.candidates.iter().map(|candidate| (candidate.owner, candidate.sum_slashable_stake()))

@@ -170,6 +170,12 @@ impl FinalizedState {
         self.state.staking.list_active_endpoints()
     }
 
+    /// Returns the keys of the previous, current and elected sets that their owners have replaced, each with the owner's
+    /// endpoint. A key can occur several times.
+    pub fn list_rotating_seats(&self) -> Vec<(BlsPublicKey, Endpoint)> {
+        self.state.staking.list_rotating_seats()
+    }
+
     /// Checks that `operation` would have an effect in a child of the finalized block, and that a node may propose it.
     /// Signatures are not checked.
     ///

@@ -352,6 +352,17 @@ async fn keeps_session_with_link_delay_above_redial_silence() {
 }
 
 #[tokio::test]
+async fn connects_at_round_trips_above_the_silence_timeout() {
+    let [mut first, mut second] = [0, 1].map(|index| Node::start(build_config(index, &[])));
+    first.set_delay(second.key, Duration::from_millis(1600));
+    second.set_delay(first.key, Duration::from_millis(1600));
+    second.network.set_known_peers(vec![first.get_endpoint()]);
+    second.expect_connected(first.key).await;
+    second.broadcast_message(Priority::Consensus, "vote".into());
+    while !matches!(first.receive_event().await, Event::Message(_)) {}
+}
+
+#[tokio::test]
 async fn session_survives_a_step_of_one_second_in_the_link_delay() {
     let (first, mut second) = start_pair().await;
     datagrams::wait_for_state(&first, DatagramState::Clean).await;

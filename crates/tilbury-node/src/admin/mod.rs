@@ -1,4 +1,4 @@
-//! The admin HTTP server. It has no authentication and, outside test networks, changes nothing.
+//! The admin HTTP server. Only the list of terminals has authentication. Outside test networks, it changes nothing.
 
 pub(crate) mod api;
 pub(crate) mod listener;
@@ -36,11 +36,12 @@ pub(crate) fn start_admin_server(
     node: &NodeHandle,
     listener: TcpListener,
     gateway_callbacks: Option<(GatewayCheck, terminals::TerminalExport)>,
+    terminal_access: terminals::TerminalAccess,
     faults: Option<InjectedFaults>,
 ) {
     let (gateway_check, list_terminals) = gateway_callbacks.unzip();
     let mut router = list_terminals
-        .map_or_else(Router::new, terminals::build_terminals_route)
+        .map_or_else(Router::new, |export| terminals::build_terminals_route(export, terminal_access))
         .route(STATUS_PATH, get(get_status))
         .route(STAKING_PATH, get(get_staking))
         .route(tilbury_api::paths::SEATS, get(async |State(node): NodeState| Json(node.list_seat_health())))
@@ -107,6 +108,10 @@ fn check_participation(node: &NodeHandle, gateway_check: Option<GatewayCheck>) -
         NodeStatus { finalized, .. } if finalized.height < node.view.trusted_height => {
             (StatusCode::SERVICE_UNAVAILABLE, "not caught up; waiting for the trusted block\n")
         }
+        _ if consensus.is_some_and(|status| status.needs_confirmation) => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "unconfirmed state; check the clock, and start every seat or run `node --trust-block`\n",
+        ),
         NodeStatus { is_caught_up: false, is_seat_reachable: false, vote_key: None, .. } if consensus.is_some() => {
             (StatusCode::SERVICE_UNAVAILABLE, "not caught up; no seat is reachable, or none lists this gateway\n")
         }

@@ -70,7 +70,10 @@ pub struct NetworkSection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PeerPolicy {
-    /// Every node of the chain. It applies without the key, because release 0.3.0 listed no gateways.
+    /// The default. On a gateway it equals `Any`. Another node changes to `Listed` for good once over a third of the
+    /// validators have that value, because it would pass their blocks on to anyone.
+    Auto,
+    /// Every node of the chain.
     Any,
     /// Only candidates, seeds, `listed_peers` and the gateways that the authority lists.
     Listed,
@@ -82,6 +85,8 @@ pub enum PeerPolicy {
 pub struct AdminSection {
     /// Where the node serves status, health and metrics over HTTP.
     pub listen_address: SocketAddr,
+    /// The bearer token of `/v1/terminals`. Without it, only a loopback `listen_address` serves that path.
+    pub token_file: Option<PathBuf>,
 }
 
 /// The `[storage]` section.
@@ -128,7 +133,7 @@ impl Default for NetworkSection {
             listen_address: (Ipv4Addr::LOCALHOST, 7400).into(),
             advertised_address: None,
             seeds: Vec::new(),
-            peers: PeerPolicy::Any,
+            peers: PeerPolicy::Auto,
             listed_peers: Vec::new(),
         }
     }
@@ -136,7 +141,7 @@ impl Default for NetworkSection {
 
 impl Default for AdminSection {
     fn default() -> Self {
-        Self { listen_address: (Ipv4Addr::LOCALHOST, 7401).into() }
+        Self { listen_address: (Ipv4Addr::LOCALHOST, 7401).into(), token_file: None }
     }
 }
 
@@ -188,6 +193,7 @@ impl NodeConfig {
             ("vote_key_file", config.vote_key_file.as_mut()),
             ("passphrase_file", config.passphrase_file.as_mut()),
             ("checkpoint_file", config.sync.checkpoint_file.as_mut()),
+            ("token_file", config.admin.token_file.as_mut()),
             ("trace_file", trace_file),
         ] {
             let Some(configured_path) = configured_path else { continue };

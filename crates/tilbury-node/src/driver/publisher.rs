@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tilbury_consensus::{SigningStatus, StatementSignature, Status, Timeouts};
+use tilbury_consensus::{MAX_RESTART_DURATION_MS, SigningStatus, StatementSignature, Status, Timeouts};
 use tilbury_ledger::FinalizedState;
 use tilbury_network::Network;
 use tilbury_replica::{ChainUpdate, FinalBlock, Finalization, Replica};
@@ -112,6 +112,18 @@ impl Publisher {
         }
         if previous.is_none_or(|it| (it.is_caught_up, it.signing) != (status.is_caught_up, status.signing)) {
             log_state(&status);
+        }
+        if status.needs_confirmation && previous.is_none_or(|it| !it.needs_confirmation) {
+            tracing::error!(
+                height = %status.finalized.height,
+                "the last final block is over {} minutes old by this clock, or signer/ was restored from a copy, so a later \
+                 block can exist; this validator signs nothing until every seat reports the same height and time, or until \
+                 `node --trust-block` confirms the chain's last final block",
+                MAX_RESTART_DURATION_MS / 60_000
+            );
+        }
+        if status.is_caught_up {
+            self.mesh.finish_start(&self.network);
         }
         if previous.is_some_and(|previous| previous.is_yielding != status.is_yielding) {
             tracing::warn!(status.is_yielding, "this validator has started or stopped yielding its turns");

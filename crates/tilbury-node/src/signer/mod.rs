@@ -3,12 +3,13 @@
 pub(crate) mod copies;
 pub(crate) mod key_check;
 mod migrations;
+pub(crate) mod origin;
 pub(crate) mod recovery;
 
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tilbury_consensus::{Fence, SignerState};
+use tilbury_consensus::{Fence, LeaseExtension, SignerState};
 use tilbury_storage::{BlockLog, SignerContent, SignerFile, SignerIdentity, StorageError};
 use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode, encode};
 
@@ -59,26 +60,44 @@ pub fn init_signer(config: &NodeConfig) -> Result<(), NodeError> {
 }
 
 /// Creates the file `path` with the watermarks, the state record and the unfinalized blocks of a stopped node, and
-/// fences that node. The result has only the watermarks.
+/// fences that node until an import or a recovery. The result has only the watermarks.
 ///
 /// # Errors
 /// Returns [`NodeError`] if the node is running, its signer file is unusable, or `path` exists.
 pub fn export_signer(config: &NodeConfig, path: &Path) -> Result<SignerExport, NodeError> {
     let (mut file, state) = open_signer(config)?;
     let state = state.ok_or_else(|| NodeError::SignerRecovery("the signer file is missing or corrupt".into()))?;
-    let export = SignerExport::new(config, state)?;
+    let export = SignerExport::new(config, replace_export_fence(state))?;
     let state_record = read_unfinalized_chain(config, export.chain_id)?.encode(&export.chain_id);
     let text = serde_json::to_vec_pretty(&SignerExport { state_record, ..export.clone() });
     let text = text.map_err(|error| NodeError::from_file(path, error))?;
     // The fence is durable first, so that no crash leaves two usable copies of the watermarks. A failed export ends it.
-    file.write(&encode(&SignerState { fence: Some(Fence::AwaitingNonce), ..state }))?;
+    write_state(&mut file, SignerState { fence: Some(Fence::Exported), ..state })?;
     if let Err(error) = tilbury_files::create_file(path, &text, tilbury_files::DEFAULT_MODE) {
         if error.kind() == std::io::ErrorKind::AlreadyExists || !path.exists() {
-            file.write(&encode(&state))?;
+            write_state(&mut file, state)?;
         }
         return Err(NodeError::from_file(path, error));
     }
     Ok(export)
+}
+
+/// Replaces the fence of an export by one that ends with a nonce. Another machine can have signed since the export.
+fn replace_export_fence(state: SignerState) -> SignerState {
+    SignerState { fence: state.fence.min(Some(Fence::AwaitingNonce)), ..state }
+}
+
+/// Writes `state` to `file`. Release 0.3.0 rejects a `lease_extension` above 1, so the trailer holds the whole value.
+pub(crate) fn write_state(file: &mut SignerFile, state: SignerState) -> Result<(), StorageError> {
+    file.set_trailer(state.lease_extension.0);
+    file.write(&encode(&SignerState { lease_extension: state.lease_extension.min(LeaseExtension(1)), ..state }))
+}
+
+/// Decodes the result of [`write_state`].
+fn decode_state(bytes: &[u8], trailer: u8) -> Result<SignerState, String> {
+    let state: SignerState = decode(bytes).map_err(|error| error.to_string())?;
+    let lease_extension = LeaseExtension(trailer).clamp(state.lease_extension, LeaseExtension::MAX);
+    Ok(SignerState { lease_extension, ..state })
 }
 
 /// An unreadable block log must not prevent the move away from a failing disk.
@@ -114,7 +133,7 @@ fn read_export(config: &NodeConfig, path: &Path) -> Result<(SignerState, Option<
 }
 
 /// Merges the export file `path` into the signer file of a stopped node, and returns the result. A corrupt signer file
-/// becomes a fenced one.
+/// or an exported one gets a fence that ends by itself.
 ///
 /// # Errors
 /// Returns [`NodeError`] if the node is running, or the export is for another format version, chain or key.
@@ -126,8 +145,9 @@ pub fn import_signer(config: &NodeConfig, path: &Path) -> Result<SignerState, No
     }
     // The watermarks of a corrupt file are unknown, and can be above those of `export`.
     let fence = get_signer_path(config).exists().then_some(Fence::AwaitingNonce);
-    let state = state.unwrap_or(SignerState { fence, ..SignerState::default() }).merge(imported_state);
-    file.write(&encode(&state))?;
+    let state =
+        state.map_or(SignerState { fence, ..SignerState::default() }, replace_export_fence).merge(imported_state);
+    write_state(&mut file, state)?;
     Ok(state)
 }
 
@@ -184,7 +204,7 @@ pub(crate) fn load_signer(
 ) -> Result<(SignerFile, Option<SignerState>), NodeError> {
     let (path, parameters) = (get_signer_path(config), read_genesis_file(&config.genesis_file)?.parameters);
     let state = match file.load(&|bytes| migrate_state(config, bytes, get_max_height(&parameters)))? {
-        SignerContent::Valid(bytes) => decode(&bytes).map_err(|error| error.to_string()),
+        SignerContent::Valid(bytes) => decode_state(&bytes, file.get_trailer()),
         SignerContent::Corrupt(reason) => Err(reason),
         // That is normal before an import. A node that starts reports its fence.
         SignerContent::Missing => return Ok((file, None)),
@@ -193,4 +213,25 @@ pub(crate) fn load_signer(
         tracing::warn!(path = %path.display(), reason, "the signer file is unusable, so the validator is fenced");
     }
     Ok((file, state.ok()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::fixtures::derive_vote_key;
+
+    use super::*;
+
+    #[test]
+    fn lease_extension_survives_restarts_and_has_the_encoding_of_open_grants_for_0_3_0() {
+        let directory = tempfile::tempdir().unwrap();
+        let identity = SignerIdentity { chain_id: ChainId::ZERO, vote_key: derive_vote_key(0).get_public_key() };
+        let open_file = || SignerFile::open(&directory.path().join("state"), identity).unwrap();
+        let state = SignerState { lease_extension: LeaseExtension(5), ..SignerState::default() };
+        write_state(&mut open_file(), state).unwrap();
+        for _ in 0..2 {
+            let (mut file, expected_bytes) = (open_file(), encode(&(SignerState::default(), true)));
+            assert_eq!(file.load(&|_| unreachable!()).unwrap(), SignerContent::Valid(expected_bytes.clone()));
+            assert_eq!(decode_state(&expected_bytes, file.get_trailer()), Ok(state));
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use tilbury_consensus::{Consensus, RecoveryObstacle, RecoveryRequest, RestoredState};
+use tilbury_consensus::{Consensus, Fence, RecoveryObstacle, RecoveryRequest, RestoredState};
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, RestoredLedger, Role};
 use tilbury_storage::{RecoveredLog, SignerFile, StorageError};
 use tilbury_sync::{ChainSync, SyncConfig};
@@ -13,6 +13,7 @@ use crate::driver::{Driver, Inbox, Outbox, Publisher, ReplicaClock};
 use crate::events::EventSender;
 use crate::faults::InjectedFaults;
 use crate::mesh::Mesh;
+use crate::peer_attributes::ForkCheck;
 use crate::signer::copies::SignerCopies;
 use crate::signer::key_check;
 use crate::startup::loading_server::{LoadingServer, announce_decisions};
@@ -20,14 +21,14 @@ use crate::startup::restore::{Restorer, count_replayable_blocks, may_replay_from
 use crate::state_record::UnfinalizedChain;
 use crate::submission::{ClientRequest, Submitter};
 use crate::supervisor::Supervisor;
-use crate::sync::{SyncRunner, build_sync_config};
+use crate::sync::{SyncRunner, build_sync_config, read_restart_evidence};
 use crate::trace::TraceFile;
 use crate::transport::{LoadingInbound, start_transport};
 use crate::view::NodeView;
 use crate::workers::{LedgerWorker, SnapshotWorker, StorageWorker, Workers, get_verifier_count};
 use crate::{
-    ChainEvent, ChainWriter, NodeConfig, NodeError, NodeHandle, TraceEvent, admin, prefault, read_genesis_file, signer,
-    telemetry,
+    ChainEvent, ChainWriter, NodeConfig, NodeError, NodeHandle, PeerPolicy, TerminalAccess, TraceEvent, admin,
+    prefault, read_genesis_file, signer, telemetry,
 };
 
 /// What a gateway needs from its node.
@@ -84,9 +85,10 @@ pub(crate) async fn start_with_recovery(
     LazyLock::force(&telemetry::RECORDER);
     let (supervisor, faults) = (Supervisor::new(), InjectedFaults::default());
     let stop_guard = supervisor.stop_token.clone().drop_guard();
-    let mesh = Mesh::new(&config.network, &genesis, recovery.is_some());
+    let mesh = Mesh::new(&config, &genesis, recovery.is_some());
     let (network, peer_receipts, inbound) =
         start_transport(&supervisor, &config.network, mesh.build_filter(), chain_id, &network_key, vote_key.as_ref())?;
+    let terminal_access = TerminalAccess::read_config(config.admin.listen_address, config.admin.token_file.as_deref())?;
     let admin_listener = admin::bind_listener(config.admin.listen_address).await?;
 
     // An unusable port, or a signer file that refuses the upgrade, must leave the files as the previous release wrote them.
@@ -121,12 +123,19 @@ pub(crate) async fn start_with_recovery(
     let (submitter, client_requests) = Submitter::create_channel(chain_id);
     let events = EventSender { events, stop_token: supervisor.stop_token.clone() };
     let stores = writer.stores.clone();
+    network.start_sessions(Arc::new(ForkCheck {
+        view: view.clone(),
+        stores: stores.clone(),
+        trusted_block: sync_config.trusted_block,
+        is_mesh_closed: config.network.peers == PeerPolicy::Listed,
+    }));
     let node =
         NodeHandle { supervisor, view, stores, network, peer_receipts, submitter, driver_thread: Arc::default() };
     admin::start_admin_server(
         &node,
         admin_listener,
         gateway_callbacks,
+        terminal_access,
         config.testing.is_some().then(|| faults.clone()),
     );
 
@@ -241,6 +250,9 @@ impl Launcher {
         // This converts a file of an earlier release, so it follows the checks that can refuse the start.
         let signer = self.signer_file.map(|file| signer::load_signer(&self.config, file));
         let (signer_file, signer_state) = signer.transpose()?.unzip();
+        if signer_state.flatten().is_some_and(|state| state.fence == Some(Fence::Exported)) {
+            tracing::error!("the signer file was exported, so this node casts no vote until `signer import`");
+        }
         let signer_identity = SignerFile::read_identity(&signer::get_signer_path(&self.config))?;
         key_check::start_key_check(&node, signer_identity.map(|identity| identity.vote_key))?;
         prefault::start_prefault(&node.supervisor, self.config.prefault_bytes)?;
@@ -261,6 +273,7 @@ impl Launcher {
         let consensus_config = tilbury_consensus::Config {
             retired_vote_keys: self.retired_vote_keys,
             signer_locked_at_us: Some(self.signer_locked_at_us),
+            restart_evidence: read_restart_evidence(&self.config, &genesis)?,
             ..tilbury_consensus::Config::new(&genesis, self.vote_key, rand::random())
         };
         let mut consensus = Consensus::new(consensus_config, restored, time);

@@ -14,7 +14,9 @@ use tilbury_client::read_small_file;
 use tilbury_files::replace_file_with;
 use tilbury_ledger::InitialState;
 use tilbury_node::{NodeConfig, export_state};
-use tilbury_types::{Amount, AssetRecord, Genesis, GenesisValidator, Height, Receipt, Stake};
+use tilbury_types::{
+    Amount, AssetRecord, Genesis, GenesisValidator, Height, REWARD_ADDRESS, Receipt, ReceiptDetail, ResultCode, Stake,
+};
 
 use self::progress::StepProgress;
 use super::account_key::AccountKey;
@@ -91,6 +93,10 @@ enum Action {
         /// The last block whose transactions count. The default is the node's last final, committed or decided block.
         #[arg(long)]
         height: Option<u64>,
+        /// Export even if blocks that this node has not finalized hold payments. No chain will prove those final, so their
+        /// recipients must settle them by hand from OUTPUT.unfinalized.jsonl.
+        #[arg(long)]
+        allow_unfinalized: bool,
         /// The file to write, which a ceremony file names as `exported_state_file`.
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -136,7 +142,9 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             drop(progress);
             print_summary(&genesis, output)
         }
-        Action::Export { config, height, output: path } => write_export(&config, height.map(Height), &path, output),
+        Action::Export { config, height, allow_unfinalized, output: path } => {
+            write_export(&config, height.map(Height), allow_unfinalized, &path, output)
+        }
     }
 }
 
@@ -184,17 +192,30 @@ fn write_with_backup(
     replace_file_with(path, |mut file| write_content(&mut file)).with_context(|| path.display().to_string())
 }
 
-fn write_export(config_path: &Path, height: Option<Height>, path: &Path, output: Output) -> anyhow::Result<()> {
-    check_output_path("--output", path, &[("--config", Some(config_path))])?;
+fn write_export(
+    config_path: &Path,
+    height: Option<Height>,
+    allow_unfinalized: bool,
+    path: &Path,
+    output: Output,
+) -> anyhow::Result<()> {
+    let config = NodeConfig::read_file(config_path)?;
+    let inputs = [("--config", Some(config_path)), ("allocations_file", config.allocations_file.as_deref())];
+    check_output_path("--output", path, &inputs)?;
     let progress = StepProgress::start("loading the state", output);
-    let (state, unfinalized_receipts) = export_state(&NodeConfig::read_file(config_path)?, height)?;
+    let (state, unfinalized_receipts) = export_state(&config, height)?;
     drop(progress);
-    write_unfinalized_receipts(
-        &path.with_added_extension("unfinalized.jsonl"),
-        &state.assets,
-        &unfinalized_receipts,
-        output,
-    )?;
+    let list_path = path.with_added_extension("unfinalized.jsonl");
+    write_unfinalized_receipts(&list_path, &state.assets, &unfinalized_receipts, output)?;
+    let payment_count = unfinalized_receipts.iter().filter(|receipt| is_payment(receipt)).count();
+    ensure!(
+        allow_unfinalized || payment_count == 0,
+        "nothing is exported: the state includes {payment_count} payments that no chain will prove final, so their payers \
+         are debited, and terminals and bridges may never process them. Export from a node that has finalized block {}, if \
+         there is one. Otherwise have the recipients in {} settle them by hand, and pass --allow-unfinalized",
+        state.block.height,
+        list_path.display()
+    );
     let progress = StepProgress::start("writing the state", output);
     let state_hash = replace_file_with(path, |file| write_exported_state(&state, file))
         .with_context(|| path.display().to_string())?;
@@ -211,6 +232,12 @@ fn write_export(config_path: &Path, height: Option<Height>, path: &Path, output:
         "unfinalized_receipt_count": unfinalized_receipts.len(),
     });
     output.print_result(&result, text)
+}
+
+fn is_payment(receipt: &Receipt) -> bool {
+    receipt.code == ResultCode::SUCCESS
+        && receipt.sender != REWARD_ADDRESS
+        && matches!(receipt.detail, ReceiptDetail::Transfer { .. })
 }
 
 /// Replaces `path` with one line per receipt. The exported balances include these, but no chain will prove them final.

@@ -31,13 +31,13 @@ impl<'a> Network<'a> {
         (node, network_key)
     }
 
-    fn run_authority_command(&self, action: &str) {
+    pub(crate) fn run_authority_command(&self, action: &str) {
         self.workspace
             .run_command(&format!("authority {action} {} --key authority.key", self.format_chain_arguments()));
     }
 }
 
-fn start_closed_network(workspace: &Workspace, validator_count: usize) -> Network<'_> {
+pub(crate) fn start_closed_network(workspace: &Workspace, validator_count: usize) -> Network<'_> {
     let mut network = Network::prepare_ceremony(workspace, validator_count, "");
     network.assemble_genesis();
     network.list_only_gateway();
@@ -130,4 +130,46 @@ fn recovery_continues_above_the_blocks_of_a_gateway_whose_listing_is_lost() {
     network.validators[0].start_process();
     assert!(network.validators[0].fetch_status().finalized >= finalized);
     survivor.wait_for_blocks(4);
+}
+
+#[test]
+fn seats_reconnect_after_all_owners_have_recorded_new_keys_and_endpoints() {
+    let workspace = Workspace::create();
+    let mut network = start_closed_network(&workspace, 2);
+    for (index, node) in network.validators.iter().enumerate() {
+        let (name, address) = (&node.name, format!("127.0.0.1:{}", select_ports(&network.port_lease, 6 + index)[0]));
+        node.generate_key("vote", "new-vote.key");
+        node.generate_key("network", "new-network.key");
+        network.run_staking_command(node, &format!("rotate-key --vote-key {name}/new-vote.key"));
+        let endpoint = format!("--network-key {name}/new-network.key --address {address}");
+        network.run_staking_command(node, &format!("set-endpoint {endpoint}"));
+    }
+    network.validators.iter().for_each(|node| _ = node.wait_for_blocks(4));
+    network.validators[0].send_signal(sysinfo::Signal::Stop);
+    network.validators[1].wait_for_status("has lost the other seat", |status| status.peer_count == 1);
+    network.validators[0].send_signal(sysinfo::Signal::Continue);
+    network.gateway.wait_for_blocks(4);
+    network.validators.iter_mut().for_each(Node::stop_process);
+    network.validators.iter_mut().for_each(Node::start_process);
+    network.gateway.wait_for_blocks(4);
+}
+
+#[test]
+fn validator_without_a_peers_setting_closes_its_mesh_with_the_others_and_keeps_it_closed() {
+    let workspace = Workspace::create();
+    let mut network = start_closed_network(&workspace, 2);
+    let node = &mut network.validators[0];
+    let config = std::fs::read_to_string(node.get_path("node.toml")).unwrap();
+    assert!(config.contains("\npeers = \"listed\""));
+    std::fs::write(node.get_path("node.toml"), config.replace("\npeers = \"listed\"", "")).unwrap();
+    node.stop_process();
+    node.start_process();
+    node.wait_for_blocks(4);
+    network.validators.iter_mut().chain([&mut network.gateway]).for_each(Node::stop_process);
+    network.validators[0].remove_config_key("vote_key_file");
+    network.validators[0].start_process();
+    network.validators[0].fetch_status();
+    let (gateway, key) = network.start_unlisted_gateway(&[]);
+    wait_for_refusal(&gateway, "cannot connect to peer", &key);
+    assert_eq!(gateway.fetch_status().finalized.height.0, 0);
 }

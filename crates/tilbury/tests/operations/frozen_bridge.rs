@@ -8,7 +8,7 @@ use crate::workspace::{Workspace, wait_until};
 
 /// Starts validators 0 to 2 with the gateway, and separately validator 3 with twins of validators 0 and 1 and another
 /// gateway. Returns the twins and that gateway.
-fn start_fork<'a>(network: &mut Network<'a>) -> [Node<'a>; 3] {
+pub(crate) fn start_fork<'a>(network: &mut Network<'a>) -> [Node<'a>; 3] {
     let create_node = |name, template, index| {
         let node = Node::create(network.workspace, name, template, select_ports(&network.port_lease, index));
         node.generate_key("network", "network.key");

@@ -1,5 +1,6 @@
 //! The procedures of `docs/operations.md` and `docs/runbook.md`, on real processes and without `devnet`.
 
+mod admin_access;
 mod archive;
 mod backup;
 mod closed_mesh;
@@ -24,6 +25,7 @@ mod payer_history;
 mod pruned_chain;
 mod queued_state;
 mod regulated_network;
+mod restored_validators;
 mod saturation;
 mod seaweedfs_server;
 mod signer_recovery;

@@ -7,7 +7,7 @@ use tilbury_types::{CommitVote, FinalityCertificate, Height, encode};
 use crate::network::Network;
 use crate::workspace::Workspace;
 
-const EXPORT_COMMAND: &str = "genesis export --output state.bin";
+const EXPORT_COMMAND: &str = "genesis export --output state.bin --allow-unfinalized";
 /// The Borsh tag of a commit certificate in the state record.
 const COMMIT_TAG: u8 = 3;
 
@@ -54,6 +54,19 @@ fn halt_at_committed_payment(workspace: &Workspace, is_block_stored: bool) -> (N
 fn read_unfinalized_receipts(workspace: &Workspace) -> Vec<Value> {
     let bytes = workspace.read_file("state.bin.unfinalized.jsonl");
     serde_json::Deserializer::from_slice(&bytes).into_iter().map(Result::unwrap).collect()
+}
+
+#[test]
+fn export_stops_at_a_payment_that_is_not_final_and_replaces_no_allocations_file() {
+    let workspace = Workspace::create();
+    let (network, payment) = halt_at_committed_payment(&workspace, true);
+    let (node, command) = (&network.validators[0], "genesis export --output state.bin");
+    let error = node.run_failing_command(command);
+    assert!(error.contains("1 payments") && error.contains("--allow-unfinalized"), "{error}");
+    assert!(!workspace.get_path("state.bin").exists());
+    assert_eq!(read_unfinalized_receipts(&workspace)[0]["id"], payment["id"]);
+    node.run_command(&format!("{command} --height {}", payment["height"].as_u64().unwrap() - 1));
+    assert!(node.run_failing_command("genesis export --output allocations.bin").contains("allocations_file"));
 }
 
 #[test]

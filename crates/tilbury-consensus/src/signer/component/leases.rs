@@ -90,23 +90,25 @@ impl Signer {
         }
     }
 
-    fn is_peer_quorum(&self, set: &ValidatorSet, predicate: impl Fn(&RoundTrips) -> bool) -> bool {
-        set.is_quorum(set.sum_stake(self.find_peer_seats(set, |process| predicate(&process.round_trips))))
+    fn is_peer_quorum(&self, set: &ValidatorSet, predicate: impl Fn(&Process) -> bool) -> bool {
+        set.is_quorum(set.sum_stake(self.find_peer_seats(set, predicate)))
     }
 
     /// An extended lease delays the next restart of both nodes, so slow seats get one only if the quorum needs them.
+    /// A seat that signs nothing, as in a fence, cannot replace one.
     fn detect_slow_quorum(&mut self, set: &ValidatorSet) {
         let now_us = self.now_us;
         self.needs_slow_seats = false;
-        if self.is_peer_quorum(set, |peer| peer.is_current(now_us)) {
+        if self.is_peer_quorum(set, |peer| peer.is_signing && peer.round_trips.is_current(now_us)) {
             self.timely_quorum_us = now_us;
             return;
         }
-        let is_needed = !self.is_peer_quorum(set, |peer| peer.was_recently_timely(now_us))
+        let is_needed = !self
+            .is_peer_quorum(set, |peer| peer.is_signing && peer.round_trips.was_recently_timely(now_us))
             || now_us >= self.timely_quorum_us + MAX_JITTER_LEASE_COUNT * self.timeouts.lease_us;
         let is_answering =
             |peer: &RoundTrips| peer.was_recently_timely(now_us) || peer.find_needed_extension(now_us).is_some();
-        self.needs_slow_seats = is_needed && self.is_peer_quorum(set, is_answering);
+        self.needs_slow_seats = is_needed && self.is_peer_quorum(set, |peer| is_answering(&peer.round_trips));
     }
 
     /// Returns whether the sessions will not become a quorum by themselves. Grants cost three pairings per pair of seats,

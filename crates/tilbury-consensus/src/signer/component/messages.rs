@@ -198,7 +198,7 @@ impl Signer {
             GrantMessage::Grant(grant, _) | GrantMessage::ForwardedGrant(grant, _)
                 if grant.statements.len() > WITNESSED_KIND_COUNT => {}
             GrantMessage::Grant(grant, signature) => {
-                self.effects.extend(self.relay.forward_grant(peer, grant, signature));
+                self.effects.extend(self.relay.forward_grant(&arrival, grant, signature));
             }
             GrantMessage::ForwardedGrant(grant, signature) => {
                 let is_valid = |signed: &StatementSignature| {

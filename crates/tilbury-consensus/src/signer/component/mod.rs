@@ -42,6 +42,9 @@ pub struct Signer {
     /// The round watermark at the latest start of the wait, and the round that the process loaded or recovered.
     restored_rounds: [Option<RoundWatermark>; 2],
     wait: Option<StartupWait>,
+    has_ever_started: bool,
+    /// Whether only [`ChainView::may_start`] keeps `wait` from ending.
+    needs_confirmation: bool,
     /// The time by which the previous process had ended.
     start_us: u64,
     processes: Processes,
@@ -92,6 +95,8 @@ impl Signer {
             round: None,
             restored_rounds: [state.round_watermark, None],
             wait: None,
+            has_ever_started: false,
+            needs_confirmation: false,
             start_us: now_us,
             processes: Processes::default(),
             request_check_us: now_us,
@@ -171,6 +176,15 @@ impl Signer {
     /// Returns whether the wait at start lacks answers.
     pub fn is_starting(&self) -> bool {
         self.own_key.is_some() && !self.has_started() && !self.has_duplicate && !self.is_recovery_due
+    }
+
+    /// Returns whether this process has ended any wait.
+    pub(crate) fn has_ever_started(&self) -> bool {
+        self.has_ever_started
+    }
+
+    pub(crate) fn needs_confirmation(&self) -> bool {
+        self.needs_confirmation
     }
 
     /// Returns whether `peer` has answered the requests of the wait, and sees no duplicate.
@@ -372,13 +386,16 @@ impl Signer {
             && self.now_us >= self.start_us + self.timeouts.lease_us
             && wait.is_complete(self.now_us, view, &self.processes, self.sum_leased_stake(view.validator_set));
         self.is_recovery_due = is_complete && self.is_recovery_requested;
-        if is_complete && !self.is_recovery_requested {
+        // A fence ends only with a new final block, or with a recovery, which has stricter checks.
+        let may_start = view.may_start || self.get_state().fence >= Some(Fence::AwaitingNonce);
+        self.needs_confirmation = is_complete && !self.is_recovery_requested && !may_start;
+        if is_complete && !self.is_recovery_requested && may_start {
             self.end_wait();
         }
     }
 
     fn end_wait(&mut self) {
-        self.wait = None;
+        (self.wait, self.has_ever_started) = (None, true);
         self.processes.forget_answers(Answer::Duplicate);
         self.round.into_iter().for_each(|round| self.rule.enter_round(round));
     }

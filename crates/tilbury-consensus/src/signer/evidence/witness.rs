@@ -28,6 +28,11 @@ fn get_position(statement: &Statement) -> Option<((Term, u64), usize)> {
     }
 }
 
+/// Such a vote can surround another, but need not conflict with the direct link from its source.
+fn is_indirect_vote(statement: &Statement) -> bool {
+    matches!(statement, Statement::Vote(vote) if !vote.is_direct_link())
+}
+
 /// Returns whether `signed` has a valid signature of `vote_key`.
 pub(crate) fn verify_signature(
     scheme: &dyn SignatureScheme,
@@ -51,7 +56,7 @@ pub(crate) fn verify_message(
 
 #[derive(Debug, Default)]
 struct KeyRecord {
-    /// One list per kind, highest position first. Signatures are not verified.
+    /// One list per kind and one of indirect votes, highest position first. Signatures are not verified.
     lists: Vec<Vec<StatementSignature>>,
     /// Whether evidence against this key has been built in this term. One offense suffices.
     is_convicted: bool,
@@ -60,8 +65,9 @@ struct KeyRecord {
 impl KeyRecord {
     fn insert(&mut self, signed: &StatementSignature, own_position: (Term, u64)) {
         let Some((position, capacity)) = get_position(&signed.statement) else { return };
-        let kind = discriminant(&signed.statement);
-        let Some(list) = self.lists.iter_mut().find(|list| discriminant(&list[0].statement) == kind) else {
+        let get_kind = |statement: &Statement| (discriminant(statement), is_indirect_vote(statement));
+        let kind = get_kind(&signed.statement);
+        let Some(list) = self.lists.iter_mut().find(|list| get_kind(&list[0].statement) == kind) else {
             return self.lists.push(vec![*signed]);
         };
         if let Err(index) = list.binary_search_by(|held| Some((position, capacity)).cmp(&get_position(&held.statement)))
@@ -156,7 +162,8 @@ impl Witness {
 
     /// Returns the highest statement of each kind that `vote_key` has sent. The signatures are not verified.
     pub fn get_latest_signatures(&self, vote_key: &BlsPublicKey) -> Vec<StatementSignature> {
-        self.records.get(vote_key).into_iter().flat_map(|record| &record.lists).map(|list| list[0]).collect()
+        let lists = self.records.get(vote_key).into_iter().flat_map(|record| &record.lists);
+        lists.map(|list| list[0]).filter(|signed| !is_indirect_vote(&signed.statement)).collect()
     }
 
     /// Drops the keys that no longer have a seat. Call it once per term.

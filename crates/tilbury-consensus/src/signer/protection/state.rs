@@ -18,6 +18,8 @@ pub enum Fence {
     UntilTerm(Term),
     /// The node has not yet seen its nonce in a final block. Every statement of a term is forbidden.
     AwaitingNonce,
+    /// The watermarks have moved to another machine. Every statement of a term is forbidden, and no nonce is submitted.
+    Exported,
 }
 
 impl Fence {

@@ -395,3 +395,17 @@ fn relay_that_forges_signatures_causes_few_verifications_and_hides_no_other_rela
         assert!(network.can_sign(0));
     }
 }
+
+#[test]
+fn grant_that_names_another_grantor_excludes_no_honest_relay() {
+    let mut network = Network::start_seats(4, Arc::default());
+    network.filter_grant_message = Box::new(|sender, message| {
+        if let (2, GrantMessage::Grant(grant, _)) = (sender, message) {
+            grant.grantor = get_vote_key(3);
+        }
+        true
+    });
+    network.set_links(0, [2, 3], false);
+    network.run_for(1100);
+    network.assert_during(20_000, |network| network.can_sign(0));
+}

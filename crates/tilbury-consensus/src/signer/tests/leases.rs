@@ -64,6 +64,16 @@ fn leases_are_extended_only_while_the_quorum_needs_a_slow_seat() {
 }
 
 #[test]
+fn fenced_seat_does_not_replace_a_slow_seat_in_the_quorum() {
+    let mut network = start_minimal_quorum();
+    network.restart_process(3, None);
+    network.set_links(3, 0..3, true);
+    network.inbound_delays_ms.insert(2, 3200);
+    network.run_for(12_000);
+    network.assert_during(15_000, |network| is_quorum_signing(network) && !network.can_sign(3));
+}
+
+#[test]
 fn slow_round_trips_that_last_5_s_extend_no_lease() {
     let mut network = start_minimal_quorum();
     network.inbound_delays_ms.insert(2, 3000);

@@ -179,6 +179,7 @@ impl Network {
             finalized_height: self.finalized_height,
             is_caught_up: true,
             is_trusted: true,
+            may_start: true,
             is_seated: self.terms.is_seated(self.signers[index].get_vote_key()),
             stored_extension: self.signers[index].get_state().lease_extension,
         };

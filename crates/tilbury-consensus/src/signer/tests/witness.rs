@@ -78,3 +78,13 @@ fn finds_a_conflict_inside_a_quorum() {
     let operations = build_witness(&[sent_vote]).observe_quorum(&build_set(), &attested_vote, &quorum);
     assert_eq!(operations.iter().map(verify_evidence).collect::<Vec<_>>(), [[sent_vote, attested_vote]]);
 }
+
+#[test]
+fn indirect_vote_hides_no_double_vote_from_its_source() {
+    let indirect_vote = Statement::Vote(Vote { term: Term(1), source: build_block(5, 1), target: build_block(5, 1) });
+    let pair = [build_vote(1, 5, 1, 1), build_vote(1, 5, 1, 2)];
+    let mut witness = build_witness(&[indirect_vote, pair[0]]);
+    assert_eq!(witness.get_latest_signatures(&get_vote_key(0)), [sign_statement(0, pair[0])]);
+    let operation = witness.observe_signature(get_vote_key(0), &sign_statement(0, pair[1]));
+    assert_eq!(verify_evidence(&operation.unwrap()), pair);
+}

@@ -56,14 +56,15 @@ impl Relay {
         effects
     }
 
+    /// Forwards only the sender's own grant. After an invalid one, the requester ignores that grantor on this relay.
     pub(crate) fn forward_grant(
         &mut self,
-        sender: NetworkKey,
+        arrival: &Arrival<'_>,
         grant: Grant,
         signature: BlsSignature,
     ) -> Option<SignerEffect> {
         let forwarded = self.requests.get_mut(&grant.request.vote_key)?;
-        let is_pending = forwarded.pending_grantors.remove(&sender);
+        let is_pending = arrival.seated_key == Some(grant.grantor) && forwarded.pending_grantors.remove(&arrival.peer);
         is_pending.then(|| GrantMessage::ForwardedGrant(grant, signature).into_effect(forwarded.requester))
     }
 }

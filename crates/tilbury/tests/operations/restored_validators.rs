@@ -1,0 +1,138 @@
+//! Nodes that start with an old copy of their data, with the data of another fork, or with an exported signer file.
+
+use std::process::Command;
+
+use crate::closed_mesh::start_closed_network;
+use crate::frozen_bridge::start_fork;
+use crate::network::{EPOCH_LENGTH, Network};
+use crate::node::Node;
+use crate::workspace::{Workspace, wait_until};
+
+fn back_up_data(node: &mut Node) {
+    node.stop_process();
+    let paths = ["data", "backup"].map(|name| node.get_path(name));
+    assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+}
+
+fn restore_data(node: &mut Node) {
+    node.wipe_disk();
+    std::fs::rename(node.get_path("backup"), node.get_path("data")).unwrap();
+}
+
+fn wait_for_unconfirmed_state(node: &Node) {
+    wait_until(&format!("{} reports an unconfirmed state", node.name), || {
+        assert_eq!(node.read_votes(), []);
+        node.fetch_admin_page("/ready").is_some_and(|(_, body)| body.starts_with("unconfirmed state"))
+    });
+}
+
+#[test]
+fn restored_quorum_signs_nothing_until_the_newer_seat_fences_it() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    network.validators[..3].iter_mut().for_each(back_up_data);
+    network.validators[..3].iter_mut().for_each(Node::start_process);
+    let finalized = network.validators[3].wait_for_blocks(8).finalized;
+    network.gateway.kill_process();
+    network.validators[3].kill_process();
+    network.validators[..3].iter_mut().for_each(restore_data);
+    network.validators[..3].iter_mut().for_each(Node::start_process);
+    network.validators[..3].iter().for_each(wait_for_unconfirmed_state);
+
+    network.validators[3].start_process();
+    for node in &network.validators[..3] {
+        node.wait_for_status("has the later blocks", |status| status.finalized >= finalized);
+        assert!(node.read_votes().iter().all(|vote| vote.source.height >= finalized.height));
+    }
+}
+
+#[test]
+fn quorum_on_copied_disks_resumes_after_a_confirmation() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    network.validators[3].kill_process();
+    let nodes = &mut network.validators[..3];
+    nodes.iter_mut().for_each(back_up_data);
+    for node in nodes.iter_mut() {
+        node.set_config("data_directory = 'backup'");
+        node.start_process();
+    }
+    nodes.iter().for_each(wait_for_unconfirmed_state);
+    let block = nodes.iter().map(|node| node.fetch_status().finalized).max().unwrap();
+    // These two are over a third of the stake, which the third node follows.
+    for node in &mut nodes[..2] {
+        node.stop_process();
+        node.run_command(&format!("node --trust-block {}:{}", block.height, block.hash));
+        node.start_process();
+    }
+    network.gateway.wait_for_blocks(4);
+}
+
+#[test]
+fn restored_founder_of_a_closed_mesh_catches_up_from_a_peer_that_its_state_does_not_list() {
+    let workspace = Workspace::create();
+    let mut network = start_closed_network(&workspace, 1);
+    back_up_data(&mut network.validators[0]);
+    network.validators[0].start_process();
+    network.gateway.wait_for_blocks(2);
+    let (peer, key) = network.start_unlisted_gateway(&[]);
+    network.run_authority_command(&format!("list-gateway --network-key {key}"));
+    network.gateway.kill_process();
+    let height = network.validators[0].wait_for_blocks(16).finalized.height;
+    let finalized = peer.wait_for_status("follows the founder", |status| status.finalized.height >= height).finalized;
+
+    let founder = &mut network.validators[0];
+    restore_data(founder);
+    founder.start_process();
+    founder.wait_for_status("is fenced", |status| status.is_fenced && status.finalized >= finalized);
+}
+
+#[test]
+fn nodes_of_a_longer_abandoned_fork_stop_no_validator_of_the_confirmed_chain() {
+    let workspace = Workspace::create();
+    let mut network = Network::assemble_traced(&workspace, "parameters.epoch_length = 10000", "network.peers = 'any'");
+    let [mut first_twin, mut second_twin, mut fork_gateway] = start_fork(&mut network);
+    let block = network.validators[0].fetch_status().finalized;
+    network.validators[..3].iter_mut().for_each(Node::stop_process);
+    let height = network.gateway.fetch_status().finalized.height.0 + 40;
+    fork_gateway.wait_for_status("is ahead", |status| status.finalized.height.0 > height);
+    for node in [&mut first_twin, &mut second_twin, &mut fork_gateway, &mut network.validators[3]] {
+        node.stop_process();
+        node.set_config("testing.conditions = {}");
+    }
+    let wait_for_refusal = |node: &Node| {
+        wait_until("a session is refused", || {
+            let entries = node.find_log_entries("cannot connect to peer");
+            entries.iter().any(|entry| entry["cause"].as_str().unwrap().contains("the chain has forked"))
+        });
+    };
+    fork_gateway.start_process();
+    network.validators[..3].iter_mut().for_each(Node::start_process);
+    wait_for_refusal(&fork_gateway);
+    network.validators[0].wait_for_blocks(4);
+
+    for node in &mut network.validators[..3] {
+        node.stop_process();
+        node.run_command(&format!("node --trust-block {}:{}", block.height, block.hash));
+    }
+    network.validators.iter_mut().rev().for_each(Node::start_process);
+    wait_for_refusal(&network.validators[3]);
+    network.validators[0].wait_for_blocks(4);
+}
+
+#[test]
+fn exported_signer_votes_again_only_after_an_import() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let node = &mut network.validators[0];
+    node.stop_process();
+    node.run_command("signer export --output signer.json");
+    node.start_process();
+    node.wait_for_blocks(1);
+    assert!(node.wait_for_blocks(3 * EPOCH_LENGTH).is_fenced);
+    assert_eq!(node.read_votes(), []);
+    node.stop_process();
+    node.run_command("signer import --input signer.json");
+    node.start_process();
+    node.wait_for_vote();
+}
