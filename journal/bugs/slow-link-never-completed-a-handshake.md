@@ -6,10 +6,10 @@
 
 **Cause.** Two round trips shared a timeout of 4 s. The listener also closed a new session after 3 s, before the dialer's first frame could arrive.
 
-**Fix.** The dialer doubles that timeout after each expiry, up to 32 s, which the listener always allows. The listener adds the handshake's duration
-to the timeout of the first frame.
+**Fix.** The dialer doubles that timeout after each expiry, up to 32 s. The listener allows 18 s per stage, and adds the handshake's duration to the
+timeout of the first frame.
 
-**Cost.** An idle inbound handshake stays for 32 s, within the same limit of 512.
+**Cost.** An idle inbound handshake stays for 18 s, within the same limit of 512.
 
 **Test.** `connects_at_round_trips_above_the_silence_timeout`.
 

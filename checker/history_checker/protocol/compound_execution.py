@@ -97,8 +97,27 @@ class CompoundExecution:
         frozen_assets = self._governance.get_controls(address).frozen_assets
         return get_fee_asset(leg) in frozen_assets and not self._is_free(leg, address)
 
+    def _is_free_release(self) -> bool:
+        sender, leg = self._item.sender, self._records[0].leg
+        if len(self._records) > 1 or not isinstance(leg, Release) or self._compound.is_offline:
+            return False
+        entry = self._context.holdings.holds.get(leg.hold_id)
+        return (
+            self._governance.protocol_version >= 5
+            and self._records[0].owner == sender
+            and self._compound.instructions[0].key is None
+            and entry is not None
+            and (entry[1].transfer.recipient, entry[1].fee_asset) == (sender, leg.fee_asset)
+            and (
+                self._is_frozen(leg, sender)
+                or not self._governance.is_admitted(sender, leg.fee_asset)
+            )
+        )
+
     def charge_fees(self) -> bool:
         """Return false, with no effect, if the transaction is skipped."""
+        if self._is_free_release():
+            return True
         sender, first_leg = self._item.sender, self._records[0].leg
         sets_signers = (
             isinstance(first_leg, GovernanceRequest)

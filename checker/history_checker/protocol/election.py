@@ -64,7 +64,7 @@ def _list_staying(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> lis
     removed = {c.owner for c in ranking if state.governance.get_controls(c.owner).is_removed} - low
     seated = [c.owner for c in ranking if c.owner in seats_by_owner]
     if state.governance.protocol_version >= 4:
-        seated.sort(key=lambda owner: state.is_ready(seats_by_owner[owner].vote_key))
+        seated.sort(key=lambda owner: state.is_available(seats_by_owner[owner].vote_key))
     leavers = [o for o in seated if o in removed][: min(limits.max_swap_count, seat_count // 3)]
     leavers += [owner for owner in seated if owner in low]
     departed_count = seat_count - len(seated)
@@ -89,31 +89,38 @@ def _rank_contenders(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> 
     return sorted(ranking, key=lambda candidate: candidate.owner in demoted_owners)
 
 
-def _select_seats(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> dict[bytes, Seat]:
-    """Return the new seat of each selected owner, in the order of selection."""
+def _select_seats(
+    state: StakingState, seats_by_owner: dict[bytes, Seat], repeat_allowance: int
+) -> tuple[dict[bytes, Seat], int]:
+    """Return the new seat of each selected owner in order, and the number of unused rotations."""
     selected: dict[bytes, Seat] = {}
     ranking, limits = _rank_contenders(state, seats_by_owner), state.settings.limits
     turnover_limit = _compute_turnover_limit(state)
     incumbent_count = sum(candidate.owner in seats_by_owner for candidate in ranking)
     kept_count = min(incumbent_count, max(0, len(state.validator_set.seats) - turnover_limit))
     seat_count = max(limits.seat_count, kept_count)
+    max_swap_count = min(limits.max_swap_count, turnover_limit, seat_count - kept_count)
+    previous_keys = (state.previous_set or state.validator_set).vote_keys
     swap_count = rotation_count = 0
     for candidate in ranking:
         if len(selected) == seat_count:
             break
         seat = seats_by_owner.get(candidate.owner)
+        is_repeat = seat is not None and seat.vote_key not in previous_keys
         if (
-            state.is_ready(candidate.vote_key)
+            state.is_available(candidate.vote_key)
+            and not (is_repeat and repeat_allowance == 0)
             and (seat is None or seat.vote_key != candidate.vote_key)
-            and swap_count < min(limits.max_swap_count, turnover_limit, seat_count - kept_count)
+            and swap_count < max_swap_count
             and (seat is None or rotation_count < incumbent_count - kept_count)
         ):
             rotation_count += seat is not None
+            repeat_allowance -= is_repeat
             swap_count += 1
             selected[candidate.owner] = Seat(candidate.vote_key, candidate.stake)
         elif seat is not None:
             selected[candidate.owner] = Seat(seat.vote_key, candidate.stake)
-    return selected
+    return selected, min(max_swap_count - swap_count, incumbent_count - kept_count - rotation_count)
 
 
 def cap_stakes(seats: list[Seat]) -> list[Seat]:
@@ -134,7 +141,10 @@ def _elect_set(state: StakingState) -> ValidatorSet:
         for seat in state.validator_set.seats
         if not state.vote_keys[seat.vote_key].is_slashed
     }
-    selected = _select_seats(state, incumbent_seats)
+    repeat_allowance = MAX_SEAT_COUNT
+    if state.governance.protocol_version >= 5:
+        _, repeat_allowance = _select_seats(state, incumbent_seats, 0)
+    selected, _ = _select_seats(state, incumbent_seats, repeat_allowance)
     newcomers = (seat for owner, seat in selected.items() if owner not in incumbent_seats)
     positions: list[Seat | None] = []
     for old_seat in state.validator_set.seats:
@@ -146,7 +156,7 @@ def _elect_set(state: StakingState) -> ValidatorSet:
         seats = cap_stakes(seats)
     if seats:
         result = ValidatorSet(seats)
-        if result.has_quorum(set(filter(state.is_ready, result.vote_keys))):
+        if result.has_quorum(set(filter(state.is_available, result.vote_keys))):
             return result
     return state.validator_set
 

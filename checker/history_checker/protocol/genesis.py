@@ -124,7 +124,8 @@ def decode_allocations(
     digest_2 = compute_hash(Domain.VERSION_2_ALLOCATIONS, digest)
     digest_3 = compute_hash(Domain.VERSION_3_ALLOCATIONS, digest_2)
     digest_4 = compute_hash(Domain.VERSION_4_ALLOCATIONS, digest_3)
-    versions = {digest: 1, digest_2: 2, digest_3: 3, digest_4: 4}
+    digest_5 = compute_hash(Domain.VERSION_5_ALLOCATIONS, digest_4)
+    versions = {digest: 1, digest_2: 2, digest_3: 3, digest_4: 4, digest_5: 5}
     version = versions.get(genesis.allocations_hash, 0)
     require(
         version > 0 and file_content[:2] in (encode_u16(FORMAT_VERSION), encode_u16(version)),

@@ -88,7 +88,10 @@ class KeyTable:
         new_count = 1 + sum(other.asset == asset for other in pending.values())
         long_count = self._counts[asset, True] + new_count
         is_distant = self._get_lifetime_ms(request) > MAX_FULL_QUOTA_LIFETIME_MS
-        if long_count + self._counts[asset, False] > quota + quota // 5 or (
+        total_count = long_count + self._counts[asset, False]
+        if self._governance.protocol_version >= 5:
+            total_count -= max(0, self._counts[asset, True] - quota)
+        if total_count > quota + quota // 5 or (
             self._is_long(request) and long_count > (quota // 2 if is_distant else quota)
         ):
             return codes[2]

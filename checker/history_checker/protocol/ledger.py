@@ -174,7 +174,7 @@ class Ledger:
         require(weight <= limit, f"the weight {weight} exceeds the block limit of {limit}")
         timestamp_ms = parameters.get_timestamp_ms(header)
         self.governance.advance_caps(staking.timestamp_ms, timestamp_ms)
-        staking.timestamp_ms = timestamp_ms
+        staking.height, staking.timestamp_ms = header.height, timestamp_ms
         executor = StakingExecutor(self.genesis, staking, self.accounts)
         self.applied_operation_count += sum(map(executor.apply_operation, block.operations))
         self._keys.start_block(timestamp_ms)
@@ -211,6 +211,10 @@ class Ledger:
         while staking.confirmed_term < min(vote.term, open_term.term):
             staking.terms[staking.confirmed_term].end_final_time_ms = staking.timestamp_ms
             staking.confirmed_term += 1
+        sets = {open_term.term: staking.validator_set, open_term.term - 1: staking.previous_set}
+        if (signing_set := sets.get(vote.term)) is not None:
+            for vote_key in signing_set.get_signers(attestation.signature):
+                staking.mark_as_running(vote_key)
         if vote.term == open_term.term and vote.target.height > open_term.counted_height:
             open_term.counted_height = vote.target.height
             signers = set(staking.validator_set.get_signers(attestation.signature))

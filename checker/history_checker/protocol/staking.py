@@ -11,6 +11,7 @@ from .staking_state import Candidate, StakingState, Unbonding, VoteKeyRecord
 from .statements import FENCE_NONCE_TAG, Checkpoint, Statement
 from .transactions import ResultCode
 
+HEARTBEAT_PREFIX = b"heartbeat for this term:"
 MAX_ACTION_COUNT_PER_BLOCK = 4
 MAX_FENCE_COUNT_PER_TERM = 4
 MAX_UNBONDING_ENTRY_COUNT = 16
@@ -137,16 +138,23 @@ class StakingExecutor:
         if self._state.is_ready(vote_key) or checkpoint != self._state.terms[-1].checkpoint:
             return False
         self._state.vote_keys[vote_key].last_ready_term = checkpoint.term
+        if vote_key not in self._state.validator_set.vote_keys:
+            self._state.mark_as_running(vote_key)
         return True
 
     def _apply_fence_nonce(self, vote_key: bytes, statement: Statement) -> bool:
         record, term = self._state.vote_keys[vote_key], self._state.open_term.term
-        key_and_nonce = vote_key + statement.encode().removeprefix(FENCE_NONCE_TAG.to_bytes())
+        nonce = statement.encode().removeprefix(FENCE_NONCE_TAG.to_bytes())
+        if self._state.governance.protocol_version >= 5 and nonce.startswith(HEARTBEAT_PREFIX):
+            is_current = nonce == HEARTBEAT_PREFIX + term.to_bytes(8, "little")
+            return is_current and self._state.mark_as_running(vote_key)
+        key_and_nonce = vote_key + nonce
         count = record.fence_count if record.fence_term == term else 0
         if key_and_nonce in self._state.fence_nonces or count >= MAX_FENCE_COUNT_PER_TERM:
             return False
         self._state.fence_nonces.add(key_and_nonce)
-        record.fence_term, record.fence_count = term, count + 1
+        record.enter_term(term)
+        record.fence_count += 1
         return True
 
     def _apply_evidence(self, operation: Operation) -> bool:

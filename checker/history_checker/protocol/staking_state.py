@@ -20,6 +20,7 @@ from .statements import Checkpoint
 from .validator_set import ValidatorSet
 
 TABLE_COUNT = 5
+HEARTBEAT_WINDOW_LENGTH = 32
 
 
 @dataclass
@@ -59,6 +60,12 @@ class VoteKeyRecord:
     fence_term: int = 0
     fence_count: int = 0
     is_slashed: bool = False
+    # Like `fence_count`, it refers to `fence_term`.
+    is_running: bool = False
+
+    def enter_term(self, term: int) -> None:
+        if self.fence_term != term:
+            self.fence_term, self.fence_count, self.is_running = term, 0, False
 
     def encode_value(self) -> bytes:
         return (
@@ -66,7 +73,7 @@ class VoteKeyRecord:
             + encode_optional_u64(self.last_seated_term)
             + encode_optional_u64(self.last_ready_term)
             + encode_u64(self.fence_term)
-            + bytes([self.fence_count, self.is_slashed])
+            + bytes([self.fence_count + 128 * self.is_running, self.is_slashed])
         )
 
 
@@ -98,13 +105,13 @@ class OpenTerm:
 
 
 class StakingState:
-    """`timestamp_ms` is the timestamp of the block in execution."""
+    """`height` and `timestamp_ms` are those of the block in execution."""
 
     def __init__(self, genesis: Genesis, governance: GovernanceState) -> None:
         self.parameters = parameters = genesis.parameters
         limits = (parameters.seat_count, parameters.max_swap_count, parameters.minimum_stake)
         self.settings = Settings(ElectionLimits(*limits))
-        self.timestamp_ms = 0
+        self.height = self.timestamp_ms = 0
         self.governance = governance
         self.candidates: dict[bytes, Candidate] = {}
         self.vote_keys: dict[bytes, VoteKeyRecord] = {}
@@ -132,6 +139,24 @@ class StakingState:
 
     def is_ready(self, vote_key: bytes) -> bool:
         return self.vote_keys[vote_key].last_ready_term == self.open_term.term
+
+    def is_running(self, vote_key: bytes) -> bool:
+        record = self.vote_keys[vote_key]
+        return record.is_running and record.fence_term == self.open_term.term
+
+    def is_available(self, vote_key: bytes) -> bool:
+        is_running = self.governance.protocol_version < 5 or self.is_running(vote_key)
+        return self.is_ready(vote_key) and is_running
+
+    def mark_as_running(self, vote_key: bytes) -> bool:
+        """Return whether that has an effect."""
+        distance = (self.open_term.term + 1) * self.parameters.epoch_length - self.height
+        is_in_window = 0 < distance <= HEARTBEAT_WINDOW_LENGTH
+        if self.governance.protocol_version < 5 or not is_in_window or self.is_running(vote_key):
+            return False
+        self.vote_keys[vote_key].enter_term(self.open_term.term)
+        self.vote_keys[vote_key].is_running = True
+        return True
 
     def is_released(self, term: int) -> bool:
         end_ms = self.terms[term].end_final_time_ms if term < len(self.terms) else None

@@ -392,8 +392,14 @@ pub struct CandidateView {
     pub unbonding_stake: String,
     /// Whether it cannot be elected because it was slashed.
     pub is_jailed: bool,
+    /// Whether it cannot be elected because the authority has removed it.
+    #[serde(default)]
+    pub is_removed: bool,
     /// Whether its checkpoint signature for the current term is on chain.
     pub is_ready: bool,
+    /// Whether the chain lacks that signature of one of its retired vote keys, so that it ranks last.
+    #[serde(default)]
+    pub lacks_retired_key: bool,
     /// Its index in `seats`.
     #[schema(value_type = Option<u16>)]
     pub seat: Option<SeatIndex>,

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{
     Allocation, Amount, Domain, Genesis, Hash, PROTOCOL_VERSION_1, compute_allocations_hash, hash_value,
     to_version_2_allocations_hash, to_version_3_allocations_hash, to_version_4_allocations_hash,
+    to_version_5_allocations_hash,
 };
 
 use crate::AccountControls;
@@ -71,18 +72,25 @@ impl CarriedState {
 /// Returns the `allocations_hash` for each protocol version, from 1, with which a chain can start.
 ///
 /// `allocations_hash` is that of the allocations alone.
-fn compute_version_hashes(allocations_hash: &Hash, carried: Option<&CarriedState>) -> [Option<Hash>; 4] {
+fn compute_version_hashes(allocations_hash: &Hash, carried: Option<&CarriedState>) -> [Option<Hash>; 5] {
     let version_2_hash = match carried {
         Some(carried) => hash_value(Domain::Version2Allocations, &(allocations_hash, carried)),
         None => to_version_2_allocations_hash(allocations_hash),
     };
     let version_3_hash = to_version_3_allocations_hash(&version_2_hash);
     if let Some(key_state) = carried.and_then(CarriedState::get_key_state) {
-        return [None, None, None, Some(hash_value(Domain::Version4Allocations, &(version_3_hash, key_state)))];
+        let version_4_hash = hash_value(Domain::Version4Allocations, &(version_3_hash, key_state));
+        return [None, None, None, Some(version_4_hash), Some(to_version_5_allocations_hash(&version_4_hash))];
     }
     let (version_1_hash, version_4_hash) =
         (carried.is_none().then_some(*allocations_hash), to_version_4_allocations_hash(&version_3_hash));
-    [version_1_hash, Some(version_2_hash), Some(version_3_hash), Some(version_4_hash)]
+    [
+        version_1_hash,
+        Some(version_2_hash),
+        Some(version_3_hash),
+        Some(version_4_hash),
+        Some(to_version_5_allocations_hash(&version_4_hash)),
+    ]
 }
 
 /// Returns the protocol version with which the chain of `genesis` starts, or `None` if that document commits to

@@ -10,7 +10,7 @@ use tilbury_types::{
 
 use crate::error::check_condition;
 use crate::governance::Governance;
-use crate::state::key_table::{KeyEntry, KeyTable, KeyWriter};
+use crate::state::key_table::{KeyEntry, KeyTable, KeyWriter, Quota};
 use crate::state::replay::ReplayKey;
 
 /// Returns the permanent entry which records that `owner` has used an idempotency key.
@@ -104,7 +104,7 @@ pub(crate) trait KeyLookup {
     fn contains_entry(&self, entry: &KeyEntry, time_ms: u64) -> bool;
 
     /// Returns whether `entry_count` more entries like that of `request` fit in `quota`.
-    fn can_hold(&self, request: &EntryRequest, time_ms: u64, quota: u64, entry_count: u64) -> bool;
+    fn can_hold(&self, request: &EntryRequest, time_ms: u64, quota: Quota, entry_count: u64) -> bool;
 }
 
 impl KeyLookup for KeyTable {
@@ -112,7 +112,7 @@ impl KeyLookup for KeyTable {
         self.contains(entry, time_ms)
     }
 
-    fn can_hold(&self, request: &EntryRequest, time_ms: u64, quota: u64, entry_count: u64) -> bool {
+    fn can_hold(&self, request: &EntryRequest, time_ms: u64, quota: Quota, entry_count: u64) -> bool {
         self.has_capacity(request.asset, request.get_deadline_ms(), time_ms, quota, entry_count)
     }
 }
@@ -124,7 +124,7 @@ impl KeyLookup for KeyWriter {
     }
 
     #[inline]
-    fn can_hold(&self, request: &EntryRequest, _: u64, quota: u64, entry_count: u64) -> bool {
+    fn can_hold(&self, request: &EntryRequest, _: u64, quota: Quota, entry_count: u64) -> bool {
         self.has_capacity(request.asset, request.get_deadline_ms(), quota, entry_count)
     }
 }
@@ -168,7 +168,10 @@ impl<T: KeyLookup> KeyChecker<'_, T> {
         let is_staged = staged.is_some_and(|staged| staged.entries.contains(&entry));
         check_condition(!is_staged && !self.keys.contains_entry(&entry, self.time_ms), codes.duplicate)?;
         let staged_count = staged.and_then(|staged| staged.asset_counts.get(&request.asset)).unwrap_or(&0);
-        let quota = self.governance.get_key_quota(request.asset).into();
+        let quota = Quota {
+            entry_count: self.governance.get_key_quota(request.asset).into(),
+            reserves_short_keys: self.governance.get_rules().reserves_short_keys,
+        };
         let has_capacity = self.keys.can_hold(request, self.time_ms, quota, staged_count + 1);
         check_condition(has_capacity || mutation::is_enabled(Mutation::SkipKeyQuota), codes.quota_exceeded)
     }

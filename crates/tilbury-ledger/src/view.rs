@@ -45,6 +45,9 @@ pub struct CandidateView {
     pub is_removed: bool,
     /// Whether the checkpoint signature of `vote_key` for [`StakingView::term`] is on chain.
     pub is_ready: bool,
+    /// Whether the chain lacks that signature of a replaced key that must still sign it.
+    #[serde(default)]
+    pub lacks_retired_key: bool,
     /// The candidate's seat in [`StakingView::validator_set`].
     pub seat: Option<SeatIndex>,
     /// The candidate's seat in [`StakingView::elected_set`].

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rand::RngExt;
 use tilbury_ledger::FinalizedState;
-use tilbury_types::{BlsPublicKey, Evidence, NetworkKey, Operation, OperationError};
+use tilbury_types::{BlsPublicKey, Evidence, NetworkKey, Operation, OperationError, parse_heartbeat_nonce};
 
 use crate::environment::Environment;
 use crate::gossip::Gossip;
@@ -141,9 +141,14 @@ impl OperationPool {
         // Every validator signs a checkpoint at the same moment, and each signature costs every validator a pairing. A
         // random delay keeps that work away from the votes of the handoff.
         let parameters = *environment.get_parameters();
-        let spread_slots = match operation {
-            Operation::CheckpointSignature(_) => {
-                ((parameters.epoch_length - parameters.switch_delay) / 10).min(MAX_CHECKPOINT_SPREAD_SLOTS)
+        let max_slots = ((parameters.epoch_length - parameters.switch_delay) / 10).min(MAX_CHECKPOINT_SPREAD_SLOTS);
+        let spread_slots = match &operation {
+            Operation::CheckpointSignature(_) => max_slots,
+            Operation::FenceNonce { nonce, .. } if parse_heartbeat_nonce(nonce).is_some() => {
+                if !is_admissible(environment, &operation) {
+                    return;
+                }
+                max_slots / 2
             }
             _ => 0,
         };

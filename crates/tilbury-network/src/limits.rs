@@ -36,7 +36,7 @@ pub const MAX_LEARNED_DIAL_COUNT: usize = 64;
 /// Maximum number of endpoints in one peer exchange message.
 pub const MAX_EXCHANGED_ENDPOINT_COUNT: usize = 256;
 
-/// Time within which each stage of a dial, or of an inbound connection's handshake, must complete.
+/// Time within which each stage of a first dial must complete.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Silence on the consensus connection after which a replacement session is dialed.
 pub const REDIAL_SILENCE: Duration = Duration::from_millis(800);
@@ -88,7 +88,9 @@ pub const BULK_LIMITS: ConnectionLimits = ConnectionLimits {
 /// The limits of the sync connection.
 pub const SYNC_LIMITS: ConnectionLimits =
     ConnectionLimits { receive_queue_size: 4 * MIB, frames_per_second: 2_000, ..BULK_LIMITS };
-/// Maximum duration of the stages of a handshake that follow the connection. Two round trips of 12 s fit into it.
+/// Maximum duration of a later dial's handshake. Two round trips of 12 s fit into it.
 pub const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(32);
+/// Time within which each stage of an inbound handshake must complete. A stage takes up to 1.5 round trips.
+pub const INBOUND_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(18);
 /// Maximum length of the attributes in a handshake. Longer ones are ignored.
 pub const MAX_ATTRIBUTES_LENGTH: usize = 1024;

@@ -15,7 +15,7 @@ use crate::connection::start_session;
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::Route;
 use crate::handshake::{Offer, Reply, derive_path, read_value, write_value};
-use crate::limits::{HANDSHAKE_TIMEOUT, MAINTENANCE_INTERVAL, MAX_HANDSHAKE_TIMEOUT, MAX_INBOUND_HANDSHAKE_COUNT};
+use crate::limits::{HANDSHAKE_TIMEOUT, INBOUND_HANDSHAKE_TIMEOUT, MAINTENANCE_INTERVAL, MAX_INBOUND_HANDSHAKE_COUNT};
 use crate::session::SessionParameters;
 use crate::shared::{Role, Shared};
 use crate::socket::{create_socket, has_spare_descriptors};
@@ -110,7 +110,7 @@ impl Listener {
         if self.task_handles.len() >= MAX_INBOUND_HANDSHAKE_COUNT {
             self.evict_oldest_handshake();
         }
-        self.task_handles.push_back(self.tasks.spawn(async { timeout(MAX_HANDSHAKE_TIMEOUT, task).await? }));
+        self.task_handles.push_back(self.tasks.spawn(async { timeout(INBOUND_HANDSHAKE_TIMEOUT, task).await? }));
     }
 
     fn add_stream(&mut self, OfferedStream { peer, offer, stream, duration }: OfferedStream) {

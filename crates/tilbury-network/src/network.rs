@@ -99,7 +99,11 @@ impl Network {
 
     /// Starts the sessions of a network from [`Self::bind_ports`]. Each handshake must pass `check`.
     pub fn start_sessions(&self, check: Arc<dyn AttributeCheck>) {
-        self.shared.attribute_check.get_or_init(|| check);
+        self.shared.attribute_check.get_or_init(|| Arc::downgrade(&check));
+        self.shared.spawn_task(async move {
+            let _check = check;
+            std::future::pending().await
+        });
         self.shared.session_start.cancel();
     }
 

@@ -102,7 +102,8 @@ pub(crate) struct Shared {
     pub(crate) local_key: NetworkKey,
     pub(crate) chain_id: ChainId,
     pub(crate) introduction: Introduction,
-    pub(crate) attribute_check: OnceLock<Arc<dyn AttributeCheck>>,
+    /// A task owns the check, so that the shutdown releases its files even while a handle of the network remains.
+    pub(crate) attribute_check: OnceLock<Weak<dyn AttributeCheck>>,
     /// Cancelled when the node starts to dial and to accept connections.
     pub(crate) session_start: CancellationToken,
     pub(crate) process_key: Ed25519SecretKey,
@@ -140,7 +141,7 @@ impl Shared {
 
     pub(crate) fn bind_introduction(&self, stream: &Stream) -> Result<BoundIntroduction, ConnectionError> {
         let mut introduction = self.introduction.clone();
-        if let Some(check) = self.attribute_check.get() {
+        if let Some(check) = self.attribute_check.get().and_then(Weak::upgrade) {
             introduction.version += &format!(".{}", check.encode_attributes());
         }
         BoundIntroduction::sign(introduction, &self.process_key, &self.local_key, stream)
@@ -149,7 +150,9 @@ impl Shared {
     /// Checks that the attributes in a peer's `introduction` show no other fork.
     pub(crate) async fn check_fork(&self, introduction: &Introduction) -> Result<(), Refusal> {
         let attributes = parse_attributes(&introduction.version).map(String::from);
-        let Some((check, attributes)) = self.attribute_check.get().cloned().zip(attributes) else { return Ok(()) };
+        let Some((check, attributes)) = self.attribute_check.get().and_then(Weak::upgrade).zip(attributes) else {
+            return Ok(());
+        };
         match tokio::task::spawn_blocking(move || check.is_other_fork(&attributes)).await {
             Ok(true) => Err(Refusal::OtherFork),
             Ok(false) | Err(_) => Ok(()),

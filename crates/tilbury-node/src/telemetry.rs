@@ -106,7 +106,10 @@ pub(crate) fn render_metrics(node: &NodeHandle) -> String {
         ("tilbury_needs_trusted_block", status.needs_trusted_block.into()),
         ("tilbury_caught_up", status.is_caught_up.into()),
         ("tilbury_fenced", status.is_fenced.into()),
-        ("tilbury_candidate_ready", candidate.is_some_and(|candidate| candidate.is_ready).into()),
+        (
+            "tilbury_candidate_ready",
+            candidate.is_some_and(|candidate| candidate.is_ready && !candidate.lacks_retired_key).into(),
+        ),
         ("tilbury_candidate_jailed", candidate.is_some_and(|candidate| candidate.is_jailed).into()),
         ("tilbury_peers", network.peer_count),
         ("tilbury_network_udp_blocked", network.is_udp_blocked.into()),

@@ -11,6 +11,7 @@ use tilbury_replica::ChainUpdate;
 use tilbury_types::{
     Genesis, MAX_FINALITY_LAG, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, Slot, Statement, VersionSchedule, fixtures,
     to_version_2_allocations_hash, to_version_3_allocations_hash, to_version_4_allocations_hash,
+    to_version_5_allocations_hash,
 };
 
 use crate::adversary::{Adversary, Colluders, Stimulus};
@@ -62,8 +63,11 @@ fn build_genesis(scenario: &Scenario) -> (Genesis, Ledger) {
         genesis.allocations_hash = to_version_3_allocations_hash(&genesis.allocations_hash);
         if scenario.version_4_term.is_none() {
             genesis.allocations_hash = to_version_4_allocations_hash(&genesis.allocations_hash);
+            if scenario.has_version_5 {
+                genesis.allocations_hash = to_version_5_allocations_hash(&genesis.allocations_hash);
+            }
         }
-        max_version = PROTOCOL_VERSION_4;
+        max_version = PROTOCOL_VERSION_4 + u16::from(scenario.has_version_5);
     }
     let mut ledger = Ledger::from_genesis(&genesis, &allocations).expect("the scenario has a valid genesis");
     ledger.set_max_protocol_version(max_version);

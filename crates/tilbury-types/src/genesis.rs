@@ -52,6 +52,11 @@ pub fn to_version_4_allocations_hash(version_3_hash: &Hash) -> Hash {
     hash_value(Domain::Version4Allocations, version_3_hash)
 }
 
+/// Converts the `allocations_hash` of a chain that starts with protocol version 4 to that for version 5.
+pub fn to_version_5_allocations_hash(version_4_hash: &Hash) -> Hash {
+    hash_value(Domain::Version5Allocations, version_4_hash)
+}
+
 /// A candidate that is registered and bonded at genesis.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

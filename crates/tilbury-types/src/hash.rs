@@ -117,6 +117,8 @@ pub enum Domain {
     RewardId = 41,
     /// The ID of an offline compound transaction that has run without a refusal.
     Completion = 42,
+    /// The `allocations_hash` of a chain that starts with protocol version 5.
+    Version5Allocations = 43,
     /// An operator's grant of the right to sign checkpoint files.
     CheckpointDelegation = 60,
     /// An operator's grant of access to its gateways.

@@ -8,8 +8,10 @@ pub const PROTOCOL_VERSION_2: u16 = 2;
 pub const PROTOCOL_VERSION_3: u16 = 3;
 /// The `protocol_version` that adds compound transactions and idempotency keys.
 pub const PROTOCOL_VERSION_4: u16 = 4;
+/// The `protocol_version` whose elections count only running validators.
+pub const PROTOCOL_VERSION_5: u16 = 5;
 /// The highest version that this code executes. New chains start with it.
-pub const LATEST_PROTOCOL_VERSION: u16 = PROTOCOL_VERSION_4;
+pub const LATEST_PROTOCOL_VERSION: u16 = PROTOCOL_VERSION_5;
 
 /// The capabilities of one protocol version. Code tests these fields, and compares no version numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +41,14 @@ pub struct ProtocolRules {
     pub has_compound_transactions: bool,
     /// Each reward has a receipt, as a payment from [`crate::REWARD_ADDRESS`].
     pub has_reward_receipts: bool,
+    /// An election counts only the keys that have signed in its [`crate::HEARTBEAT_WINDOW_LENGTH`] last blocks.
+    pub has_heartbeats: bool,
+    /// A seat whose key is new in the term rotates again only with a swap that no other candidate uses.
+    pub defers_repeated_rotations: bool,
+    /// A recipient that is frozen or not admitted can release a hold, without a fee.
+    pub has_free_releases: bool,
+    /// Long keys above a lowered quota leave the allowance for short keys intact.
+    pub reserves_short_keys: bool,
 }
 
 impl ProtocolRules {
@@ -57,6 +67,10 @@ impl ProtocolRules {
             limits_turnover: version >= PROTOCOL_VERSION_4,
             has_compound_transactions: version >= PROTOCOL_VERSION_4,
             has_reward_receipts: version >= PROTOCOL_VERSION_4,
+            has_heartbeats: version >= PROTOCOL_VERSION_5,
+            defers_repeated_rotations: version >= PROTOCOL_VERSION_5,
+            reserves_short_keys: version >= PROTOCOL_VERSION_5,
+            has_free_releases: version >= PROTOCOL_VERSION_5,
         }
     }
 }

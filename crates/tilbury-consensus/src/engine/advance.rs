@@ -74,7 +74,7 @@ impl Consensus {
             self.advance_recovery();
         }
         if self.sync.is_caught_up {
-            let operations = self.checkpoint.poll(now_us, &self.signer, &self.retired_keys);
+            let operations = self.checkpoint.poll(now_us, finalized_height, &self.signer, &self.retired_keys);
             self.effects.extend(operations.into_iter().map(Effect::SubmitOperation));
         }
     }

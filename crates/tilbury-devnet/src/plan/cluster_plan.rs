@@ -7,7 +7,7 @@ use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, SEATED_STAKE, deriv
 use tilbury_types::{
     Allocation, Amount, AssetId, AssetRecord, BlsPublicKey, ChainParameters, Endpoint, Genesis, NetworkKey, Stake,
     compute_allocations_hash, to_version_2_allocations_hash, to_version_3_allocations_hash,
-    to_version_4_allocations_hash,
+    to_version_4_allocations_hash, to_version_5_allocations_hash,
 };
 
 use super::access::AccessPlan;
@@ -215,7 +215,7 @@ impl ClusterPlan {
         genesis.parameters.genesis_time_ms =
             get_time_ms().saturating_sub(options.get_past_duration_ms(&genesis.parameters));
         let version_3_hash = to_version_3_allocations_hash(&to_version_2_allocations_hash(&genesis.allocations_hash));
-        genesis.allocations_hash = to_version_4_allocations_hash(&version_3_hash);
+        genesis.allocations_hash = to_version_5_allocations_hash(&to_version_4_allocations_hash(&version_3_hash));
         let access =
             options.restricted.then(|| AccessPlan::generate(genesis.compute_chain_id(), &nodes)).transpose()?;
         let block_transfer_count = u64::from(expected_rate) * options.slot_ms / 1000;

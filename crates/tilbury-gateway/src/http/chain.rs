@@ -70,7 +70,9 @@ pub(super) async fn get_validators(Extension(state): NodeState) -> Result<Json<V
         bonded_stake: format_stake(candidate.stake.0),
         unbonding_stake: format_stake(candidate.unbonding.iter().map(|entry| entry.stake.0).sum()),
         is_jailed: candidate.is_jailed,
+        is_removed: candidate.is_removed,
         is_ready: candidate.is_ready,
+        lacks_retired_key: candidate.lacks_retired_key,
         seat: candidate.seat,
         elected_seat: candidate.elected_seat,
     });

@@ -86,7 +86,7 @@ pub(crate) fn execute_block(
     executor.governance.advance_caps(parent.get_time_ms(), time_ms);
     let proposer_key = parent.staking.validator_set.get_seats()[usize::from(header.proposer.0)].vote_key;
     executor.governance.record_signal(proposer_key, header.extension_hash != Hash::ZERO);
-    let applied_operations = body.operations.iter().filter(|operation| executor.apply_operation(operation));
+    let applied_operations = body.operations.iter().filter(|operation| executor.apply_operation(operation, header));
     let applied_operations = applied_operations.cloned().collect();
     executor.expire_holds();
     executor.execute_runs(&runs);
@@ -131,8 +131,10 @@ pub(crate) fn execute_block(
 
 impl Executor<'_> {
     /// Returns whether `operation` had an effect.
-    fn apply_operation(&mut self, operation: &Operation) -> bool {
-        let Ok(slashed_amount) = self.staking.apply_operation(operation, self.time_ms) else { return false };
+    fn apply_operation(&mut self, operation: &Operation, header: &Header) -> bool {
+        let Ok(slashed_amount) = self.staking.apply_operation(operation, header.height, self.time_ms) else {
+            return false;
+        };
         let issuer = self.governance.state.assets[usize::from(STAKING_ASSET.0)].issuer;
         self.accounts.credit(issuer, STAKING_ASSET, slashed_amount);
         true

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tilbury_types::mutation::{self, Mutation};
-use tilbury_types::{Address, Amount, AssetId, Compound, SkipReason, Transaction};
+use tilbury_types::{Address, Amount, AssetId, Compound, Instruction, Leg, SkipReason, Transaction};
 
 use super::{FeeTerms, Governance};
 use crate::account::Account;
@@ -18,6 +18,19 @@ pub(crate) struct CompoundFees {
 }
 
 impl Governance {
+    /// Returns whether `compound` only releases an open hold for `sender`, which can pay no fee in its asset. It has no
+    /// key, so it is never refused, and each hold is free at most once.
+    fn is_free_release(&self, compound: &Compound, sender: &Address) -> bool {
+        let [Instruction { owner, key: None, legs }] = &compound.instructions[..] else { return false };
+        let [Leg::Release { hold_id, asset }] = legs[..] else { return false };
+        let transfer = self.holdings.get_hold(hold_id).map(|open| &open.hold.transfer);
+        self.get_rules().has_free_releases
+            && owner.is_none_or(|owner| owner == *sender)
+            && !compound.is_offline
+            && transfer.is_some_and(|transfer| (transfer.recipient, transfer.asset) == (*sender, asset))
+            && (self.list_frozen_assets(sender).contains(&asset) || self.check_admission(sender, asset).is_err())
+    }
+
     /// Returns the fees that `sender` pays before the legs of `compound`, the action of `transaction`, run.
     ///
     /// `parties` is the result of [`Compound::list_parties`], and `new_parties` are those without an account.
@@ -32,6 +45,9 @@ impl Governance {
             transaction,
             if mutation::is_enabled(Mutation::IgnoreOwnerSignatures) { &parties[..1] } else { parties },
         )?;
+        if self.is_free_release(compound, &sender.address) {
+            return Ok(CompoundFees { leg_fees: vec![Amount(0)], totals: BTreeMap::new() });
+        }
         let frozen_assets = self.list_frozen_assets(&sender.address);
         let mut take_new_party = |address: &Address| new_parties.extract_if(.., |party| party == address).count() > 0;
         let mut has_first_surcharge = take_new_party(&sender.address) || compound.is_offline;

@@ -29,12 +29,17 @@ impl Staking {
         records.filter(|record| record.has_checkpoint_duty(self.open_term.term))
     }
 
-    /// Returns the owners of the keys that have the duty and are not ready, in a block with the timestamp `time_ms`.
+    /// Iterates over the keys that have the duty and are not ready, in a block with the timestamp `time_ms`.
     ///
     /// The chain refuses the signature of a key that is slashed or released, so such a key is exempt.
+    pub(super) fn iterate_withheld_keys(&self, time_ms: u64) -> impl Iterator<Item = &VoteKeyRecord> {
+        self.iterate_duty_records()
+            .filter(move |record| self.is_slashable(record, time_ms) && !self.is_ready(&record.vote_key))
+    }
+
+    /// Returns the owners of those keys.
     pub(super) fn find_withholding_owners(&self, time_ms: u64) -> BTreeSet<Address> {
-        let records = self.iterate_duty_records().filter(|record| self.is_slashable(record, time_ms));
-        records.filter(|record| !self.is_ready(&record.vote_key)).map(|record| record.owner).collect()
+        self.iterate_withheld_keys(time_ms).map(|record| record.owner).collect()
     }
 
     /// Adds the keys of the elected set to the index, and drops those whose duty has ended.

@@ -10,8 +10,10 @@ use tilbury_types::{Address, BlsPublicKey, ProtocolRules, Seat, Stake, compute_w
 pub(super) struct Incumbent {
     pub(super) owner: Address,
     pub(super) seat: Seat,
-    /// Whether the seat's key is ready.
+    /// Whether the seat's key is ready and, from version 5, running.
     pub(super) is_ready: bool,
+    /// Whether the previous set lacks the seat's key.
+    pub(super) is_new: bool,
     /// Whether the seat's key is slashed.
     pub(super) is_slashed: bool,
     /// Whether the seat proposed a block of the current term.
@@ -26,7 +28,7 @@ pub(super) struct Contender {
     pub(super) stake: Stake,
     /// The most recently registered key.
     pub(super) vote_key: BlsPublicKey,
-    /// Whether `vote_key` is ready.
+    /// Whether `vote_key` is ready and, from version 5, running.
     pub(super) is_ready: bool,
     /// Whether any key of the owner that must sign the checkpoint is not ready.
     pub(super) is_withholding: bool,
@@ -59,7 +61,10 @@ struct Member {
 impl Election {
     /// Returns the elected seats, or `None` if the current set stays because their ready members hold no quorum.
     pub(super) fn elect_seats(&self) -> Option<Vec<Seat>> {
-        let mut members = self.fill_seats(&self.rank_contenders());
+        let ranking = self.rank_contenders();
+        let repeat_allowance =
+            if self.rules.defers_repeated_rotations { self.fill_seats(&ranking, 0).1 } else { usize::MAX };
+        let (mut members, _) = self.fill_seats(&ranking, repeat_allowance);
         if self.rules.caps_seat_weights {
             let weight_cap = compute_weight_cap(&members.iter().map(|member| member.seat.stake).collect::<Vec<_>>());
             members.iter_mut().for_each(|member| member.seat.stake = member.seat.stake.min(weight_cap));
@@ -144,8 +149,9 @@ impl Election {
         demoted_owners
     }
 
-    /// Selects from the top of `ranking` within the swap limit. Newcomers take the vacated seats in order.
-    fn fill_seats(&self, ranking: &[Ranked]) -> Vec<Member> {
+    /// Selects from the top of `ranking` within the swap limit. Newcomers take the vacated seats in order. At most
+    /// `repeat_allowance` seats with a new key rotate it. Also returns the number of further rotations that the limits allow.
+    fn fill_seats(&self, ranking: &[Ranked], mut repeat_allowance: usize) -> (Vec<Member>, usize) {
         let (mut seats, mut newcomers) = (vec![None; self.incumbents.len()], Vec::new());
         let (kept_count, mut rotation_allowance) = self.divide_incumbents(ranking);
         let seat_count = self.seat_count.max(kept_count);
@@ -157,7 +163,10 @@ impl Election {
             }
             let incumbent = index.map(|index| &self.incumbents[index]);
             let can_swap = incumbent.is_none_or(|it| it.seat.vote_key != vote_key && rotation_allowance > 0);
-            let member = if can_swap && is_ready && swap_count < max_swap_count {
+            let is_repeat = incumbent.is_some_and(|it| it.is_new);
+            let member = if can_swap && is_ready && swap_count < max_swap_count && (!is_repeat || repeat_allowance > 0)
+            {
+                repeat_allowance -= usize::from(is_repeat);
                 swap_count += 1;
                 rotation_allowance -= usize::from(incumbent.is_some());
                 Member { seat: Seat { vote_key, stake }, is_ready }
@@ -175,7 +184,7 @@ impl Election {
         let mut newcomers = newcomers.into_iter();
         let mut members: Vec<_> = seats.into_iter().filter_map(|seat| seat.or_else(|| newcomers.next())).collect();
         members.extend(newcomers);
-        members
+        (members, rotation_allowance.min(max_swap_count - swap_count))
     }
 }
 

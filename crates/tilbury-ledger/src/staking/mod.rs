@@ -6,6 +6,7 @@
 mod actions;
 mod checkpoint_duty;
 mod election;
+mod heartbeats;
 mod members;
 mod operations;
 mod records;
@@ -177,7 +178,9 @@ impl Staking {
         self.candidates.iter().map(|candidate| (candidate.owner, candidate.sum_slashable_stake()))
     }
 
-    pub(crate) fn build_view(&self, governance: &Governance) -> StakingView {
+    pub(crate) fn build_view(&self, governance: &Governance, time_ms: u64) -> StakingView {
+        let retired_keys = self.iterate_withheld_keys(time_ms).filter(|record| !self.is_current_key(record));
+        let withholding_owners = BTreeSet::from_iter(retired_keys.map(|record| record.owner));
         let (seated_owners, elected_owners) =
             (self.get_owners(&self.validator_set), self.get_owners(&self.elected_set));
         let (mut candidates, mut admitted_owners) = (Vec::new(), Vec::new());
@@ -202,6 +205,7 @@ impl Staking {
                 is_jailed,
                 is_removed: governance.is_removed(&owner),
                 is_ready: self.is_ready(&node.vote_key),
+                lacks_retired_key: withholding_owners.contains(&owner),
                 seat: find_seat(&seated_owners),
                 elected_seat: find_seat(&elected_owners),
                 unbonding: unbonding.collect(),

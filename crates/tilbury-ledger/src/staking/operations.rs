@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tilbury_types::{
-    Amount, BlsPublicKey, Checkpoint, CheckpointSignature, Evidence, Hash, Operation, SignedStatement, Stake,
-    Statement, Term,
+    Amount, BlsPublicKey, Checkpoint, CheckpointSignature, Evidence, Hash, Height, Operation, SignedStatement, Stake,
+    Statement, Term, parse_heartbeat_nonce,
 };
 
 use super::Staking;
@@ -42,6 +42,9 @@ pub enum OperationRejection {
     /// The key has reached its limit of fence nonces in the open term.
     #[error("vote key has reached the limit of {MAX_TERM_FENCE_NONCE_COUNT} fence nonces in this term")]
     TooManyFenceNonces,
+    /// The next block is not among the last ones before an election, or its protocol version has no heartbeats.
+    #[error("the next block is outside the window for heartbeats")]
+    OutsideHeartbeatWindow,
     /// The evidence shows no offense, or its offenders are already slashed or retired.
     #[error("evidence shows no offense by a key that is still slashable")]
     NoSlashableOffender,
@@ -65,11 +68,21 @@ impl OperationRejection {
 }
 
 impl Staking {
-    /// Checks that `operation` has an effect in a block with the timestamp `time_ms`, and that a node may propose it.
-    pub(crate) fn check_operation(&self, operation: &Operation, time_ms: u64) -> Result<(), OperationRejection> {
+    /// Checks that `operation` has an effect in a block at `height` and `time_ms`, and that a node may propose it.
+    pub(crate) fn check_operation(
+        &self,
+        operation: &Operation,
+        height: Height,
+        time_ms: u64,
+    ) -> Result<(), OperationRejection> {
         match operation {
             Operation::CheckpointSignature(signature) => self.check_checkpoint_signature(signature, time_ms),
-            Operation::FenceNonce { nonce, vote_key, .. } => self.check_fence_nonce(vote_key, nonce, time_ms),
+            Operation::FenceNonce { nonce, vote_key, .. } => match parse_heartbeat_nonce(nonce) {
+                Some(term) => {
+                    self.find_active_key(vote_key, time_ms).and_then(|_| self.check_heartbeat(vote_key, term, height))
+                }
+                None => self.check_fence_nonce(vote_key, nonce, time_ms),
+            },
             Operation::Evidence(evidence @ Evidence::Conflict(_)) => self.find_offenders(evidence, time_ms).map(drop),
             Operation::Evidence(evidence @ Evidence::FalseCheckpoint(signed)) => {
                 self.find_offenders(evidence, time_ms)?;
@@ -103,10 +116,11 @@ impl Staking {
         is_large && !exceeds_third(seated_stake.0.into())
     }
 
-    /// Applies `operation` in a block with the timestamp `time_ms`, and returns the slashed amount.
+    /// Applies `operation` in a block at `height` and `time_ms`, and returns the slashed amount.
     pub(crate) fn apply_operation(
         &mut self,
         operation: &Operation,
+        height: Height,
         time_ms: u64,
     ) -> Result<Amount, OperationRejection> {
         let term = self.open_term.term;
@@ -114,14 +128,23 @@ impl Staking {
             Operation::CheckpointSignature(signature) => {
                 self.check_checkpoint_signature(signature, time_ms)?;
                 self.update_key_record(&signature.vote_key, |record| record.last_ready_term = Some(term));
+                // The node of a key rotation signs checkpoints with the seated key too.
+                if self.validator_set.find_seat(&signature.vote_key).is_none() {
+                    self.record_activity(&signature.vote_key, height);
+                }
+                Ok(Amount(0))
+            }
+            Operation::FenceNonce { nonce, vote_key, .. }
+                if self.rules.has_heartbeats && parse_heartbeat_nonce(nonce).is_some() =>
+            {
+                self.check_operation(operation, height, time_ms)?;
+                self.record_activity(vote_key, height);
                 Ok(Amount(0))
             }
             Operation::FenceNonce { nonce, vote_key, .. } => {
                 self.check_fence_nonce(vote_key, nonce, time_ms)?;
                 self.fence_nonces.insert(Arc::new(FenceNonceRecord { key_and_nonce: (*vote_key, *nonce) }));
-                self.update_key_record(vote_key, |record| {
-                    (record.fence_term, record.fence_count) = (term, record.get_fence_count(term) + 1);
-                });
+                self.update_key_record(vote_key, |record| record.increment_fence_count(term));
                 Ok(Amount(0))
             }
             Operation::Evidence(evidence) => {
@@ -147,7 +170,7 @@ impl Staking {
         if self.vote_keys.get(vote_key).is_some_and(is_in_use) { 1 } else { 2 }
     }
 
-    fn is_current_key(&self, record: &VoteKeyRecord) -> bool {
+    pub(super) fn is_current_key(&self, record: &VoteKeyRecord) -> bool {
         self.get_candidate(&record.owner).get_vote_key() == Some(record.vote_key)
     }
 

@@ -93,6 +93,9 @@ impl Candidate {
     }
 }
 
+/// The bit of [`VoteKeyRecord::fence_count`] that marks the key as running in `fence_term`.
+const RUNNING_FLAG: u8 = 0x80;
+
 /// A vote key that was ever registered.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct VoteKeyRecord {
@@ -102,7 +105,8 @@ pub(super) struct VoteKeyRecord {
     pub(super) last_seated_term: Option<Term>,
     /// The last term whose checkpoint the key signed on chain.
     pub(super) last_ready_term: Option<Term>,
-    /// The term of the key's latest fence nonce, and the number of its nonces in that term.
+    /// The last term in which the key had a fence nonce or was running, and the number of its nonces in that term plus
+    /// any [`RUNNING_FLAG`].
     pub(super) fence_term: Term,
     pub(super) fence_count: u8,
     pub(super) is_slashed: bool,
@@ -122,8 +126,24 @@ impl VoteKeyRecord {
         }
     }
 
-    pub(super) fn get_fence_count(&self, term: Term) -> u8 {
+    fn get_flagged_count(&self, term: Term) -> u8 {
         if self.fence_term == term { self.fence_count } else { 0 }
+    }
+
+    pub(super) fn get_fence_count(&self, term: Term) -> u8 {
+        self.get_flagged_count(term) & !RUNNING_FLAG
+    }
+
+    pub(super) fn increment_fence_count(&mut self, term: Term) {
+        (self.fence_term, self.fence_count) = (term, self.get_flagged_count(term) + 1);
+    }
+
+    pub(super) fn is_running(&self, term: Term) -> bool {
+        self.get_flagged_count(term) & RUNNING_FLAG != 0
+    }
+
+    pub(super) fn mark_as_running(&mut self, term: Term) {
+        (self.fence_term, self.fence_count) = (term, self.get_flagged_count(term) | RUNNING_FLAG);
     }
 }
 

@@ -46,6 +46,7 @@ impl Staking {
         let parameters = self.chain.parameters;
         self.open_term.has_proposed[usize::from(header.proposer.0)] = true;
         for attestation in attestations {
+            self.record_voters(attestation, header.height);
             self.record_attestation(attestation, parameters.get_slot_start_ms(header.slot));
         }
         if parameters.get_elected_term(header.height.next()) > self.elected_term {
@@ -132,7 +133,7 @@ impl Staking {
         let contenders = owners.iter().map(|owner| {
             let candidate = self.get_candidate(owner);
             let vote_key = candidate.get_vote_key().expect("an electable candidate is registered");
-            let (is_ready, is_removed) = (self.is_ready(&vote_key), governance.is_removed(owner));
+            let (is_ready, is_removed) = (self.is_available(&vote_key), governance.is_removed(owner));
             let is_withholding = withholding_owners.contains(owner);
             let (stake, is_below_minimum) = (candidate.stake, !self.settings.is_electable(candidate));
             Contender { owner: *owner, stake, vote_key, is_ready, is_withholding, is_removed, is_below_minimum }
@@ -140,8 +141,16 @@ impl Staking {
         let incumbents = self.validator_set.get_seats().iter().zip(&self.open_term.has_proposed);
         let incumbents = incumbents.map(|(seat, has_proposed)| {
             let record = self.get_key_record(&seat.vote_key);
-            let (is_ready, has_proposed) = (self.is_ready(&seat.vote_key), *has_proposed);
-            Incumbent { owner: record.owner, seat: *seat, is_ready, is_slashed: record.is_slashed, has_proposed }
+            let (is_ready, has_proposed) = (self.is_available(&seat.vote_key), *has_proposed);
+            let is_new = self.previous_set.as_ref().is_some_and(|set| set.find_seat(&seat.vote_key).is_none());
+            Incumbent {
+                owner: record.owner,
+                seat: *seat,
+                is_ready,
+                is_new,
+                is_slashed: record.is_slashed,
+                has_proposed,
+            }
         });
         Election {
             seat_count: self.settings.limits.seat_count.into(),

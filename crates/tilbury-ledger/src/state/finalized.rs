@@ -182,7 +182,7 @@ impl FinalizedState {
     /// # Errors
     /// Returns the reason to refuse it.
     pub fn check_operation(&self, operation: &Operation) -> Result<(), OperationRejection> {
-        self.state.staking.check_operation(operation, self.state.get_time_ms())
+        self.state.staking.check_operation(operation, self.state.id.height.next(), self.state.get_time_ms())
     }
 
     /// Returns what a new chain would keep of the state after the finalized block. It reads every account.

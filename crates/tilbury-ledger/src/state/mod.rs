@@ -167,6 +167,10 @@ impl State {
     }
 
     pub(crate) fn get_staking_view(&self) -> Arc<StakingView> {
-        Arc::clone(self.cache.staking_view.get_or_init(|| Arc::new(self.staking.build_view(&self.governance))))
+        Arc::clone(
+            self.cache
+                .staking_view
+                .get_or_init(|| Arc::new(self.staking.build_view(&self.governance, self.get_time_ms()))),
+        )
     }
 }

@@ -20,4 +20,5 @@ mod vectors;
 mod version_2;
 mod version_3;
 mod version_4;
+mod version_5;
 mod version_switch;

@@ -25,6 +25,7 @@ fn admitted_owner_registers_and_bonds() {
     assert_eq!(chain.execute_action(20, chain.build_registration(20, 20)), ResultCode::SUCCESS);
     assert_eq!(chain.execute_action(20, Bond(Stake(4000))), ResultCode::SUCCESS);
     let expected_candidate = CandidateView {
+        lacks_retired_key: false,
         owner: get_owner(20),
         stake: Stake(4000),
         vote_key: get_vote_key(20),

@@ -18,7 +18,8 @@ use tilbury_types::{
     Evidence, Genesis, GovernanceAction, GovernanceRequest, GovernanceState, Hash, Header, Height, Lane, Operation,
     PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature, Receipt, Reference, Registration, ResultCode, SeatIndex,
     SignedStatement, SignerBitmap, Slot, StakingAction, Statement, Term, Transaction, TransactionBody, Transfer,
-    ValidatorSet, Vote, to_version_2_allocations_hash, to_version_3_allocations_hash, to_version_4_allocations_hash,
+    ValidatorSet, Vote, to_heartbeat_nonce, to_version_2_allocations_hash, to_version_3_allocations_hash,
+    to_version_4_allocations_hash, to_version_5_allocations_hash,
 };
 
 pub(crate) const FEE: u64 = 10;
@@ -129,6 +130,12 @@ impl TestChain {
         let (mut genesis, allocations) = builder.build();
         let version_3_hash = to_version_3_allocations_hash(&to_version_2_allocations_hash(&genesis.allocations_hash));
         genesis.allocations_hash = to_version_4_allocations_hash(&version_3_hash);
+        Self { protocol_version: PROTOCOL_VERSION_2, ..Self::from_genesis((genesis, allocations)) }
+    }
+
+    pub(crate) fn from_version_5_builder(builder: &GenesisBuilder) -> Self {
+        let Self { mut genesis, allocations, .. } = Self::from_version_4_builder(builder);
+        genesis.allocations_hash = to_version_5_allocations_hash(&genesis.allocations_hash);
         Self { protocol_version: PROTOCOL_VERSION_2, ..Self::from_genesis((genesis, allocations)) }
     }
 
@@ -291,7 +298,14 @@ impl TestChain {
     }
 
     pub(crate) fn sign_fence_nonce(&self, key_index: usize, nonce_byte: u8) -> Operation {
-        let nonce = Hash([nonce_byte; 32]);
+        self.sign_nonce(key_index, Hash([nonce_byte; 32]))
+    }
+
+    pub(crate) fn sign_heartbeat(&self, key_index: usize, term: u64) -> Operation {
+        self.sign_nonce(key_index, to_heartbeat_nonce(Term(term)))
+    }
+
+    fn sign_nonce(&self, key_index: usize, nonce: Hash) -> Operation {
         let signature = self.sign_statement(&[key_index], Statement::FenceNonce(nonce)).signature;
         Operation::FenceNonce { nonce, vote_key: get_vote_key(key_index), signature }
     }

@@ -291,6 +291,7 @@ impl Launcher {
 
         let snapshots = SnapshotWorker::new(&self.config, &self.writer, self.events);
         let mut storage = StorageWorker::new(self.writer, signer_file, &self.config.storage, self.faults.clone());
+        storage.prune_to_size_limit()?;
         storage.signer_copies = signer_copies.map(SignerCopies::start_writer).transpose()?;
         let threads = (LedgerWorker { ledger, trace: self.trace }, storage, snapshots);
         let (workers, job_results) = Workers::start(&node.supervisor, node.get_chain_id(), threads, sync_runner)?;

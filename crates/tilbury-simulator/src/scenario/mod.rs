@@ -66,6 +66,8 @@ pub struct Scenario {
     pub version_3_term: Option<Term>,
     /// The same for version 4, on a chain that starts with version 3 and has compound transactions.
     pub version_4_term: Option<Term>,
+    /// Whether version 5 replaces version 4, as the first or the scheduled version.
+    pub has_version_5: bool,
     /// The nodes that support the scheduled version from their first start.
     pub upgraded_nodes: Vec<usize>,
     /// The run lasts until at least this many handoffs are final.
@@ -149,6 +151,7 @@ impl Scenario {
             version_1_slot_count: None,
             version_3_term: None,
             version_4_term: None,
+            has_version_5: false,
             upgraded_nodes: Vec::new(),
             handoff_count: 2,
             checks_liveness_bounds: true,
@@ -179,7 +182,8 @@ impl Scenario {
     /// Returns the protocol version that the authority schedules.
     pub(crate) fn find_version_schedule(&self) -> Option<VersionSchedule> {
         let build_schedule = |version, term: Option<Term>| Some(VersionSchedule { version, term: term? });
-        build_schedule(3, self.version_3_term).or(build_schedule(4, self.version_4_term))
+        build_schedule(3, self.version_3_term)
+            .or(build_schedule(4 + u16::from(self.has_version_5), self.version_4_term))
     }
 
     /// Returns the indices of all validators and gateways.

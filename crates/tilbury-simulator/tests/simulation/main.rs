@@ -22,6 +22,7 @@ mod snapshot_catch_up;
 mod split_votes;
 mod tail_latency;
 mod version_4;
+mod version_5;
 
 use tilbury_simulator::{
     EventLog, Fault, FaultKind, NamedScenario, Report, Scenario, Trigger, run_scenario, run_seeds,

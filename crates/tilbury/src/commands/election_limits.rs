@@ -64,7 +64,7 @@ impl LimitsArguments {
             limits.seat_count
         );
         let mut electable_count = 0;
-        for candidate in view.candidates.iter().filter(|candidate| !candidate.is_jailed) {
+        for candidate in view.candidates.iter().filter(|candidate| !candidate.is_jailed && !candidate.is_removed) {
             electable_count += usize::from(parse_stake(genesis, &candidate.bonded_stake)? >= limits.minimum_stake);
         }
         let seated_count = view.elected_seats.len();

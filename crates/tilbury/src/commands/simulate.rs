@@ -81,6 +81,7 @@ impl Arguments {
         } else if self.scenario.is_none() && !self.no_version_4 {
             scenario.draw_version_4();
         }
+        scenario.has_version_5 = !seed.is_multiple_of(4);
         scenario.checks_liveness_bounds &= !self.measure_only;
         scenario
     }

@@ -199,6 +199,8 @@ fn print_candidates(gateways: &GatewayArguments, output: Output) -> anyhow::Resu
             (candidate.elected_seat.is_some(), " elected"),
             (candidate.is_ready, " ready"),
             (candidate.is_jailed, " jailed"),
+            (candidate.is_removed, " removed"),
+            (candidate.lacks_retired_key, " lacks-retired-key"),
         ];
         let flags: String = flags.iter().filter(|flag| flag.0).map(|flag| flag.1).collect();
         let (bonded, unbonding) = (candidate.bonded_stake.escape_debug(), candidate.unbonding_stake.escape_debug());

@@ -42,7 +42,7 @@ fn restored_quorum_signs_nothing_until_the_newer_seat_fences_it() {
     network.validators[3].start_process();
     for node in &network.validators[..3] {
         node.wait_for_status("has the later blocks", |status| status.finalized >= finalized);
-        assert!(node.read_votes().iter().all(|vote| vote.source.height >= finalized.height));
+        assert!(node.read_votes().iter().all(|vote| vote.target.height >= finalized.height));
     }
 }
 

@@ -103,6 +103,14 @@ pub(crate) struct KeyTable {
     last_list_id: ListId,
 }
 
+/// An asset's share of the table.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Quota {
+    pub(crate) entry_count: u64,
+    /// See [`tilbury_types::ProtocolRules::reserves_short_keys`].
+    pub(crate) reserves_short_keys: bool,
+}
+
 impl KeyTable {
     /// Returns whether `entry` is live for a later block with the timestamp `time_ms`.
     pub(crate) fn contains(&self, entry: &KeyEntry, time_ms: u64) -> bool {
@@ -123,13 +131,14 @@ impl KeyTable {
         asset: AssetId,
         deadline_ms: u64,
         time_ms: u64,
-        quota: u64,
+        Quota { entry_count: quota, reserves_short_keys }: Quota,
         entry_count: u64,
     ) -> bool {
         let KeyCounts { short_count, long_count } = self.count_entries(asset);
         let lifetime_ms = deadline_ms.saturating_sub(time_ms);
         let max_long_count = if lifetime_ms > MAX_FULL_QUOTA_LIFETIME_MS { quota / 2 } else { quota };
-        short_count + long_count + entry_count <= quota + quota / SHORT_ALLOWANCE_DIVISOR
+        let counted_long_count = if reserves_short_keys { long_count.min(quota) } else { long_count };
+        short_count + counted_long_count + entry_count <= quota + quota / SHORT_ALLOWANCE_DIVISOR
             && (lifetime_ms <= MAX_SHORT_LIFETIME_MS || long_count + entry_count <= max_long_count)
     }
 
@@ -256,7 +265,7 @@ impl KeyWriter {
 
     /// See [`KeyTable::has_capacity`].
     #[inline]
-    pub(crate) fn has_capacity(&self, asset: AssetId, deadline_ms: u64, quota: u64, entry_count: u64) -> bool {
+    pub(crate) fn has_capacity(&self, asset: AssetId, deadline_ms: u64, quota: Quota, entry_count: u64) -> bool {
         self.table.has_capacity(asset, deadline_ms, self.time_ms, quota, entry_count)
     }
 

@@ -38,8 +38,13 @@ fn quota_admits_more_entries_of_a_shorter_lifetime() {
     let table = add_entries(&KeyTable::default(), 0, (0..5).chain(DAY_MS..DAY_MS + 40));
     assert_eq!(table.count_entries(ASSET), KeyCounts { short_count: 5, long_count: 40 });
     let writer = table.start_block(0);
-    let count_free =
-        |asset, deadline_ms| (1..).take_while(|it| writer.has_capacity(asset, deadline_ms, 100, *it)).count();
+    let count_free = |asset, deadline_ms| {
+        (1..)
+            .take_while(|it| {
+                writer.has_capacity(asset, deadline_ms, Quota { entry_count: 100, reserves_short_keys: true }, *it)
+            })
+            .count()
+    };
     let deadlines_ms = [15 * MINUTE_MS, 15 * MINUTE_MS + 1, 2 * DAY_MS, 2 * DAY_MS + 1];
     assert_eq!(deadlines_ms.map(|deadline_ms| count_free(ASSET, deadline_ms)), [75, 60, 60, 10]);
     assert_eq!(deadlines_ms.map(|deadline_ms| count_free(AssetId(2), deadline_ms)), [120, 100, 100, 50]);

@@ -16,15 +16,22 @@ use borsh::BorshSerialize;
 use serde_json::Value;
 
 use crate::test_chain::TestChain;
-use crate::version_3;
+use crate::{version_3, version_5};
 
 fn encode_hex<T: BorshSerialize + ?Sized>(value: &T) -> String {
     hex::encode(tilbury_types::encode(value))
 }
 
 /// The files that releases wrote. No later code may replace them.
-const RELEASED_FILE_NAMES: [&str; 4] =
-    ["chain.json", "chain-version-2.json", "chain-version-3.json", "seeded-chains.json"];
+const RELEASED_FILE_NAMES: [&str; 7] = [
+    "chain.json",
+    "chain-version-4.json",
+    "chain-holds.json",
+    "chain-settings.json",
+    "chain-version-2.json",
+    "chain-version-3.json",
+    "seeded-chains.json",
+];
 
 fn assert_matches_file(file_name: &str, vectors: &Value) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../test-vectors").join(file_name);
@@ -79,4 +86,13 @@ fn seeded_chains_have_the_headers_and_snapshots_of_the_first_release() {
 #[test]
 fn settings_vectors_are_unchanged() {
     assert_matches_file("chain-settings.json", &chain::build_vectors(&configured_chain::run_scenario()));
+}
+
+#[test]
+fn version_5_chain_vectors_are_unchanged() {
+    let mut scenario = version_5::elect_standby(5);
+    version_5::rotate_in_every_term(&mut scenario);
+    version_5::release_as_frozen_recipient(&mut scenario);
+    version_5::pay_after_a_lowered_quota(&mut scenario);
+    assert_matches_file("chain-version-5.json", &chain::build_vectors(&scenario));
 }
