@@ -14,13 +14,19 @@ const EPOCH_LENGTH: u64 = 40;
 /// The first height of the first term's window for heartbeats.
 const WINDOW_HEIGHT: u64 = 8;
 
-/// Returns a chain of 4 seats and 2 standbys, all of which have signed the checkpoint in block 1.
 fn create_chain(version: u16) -> TestChain {
-    let mut builder = describe_network(4, 2);
+    create_chain_with_standbys(version, 2)
+}
+
+/// Returns a chain of 4 seats and `standby_count` standbys, all of which have signed the checkpoint in block 1.
+fn create_chain_with_standbys(version: u16, standby_count: usize) -> TestChain {
+    let mut builder = describe_network(4, standby_count);
     builder.parameters.epoch_length = EPOCH_LENGTH;
+    (builder.parameters.trusting_period_ms, builder.parameters.unbonding_period_ms) = (200_000, 300_000);
     let create_chain = if version == 4 { TestChain::from_version_4_builder } else { TestChain::from_version_5_builder };
     let mut chain = create_chain(&builder);
-    let signatures = Vec::from_iter((0..6).map(|index| chain.sign_checkpoint(index, chain.get_checkpoint(0))));
+    let signatures =
+        Vec::from_iter((0..4 + standby_count).map(|index| chain.sign_checkpoint(index, chain.get_checkpoint(0))));
     chain.add_block(&[], &signatures);
     chain
 }
@@ -28,7 +34,7 @@ fn create_chain(version: u16) -> TestChain {
 #[test]
 fn seat_that_has_stopped_voting_does_not_count_towards_the_quorum_of_a_smaller_set() {
     for (version, sends_heartbeat, expected_seat_count) in [(4, false, 3), (5, false, 4), (5, true, 3)] {
-        let mut chain = create_chain(version);
+        let mut chain = create_chain_with_standbys(version, 0);
         let [silent_key, leaving_key, ..] = chain.get_elected_keys()[..] else { unreachable!() };
         chain.execute_action(leaving_key, Unbond(chain.get_candidate(leaving_key).stake));
         chain.advance_to(WINDOW_HEIGHT - 1);
