@@ -21,7 +21,7 @@ pub(crate) struct CeremonyDocument {
     genesis_time: Datetime,
     authority: Option<Address>,
     balances_file: Option<PathBuf>,
-    exported_state_file: Option<PathBuf>,
+    pub(crate) exported_state_file: Option<PathBuf>,
     #[serde(default)]
     parameters: ParameterOverrides,
     #[serde(default)]

@@ -106,6 +106,9 @@ impl Ceremony {
                 allocations_hash: Hash::ZERO,
                 validators: Vec::new(),
             };
+            if document.exported_state_file.is_some() && !draft.is_exported() {
+                draft.network_name += Genesis::EXPORT_SUFFIX;
+            }
             parameters.validate()?;
             draft.validate_assets()?;
             let initial_state = balances.read_initial_state(&draft.assets, report_progress)?;

@@ -69,6 +69,11 @@ impl Batch {
 }
 
 impl BatchState {
+    /// Returns the deadline of the key with which the row of `receipt` has executed, or `None` if it had no key.
+    pub(crate) fn find_deadline_s(&self, receipt: &StoredReceipt) -> Option<u32> {
+        Some(KeyedReceiptId::from_id(&receipt.id).deadline_s).filter(|it| self.deadlines_s.contains_key(it))
+    }
+
     /// Reads what `journal` has under the name of `run`. The receipts are unordered.
     pub(crate) fn load(journal: &Journal, run: &RunRecord) -> Result<Self, StorageError> {
         let (receipts, attempts) = (journal.list_unkeyed_receipts(&run.name)?, journal.load_attempts(&run.name)?);

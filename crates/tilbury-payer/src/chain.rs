@@ -85,7 +85,7 @@ pub(super) trait Chain {
     ) -> Result<ReceiptPage, ClientError>;
 
     /// Returns the receipt of any sender's transaction `id`.
-    async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<Receipt, ClientError>;
+    async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<FinalReceipt, ClientError>;
 
     /// Returns all receipts of an execution of the key `key_id` of `owner`. Their absence is only a claim.
     async fn fetch_key_receipts(

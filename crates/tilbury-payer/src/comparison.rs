@@ -16,11 +16,12 @@ use tilbury_client::StorageError;
 use tilbury_types::{KeyedReceiptId, Leg, ReceiptPrefix, TransactionId};
 
 use crate::batch::{Batch, BatchState, MAX_ABSENT_PART_COUNT};
-use crate::decision::{Conflict, Policy, decide_rows};
+use crate::decision::{Conflict, Decision, Policy, decide_rows};
 use crate::error::PayError;
 use crate::guard::Guard;
 use crate::journal::{Journal, StoredReceipt};
 use crate::match_key::{Fields, MatchKey, find_payee_key, list_invoice_keys, list_match_keys};
+use crate::repeats::Repeats;
 use crate::row::{BatchName, Row, get_refunded_id};
 
 /// The earlier runs of a batch, which determine the payments that can have replaced its rows.
@@ -95,8 +96,13 @@ impl Scope {
     }
 }
 
-fn iterate_signer_journals(journal: &Journal) -> impl Iterator<Item = &Journal> {
+pub(crate) fn iterate_signer_journals(journal: &Journal) -> impl Iterator<Item = &Journal> {
     [journal].into_iter().chain(&journal.other_journals).filter(|it| has_same_stream(it, journal))
+}
+
+/// Iterates over the journals of other chains and of former issuers that `journal` has attached.
+pub(crate) fn iterate_former_journals(journal: &Journal) -> impl Iterator<Item = &Journal> {
+    journal.other_journals.iter().filter(|it| !has_same_stream(it, journal))
 }
 
 pub(crate) fn has_same_stream(journal: &Journal, other: &Journal) -> bool {
@@ -186,8 +192,14 @@ impl<'a> OtherPayments<'a> {
         self.unreported_payments.get(&(key, false)).or_else(find_refund).copied()
     }
 
-    /// Fails if a payment stops one of `rows` of the batch `name`, which has `scope`.
-    fn check_rows(&mut self, name: &BatchName, scope: &Scope, rows: &[&Row], was_due: bool) -> Result<(), PayError> {
+    /// Adds those `rows` of the batch `name`, which has `scope`, to `repeats` that a payment stops.
+    fn check_rows(
+        &mut self,
+        (name, scope): (&BatchName, &Scope),
+        rows: &[&Row],
+        was_due: bool,
+        repeats: &mut Repeats,
+    ) -> Result<(), StorageError> {
         for &&Row { line_number, ref leg } in rows {
             for (key, first_sequence) in scope.list_conditions(name, leg, was_due) {
                 let unreported_payment = self.find_unreported_payment(key, is_refund(leg));
@@ -195,34 +207,54 @@ impl<'a> OtherPayments<'a> {
                     && Guard::UnreportedPayment.is_enabled()
                 {
                     let batch_name = self.stopped_names[index].clone();
-                    return Err(PayError::UnreportedPayment { line_number, id, batch_name });
+                    repeats.add_row(line_number, id, PayError::UnreportedPayment { line_number, id, batch_name });
+                    break;
                 }
                 let Some(first_sequence) = first_sequence else { continue };
                 let payment = self.find_latest_payment(key, is_refund(leg))?.filter(|it| it.0 >= first_sequence);
                 if let Some(id) = payment.map(|(_, id)| id).or(unreported_payment.map(|it| it.id)) {
                     let batch_name = self.journal.find_receipt_run(&id)?.filter(|it| it.is_named).map(|it| it.name);
-                    return Err(match name {
+                    let error = match name {
                         BatchName::Derived(_) if !scope.has_paid_row => {
                             PayError::CopiedFile { line_number, id, batch_name }
                         }
                         _ => PayError::PaidElsewhere { line_number, id, batch_name },
-                    });
+                    };
+                    repeats.add_row(line_number, id, error);
+                    break;
                 }
             }
         }
         Ok(())
     }
 
-    /// Refuses `rows` of `batch`, which has `scope`, if a payment on this or another chain can have paid one.
-    pub(crate) fn compare_rows(&mut self, batch: &Batch, scope: &Scope, rows: &[&Row]) -> Result<(), PayError> {
+    /// Adds those `rows` of `batch`, which has `scope`, to `repeats` that a payment on this or another chain can have paid.
+    pub(crate) fn compare_rows(
+        &mut self,
+        batch: &Batch,
+        scope: &Scope,
+        rows: &[&Row],
+        repeats: &mut Repeats,
+    ) -> Result<(), StorageError> {
         let mut journals = Vec::new();
-        for journal in self.journal.other_journals.iter().filter(|it| !has_same_stream(it, self.journal)) {
+        for journal in iterate_former_journals(self.journal) {
             journals.push((journal.find_last_receipt()?.map(|receipt| receipt.timestamp_ms), journal));
         }
         journals.sort_by_key(|(timestamp_ms, _)| *timestamp_ms);
-        let was_due = (journals.into_iter())
-            .try_fold(false, |was_due, (_, journal)| compare_with_other_chain(journal, batch, rows, was_due))?;
-        self.check_rows(&batch.name, scope, rows, was_due)
+        // Once the batch was due on a chain, every payment of a later one follows that.
+        let mut was_due = false;
+        for (_, journal) in journals {
+            let state = compare_with_former_runs(journal, batch, rows, repeats)?;
+            let scope = Scope::load(journal, batch, &state)?;
+            OtherPayments::load(journal, &[(batch, &state)])?.check_rows(
+                (&batch.name, &scope),
+                rows,
+                was_due,
+                repeats,
+            )?;
+            was_due |= scope.due_sequence.is_some();
+        }
+        self.check_rows((&batch.name, scope), rows, was_due, repeats)
     }
 
     /// Keeps the user's confirmation of `rows`, so that the stopped runs which they match ask only once.
@@ -252,25 +284,30 @@ impl<'a> OtherPayments<'a> {
     }
 }
 
-/// Refuses `rows` if `batch` has paid one on the chain of `journal`, or a run there would refuse it. Returns whether
-/// the batch was due there, or `was_due` on an earlier chain, because every payment of a later chain then follows it.
-fn compare_with_other_chain(journal: &Journal, batch: &Batch, rows: &[&Row], was_due: bool) -> Result<bool, PayError> {
+/// Adds those of `rows` to `repeats` that `batch` has paid according to the former `journal`, or that a run with it would
+/// refuse. Returns the batch's state in it.
+pub(crate) fn compare_with_former_runs(
+    journal: &Journal,
+    batch: &Batch,
+    rows: &[&Row],
+    repeats: &mut Repeats,
+) -> Result<BatchState, StorageError> {
     let state = batch.load_state(journal)?;
     let policy =
         Policy { time_ms: u64::MAX, start_sequence: u64::MAX, history_end_sequence: u64::MAX, ..Policy::default() };
     let due_rows: Vec<_> = rows.iter().copied().cloned().collect();
-    let results = decide_rows(&batch.name, &due_rows, &state, &policy).results;
-    let sent_row =
-        rows.iter().zip(results).find(|(_, it)| it.id.is_some() && it.fate.is_none_or(|fate| fate.is_paid()));
+    let Decision { results, due_rows, .. } = decide_rows(&batch.name, &due_rows, &state, &policy);
     let decision = decide_rows(&batch.name, &batch.rows, &state, &policy);
     let conflict_id = match decision.conflict {
         Some(Conflict::MissingRow(id, _) | Conflict::Cancelled(id) | Conflict::IncompletePart(id)) => Some(id),
         _ => None,
     };
-    if let Some((row, id)) = sent_row.and_then(|(row, it)| Some((row, it.id?))).or(rows.first().zip(conflict_id)) {
-        return Err(PayError::PaidOnOtherChain { line_number: row.line_number, id });
+    for (index, (&&Row { line_number, .. }, result)) in rows.iter().zip(results).enumerate() {
+        let is_sent = result.fate.is_none() || due_rows.binary_search(&index).is_err();
+        let is_cancellation = matches!(rows[index].leg, Leg::Cancel { .. });
+        if let Some(id) = result.id.filter(|_| is_sent && !is_cancellation).or(conflict_id) {
+            repeats.add_row(line_number, id, PayError::PaidOnOtherChain { line_number, id });
+        }
     }
-    let scope = Scope::load(journal, batch, &state)?;
-    OtherPayments::load(journal, &[(batch, &state)])?.check_rows(&batch.name, &scope, rows, was_due)?;
-    Ok(was_due || scope.due_sequence.is_some())
+    Ok(state)
 }

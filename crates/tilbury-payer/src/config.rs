@@ -18,8 +18,11 @@ pub struct PayerConfig {
     pub is_balance_checked: bool,
     /// The user's confirmation to pay rows that another batch may have paid.
     pub allows_repeats: bool,
-    /// The user's confirmation that the pruned receipts which the journal lacks need no comparison. The journal keeps it.
+    /// The user's confirmation that the receipts which the journal lacks have not paid this batch. The journal keeps it for
+    /// that batch.
     pub accepts_history_gap: bool,
+    /// The genesis time of a chain that [is exported](tilbury_types::Genesis::is_exported), and so lacks earlier receipts.
+    pub export_time_ms: Option<u64>,
     /// Set for a deposit that could not be compared with all of the depositor's receipts.
     pub pruned_deposits: Option<PrunedDeposits>,
     /// The user's confirmation to sign although the published fee is excessive.
@@ -29,7 +32,7 @@ pub struct PayerConfig {
     pub requires_all_assets: bool,
     /// The Unix time until which the batch's keys last, at most 15 days ahead. The payer then asks for each key's
     /// receipts instead of reading the sender's history, and compares with no other batch. **Every run of a batch must
-    /// have the same value**, because the ledger forgets a key after its deadline.
+    /// have the same value**, because the ledger forgets a key after its deadline. A failure under such a key is final.
     pub deadline_s: Option<u32>,
     /// Whether a row that has failed is reported again, instead of being sent again.
     pub is_failure_final: bool,
@@ -43,6 +46,13 @@ pub struct PayerConfig {
     pub subscription: SubscriptionConfig,
 }
 
+impl PayerConfig {
+    /// Returns the last Unix time at which a block can execute a transaction within `expiry_ms` and `deadline_s`.
+    pub(crate) fn get_time_limit_ms(&self) -> Option<u64> {
+        self.deadline_s.map(|deadline_s| u64::from(deadline_s) * 1000 + 999).into_iter().chain(self.expiry_ms).min()
+    }
+}
+
 impl Default for PayerConfig {
     fn default() -> Self {
         Self {
@@ -52,6 +62,7 @@ impl Default for PayerConfig {
             is_balance_checked: true,
             allows_repeats: false,
             accepts_history_gap: false,
+            export_time_ms: None,
             pruned_deposits: None,
             accepts_high_fee: false,
             requires_all_assets: false,

@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use tilbury_types::{KeyedReceiptId, Leg, ResultCode, TransactionId, encode};
 
 use crate::batch::BatchState;
+use crate::failures::has_caller_deadline;
 use crate::guard::Guard;
 use crate::journal::{Attempt, StoredReceipt};
 use crate::outcome::{Fate, RowResult};
@@ -25,7 +26,7 @@ pub(crate) struct Policy {
     pub(crate) start_sequence: u64,
     /// Every receipt below this sequence number is stored, or pruned.
     pub(crate) history_end_sequence: u64,
-    /// Whether a failed row counts like a paid one: it is never due again, and cannot be edited.
+    /// Whether every failed row counts like a paid one: it is never due again, and cannot be edited.
     pub(crate) is_failure_final: bool,
     /// The caller's deadline of every key.
     pub(crate) deadline_s: Option<u32>,
@@ -54,6 +55,9 @@ pub(crate) struct Decision {
     /// The index of the key with which to send them.
     pub(crate) part_index: u32,
     pub(crate) conflict: Option<Conflict>,
+    /// An action that the batch has executed or still can, and that no row has. A refund row, whose key does not exclude
+    /// it, can be its edit.
+    pub(crate) removed_row: Option<(TransactionId, Option<Leg>)>,
 }
 
 /// Gives each row the first result that has its action.
@@ -83,7 +87,7 @@ impl Assignment {
 /// Returns the action of `receipt`. If it omits that, it can be that of the only one of `rows`.
 fn identify_leg<'a>(receipt: &'a StoredReceipt, rows: &'a [Row], policy: &Policy) -> Option<&'a Leg> {
     let checksum = KeyedReceiptId::from_id(&receipt.id).deadline_s as u16;
-    let has_checksum = |leg| policy.deadline_s.is_some() || compute_deadline_checksum(leg) == checksum;
+    let has_checksum = |leg| policy.deadline_s.is_none() && compute_deadline_checksum(leg) == checksum;
     match (rows, receipt.code == ResultCode::CANCELLED) {
         ([Row { leg: leg @ Leg::Cancel { .. }, .. }], true) => Some(leg),
         (_, true) => None,
@@ -100,13 +104,26 @@ fn select_receipts<'a>(name: &BatchName, receipts: &'a [StoredReceipt]) -> &'a [
     receipts.split_inclusive(StoredReceipt::is_success).nth(number.saturating_sub(1)).unwrap_or_default()
 }
 
+/// Returns whether nothing may retry or replace `failure`, a receipt in `state` of the batch `name`.
+pub(crate) fn is_final_failure(name: &BatchName, state: &BatchState, policy: &Policy, failure: &StoredReceipt) -> bool {
+    let has_deadline = |deadline_s| policy.deadline_s == Some(deadline_s) || has_caller_deadline(failure);
+    policy.is_failure_final || (name.is_chosen() && state.find_deadline_s(failure).is_some_and(has_deadline))
+}
+
 /// Decides which `rows` the batch `name` sends next, given its `state`.
 pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, policy: &Policy) -> Decision {
     let (mut assignment, mut is_due, mut missing_row) = (Assignment::new(rows), vec![true; rows.len()], None);
     let (successes, failures): (Vec<_>, Vec<_>) =
         select_receipts(name, &state.receipts).iter().partition(|receipt| receipt.is_executed_order());
+    let is_final = |failure: &StoredReceipt| is_final_failure(name, state, policy, failure);
+    // A deposit is atomic, so the aborted mint of another transfer is no attempt of its own mint.
+    let is_other_deposit = |failure: &StoredReceipt| {
+        let mut part = state.receipts.iter().filter(|receipt| receipt.has_same_instruction(failure));
+        matches!(name, BatchName::Deposit(_)) && part.any(|it| rows.iter().all(|row| it.leg.as_ref() != Some(&row.leg)))
+    };
     let (final_failures, earlier_failures): (Vec<_>, Vec<_>) = failures.into_iter().rev().partition(|receipt| {
-        receipt.sequence >= policy.start_sequence || policy.is_failure_final || receipt.code == ResultCode::CANCELLED
+        let is_own_attempt = receipt.sequence >= policy.start_sequence && !is_other_deposit(receipt);
+        is_own_attempt || is_final(receipt) || receipt.code == ResultCode::CANCELLED
     });
     // The rows of a pending attempt can be sent again only while its key excludes the new transaction.
     let is_replaceable = |attempt: &&Attempt| {
@@ -124,13 +141,17 @@ pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, po
             None => _ = missing_row.get_or_insert((id, leg)),
         }
     }
+    let mut pending_row = None;
     for (id, leg) in replaceable_attempts.iter().rev().flat_map(|attempt| attempt.iterate_legs()) {
-        assignment.assign_result(Some(leg), id, None);
+        if assignment.assign_result(Some(leg), id, None).is_none() && !assignment.open_rows.contains_key(&encode(leg)) {
+            pending_row = Some((id, Some(leg)));
+        }
     }
-    for (leg, id, fate) in final_failures.into_iter().map(describe_receipt) {
+    for failure in final_failures {
+        let (leg, id, fate) = describe_receipt(failure);
         if let Some(index) = assignment.assign_result(leg, id, fate) {
             is_due[index] = false;
-        } else if policy.is_failure_final && leg.is_none_or(|leg| !assignment.open_rows.contains_key(&encode(leg))) {
+        } else if is_final(failure) && leg.is_none_or(|leg| !assignment.open_rows.contains_key(&encode(leg))) {
             missing_row.get_or_insert((id, leg));
         }
     }
@@ -150,7 +171,11 @@ pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, po
     let other_deadline = state.deadlines_s.iter().find(|(it, _)| policy.deadline_s.is_some_and(|own| own != **it));
     let outlives_key =
         |attempt: &&Attempt| policy.deadline_s.is_some_and(|it| attempt.valid_until_ms > u64::from(it) * 1000);
-    let longer_attempt = replaceable_attempts.into_iter().find(outlives_key).map(|attempt| attempt.first_receipt_id);
+    // With a caller's deadline, a run ends at the first absent key, so no part may follow one without a proven fate.
+    let undecided_attempt =
+        binding_attempts.iter().copied().find(|it| it.part_index.is_some() && policy.deadline_s.is_some());
+    let longer_attempt =
+        replaceable_attempts.into_iter().find(outlives_key).or(undecided_attempt).map(|it| it.first_receipt_id);
     let detached_part = state.detached_part.as_ref().filter(|it| it.sequence >= policy.history_end_sequence);
     let conflicts = [
         (Guard::ConsecutiveParts, detached_part.map(|receipt| Conflict::IncompletePart(receipt.id))),
@@ -165,6 +190,8 @@ pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, po
     let reserved_counts = binding_attempts.iter().filter_map(|attempt| Some(attempt.part_index? + 1));
     Decision {
         results: assignment.results,
+        // The due rows of this batch precede the refunds, and take the key of a pending attempt.
+        removed_row: missing_row.or(pending_row.filter(|_| due_rows.is_empty())).map(|(id, leg)| (id, leg.cloned())),
         due_rows,
         part_index: reserved_counts.fold(state.part_count, u32::max),
         conflict: conflicts.into_iter().find_map(|(guard, conflict)| conflict.filter(|_| guard.is_enabled())),

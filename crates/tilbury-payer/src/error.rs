@@ -3,12 +3,12 @@
 use tilbury_client::{ClientError, StorageError};
 use tilbury_types::{Address, ResultCode, TransactionId};
 
+use crate::repeats::describe_further_rows;
 use crate::signer::SignError;
 use crate::{ControlError, HoldError, QuoteError};
 
-/// The advice of an error that names only the first of the rows that another batch can have paid.
-const REPEAT_ADVICE: &str = "Remove the row, or pass --allow-repeat to pay it in addition. That option \
-                             also pays every other unpaid row without a comparison, so check those first";
+/// The advice of an error that names a row which another batch can have paid.
+const REPEAT_ADVICE: &str = "Remove the row, or pass --allow-repeat to pay it in addition";
 
 fn describe_origin(batch_name: Option<&String>) -> String {
     batch_name.map_or(", which is not part of this batch,".into(), |name| format!(" of the earlier batch {name:?}"))
@@ -56,7 +56,7 @@ pub enum PayError {
     #[error(
         "line {line_number} may already be paid: transaction {id}{} has two of its recipient, amount and reference, so \
          the file may be a copy of a paid one. Use --batch with the earlier name to continue that batch, or with a new \
-         name to pay every row",
+         name or --allow-repeat to pay every row",
         describe_origin(batch_name.as_ref())
     )]
     #[strum(serialize = "possible_repeat")]
@@ -122,19 +122,51 @@ pub enum PayError {
         /// The other journal's transaction.
         id: TransactionId,
     },
+    /// A single payment without a name equals a recent one of another journal.
+    #[error(
+        "transaction {0}, which this journal did not send, has made an equal payment within the last day, and can be an \
+         interrupted run of this command. To pay in addition, name this payment with --batch, or pass --allow-repeat"
+    )]
+    #[strum(serialize = "possible_repeat")]
+    RecentPayment(TransactionId),
+    /// The order has failed in this transaction, which can be that of a tool whose failures are final.
+    #[error(
+        "the order has failed in transaction {0}, which this journal did not send. If that was an exchange or had a \
+         deadline, its failure is final, and the order may be paid under another name. Otherwise pass --allow-repeat"
+    )]
+    #[strum(serialize = "possible_repeat")]
+    ForeignFailure(TransactionId),
+    /// The first error needs a confirmation, which also covers these lines. Each has the transaction that it can repeat.
+    #[error("{0}. That option also pays these rows, which can be repetitions too: {rows}", rows = describe_further_rows(.1))]
+    Repeats(Box<Self>, Vec<(u64, TransactionId)>),
+    /// The batch has this receipt, which omits its action, and the journal did not send it.
+    #[error(
+        "the batch has executed transaction {0}, whose receipt does not show whether that was this action. Run the \
+         command with the journal that sent it, or check the action's effect"
+    )]
+    #[strum(serialize = "unknown")]
+    UnidentifiedAction(TransactionId),
     /// A former issuer can have made the deposit, and no gateway has all of the depositor's receipts.
     #[error(
         "cannot tell whether a former issuer has made this deposit: no reachable gateway has all of the depositor's \
-         receipts. Add a --gateway that retains them, or pass --accept-history-gap once to confirm that you will not \
-         repeat a former issuer's deposits of this asset"
+         receipts. Add a --gateway that retains them, or after an export each --former-journal. Or pass \
+         --accept-history-gap once to confirm that you will not repeat a former issuer's deposits of this asset"
     )]
     #[strum(serialize = "history_gap")]
     PrunedDeposit,
+    /// The chain has started from an export, and no journal of an earlier chain is present.
+    #[error(
+        "cannot tell what is already paid: this chain started from an export, and has no earlier receipts. Put the \
+         account's journal of the earlier chain in place, or pass --accept-history-gap to confirm that that chain has \
+         not paid this batch"
+    )]
+    #[strum(serialize = "history_gap")]
+    ExportedHistory,
     /// Neither the journal nor a gateway has some of the sender's receipts.
     #[error(
         "cannot tell what is already paid: the journal lacks the sender's receipts {first_sequence} to \
          {last_sequence}, and no reachable gateway has them. Use the journal that sent them, add a --gateway that \
-         retains them, or pass --accept-history-gap once to confirm that you will not repeat those payments"
+         retains them, or pass --accept-history-gap to confirm that they have not paid this batch"
     )]
     HistoryGap {
         /// The first missing outgoing sequence number.
@@ -162,6 +194,13 @@ pub enum PayError {
     /// A key that was used since the latest proven block can expire before a new transaction does.
     #[error("cannot tell what is already paid: the latest proven block is {0} ms older than the local clock")]
     StaleHistory(u64),
+    /// The local clock has passed this time limit of the order, and no final block has.
+    #[error(
+        "cannot tell whether the order has executed: the local clock has passed its limit of Unix time {0} ms, and no \
+         final block has yet; run the same command again"
+    )]
+    #[strum(serialize = "stale_history")]
+    UnprovenExpiry(u64),
     /// The journal and the gateway's chain have different final results for this transaction.
     #[error(
         "the journal and the gateway's chain contradict each other at transaction {0}, so they are of different forks. \
@@ -295,13 +334,32 @@ impl PayError {
     /// Returns the stable identifier of the cause, such as `conflict`.
     pub fn get_code(&self) -> &'static str {
         match self {
-            Self::Unresolved(cause, _) => cause.get_code(),
+            Self::Unresolved(cause, _) | Self::Repeats(cause, _) => cause.get_code(),
             Self::Client(cause) if cause.is_forbidden() => "forbidden",
             Self::Control(cause) => cause.into(),
             Self::Hold(cause) => cause.into(),
             Self::Quote(cause) => cause.into(),
             _ => self.into(),
         }
+    }
+
+    /// Returns whether the error says that an order has not executed within its time limit.
+    pub(crate) fn is_expiry(&self) -> bool {
+        matches!(self, Self::DeadlinePassed | Self::Expired(_) | Self::Quote(QuoteError::QuoteExpired(_)))
+    }
+
+    /// Returns whether the error follows from the chain's state, so that a block which was not read can disprove it.
+    pub(crate) fn depends_on_state(&self) -> bool {
+        self.is_expiry()
+            || matches!(
+                self,
+                Self::InsufficientBalance { .. }
+                    | Self::UnknownFee(_)
+                    | Self::HighFee { .. }
+                    | Self::BrokenExchange(..)
+                    | Self::Control(_)
+                    | Self::Hold(HoldError::InvalidExpiry)
+            )
     }
 
     /// Returns whether the batch is known to have a transaction whose result is not proven.
@@ -311,6 +369,8 @@ impl PayError {
             Self::Unresolved(..)
                 | Self::UnknownFate(_)
                 | Self::IncompleteBatch(_)
+                | Self::UnidentifiedAction(_)
+                | Self::UnprovenExpiry(_)
                 | Self::KeyUsed
                 | Self::BatchRunning(_)
         )

@@ -3,12 +3,12 @@
 use futures_util::future::join_all;
 use tilbury_api::{ControlsView, ReceiptStream, paths};
 use tilbury_light::LightClient;
-use tilbury_types::{Address, GovernanceState, Height, KeyId, PROTOCOL_VERSION_2, Receipt, TransactionId};
+use tilbury_types::{Address, GovernanceState, Height, KeyId, PROTOCOL_VERSION_2, TransactionId};
 use tokio::task::JoinHandle;
 
 use super::chain::{Audit, Chain, FinalReceipt, ReceiptPage, Submission, Update};
 use super::config::PayerConfig;
-use super::settlement::{Settlement, iterate_receipts, to_audit};
+use super::settlement::{Settlement, get_first_receipt, iterate_receipts, to_audit};
 use tilbury_client::internal::format_receipts_path;
 use tilbury_client::{ClientError, GatewayPool, QueryClient, ReceiptsResult, get_unix_time_ms, limit_response_time};
 
@@ -128,8 +128,8 @@ impl Chain for GatewayChain {
         })
     }
 
-    async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<Receipt, ClientError> {
-        Ok(self.end_settlement().fetch_receipt(id).await?.0.get_receipts()[0].clone())
+    async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<FinalReceipt, ClientError> {
+        Ok(get_first_receipt(&self.end_settlement().fetch_receipt(id).await?.0))
     }
 
     async fn fetch_key_receipts(

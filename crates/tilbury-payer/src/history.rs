@@ -3,16 +3,19 @@
 use std::ops::RangeInclusive;
 
 use tilbury_client::StorageError;
-use tilbury_types::KeyedReceiptId;
+use tilbury_types::{KeyedReceiptId, MAX_KEY_LIFETIME_S};
 
 use crate::chain::{Audit, Chain, ReceiptPage};
 use crate::error::PayError;
 use crate::journal::Journal;
+use crate::sender::Sender;
 
 /// Number of fetched receipts after which they are committed, so that an interrupted run resumes.
 const MAX_UNCOMMITTED_RECEIPT_COUNT: usize = 65_536;
 /// Ratio of the lengths of consecutive requests in the search for an account's first key.
 const PAGE_GROWTH_FACTOR: u64 = 8;
+/// Time for which a run waits for a final block after a limit that its local clock has passed.
+const EXPIRY_PROOF_TIMEOUT_MS: u64 = 10_000;
 
 /// The state of the chain with which a journal is reconciled.
 pub(crate) struct History {
@@ -23,8 +26,10 @@ pub(crate) struct History {
     pub(crate) clock_lag_ms: u64,
     /// The sequence number after the last receipt that the gateways have shown to exist.
     pub(crate) next_sequence: u64,
-    /// The pruned receipts that the journal lacks and that the user has not accepted, from the first to the last.
-    pub(crate) gap: Option<RangeInclusive<u64>>,
+    /// The pruned receipts that the journal lacks and that can stop a batch, from the first to the last.
+    gap: Option<RangeInclusive<u64>>,
+    /// Whether [`Self::complete_journal`] has requested every receipt.
+    is_complete: bool,
 }
 
 impl History {
@@ -34,7 +39,28 @@ impl History {
         let audit = chain.fetch_audit(is_settled).await?;
         let (clock_lag_ms, next_sequence) =
             (audit.timestamp_ms.saturating_sub(chain.get_time_ms()), audit.record.outgoing_sequence + 1);
-        Ok(Self { audit, update_time_ms, clock_lag_ms, next_sequence, gap: None })
+        Ok(Self { audit, update_time_ms, clock_lag_ms, next_sequence, gap: None, is_complete: false })
+    }
+
+    /// Proves the sender's present account. If the local clock has passed `limit_ms`, the last time at which an order can
+    /// execute, the audit follows that time too, and so counts every receipt of the order.
+    pub(crate) async fn fetch_settled_audit(chain: &mut impl Chain, limit_ms: Option<u64>) -> Result<Self, PayError> {
+        let end_time_ms = chain.get_time_ms() + EXPIRY_PROOF_TIMEOUT_MS;
+        loop {
+            let history = Self::fetch_audit(chain, true).await?;
+            let undecided_times_ms = history.audit.timestamp_ms..=chain.get_time_ms() + history.clock_lag_ms + 999;
+            match limit_ms.filter(|limit_ms| undecided_times_ms.contains(limit_ms)) {
+                None => return Ok(history),
+                Some(limit_ms) if chain.get_time_ms() > end_time_ms => return Err(PayError::UnprovenExpiry(limit_ms)),
+                Some(_) => {}
+            }
+        }
+    }
+
+    /// Returns `error`, unless it says that a time limit has passed which the audit does not follow.
+    pub(crate) fn verify_expiry(&self, error: PayError, limit_ms: Option<u64>) -> PayError {
+        let is_unproven = |limit_ms: &u64| error.is_expiry() && self.audit.timestamp_ms <= *limit_ms;
+        limit_ms.filter(is_unproven).map_or(error, PayError::UnprovenExpiry)
     }
 
     /// Stores the receipts from `first_sequence` on that `journal` lacks, and returns those that are pruned.
@@ -86,14 +112,8 @@ impl History {
         }
     }
 
-    /// Stores every receipt that `journal` lacks, and sets [`Self::gap`]. With `accepts_gap`, the journal keeps the
-    /// user's acceptance of it instead.
-    pub(crate) async fn complete_journal(
-        &mut self,
-        chain: &mut impl Chain,
-        journal: &Journal,
-        accepts_gap: bool,
-    ) -> Result<(), PayError> {
+    /// Stores every receipt that `journal` lacks, and sets [`Self::gap`].
+    pub(crate) async fn complete_journal(&mut self, chain: &mut impl Chain, journal: &Journal) -> Result<(), PayError> {
         let ((complete_sequence, accepted_sequence), known_ranges) = journal.run_transaction(|| {
             Ok::<_, StorageError>((journal.read_history_bounds()?, journal.list_pruned_ranges()?))
         })?;
@@ -105,20 +125,34 @@ impl History {
         pruned_ranges.extend(self.fetch_receipts(chain, journal, complete_sequence + 1).await?);
         let gaps = pruned_ranges.iter().filter(|range| *range.end() > accepted_sequence);
         let bounds = gaps.clone().map(|range| *range.start()).min().zip(gaps.map(|range| *range.end()).max());
-        self.gap = bounds.filter(|_| !accepts_gap).map(|(first, last)| first..=last);
+        (self.gap, self.is_complete) = (bounds.map(|(first, last)| first..=last), true);
         let counter = self.audit.record.outgoing_sequence;
         Ok(journal.run_transaction(|| {
             journal.replace_pruned_ranges(&known_ranges, &pruned_ranges)?;
-            journal.raise_history_bounds(counter, if self.gap.is_none() { counter } else { 0 })
+            journal.raise_complete_sequence(counter)
         })?)
     }
 
-    /// Fails if the journal lacks receipts that the user has not accepted as pruned.
-    pub(crate) fn check_gap(&self) -> Result<(), PayError> {
-        match &self.gap {
-            Some(gap) => Err(PayError::HistoryGap { first_sequence: *gap.start(), last_sequence: *gap.end() }),
-            None => Ok(()),
+    /// Fails if the completed journal lacks receipts that can belong to the batch `name`, which did not execute before
+    /// `start_time_ms`. With the user's confirmation, the journal keeps that for this batch instead.
+    pub(crate) fn check_gap(&self, sender: &Sender, name: &str, start_time_ms: u64) -> Result<(), PayError> {
+        let Sender { journal, config, .. } = sender;
+        let key_start_s = config.deadline_s.map_or(0, |deadline_s| deadline_s.saturating_sub(MAX_KEY_LIFETIME_S));
+        let start_time_ms = start_time_ms.max(u64::from(key_start_s) * 1000);
+        let lacks_former_chain = self.is_complete
+            && config.export_time_ms.is_some_and(|time_ms| time_ms > start_time_ms)
+            && !journal.other_journals.iter().any(|it| it.sender == journal.sender && it.chain_id != journal.chain_id);
+        let (last_sequence, error) = match self.gap.clone().map(RangeInclusive::into_inner) {
+            Some((first_sequence, last_sequence)) => {
+                (last_sequence, PayError::HistoryGap { first_sequence, last_sequence })
+            }
+            None if lacks_former_chain => (0, PayError::ExportedHistory),
+            None => return Ok(()),
+        };
+        if config.accepts_history_gap {
+            return Ok(journal.accept_gap(name, last_sequence, self.audit.timestamp_ms)?);
         }
+        if journal.is_gap_harmless(name, last_sequence, start_time_ms)? { Ok(()) } else { Err(error) }
     }
 
     /// Returns the lowest sequence number that a new transaction can get. A gateway can lag behind `journal`.

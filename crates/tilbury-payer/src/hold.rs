@@ -144,7 +144,7 @@ impl Payer {
             let receipt = match select_receipt(self.list_key_receipts(key_id, config.deadline_s.is_some()).await?) {
                 Some(receipt) => receipt,
                 None => {
-                    history.check_gap()?;
+                    history.check_gap(&self.sender, name, 0)?;
                     match self.send_hold(&history, Some(key_id), hold, &mut report_progress).await? {
                         Some(result) => return Ok(result),
                         None => select_receipt(self.list_key_receipts(key_id, true).await?).ok_or(PayError::KeyUsed)?,
@@ -268,7 +268,7 @@ impl Payer {
         if key_id.is_some() {
             let result = self.chain.fetch_receipt(&state.id.to_terms_id()).await;
             let terms = result.map_err(|error| PayError::Unresolved(Box::new(error.into()), receipt.id))?;
-            if terms.detail != Leg::Transfer(hold.to_terms_transfer()).to_receipt_detail(&account, 0) {
+            if terms.receipt.detail != Leg::Transfer(hold.to_terms_transfer()).to_receipt_detail(&account, 0) {
                 return Ok(None);
             }
         }

@@ -17,6 +17,7 @@ mod decision;
 mod deposit;
 mod error;
 mod exchange;
+mod failures;
 mod forks;
 mod funds;
 mod gateway_chain;
@@ -31,6 +32,7 @@ mod model;
 mod orders;
 mod outcome;
 mod refund;
+mod repeats;
 mod result_file;
 mod row;
 mod run;
@@ -121,6 +123,16 @@ impl Payer {
         self.partial_results.as_deref()
     }
 
+    /// Returns whether the account has payments of an earlier release that the signer cannot attribute to their batches.
+    /// The count of [`Self::cancel_batch`] is then a lower bound.
+    ///
+    /// # Errors
+    /// Returns [`PayError::Storage`] if the journal is not readable.
+    pub fn has_unrecognized_payments(&self) -> Result<bool, PayError> {
+        let receipts = migrations::OldReceipts::find(&self.sender.journal, &self.sender.signer)?;
+        Ok(receipts.map_or(Ok(false), |receipts| receipts.has_untested_payment())?)
+    }
+
     /// Returns the trusted state.
     pub fn get_light_client(&self) -> &LightClient {
         self.chain.get_light_client()
@@ -206,15 +218,18 @@ impl Payer {
         &mut self,
         name: &str,
         fee_asset: Option<AssetId>,
-        report_progress: impl FnMut(Progress),
+        mut report_progress: impl FnMut(Progress),
     ) -> Result<(RowResult, usize), PayError> {
         let default_asset = choose_fee_asset(&self.chain.fetch_audit(false).await?.record);
         let rows = [Row::from(Leg::Cancel { fee_asset: fee_asset.unwrap_or(default_asset) })];
         let (name, deadline_s) = (BatchName::Explicit(name.into()), self.sender.config.deadline_s);
-        // A cancellation cannot have a past deadline, and a signed file of the batch can have a later one.
-        self.set_deadline(deadline_s.filter(|it| u64::from(*it) * 1000 > self.chain.get_time_ms()));
-        let result = self.run_batch(&name, &rows, None, report_progress).await;
-        self.set_deadline(deadline_s);
+        let mut result = self.run_batch(&name, &rows, None, &mut report_progress).await;
+        // The receipts up to the deadline are now proven. A signed file of the batch can have a later one.
+        if result.as_ref().is_err_and(|error| error.get_code() == PayError::DeadlinePassed.get_code()) {
+            self.set_deadline(None);
+            result = self.run_batch(&name, &rows, None, report_progress).await;
+            self.set_deadline(deadline_s);
+        }
         let (results, paid_count) = result?;
         Ok((results[0], paid_count))
     }
@@ -231,18 +246,23 @@ impl Payer {
         let mut run = Run::start(&self.sender, batch_name, rows, file)?;
         let result = run.pay_rows(&mut self.chain, &mut report_progress).await;
         self.chain.end_settlement();
-        let (result, results, paid_count) =
-            (result.and_then(|()| self.check_conflict()), run.list_results(), run.count_payments());
+        let result = result.and_then(|()| {
+            let paid_count = self.check_conflict().and_then(|()| Ok(run.count_payments()?));
+            paid_count.map_err(|error| run.mark_unresolved(error))
+        });
+        let results = run.list_results();
         // An error is the whole result of a run none of whose rows is paid.
         let has_result = result.is_ok() || !results.iter().any(|row| row.fate.is_some_and(Fate::is_paid));
         let has_sent = run.has_sent();
         let has_changed = has_sent || matches!(result, Err(PayError::Cancelled(_) | PayError::DeadlinePassed));
         self.partial_results = (!has_result && has_changed).then(|| results.clone());
-        self.finished_run = run.finish().filter(|_| has_result && (result.is_ok() || has_sent));
+        let is_reportable = result.as_ref().err().is_none_or(|error| has_sent && !error.is_unresolved());
+        self.finished_run = run.finish().filter(|_| has_result && is_reportable);
         if !self.sender.config.defers_report || result.is_err() {
-            self.mark_reported()?;
+            // A failure leaves the run unreported, which only makes its rerun continue it.
+            let _ = self.mark_reported();
         }
-        result.map(|()| (results, paid_count))
+        result.map(|paid_count| (results, paid_count))
     }
 
     /// Fails if the light client is frozen, because the journal's results can be those of either fork.

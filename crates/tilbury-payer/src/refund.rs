@@ -8,7 +8,7 @@ use tilbury_client::ClientError;
 use tilbury_types::{Address, Amount, AssetRecord, GovernanceAction, Leg, TransactionId, Transfer};
 
 use crate::batch::BatchState;
-use crate::chain::Chain;
+use crate::chain::{Chain, FinalReceipt};
 use crate::error::{PayError, RefundProblem};
 use crate::guard::Guard;
 use crate::row::{BatchName, Row, build_issuer_leg, get_debit, get_refunded_id};
@@ -17,6 +17,8 @@ use crate::row::{BatchName, Row, build_issuer_leg, get_debit, get_refunded_id};
 pub(crate) struct Original {
     sender: Address,
     transfer: Transfer,
+    /// The time of its block, which no refund precedes.
+    pub(crate) timestamp_ms: u64,
 }
 
 /// Returns the batches of `rows`. Each refund forms its own, and the other rows have the name `name`.
@@ -46,12 +48,14 @@ impl Original {
         account: &Address,
         id: &TransactionId,
     ) -> Result<Result<Self, RefundProblem>, ClientError> {
-        let receipt = match chain.fetch_receipt(id).await {
+        let FinalReceipt { receipt, timestamp_ms, .. } = match chain.fetch_receipt(id).await {
             Err(error @ ClientError::Unavailable(_)) => return Ok(Err(RefundProblem::Unproven(error.to_string()))),
             result => result?,
         };
         let transfer = receipt.get_payment().map(|(it, _)| it.clone()).filter(|it| it.recipient == *account);
-        Ok(transfer.map(|transfer| Self { sender: receipt.sender, transfer }).ok_or(RefundProblem::NotReceived))
+        Ok(transfer
+            .map(|transfer| Self { sender: receipt.sender, transfer, timestamp_ms })
+            .ok_or(RefundProblem::NotReceived))
     }
 
     /// Returns the burn that redeems the payment.

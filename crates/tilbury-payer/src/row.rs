@@ -32,6 +32,11 @@ pub enum BatchName {
 }
 
 impl BatchName {
+    /// Returns whether the name is the user's own, or the path of a file.
+    pub(crate) fn is_chosen(&self) -> bool {
+        matches!(self, Self::Explicit(_) | Self::Derived(_))
+    }
+
     /// Returns the text from which the batch's idempotency keys are derived. An unnamed batch has no keys.
     pub(crate) fn to_key_name(&self) -> Option<String> {
         match self {

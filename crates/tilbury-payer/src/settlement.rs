@@ -32,6 +32,10 @@ pub(crate) fn iterate_receipts(verified: &VerifiedReceipts) -> impl Iterator<Ite
     verified.get_receipts().iter().map(move |receipt| FinalReceipt { receipt: receipt.clone(), height, timestamp_ms })
 }
 
+pub(crate) fn get_first_receipt(verified: &VerifiedReceipts) -> FinalReceipt {
+    iterate_receipts(verified).next().expect("a payment proof has a receipt")
+}
+
 pub(crate) struct Settlement {
     pool: GatewayPool,
     subscription: Subscription,

@@ -62,7 +62,7 @@ impl Payer {
         sender.journal.complete_migration()?;
         check_stored_receipts(&mut self.chain, &sender.journal, Vec::new(), &history.audit).await?;
         if sender.config.deadline_s.is_none() {
-            history.complete_journal(&mut self.chain, &sender.journal, sender.config.accepts_history_gap).await?;
+            history.complete_journal(&mut self.chain, &sender.journal).await?;
         }
         Ok(history)
     }

@@ -16,6 +16,8 @@ use crate::row::{BatchName, has_opaque_receipt};
 /// The horizon of a payment request. It is never signed offline, so its key can be one of the ledger's short entries.
 const REQUEST_HORIZON_MS: u64 = 10 * 60 * 1000;
 
+pub(crate) const MINUTE_S: u32 = 60;
+
 fn get_horizon_ms(name: &BatchName) -> u64 {
     if matches!(name, BatchName::Request(_)) { REQUEST_HORIZON_MS } else { MAX_OFFLINE_VALIDITY_MS }
 }
@@ -52,7 +54,10 @@ pub(crate) fn limit_expiry(
 pub(crate) fn choose_deadline((name, config): (&BatchName, &PayerConfig), leg: &Leg, valid_until_ms: u64) -> u32 {
     let horizon_ms = if Guard::LongDeadline.is_enabled() { get_horizon_ms(name) } else { 0 };
     let deadline_s = (valid_until_ms + horizon_ms).div_ceil(1000) as u32;
-    let extension_s =
-        if has_opaque_receipt(leg) { compute_deadline_checksum(leg).wrapping_sub(deadline_s as u16) } else { 0 };
+    // Callers prefer whole minutes, and `crate::failures` must tell their deadlines from these.
+    let extension_s = match has_opaque_receipt(leg) {
+        true => compute_deadline_checksum(leg).wrapping_sub(deadline_s as u16),
+        false => deadline_s.is_multiple_of(MINUTE_S).into(),
+    };
     config.deadline_s.unwrap_or(deadline_s + u32::from(extension_s))
 }

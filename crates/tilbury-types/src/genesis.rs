@@ -181,6 +181,14 @@ impl GenesisValidator {
 }
 
 impl Genesis {
+    /// What a ceremony appends to the `network_name` of a chain that starts from an exported state.
+    pub const EXPORT_SUFFIX: &str = " (from an export)";
+
+    /// Returns whether the chain continues the state of an earlier one, whose receipts it does not have.
+    pub fn is_exported(&self) -> bool {
+        self.network_name.ends_with(Self::EXPORT_SUFFIX)
+    }
+
     /// Returns the chain ID.
     pub fn compute_chain_id(&self) -> ChainId {
         ChainId(hash_value(Domain::Genesis, self).0)

@@ -145,7 +145,7 @@ impl Payer {
             let receipts = receipts.iter().map(|it| (it.id, it.height, it.code)).collect();
             return report_result(quote, &mut self.chain, receipts, true).await;
         }
-        history.check_gap().and_then(|()| self.check_refusal())?;
+        history.check_gap(&self.sender, &quote.get_terms().order, 0).and_then(|()| self.check_refusal())?;
         send_quote(quote, &mut self.chain, &history, &self.sender.signer, confirm_quote, &mut report_progress).await
     }
 }

@@ -109,11 +109,13 @@ impl Journal {
     /// Returns whether stored receipts replace `attempt` of the batch `name`, and adds to them what only it knows.
     fn claim_receipts(&self, name: &str, attempt: &Attempt) -> Result<bool, StorageError> {
         if attempt.part_index.is_some() {
-            let query = "UPDATE history SET leg = ? WHERE id = ? AND leg IS NULL";
-            self.database
-                .prepare_cached(query)?
-                .execute(params![encode(&attempt.legs[0]), attempt.first_receipt_id.0])?;
-            return Ok(self.has_receipts(attempt)? || self.find_receipt(&attempt.id)?.is_some());
+            // Another transaction with the same key and deadline has the same receipt ID, whatever its action is.
+            let is_refused = self.find_receipt(&attempt.id)?.is_some();
+            let query = "UPDATE history SET leg = ? WHERE id = ? AND leg IS NULL AND sequence >= ? AND NOT ?";
+            let values =
+                params![encode(&attempt.legs[0]), attempt.first_receipt_id.0, attempt.first_sequence, is_refused];
+            self.database.prepare_cached(query)?.execute(values)?;
+            return Ok(is_refused || self.has_receipts(attempt)?);
         }
         if !self.has_receipts(attempt)? {
             return Ok(false);

@@ -60,7 +60,8 @@ impl Journal {
         if !path.exists() {
             return Self::open_in_memory(chain_id, sender);
         }
-        Self::open_existing(path)?.check_owner(chain_id, sender)
+        let journal = Self::open_existing(path)?.check_owner(chain_id, sender)?;
+        schema::create_tables(&journal.database).map(|()| journal)
     }
 
     /// Creates a journal that is lost when it is dropped. The next run then relies on the chain alone.

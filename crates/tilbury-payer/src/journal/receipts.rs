@@ -161,21 +161,16 @@ impl Journal {
     }
 
     /// Returns the sequence number up to which each receipt was requested, and the one up to which pruned receipts
-    /// do not stop a run.
+    /// stop no batch, because an earlier release has read or accepted them.
     pub(crate) fn read_history_bounds(&self) -> Result<(u64, u64), StorageError> {
         let query = "SELECT complete_sequence, accepted_sequence FROM sender";
         Ok(self.database.prepare_cached(query)?.query_row([], |row| row.try_into())?)
     }
 
-    /// Raises the results of [`Self::read_history_bounds`].
-    pub(crate) fn raise_history_bounds(
-        &self,
-        complete_sequence: u64,
-        accepted_sequence: u64,
-    ) -> Result<(), StorageError> {
-        let query = "UPDATE sender SET complete_sequence = max(complete_sequence, ?1), \
-                     accepted_sequence = max(accepted_sequence, ?2) WHERE complete_sequence < ?1 OR accepted_sequence < ?2";
-        Ok(self.database.prepare_cached(query)?.execute([complete_sequence, accepted_sequence]).map(drop)?)
+    /// Raises the first result of [`Self::read_history_bounds`].
+    pub(crate) fn raise_complete_sequence(&self, sequence: u64) -> Result<(), StorageError> {
+        let query = "UPDATE sender SET complete_sequence = ?1 WHERE complete_sequence < ?1";
+        Ok(self.database.prepare_cached(query)?.execute([sequence]).map(drop)?)
     }
 
     /// Returns the receipts that no gateway has served, up to the first of [`Self::read_history_bounds`].

@@ -26,6 +26,11 @@ impl StoredReceipt {
         self.get_fate().is_paid()
     }
 
+    /// Returns whether `other` is a leg of the same execution of a key, or of the same transaction without one.
+    pub(crate) fn has_same_instruction(&self, other: &Self) -> bool {
+        self.id.0[..28] == other.id.0[..28]
+    }
+
     /// Returns whether the receipt has paid a row or placed a hold, so that its name must execute no other order.
     pub(crate) fn is_executed_order(&self) -> bool {
         self.is_success() || self.code == ResultCode::HELD

@@ -44,6 +44,51 @@ impl Journal {
         Ok(self.select_runs(condition, params![id.0, KeyedReceiptId::from_id(id).prefix.0])?.pop())
     }
 
+    /// Returns whether this journal has sent the transaction of the receipt `id`, or another with its key.
+    pub(crate) fn has_sent(&self, id: &TransactionId) -> Result<bool, StorageError> {
+        // A concurrent run replaces its attempt with the attribution, so they are read in that order.
+        let is_pending = self.database.prepare_cached("SELECT 1 FROM pending_parts WHERE id = ?")?.exists([id.0])?;
+        Ok(is_pending || self.find_receipt_run(id)?.is_some())
+    }
+
+    /// Records that the file `name` has a row which refunds `original_id` with the receipt `receipt_id`.
+    pub(crate) fn insert_file_refund(
+        &self,
+        name: &str,
+        original_id: &TransactionId,
+        receipt_id: &TransactionId,
+    ) -> Result<(), StorageError> {
+        let mut statement = self.database.prepare_cached("INSERT OR IGNORE INTO file_refunds VALUES (?, ?, ?)")?;
+        Ok(statement.execute(params![name, original_id.0, receipt_id.0]).map(drop)?)
+    }
+
+    /// Returns the `original_id` and `receipt_id` of each [`Self::insert_file_refund`] of `name`.
+    pub(crate) fn list_file_refunds(&self, name: &str) -> Result<Vec<(TransactionId, TransactionId)>, StorageError> {
+        let query = "SELECT original_id, receipt_id FROM file_refunds WHERE name = ?";
+        let read_row = |row: &rusqlite::Row| Ok((TransactionId(row.get(0)?), TransactionId(row.get(1)?)));
+        Ok(self.database.prepare_cached(query)?.query_map([name], read_row)?.collect::<Result<_, _>>()?)
+    }
+
+    /// Records that the missing receipts up to `last_sequence`, which precede `timestamp_ms`, have not paid the batch `name`.
+    pub(crate) fn accept_gap(&self, name: &str, last_sequence: u64, timestamp_ms: u64) -> Result<(), StorageError> {
+        let query = "INSERT INTO accepted_gaps VALUES (?1, ?2, ?3) \
+                     ON CONFLICT DO UPDATE SET last_sequence = ?2, timestamp_ms = ?3 WHERE last_sequence < ?2";
+        Ok(self.database.prepare_cached(query)?.execute(params![name, last_sequence, timestamp_ms]).map(drop)?)
+    }
+
+    /// Returns whether the receipts up to `last_sequence` are accepted for the batch `name`, or are known to precede
+    /// `start_time_ms`.
+    pub(crate) fn is_gap_harmless(
+        &self,
+        name: &str,
+        last_sequence: u64,
+        start_time_ms: u64,
+    ) -> Result<bool, StorageError> {
+        let query = "SELECT 1 FROM accepted_gaps WHERE last_sequence >= ?2 AND (name = ?1 OR timestamp_ms <= ?3) UNION ALL \
+                     SELECT 1 WHERE (SELECT timestamp_ms FROM history WHERE sequence > ?2 ORDER BY sequence LIMIT 1) < ?3";
+        Ok(self.database.prepare_cached(query)?.exists(params![name, last_sequence, start_time_ms])?)
+    }
+
     /// Returns the batches whose results the user has not got, each with whether it is running.
     pub(crate) fn list_unreported_runs(&self) -> Result<Vec<(RunRecord, bool)>, StorageError> {
         let add_state = |run: RunRecord| {

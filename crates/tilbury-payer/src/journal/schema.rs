@@ -7,6 +7,11 @@
 //! - `runs` and `pending_parts` hold the [`super::RunRecord`] and [`super::Attempt`] values.
 //! - `receipt_prefixes` attributes the keys that this journal has sent, so that an error can name a receipt's batch.
 //! - `due_rows` has the rows that a run has left unsent, because they can be removed and restored.
+//! - `file_refunds` has the receipt IDs of the refund rows that a file has sent, because their keys do not name it.
+//! - `accepted_gaps` has the batches that the user has confirmed as unpaid by the missing receipts up to `last_sequence`,
+//!   all of which precede `timestamp_ms`.
+//!
+//! Release 0.4.0 neither creates nor reads the last two, so opening a journal adds them without a change of its format.
 
 use rusqlite::Connection;
 use tilbury_client::StorageError;
@@ -44,6 +49,12 @@ pub(crate) fn create_tables(database: &Connection) -> Result<(), StorageError> {
          CREATE TABLE IF NOT EXISTS due_rows (
              run_id INTEGER NOT NULL, match_key BLOB NOT NULL, sequence INTEGER NOT NULL,
              PRIMARY KEY (run_id, match_key)
+         ) STRICT, WITHOUT ROWID;
+         CREATE TABLE IF NOT EXISTS file_refunds (
+             name TEXT NOT NULL, original_id BLOB NOT NULL, receipt_id BLOB NOT NULL, PRIMARY KEY (name, receipt_id)
+         ) STRICT, WITHOUT ROWID;
+         CREATE TABLE IF NOT EXISTS accepted_gaps (
+             name TEXT PRIMARY KEY, last_sequence INTEGER NOT NULL, timestamp_ms INTEGER NOT NULL
          ) STRICT, WITHOUT ROWID;",
     )?)
 }

@@ -61,7 +61,8 @@ pub(crate) fn open_or_create(
             result => return result,
         }
     }
-    Database::open_or_create(path, &FORMAT, |_| Err(StorageError::Corrupt("it has no tables")))
+    let database = Database::open_or_create(path, &FORMAT, |_| Err(StorageError::Corrupt("it has no tables")))?;
+    create_tables(&database).map(|()| database)
 }
 
 /// Returns the existing journal at `path` in the latest format, which is a copy if the file has an earlier one.

@@ -9,10 +9,11 @@ use tilbury_types::{Address, Amount, GovernanceAction, Leg, StakingAction, Trans
 use super::list_former_names;
 use super::salts::SaltSearch;
 use crate::batch::Batch;
-use crate::error::{PayError, RefundProblem};
+use crate::error::PayError;
 use crate::guard::Guard;
 use crate::journal::{Journal, RunRecord, StoredReceipt};
 use crate::match_key::{Fields, MatchKey, find_payee_key, list_index_keys, list_invoice_keys, list_match_keys};
+use crate::repeats::Repeats;
 use crate::row::{BatchName, build_issuer_leg, get_governance_action, get_refunded_id};
 use crate::signer::Signer;
 
@@ -71,12 +72,13 @@ impl<'a> OldReceipts<'a> {
 
     /// Attributes the receipts that have the salts of `batch`, whose rows had `legs`. Returns whether there is one.
     ///
-    /// A test costs about 1,000 hashes. So a receipt that matches no row is tested only if it is recent, or if the batch
-    /// is known to have run elsewhere.
+    /// A test costs about 1,000 hashes. So a receipt that matches no row is tested only if it is recent, if the batch
+    /// is known to have run elsewhere, or for a cancellation, which has no row to match.
     pub(crate) fn attribute_receipts(&self, batch: &Batch, legs: &[&Leg]) -> Result<bool, StorageError> {
         let mut keys: BTreeSet<_> = legs.iter().flat_map(|leg| list_candidate_keys(&batch.name, leg)).collect();
         keys.extend(legs.iter().flat_map(|leg| list_index_keys(Some(leg), false)));
-        let mut receipts = self.list_latest_receipts(RECENT_RECEIPT_COUNT)?;
+        let is_cancellation = matches!(legs, [Leg::Cancel { .. }]);
+        let mut receipts = self.list_latest_receipts(if is_cancellation { i64::MAX } else { RECENT_RECEIPT_COUNT })?;
         for key in keys {
             receipts.extend(self.list_matches(key)?);
         }
@@ -85,7 +87,7 @@ impl<'a> OldReceipts<'a> {
         for name in former_names.unwrap_or_else(|| vec![batch.record.name.clone()]) {
             if self.test_receipts(&name, legs, &receipts)? {
                 has_receipts = true;
-                if matches!(batch.name, BatchName::Explicit(_) | BatchName::Derived(_)) {
+                if batch.name.is_chosen() && !is_cancellation {
                     self.test_receipts(&name, legs, &self.list_latest_receipts(i64::MAX)?)?;
                 }
             }
@@ -135,6 +137,18 @@ impl<'a> OldReceipts<'a> {
                 matches!(action, StakingAction::Admit(_) | StakingAction::Bond(_) | StakingAction::Unbond(_));
             return Ok(if is_cumulative { self.end_sequence } else { 0 });
         }
+        self.find_secret_sequence()
+    }
+
+    /// Returns whether a successful receipt can have a salt that the signer cannot test.
+    pub(crate) fn has_untested_payment(&self) -> Result<bool, StorageError> {
+        let source =
+            "history INDEXED BY history_by_run WHERE run_id IS NULL AND sequence < ? AND result_code = 0 LIMIT 1";
+        Ok(!self.journal.select_receipts(source, [self.find_secret_sequence()?])?.is_empty())
+    }
+
+    /// Returns the sequence number below which a receipt can have a secret salt that the signer lacks.
+    fn find_secret_sequence(&self) -> Result<i64, StorageError> {
         if self.secret.is_some() {
             return Ok(0);
         }
@@ -156,41 +170,62 @@ impl<'a> OldReceipts<'a> {
         })
     }
 
-    /// Refuses `rows` of the batch `name`, each a line number and a leg, if one matches a receipt whose salt the signer
-    /// cannot test. `is_confirmed` accepts them instead, after which such a receipt stops only an equal row.
-    pub(crate) fn check_rows(&self, name: &BatchName, rows: &[(u64, Leg)], is_confirmed: bool) -> Result<(), PayError> {
+    /// Adds those `rows` of the batch `name`, each a line number and a leg, to `repeats` that match a receipt whose salt the
+    /// signer cannot test. `None` confirms them instead, after which such a receipt stops only an equal row.
+    pub(crate) fn check_rows(
+        &self,
+        name: &BatchName,
+        rows: &[(u64, Leg)],
+        mut repeats: Option<&mut Repeats>,
+    ) -> Result<(), StorageError> {
         let Some((_, first_leg)) = rows.first() else { return Ok(()) };
-        let end_sequence = self.find_untested_sequence(first_leg)?;
-        let mut checked_keys = BTreeSet::new();
+        let (end_sequence, mut matches) = (self.find_untested_sequence(first_leg)?, HashMap::new());
         for &(line_number, ref leg) in rows.iter().filter(|_| end_sequence > 0) {
             let keys = list_candidate_keys(name, leg).into_iter().map(|key| (key, false));
-            for (key, is_equal) in
-                keys.chain([(Fields::All(leg).compute_key(), true)]).filter(|it| checked_keys.insert(*it))
-            {
-                let source = "match_keys CROSS JOIN history USING (sequence) \
-                              WHERE match_key = ? AND sequence < ? AND run_id IS NULL AND (? OR NOT is_confirmed)";
-                for StoredReceipt { id, .. } in self.journal.select_receipts(source, (key.0, end_sequence, is_equal))? {
-                    if self.belongs_to_other_batch(name, &id)? {
-                        continue;
-                    }
-                    if !is_confirmed {
-                        return Err(PayError::UnrecognizedReceipt { line_number, id });
-                    }
-                    let query = "UPDATE history SET is_confirmed = TRUE WHERE id = ?";
-                    self.journal.database.execute(query, [id.0]).map_err(StorageError::from)?;
+            for key in keys.chain([(Fields::All(leg).compute_key(), true)]) {
+                let id = match matches.get(&key) {
+                    Some(id) => *id,
+                    None => self.find_untested_match(name, key, end_sequence, repeats.is_none())?,
+                };
+                matches.insert(key, id);
+                if let Some((id, repeats)) = id.zip(repeats.as_mut()) {
+                    repeats.add_row(line_number, id, PayError::UnrecognizedReceipt { line_number, id });
                 }
             }
         }
         Ok(())
     }
+
+    /// Returns a receipt before `end_sequence` that has `key` and can belong to the batch `name`. It skips confirmed ones,
+    /// unless the key `is_equal`. With `is_confirmed`, it confirms all of them instead.
+    fn find_untested_match(
+        &self,
+        name: &BatchName,
+        (key, is_equal): (MatchKey, bool),
+        end_sequence: i64,
+        is_confirmed: bool,
+    ) -> Result<Option<TransactionId>, StorageError> {
+        let source = "match_keys CROSS JOIN history USING (sequence) \
+                      WHERE match_key = ? AND sequence < ? AND run_id IS NULL AND (? OR NOT is_confirmed)";
+        for StoredReceipt { id, .. } in self.journal.select_receipts(source, (key.0, end_sequence, is_equal))? {
+            if self.belongs_to_other_batch(name, &id)? {
+                continue;
+            }
+            if !is_confirmed {
+                return Ok(Some(id));
+            }
+            self.journal.database.execute("UPDATE history SET is_confirmed = TRUE WHERE id = ?", [id.0])?;
+        }
+        Ok(None)
+    }
 }
 
 impl Journal {
-    /// Returns the problem if release 0.3.0 has started to redeem the payment that `leg` refunds. It did so by unfreezing
+    /// Returns the transaction with which release 0.3.0 has started to redeem the payment that `leg` refunds. It did so by unfreezing
     /// the address that equals the payment's ID. The issuer can have paid it out although no burn is recognized.
-    pub(crate) fn find_refund_lock(&self, leg: &Leg) -> Result<Option<RefundProblem>, StorageError> {
+    pub(crate) fn find_refund_lock(&self, leg: &Leg) -> Result<Option<TransactionId>, StorageError> {
         let (Some(id), asset) = (get_refunded_id(leg), leg.get_fee_asset()) else { return Ok(None) };
         let key = Fields::All(&build_issuer_leg(asset, GovernanceAction::Unfreeze(asset, Address(id.0)))).compute_key();
-        Ok(self.find_latest_match(key, |_| true)?.map(|lock| RefundProblem::RedemptionStarted(lock.id)))
+        Ok(self.find_latest_match(key, |_| true)?.map(|lock| lock.id))
     }
 }

@@ -32,7 +32,14 @@ fn create_batch(name: &str, payments: &[Payment]) -> Batch {
 fn compare_batch(journal: &Journal, batch: &Batch) -> Result<(), PayError> {
     let state = batch.load_state(journal)?;
     let scope = Scope::load(journal, batch, &state)?;
-    OtherPayments::load(journal, &[(batch, &state)])?.compare_rows(batch, &scope, &Vec::from_iter(&batch.rows))
+    let mut repeats = crate::repeats::Repeats::default();
+    OtherPayments::load(journal, &[(batch, &state)])?.compare_rows(
+        batch,
+        &scope,
+        &Vec::from_iter(&batch.rows),
+        &mut repeats,
+    )?;
+    repeats.into_result()
 }
 
 #[test]

@@ -38,21 +38,21 @@ impl World {
     }
 
     #[track_caller]
-    fn assert_rows(&mut self, name: BatchName, rows: Vec<Row>, expected: &str) {
+    pub(super) fn assert_rows(&mut self, name: BatchName, rows: Vec<Row>, expected: &str) {
         let outcome = self.execute_rows(name, rows.clone());
         let context = format!("{outcome:?} of {rows:?}");
         assert_eq!(describe_outcome(outcome), expected, "{context}");
     }
 
     /// Runs the batch `name` without a signer, so that it becomes due and sends nothing.
-    fn refuse_batch(&mut self, name: &str, payments: &[Payment]) {
+    pub(super) fn refuse_batch(&mut self, name: &str, payments: &[Payment]) {
         self.refusal = Some("a signer is absent".into());
         self.assert_payment(name, payments, "refused");
         self.refusal = None;
     }
 
     /// Runs [`INVOICES`] as the batch `name`, whose first row fails.
-    fn fail_first_invoice(&mut self, name: &str) {
+    pub(super) fn fail_first_invoice(&mut self, name: &str) {
         self.network.borrow_mut().set_frozen(get_address(2), true);
         self.assert_payment(name, &INVOICES, "failed paid paid");
         self.network.borrow_mut().set_frozen(get_address(2), false);
@@ -86,7 +86,7 @@ impl World {
     }
 
     /// Returns a world on a later chain, whose journal is beside the ones of this world.
-    fn start_next_chain(mut self, seed: u64, older_journals: Vec<crate::Journal>) -> Self {
+    pub(super) fn start_next_chain(mut self, seed: u64, older_journals: Vec<crate::Journal>) -> Self {
         let mut world = Self::new(seed);
         world.network.borrow_mut().append_block(seed * DAY_MS, Vec::new());
         let mut journal = world.copy_journal();
@@ -380,7 +380,7 @@ fn payment_is_either_refunded_or_redeemed_with_any_journal_and_release() {
 #[test]
 fn refund_rows_of_a_file_are_the_batches_of_single_refunds() {
     let (mut world, original_id) = World::create_issuer();
-    let other_id = world.network.borrow().other_receipts[0].id;
+    let other_id = world.network.borrow().other_receipts[0].receipt.id;
     let rows = [build_refund(original_id, 30), build_rows(&[(1, 30, "")]), build_refund(other_id, 30)].concat();
     let file = world.build_file(parse_name("returns.csv"), rows.clone()).unwrap();
     assert_eq!(describe_outcome(world.submit_file(&file)), PAID);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use rand::RngExt;
 use tilbury_client::ClientError;
 use tilbury_types::{
-    Address, BatchEntry, GovernanceState, KeyId, KeyedReceiptId, Receipt, ResultCode, Transaction, TransactionId,
+    Address, BatchEntry, GovernanceState, KeyId, KeyedReceiptId, ResultCode, Transaction, TransactionId,
 };
 
 use super::network::Network;
@@ -44,6 +44,9 @@ impl Chain for Gateway {
 
     async fn fetch_audit(&mut self, is_settled: bool) -> Result<Audit, ClientError> {
         let mut network = self.await_network().await;
+        if network.is_unreachable {
+            return Err(ClientError::Unavailable(Vec::new()));
+        }
         if is_settled {
             network.append_block(0, Vec::new());
         }
@@ -80,8 +83,8 @@ impl Chain for Gateway {
         Ok(ReceiptPage::Receipts(receipts.skip(first_sequence as usize - 1).take(length).cloned().collect()))
     }
 
-    async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<Receipt, ClientError> {
-        let receipt = self.await_network().await.other_receipts.iter().find(|receipt| receipt.id == *id).cloned();
+    async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<FinalReceipt, ClientError> {
+        let receipt = self.await_network().await.find_receipt(id);
         receipt.ok_or(ClientError::Unavailable(Vec::new()))
     }
 

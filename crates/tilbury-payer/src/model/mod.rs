@@ -8,6 +8,7 @@ mod forks;
 mod gateway;
 mod network;
 mod options;
+mod reruns;
 mod scenarios;
 mod timing;
 pub(crate) mod world;

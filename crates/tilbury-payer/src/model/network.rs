@@ -8,8 +8,8 @@ use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key,
 use tilbury_ledger::{InitialState, Ledger};
 use tilbury_types::{
     Action, Address, Attestation, Batch, BatchEntry, BlockTemplate, BlsSignature, ChainId, Ed25519SecretKey, Genesis,
-    GovernanceAction, GovernanceRequest, PROTOCOL_VERSION_2, QuorumSignature, Receipt, STAKING_ASSET, SeatIndex,
-    SignerBitmap, Term, Transaction, TransactionId, Vote,
+    GovernanceAction, GovernanceRequest, PROTOCOL_VERSION_2, QuorumSignature, STAKING_ASSET, SeatIndex, SignerBitmap,
+    Term, Transaction, TransactionId, Vote,
 };
 
 use crate::chain::{Audit, FinalReceipt};
@@ -30,6 +30,8 @@ static GENESIS: LazyLock<(Genesis, InitialState)> = LazyLock::new(|| {
 pub(crate) struct Network {
     pub(crate) random: StdRng,
     pub(crate) has_faults: bool,
+    /// Whether no gateway proves the account.
+    pub(super) is_unreachable: bool,
     pub(crate) ledger: Ledger,
     pub(crate) chain_id: ChainId,
     /// The key of the account that pays.
@@ -45,7 +47,7 @@ pub(crate) struct Network {
     pub(crate) audits: Vec<Audit>,
     /// The account's receipts.
     pub(crate) receipts: Vec<FinalReceipt>,
-    pub(crate) other_receipts: Vec<Receipt>,
+    pub(crate) other_receipts: Vec<FinalReceipt>,
     /// Number of the account's receipts that every gateway has pruned.
     pub(crate) pruned_count: usize,
     pub(crate) log: Vec<String>,
@@ -59,6 +61,7 @@ impl Network {
         let mut network = Self {
             random: StdRng::seed_from_u64(seed),
             has_faults: false,
+            is_unreachable: false,
             ledger: Ledger::from_initial_state(&genesis, &GENESIS.1).unwrap(),
             chain_id: genesis.compute_chain_id(),
             key: derive_account_key(0),
@@ -110,9 +113,14 @@ impl Network {
                 self.log.push(format!("block {height} at {timestamp_ms}: {receipt:?}"));
                 self.receipts.push(FinalReceipt { receipt, height, timestamp_ms });
             } else {
-                self.other_receipts.push(receipt);
+                self.other_receipts.push(FinalReceipt { receipt, height, timestamp_ms });
             }
         }
+    }
+
+    /// Returns the receipt `id` of any sender, unless it is pruned.
+    pub(super) fn find_receipt(&self, id: &TransactionId) -> Option<FinalReceipt> {
+        self.receipts[self.pruned_count..].iter().chain(&self.other_receipts).find(|it| it.receipt.id == *id).cloned()
     }
 
     /// Executes `action` for the account of `key` at once.

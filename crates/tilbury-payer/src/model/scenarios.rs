@@ -9,7 +9,7 @@ use tilbury_types::{Action, Amount, Leg, Reference, ResultCode, Transaction, Tra
 use super::network::DAY_MS;
 use super::world::{Payment, Slot, World, build_rows, build_transfer, get_address, parse_name};
 use crate::migrations::SaltSearch;
-use crate::{BatchName, PayError, Row, TransactionFile};
+use crate::{BatchName, PayError, Row, RowResult, TransactionFile};
 
 /// Seeds that differ by this number have the same scenario.
 pub(super) const SCENARIO_PERIOD: u64 = 10;
@@ -123,8 +123,13 @@ fn run_payroll(world: &mut World) -> Verdict {
         || has_deadline_passed
         || world.network.borrow().pruned_count > 0
         || matches!(outcome, Err(PayError::Cancelled(_)));
+    // Under a deadline, a failure is final. `World::check_reports` compares each with the ledger.
+    let is_final_failure = |it: &&RowResult| it.get_status() == "failed" && world.config.deadline_s.is_some();
+    let failure_count = outcome.iter().flatten().filter(is_final_failure).count();
+    let removes_failure = matches!(&outcome, Err(PayError::EditedRow { sent_id, .. }) if world.config.deadline_s.is_some()
+        && world.network.borrow().find_receipt(sent_id).is_some_and(|it| !it.receipt.code.is_effective()));
     check_condition(
-        is_excused || (outcome.is_ok() && world.list_payments().len() == rows.len()),
+        is_excused || removes_failure || (outcome.is_ok() && world.list_payments().len() + failure_count == rows.len()),
         "a rerun left a row unpaid",
     )?;
     advance_days(world, &[16, 100]);

@@ -107,7 +107,7 @@ impl World {
         Rc::new(Sender { assets, signer, journal, config: self.config, refusal: self.refusal.clone() })
     }
 
-    fn load_machine(&mut self) -> Rc<Sender> {
+    pub(super) fn load_machine(&mut self) -> Rc<Sender> {
         let sender = match self.machines[self.machine_index].take().map(Rc::try_unwrap) {
             Some(Err(shared_sender)) => shared_sender,
             Some(Ok(sender)) => self.create_sender(sender.journal),
@@ -119,7 +119,7 @@ impl World {
         self.machines[self.machine_index].insert(sender).clone()
     }
 
-    fn start_process<T: 'static>(
+    pub(super) fn start_process<T: 'static>(
         &mut self,
         run_process: impl AsyncFnOnce(&Sender, &mut Gateway) -> T + 'static,
     ) -> Slot<T> {

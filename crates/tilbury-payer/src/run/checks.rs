@@ -1,11 +1,10 @@
 //! The checks that precede the first part of a run, and each further one.
 
 use tilbury_client::{GatewayPool, StorageError};
-use tilbury_types::{Amount, Leg, ResultCode};
+use tilbury_types::{Amount, Leg, ResultCode, TransactionId};
 
 use super::{ActiveBatch, Run};
 use crate::chain::Chain;
-use crate::comparison::{OtherPayments, Scope};
 use crate::controls::Requirements;
 use crate::decision::Conflict;
 use crate::error::{PayError, RefundProblem};
@@ -13,26 +12,20 @@ use crate::funds::Fees;
 use crate::guard::Guard;
 use crate::history::History;
 use crate::journal::Journal;
-use crate::migrations::OldReceipts;
 use crate::refund::Original;
-use crate::row::{BatchName, Row, describe_leg};
+use crate::repeats::Repeats;
+use crate::row::{BatchName, Row, describe_leg, has_opaque_receipt};
 use crate::sender::Sender;
 use crate::transaction_file::FileTransaction;
 use crate::validity::limit_expiry;
 
 impl ActiveBatch {
-    /// Returns the actions that an earlier release can have sent for `rows`, each with its line number.
-    fn list_former_legs(&self, rows: &[&Row]) -> Vec<(u64, Leg)> {
-        let redemption = self.original.as_ref().map(Original::build_redemption);
-        rows.iter().map(|row| (row.line_number, redemption.as_ref().unwrap_or(&row.leg).clone())).collect()
-    }
-
-    /// Names a refund that `journal` has not sent, and that has failed or follows a failure. It can be the service's, in
+    /// Returns a refund that `journal` has not sent, and that has failed or follows a failure. It can be the service's, in
     /// which a failure uses up a number, so the caller's number can mean another refund.
-    fn find_ambiguous_refund(&self, journal: &Journal) -> Result<Option<RefundProblem>, StorageError> {
+    fn find_ambiguous_refund(&self, journal: &Journal) -> Result<Option<TransactionId>, StorageError> {
         for receipt in self.state.receipts.iter().skip_while(|receipt| receipt.is_success()) {
             if journal.find_receipt_run(&receipt.id)?.is_none() {
-                return Ok(Some(RefundProblem::AmbiguousNumber(receipt.id)));
+                return Ok(Some(receipt.id));
             }
         }
         Ok(None)
@@ -52,17 +45,30 @@ impl ActiveBatch {
                     if is_refund { RefundProblem::AlreadyRefunded(id) } else { RefundProblem::AlreadyRedeemed(id) };
                 PayError::InvalidRefund { line_number, original_id, problem }
             }
-            (Some(Conflict::MissingRow(sent_id, leg)), _) => {
-                let sent_payment =
-                    leg.map_or_else(|| "another action".into(), |leg| describe_leg(&sender.assets, &leg));
-                PayError::EditedRow { batch_name: self.batch.record.name.clone(), sent_payment, sent_id, line_number }
-            }
+            (Some(Conflict::MissingRow(id, leg)), _) => self.describe_edit(sender, (id, leg), line_number),
         })
+    }
+
+    /// Returns the error for the due row at `line_number`, which can be an edit of the `leg` of the receipt `sent_id`.
+    pub(super) fn describe_edit(
+        &self,
+        sender: &Sender,
+        (sent_id, leg): (TransactionId, Option<Leg>),
+        line_number: u64,
+    ) -> PayError {
+        if leg.is_none()
+            && sender.config.deadline_s.is_some()
+            && self.batch.rows.iter().any(|it| has_opaque_receipt(&it.leg))
+        {
+            return PayError::UnidentifiedAction(sent_id);
+        }
+        let sent_payment = leg.map_or_else(|| "another action".into(), |leg| describe_leg(&sender.assets, &leg));
+        PayError::EditedRow { batch_name: self.batch.record.name.clone(), sent_payment, sent_id, line_number }
     }
 }
 
 impl Run<'_> {
-    fn iterate_due_batches(&self) -> impl Iterator<Item = (&ActiveBatch, Vec<&Row>)> {
+    pub(super) fn iterate_due_batches(&self) -> impl Iterator<Item = (&ActiveBatch, Vec<&Row>)> {
         self.batches.iter().map(|active| (active, active.list_due_rows())).filter(|(_, rows)| !rows.is_empty())
     }
 
@@ -76,30 +82,20 @@ impl Run<'_> {
     ) -> Result<Option<Fees>, PayError> {
         match self.check_against_history(chain, history, checks_funds).await {
             // The latest final block can have brought the funds, the asset, a lower fee, or the payment itself.
-            Err(
-                PayError::InsufficientBalance { .. }
-                | PayError::UnknownFee(_)
-                | PayError::HighFee { .. }
-                | PayError::BrokenExchange(..)
-                | PayError::DeadlinePassed,
-            ) => {}
+            Err(error) if error.depends_on_state() => {}
             result => return result,
         }
-        *history = History::fetch_audit(chain, true).await?;
+        let limit_ms = self.sender.config.get_time_limit_ms();
+        *history = History::fetch_settled_audit(chain, limit_ms).await?;
         self.read_receipts(chain, history).await?;
-        let is_final = |deadline_s| history.audit.timestamp_ms / 1000 > u64::from(deadline_s);
-        match self.check_against_history(chain, history, checks_funds).await {
-            Err(PayError::DeadlinePassed) if !self.sender.config.deadline_s.is_some_and(is_final) => {
-                Err(PayError::StaleHistory(chain.get_time_ms().saturating_sub(history.audit.timestamp_ms)))
-            }
-            result => result,
-        }
+        let result = self.check_against_history(chain, history, checks_funds).await;
+        result.map_err(|error| history.verify_expiry(error, limit_ms))
     }
 
     async fn check_against_history(
         &mut self,
         chain: &mut impl Chain,
-        history: &History,
+        history: &mut History,
         checks_funds: bool,
     ) -> Result<Option<Fees>, PayError> {
         self.batches.iter().try_for_each(|active| active.check_conflict(self.sender))?;
@@ -122,17 +118,27 @@ impl Run<'_> {
         if let Some(receipt) = cancellation.filter(|_| self.batches.len() > 1) {
             return Err(PayError::Cancelled(receipt.id));
         }
+        self.check_removed_rows()?;
         if !self.is_checked {
             self.check_other_parties(chain).await?;
         }
         self.sender.refusal.clone().map_or(Ok(()), |reason| Err(PayError::Refused(reason)))?;
-        self.check_refunds()?;
+        let (Sender { journal, config, .. }, mut repeats) = (self.sender, Repeats::default());
+        self.check_refunds(&mut repeats)?;
         if !self.is_checked {
             self.load_scopes()?;
-            self.compare_due_rows()?;
+            self.compare_due_rows(&mut repeats)?;
+            self.check_failures(chain, &mut repeats).await?;
+        }
+        repeats.into_result()?;
+        if checks_funds && !self.is_checked {
+            self.check_recent_payments(chain, history).await?;
+        }
+        if let Some(deposits) = config.pruned_deposits.filter(|_| !config.accepts_history_gap) {
+            deposits.check_issuers(journal, false)?;
         }
         if Guard::HistoryGap.is_enabled() {
-            history.check_gap()?;
+            self.check_gaps(history)?;
         }
         self.choose_expiry(chain, history)?;
         let pool = chain.get_pool().filter(|_| checks_funds && !self.is_checked).cloned();
@@ -146,6 +152,18 @@ impl Run<'_> {
         }
         self.is_checked = true;
         Ok(Some(fees))
+    }
+
+    /// Calls [`History::check_gap`] for each batch with due rows.
+    pub(super) fn check_gaps(&self, history: &History) -> Result<(), PayError> {
+        self.iterate_due_batches().try_for_each(|(ActiveBatch { batch, original, .. }, _)| {
+            let start_time_ms = match batch.name {
+                // A request names its chain.
+                BatchName::Request(_) => self.sender.config.export_time_ms,
+                _ => original.as_ref().map(|original| original.timestamp_ms),
+            };
+            history.check_gap(self.sender, &batch.record.name, start_time_ms.unwrap_or(0))
+        })
     }
 
     /// Refuses the due rows if the gateways of `pool` report that the sender is excluded, or that holds reserve its funds.
@@ -183,113 +201,28 @@ impl Run<'_> {
         Ok(())
     }
 
-    fn check_refunds(&self) -> Result<(), PayError> {
+    /// Fails if a due refund is invalid, and adds those to `repeats` that need a confirmation.
+    fn check_refunds(&self, repeats: &mut Repeats) -> Result<(), PayError> {
         let Sender { assets, journal, config, .. } = self.sender;
         for (active, rows) in self.iterate_due_batches() {
             if let (&BatchName::Refund { original_id, number }, Some(original)) = (&active.batch.name, &active.original)
             {
                 let &Row { line_number, ref leg } = rows[0];
-                let ambiguity = active.find_ambiguous_refund(journal)?.filter(|_| !config.allows_repeats);
-                let lock_problem = journal.find_refund_lock(leg)?.filter(|_| !config.allows_repeats);
-                let repetition = rows.get(1).map(|row| RefundProblem::RepeatedInInput(row.line_number));
-                if let Some(problem) = ambiguity
-                    .or(original.check_refund(assets, (number, leg), &active.state).err())
-                    .or(lock_problem)
-                    .or(repetition)
-                {
-                    return Err(PayError::InvalidRefund { line_number, original_id, problem });
+                let to_error = |problem| PayError::InvalidRefund { line_number, original_id, problem };
+                if let Some(id) = active.find_ambiguous_refund(journal)?.filter(|_| !config.allows_repeats) {
+                    repeats.add_row(line_number, id, to_error(RefundProblem::AmbiguousNumber(id)));
+                    continue;
+                }
+                original.check_refund(assets, (number, leg), &active.state).map_err(to_error)?;
+                if let Some(id) = journal.find_refund_lock(leg)?.filter(|_| !config.allows_repeats) {
+                    repeats.add_row(line_number, id, to_error(RefundProblem::RedemptionStarted(id)));
+                }
+                if let Some(row) = rows.get(1) {
+                    return Err(to_error(RefundProblem::RepeatedInInput(row.line_number)));
                 }
             }
         }
         Ok(())
-    }
-
-    /// Returns whether the salts of an earlier release attribute further receipts to a batch.
-    fn attribute_old_receipts(&self) -> Result<bool, PayError> {
-        let (Sender { journal, signer, .. }, mut has_changed) = (self.sender, false);
-        for journal in [journal].into_iter().chain(&journal.other_journals).filter(|_| self.is_named()) {
-            let Some(receipts) = OldReceipts::find(journal, signer)? else { continue };
-            for (active, _) in self.iterate_due_batches().filter(|(active, _)| active.batch.record.is_named) {
-                let legs = active.list_former_legs(&Vec::from_iter(&active.batch.rows));
-                has_changed |=
-                    receipts.attribute_receipts(&active.batch, &Vec::from_iter(legs.iter().map(|it| &it.1)))?;
-            }
-        }
-        Ok(has_changed)
-    }
-
-    pub(super) fn load_scopes(&mut self) -> Result<(), PayError> {
-        for active in &mut self.batches {
-            let mut scope = Scope::load(&self.sender.journal, &active.batch, &active.state)?;
-            if let Some(file) =
-                self.file.filter(|_| active.batch.rows.iter().any(|row| row.leg.get_transfer().is_some()))
-            {
-                scope.add_build(file.first_sequence);
-            }
-            active.scope = Some(scope);
-        }
-        Ok(())
-    }
-
-    /// Compares all due rows with the payments that no key connects to them.
-    fn compare_due_rows(&self) -> Result<(), PayError> {
-        let Sender { journal, config, .. } = self.sender;
-        self.compare_rows(&self.iterate_due_batches().collect::<Vec<_>>())?;
-        if !config.allows_repeats {
-            self.batches[0].batch.rows.first().map_or(Ok(()), |row| journal.check_unmigrated_runs(row))?;
-            self.check_old_receipts(false)?;
-        }
-        config
-            .pruned_deposits
-            .filter(|_| !config.accepts_history_gap)
-            .map_or(Ok(()), |it| it.check_issuers(journal, false))
-    }
-
-    fn check_old_receipts(&self, is_confirmed: bool) -> Result<(), PayError> {
-        let Sender { journal, signer, .. } = self.sender;
-        if self.is_named()
-            && let Some(receipts) = OldReceipts::find(journal, signer)?
-        {
-            for (active, rows) in self.iterate_due_batches().filter(|(active, _)| active.batch.record.is_named) {
-                receipts.check_rows(&active.batch.name, &active.list_former_legs(&rows), is_confirmed)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn load_other_payments(&self) -> Result<OtherPayments<'_>, PayError> {
-        let batches: Vec<_> = self.batches.iter().map(|active| (&active.batch, &active.state)).collect();
-        Ok(OtherPayments::load(&self.sender.journal, &batches)?)
-    }
-
-    /// Compares the rows of each of `batches` with the payments of other batches.
-    pub(super) fn compare_rows(&self, batches: &[(&ActiveBatch, Vec<&Row>)]) -> Result<(), PayError> {
-        if self.sender.config.deadline_s.is_some() {
-            return Ok(());
-        }
-        let (mut others, empty_scope) = (self.load_other_payments()?, Scope::default());
-        for (ActiveBatch { batch, scope, .. }, rows) in batches {
-            if !self.sender.config.allows_repeats {
-                others.compare_rows(batch, scope.as_ref().unwrap_or(&empty_scope), rows)?;
-            } else if !batch.record.is_named && batch.record.due_sequence.is_none() {
-                others.check_interrupted_repetition(rows)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Keeps what the user has confirmed of the due rows, so that next month's rows need no confirmation.
-    pub(super) fn record_confirmations(&self) -> Result<(), PayError> {
-        let Sender { journal, config, .. } = self.sender;
-        if config.allows_repeats {
-            let others = self.load_other_payments()?;
-            self.iterate_due_batches().try_for_each(|(_, rows)| others.confirm_rows(&rows))?;
-            journal.run_transaction(|| self.check_old_receipts(true))?;
-        }
-        config
-            .pruned_deposits
-            .filter(|_| config.accepts_history_gap)
-            .map_or(Ok(()), |it| it.check_issuers(journal, true))
     }
 
     /// Returns the number of rows of the next transaction whose fees the balance covers. The ledger skips a longer one,
@@ -320,6 +253,9 @@ impl Run<'_> {
         let mut offline_rows: Vec<_> = transactions.filter_map(|rows| rows.into_iter().next()).collect();
         offline_rows.retain(|first_row| rows.contains(&first_row));
         offline_rows.extend(upgrade_row.clone().filter(|_| self.file.is_some()));
+        let refund_batch =
+            self.iterate_due_batches().find(|(active, _)| self.file.is_none() && self.is_refund_row(active));
+        offline_rows.extend(refund_batch.map(|(_, rows)| rows[0].clone()));
         rows.extend(&upgrade_row);
         let record = &history.audit.record;
         let later_receipts =

@@ -1,6 +1,7 @@
 //! The checks of a joined transaction. The run knows only the batch of its first account.
 
-use tilbury_types::Compound;
+use tilbury_client::StorageError;
+use tilbury_types::{Compound, TransactionId};
 
 use super::Run;
 use crate::chain::Chain;
@@ -34,13 +35,22 @@ impl Run<'_> {
         chain: &mut impl Chain,
         history: &mut History,
     ) -> Result<(), PayError> {
-        let journal = &self.sender.journal;
-        let executed_id =
-            self.list_results().iter().find(|it| it.fate.is_some_and(|fate| fate.is_paid())).and_then(|it| it.id);
+        if self.find_broken_exchange()?.is_some() {
+            *history = History::fetch_audit(chain, true).await?;
+            self.read_receipts(chain, history).await?;
+        }
+        self.find_broken_exchange()?.map_or(Ok(()), |id| Err(PayError::BrokenExchange(self.sender.journal.sender, id)))
+    }
+
+    /// Returns the receipt that has paid a row of the joined transaction, unless the journal shows that it belongs to that.
+    pub(super) fn find_broken_exchange(&self) -> Result<Option<TransactionId>, StorageError> {
+        let (journal, results) = (&self.sender.journal, self.list_results());
+        let mut joined_results = results.iter().skip(self.file.map_or(0, |file| file.sent_rows.len()));
+        let executed_id = joined_results.find(|it| it.fate.is_some_and(|fate| fate.is_paid())).and_then(|it| it.id);
         let Some(((signed, compound), executed_id)) =
             self.find_joined_transaction().zip(executed_id.filter(|_| !self.has_due_rows()))
         else {
-            return Ok(());
+            return Ok(None);
         };
         // Only the joined transaction has the receipt of another account's fee.
         let (id, leg_count) = (signed.body.compute_id(&journal.chain_id), compound.count_legs());
@@ -51,15 +61,8 @@ impl Run<'_> {
             (None, Some(key)) => journal.compute_first_receipt_id(key, last.legs.len()),
             (None, None) => id.to_receipt_id(leg_count - 1),
         };
-        let find_height = |id| Ok::<_, PayError>(journal.find_receipt(id)?.map(|receipt| receipt.height));
-        if find_height(&witness_id)?.is_none() {
-            *history = History::fetch_audit(chain, true).await?;
-            self.read_receipts(chain, history).await?;
-        }
+        let find_height = |id| journal.find_receipt(id).map(|receipt| receipt.map(|it| it.height));
         let is_refused = journal.find_receipt(&id)?.is_some_and(|receipt| receipt.code.is_refusal());
-        match find_height(&witness_id)? == find_height(&executed_id)? && !is_refused {
-            true => Ok(()),
-            false => Err(PayError::BrokenExchange(journal.sender, executed_id)),
-        }
+        Ok((is_refused || find_height(&witness_id)? != find_height(&executed_id)?).then_some(executed_id))
     }
 }

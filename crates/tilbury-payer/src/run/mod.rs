@@ -1,10 +1,12 @@
 //! One run: read the batch's receipts, decide, send the next part, and repeat. It does no network I/O of its own.
 
 mod checks;
+mod comparisons;
 mod exchange;
 mod offline;
 mod parts;
 mod reconciliation;
+mod refund_rows;
 mod sending;
 
 use std::collections::HashSet;
@@ -15,11 +17,10 @@ use tilbury_types::{Leg, StakingAction, TransactionId, is_small_order_key};
 
 use crate::batch::{Batch, BatchState};
 use crate::chain::Chain;
-use crate::comparison::Scope;
+use crate::comparison::{Scope, iterate_former_journals};
 use crate::decision::Decision;
 use crate::error::PayError;
 use crate::guard::Guard;
-use crate::history::History;
 use crate::journal::{Attempt, BatchLock, Journal, RunRecord};
 use crate::match_key::Fields;
 use crate::outcome::{Fate, Progress, RowResult};
@@ -65,6 +66,8 @@ pub(crate) struct Run<'a> {
     is_checked: bool,
     /// What the receipt IDs of each attempt that this run has created start with.
     own_id_prefixes: HashSet<IdPrefix>,
+    /// A receipt ID of the latest transaction with rows that this run has submitted. It is known even if the journal fails.
+    submitted_id: Option<TransactionId>,
     lock: BatchLock,
 }
 
@@ -136,10 +139,9 @@ impl<'a> Run<'a> {
             return Err(PayError::Refused("a hold is no row of a batch; use Payer::place_hold or end_hold".into()));
         }
         let (Sender { journal, config, .. }, mut groups) = (sender, split_refunds(name, rows)?);
-        let is_chosen = |name: &BatchName| matches!(name, BatchName::Explicit(_) | BatchName::Derived(_));
         // A file with only refunds can be cancelled under its own name.
-        groups.retain(|(name, indices)| !indices.is_empty() || rows.is_empty() || is_chosen(name));
-        if config.deadline_s.is_some() && !groups.iter().all(|(name, _)| is_chosen(name)) {
+        groups.retain(|(name, indices)| !indices.is_empty() || rows.is_empty() || name.is_chosen());
+        if config.deadline_s.is_some() && !groups.iter().all(|(name, _)| name.is_chosen()) {
             return Err(PayError::Refused("--deadline needs --batch or --file, and does not apply to a refund".into()));
         }
         let (mut batches, mut lock) = (Vec::new(), None);
@@ -173,18 +175,24 @@ impl<'a> Run<'a> {
             Some(lock) => lock,
             None => journal.lock_batch(first_name)?.ok_or_else(|| PayError::BatchRunning(first_name.clone()))?,
         };
-        let reads_history = config.deadline_s.is_none() && batches.iter().any(|it| it.batch.record.is_named);
-        let start_sequence = file.map(|file| file.first_sequence);
-        Ok(Self {
+        let mut run = Self {
             sender,
             batches,
             file,
-            reads_history,
-            start_sequence,
+            reads_history: false,
+            start_sequence: file.map(|file| file.first_sequence),
             is_checked: false,
             own_id_prefixes: HashSet::new(),
+            submitted_id: None,
             lock,
-        })
+        };
+        run.reads_history = run.is_named() && !run.is_independent_order();
+        Ok(run)
+    }
+
+    /// Returns whether the caller has chosen the batch's name and deadline, so that no other batch concerns it.
+    fn is_independent_order(&self) -> bool {
+        self.sender.config.deadline_s.is_some() && matches!(self.batches[0].batch.name, BatchName::Explicit(_))
     }
 
     /// Pays the due rows, until each has a fate or `chain` times out.
@@ -200,18 +208,48 @@ impl<'a> Run<'a> {
                     result => result,
                 };
                 let updated = if result.is_err() { self.update_decisions(Some(&history)) } else { Ok(()) };
-                result.and(updated.and_then(|()| self.record_due_rows(&history)).map_err(PayError::from))
+                let sequence = updated.and_then(|()| history.find_unused_sequence(&self.sender.journal));
+                match (result, sequence.and_then(|sequence| self.record_due_rows(sequence))) {
+                    (Err(PayError::Storage(error)), _) | (_, Err(error)) => Err(self.mark_unresolved(error.into())),
+                    (result, Ok(())) => result,
+                }
             }
-            Err(error) => {
-                self.decide_without_chain()?;
-                // Only a fork undoes paid rows, so their rerun also works without a gateway.
-                let is_paid = self.batches.iter().all(|it| it.is_paid() && it.decision.conflict.is_none());
-                if is_paid { allow_client_error(Err(error), report_progress) } else { Err(error) }
-            }
+            Err(error) => self.end_without_chain(error, report_progress),
         };
         match (result, self.iterate_pending_attempts().next()) {
+            (Err(error @ PayError::Unresolved(..)), _) => Err(error),
             (Err(error), Some(attempt)) => Err(PayError::Unresolved(error.into(), attempt.first_receipt_id)),
             (result, _) => result,
+        }
+    }
+
+    /// Ends a run that `error` has kept from reading the chain, with what the journal knows.
+    fn end_without_chain(
+        &mut self,
+        error: PayError,
+        report_progress: &mut impl FnMut(Progress),
+    ) -> Result<(), PayError> {
+        self.decide_without_chain()?;
+        // Only a fork undoes paid rows, so their rerun also works without a gateway.
+        if self.batches.iter().all(|it| it.is_paid() && it.decision.conflict.is_none()) {
+            return if self.find_broken_exchange()?.is_none() {
+                allow_client_error(Err(error), report_progress)
+            } else {
+                Err(error)
+            };
+        }
+        if matches!(error, PayError::Client(_) | PayError::WithheldReceipt(_)) {
+            // Any receipt that the journal lacks can follow this run.
+            self.record_due_rows(self.sender.journal.find_last_receipt()?.map_or(0, |receipt| receipt.sequence) + 1)?;
+        }
+        Err(error)
+    }
+
+    /// Returns `error` as one that leaves the result open, if the run has submitted a row.
+    pub(crate) fn mark_unresolved(&self, error: PayError) -> PayError {
+        match self.submitted_id {
+            Some(id) => PayError::Unresolved(error.into(), id),
+            None => error,
         }
     }
 
@@ -223,16 +261,17 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// Records which rows are paid, and which are due since `history`, because the user can now pay those otherwise.
-    fn record_due_rows(&self, history: &History) -> Result<(), StorageError> {
+    /// Records which rows are paid, and which are due since `sequence`, because the user can now pay those otherwise.
+    fn record_due_rows(&self, sequence: u64) -> Result<(), StorageError> {
         let journal = &self.sender.journal;
         journal.run_transaction(|| {
-            let sequence = history.find_unused_sequence(journal)?;
             for active @ ActiveBatch { batch: Batch { record, .. }, .. } in &self.batches {
                 let transfers = active.list_due_rows().into_iter().filter(|row| row.leg.get_transfer().is_some());
                 let row_keys: Vec<_> = transfers.map(|row| Fields::All(&row.leg).compute_key()).collect();
                 if record.is_named && active.is_paid() {
                     journal.mark_finished(&record.name, sequence)?;
+                    let id = active.decision.results.first().and_then(|result| result.id);
+                    id.map_or(Ok(()), |id| self.record_refund_row(active, &id))?;
                 } else if record.is_named && !row_keys.is_empty() {
                     journal.mark_due(record, sequence, &row_keys)?;
                 }
@@ -278,9 +317,12 @@ impl<'a> Run<'a> {
         results
     }
 
-    /// Returns the number of rows that the batches have paid, including those that the run lacks.
-    pub(crate) fn count_payments(&self) -> usize {
-        self.batches.iter().flat_map(|active| &active.state.receipts).filter(|it| it.is_executed_order()).count()
+    /// Returns the number of rows that the batches have paid on any chain, including those that the run lacks.
+    pub(crate) fn count_payments(&self) -> Result<usize, StorageError> {
+        let count_rows = |state: &BatchState| state.receipts.iter().filter(|it| it.is_executed_order()).count();
+        let own_count = self.batches.iter().map(|active| count_rows(&active.state)).sum();
+        iterate_former_journals(&self.sender.journal)
+            .try_fold(own_count, |count, journal| Ok(count + count_rows(&self.batches[0].batch.load_state(journal)?)))
     }
 
     /// Ends the run. Returns `None` if a transaction has no fate.

@@ -27,9 +27,9 @@ impl Run<'_> {
     ) -> Result<TransactionFile, PayError> {
         let (Sender { journal, config, .. }, mut history) = (self.sender, self.reconcile_batches(chain, true).await?);
         let fees = self.check_due_rows(chain, &mut history, false).await;
-        self.record_due_rows(&history)?;
-        let mut file =
-            TransactionFile::new(journal.chain_id, journal.sender, name, history.find_unused_sequence(journal)?);
+        let first_sequence = history.find_unused_sequence(journal)?;
+        self.record_due_rows(first_sequence)?;
+        let mut file = TransactionFile::new(journal.chain_id, journal.sender, name, first_sequence);
         for active in &self.batches {
             let rows = active.batch.rows.iter().enumerate();
             file.sent_rows.extend(
@@ -81,12 +81,11 @@ impl Run<'_> {
 
     /// Returns the first transaction of `file` that continues the batches.
     pub(super) fn select_signed_body(&self, file: &TransactionFile) -> Result<TransactionBody, PayError> {
-        let (journal, active) = (&self.sender.journal, &self.batches[0]);
+        let journal = &self.sender.journal;
         for signed in &file.transactions {
-            let Compound { previous, unless_key, .. } = signed.to_compound();
+            let previous = signed.to_compound().previous;
             let find_transaction = |id| file.transactions.iter().find(|it| it.body.compute_id(&journal.chain_id) == id);
             if self.match_transaction(&signed.body, 0).is_some()
-                && unless_key.is_none_or(|id| Some(id) == active.batch.derive_key_id(active.decision.part_index))
                 && previous.and_then(find_transaction).map_or(Ok(true), |it| self.has_executed(it))?
             {
                 return Ok(signed.body.clone());

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use tilbury_types::{
-    Action, Compound, IdempotencyKey, Instruction, Leg, MAX_COMPOUND_SIZE, TransactionBody, decode, encode,
+    Action, Compound, IdempotencyKey, Instruction, KeyId, Leg, MAX_COMPOUND_SIZE, TransactionBody, decode, encode,
 };
 
 use super::Run;
@@ -86,6 +86,11 @@ impl Run<'_> {
         Compound { is_atomic, instructions: parts.iter().map(build_instruction).collect(), ..Compound::default() }
     }
 
+    /// Returns the next key of the first batch, which its cancellation would use.
+    pub(super) fn derive_next_key_id(&self) -> Option<KeyId> {
+        self.batches[0].batch.derive_key_id(self.batches[0].decision.part_index)
+    }
+
     /// Returns `compound` as a transaction. One action without a key gets the encoding that every version executes.
     pub(super) fn build_body(&self, compound: Compound, valid_until_ms: u64) -> TransactionBody {
         let Sender { journal, .. } = self.sender;
@@ -106,16 +111,19 @@ impl Run<'_> {
     }
 
     /// Returns the attempts of `body`, whose receipts start at `first_sequence` or later. Returns `None` unless each of
-    /// the sender's instructions is the next part of a batch and has only due rows.
+    /// the sender's instructions is the next part of a batch and has only due rows, and no used key revokes it.
     pub(super) fn match_transaction(
         &self,
         body: &TransactionBody,
         first_sequence: u64,
     ) -> Option<Vec<(Part, Attempt)>> {
-        let (journal, instructions) = (&self.sender.journal, to_compound(body).instructions);
+        let (journal, Compound { instructions, unless_key, .. }) = (&self.sender.journal, to_compound(body));
+        if unless_key.is_some() && unless_key != self.derive_next_key_id() {
+            return None;
+        }
         let next_keys = self.batches.iter().map(|active| active.batch.derive_key_id(active.decision.part_index));
         let mut batch_indices: HashMap<_, usize> = next_keys.zip(0..).collect();
-        let is_resendable = instructions.len() == 1 && (!body.is_offline() || instructions[0].key.is_none());
+        let is_resendable = instructions.len() == 1 && (self.file.is_none() || instructions[0].key.is_none());
         let (transaction_id, mut position, mut attempts) = (body.compute_id(&journal.chain_id), 0, Vec::new());
         for Instruction { key, legs, .. } in instructions.into_iter().take_while(|it| it.owner.is_none()) {
             let batch_index = batch_indices.remove(&key.map(|key| key.id))?;

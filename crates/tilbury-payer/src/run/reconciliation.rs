@@ -23,7 +23,7 @@ impl Run<'_> {
         is_first: bool,
     ) -> Result<History, PayError> {
         let journal = &self.sender.journal;
-        if self.reads_history {
+        if self.reads_history || self.is_new_unnamed_payment() {
             chain.prefetch_receipts(journal.find_last_receipt()?.map_or(0, |receipt| receipt.sequence) + 1);
         }
         let mut history = History::fetch_audit(chain, false).await?;
@@ -53,14 +53,16 @@ impl Run<'_> {
             // No further transaction can show whether a key is used.
             let has_passed = u64::from(deadline_s) * 1000 <= chain.get_time_ms() + history.clock_lag_ms;
             self.reads_history |= has_passed && self.has_due_rows();
-            if !self.reads_history {
+            // An attempt with another deadline reserves its key until the receipts since its signature decide it.
+            if !self.reads_history && self.iterate_pending_attempts().all(|it| it.get_deadline_s() == Some(deadline_s))
+            {
                 return Ok(());
             }
         }
         let stopped_runs = journal.list_unreported_runs()?.into_iter().filter(|(_, is_running)| !is_running);
         let stopped_names: Vec<_> = stopped_runs.map(|(run, _)| run.name).collect();
         if self.reads_history {
-            history.complete_journal(chain, journal, config.accepts_history_gap).await?;
+            history.complete_journal(chain, journal).await?;
         } else if let Some(first_sequence) = self.find_first_needed_sequence(&stopped_names)? {
             history.fetch_receipts(chain, journal, first_sequence).await?;
         }
@@ -86,27 +88,29 @@ impl Run<'_> {
         Ok(self.update_decisions(Some(history))?)
     }
 
-    /// Returns the first receipt that can concern an unnamed run, or a pending attempt of `stopped_names`.
+    /// Returns the first receipt that can concern an attempt of this run, or a pending attempt of `stopped_names`.
     fn find_first_needed_sequence(&self, stopped_names: &[String]) -> Result<Option<u64>, StorageError> {
         let (journal, mut sequences) = (&self.sender.journal, Vec::new());
-        // It does not ask again for the receipts of other batches that are accepted as pruned.
-        let (_, accepted_sequence) = journal.read_history_bounds()?;
+        // It does not ask again for the receipts of other batches that were found pruned.
+        let (complete_sequence, accepted_sequence) = journal.read_history_bounds()?;
         for name in stopped_names {
             let attempts = journal.load_attempts(name)?.into_iter().filter(Attempt::is_pending);
-            sequences.extend(attempts.map(|attempt| attempt.first_sequence.max(accepted_sequence + 1)));
+            sequences.extend(
+                attempts.map(|attempt| attempt.first_sequence.max(complete_sequence.max(accepted_sequence) + 1)),
+            );
         }
         let own_sequences =
             self.batches[0].batch.record.due_sequence.into_iter().chain(self.file.map(|it| it.first_sequence));
         Ok(sequences.into_iter().chain(own_sequences).min())
     }
 
-    /// Attributes the receipts of an offline transaction without a key, which another journal can have submitted.
+    /// Attributes the receipts of offline transactions without a key, which another journal can have submitted.
     fn attribute_file_receipts(&self) -> Result<(), StorageError> {
         let (journal, batch) = (&self.sender.journal, &self.batches[0].batch);
-        if let Some(signed) = self.file.and_then(|file| file.transactions.last()).filter(|_| !batch.record.is_named) {
+        for signed in self.file.iter().filter(|_| !batch.record.is_named).flat_map(|file| &file.transactions) {
             let id = signed.body.compute_id(&journal.chain_id);
             journal.insert_run(&batch.record)?;
-            for (index, row) in batch.rows.iter().enumerate() {
+            for (index, row) in signed.list_rows().iter().enumerate() {
                 journal.attribute_receipt(&id.to_receipt_id(index), &batch.record.name, &row.leg)?;
             }
         }

@@ -1,14 +1,16 @@
 //! The loop that sends one transaction after another, and follows the sender's receipts until each has a fate.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use tilbury_client::StorageError;
-use tilbury_types::{AssetId, Compound, MAX_LEG_COUNT, ResultCode, Transaction, TransactionBody};
+use tilbury_types::{Action, AssetId, Compound, MAX_LEG_COUNT, ResultCode, Transaction, TransactionBody};
 
 use super::parts::Part;
 use super::{Run, get_id_prefix};
 use crate::chain::{Chain, Submission};
 use crate::error::PayError;
+use crate::funds::Fees;
 use crate::guard::Guard;
 use crate::history::History;
 use crate::journal::Attempt;
@@ -78,7 +80,8 @@ impl Run<'_> {
                 *history = self.reconcile_batches(chain, false).await?;
                 continue;
             }
-            let body = self.select_body(chain, history, &open_attempts, max_leg_count.min(fees.max_leg_count))?;
+            let body = self.select_body(chain, history, &open_attempts, &fees, max_leg_count)?;
+            let unless_key = if let Action::Compound(compound) = &body.action { compound.unless_key } else { None };
             let (transaction, attempts, is_new) = self.commit_transaction(history, body)?;
             report_progress(Progress::Signed(
                 attempts.iter().flat_map(|it| it.iterate_legs().map(|(id, _)| id)).collect(),
@@ -87,7 +90,11 @@ impl Run<'_> {
             if result == WaitResult::TimedOut {
                 return Ok(());
             }
-            if self.has_advanced(chain, history, &attempts, result).await? || (!is_new && self.file.is_none()) {
+            let is_revoked = unless_key.is_some() && unless_key != self.derive_next_key_id();
+            if is_revoked
+                || self.has_advanced(chain, history, &attempts, result).await?
+                || (!is_new && self.file.is_none())
+            {
                 continue;
             }
             let leg_count: usize = attempts.iter().map(|attempt| attempt.legs.len()).sum();
@@ -104,6 +111,7 @@ impl Run<'_> {
         chain: &impl Chain,
         history: &History,
         open_attempts: &[Attempt],
+        fees: &Fees,
         max_leg_count: usize,
     ) -> Result<TransactionBody, PayError> {
         if let Some(file) = self.file {
@@ -116,9 +124,18 @@ impl Run<'_> {
         if let Some(body) = bodies.find(|body| self.match_transaction(body, 0).is_some()) {
             return Ok(body.clone());
         }
-        let (parts, valid_until_ms) =
-            (self.split_due_rows(1, max_leg_count).swap_remove(0), self.choose_expiry(chain, history)?);
-        Ok(self.build_body(self.build_compound(&parts, valid_until_ms, history.audit.timestamp_ms), valid_until_ms))
+        let (parts, valid_until_ms) = (
+            self.split_due_rows(1, max_leg_count.min(fees.max_leg_count)).swap_remove(0),
+            self.choose_expiry(chain, history)?,
+        );
+        let mut compound = self.build_compound(&parts, valid_until_ms, history.audit.timestamp_ms);
+        // A file's refunds have their own keys. Its cancellation revokes them by `unless_key`, which needs the offline form.
+        if self.is_refund_row(&self.batches[parts[0].batch_index]) {
+            let rows: Vec<_> = parts.iter().flat_map(|part| self.list_part_rows(part)).collect();
+            let (unless_key, max_fees) = (self.derive_next_key_id(), fees.choose_max_fees(&rows)?);
+            compound = Compound { is_offline: true, max_fees, unless_key, ..compound };
+        }
+        Ok(self.build_body(compound, valid_until_ms))
     }
 
     /// Stores the attempts of `body` in the transaction that compares its rows with other batches, and signs it.
@@ -203,7 +220,7 @@ impl Run<'_> {
             self.reads_history = true;
             self.read_receipts(chain, history).await?;
             if self.check_due_rows(chain, history, false).await?.is_some() {
-                history.check_gap()?;
+                self.check_gaps(history)?;
             }
         }
         Ok(())
@@ -221,7 +238,12 @@ impl Run<'_> {
             return self.upgrade_account(chain, history, report_progress).await.map(|()| WaitResult::Resolved);
         }
         let mut transaction = None;
-        if let Some(body) = attempts[0].body.clone().filter(|_| !self.batches[0].batch.record.is_named) {
+        let is_attempt = |it: &&FileTransaction| it.body.compute_id(&self.sender.journal.chain_id) == attempts[0].id;
+        let signed_body =
+            self.file.and_then(|file| file.transactions.iter().find(is_attempt)).map(|it| it.body.clone());
+        if let Some(body) =
+            signed_body.or_else(|| attempts[0].body.clone()).filter(|_| !self.batches[0].batch.record.is_named)
+        {
             self.load_scopes()?;
             let (active, is_offline) = (&self.batches[0], body.is_offline());
             let result =
@@ -247,6 +269,7 @@ impl Run<'_> {
             let is_open = |attempt: &Attempt| ids.contains(&attempt.id) && attempt.is_open(history.audit.timestamp_ms);
             Ok(!run.resolve_attempts(history)?.iter().any(is_open))
         };
+        self.submitted_id = Some(attempts[0].first_receipt_id);
         let has_successor = self.count_due_rows() > attempts.iter().map(|attempt| attempt.legs.len()).sum();
         let submission = Submission { transaction, awaited_ids: ids.iter().copied().collect(), has_successor };
         let result = self.follow_receipts(chain, history, submission, is_resolved, report_progress).await?;
@@ -266,7 +289,7 @@ impl Run<'_> {
         report_progress: &mut impl FnMut(Progress),
     ) -> Result<WaitResult, PayError> {
         let (journal, mut result, mut is_started) = (&self.sender.journal, WaitResult::Resolved, false);
-        let mut is_finished = is_resolved(self, history)?;
+        let (mut is_finished, start_time_ms) = (is_resolved(self, history)?, chain.get_time_ms());
         while !is_finished {
             if !std::mem::replace(&mut is_started, true) {
                 chain.start_settlement(history.next_sequence, submission.clone());
@@ -290,6 +313,11 @@ impl Run<'_> {
                 if !is_finished && !self.reads_history {
                     self.read_keys(chain, history).await?;
                     (is_finished, is_started) = (is_resolved(self, history)?, false);
+                    // The look-up has ended the settlement, and with it its timeout.
+                    let duration = Duration::from_millis(chain.get_time_ms().saturating_sub(start_time_ms));
+                    if !is_finished && duration > self.sender.config.timeout {
+                        return Ok(WaitResult::TimedOut);
+                    }
                 }
             }
         }

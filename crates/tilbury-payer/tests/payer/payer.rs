@@ -115,8 +115,10 @@ async fn refuses_a_copy_of_a_paid_file_unless_it_is_named_as_a_new_batch() {
     let sender = Sender::start();
     sender.pay_amounts(&[1, 2]).await.unwrap();
     let error = sender.pay_batch(BatchName::Derived("copy.csv".into()), &[9, 2]).await.unwrap_err();
+    let PayError::Repeats(error, further_rows) = error else { panic!("{error}") };
+    assert!(matches!(further_rows[..], [(3, _)]));
     assert!(
-        matches!(error, PayError::CopiedFile { line_number: 2, batch_name: Some(batch_name), .. } if batch_name == "payroll.csv")
+        matches!(*error, PayError::CopiedFile { line_number: 2, batch_name: Some(batch_name), .. } if batch_name == "payroll.csv")
     );
     sender.pay_batch(BatchName::Explicit("payroll.csv".into()), &[1, 2]).await.unwrap();
     assert_eq!(sender.chain.list_paid_amounts(), [1, 2]);

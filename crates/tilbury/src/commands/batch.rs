@@ -70,10 +70,19 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         return report_actions(payer, &[result], output);
     }
     let height = result.fate.map(Fate::get_height);
-    report_run(payer, |_| {
+    report_run(payer, |payer| {
+        let is_lower_bound = payer.has_unrecognized_payments()?;
+        let line = json!({
+            "status": "cancelled", "batch": name, "id": result.id, "height": height,
+            "paid_non_refund_count": paid_count, "is_lower_bound": is_lower_bound,
+        });
+        let note =
+            if is_lower_bound { " or rows of releases before 0.4.0, which need their key file or journal" } else { "" };
         output.print_result(
-            &json!({ "status": "cancelled", "batch": name, "id": result.id, "height": height, "paid_non_refund_count": paid_count }),
-            format_args!("batch {name:?} is cancelled, after it has paid {paid_count} rows, not counting refunds"),
+            &line,
+            format_args!(
+                "batch {name:?} is cancelled, after it has paid {paid_count} rows, not counting refunds{note}"
+            ),
         )
     })
 }

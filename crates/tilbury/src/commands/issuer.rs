@@ -230,6 +230,10 @@ fn take_deposit(
         let result = check_other_issuers(&mut sender, &arguments.issuer.sender.payer.chain, &transfer);
         sender.refusal = result.err().map(|error| format!("{error:#}"));
     }
+    // The depositor's receipts start at the export, and the genesis document names only the last issuer before it.
+    if sender.genesis.is_exported() && former_journals.is_empty() {
+        sender.pruned_deposits = Some(PrunedDeposits { asset, is_first_issuer: false });
+    }
     sender.former_journal_paths = &former_journals;
     sender.complete_actions(name, &build_deposit_rows(transfer))
 }

@@ -33,7 +33,7 @@ pub(super) struct PayerArguments {
     /// Confirm that rows are to be sent although another batch may have paid them.
     #[arg(long)]
     allow_repeat: bool,
-    /// Confirm that the pruned receipts of the sender or a depositor need no comparison. The journal keeps this.
+    /// Confirm that receipts which are pruned, or precede an export, have not paid this batch. The journal keeps this for it.
     #[arg(long)]
     accept_history_gap: bool,
 }
@@ -132,13 +132,14 @@ impl PayerArguments {
         let state = self.chain.trust.load_state(setup.genesis, &pool)?;
         let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let journal = self.open_journal(&setup)?;
+        let export_time_ms = setup.genesis.is_exported().then_some(setup.genesis.parameters.genesis_time_ms);
         let mut payer = Payer::new(
             pool,
             state.light_client.clone(),
             setup.assets.records.clone(),
             setup.signer,
             journal,
-            setup.config,
+            PayerConfig { export_time_ms, ..setup.config },
         );
         setup.refusal.into_iter().for_each(|reason| payer.refuse_signing(reason));
         let result = tokio::select! {

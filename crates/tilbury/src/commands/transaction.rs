@@ -205,9 +205,11 @@ fn submit_file(path: &Path, payer: &PayerArguments, allows_low_stake: bool, outp
     let result = (file.list_rows().into_iter().try_for_each(check_stake))
         .and_then(|()| file.list_parties().into_iter().map(select_signers).collect());
     let refusal = result.map(|signers| file.retain_signers(&signers)).err().map(|error| format!("{error:#}"));
-    payer.chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
+    // During an outage, only the journal can tell whether a transaction is in flight.
+    let governance = payer.chain.fetch_governance(&genesis, &mut assets, Demand::Required, output);
     let rows = file.list_rows();
     if let Some(row) = rows.iter().find(|row| usize::from(row.leg.get_fee_asset().0) >= assets.records.len()) {
+        governance?;
         bail!("line {}: asset {} does not exist", row.line_number, row.leg.get_fee_asset());
     }
     let setup = PayerSetup {

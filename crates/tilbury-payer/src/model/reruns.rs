@@ -1,0 +1,267 @@
+//! Reruns that must pay nothing twice, and report nothing false, after an edit, an outage or a change of options.
+
+use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_owner_key};
+use tilbury_types::{GovernanceAction, Leg, Stake, StakingAction, Transaction};
+
+use super::cases::{INVOICES, PAID, build_refund, describe_outcome};
+use super::network::DAY_MS;
+use super::world::{World, build_rows, build_transfer, get_address, parse_name};
+use crate::row::build_issuer_leg;
+use crate::{BatchName, Row, build_deposit_rows};
+
+impl World {
+    pub(super) fn set_deadline(&mut self, lifetime_ms: u64) {
+        self.config.deadline_s = Some(((self.network.borrow().time_ms + lifetime_ms) / 1000) as u32);
+    }
+
+    pub(super) fn advance_time(&self, delay_ms: u64) {
+        self.network.borrow_mut().append_block(delay_ms, Vec::new());
+    }
+
+    /// Kills the running process once it has submitted a transaction, and returns that undelivered.
+    pub(super) fn intercept_transaction(&mut self) -> Transaction {
+        while self.network.borrow().in_flight.is_empty() {
+            self.run_step();
+        }
+        self.kill_processes();
+        self.network.borrow_mut().in_flight.remove(0)
+    }
+
+    fn interrupt_run(&mut self, name: BatchName, rows: Vec<Row>) -> Transaction {
+        self.start_payer(name, rows, None);
+        self.intercept_transaction()
+    }
+
+    pub(super) fn use_first_key(&mut self) {
+        self.assert_payment("first key", &[(9, 1, "")], "paid");
+    }
+}
+
+#[test]
+fn edit_of_a_paid_refund_cell_is_a_conflict() {
+    for (old_index, new_index) in [(0, 1), (1, 0), (1, 2)] {
+        let (mut world, id) = World::create_issuer();
+        let other_id = world.network.borrow().other_receipts[0].receipt.id;
+        let versions = [build_rows(&[(1, 30, "")]), build_refund(id, 30), build_refund(other_id, 30)];
+        world.assert_rows(parse_name("returns"), versions[old_index].clone(), "paid");
+        world.assert_rows(parse_name("returns"), versions[new_index].clone(), "conflict");
+        let both_rows = [&versions[old_index][..], &versions[new_index]].concat();
+        world.assert_rows(parse_name("returns"), both_rows, "paid paid");
+    }
+}
+
+#[test]
+fn edit_of_a_refund_cell_in_flight_is_a_conflict() {
+    for old_index in [0, 1] {
+        let (mut world, id) = World::create_issuer();
+        let versions = [build_rows(&[(1, 30, "")]), build_refund(id, 30)];
+        world.use_first_key();
+        world.interrupt_run(parse_name("returns"), versions[old_index].clone());
+        world.assert_rows(parse_name("returns"), versions[1 - old_index].clone(), "conflict");
+        world.advance_time(DAY_MS);
+        world.assert_rows(parse_name("returns"), versions[1 - old_index].clone(), "paid");
+    }
+}
+
+#[test]
+fn row_that_was_paid_by_hand_during_an_outage_is_not_paid_again() {
+    let mut world = World::new(0);
+    world.assert_payment("december", &INVOICES, PAID);
+    world.network.borrow_mut().is_unreachable = true;
+    world.assert_payment("january", &INVOICES, "chain_unavailable");
+    world.network.borrow_mut().is_unreachable = false;
+    world.assert_payment("", &INVOICES[..1], "paid");
+    world.assert_payment("january", &INVOICES, "possible_repeat");
+    world.assert_payment("january", &INVOICES[1..], "paid paid");
+}
+
+#[test]
+fn cancellation_revokes_a_refund_row_in_flight() {
+    let (mut world, id) = World::create_issuer();
+    world.use_first_key();
+    let transaction = world.interrupt_run(parse_name("returns"), build_refund(id, 30));
+    world.execute_rows(parse_name("returns"), vec![Leg::Cancel { fee_asset: PAYMENT_ASSET }.into()]).unwrap();
+    world.network.borrow_mut().append_block(0, vec![transaction]);
+    assert_eq!(world.list_payments().len(), 1);
+}
+
+#[test]
+fn run_with_a_deadline_skips_no_key() {
+    let mut world = World::new(0);
+    world.set_deadline(30_000);
+    world.interrupt_run(parse_name("payouts"), build_rows(&INVOICES[..1]));
+    world.set_deadline(DAY_MS);
+    world.machine_index = 2;
+    ["a", "b", "c"].into_iter().for_each(|name| world.assert_payment(name, &[(9, 1, "")], "paid"));
+    for machine_index in [0, 1] {
+        world.machine_index = machine_index;
+        world.assert_payment("payouts", &INVOICES[..2], "paid paid");
+    }
+    assert_eq!(world.list_payments().len(), 5);
+}
+
+#[test]
+fn corrected_deposit_mints_if_the_first_one_fails_during_its_run() {
+    let ((mut world, _), name) = (World::create_issuer(), BatchName::Deposit("W1".into()));
+    let build_rows = |index| build_deposit_rows(build_transfer((index, 500, "W1")));
+    world.use_first_key();
+    world.network.borrow_mut().set_frozen(get_address(2), true);
+    let transaction = world.interrupt_run(name.clone(), build_rows(2));
+    let slot = world.start_payer(name, build_rows(3), None);
+    while world.network.borrow().in_flight.is_empty() {
+        world.run_step();
+    }
+    world.network.borrow_mut().append_block(0, vec![transaction]);
+    assert_eq!(describe_outcome(world.await_process(&slot)), "paid paid");
+}
+
+#[test]
+fn renamed_file_with_a_deadline_is_refused() {
+    let mut world = World::new(0);
+    world.set_deadline(DAY_MS);
+    world.assert_payment("inbox.csv", &INVOICES, PAID);
+    for machine_index in [0, 1] {
+        world.machine_index = machine_index;
+        world.assert_payment("processed.csv", &INVOICES, "possible_repeat");
+    }
+}
+
+#[test]
+fn unnamed_payment_does_not_repeat_a_recent_one_of_another_journal() {
+    let mut world = World::new(0);
+    world.assert_payment("order", &INVOICES[1..2], "paid");
+    (0..2).for_each(|_| world.assert_payment("", &INVOICES[..1], "paid"));
+    world.machine_index = 1;
+    world.assert_payment("", &INVOICES[..1], "possible_repeat");
+    world.assert_payment("", &INVOICES[1..2], "paid");
+    world.assert_payment("", &INVOICES[..1], "possible_repeat");
+    world.advance_time(2 * DAY_MS);
+    world.assert_payment("", &INVOICES[..1], "paid");
+}
+
+#[test]
+fn accepted_gap_covers_only_its_batch() {
+    let mut world = World::new(0);
+    world.assert_payment("january", &INVOICES, PAID);
+    world.advance_time(20 * DAY_MS);
+    world.network.borrow_mut().prune_receipts(DAY_MS);
+    (world.machine_index, world.config.accepts_history_gap) = (1, true);
+    world.assert_payment("february", &INVOICES[..1], "paid");
+    world.config.accepts_history_gap = false;
+    world.assert_payment("february", &INVOICES, PAID);
+    world.assert_payment("january", &INVOICES, "history_gap");
+}
+
+#[test]
+fn possible_repeat_names_every_row_that_a_confirmation_would_pay() {
+    let mut world = World::new(0);
+    world.refuse_batch("january", &INVOICES);
+    world.assert_payment("urgent", &[INVOICES[0], INVOICES[2]], "paid paid");
+    let message = world.pay_batch("january", &INVOICES).unwrap_err().to_string();
+    assert_eq!([2, 3, 4].map(|number| message.contains(&format!("line {number}"))), [true, false, true], "{message}");
+}
+
+#[test]
+fn failure_under_a_deadline_is_final_with_any_options() {
+    for lifetime_ms in [3_600_000, 10 * DAY_MS] {
+        let mut world = World::new(0);
+        world.set_deadline(lifetime_ms);
+        world.fail_first_invoice("order");
+        for (machine_index, deadline_s) in [(0, world.config.deadline_s), (0, None), (1, None)] {
+            (world.machine_index, world.config.deadline_s) = (machine_index, deadline_s);
+            world.assert_payment("order", &INVOICES, "failed paid paid");
+            world.assert_payment("order", &[(2, 101, "INV-1"), INVOICES[1], INVOICES[2]], "conflict");
+        }
+    }
+}
+
+#[test]
+fn staking_receipt_with_a_deadline_is_not_taken_for_another_action() {
+    let mut world = World::new(0);
+    world.network.borrow_mut().key = derive_owner_key(0);
+    world.advance_time(0);
+    world.set_deadline(DAY_MS);
+    let (bond, unbond) = (StakingAction::Bond(Stake(5)), StakingAction::Unbond(Stake(3)));
+    for (machine_index, action, expected) in [(0, &bond, "paid"), (0, &bond, "paid"), (1, &unbond, "unknown")] {
+        world.machine_index = machine_index;
+        world.assert_rows(parse_name("rebalance"), vec![Leg::Staking(action.clone()).into()], expected);
+    }
+}
+
+#[test]
+fn run_with_a_deadline_reads_the_journal_of_the_former_chain() {
+    let mut former_world = World::new(0);
+    former_world.set_deadline(3_600_000);
+    former_world.assert_payment("order", &INVOICES, PAID);
+    let deadline_s = former_world.config.deadline_s;
+    let mut world = former_world.start_next_chain(1, Vec::new());
+    world.config.deadline_s = deadline_s;
+    world.assert_payment("order", &INVOICES, "possible_repeat");
+    world.set_deadline(DAY_MS);
+    world.assert_payment("order", &INVOICES, "possible_repeat");
+    world.assert_payment("next order", &INVOICES, PAID);
+}
+
+#[test]
+fn unnamed_file_of_several_transactions_can_be_submitted_again() {
+    let (mut world, _) = World::create_issuer();
+    let build_row =
+        |index| build_issuer_leg(PAYMENT_ASSET, GovernanceAction::Freeze(PAYMENT_ASSET, get_address(index)));
+    let file = world.build_file(BatchName::Unnamed, Vec::from([2, 3, 4].map(|it| build_row(it).into()))).unwrap();
+    assert!(file.transactions.len() > 1);
+    for machine_index in [0, 0, 1] {
+        world.machine_index = machine_index;
+        assert_eq!(describe_outcome(world.submit_file(&file)), PAID);
+    }
+}
+
+/// Returns the signed transaction that joins `INVOICES[..row_count]` of the batch `name` with another batch.
+fn build_joined_file(world: &mut World, name: &str, row_count: usize) -> crate::TransactionFile {
+    let mut files = [(name, &INVOICES[..row_count]), ("other", &INVOICES[2..])]
+        .map(|(name, payments)| world.build_file(parse_name(name), build_rows(payments)).unwrap());
+    files.iter_mut().flat_map(|file| &mut file.transactions).for_each(|transaction| transaction.signatures.clear());
+    let ([mut file, other_file], key) = (files, world.network.borrow().key.clone());
+    file.join_file(&other_file).unwrap();
+    file.sign_transactions(key.get_address(), |message| Ok(key.sign(message))).unwrap();
+    file
+}
+
+#[test]
+fn joined_transaction_is_reported_as_paid_after_an_earlier_row_of_its_batch() {
+    let mut world = World::new(0);
+    world.assert_payment("payouts", &INVOICES[..1], "paid");
+    let file = build_joined_file(&mut world, "payouts", 2);
+    assert_eq!(describe_outcome(world.submit_file(&file)), "paid paid");
+}
+
+#[test]
+fn joined_transaction_is_not_reported_as_paid_during_an_outage_if_its_row_was_paid_alone() {
+    let mut world = World::new(0);
+    let file = build_joined_file(&mut world, "payouts", 1);
+    world.assert_payment("payouts", &INVOICES[..1], "paid");
+    world.network.borrow_mut().is_unreachable = true;
+    assert_eq!(describe_outcome(world.submit_file(&file)), "chain_unavailable");
+}
+
+#[test]
+fn unnamed_joined_transaction_is_sent_again() {
+    let mut world = World::new(0);
+    world.use_first_key();
+    let file = build_joined_file(&mut world, "", 1);
+    world.start_payer(BatchName::Unnamed, file.list_rows(), Some(file.clone()));
+    world.intercept_transaction();
+    assert_eq!(describe_outcome(world.submit_file(&file)), "paid");
+}
+
+#[test]
+fn failure_of_the_journal_after_a_submission_is_no_refusal() {
+    let mut world = World::new(0);
+    world.use_first_key();
+    let slot = world.start_payer(parse_name("order"), build_rows(&INVOICES[..1]), None);
+    while world.network.borrow().in_flight.is_empty() {
+        world.run_step();
+    }
+    world.load_machine().journal.database.pragma_update(None, "query_only", true).unwrap();
+    let error = world.await_process(&slot).unwrap_err();
+    assert_eq!((error.get_code(), error.is_unresolved()), ("storage_failed", true));
+}
