@@ -157,8 +157,10 @@ impl Run<'_> {
             if Guard::AtomicComparison.is_enabled() {
                 self.compare_rows(&rows)?;
             }
-            let insert_attempt =
-                |_, (part, attempt): &(Part, _)| journal.insert_attempt(get_record(part.batch_index), attempt);
+            let insert_attempt = |_, (part, attempt): &(Part, Attempt)| {
+                self.record_refund_row(&self.batches[part.batch_index], &attempt.first_receipt_id)?;
+                journal.insert_attempt(get_record(part.batch_index), attempt)
+            };
             Ok::<_, PayError>(parts.iter().try_fold(false, insert_attempt)?)
         })?;
         if !self.has_sent() {
