@@ -53,6 +53,6 @@ class Order:
                 "UPDATE orders SET outcome = %s WHERE account = %s AND path = %s",
                 (Jsonb(self._outcome), *self._primary_key),
             )
-        if self._outcome["status"] not in ("paid", "held"):
+        if self._outcome["status"] not in ("paid", "held", "captured"):
             raise RuntimeError(f"{self._path} has used its key without paying: {self._outcome}")
         return self._outcome

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, HashSet};
 use tilbury_client::StorageError;
 use tilbury_types::{KeyId, KeyedReceiptId, Leg, ResultCode, TransactionId};
 
+use crate::chain::Chain;
+use crate::error::PayError;
 use crate::journal::{Attempt, Journal, RunRecord, StoredReceipt};
 use crate::migrations;
 use crate::row::{BatchName, Row};
@@ -53,6 +55,22 @@ impl Batch {
     /// Returns the names under which a journal can have the batch's attempts.
     pub(crate) fn list_run_names(&self) -> Vec<String> {
         [self.record.name.clone()].into_iter().chain(migrations::list_former_names(&self.name)).collect()
+    }
+
+    /// Stores the parts from `part_index` on that a gateway serves by their keys. An absent part proves nothing.
+    pub(crate) async fn fetch_parts(
+        &self,
+        chain: &mut impl Chain,
+        journal: &Journal,
+        mut part_index: u32,
+    ) -> Result<(), PayError> {
+        while let Some(key_id) = self.derive_key_id(part_index)
+            && let Some(receipts) = chain.fetch_key_receipts(&journal.sender, &key_id).await?
+        {
+            journal.insert_receipts(&receipts)?;
+            part_index += 1;
+        }
+        Ok(())
     }
 
     /// Reads the batch's state from `journal`, with what earlier releases have sent.

@@ -1,8 +1,11 @@
 //! What the payer needs from the chain. Everything that an implementation returns is proven.
 
-use tilbury_types::{AccountRecord, Address, GovernanceState, Height, KeyId, Receipt, Transaction, TransactionId};
+use tilbury_types::{
+    AccountRecord, Address, GovernanceState, Height, HoldId, KeyId, Receipt, Transaction, TransactionBody,
+    TransactionId,
+};
 
-use tilbury_client::ClientError;
+use tilbury_client::{ClientError, HoldState};
 
 /// A verified receipt, with its final block.
 #[derive(Clone, Debug)]
@@ -51,6 +54,8 @@ pub(super) struct Update {
     pub(super) audit: Option<Audit>,
     /// Whether the gateways have refused the transaction with the claim that its key is used.
     pub(super) is_key_used: bool,
+    /// Whether they have refused it because its sender has exceeded a quota.
+    pub(super) is_rate_limited: bool,
     pub(super) warnings: Vec<String>,
 }
 
@@ -86,6 +91,17 @@ pub(super) trait Chain {
 
     /// Returns the receipt of any sender's transaction `id`.
     async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<FinalReceipt, ClientError>;
+
+    /// Returns the receipt at `position` of the transaction `body`, if the block at `height` or any other has it.
+    async fn find_leg_receipt(
+        &mut self,
+        body: &TransactionBody,
+        position: usize,
+        height: Height,
+    ) -> Result<Option<FinalReceipt>, ClientError>;
+
+    /// Returns the present state of the hold `id`, unless it is not open and no gateway serves the receipt of its end.
+    async fn fetch_hold(&mut self, id: HoldId) -> Result<Option<HoldState>, ClientError>;
 
     /// Returns all receipts of an execution of the key `key_id` of `owner`. Their absence is only a claim.
     async fn fetch_key_receipts(

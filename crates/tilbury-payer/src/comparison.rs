@@ -304,8 +304,7 @@ pub(crate) fn compare_with_former_runs(
     };
     for (index, (&&Row { line_number, .. }, result)) in rows.iter().zip(results).enumerate() {
         let is_sent = result.fate.is_none() || due_rows.binary_search(&index).is_err();
-        let is_cancellation = matches!(rows[index].leg, Leg::Cancel { .. });
-        if let Some(id) = result.id.filter(|_| is_sent && !is_cancellation).or(conflict_id) {
+        if let Some(id) = result.id.filter(|_| is_sent).or(conflict_id) {
             repeats.add_row(line_number, id, PayError::PaidOnOtherChain { line_number, id });
         }
     }

@@ -10,8 +10,9 @@ use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tilbury_api::{AmountView, ControlsView, format_amount, parse_amount, paths};
-use tilbury_client::{GatewayPool, limit_response_time};
+use tilbury_client::{ClientError, GatewayPool, QueryConfig, limit_response_time};
 use tilbury_types::{Address, Amount, AssetId, AssetRecord, Transfer};
+use tokio::time::{Instant, timeout_at};
 
 /// Time after which a gateway counts as having no answer.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,6 +45,35 @@ pub enum ControlError {
         /// The sum of the account's open holds.
         held: Box<str>,
     },
+}
+
+/// Returns each gateway's claim of the signers of `account`. A signature depends on them, so the caller checks them all.
+/// It waits for `min_count` gateways, and then [`CLAIM_TIMEOUT`] for the others.
+pub(crate) async fn fetch_signer_claims(
+    pool: &GatewayPool,
+    account: &Address,
+    min_count: usize,
+) -> Result<Vec<ControlsView>, ClientError> {
+    let (path, response_timeout) =
+        (&paths::fill_path(paths::ACCOUNT_CONTROLS, account), QueryConfig::default().response_timeout);
+    let (mut requests, mut claims, mut failures) = (FuturesUnordered::new(), Vec::new(), Vec::new());
+    for gateway in pool.get_gateways() {
+        requests.push(async move {
+            (gateway.to_string(), limit_response_time(response_timeout, gateway.fetch_json(path)).await)
+        });
+    }
+    while claims.len() < min_count {
+        match requests.next().await {
+            Some((_, Ok(claim))) => claims.push(claim),
+            Some((url, Err(error))) => failures.push((url, error)),
+            None => return Err(ClientError::Unavailable(failures)),
+        }
+    }
+    let end_time = Instant::now() + CLAIM_TIMEOUT;
+    while let Ok(Some((_, result))) = timeout_at(end_time, requests.next()).await {
+        claims.extend(result);
+    }
+    Ok(claims)
 }
 
 /// The assets that each account uses in a transaction, with the amount that it needs of each.

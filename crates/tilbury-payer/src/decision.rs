@@ -169,6 +169,12 @@ pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, po
     let has_due_payment = due_rows.iter().any(|index| !matches!(rows[*index].leg, Leg::Cancel { .. }));
     let cancellation = state.receipts.iter().find(|receipt| receipt.code == ResultCode::CANCELLED);
     let other_deadline = state.deadlines_s.iter().find(|(it, _)| policy.deadline_s.is_some_and(|own| own != **it));
+    // After an earlier deadline, the ledger would execute the order of a client that does not find the cancellation.
+    let short_cancellation = cancellation.filter(|it| {
+        Some(KeyedReceiptId::from_id(&it.id).deadline_s) < policy.deadline_s
+            && matches!(rows, [Row { leg: Leg::Cancel { .. }, .. }])
+    });
+    let other_deadline = other_deadline.map(|(_, id)| *id).or(short_cancellation.map(|it| it.id));
     let outlives_key =
         |attempt: &&Attempt| policy.deadline_s.is_some_and(|it| attempt.valid_until_ms > u64::from(it) * 1000);
     // With a caller's deadline, a run ends at the first absent key, so no part may follow one without a proven fate.
@@ -180,7 +186,7 @@ pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, po
     let conflicts = [
         (Guard::ConsecutiveParts, detached_part.map(|receipt| Conflict::IncompletePart(receipt.id))),
         (Guard::CompletePart, state.incomplete_part.map(Conflict::IncompletePart)),
-        (Guard::SameDeadline, other_deadline.map(|(_, id)| *id).or(longer_attempt).map(Conflict::OtherDeadline)),
+        (Guard::SameDeadline, other_deadline.or(longer_attempt).map(Conflict::OtherDeadline)),
         (Guard::Cancellation, cancellation.filter(|_| has_due_payment).map(|it| Conflict::Cancelled(it.id))),
         (
             Guard::PaidRowsRemain,

@@ -49,6 +49,10 @@ pub enum PayError {
     )]
     #[strum(serialize = "conflict")]
     BrokenExchange(Address, TransactionId),
+    /// As [`Self::BrokenExchange`], at gateways that do not show the other party's receipt.
+    #[error("the joined transaction cannot execute: the gateways report that account {0} has used its idempotency key")]
+    #[strum(serialize = "conflict")]
+    RevokedExchange(Address),
     /// This transaction has cancelled the batch.
     #[error("transaction {0} has cancelled the batch, so it pays no further row")]
     Cancelled(TransactionId),
@@ -343,6 +347,14 @@ impl PayError {
         }
     }
 
+    /// Returns the error as one that leaves the result open, if the run has submitted the transaction `sent_id`.
+    pub(crate) fn mark_unresolved(self, sent_id: Option<TransactionId>) -> Self {
+        match sent_id {
+            Some(id) if !self.is_unresolved() => Self::Unresolved(self.into(), id),
+            _ => self,
+        }
+    }
+
     /// Returns whether the error says that an order has not executed within its time limit.
     pub(crate) fn is_expiry(&self) -> bool {
         matches!(self, Self::DeadlinePassed | Self::Expired(_) | Self::Quote(QuoteError::QuoteExpired(_)))
@@ -360,6 +372,16 @@ impl PayError {
                     | Self::Control(_)
                     | Self::Hold(HoldError::InvalidExpiry)
             )
+    }
+
+    /// Returns whether the success of an earlier attempt of the same action can have caused the error.
+    pub(crate) fn can_follow_other_attempt(&self) -> bool {
+        self.depends_on_state() || self.get_sent_id().is_some()
+    }
+
+    /// Returns the transaction that the error proves to have had no effect.
+    pub(crate) fn get_sent_id(&self) -> Option<TransactionId> {
+        if let Self::Failed(id, _) | Self::NeverExecuted(id) = self { Some(*id) } else { None }
     }
 
     /// Returns whether the batch is known to have a transaction whose result is not proven.

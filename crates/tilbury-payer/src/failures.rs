@@ -16,7 +16,7 @@ use crate::validity::MINUTE_S;
 
 const DAY_S: u32 = 24 * 60 * MINUTE_S;
 /// A quote's customer pays at most a payment and a commission.
-const MAX_QUOTE_LEG_COUNT: u16 = 2;
+pub(crate) const MAX_QUOTE_LEG_COUNT: u16 = 2;
 
 /// Returns whether the key of `receipt` certainly had a caller's deadline.
 pub(crate) fn has_caller_deadline(receipt: &StoredReceipt) -> bool {

@@ -3,14 +3,19 @@
 use futures_util::future::join_all;
 use tilbury_api::{ControlsView, ReceiptStream, paths};
 use tilbury_light::LightClient;
-use tilbury_types::{Address, GovernanceState, Height, KeyId, PROTOCOL_VERSION_2, TransactionId};
+use tilbury_types::{
+    Address, GovernanceState, Height, HoldId, KeyId, PROTOCOL_VERSION_2, TransactionBody, TransactionId,
+};
 use tokio::task::JoinHandle;
 
 use super::chain::{Audit, Chain, FinalReceipt, ReceiptPage, Submission, Update};
 use super::config::PayerConfig;
 use super::settlement::{Settlement, get_first_receipt, iterate_receipts, to_audit};
 use tilbury_client::internal::format_receipts_path;
-use tilbury_client::{ClientError, GatewayPool, QueryClient, ReceiptsResult, get_unix_time_ms, limit_response_time};
+use tilbury_client::{
+    ClientError, GatewayPool, HoldState, QueryClient, ReceiptsResult, SearchScope, get_unix_time_ms,
+    limit_response_time,
+};
 
 pub(super) struct GatewayChain {
     pool: GatewayPool,
@@ -122,7 +127,8 @@ impl Chain for GatewayChain {
             let blocks = self.end_settlement().fetch_latest_receipts(stream, first_sequence).await?;
             return Ok(ReceiptPage::Receipts(blocks.iter().flat_map(iterate_receipts).collect()));
         }
-        Ok(match self.end_settlement().fetch_receipts(stream, first_sequence, last_sequence).await? {
+        // A pruned range stops a batch, and each run requests it again.
+        Ok(match self.end_settlement().fetch_reachable_receipts(stream, first_sequence, last_sequence).await? {
             ReceiptsResult::Page(blocks) => ReceiptPage::Receipts(blocks.iter().flat_map(iterate_receipts).collect()),
             ReceiptsResult::Pruned { first_retained_sequence } => ReceiptPage::Pruned { first_retained_sequence },
         })
@@ -130,6 +136,20 @@ impl Chain for GatewayChain {
 
     async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<FinalReceipt, ClientError> {
         Ok(get_first_receipt(&self.end_settlement().fetch_receipt(id).await?.0))
+    }
+
+    async fn find_leg_receipt(
+        &mut self,
+        body: &TransactionBody,
+        position: usize,
+        height: Height,
+    ) -> Result<Option<FinalReceipt>, ClientError> {
+        let search = self.end_settlement().find_leg_receipt(body, position, SearchScope::in_block(height)).await?;
+        Ok(search.into_result()?.as_ref().map(get_first_receipt))
+    }
+
+    async fn fetch_hold(&mut self, id: HoldId) -> Result<Option<HoldState>, ClientError> {
+        self.end_settlement().fetch_hold(id).await?.into_result()
     }
 
     async fn fetch_key_receipts(

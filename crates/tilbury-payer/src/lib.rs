@@ -25,10 +25,13 @@ mod guard;
 mod history;
 mod hold;
 mod journal;
+mod journal_receipts;
 mod match_key;
 mod migrations;
 #[cfg(test)]
 mod model;
+mod named_order;
+mod order_outcome;
 mod orders;
 mod outcome;
 mod refund;
@@ -67,7 +70,7 @@ pub use signer::{SignError, SignFunction, Signer};
 use tilbury_client::{ClientError, GatewayPool};
 use tilbury_light::{LightClient, VerifyError};
 use tilbury_payment_file::PaymentRow;
-use tilbury_types::{AssetId, AssetRecord, Leg, STAKING_ASSET};
+use tilbury_types::{AssetId, AssetRecord, Leg, STAKING_ASSET, TransactionId};
 pub use transaction_file::{FileTransaction, TransactionFile, TransactionFileError};
 
 /// Pays from one account, and proves the fate of each payment.
@@ -131,6 +134,14 @@ impl Payer {
     pub fn has_unrecognized_payments(&self) -> Result<bool, PayError> {
         let receipts = migrations::OldReceipts::find(&self.sender.journal, &self.sender.signer)?;
         Ok(receipts.map_or(Ok(false), |receipts| receipts.has_untested_payment())?)
+    }
+
+    /// Returns a transaction without a result that refunds or redeems the payment `original_id`, according to the journal.
+    ///
+    /// # Errors
+    /// Returns [`PayError::Storage`] if the journal is not readable.
+    pub fn find_pending_refund(&self, original_id: TransactionId) -> Result<Option<TransactionId>, PayError> {
+        Ok(self.sender.journal.find_sent_action(&row::format_refund_name(&original_id))?)
     }
 
     /// Returns the trusted state.

@@ -42,10 +42,15 @@ impl BatchName {
         match self {
             Self::Explicit(name) | Self::Derived(name) | Self::Request(name) => Some(name.clone()),
             Self::Deposit(reference) => Some(format!("tilbury:deposit:{reference}")),
-            Self::Refund { original_id, .. } => Some(format!("tilbury:refund:{original_id}")),
+            Self::Refund { original_id, .. } => Some(format_refund_name(original_id)),
             Self::Unnamed => None,
         }
     }
+}
+
+/// Returns the name from which the keys of the refunds of the payment `original_id` are derived.
+pub(crate) fn format_refund_name(original_id: &TransactionId) -> String {
+    format!("tilbury:refund:{original_id}")
 }
 
 /// One action to execute once. Equal rows are separate actions.
@@ -100,6 +105,18 @@ pub(crate) fn get_refunded_id(leg: &Leg) -> Option<TransactionId> {
 /// Returns whether the receipt of `leg` omits its arguments.
 pub(crate) fn has_opaque_receipt(leg: &Leg) -> bool {
     matches!(leg, Leg::Staking(_) | Leg::SetKeyQuota { .. } | Leg::Configure { .. })
+}
+
+/// Returns whether `leg` sets a state that another action can reset, and has no further effect if it is repeated.
+pub(crate) fn is_setting(leg: &Leg) -> bool {
+    use GovernanceAction::{Freeze, SetBlockLimit, SetFees, SetSigners, Unfreeze};
+    matches!(
+        leg,
+        Leg::SetAdmission { .. } | Leg::SetRestriction { .. } | Leg::SetKeyQuota { .. } | Leg::Configure { .. }
+    ) || matches!(
+        get_governance_action(leg),
+        Some(Freeze(..) | Unfreeze(..) | SetFees(..) | SetBlockLimit(_) | SetSigners(_))
+    )
 }
 
 /// Returns `leg` as the object of a sentence.

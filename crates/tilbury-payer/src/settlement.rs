@@ -20,6 +20,8 @@ use crate::config::PayerConfig;
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Number of a transaction's bytes for each of which its next submission waits one tick longer.
 const RESUBMISSION_SIZE_PER_TICK: usize = 256 * 1024;
+/// Number of refusals for overload after which the settlement learns of them. It then submits the transaction again.
+const MAX_OVERLOAD_RETRY_COUNT: u32 = 20;
 
 pub(crate) fn to_audit(account: &VerifiedAccount) -> Audit {
     let (record, block) = (account.get_record().cloned().unwrap_or_default(), account.get_block());
@@ -65,8 +67,9 @@ impl Settlement {
     ) -> Self {
         let (refusal_sender, refusals) = mpsc::channel(1);
         let report_refusal = move |refusal: Refusal| drop(refusal_sender.try_send(refusal.reason));
-        let submitter =
-            Submitter::start(pool, *light_client.get_parameters(), SubmitterConfig::default(), report_refusal);
+        let submitter_config =
+            SubmitterConfig { max_overload_retry_count: MAX_OVERLOAD_RETRY_COUNT, ..SubmitterConfig::default() };
+        let submitter = Submitter::start(pool, *light_client.get_parameters(), submitter_config, report_refusal);
         let stream = ReceiptStream::Outgoing { address: sender };
         let finality = if has_successor { FinalityMode::Commit } else { config.subscription.finality };
         let subscription_config =
@@ -125,7 +128,9 @@ impl Settlement {
                         return Err(ClientError::Unavailable(vec![("the submission".into(), GatewayError::Refused(error))]));
                     }
                     reason => {
-                        update.is_key_used |= matches!(&reason, RefusalReason::Gateway(it) if it.code == ErrorCode::KeyUsed);
+                        let code = if let RefusalReason::Gateway(error) = &reason { Some(error.code) } else { None };
+                        update.is_key_used |= code == Some(ErrorCode::KeyUsed);
+                        update.is_rate_limited |= code == Some(ErrorCode::RateLimited);
                         update.warnings.push(reason.to_string());
                     }
                 },

@@ -1,11 +1,11 @@
 //! The file that carries a batch from the machine that builds it, through offline signers, to the one that submits it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 use tilbury_offer::hex_encoding;
 use tilbury_types::{
-    Action, Address, Amount, AssetId, Authorization, ChainId, Compound, Ed25519Signature, Instruction, Leg,
+    Action, Address, Amount, AssetId, Authorization, ChainId, Compound, Ed25519Signature, Instruction, KeyId, Leg,
     MAX_SIGNER_COUNT, TransactionBody, TransactionError,
 };
 
@@ -14,6 +14,8 @@ use crate::row::{BatchName, Row};
 use crate::signer::SignError;
 
 const FORMAT_VERSION: u16 = 2;
+/// Number of parts that a batch is taken to have executed at most, beyond those that a file shows.
+const MAX_EARLIER_PART_COUNT: u32 = 64;
 
 /// Offline transactions of one account, with the signatures that they have so far.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,6 +197,30 @@ impl TransactionFile {
     /// Returns the accounts whose signers must sign.
     pub fn list_parties(&self) -> BTreeSet<Address> {
         self.transactions.iter().flat_map(|it| it.to_compound().list_parties(&self.account)).collect()
+    }
+
+    /// Returns the index of each key that `name` can give to a transaction of this file.
+    pub fn derive_key_indices(&self, name: &BatchName) -> HashMap<KeyId, u32> {
+        let key_count = (self.sent_rows.len() + self.transactions.len()) as u32 + MAX_EARLIER_PART_COUNT;
+        let derive_keys =
+            |name: String| (0..key_count).map(move |index| (KeyId::derive(name.as_bytes(), index), index));
+        name.to_key_name().into_iter().flat_map(derive_keys).collect()
+    }
+
+    /// Returns whether `account` has legs, and the cancellation of its batch `name` revokes all of them.
+    pub fn is_revocable(&self, account: &Address, name: &str) -> bool {
+        let (indices, mut has_legs) = (self.derive_key_indices(&BatchName::Explicit(name.into())), false);
+        for compound in self.transactions.iter().filter(|it| !it.is_upgrade()).map(FileTransaction::to_compound) {
+            for instruction in compound.instructions.iter().filter(|it| it.get_owner(&self.account) == *account) {
+                let key_ids =
+                    [instruction.key.map(|key| key.id), compound.unless_key.filter(|_| *account == self.account)];
+                has_legs = key_ids.iter().flatten().any(|id| indices.contains_key(id));
+                if !has_legs {
+                    return false;
+                }
+            }
+        }
+        has_legs
     }
 
     /// Returns the keys that have signed every transaction.

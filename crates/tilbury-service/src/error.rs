@@ -6,8 +6,7 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
-use tilbury_api::ErrorCode;
-use tilbury_client::{ClientError, GatewayError};
+use tilbury_client::ClientError;
 use tilbury_payer::{OrderError, PayError};
 use utoipa::ToSchema;
 
@@ -45,7 +44,7 @@ impl ServiceError {
 impl From<OrderError> for ServiceError {
     fn from(error: OrderError) -> Self {
         let status = match error.get_code() {
-            "conflict" | "cancelled" | "hold_ended" => StatusCode::CONFLICT,
+            "conflict" | "cancelled" | "hold_ended" | "history_gap" => StatusCode::CONFLICT,
             "deadline_passed" | "quote_expired" => StatusCode::GONE,
             "unknown_hold" => StatusCode::NOT_FOUND,
             "refused" | "small_order_key" | "distant_deadline" | "invalid_refund" | "high_fee" | "unknown_fee"
@@ -66,14 +65,7 @@ impl From<PayError> for ServiceError {
 
 impl From<ClientError> for ServiceError {
     fn from(error: ClientError) -> Self {
-        let is_denial =
-            |error: &GatewayError| matches!(error, GatewayError::Refused(it) if it.code == ErrorCode::NotFound);
-        match &error {
-            ClientError::Unavailable(failures) if failures.iter().any(|(_, error)| is_denial(error)) => {
-                Self::from_absent_receipt()
-            }
-            _ => PayError::from(error).into(),
-        }
+        PayError::from(error).into()
     }
 }
 

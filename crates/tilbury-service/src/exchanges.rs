@@ -30,11 +30,19 @@ pub(crate) struct Offer {
     /// The time for which the quote is firm. The default is 120.
     expires_in_s: Option<u32>,
     /// The customer's transfer, normally to the dealer.
-    payment: TransferFields,
+    payment: QuoteLeg,
     /// The dealer's transfer. Without one, the dealer only sponsors the fees.
-    payout: Option<TransferFields>,
+    payout: Option<QuoteLeg>,
     /// A further transfer of the customer.
-    commission: Option<TransferFields>,
+    commission: Option<QuoteLeg>,
+}
+
+/// One transfer of a quote.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct QuoteLeg {
+    #[serde(flatten)]
+    transfer: TransferFields,
 }
 
 /// A signed quote, and its legs and fees.
@@ -80,14 +88,13 @@ pub(crate) async fn create_quote(
     State(client): State<OrderClient>,
     Body(offer): Body<Offer>,
 ) -> Result<Json<DescribedQuote>> {
-    let parse_optional =
-        |fields: Option<TransferFields>| OptionFuture::from(fields.map(|it| it.parse_transfer(&client)));
+    let parse_optional = |leg: Option<QuoteLeg>| OptionFuture::from(leg.map(|it| it.transfer.parse_transfer(&client)));
     let (deadline_s, lifetime_s) =
         (parse_time_s("deadline", &offer.deadline)?, offer.expires_in_s.unwrap_or(DEFAULT_QUOTE_LIFETIME_S));
     let terms = QuoteTerms {
         customer: offer.customer,
         order: offer.order,
-        payment: offer.payment.parse_transfer(&client).await?,
+        payment: offer.payment.transfer.parse_transfer(&client).await?,
         payout: parse_optional(offer.payout).await.transpose()?,
         commission: parse_optional(offer.commission).await.transpose()?,
         expiry_ms: (get_unix_time_ms() + u64::from(lifetime_s) * 1000).min(u64::from(deadline_s) * 1000),

@@ -20,7 +20,7 @@ use utoipa::ToSchema;
 
 use crate::error::{Result, ServiceError};
 use crate::input::Body;
-use crate::positions::{Position, check_positions};
+use crate::positions::{Position, check_positions, fetch_present_time_ms};
 use crate::views::Outcome;
 
 /// Maximum number of open feeds. Each has its own connection to a gateway.
@@ -72,16 +72,20 @@ struct Feed {
     /// The feed ends when it is complete up to this Unix time.
     end_time_ms: u64,
     /// No event `current` precedes its success.
-    position_check: Fuse<BoxFuture<'static, Result<()>>>,
+    /// It yields `end_time_ms`.
+    position_check: Fuse<BoxFuture<'static, Result<u64>>>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Feed {
     async fn receive_events(&mut self) -> Result<Vec<FeedEvent>> {
         let event = tokio::select! {
-            result = &mut self.position_check => return result.map(|()| Vec::new()),
-            event = self.subscription.receive_event() => event,
-        };
+                    result = &mut self.position_check => {
+        self.end_time_ms = result?;
+        return Ok(Vec::new());
+        }
+                    event = self.subscription.receive_event() => event,
+                };
         self.client.merge_light_client(self.subscription.get_light_client())?;
         Ok(vec![match event? {
             MultiplexedEvent::Receipts(receipts) => {
@@ -114,7 +118,7 @@ impl Feed {
             serde_json::to_writer(&mut lines, &event).expect("every key is a string");
             lines.push(b'\n');
             is_last = match event {
-                FeedEvent::Current { timestamp_ms, .. } => timestamp_ms > self.end_time_ms,
+                FeedEvent::Current { timestamp_ms, .. } => timestamp_ms >= self.end_time_ms,
                 event => matches!(event, FeedEvent::Error(_)),
             };
         }
@@ -160,9 +164,12 @@ pub(crate) async fn open_feed(
             format_args!("{MAX_FEED_COUNT} feeds are open"),
         )
     })?;
-    let time_ms = tilbury_client::get_unix_time_ms();
-    let position_check = check_positions(client.clone(), request.positions.clone(), time_ms).boxed().fuse();
-    let end_time_ms = if request.until_current { time_ms } else { u64::MAX };
+    let (own_client, positions, until_current) = (client.clone(), request.positions.clone(), request.until_current);
+    let position_check = async move {
+        check_positions(&own_client, positions).await?;
+        Ok(if until_current { fetch_present_time_ms(&own_client).await } else { u64::MAX })
+    };
+    let (position_check, end_time_ms) = (position_check.boxed().fuse(), u64::MAX);
     let audit_interval = MIN_AUDIT_INTERVAL.max(AUDIT_INTERVAL_PER_ACCOUNT * request.accounts.len() as u32);
     let config = MultiplexedConfig { audit_interval, ..MultiplexedConfig::default() };
     let mut subscription = MultiplexedSubscription::new(client.get_pool().clone(), client.get_light_client(), config);
@@ -172,5 +179,8 @@ pub(crate) async fn open_feed(
         let (lines, feed) = feed?.read_lines().await;
         Some((Ok::<_, Infallible>(lines), feed))
     });
-    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], axum::body::Body::from_stream(lines)))
+    // Without the second header, nginx forwards nothing until its buffer is full.
+    let headers =
+        [(header::CONTENT_TYPE, "application/x-ndjson"), (header::HeaderName::from_static("x-accel-buffering"), "no")];
+    Ok((headers, axum::body::Body::from_stream(lines)))
 }

@@ -49,8 +49,8 @@ pub(crate) struct HoldOutcome {
     is_from_earlier_run: Option<bool>,
 }
 
-async fn fetch_hold(client: &OrderClient, id: HoldId) -> Result<HoldState> {
-    let state = client.fetch_hold(id).await?;
+/// Returns `state` once `client` knows its asset.
+async fn load_hold(client: &OrderClient, state: HoldState) -> Result<HoldState> {
     load_asset(client, state.transfer.asset).await.map(|()| state)
 }
 
@@ -70,15 +70,15 @@ pub(crate) async fn put_authorization(
 ) -> Result<Json<Outcome>> {
     let (deadline_s, expiry_s) = (parse_time_s("deadline", &deadline)?, parse_time_s("expires", &expires)?);
     let hold = Hold { transfer: transfer.parse_transfer(&client).await?, expiry_s, hash_lock, request_expiry_s: None };
-    let receipt = client.place_hold(check_key(&key)?, deadline_s, &hold).await?;
-    Outcome::describe_order(&client, &receipt).await
+    let (receipt, status) = client.place_hold(check_key(&key)?, deadline_s, &hold).await?;
+    Outcome::describe_order(&client, &receipt, status).await
 }
 
 /// Returns whether any hold is `open`, `captured`, `released` or `expired`.
 #[utoipa::path(get, path = "/v1/holds/{id}", params(("id" = String, Path)),
     responses((status = 200, description = "The hold", body = HoldOutcome)))]
 pub(crate) async fn get_hold(State(client): State<OrderClient>, Path(id): Path<HoldId>) -> Result<Json<HoldOutcome>> {
-    let hold = fetch_hold(&client, id).await?.to_view(&client.get_governance().assets);
+    let hold = load_hold(&client, client.fetch_hold(id).await?).await?.to_view(&client.get_governance().assets);
     Ok(Json(HoldOutcome { hold, is_from_earlier_run: None }))
 }
 
@@ -97,7 +97,7 @@ pub(crate) async fn put_capture(
         (Some(_), Some(_)) => return Err(ServiceError::from_invalid_input("secret excludes preimage")),
     };
     let preimage = ShortBytes::new(&bytes).map_err(|error| describe_error(error.to_string()))?;
-    let state = fetch_hold(&client, id).await?;
+    let state = load_hold(&client, client.fetch_recent_hold(id).await?).await?;
     let amount = amount.map(|text| parse_amount(&client, state.transfer.asset, &text)).transpose()?;
     end_hold(&client, state, HoldEnd::Capture { amount, preimage }).await
 }
@@ -109,5 +109,5 @@ pub(crate) async fn put_release(
     State(client): State<OrderClient>,
     Path(id): Path<HoldId>,
 ) -> Result<Json<HoldOutcome>> {
-    end_hold(&client, fetch_hold(&client, id).await?, HoldEnd::Release).await
+    end_hold(&client, load_hold(&client, client.fetch_recent_hold(id).await?).await?, HoldEnd::Release).await
 }

@@ -19,6 +19,7 @@ mod queries;
 mod transfers;
 mod views;
 
+use std::convert::Infallible;
 use std::io;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -27,8 +28,11 @@ use std::time::Duration;
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::routing::{get, post, put};
-use axum::serve::ListenerExt;
+use axum::serve::Listener;
 use axum::{Extension, Router, middleware};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
+use hyper_util::service::TowerToHyperService;
 use tilbury_payer::OrderClient;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
@@ -88,9 +92,20 @@ pub async fn serve_requests(listener: TcpListener, client: OrderClient, config: 
         .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
         .layer(middleware::from_fn_with_state(admission.clone(), admission::admit_request))
         .with_state(client);
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
     tokio::select! {
-        result = axum::serve(listener, router) => result,
+        never = serve_connections(listener, router, config.max_pending_count) => match never {},
         never = admission.maintain_metrics() => match never {},
+    }
+}
+
+/// As [`axum::serve()`], which allows only 200 requests at a time on an HTTP/2 connection.
+async fn serve_connections(mut listener: TcpListener, router: Router, max_pending_count: usize) -> Infallible {
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder.http2().max_concurrent_streams(u32::try_from(max_pending_count.max(1)).ok());
+    loop {
+        let ((stream, _), builder, service) =
+            (Listener::accept(&mut listener).await, builder.clone(), TowerToHyperService::new(router.clone()));
+        let _ = stream.set_nodelay(true);
+        tokio::spawn(async move { drop(builder.serve_connection(TokioIo::new(stream), service).await) });
     }
 }

@@ -1,10 +1,10 @@
 //! Look-ups and cancellations of the keys of payouts, authorizations and exchanges.
 
 use axum::Json;
-use axum::extract::{MatchedPath, State};
+use axum::extract::State;
 use serde::Deserialize;
-use tilbury_payer::{OrderClient, OrderError};
-use tilbury_types::{KeyedReceiptId, Leg};
+use tilbury_payer::OrderClient;
+use tilbury_types::Leg;
 use utoipa::ToSchema;
 
 use crate::error::{Result, ServiceError};
@@ -28,7 +28,7 @@ pub(crate) struct Cancellation {
     responses((status = 200, description = "The key's final receipt", body = Outcome)))]
 pub(crate) async fn get_order(State(client): State<OrderClient>, Path(key): Path<String>) -> Result<Json<Outcome>> {
     let receipt = client.find_named_receipt(check_key(&key)?).await?.ok_or_else(ServiceError::from_absent_receipt)?;
-    Outcome::describe_order(&client, &receipt).await
+    Outcome::describe_order(&client, &receipt, None).await
 }
 
 /// Makes sure that a key executes nothing from now on. The status is `cancelled`, or that of the order.
@@ -36,21 +36,11 @@ pub(crate) async fn get_order(State(client): State<OrderClient>, Path(key): Path
     responses((status = 200, description = "The key's final receipt", body = Outcome)))]
 pub(crate) async fn put_cancellation(
     State(client): State<OrderClient>,
-    path: MatchedPath,
     Path(key): Path<String>,
     Body(Cancellation { asset, deadline }): Body<Cancellation>,
 ) -> Result<Json<Outcome>> {
     let leg = Leg::Cancel { fee_asset: resolve_asset(&client, &asset).await? };
     let deadline_s = parse_time_s("deadline", &deadline)?;
-    let receipt = match client.execute_named_order(check_key(&key)?, deadline_s, leg).await {
-        // An exchange is atomic, so the first of its legs shows the result.
-        Err(OrderError::Conflict(receipt))
-            if path.as_str().starts_with("/v1/exchanges/")
-                && KeyedReceiptId::from_id(&receipt.receipt.id).deadline_s >= deadline_s =>
-        {
-            receipt
-        }
-        result => result?,
-    };
-    Outcome::describe_order(&client, &receipt).await
+    let receipt = client.execute_named_order(check_key(&key)?, deadline_s, leg).await?;
+    Outcome::describe_order(&client, &receipt, None).await
 }

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 use crate::error::Result;
 use crate::input::{Body, Path, check_key, load_asset, parse_amount, parse_time_s};
+use crate::queries::require_receipt;
 use crate::transfers::TransferFields;
 use crate::views::Outcome;
 
@@ -56,7 +57,7 @@ pub(crate) async fn put_refund(
     Path((id, number)): Path<(TransactionId, NonZeroU32)>,
     Body(Refund { amount, deadline }): Body<Refund>,
 ) -> Result<Json<Outcome>> {
-    let (deadline_s, original) = (parse_time_s("deadline", &deadline)?, client.fetch_receipt(&id).await?);
+    let (deadline_s, original) = (parse_time_s("deadline", &deadline)?, require_receipt(&client, &id).await?);
     let asset = original.receipt.get_fee_asset();
     load_asset(&client, asset).await?;
     let receipt = client.refund_payment(&original, number, parse_amount(&client, asset, &amount)?, deadline_s).await?;

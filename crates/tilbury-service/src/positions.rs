@@ -38,13 +38,23 @@ impl Position {
     }
 }
 
-/// Proves that each of `positions`, which the caller had at `request_time_ms`, is that of a receipt. Otherwise the caller's
-/// database belongs to another chain or account, and the feed would skip payments.
-pub(crate) async fn check_positions(
-    client: OrderClient,
-    mut positions: Vec<Position>,
-    request_time_ms: u64,
-) -> Result<()> {
+/// Returns the time of a block that follows every receipt which is final now, whatever the local clock says.
+pub(crate) async fn fetch_present_time_ms(client: &OrderClient) -> u64 {
+    let address = client.get_account();
+    loop {
+        let query = |mut client: QueryClient| async move { (client.fetch_settled_account(&address).await, client) };
+        match client.run_query(query).await {
+            Ok((account, _)) => return account.get_block().get_timestamp_ms(),
+            // The subscription reports the gateways' failures.
+            Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+        }
+    }
+}
+
+/// Proves that each of `positions` is that of a receipt. Otherwise the caller's database belongs to another chain or
+/// account, and the feed would skip payments.
+pub(crate) async fn check_positions(client: &OrderClient, mut positions: Vec<Position>) -> Result<()> {
+    let mut present_time_ms = None;
     while !positions.is_empty() {
         let mut addresses = Vec::from_iter(positions.iter().map(|position| position.account));
         addresses.sort_unstable();
@@ -58,7 +68,9 @@ pub(crate) async fn check_positions(
             let (account, stream) = (accounts.get(&position.account), position.to_stream());
             let counter = account.map_or(0, |account| stream.get_counter(account.get_record()));
             if position.sequence > counter
-                && account.is_some_and(|it| it.get_block().get_timestamp_ms() > request_time_ms)
+                && account.is_some_and(|it| {
+                    present_time_ms.is_some_and(|time_ms| it.get_block().get_timestamp_ms() >= time_ms)
+                })
             {
                 let text = serde_json::to_string(&position).expect("every key is a string");
                 let message = format!("position {text} is ahead of its stream, which has {counter} receipts");
@@ -67,8 +79,10 @@ pub(crate) async fn check_positions(
             unproven_positions.extend((position.sequence > counter).then_some(position));
         }
         positions = unproven_positions;
-        if !positions.is_empty() {
-            tokio::time::sleep(RETRY_INTERVAL).await;
+        match present_time_ms {
+            _ if positions.is_empty() => {}
+            None => present_time_ms = Some(fetch_present_time_ms(client).await),
+            Some(_) => tokio::time::sleep(RETRY_INTERVAL).await,
         }
     }
     Ok(())

@@ -5,11 +5,11 @@ use axum::extract::State;
 use serde::Serialize;
 use tilbury_api::BalanceView;
 use tilbury_client::QueryClient;
-use tilbury_payer::OrderClient;
+use tilbury_payer::{FinalReceipt, OrderClient};
 use tilbury_types::{Address, TransactionId, encode};
 use utoipa::ToSchema;
 
-use crate::error::Result;
+use crate::error::{Result, ServiceError};
 use crate::input::{Path, load_asset};
 use crate::views::Outcome;
 
@@ -37,6 +37,10 @@ pub(crate) async fn get_status(State(client): State<OrderClient>) -> Json<Servic
     })
 }
 
+pub(crate) async fn require_receipt(client: &OrderClient, id: &TransactionId) -> Result<FinalReceipt> {
+    client.find_any_receipt(id).await?.ok_or_else(ServiceError::from_absent_receipt)
+}
+
 /// Returns a receipt of any sender.
 #[utoipa::path(get, path = "/v1/receipts/{id}", params(("id" = String, Path)),
     responses((status = 200, description = "The final receipt", body = Outcome)))]
@@ -44,7 +48,7 @@ pub(crate) async fn get_receipt(
     State(client): State<OrderClient>,
     Path(id): Path<TransactionId>,
 ) -> Result<Json<Outcome>> {
-    Outcome::describe_receipt(&client, &client.fetch_receipt(&id).await?).await
+    Outcome::describe_receipt(&client, &require_receipt(&client, &id).await?).await
 }
 
 /// Returns the verified proof of a receipt, for `tilbury light verify`.
@@ -54,6 +58,7 @@ pub(crate) async fn get_receipt_proof(
     State(client): State<OrderClient>,
     Path(id): Path<TransactionId>,
 ) -> Result<Vec<u8>> {
+    require_receipt(&client, &id).await?;
     let query = |mut client: QueryClient| async move { (client.fetch_receipt(&id).await, client) };
     Ok(encode(&client.run_query(query).await?.1))
 }

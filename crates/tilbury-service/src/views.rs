@@ -3,6 +3,7 @@
 use axum::Json;
 use serde::Serialize;
 use tilbury_api::ReceiptView;
+use tilbury_client::HoldStatus;
 use tilbury_payer::{FinalReceipt, OrderClient};
 use tilbury_types::{HoldId, ResultCode};
 use utoipa::ToSchema;
@@ -18,12 +19,29 @@ pub(crate) enum Status {
     Paid,
     /// A cancellation has used the key.
     Cancelled,
-    /// A hold was placed.
+    /// A hold was placed. As the status of an order, it is open now.
     Held,
+    /// The order's hold was placed, and its recipient has captured it.
+    Captured,
+    /// The order's hold was placed, and its recipient has released it.
+    Released,
+    /// The order's hold was placed, and has expired.
+    Expired,
     /// The receipt records another step that pays nobody, such as the terms or the release of a hold. `result` names it.
     Recorded,
     /// The key is used and nothing was paid. `result` has the cause.
     Failed,
+}
+
+impl From<HoldStatus> for Status {
+    fn from(status: HoldStatus) -> Self {
+        match status {
+            HoldStatus::Open { .. } => Self::Held,
+            HoldStatus::Captured => Self::Captured,
+            HoldStatus::Released => Self::Released,
+            HoldStatus::Expired => Self::Expired,
+        }
+    }
 }
 
 impl From<ResultCode> for Status {
@@ -60,10 +78,23 @@ pub(crate) struct Outcome {
 }
 
 impl Outcome {
-    /// Describes the receipt of a key. A hold with a key has no request, so its ID follows from the receipt's.
-    pub(crate) async fn describe_order(client: &OrderClient, receipt: &FinalReceipt) -> Result<Json<Self>> {
-        let hold_id = (receipt.receipt.code == ResultCode::HELD).then(|| HoldId::derive(&receipt.receipt.id));
-        Ok(Json(Self { hold_id, ..Self::describe_receipt(client, receipt).await?.0 }))
+    /// Describes the receipt of a key. If it has placed a hold, the status is `hold_status`, or else fetched.
+    pub(crate) async fn describe_order(
+        client: &OrderClient,
+        receipt: &FinalReceipt,
+        hold_status: Option<HoldStatus>,
+    ) -> Result<Json<Self>> {
+        let mut outcome = Self::describe_receipt(client, receipt).await?;
+        if receipt.receipt.code == ResultCode::HELD {
+            // A hold with a key has no request, so its ID follows from the receipt's.
+            let id = HoldId::derive(&receipt.receipt.id);
+            let status = match hold_status {
+                Some(status) => status,
+                None => client.fetch_placed_hold(id).await?.status,
+            };
+            (outcome.hold_id, outcome.status) = (Some(id), status.into());
+        }
+        Ok(outcome)
     }
 
     pub(crate) async fn describe_receipt(client: &OrderClient, receipt: &FinalReceipt) -> Result<Json<Self>> {

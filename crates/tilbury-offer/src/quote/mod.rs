@@ -37,6 +37,10 @@ pub enum QuoteError {
     /// It has expired, and no receipt of it was found.
     #[error("the quote expired at Unix time {0} ms; request a new one for the same order")]
     QuoteExpired(u64),
+    /// The ledger has refused its key with this code, and executes a transaction only once.
+    #[error("the ledger has refused the quote with {0}, so it cannot execute; request a new one for the same order")]
+    #[strum(serialize = "quote_expired")]
+    QuoteRefused(tilbury_types::ResultCode),
     /// The caller has not confirmed it.
     #[error("the quote was not confirmed, so nothing was signed; pass --yes to accept it")]
     NotConfirmed,
@@ -230,6 +234,24 @@ impl Quote {
         let is_authorized =
             self.signatures.len() >= (*threshold).into() && self.signatures.keys().all(|key| signers.contains(key));
         check_condition(is_authorized, "its signatures do not authorize the dealer's account")
+    }
+
+    /// Checks that none of the quote's signatures counts for a customer with `signers`, because the dealer has agreed to no
+    /// payment from that account.
+    ///
+    /// # Errors
+    /// Returns [`QuoteError::InvalidQuote`].
+    pub fn check_customer_signers(&self, ControlsView { signers, .. }: &ControlsView) -> Result<(), QuoteError> {
+        self.signatures.keys().try_for_each(|key| {
+            let cause =
+                format!("the dealer's key {key} is a signer of the customer, so it would approve the payment too");
+            check_condition(!signers.contains(key), cause)
+        })
+    }
+
+    /// Returns whether the only signature is that of the dealer's own address.
+    pub fn is_signed_by_own_key(&self) -> bool {
+        self.signatures.keys().eq([&self.offer.dealer])
     }
 
     /// Returns the position of the dealer's first receipt, whose ID only this quote yields. Another quote for the order

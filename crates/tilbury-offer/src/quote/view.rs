@@ -39,6 +39,8 @@ pub struct LegView {
     pub amount: AmountView,
     /// The reference, as text or else in hexadecimal. The dealer has chosen it.
     pub reference: Option<String>,
+    /// `invoice`, `partner_address` or `refund`, if there is a reference. A bridge pays out only to a partner address.
+    pub reference_kind: Option<String>,
     /// The network's fee without account prices. The dealer pays it.
     pub fee: AmountView,
     /// The ID of its receipt if the quote executes.
@@ -78,8 +80,19 @@ impl Quote {
         let to_leg_view = |((role, from, transfer), id): ((_, _, &Transfer), _)| {
             let fee = assets.get(usize::from(transfer.asset.0)).map_or(Amount(0), |record| record.fee);
             let [amount, fee] = [transfer.amount, fee].map(|amount| AmountView::new(assets, transfer.asset, amount));
-            let reference = ReferenceView::new(&transfer.reference).map(|view| view.text.unwrap_or(view.hex));
-            LegView { role, from, to: transfer.recipient, lane: transfer.lane, amount, reference, fee, id }
+            let (reference, reference_kind) =
+                ReferenceView::new(&transfer.reference).map(|view| (view.text.unwrap_or(view.hex), view.kind)).unzip();
+            LegView {
+                role,
+                from,
+                to: transfer.recipient,
+                lane: transfer.lane,
+                amount,
+                reference,
+                reference_kind,
+                fee,
+                id,
+            }
         };
         let [customer_pays, max_fees] = [&Vec::from_iter(totals), max_fees]
             .map(|amounts| amounts.iter().map(|(asset, amount)| AmountView::new(assets, *asset, *amount)).collect());

@@ -1,15 +1,22 @@
 //! The customer's side of a quote: the checks, the second signature, and the proof of the result.
 
-use tilbury_api::{ControlsView, paths};
-use tilbury_client::{QueryClient, SearchScope};
-use tilbury_types::{Height, KeyedReceiptId, ResultCode, TransactionId};
+use std::time::Duration;
 
-use super::{Quote, QuoteError, QuoteView, fetch_governance, list_requirements};
+use tilbury_client::{QueryClient, Search};
+use tilbury_types::{Address, ChainId, Height, KeyId, Leg, ResultCode, Transaction, TransactionId};
+
+use super::{Quote, QuoteError, QuoteView, check_governance, list_requirements};
 use crate::chain::Chain;
+use crate::controls::fetch_signer_claims;
 use crate::gateway_chain::GatewayChain;
 use crate::history::History;
-use crate::single_action::{fetch_history, send_transaction};
+use crate::named_order::{GatewayReceipts, NamedOrder, OrderAction, OrderResult};
+use crate::order_outcome::{OrderContent, OrderOutcome};
+use crate::sender::Sender;
 use crate::{PayError, Payer, PayerConfig, Progress, Signer};
+
+/// Time without a result after which an acceptance asks whether the ledger has refused the quote before.
+const REFUSAL_SEARCH_DELAY: Duration = Duration::from_secs(5);
 
 /// A quote all of whose transfers are final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,8 +29,121 @@ pub struct ExchangeResult {
     pub is_from_earlier_run: bool,
 }
 
-/// The ID, block and result of each receipt that the key of an order has. There is at least one.
-type OrderReceipts = Vec<(TransactionId, Height, ResultCode)>;
+/// The customer's signature of a quote.
+struct Acceptance<'a, F> {
+    quote: &'a Quote,
+    signer: &'a Signer,
+    /// Fails unless the customer agrees. It is `None` once it has been called.
+    confirm_quote: Option<F>,
+}
+
+impl<F: FnOnce(&QuoteView) -> Result<(), PayError>> OrderAction for Acceptance<'_, F> {
+    async fn sign_transaction(
+        &mut self,
+        chain: &mut impl Chain,
+        history: &History,
+        _: KeyId,
+    ) -> Result<Transaction, PayError> {
+        let quote = self.quote;
+        quote.check_expiry(chain.get_time_ms() + history.clock_lag_ms)?;
+        let governance =
+            chain.fetch_governance().await?.ok_or(PayError::UnsupportedVersion(history.audit.protocol_version))?;
+        check_governance(&governance, quote.get_terms())?;
+        if let Some(pool) = chain.get_pool() {
+            let requirements = list_requirements(quote, &governance, true);
+            let min_count = if quote.is_signed_by_own_key() { 1 } else { pool.get_gateways().len() / 2 + 1 };
+            let dealer = quote.get_dealer();
+            let (claims, accounts) = tokio::join!(
+                fetch_signer_claims(pool, &dealer, min_count),
+                requirements.check_accounts(pool, &governance.assets)
+            );
+            claims?.iter().try_for_each(|claim| quote.check_dealer(claim))?;
+            accounts?;
+        }
+        self.confirm_quote.take().map_or(Ok(()), |confirm_quote| confirm_quote(&quote.to_view(&governance.assets)))?;
+        quote.check_expiry(chain.get_time_ms() + history.clock_lag_ms)?;
+        Ok(quote.build_transaction(self.signer.sign_id(&quote.compute_id()).map_err(PayError::Signer)?))
+    }
+}
+
+fn list_customer_legs(quote: &Quote) -> Vec<Leg> {
+    let terms = quote.get_terms();
+    [&terms.payment].into_iter().chain(&terms.commission).cloned().map(Leg::Transfer).collect()
+}
+
+/// Returns the order of `quote`, whose customer pays `legs`, if it is for `account` with the caller's `deadline_s`.
+fn build_order<'a>(
+    (quote, legs): (&'a Quote, &'a [Leg]),
+    chain_id: ChainId,
+    account: Address,
+    deadline_s: Option<u32>,
+) -> Result<NamedOrder<'a>, QuoteError> {
+    quote.check_customer(chain_id, account, deadline_s)?;
+    let terms = quote.get_terms();
+    let content = OrderContent {
+        account: &terms.customer,
+        legs: Some(legs),
+        deadline_s: Some(quote.derive_key().deadline_s),
+        expiry_s: (terms.expiry_ms / 1000) as u32,
+    };
+    Ok(NamedOrder { chain_id, name: &terms.order, content, limit_ms: Some(terms.expiry_ms) })
+}
+
+/// Returns the result of `quote`, given the `result` of the customer's legs.
+async fn report_result(
+    quote: &Quote,
+    chain: &mut impl Chain,
+    result: Result<OrderResult, PayError>,
+) -> Result<ExchangeResult, PayError> {
+    let OrderResult { outcome, receipt, sent_id } = result.map_err(|error| match error {
+        PayError::NeverExecuted(_) => QuoteError::QuoteExpired(quote.get_terms().expiry_ms).into(),
+        error => error,
+    })?;
+    let (other_quote, mut cause) = (QuoteError::OtherQuote(receipt.id, receipt.code), (receipt.id, receipt.code));
+    match outcome {
+        OrderOutcome::Cancelled => return Err(PayError::Cancelled(receipt.id)),
+        OrderOutcome::OtherDeadline | OrderOutcome::OtherContent => return Err(other_quote.into()),
+        OrderOutcome::Executed | OrderOutcome::Failed => {}
+    }
+    // Without a payout, the customer's legs are all of the quote's transfers.
+    if quote.get_terms().payout.is_some() {
+        let payout = chain.find_leg_receipt(&quote.build_body(), 0, receipt.height).await;
+        let payout = payout.map_err(|error| PayError::from(error).mark_unresolved(Some(receipt.id)))?;
+        let payout =
+            payout.filter(|it| it.height == receipt.height && !it.receipt.code.is_refusal()).ok_or(other_quote)?;
+        if receipt.code == ResultCode::ABORTED {
+            cause = (payout.receipt.id, payout.receipt.code);
+        }
+    }
+    match outcome {
+        OrderOutcome::Failed => Err(PayError::Failed(cause.0, cause.1)),
+        _ => Ok(ExchangeResult {
+            id: quote.list_receipt_ids()[0],
+            height: receipt.height,
+            is_from_earlier_run: sent_id.is_none(),
+        }),
+    }
+}
+
+/// Returns the result of `acceptance`, or fails once `client` proves that the ledger has refused `quote` and left its order
+/// unused. No block executes its transaction again, so the acceptance would wait for its expiry.
+async fn limit_to_unrefused_quote(
+    quote: &Quote,
+    mut client: QueryClient,
+    acceptance: impl Future<Output = Result<ExchangeResult, PayError>>,
+) -> Result<ExchangeResult, PayError> {
+    let find_refusal = async {
+        tokio::time::sleep(REFUSAL_SEARCH_DELAY).await;
+        let (body, position) = (quote.build_body(), usize::from(quote.get_terms().payout.is_some()));
+        let search = client.find_leg_receipt(&body, position, client.get_retained_scope()).await;
+        if let Ok(Search::Found(receipts)) = search { Some(receipts.get_receipts()[0].code) } else { None }
+    };
+    tokio::select! {
+        biased;
+        result = acceptance => result,
+        Some(code @ ResultCode::QUOTA_EXCEEDED) = Box::pin(find_refusal) => Err(QuoteError::QuoteRefused(code).into()),
+    }
+}
 
 /// As [`Payer::accept_quote`], without a journal or a confirmation. It needs [`PayerConfig::deadline_s`].
 ///
@@ -35,92 +155,40 @@ pub async fn accept_quote(
     signer: &Signer,
     config: PayerConfig,
 ) -> Result<ExchangeResult, PayError> {
-    quote.check_customer(*client.get_light_client().get_chain_id(), signer.get_address(), config.deadline_s)?;
+    let (legs, chain_id) = (list_customer_legs(quote), *client.get_light_client().get_chain_id());
+    let order = build_order((quote, &legs), chain_id, signer.get_address(), config.deadline_s)?;
     config.deadline_s.ok_or(QuoteError::InvalidQuote("without a journal, the order needs a deadline".into()))?;
     let (pool, light_client) = (client.get_pool().clone(), client.get_light_client().clone());
     let chain = &mut GatewayChain::new(pool, light_client, signer.get_address(), config);
-    let result = async {
-        let history = fetch_history(chain).await?;
-        match fetch_order_receipts(quote, chain).await? {
-            Some(receipts) => report_result(quote, chain, receipts, true).await,
-            None => send_quote(quote, chain, &history, signer, |_| true, &mut |_| {}).await,
-        }
-    }
-    .await;
+    let acceptance = Box::pin(async {
+        let mut source = GatewayReceipts { order: &order, own_receipts: Vec::new() };
+        let mut action = Acceptance { quote, signer, confirm_quote: None::<fn(&QuoteView) -> Result<(), PayError>> };
+        let result = order.execute_action(chain, &mut source, &mut action, &mut drop).await;
+        report_result(quote, chain, result).await
+    });
+    let result = limit_to_unrefused_quote(quote, client.clone_without_store(), acceptance).await;
     client.adopt_light_client(chain.get_light_client())?;
     result
 }
 
-async fn fetch_order_receipts(quote: &Quote, chain: &mut GatewayChain) -> Result<Option<OrderReceipts>, PayError> {
-    let receipts = chain.fetch_key_receipts(&quote.get_terms().customer, &quote.derive_key().id).await?;
-    Ok(receipts.map(|receipts| receipts.iter().map(|it| (it.receipt.id, it.height, it.receipt.code)).collect()))
-}
-
-async fn send_quote(
-    quote: &Quote,
-    chain: &mut GatewayChain,
-    history: &History,
-    signer: &Signer,
-    confirm_quote: impl FnOnce(&QuoteView) -> bool,
-    report_progress: &mut impl FnMut(Progress),
-) -> Result<ExchangeResult, PayError> {
-    quote.check_expiry(chain.get_time_ms() + history.clock_lag_ms)?;
-    let client = chain.end_settlement();
-    let (governance, pool) = (fetch_governance(client, quote.get_terms()).await?, client.get_pool().clone());
-    let requirements = list_requirements(quote, &governance, true);
-    let path = paths::fill_path(paths::ACCOUNT_CONTROLS, quote.get_dealer());
-    let (controls, accounts) =
-        tokio::join!(client.fetch_json::<ControlsView>(&path), requirements.check_accounts(&pool, &governance.assets));
-    quote.check_dealer(&controls?)?;
-    accounts?;
-    if !confirm_quote(&quote.to_view(&governance.assets)) {
-        return Err(QuoteError::NotConfirmed.into());
-    }
-    quote.check_expiry(chain.get_time_ms() + history.clock_lag_ms)?;
-    let id = quote.compute_id();
-    let transaction = quote.build_transaction(signer.sign_id(&id).map_err(PayError::Signer)?);
-    let (receipt_ids, position) = (quote.list_receipt_ids(), usize::from(quote.get_terms().payout.is_some()));
-    let awaited_ids = vec![receipt_ids[position], id.to_receipt_id(position)];
-    let sent = send_transaction(chain, history, transaction, awaited_ids, report_progress).await;
-    let result = async {
-        let receipts = match sent?.map(|it| (it.receipt.id, it.height, it.receipt.code)) {
-            Some(receipt @ (.., ResultCode::SUCCESS)) => vec![receipt],
-            Some((id, _, code @ (ResultCode::INVALID_DEADLINE | ResultCode::QUOTA_EXCEEDED))) => {
-                return Err(PayError::RefusedByLedger(id, code));
-            }
-            _ => fetch_order_receipts(quote, chain).await?.ok_or(PayError::KeyUsed)?,
+impl Sender {
+    /// Implements [`Payer::accept_quote`].
+    pub(crate) async fn accept_quote(
+        &self,
+        chain: &mut impl Chain,
+        quote: &Quote,
+        confirm_quote: impl FnOnce(&QuoteView) -> bool,
+        report_progress: &mut impl FnMut(Progress),
+    ) -> Result<ExchangeResult, PayError> {
+        let legs = list_customer_legs(quote);
+        let order = build_order((quote, &legs), self.journal.chain_id, self.journal.sender, self.config.deadline_s)?;
+        let confirm_quote = |view: &QuoteView| {
+            self.check_refusal()?;
+            if confirm_quote(view) { Ok(()) } else { Err(QuoteError::NotConfirmed.into()) }
         };
-        report_result(quote, chain, receipts, false).await
-    };
-    result.await.map_err(|error| match error {
-        PayError::NeverExecuted(_) => QuoteError::QuoteExpired(quote.get_terms().expiry_ms).into(),
-        PayError::Client(_) => PayError::Unresolved(error.into(), id),
-        error => error,
-    })
-}
-
-/// Returns the result of this quote, given that the order's key has `receipts`.
-async fn report_result(
-    quote: &Quote,
-    chain: &mut GatewayChain,
-    receipts: OrderReceipts,
-    is_from_earlier_run: bool,
-) -> Result<ExchangeResult, PayError> {
-    let ((receipt_id, height, code), body) = (receipts[0], quote.build_body());
-    let deadline_s = u64::from(KeyedReceiptId::from_id(&receipt_id).deadline_s);
-    if code == ResultCode::CANCELLED && deadline_s >= quote.get_terms().expiry_ms / 1000 {
-        return Err(PayError::Cancelled(receipt_id));
-    }
-    let search =
-        chain.end_settlement().find_leg_receipt(&body, quote.get_witness_position(), SearchScope::in_block(height));
-    let witness = search.await?.into_result()?;
-    let Some(witness) = witness.as_ref().map(|it| &it.get_receipts()[0]).filter(|it| !it.code.is_refusal()) else {
-        return Err(QuoteError::OtherQuote(receipt_id, code).into());
-    };
-    let is_cause = |code| !matches!(code, ResultCode::SUCCESS | ResultCode::SPONSORED | ResultCode::ABORTED);
-    match receipts.into_iter().chain([(witness.id, height, witness.code)]).find(|(.., code)| is_cause(*code)) {
-        Some((id, _, code)) => Err(PayError::Failed(id, code)),
-        None => Ok(ExchangeResult { id: quote.list_receipt_ids()[0], height, is_from_earlier_run }),
+        let mut action = Acceptance { quote, signer: &self.signer, confirm_quote: Some(confirm_quote) };
+        let result = self.execute_order(chain, &order, &mut action, report_progress).await;
+        report_result(quote, chain, result).await
     }
 }
 
@@ -137,15 +205,11 @@ impl Payer {
         confirm_quote: impl FnOnce(&QuoteView) -> bool,
         mut report_progress: impl FnMut(Progress),
     ) -> Result<ExchangeResult, PayError> {
-        let config = self.sender.config;
-        quote.check_customer(self.sender.journal.chain_id, self.sender.journal.sender, config.deadline_s)?;
-        let history = self.read_history().await?;
-        let receipts = self.list_key_receipts(quote.derive_key().id, config.deadline_s.is_some()).await?;
-        if !receipts.is_empty() {
-            let receipts = receipts.iter().map(|it| (it.id, it.height, it.code)).collect();
-            return report_result(quote, &mut self.chain, receipts, true).await;
-        }
-        history.check_gap(&self.sender, &quote.get_terms().order, 0).and_then(|()| self.check_refusal())?;
-        send_quote(quote, &mut self.chain, &history, &self.sender.signer, confirm_quote, &mut report_progress).await
+        let client = self.chain.end_settlement().clone_without_store();
+        let acceptance =
+            Box::pin(self.sender.accept_quote(&mut self.chain, quote, confirm_quote, &mut report_progress));
+        let result = limit_to_unrefused_quote(quote, client, acceptance).await;
+        self.chain.end_settlement();
+        result
     }
 }

@@ -7,6 +7,7 @@ mod receipts;
 mod records;
 mod runs;
 pub(crate) mod schema;
+mod sent_actions;
 
 use std::path::{Path, PathBuf};
 

@@ -2,6 +2,8 @@
 
 use tilbury_types::{Height, KeyedReceiptId, Leg, ResultCode, TransactionBody, TransactionId};
 
+use super::convert_detail;
+use crate::chain::FinalReceipt;
 use crate::outcome::Fate;
 
 /// One of the sender's proven receipts.
@@ -15,6 +17,13 @@ pub(crate) struct StoredReceipt {
     pub(crate) code: ResultCode,
     /// The action, unless the receipt omits it and another journal has sent it.
     pub(crate) leg: Option<Leg>,
+}
+
+impl From<&FinalReceipt> for StoredReceipt {
+    fn from(&FinalReceipt { ref receipt, height, timestamp_ms }: &FinalReceipt) -> Self {
+        let (sequence, leg) = (receipt.outgoing_sequence, convert_detail(&receipt.detail));
+        Self { sequence, id: receipt.id, height, timestamp_ms, code: receipt.code, leg }
+    }
 }
 
 impl StoredReceipt {

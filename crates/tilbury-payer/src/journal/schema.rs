@@ -8,10 +8,11 @@
 //! - `receipt_prefixes` attributes the keys that this journal has sent, so that an error can name a receipt's batch.
 //! - `due_rows` has the rows that a run has left unsent, because they can be removed and restored.
 //! - `file_refunds` has the receipt IDs of the refund rows that a file has sent, because their keys do not name it.
+//! - `sent_actions` has the transactions of holds and quotes that have no result yet.
 //! - `accepted_gaps` has the batches that the user has confirmed as unpaid by the missing receipts up to `last_sequence`,
 //!   all of which precede `timestamp_ms`.
 //!
-//! Release 0.4.0 neither creates nor reads the last two, so opening a journal adds them without a change of its format.
+//! Release 0.4.0 neither creates nor reads the last three, so opening a journal adds them without a change of its format.
 
 use rusqlite::Connection;
 use tilbury_client::StorageError;
@@ -52,6 +53,9 @@ pub(crate) fn create_tables(database: &Connection) -> Result<(), StorageError> {
          ) STRICT, WITHOUT ROWID;
          CREATE TABLE IF NOT EXISTS file_refunds (
              name TEXT NOT NULL, original_id BLOB NOT NULL, receipt_id BLOB NOT NULL, PRIMARY KEY (name, receipt_id)
+         ) STRICT, WITHOUT ROWID;
+         CREATE TABLE IF NOT EXISTS sent_actions (
+             name TEXT NOT NULL, id BLOB NOT NULL, valid_until_ms INTEGER NOT NULL, PRIMARY KEY (name, id)
          ) STRICT, WITHOUT ROWID;
          CREATE TABLE IF NOT EXISTS accepted_gaps (
              name TEXT PRIMARY KEY, last_sequence INTEGER NOT NULL, timestamp_ms INTEGER NOT NULL

@@ -4,9 +4,10 @@ use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
 
 use rand::RngExt;
-use tilbury_client::ClientError;
+use tilbury_client::{ClientError, HoldState, HoldStatus};
 use tilbury_types::{
-    Address, BatchEntry, GovernanceState, KeyId, KeyedReceiptId, ResultCode, Transaction, TransactionId,
+    Address, BatchEntry, GovernanceState, Height, HoldId, HoldTerms, KeyId, KeyedReceiptId, ResultCode, Transaction,
+    TransactionBody, TransactionId,
 };
 
 use super::network::Network;
@@ -39,7 +40,7 @@ impl Gateway {
 impl Chain for Gateway {
     fn get_time_ms(&self) -> u64 {
         let network = self.network.borrow();
-        network.time_ms - network.clock_lag_ms
+        network.time_ms + network.finality_delay_ms - network.clock_lag_ms
     }
 
     async fn fetch_audit(&mut self, is_settled: bool) -> Result<Audit, ClientError> {
@@ -88,6 +89,41 @@ impl Chain for Gateway {
         receipt.ok_or(ClientError::Unavailable(Vec::new()))
     }
 
+    async fn find_leg_receipt(
+        &mut self,
+        body: &TransactionBody,
+        position: usize,
+        height: Height,
+    ) -> Result<Option<FinalReceipt>, ClientError> {
+        let mut network = self.await_network().await;
+        if network.receipts[..network.pruned_count].iter().any(|it| it.height >= height) || network.draw_fault(0.1) {
+            return Err(ClientError::Unavailable(Vec::new()));
+        }
+        Ok(network.find_receipt(&body.compute_id(&network.chain_id).to_receipt_id(position)))
+    }
+
+    async fn fetch_hold(&mut self, id: HoldId) -> Result<Option<HoldState>, ClientError> {
+        let network = self.await_network().await;
+        let Some(terms) = network.receipts.iter().find(|it| it.receipt.id == id.to_terms_id()) else { return Ok(None) };
+        let (transfer, hold_terms) = HoldTerms::from_receipt(&terms.receipt).unwrap();
+        let placement = Some((transfer.amount, hold_terms));
+        if let Some(end) = network.receipts.iter().find(|it| it.receipt.id == id.to_end_id()) {
+            let state = network
+                .find_receipt(&end.receipt.id)
+                .and_then(|it| HoldState::from_end_receipt(&it.receipt, it.height));
+            return Ok(state.map(|state| HoldState { placement, ..state }));
+        }
+        let status = HoldStatus::Open { expiry_s: hold_terms.expiry_s, hash_lock: hold_terms.hash_lock };
+        Ok(Some(HoldState {
+            id,
+            holder: terms.receipt.sender,
+            transfer: transfer.clone(),
+            status,
+            height: terms.height,
+            placement,
+        }))
+    }
+
     async fn fetch_key_receipts(
         &mut self,
         owner: &Address,
@@ -123,7 +159,8 @@ impl Chain for Gateway {
             );
             let is_key_used = !state.is_executed(&entry) && state.find_refusal(&entry) == Some(ResultCode::KEY_USED);
             update.is_key_used = is_key_used != network.draw_fault(0.02);
-            if self.update_count == 1 && !update.is_key_used {
+            update.is_rate_limited = network.time_ms < network.rate_limit_end_ms;
+            if self.update_count == 1 && !update.is_key_used && !update.is_rate_limited {
                 network.in_flight.push(transaction.clone());
             }
         }

@@ -6,8 +6,10 @@
 mod cases;
 mod forks;
 mod gateway;
+mod known_issues;
 mod network;
 mod options;
+mod orders;
 mod reruns;
 mod scenarios;
 mod timing;
@@ -19,7 +21,7 @@ use world::World;
 
 use crate::guard::Guard;
 
-const DEFAULT_SEED_COUNT: u64 = 150;
+const DEFAULT_SEED_COUNT: u64 = 300;
 /// Number of seeds among which one must fail without a guard. The search ends at the first.
 const MAX_GUARD_SEED_COUNT: u64 = 1000;
 
@@ -35,12 +37,21 @@ fn search_scenario<const FIRST_SEED: u64>(index: u64) -> Option<String> {
     find_violation(FIRST_SEED + index * scenarios::SCENARIO_PERIOD)
 }
 
-#[test]
-fn nothing_is_paid_twice_or_skipped_silently() {
+fn assert_no_violation(find_violation: fn(u64) -> Option<String>) {
     let seed_count = std::env::var("PAYER_SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
     if let Some(violation) = (0..seed_count).into_par_iter().find_map_first(find_violation) {
         panic!("{violation}");
     }
+}
+
+#[test]
+fn nothing_is_paid_twice_or_skipped_silently() {
+    assert_no_violation(find_violation);
+}
+
+#[test]
+fn every_reported_outcome_of_an_order_agrees_with_the_ledger() {
+    assert_no_violation(orders::find_violation);
 }
 
 #[test]

@@ -7,9 +7,9 @@ use rand::{RngExt, SeedableRng};
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key, derive_authority_key};
 use tilbury_ledger::{InitialState, Ledger};
 use tilbury_types::{
-    Action, Address, Attestation, Batch, BatchEntry, BlockTemplate, BlsSignature, ChainId, Ed25519SecretKey, Genesis,
-    GovernanceAction, GovernanceRequest, PROTOCOL_VERSION_2, QuorumSignature, STAKING_ASSET, SeatIndex, SignerBitmap,
-    Term, Transaction, TransactionId, Vote,
+    Action, Address, Attestation, Batch, BatchEntry, BlockTemplate, BlsSignature, ChainId, Compound, Ed25519SecretKey,
+    Genesis, GovernanceAction, GovernanceRequest, Leg, PROTOCOL_VERSION_2, QuorumSignature, STAKING_ASSET, SeatIndex,
+    SignerBitmap, Term, Transaction, TransactionId, Vote,
 };
 
 use crate::chain::{Audit, FinalReceipt};
@@ -42,6 +42,12 @@ pub(crate) struct Network {
     pub(super) clock_lag_ms: u64,
     /// The time that passes between the choice of a transaction's expiry and its submission.
     pub(super) signing_delay_ms: u64,
+    /// The time by which every local clock is ahead of `time_ms`, because later blocks are not final.
+    pub(super) finality_delay_ms: u64,
+    /// The time before which the gateways refuse submissions as `rate_limited`.
+    pub(super) rate_limit_end_ms: u64,
+    /// The transactions of the next block.
+    pub(super) unfinalized_transactions: Vec<Transaction>,
     pub(crate) in_flight: Vec<Transaction>,
     /// The account before each block.
     pub(crate) audits: Vec<Audit>,
@@ -67,6 +73,9 @@ impl Network {
             key: derive_account_key(0),
             time_ms: genesis.parameters.genesis_time_ms,
             clock_lag_ms: 0,
+            finality_delay_ms: 0,
+            rate_limit_end_ms: 0,
+            unfinalized_transactions: Vec::new(),
             signing_delay_ms: 0,
             in_flight,
             audits,
@@ -89,7 +98,7 @@ impl Network {
         let (address, parent) = (self.key.get_address(), self.ledger.get_finalized_header().compute_id());
         let record = self.ledger.get_account(&address).unwrap_or_default();
         let to_batch = |it| Arc::new(Batch::new(vec![BatchEntry::new(&self.chain_id, it).unwrap()]).unwrap());
-        let batches: Vec<_> = transactions.into_iter().map(to_batch).collect();
+        let batches: Vec<_> = self.unfinalized_transactions.drain(..).chain(transactions).map(to_batch).collect();
         // The ledger leaves the signatures of attestations to consensus.
         let vote = Vote { term: Term(0), source: self.ledger.get_finalized_header().source, target: parent };
         let signature = QuorumSignature {
@@ -136,6 +145,11 @@ impl Network {
         let build_action = if is_frozen { GovernanceAction::Freeze } else { GovernanceAction::Unfreeze };
         let request = GovernanceRequest { fee_asset: STAKING_ASSET, action: build_action(PAYMENT_ASSET, holder) };
         self.execute_action(&derive_authority_key(), Action::Governance(request.into()));
+    }
+
+    pub(super) fn set_key_quota(&mut self, quota: u32) {
+        let leg = Leg::SetKeyQuota { fee_asset: STAKING_ASSET, asset: PAYMENT_ASSET, quota: Some(quota) };
+        self.execute_action(&derive_authority_key(), Compound::new(None, vec![leg]).into());
     }
 
     /// Delivers any transaction that is in flight. A fault loses it, or keeps a copy in flight.

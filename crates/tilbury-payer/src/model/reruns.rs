@@ -18,16 +18,20 @@ impl World {
         self.network.borrow_mut().append_block(delay_ms, Vec::new());
     }
 
-    /// Kills the running process once it has submitted a transaction, and returns that undelivered.
-    pub(super) fn intercept_transaction(&mut self) -> Transaction {
+    pub(super) fn await_submission(&mut self) {
         while self.network.borrow().in_flight.is_empty() {
             self.run_step();
         }
+    }
+
+    /// Kills the running process once it has submitted a transaction, and returns that undelivered.
+    pub(super) fn intercept_transaction(&mut self) -> Transaction {
+        self.await_submission();
         self.kill_processes();
         self.network.borrow_mut().in_flight.remove(0)
     }
 
-    fn interrupt_run(&mut self, name: BatchName, rows: Vec<Row>) -> Transaction {
+    pub(super) fn interrupt_run(&mut self, name: BatchName, rows: Vec<Row>) -> Transaction {
         self.start_payer(name, rows, None);
         self.intercept_transaction()
     }
@@ -108,9 +112,7 @@ fn corrected_deposit_mints_if_the_first_one_fails_during_its_run() {
     world.network.borrow_mut().set_frozen(get_address(2), true);
     let transaction = world.interrupt_run(name.clone(), build_rows(2));
     let slot = world.start_payer(name, build_rows(3), None);
-    while world.network.borrow().in_flight.is_empty() {
-        world.run_step();
-    }
+    world.await_submission();
     world.network.borrow_mut().append_block(0, vec![transaction]);
     assert_eq!(describe_outcome(world.await_process(&slot)), "paid paid");
 }
@@ -258,10 +260,60 @@ fn failure_of_the_journal_after_a_submission_is_no_refusal() {
     let mut world = World::new(0);
     world.use_first_key();
     let slot = world.start_payer(parse_name("order"), build_rows(&INVOICES[..1]), None);
-    while world.network.borrow().in_flight.is_empty() {
-        world.run_step();
-    }
+    world.await_submission();
     world.load_machine().journal.database.pragma_update(None, "query_only", true).unwrap();
     let error = world.await_process(&slot).unwrap_err();
     assert_eq!((error.get_code(), error.is_unresolved()), ("storage_failed", true));
+}
+
+#[test]
+fn interrupted_freeze_is_sent_again_after_a_later_action() {
+    let (mut world, _) = World::create_issuer();
+    let [freeze, unfreeze] = [GovernanceAction::Freeze, GovernanceAction::Unfreeze].map(|build_action| {
+        vec![Row::from(build_issuer_leg(PAYMENT_ASSET, build_action(PAYMENT_ASSET, get_address(2))))]
+    });
+    let transaction = world.interrupt_run(BatchName::Unnamed, freeze.clone());
+    world.network.borrow_mut().append_block(0, vec![transaction]);
+    for (machine_index, rows) in [(1, unfreeze), (0, freeze)] {
+        world.machine_index = machine_index;
+        world.assert_rows(BatchName::Unnamed, rows, "paid");
+    }
+    world.assert_payment("", &INVOICES[..1], "failed");
+}
+
+#[test]
+fn run_whose_key_has_pruned_receipts_ends_at_its_timeout() {
+    let mut world = World::new(0);
+    world.set_deadline(10 * DAY_MS);
+    world.assert_payment("order", &INVOICES[..1], "paid");
+    world.advance_time(2 * DAY_MS);
+    world.network.borrow_mut().prune_receipts(DAY_MS);
+    (world.machine_index, world.config.timeout) = (1, std::time::Duration::from_secs(5));
+    let expiry_ms = world.network.borrow().time_ms + world.config.validity.as_millis() as u64;
+    world.assert_payment("order", &INVOICES[..1], "unknown");
+    assert!(world.network.borrow().time_ms < expiry_ms);
+}
+
+#[test]
+fn file_continues_after_a_part_has_expired_behind_its_own_quota() {
+    let mut world = World::new(0);
+    world.use_first_key();
+    let slot = world.start_payer(parse_name("payroll"), build_rows(&INVOICES), None);
+    world.await_submission();
+    let time_ms = world.network.borrow().time_ms;
+    world.network.borrow_mut().rate_limit_end_ms = time_ms + 200_000;
+    assert_eq!(describe_outcome(world.await_process(&slot)), PAID);
+}
+
+#[test]
+fn file_with_a_deadline_can_be_built_again_after_a_refusal_on_another_machine() {
+    let mut world = World::new(0);
+    world.set_deadline(3_600_000);
+    for (quota, expected) in [(0, "refused_by_ledger"), (1000, "paid")] {
+        world.network.borrow_mut().set_key_quota(quota);
+        world.machine_index = 0;
+        let file = world.build_file(parse_name("order"), build_rows(&INVOICES[..1])).unwrap();
+        world.machine_index = 1;
+        assert_eq!(describe_outcome(world.submit_file(&file)), expected);
+    }
 }

@@ -18,12 +18,27 @@ pub enum OrderError {
     /// The signer or the gateways did not take the order's transaction.
     #[error("the outcome is unknown: {0}")]
     NotSent(String),
+    /// The access token does not permit the order.
+    #[error("{0}")]
+    Forbidden(String),
+    /// The account's receipts from this sequence number on can include a refund of the payment.
+    #[error(
+        "cannot tell what is already refunded: no gateway has the account's receipt {0}, which can follow the payment. Add a \
+         gateway that retains it, or use `tilbury transfer --refund` with a journal"
+    )]
+    PrunedRefunds(u64),
     /// The refund does not fit its payment.
     #[error("the payment cannot be refunded: {0}")]
     InvalidRefund(RefundProblem),
     /// An error that batches have too.
     #[error(transparent)]
     Payer(#[from] PayError),
+}
+
+impl From<tilbury_client::ClientError> for OrderError {
+    fn from(error: tilbury_client::ClientError) -> Self {
+        Self::Payer(error.into())
+    }
 }
 
 impl OrderError {
@@ -33,6 +48,8 @@ impl OrderError {
             Self::Conflict(_) => "conflict",
             Self::DeadlinePassed => "deadline_passed",
             Self::NotSent(_) => "unknown",
+            Self::Forbidden(_) => "forbidden",
+            Self::PrunedRefunds(_) => "history_gap",
             Self::InvalidRefund(_) => "invalid_refund",
             Self::Payer(error) => error.get_code(),
         }

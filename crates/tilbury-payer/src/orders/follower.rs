@@ -70,7 +70,7 @@ impl OrderClient {
     /// As [`QueryClient::catch_up`].
     pub async fn refresh_governance(&self, is_settled: bool) -> Result<(), ClientError> {
         let query = |mut client: QueryClient| async move { (client.fetch_governance(is_settled).await, client) };
-        let state = Arc::new(Box::pin(self.run_query(query)).await?.0.get_state().clone());
+        let state = Arc::new(self.run_order_query(query).await?.0.get_state().clone());
         // A gateway that is a block behind must not remove an asset.
         self.0.view.send_modify(|view| {
             if state.assets.len() >= view.governance.assets.len() {

@@ -6,6 +6,7 @@
 
 mod error;
 mod follower;
+mod lookup;
 mod names;
 mod packer;
 mod refunds;
@@ -18,20 +19,21 @@ pub use error::OrderError;
 use tilbury_client::{ClientError, GatewayPool, QueryClient, Search, get_unix_time_ms};
 use tilbury_light::LightClient;
 use tilbury_types::{
-    Address, ChainId, Compound, GovernanceState, IdempotencyKey, KeyId, KeyedReceiptId, Leg, PROTOCOL_VERSION_4,
-    ReceiptPrefix, ResultCode, TransactionBody,
+    Address, ChainId, Compound, GovernanceState, Height, IdempotencyKey, KeyId, KeyedReceiptId, Leg,
+    PROTOCOL_VERSION_4, ReceiptPrefix, ResultCode, TransactionBody,
 };
 use tokio::sync::{Semaphore, mpsc, watch};
 use tracker::{Outcome, Tracker};
 
 use crate::funds::Fees;
-use crate::journal::convert_detail;
+use crate::journal::StoredReceipt;
+use crate::order_outcome::{OrderContent, OrderOutcome, decide_order};
 use crate::run::check_row_keys;
 use crate::settlement::{iterate_receipts, to_audit};
 use crate::validity::is_within_key_lifetime;
 use crate::{FinalReceipt, PayError, PayerConfig, Row, Signer};
 
-/// Number of proofs that a client requests at the same time.
+/// Number of proofs that a client requests at the same time: for its orders, and again for its callers.
 const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
 
 /// One action that executes at most once.
@@ -62,7 +64,9 @@ struct Shared {
     tracker: Tracker,
     /// Its length is at most the number of running calls.
     queue: mpsc::UnboundedSender<packer::Entry>,
+    order_permits: Semaphore,
     query_permits: Semaphore,
+    horizon: tokio::sync::Mutex<Option<lookup::Horizon>>,
 }
 
 /// Executes the orders of one account. Clones share everything.
@@ -95,10 +99,22 @@ impl OrderClient {
             governance,
             audit_time_ms: audit.timestamp_ms,
         });
-        let ((queue, entries), query_permits) = (mpsc::unbounded_channel(), Semaphore::new(MAX_CONCURRENT_QUERY_COUNT));
-        let tracker = Tracker::new();
-        let client =
-            Self(Shared { pool, signer, account, chain_id, config, view, tracker, queue, query_permits }.into());
+        let ((queue, entries), tracker, horizon) = (mpsc::unbounded_channel(), Tracker::new(), None.into());
+        let [order_permits, query_permits] = [MAX_CONCURRENT_QUERY_COUNT; 2].map(Semaphore::new);
+        let shared = Shared {
+            pool,
+            signer,
+            account,
+            chain_id,
+            config,
+            view,
+            tracker,
+            queue,
+            order_permits,
+            query_permits,
+            horizon,
+        };
+        let client = Self(shared.into());
         Ok((client.clone(), async move {
             tokio::select! {
                 error = client.follow_receipts(audit.record.outgoing_sequence + 1) => error,
@@ -137,7 +153,26 @@ impl OrderClient {
     where
         F: Future<Output = (Result<T, ClientError>, QueryClient)>,
     {
-        let _permit = self.0.query_permits.acquire().await;
+        self.run_limited_query(Some(&self.0.query_permits), query).await
+    }
+
+    /// As [`Self::run_query`], for a step of an order, which no caller's query may delay.
+    async fn run_order_query<T, F>(&self, query: impl FnOnce(QueryClient) -> F) -> Result<T, ClientError>
+    where
+        F: Future<Output = (Result<T, ClientError>, QueryClient)>,
+    {
+        Box::pin(self.run_limited_query(Some(&self.0.order_permits), query)).await
+    }
+
+    async fn run_limited_query<T, F>(
+        &self,
+        permits: Option<&Semaphore>,
+        query: impl FnOnce(QueryClient) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = (Result<T, ClientError>, QueryClient)>,
+    {
+        let _permit = futures_util::future::OptionFuture::from(permits.map(Semaphore::acquire)).await;
         let (result, client) =
             query(QueryClient::new(self.0.pool.clone(), self.get_light_client(), self.0.config.query)).await;
         self.merge_light_client(client.get_light_client()).and(result)
@@ -149,13 +184,22 @@ impl OrderClient {
     /// # Errors
     /// Returns [`OrderError`]. None of them proves that the order is unpaid.
     pub async fn execute_order(&self, order: &Order) -> Result<Arc<FinalReceipt>, OrderError> {
-        let receipt = match self.check_order(order) {
-            Ok(()) => self.send_order(order).await?,
+        let receipts = self.use_key(order).await?;
+        self.check_content(Some(order), &receipts)
+    }
+
+    /// Sends `order` unless its key has executed, and returns every leg of that execution.
+    async fn use_key(&self, order: &Order) -> Result<Vec<Arc<FinalReceipt>>, OrderError> {
+        let error = match self.check_present_order(order).await {
+            Ok(()) => match self.send_order(order, true).await? {
+                receipt if KeyedReceiptId::from_id(&receipt.receipt.id).leg_count == 1 => return Ok(vec![receipt]),
+                receipt => PayError::IncompleteBatch(receipt.receipt.id),
+            },
             // An earlier attempt can have executed under another fee.
-            Err(error @ PayError::HighFee { .. }) => self.find_receipt(&order.key.id).await?.ok_or(error)?,
+            Err(error @ PayError::HighFee { .. }) => error,
             Err(error) => return Err(error.into()),
         };
-        self.check_content(order, receipt)
+        Ok(Some(self.find_legs(&order.key.id).await?).filter(|legs| !legs.is_empty()).ok_or(error)?)
     }
 
     /// Returns the first receipt of the latest known execution of `key_id`. Its absence is only the gateways' claim.
@@ -163,21 +207,50 @@ impl OrderClient {
     /// # Errors
     /// Returns [`OrderError::Payer`] if no gateway answers.
     pub async fn find_receipt(&self, key_id: &KeyId) -> Result<Option<Arc<FinalReceipt>>, OrderError> {
-        if let Some(receipt) = self.0.tracker.find_receipt(&self.compute_prefix(key_id)) {
-            return Ok(Some(receipt));
+        Ok(self.find_legs(key_id).await?.into_iter().next())
+    }
+
+    /// As [`Self::find_receipt`], for every leg.
+    async fn find_legs(&self, key_id: &KeyId) -> Result<Vec<Arc<FinalReceipt>>, ClientError> {
+        Ok(self.search_key(key_id).await?.into_result()?.unwrap_or_default())
+    }
+
+    async fn search_key(&self, key_id: &KeyId) -> Result<Search<Vec<Arc<FinalReceipt>>>, ClientError> {
+        let cached_receipt = self.0.tracker.find_receipt(&self.compute_prefix(key_id));
+        if let Some(receipt) = cached_receipt.filter(|it| KeyedReceiptId::from_id(&it.receipt.id).leg_count == 1) {
+            return Ok(Search::Found(vec![receipt]));
         }
         let account = &self.0.account;
         let query = |mut client: QueryClient| async move {
-            (
-                client
-                    .fetch_key_receipts(account, key_id, client.get_retained_scope())
-                    .await
-                    .and_then(Search::into_result),
-                client,
-            )
+            (client.fetch_key_receipts(account, key_id, client.get_retained_scope()).await, client)
         };
-        let receipts = Box::pin(self.run_query(query)).await.map_err(PayError::from)?;
-        Ok(receipts.and_then(|receipts| iterate_receipts(&receipts.get_pages()[0]).next().map(Arc::new)))
+        Ok(match self.run_order_query(query).await? {
+            Search::Found(receipts) => {
+                Search::Found(receipts.get_pages().iter().flat_map(iterate_receipts).map(Arc::new).collect())
+            }
+            Search::Absent(heights) => Search::Absent(heights),
+            Search::Unknown(failures) => Search::Unknown(failures),
+        })
+    }
+
+    /// Returns whether `receipt` is too recent for anything after it to have been final at the local time `time_ms`.
+    fn is_recent(&self, receipt: &FinalReceipt, (time_ms, finalized_height): (u64, Height)) -> bool {
+        let slot_duration_ms = self.0.view.borrow().light_client.get_parameters().slot_duration_ms;
+        receipt.height > finalized_height && receipt.timestamp_ms + slot_duration_ms >= time_ms
+    }
+
+    /// Returns the local time and the finalized height, for [`Self::is_recent`].
+    fn get_position(&self) -> (u64, Height) {
+        (get_unix_time_ms(), self.0.view.borrow().light_client.get_finalized_height())
+    }
+
+    /// As [`Self::check_order`], but a refusal follows from the present fees.
+    async fn check_present_order(&self, order: &Order) -> Result<(), PayError> {
+        match self.check_order(order) {
+            Err(error) if error.depends_on_state() => self.refresh_governance(true).await?,
+            result => return result,
+        }
+        self.check_order(order)
     }
 
     fn compute_prefix(&self, key_id: &KeyId) -> ReceiptPrefix {
@@ -203,17 +276,17 @@ impl OrderClient {
         }
     }
 
-    /// Sends `order` until its key has a receipt.
-    async fn send_order(&self, order: &Order) -> Result<Arc<FinalReceipt>, OrderError> {
-        let (prefix, mut needs_lookup) = (self.compute_prefix(&order.key.id), true);
+    /// Sends `order` until its key has a receipt. Without `has_key`, the ledger must prevent a repetition in another way.
+    async fn send_order(&self, order: &Order, has_key: bool) -> Result<Arc<FinalReceipt>, OrderError> {
+        let (prefix, mut needs_lookup) = (self.compute_prefix(&order.key.id), has_key);
         let deadline_s = u64::from(order.key.deadline_s);
         while get_unix_time_ms() / 1000 <= deadline_s {
             let enqueue_order =
-                || drop(self.0.queue.send(packer::Entry { order: order.clone(), prefix, needs_lookup }));
+                || drop(self.0.queue.send(packer::Entry { order: order.clone(), prefix, needs_lookup, has_key }));
             match self.0.tracker.await_outcome(prefix, order, enqueue_order).await {
                 Outcome::Executed(receipt) => return Ok(receipt),
                 Outcome::Unfinished => {}
-                Outcome::ClaimedUsed => match self.find_receipt(&order.key.id).await? {
+                Outcome::NeedsSearch => match self.find_receipt(&order.key.id).await? {
                     Some(receipt) => return Ok(receipt),
                     None if needs_lookup => needs_lookup = false,
                     None => return Err(PayError::KeyUsed.into()),
@@ -223,6 +296,7 @@ impl OrderClient {
                 }
                 Outcome::Refused(_, ResultCode::INVALID_DEADLINE) if get_unix_time_ms() / 1000 > deadline_s => {}
                 Outcome::Refused(id, code) => return Err(PayError::RefusedByLedger(id, code).into()),
+                Outcome::Forbidden(cause) => return Err(OrderError::Forbidden(cause)),
                 Outcome::NotSent(cause) => return Err(OrderError::NotSent(cause)),
             }
         }
@@ -231,21 +305,27 @@ impl OrderClient {
         self.find_receipt(&order.key.id).await?.ok_or(OrderError::DeadlinePassed)
     }
 
-    /// Returns `receipt` if it answers `order`. Every receipt of an action answers a cancellation.
-    fn check_content(&self, order: &Order, receipt: Arc<FinalReceipt>) -> Result<Arc<FinalReceipt>, OrderError> {
-        let KeyedReceiptId { deadline_s, leg_count, .. } = KeyedReceiptId::from_id(&receipt.receipt.id);
-        let is_match = if receipt.receipt.code == ResultCode::CANCELLED {
-            // After an earlier deadline, the ledger would execute another client's attempt.
-            deadline_s >= order.key.deadline_s
-        } else if matches!(order.leg, Leg::Cancel { .. }) {
-            leg_count == 1 && deadline_s >= order.key.deadline_s
-        } else {
-            let expected_leg = convert_detail(&order.leg.to_receipt_detail(&self.0.account, 0));
-            let code = receipt.receipt.code;
-            (deadline_s, leg_count) == (order.key.deadline_s, 1)
-                && (!code.is_effective() || (code == ResultCode::HELD) == matches!(order.leg, Leg::Hold(_)))
-                && convert_detail(&receipt.receipt.detail) == expected_leg
+    /// Returns the one of `receipts`, which are not empty, that answers `order`. Any single order answers a cancellation, and
+    /// a look-up, which has no `order`.
+    fn check_content(
+        &self,
+        order: Option<&Order>,
+        receipts: &[Arc<FinalReceipt>],
+    ) -> Result<Arc<FinalReceipt>, OrderError> {
+        let action = order.filter(|order| !matches!(order.leg, Leg::Cancel { .. }));
+        let content = OrderContent {
+            account: &self.0.account,
+            legs: action.map(|order| std::slice::from_ref(&order.leg)),
+            deadline_s: action.map(|order| order.key.deadline_s),
+            expiry_s: order.map_or(0, |order| order.key.deadline_s),
         };
-        if is_match { Ok(receipt) } else { Err(OrderError::Conflict(receipt)) }
+        let stored_receipts = Vec::from_iter(receipts.iter().map(|receipt| StoredReceipt::from(&**receipt)));
+        let (outcome, StoredReceipt { id, .. }) =
+            decide_order(content, &stored_receipts).expect("receipts is not empty");
+        let receipt = receipts.iter().find(|it| it.receipt.id == *id).expect("it is one of receipts").clone();
+        match outcome {
+            OrderOutcome::Executed | OrderOutcome::Failed | OrderOutcome::Cancelled => Ok(receipt),
+            OrderOutcome::OtherDeadline | OrderOutcome::OtherContent => Err(OrderError::Conflict(receipt)),
+        }
     }
 }

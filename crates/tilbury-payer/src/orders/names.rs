@@ -4,19 +4,24 @@
 
 use std::sync::Arc;
 
-use tilbury_types::{IdempotencyKey, KeyId, Leg, ResultCode};
+use tilbury_client::QueryClient;
+use tilbury_types::{IdempotencyKey, KeyId, KeyedReceiptId, Leg, ResultCode};
 
 use super::{Order, OrderClient, OrderError};
 use crate::FinalReceipt;
+use crate::order_outcome::is_retryable;
 
-/// Returns whether a command can continue a name after `receipt`.
-fn is_retryable(FinalReceipt { receipt, .. }: &FinalReceipt) -> bool {
-    !(receipt.code.is_effective() || receipt.code == ResultCode::CANCELLED)
+fn has_only_failures(receipts: &[Arc<FinalReceipt>]) -> bool {
+    !receipts.is_empty() && is_retryable(receipts.iter().map(|it| it.receipt.code))
+}
+
+pub(super) fn build_order(name: &str, key_index: u32, deadline_s: u32, leg: Leg) -> Order {
+    Order { key: IdempotencyKey { id: KeyId::derive(name.as_bytes(), key_index), deadline_s }, leg }
 }
 
 impl OrderClient {
-    /// As [`Self::execute_order`] with the first key of `name`. After a failure, it returns the result of a command's retry
-    /// if there is one, and a cancellation uses the key that the next retry needs.
+    /// As [`Self::execute_order`] with the first key of `name`. Release 0.4.0 retries a failure, so this returns the result of
+    /// such a retry if there is one, and a cancellation uses the key that the next one needs.
     ///
     /// # Errors
     /// As [`Self::execute_order`].
@@ -26,36 +31,67 @@ impl OrderClient {
         deadline_s: u32,
         leg: Leg,
     ) -> Result<Arc<FinalReceipt>, OrderError> {
-        let mut order = Order { key: IdempotencyKey { id: KeyId::derive(name.as_bytes(), 0), deadline_s }, leg };
-        let mut receipt = self.execute_order(&order).await?;
-        let mut part_index = 0;
-        while is_retryable(&receipt) {
-            part_index += 1;
-            order.key.id = KeyId::derive(name.as_bytes(), part_index);
-            let result = match order.leg {
-                Leg::Cancel { .. } => Box::pin(self.execute_order(&order)).await.map(Some),
-                _ => self.find_receipt(&order.key.id).await?.map(|next| self.check_content(&order, next)).transpose(),
-            };
-            match result {
-                Ok(Some(next_receipt)) => receipt = next_receipt,
-                Ok(None) | Err(OrderError::DeadlinePassed) => break,
-                Err(error) => return Err(error),
-            }
+        let (order, start) = (build_order(name, 0, deadline_s, leg), self.get_position());
+        let mut receipts = self.use_key(&order).await?;
+        let first = receipts[0].clone();
+        // A cancellation after the deadline has used the key anew, and a gateway serves only the latest execution.
+        if first.receipt.code == ResultCode::CANCELLED && first.timestamp_ms / 1000 > deadline_s.into() {
+            let id = KeyedReceiptId { deadline_s, ..KeyedReceiptId::from_id(&first.receipt.id) }.to_id();
+            receipts.splice(..0, self.find_order_receipt(&id).await?.map(Arc::new));
         }
-        Ok(receipt)
+        if matches!(order.leg, Leg::Cancel { .. }) {
+            let mut key_index = 0;
+            while has_only_failures(&receipts) {
+                key_index += 1;
+                match Box::pin(self.use_key(&build_order(name, key_index, deadline_s, order.leg.clone()))).await {
+                    Err(OrderError::DeadlinePassed) => break,
+                    result => receipts.extend(result?),
+                }
+            }
+        } else if !self.is_recent(&first, start) {
+            self.append_retries(name, &mut receipts).await?;
+        }
+        self.check_content(Some(&order), &receipts)
     }
 
-    /// As [`Self::find_receipt`], for the latest attempt of `name`.
+    /// As [`Self::find_receipt`], for the attempt of `name` that decides its order.
     ///
     /// # Errors
-    /// As [`Self::find_receipt`].
+    /// As [`Self::find_receipt`], and [`OrderError::Conflict`] if `name` is that of a batch with several results.
     pub async fn find_named_receipt(&self, name: &str) -> Result<Option<Arc<FinalReceipt>>, OrderError> {
-        let (mut latest_receipt, mut part_index) = (None::<Arc<FinalReceipt>>, 0);
-        while latest_receipt.as_ref().is_none_or(|receipt| is_retryable(receipt))
-            && let Some(receipt) = self.find_receipt(&KeyId::derive(name.as_bytes(), part_index)).await?
-        {
-            (latest_receipt, part_index) = (Some(receipt), part_index + 1);
+        self.find_named_order(name, None).await
+    }
+
+    /// As [`Self::find_named_receipt`]. With an `order`, the receipt must answer that.
+    pub(super) async fn find_named_order(
+        &self,
+        name: &str,
+        order: Option<&Order>,
+    ) -> Result<Option<Arc<FinalReceipt>>, OrderError> {
+        let mut receipts = self.find_legs(&KeyId::derive(name.as_bytes(), 0)).await?;
+        self.append_retries(name, &mut receipts).await?;
+        (!receipts.is_empty()).then(|| self.check_content(order, &receipts)).transpose()
+    }
+
+    /// Appends the retries that are final now to `receipts`, those of the first key of `name`.
+    async fn append_retries(&self, name: &str, receipts: &mut Vec<Arc<FinalReceipt>>) -> Result<(), OrderError> {
+        if has_only_failures(receipts) {
+            // A denial must reach the trusted state's block, so this keeps a lagging gateway from hiding a retry.
+            let account = &self.0.account;
+            let query = |mut client: QueryClient| async move {
+                (client.fetch_settled_account(account).await.map(drop), client)
+            };
+            Box::pin(self.run_limited_query(None, query)).await?;
         }
-        Ok(latest_receipt)
+        let mut key_index = 0;
+        while has_only_failures(receipts) {
+            key_index += 1;
+            let legs = self.find_legs(&KeyId::derive(name.as_bytes(), key_index)).await?;
+            if legs.is_empty() {
+                break;
+            }
+            receipts.extend(legs);
+        }
+        Ok(())
     }
 }

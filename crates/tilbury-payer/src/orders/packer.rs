@@ -4,12 +4,9 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures_util::future::select_ok;
-use tilbury_api::{ErrorCode, TransactionState, paths};
-use tilbury_client::{
-    GatewayError, Refusal, RefusalReason, Submitter, SubmitterConfig, get_unix_time_ms, limit_response_time,
-};
-use tilbury_types::{Action, Compound, Instruction, ReceiptPrefix, Transaction, TransactionBody, encode};
+use tilbury_api::ErrorCode;
+use tilbury_client::{Refusal, RefusalReason, Submitter, SubmitterConfig, get_unix_time_ms};
+use tilbury_types::{Action, Compound, Instruction, ReceiptPrefix, Transaction, TransactionBody};
 use tokio::sync::{broadcast, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -23,8 +20,6 @@ const PACKING_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_ORDER_COUNT: usize = 1024;
 /// Time after which a transaction goes to the next gateway, because one can accept and discard it. It doubles each time.
 const FIRST_RESUBMISSION_DELAY: Duration = Duration::from_secs(3);
-/// Number of gateways that get a look-up at the same time, so that one slow gateway delays no order.
-const CONCURRENT_LOOKUP_COUNT: usize = 2;
 /// Number of refusals by which a transaction's task can lag. One that misses its refusal submits again.
 const REFUSAL_QUEUE_LENGTH: usize = 1024;
 
@@ -32,8 +27,10 @@ const REFUSAL_QUEUE_LENGTH: usize = 1024;
 pub(super) struct Entry {
     pub(super) order: Order,
     pub(super) prefix: ReceiptPrefix,
-    /// It is false after a gateway has claimed a receipt that none proves.
+    /// It is false after a search for the key has found nothing.
     pub(super) needs_lookup: bool,
+    /// Whether the ledger gets the key. Otherwise it only identifies the attempt.
+    pub(super) has_key: bool,
 }
 
 impl OrderClient {
@@ -71,7 +68,7 @@ impl OrderClient {
         }
         let build_instruction = |entry: &Entry| Instruction {
             owner: None,
-            key: Some(entry.order.key),
+            key: entry.has_key.then_some(entry.order.key),
             legs: vec![entry.order.leg.clone()],
         };
         let compound =
@@ -96,38 +93,20 @@ impl OrderClient {
     /// Ends the attempts whose keys a gateway knows. The ledger would charge a fee for each, and would execute one
     /// again whose caller has lost the first deadline.
     async fn remove_used_keys(&self, mut entries: Vec<Entry>) -> Vec<Entry> {
-        let states = self.look_up_keys(&Vec::from_iter(entries.iter().map(|entry| entry.prefix))).await;
-        let mut states = states.map(Vec::into_iter);
+        let new_entries = Vec::from_iter(entries.iter().filter(|entry| entry.needs_lookup));
+        let results = if new_entries.is_empty() { Ok(Vec::new()) } else { self.look_up_keys(&new_entries).await };
+        let mut results = results.map(Vec::into_iter);
         entries.retain(|entry| {
-            let outcome = match states.as_mut().map(Iterator::next) {
-                Ok(Some(TransactionState::Final { .. })) if entry.needs_lookup => Outcome::ClaimedUsed,
-                Ok(_) => return self.0.tracker.find_receipt(&entry.prefix).is_none(),
-                Err(error) => Outcome::NotSent(format!("no gateway has looked up the key: {error}")),
+            let outcome = match entry.needs_lookup.then(|| results.as_mut().map(Iterator::next)) {
+                Some(Ok(Some(true))) => Outcome::NeedsSearch,
+                None | Some(Ok(_)) => return self.0.tracker.find_receipt(&entry.prefix).is_none(),
+                Some(Err(error)) if error.is_forbidden() => Outcome::Forbidden(error.to_string()),
+                Some(Err(error)) => Outcome::NotSent(format!("no gateway has looked up the key: {error}")),
             };
             self.0.tracker.end_attempt(&entry.prefix, &outcome);
             false
         });
         entries
-    }
-
-    /// Returns the first gateway's claim of the state of each of `prefixes`.
-    async fn look_up_keys(&self, prefixes: &Vec<ReceiptPrefix>) -> Result<Vec<TransactionState>, GatewayError> {
-        let (pool, timeout) = (&self.0.pool, self.0.config.query.response_timeout);
-        let mut indices = Vec::from_iter(0..pool.get_gateways().len());
-        indices.sort_by_key(|index| !pool.is_available(*index));
-        let ask_gateway = |index: usize| async move {
-            let request = pool.get_gateway(index).post_binary::<Vec<_>>(paths::KEY_LOOKUP, encode(prefixes));
-            let states = Some(limit_response_time(timeout, request).await?).filter(|it| it.len() == prefixes.len());
-            states.ok_or_else(|| GatewayError::Malformed("the look-up has not one state per key".into()))
-        };
-        loop {
-            let group = Vec::from_iter(indices.drain(..indices.len().min(CONCURRENT_LOOKUP_COUNT)));
-            let requests = Vec::from_iter(group.into_iter().map(|index| Box::pin(ask_gateway(index))));
-            match select_ok(requests).await {
-                Err(_) if !indices.is_empty() => {}
-                result => return result.map(|(states, _)| states),
-            }
-        }
     }
 
     /// Returns the reason for which the gateways expect the ledger to skip `transaction`.
@@ -163,7 +142,10 @@ impl OrderClient {
             while let Ok(refusal) = timeout_at(resubmission_time, refusals.recv()).await {
                 match refusal.ok().filter(|refusal| refusal.tag == tag && !refusal.was_accepted).map(|it| it.reason) {
                     Some(RefusalReason::Gateway(error)) if error.code == ErrorCode::KeyUsed => {
-                        return Outcome::ClaimedUsed;
+                        return Outcome::NeedsSearch;
+                    }
+                    Some(RefusalReason::Gateway(error)) if error.code == ErrorCode::Forbidden => {
+                        return Outcome::Forbidden(RefusalReason::Gateway(error).to_string());
                     }
                     Some(reason @ RefusalReason::Gateway(_)) => {
                         return Outcome::NotSent(

@@ -2,51 +2,87 @@
 
 use std::sync::Arc;
 
-use tilbury_client::{HoldState, QueryClient, get_unix_time_ms};
+use tilbury_client::{ClientError, HoldState, HoldStatus, QueryClient, get_unix_time_ms};
 use tilbury_types::{Amount, Hold, HoldId, IdempotencyKey, KeyId, Leg, MAX_HOLD_LIFETIME_S, ResultCode};
 
+use super::names::build_order;
 use super::{Order, OrderClient, OrderError, Shared};
 use crate::controls::Requirements;
+use crate::hold::has_terms;
 use crate::{
     ExchangeResult, FinalReceipt, HoldEnd, HoldError, HoldResult, PayError, PayerConfig, Quote, QuoteTerms, QuoteView,
     accept_quote, create_quote,
 };
 
-/// Lifetime of the random key of a capture or release. The ledger ends a hold once, so the key only identifies the order.
+/// Time for which a capture or release is sent. The ledger ends a hold once, so it gets no key, and needs no quota.
 const END_KEY_LIFETIME_S: u64 = 120;
 
 impl OrderClient {
-    /// Places `hold` as the order `name`, and returns the key's receipt, whose code is `held` if it has succeeded.
+    /// Places `hold` as the order `name`, and returns the key's receipt. If its code is `held`, it also returns
+    /// the hold's present status.
     ///
     /// # Errors
     /// As [`Self::execute_order`].
-    pub async fn place_hold(&self, name: &str, deadline_s: u32, hold: &Hold) -> Result<Arc<FinalReceipt>, OrderError> {
+    pub async fn place_hold(
+        &self,
+        name: &str,
+        deadline_s: u32,
+        hold: &Hold,
+    ) -> Result<(Arc<FinalReceipt>, Option<HoldStatus>), OrderError> {
+        let start = self.get_position();
         let lifetime_s = u64::from(hold.expiry_s).checked_sub(get_unix_time_ms() / 1000);
         let receipt = if lifetime_s.is_some_and(|it| it <= MAX_HOLD_LIFETIME_S.into()) {
             self.execute_named_order(name, deadline_s, hold.clone().into()).await?
         } else {
-            self.find_named_receipt(name).await?.ok_or(PayError::from(HoldError::InvalidExpiry))?
+            let order = build_order(name, 0, deadline_s, hold.clone().into());
+            self.find_named_order(name, Some(&order)).await?.ok_or(PayError::from(HoldError::InvalidExpiry))?
         };
-        // Only the terms receipt has the expiry and the hash lock.
-        if receipt.receipt.code == ResultCode::HELD {
-            let terms_id = hold.compute_id(&receipt.receipt.id).to_terms_id();
-            let terms = self.fetch_receipt(&terms_id).await.map_err(PayError::from)?;
-            if terms.receipt.detail != Leg::Transfer(hold.to_terms_transfer()).to_receipt_detail(&self.0.account, 0) {
-                return Err(OrderError::Conflict(receipt));
-            }
-        } else if receipt.receipt.code.is_effective() {
-            return Err(OrderError::Conflict(receipt));
+        if receipt.receipt.code != ResultCode::HELD {
+            return Ok((receipt, None));
         }
-        Ok(receipt)
+        // That receipt omits the expiry and the hash lock.
+        let id = hold.compute_id(&receipt.receipt.id);
+        let (status, is_same_hold) = if self.is_recent(&receipt, start) {
+            let status = HoldStatus::Open { expiry_s: hold.expiry_s, hash_lock: hold.hash_lock };
+            (status, has_terms(hold, &self.fetch_receipt(&id.to_terms_id()).await?))
+        } else {
+            let state = self.fetch_placed_hold(id).await?;
+            (state.status, state.placement.is_none_or(|(_, terms)| terms == hold.to_terms()))
+        };
+        if is_same_hold { Ok((receipt, Some(status))) } else { Err(OrderError::Conflict(receipt)) }
     }
 
-    /// Returns the state of any hold.
+    /// As [`Self::fetch_hold`], for a hold that is known to have been placed.
+    ///
+    /// # Errors
+    /// Returns [`HoldError::HoldEnded`] if no gateway serves the receipt of its end.
+    pub async fn fetch_placed_hold(&self, id: HoldId) -> Result<HoldState, PayError> {
+        match self.fetch_hold(id).await {
+            Err(PayError::Hold(HoldError::UnknownHold(_))) => Err(HoldError::HoldEnded(id, "not open").into()),
+            result => result,
+        }
+    }
+
+    /// As [`Self::fetch_hold`], but an open hold can have ended since. That suffices for [`Self::end_hold`].
+    ///
+    /// # Errors
+    /// As [`Self::fetch_hold`].
+    pub async fn fetch_recent_hold(&self, id: HoldId) -> Result<HoldState, PayError> {
+        let query = |mut client: QueryClient| async move { (client.fetch_recent_hold(id).await, client) };
+        Ok(self.run_order_query(query).await?.into_result()?.ok_or(HoldError::UnknownHold(id))?)
+    }
+
+    /// Returns the present state of any hold.
     ///
     /// # Errors
     /// Returns [`PayError`] if no gateway proves it.
     pub async fn fetch_hold(&self, id: HoldId) -> Result<HoldState, PayError> {
+        Ok(self.find_hold(id).await?.ok_or(HoldError::UnknownHold(id))?)
+    }
+
+    async fn find_hold(&self, id: HoldId) -> Result<Option<HoldState>, ClientError> {
         let query = |mut client: QueryClient| async move { (client.fetch_hold(id).await, client) };
-        Ok(self.run_query(query).await?.into_result()?.ok_or(HoldError::UnknownHold(id))?)
+        Box::pin(self.run_query(query)).await?.into_result()
     }
 
     /// Captures or releases the hold in `state`, a result of [`Self::fetch_hold`], unless it has ended in that way.
@@ -54,8 +90,9 @@ impl OrderClient {
     /// # Errors
     /// As [`crate::Payer::end_hold`].
     pub async fn end_hold(&self, state: HoldState, end: &HoldEnd) -> Result<HoldResult, OrderError> {
-        let build_leg = |state: &HoldState| end.to_leg(state, &self.0.account).map_err(PayError::from);
-        let Some(leg) = build_leg(&state)? else { return Ok(HoldResult { state, is_from_earlier_run: true }) };
+        let Some(leg) = end.to_leg(&state, &self.0.account).map_err(PayError::from)? else {
+            return Ok(HoldResult { state, is_from_earlier_run: true });
+        };
         if let Leg::Capture(capture) = &leg {
             let mut requirements = Requirements::default();
             requirements.add_debit(state.holder, capture.asset, Amount(0));
@@ -66,7 +103,8 @@ impl OrderClient {
             deadline_s: (get_unix_time_ms() / 1000 + END_KEY_LIFETIME_S) as u32,
         };
         let order = Order { key, leg };
-        let receipt = self.execute_order(&order).await.map_err(|error| match error {
+        self.check_present_order(&order).await?;
+        let receipt = self.send_order(&order, false).await.map_err(|error| match error {
             OrderError::DeadlinePassed => OrderError::NotSent("the transaction has expired".into()),
             error => error,
         })?;
@@ -74,11 +112,11 @@ impl OrderClient {
         if receipt.code.is_effective() {
             return Ok(HoldResult::from_own_end(state, &order.leg, *height));
         }
-        let state = self.fetch_hold(state.id).await?;
-        match build_leg(&state)? {
-            None => Ok(HoldResult { state, is_from_earlier_run: true }),
-            Some(_) => Err(PayError::Failed(receipt.id, receipt.code).into()),
-        }
+        Ok(end.explain_failure(
+            &self.0.account,
+            PayError::Failed(receipt.id, receipt.code),
+            self.find_hold(state.id).await,
+        )?)
     }
 
     /// Calls [`create_quote`] with this account as the dealer.
@@ -90,7 +128,7 @@ impl OrderClient {
         let query = |mut client: QueryClient| async move {
             (Ok(create_quote(&mut client, signer, terms, config).await), client)
         };
-        self.run_query(query).await?
+        self.run_order_query(query).await?
     }
 
     /// Calls [`accept_quote`] with this account as the customer, whose order has `deadline_s`.
@@ -102,6 +140,7 @@ impl OrderClient {
         let query = |mut client: QueryClient| async move {
             (Ok(accept_quote(quote, &mut client, signer, config).await), client)
         };
-        self.run_query(query).await?
+        // It waits for finality, as a payout does.
+        Box::pin(self.run_limited_query(None, query)).await?
     }
 }

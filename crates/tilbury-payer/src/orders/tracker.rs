@@ -19,18 +19,19 @@ const CACHED_RECEIPT_COUNT: usize = 131_072;
 pub(super) enum Outcome {
     /// The key has this receipt, from any attempt.
     Executed(Arc<FinalReceipt>),
-    /// A gateway claims that the key has a receipt.
-    ClaimedUsed,
+    /// A gateway claims that the key has a receipt, or none has denied that.
+    NeedsSearch,
     /// The ledger has refused the attempt, with this receipt.
     Refused(TransactionId, ResultCode),
     NotSent(String),
+    Forbidden(String),
     /// The attempt has expired, or was that of another order with the key.
     Unfinished,
 }
 
 struct Attempt {
     order: Order,
-    /// The ID of its receipt if the ledger refuses it. It is known once the attempt has a transaction.
+    /// The ID of its receipt if it has no key, or the ledger refuses that. It is known once the attempt has a transaction.
     refusal_id: Option<TransactionId>,
     waiters: Vec<oneshot::Sender<Outcome>>,
 }
@@ -133,6 +134,8 @@ impl Tracker {
         let KeyedReceiptId { prefix, leg_index, .. } = KeyedReceiptId::from_id(&id);
         if code.is_refusal() {
             attempts.end_sent_attempt(&id, &Outcome::Refused(id, code));
+        } else if attempts.prefixes_by_refusal_id.contains_key(&id) {
+            attempts.end_sent_attempt(&id, &Outcome::Executed(Arc::new(receipt)));
         } else if leg_index == 0 {
             let receipt = Arc::new(receipt);
             self.receipts.insert(prefix, receipt.clone());

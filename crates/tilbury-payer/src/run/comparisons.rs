@@ -107,6 +107,9 @@ impl Run<'_> {
     }
 
     fn find_repeats(&self, batches: &[(&ActiveBatch, Vec<&Row>)], repeats: &mut Repeats) -> Result<(), PayError> {
+        if self.is_cancellation() {
+            return Ok(());
+        }
         if self.is_independent_order() {
             for journal in iterate_former_journals(&self.sender.journal) {
                 for (active, rows) in batches {

@@ -20,10 +20,13 @@ impl Run<'_> {
     /// shorter deadline, after which the ledger would accept it again.
     pub(super) async fn check_other_parties(&self, chain: &mut impl Chain) -> Result<(), PayError> {
         for instruction in self.find_joined_transaction().into_iter().flat_map(|(_, compound)| compound.instructions) {
-            if let Some((owner, key)) = instruction.owner.zip(instruction.key)
-                && let Some(receipts) = chain.fetch_key_receipts(&owner, &key.id).await?
-            {
-                return Err(PayError::BrokenExchange(owner, receipts[0].receipt.id));
+            let Some((owner, key)) = instruction.owner.zip(instruction.key) else { continue };
+            match chain.fetch_key_receipts(&owner, &key.id).await {
+                Ok(None) => {}
+                Ok(Some(receipts)) => return Err(PayError::BrokenExchange(owner, receipts[0].receipt.id)),
+                // A restricted gateway refuses only a receipt that exists.
+                Err(error) if error.is_forbidden() => return Err(PayError::RevokedExchange(owner)),
+                Err(error) => return Err(error.into()),
             }
         }
         Ok(())

@@ -21,11 +21,12 @@ use crate::comparison::{Scope, iterate_former_journals};
 use crate::decision::Decision;
 use crate::error::PayError;
 use crate::guard::Guard;
+use crate::history::History;
 use crate::journal::{Attempt, BatchLock, Journal, RunRecord};
 use crate::match_key::Fields;
 use crate::outcome::{Fate, Progress, RowResult};
 use crate::refund::{Original, split_refunds};
-use crate::row::{BatchName, Row};
+use crate::row::{BatchName, Row, is_setting};
 use crate::sender::Sender;
 use crate::transaction_file::TransactionFile;
 
@@ -111,6 +112,10 @@ fn find_interrupted_run(sender: &Sender, rows: &[Row]) -> Result<Option<(RunReco
     })
 }
 
+fn generate_run_name() -> String {
+    format!("unnamed-{:016x}", rand::random::<u64>())
+}
+
 /// Refuses a `row` that gives funds or a right to an account for which anyone can sign.
 pub(crate) fn check_row_keys(row: &Row) -> Result<(), PayError> {
     let address = match &row.leg {
@@ -163,7 +168,7 @@ impl<'a> Run<'a> {
                         lock = Some(own_lock);
                         record
                     }
-                    None => load_record(format!("unnamed-{:016x}", rand::random::<u64>()), false)?,
+                    None => load_record(generate_run_name(), false)?,
                 },
             };
             let decision = Decision { results: vec![RowResult::NOT_SENT; rows.len()], ..Decision::default() };
@@ -223,6 +228,28 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// Replaces the interrupted run of settings without a name with a new one, if a later action can have reset one of them.
+    fn restart_superseded_run(&mut self, history: &History) -> Result<(), StorageError> {
+        let (journal, has_pending_attempt) = (&self.sender.journal, self.iterate_pending_attempts().next().is_some());
+        let ActiveBatch { batch, state, .. } = &mut self.batches[0];
+        let has_later_receipt = state
+            .receipts
+            .first()
+            .is_some_and(|it| it.sequence + (state.receipts.len() as u64) < history.next_sequence);
+        let is_resumed = batch.name == BatchName::Unnamed && self.file.is_none() && !has_pending_attempt;
+        if !(is_resumed && has_later_receipt && batch.rows.iter().all(|row| is_setting(&row.leg))) {
+            return Ok(());
+        }
+        journal.mark_reported(&batch.record.name)?;
+        batch.record = RunRecord {
+            name: generate_run_name(),
+            allows_repeats: self.sender.config.allows_repeats,
+            ..RunRecord::default()
+        };
+        self.lock = journal.lock_batch(&batch.record.name)?.expect("the name is random");
+        self.update_decisions(Some(history))
+    }
+
     /// Ends a run that `error` has kept from reading the chain, with what the journal knows.
     fn end_without_chain(
         &mut self,
@@ -247,10 +274,7 @@ impl<'a> Run<'a> {
 
     /// Returns `error` as one that leaves the result open, if the run has submitted a row.
     pub(crate) fn mark_unresolved(&self, error: PayError) -> PayError {
-        match self.submitted_id {
-            Some(id) => PayError::Unresolved(error.into(), id),
-            None => error,
-        }
+        error.mark_unresolved(self.submitted_id)
     }
 
     /// Does what [`Self::pay_rows`] does before it sends anything.

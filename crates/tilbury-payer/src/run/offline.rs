@@ -41,9 +41,13 @@ impl Run<'_> {
         let time_ms = history.audit.timestamp_ms;
         let midnight_ms = (time_ms / DAY_MS + day_count.min(MAX_OFFLINE_DAY_COUNT)) * DAY_MS;
         let valid_until_ms = limit_expiry((&file.batch, config), midnight_ms, time_ms, time_ms)?;
+        // A run that does not read the history cannot find an earlier refusal, but each one raises the account's counter.
+        let salt =
+            if self.is_independent_order() { chain.fetch_audit(true).await?.record.outgoing_sequence } else { 0 };
         let mut append_transaction = |compound: Compound, rows: &[&Row], line_numbers| {
             let compound = Compound { is_offline: true, max_fees: fees.choose_max_fees(rows)?, ..compound };
             let mut body = self.build_body(compound, valid_until_ms);
+            body.salt += salt;
             // An ID executes once, also if the ledger has refused its key.
             while journal.find_receipt(&body.compute_id(&journal.chain_id))?.is_some() {
                 body.salt += 1;

@@ -77,13 +77,7 @@ impl Run<'_> {
     /// Stores the parts of the batch that a gateway serves by their keys. An absent part proves nothing.
     pub(super) async fn read_keys(&mut self, chain: &mut impl Chain, history: &History) -> Result<(), PayError> {
         let (journal, active) = (&self.sender.journal, &self.batches[0]);
-        let mut part_index = active.state.complete_part_count;
-        while let Some(key_id) = active.batch.derive_key_id(part_index)
-            && let Some(receipts) = chain.fetch_key_receipts(&journal.sender, &key_id).await?
-        {
-            journal.insert_receipts(&receipts)?;
-            part_index += 1;
-        }
+        active.batch.fetch_parts(chain, journal, active.state.complete_part_count).await?;
         self.resolve_attempts(history)?;
         Ok(self.update_decisions(Some(history))?)
     }

@@ -7,7 +7,7 @@ use tilbury_types::{Leg, TransactionId};
 
 use super::{ActiveBatch, Run};
 use crate::error::PayError;
-use crate::row::BatchName;
+use crate::row::{BatchName, format_refund_name};
 
 impl Run<'_> {
     /// Returns whether `active` is a refund row of a file.
@@ -43,7 +43,7 @@ impl Run<'_> {
         let journal = &self.sender.journal;
         let names: HashSet<_> = self.batches.iter().map(|active| &active.batch.record.name).collect();
         for (original_id, id) in journal.list_file_refunds(&self.batches[0].batch.record.name)? {
-            let name = BatchName::Refund { original_id, number: 1 }.to_key_name().expect("a refund has a name");
+            let name = format_refund_name(&original_id);
             if names.contains(&name) {
                 continue;
             }

@@ -33,6 +33,8 @@ enum WaitResult {
     Resolved,
     /// It is resolved, and a gateway has claimed that its key is used.
     ResolvedAfterKeyClaim,
+    /// It is resolved, and has waited for its sender's quota at a gateway.
+    ResolvedAfterRateLimit,
     TimedOut,
 }
 
@@ -44,7 +46,8 @@ impl Run<'_> {
         history: &mut History,
         report_progress: &mut impl FnMut(Progress),
     ) -> Result<(), PayError> {
-        let (mut max_leg_count, mut is_refreshed) = (MAX_LEG_COUNT, false);
+        self.restart_superseded_run(history)?;
+        let (mut max_leg_count, mut is_refreshed, initial_due_count) = (MAX_LEG_COUNT, false, self.count_due_rows());
         loop {
             let total_count = self.batches.iter().map(|active| active.batch.rows.len()).sum();
             report_progress(Progress::Proven { count: total_count - self.count_due_rows(), total_count });
@@ -94,6 +97,13 @@ impl Run<'_> {
             if is_revoked
                 || self.has_advanced(chain, history, &attempts, result).await?
                 || (!is_new && self.file.is_none())
+            {
+                continue;
+            }
+            // The run's own earlier transactions can overdraw the quota for longer than this one was valid.
+            if result == WaitResult::ResolvedAfterRateLimit
+                && self.count_due_rows() < initial_due_count
+                && self.file.is_none()
             {
                 continue;
             }
@@ -310,6 +320,9 @@ impl Run<'_> {
                 journal.insert_receipts(&update.receipts)?;
                 Ok::<_, PayError>(is_resolved(self, history)?)
             })?;
+            if update.is_rate_limited && result == WaitResult::Resolved {
+                result = WaitResult::ResolvedAfterRateLimit;
+            }
             if update.is_key_used {
                 result = WaitResult::ResolvedAfterKeyClaim;
                 if !is_finished && !self.reads_history {

@@ -164,7 +164,8 @@ fn format_amounts(amounts: &[AmountView]) -> String {
 fn print_quote(view: &QuoteView, output: Output) -> anyhow::Result<()> {
     let mut lines = vec![format!("Quote for order {:?}, until {}", view.order, format_time(view.expires_ms))];
     for leg in &view.legs {
-        let reference = leg.reference.as_ref().map(|text| format!(", reference {text:?}")).unwrap_or_default();
+        let kind = leg.reference_kind.as_deref().filter(|kind| *kind != "invoice").unwrap_or("reference");
+        let reference = leg.reference.as_ref().map(|text| format!(", {kind} {text:?}")).unwrap_or_default();
         lines.push(format!("  {}: {}, fee {}", leg.role, leg.amount, leg.fee));
         lines.push(format!("    from {}\n    to   {}, lane {}{reference}", leg.from, leg.to, leg.lane));
     }

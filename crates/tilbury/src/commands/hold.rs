@@ -26,6 +26,8 @@ use crate::output::{ExitError, Output};
 
 /// Number of digits of a generated secret. The recipient knows its hash, and must not be able to search for it.
 const SECRET_DIGIT_COUNT: usize = 24;
+/// Minimum of a secret's length times the base-2 logarithm of the size of its alphabet. That is 20 digits, or 14 letters.
+const MIN_SECRET_BIT_COUNT: f64 = 64.0;
 /// Leaves a minute of the longest lifetime for a local clock that is ahead.
 const MAX_LIFETIME_S: i64 = MAX_HOLD_LIFETIME_S as i64 - 60;
 
@@ -149,15 +151,42 @@ fn parse_preimage(digits: &str) -> anyhow::Result<ShortBytes> {
     Ok(ShortBytes::new(&hex::decode(digits).map_err(anyhow::Error::msg)?)?)
 }
 
-/// Returns the hash lock of the secret in `path`. A new secret is on disk before its hold is sent.
-fn load_hash_lock(path: &Path) -> anyhow::Result<Hash> {
-    if !path.exists() {
-        let digits = (0..SECRET_DIGIT_COUNT).map(|_| rand::random_range(b'0'..=b'9')).chain([b'\n']);
-        tilbury_files::create_file(path, &Vec::from_iter(digits), tilbury_files::PRIVATE_MODE)?;
+/// The content of `--secret-file`.
+struct SecretFile<'a> {
+    path: &'a Path,
+    secret: ShortBytes,
+    /// Whether the secret is generated, and not yet in the file.
+    is_new: bool,
+}
+
+impl<'a> SecretFile<'a> {
+    fn load(path: &'a Path) -> anyhow::Result<Self> {
+        let is_new = !path.exists();
+        let secret = match is_new {
+            true => ShortBytes::new(&[(); SECRET_DIGIT_COUNT].map(|()| rand::random_range(b'0'..=b'9')))?,
+            false => ShortBytes::new(read_secret_file(path)?.trim().as_bytes())?,
+        };
+        ensure!(!secret.as_slice().is_empty(), "the secret is empty");
+        Ok(Self { path, secret, is_new })
     }
-    let secret = ShortBytes::new(read_secret_file(path)?.trim().as_bytes())?;
-    ensure!(!secret.as_slice().is_empty(), "the secret is empty");
-    Ok(compute_hash_lock(secret.as_slice()))
+
+    /// Refuses a short secret, and writes a new one. A rerun that sends nothing does neither.
+    fn prepare_sending(&self) -> Result<(), PayError> {
+        let bytes = self.secret.as_slice();
+        let alphabet_size = if bytes.iter().any(u8::is_ascii_alphabetic) { 26.0 } else { 10.0_f64 };
+        if alphabet_size.log2() * (bytes.len() as f64) < MIN_SECRET_BIT_COUNT {
+            return Err(PayError::Refused(
+                "--secret-file: the recipient can find this secret from its public hash. Use at least 20 random digits or 14 \
+                 letters, or name a file that does not exist"
+                    .into(),
+            ));
+        }
+        if self.is_new {
+            tilbury_files::create_file(self.path, &[bytes, b"\n"].concat(), tilbury_files::PRIVATE_MODE)
+                .map_err(|error| PayError::Refused(format!("--secret-file: {error}")))?;
+        }
+        Ok(())
+    }
 }
 
 /// Prints `state`. `is_from_earlier_run` is set if it is the result of an action.
@@ -190,10 +219,17 @@ fn print_state(
     output.print_result(&fields, text)
 }
 
-/// Returns the state of the hold `id`, and a list that has its asset.
-fn fetch_state(chain: &ChainArguments, id: HoldId, output: Output) -> anyhow::Result<(HoldState, AssetList)> {
+/// Returns the state of the hold `id`, and a list that has its asset. With `accepts_recent`, an open hold can have ended since.
+fn fetch_state(
+    chain: &ChainArguments,
+    id: HoldId,
+    accepts_recent: bool,
+    output: Output,
+) -> anyhow::Result<(HoldState, AssetList)> {
     let (genesis, mut assets) = chain.genesis.read_chain()?;
-    let result = chain.run_query(&genesis, output, async |client| client.fetch_hold(id).await?.into_result());
+    let result = chain.run_query(&genesis, output, async |client| {
+        if accepts_recent { client.fetch_recent_hold(id).await } else { client.fetch_hold(id).await }?.into_result()
+    });
     let state = result.map_err(|error| match error.downcast() {
         Ok(error) => PayError::Client(error).into(),
         Err(error) => error,
@@ -219,19 +255,29 @@ fn create_hold(arguments: &CreateArguments, output: Output) -> anyhow::Result<()
         let terms = arguments.payment.as_ref().zip(arguments.expires_in_s).zip(arguments.sender.batch.as_deref());
         let ((payment, lifetime_s), name) = terms.context("--to, --amount, --expires-in-s and --batch are required")?;
         let transfer = sender.parse_input(|_, assets| payment.parse_transfer(assets))?;
-        let secret_lock = arguments.secret_file.as_deref().map(load_hash_lock).transpose().context("--secret-file")?;
+        let secret_file =
+            arguments.secret_file.as_deref().map(SecretFile::load).transpose().context("--secret-file")?;
+        let secret_lock = secret_file.as_ref().map(|file| compute_hash_lock(file.secret.as_slice()));
         let (expiry_s, hash_lock) =
             (get_unix_time_ms().div_ceil(1000) as u32 + lifetime_s, arguments.hash_lock.or(secret_lock));
         let hold = Hold { transfer, expiry_s, hash_lock, request_expiry_s: None };
-        sender.run_payer(settings, async |payer: &mut Payer| payer.place_hold(name, &hold, report_progress).await)?
+        let prepare_sending = || secret_file.as_ref().map_or(Ok(()), SecretFile::prepare_sending);
+        sender.run_payer(settings, async |payer: &mut Payer| {
+            payer.place_prepared_hold(name, &hold, prepare_sending, report_progress).await
+        })?
     };
-    print_state(&state, Some(is_from_earlier_run), &sender.assets, output)
+    print_state(&state, Some(is_from_earlier_run), &sender.assets, output)?;
+    let is_open = matches!(state.status, HoldStatus::Open { .. });
+    ensure!(is_open, PayError::from(HoldError::HoldEnded(state.id, state.status.get_name())));
+    Ok(())
 }
 
 impl EndArguments {
     /// Captures the hold with the amount and the preimage of `capture`, or releases it without one.
     fn end_hold(&self, capture: Option<(Option<String>, ShortBytes)>, output: Output) -> anyhow::Result<()> {
-        let (state, assets) = fetch_state(&self.sender.payer.chain, self.hold, output)?;
+        let sender = self.sender.load_sender(output)?;
+        let (state, assets) = fetch_state(&self.sender.payer.chain, self.hold, true, output)
+            .map_err(|error| sender.mark_unresolved(error, |payer| payer.find_pending_hold_end(self.hold)))?;
         let end = match capture {
             Some((amount, preimage)) => {
                 let amount = amount.map(|text| assets.parse_amount("--amount", state.transfer.asset, &text));
@@ -240,7 +286,7 @@ impl EndArguments {
             None => HoldEnd::Release,
         };
         let end_hold = async |payer: &mut Payer| payer.end_hold(state, &end, |it| print_progress(it, output)).await;
-        let (result, _) = self.sender.load_sender(output)?.run_payer((self.sender.build_config(), false), end_hold)?;
+        let (result, _) = sender.run_payer((self.sender.build_config(), false), end_hold)?;
         print_state(&result.state, Some(result.is_from_earlier_run), &assets, output)
     }
 }
@@ -290,7 +336,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         }
         Command::Release(end) => end.end_hold(None, output),
         Command::Show { hold, chain } => {
-            let (state, assets) = fetch_state(&chain, hold, output)?;
+            let (state, assets) = fetch_state(&chain, hold, false, output)?;
             print_state(&state, None, &assets, output)
         }
         Command::Request(arguments) => request_hold(&arguments, output),

@@ -2,21 +2,20 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use tilbury_client::parse_reference_text;
-use tilbury_client::statement::{PaymentSearch, find_payment};
-use tilbury_payer::{BatchName, PrunedDeposits, Row, build_deposit_rows};
+use tilbury_payer::{BatchName, Row, build_deposit_rows};
 use tilbury_payment_file::read_holders_without_columns;
 use tilbury_types::{
-    Address, Amount, AssetId, GovernanceAction, Lane, Leg, Receipt, Reference, ShortBytes, TransactionId, Transfer,
+    Address, Amount, AssetId, GovernanceAction, Lane, Leg, Reference, ShortBytes, TransactionId, Transfer,
 };
 
 use super::assets::AssetList;
 use super::authority::{FeeArguments, build_request};
 use super::client_arguments::{create_lane_parser, create_runtime};
-use super::governance::ChainArguments;
+use super::former_issuers::Deposit;
 use super::governance::Demand;
-use super::sender_arguments::{Sender, SenderArguments};
+use super::sender_arguments::SenderArguments;
 use crate::output::Output;
 
 /// As an asset's issuer, take a deposit, redeem one, admit or freeze holders, or set the fees.
@@ -227,47 +226,18 @@ fn take_deposit(
     let name = BatchName::Deposit(String::from_utf8_lossy(reference.as_slice()).into());
     let transfer = Transfer { recipient: to, lane, asset, amount, reference: Reference::Invoice(reference) };
     if !arguments.issuer.sender.build_config().allows_repeats {
-        let result = check_other_issuers(&mut sender, &arguments.issuer.sender.payer.chain, &transfer);
-        sender.refusal = result.err().map(|error| format!("{error:#}"));
-    }
-    // The depositor's receipts start at the export, and the genesis document names only the last issuer before it.
-    if sender.genesis.is_exported() && former_journals.is_empty() {
-        sender.pruned_deposits = Some(PrunedDeposits { asset, is_first_issuer: false });
+        let deposit = Deposit {
+            issuer: sender.get_account()?,
+            transfer: &transfer,
+            has_former_journals: !former_journals.is_empty(),
+        };
+        match deposit.check_other_issuers(&arguments.issuer.sender.payer.chain, &sender.genesis, output) {
+            Ok(pruned_deposits) => sender.pruned_deposits = pruned_deposits,
+            Err(error) => sender.refusal = Some(format!("{error:#}")),
+        }
     }
     sender.former_journal_paths = &former_journals;
     sender.complete_actions(name, &build_deposit_rows(transfer))
-}
-
-/// Refuses the `transfer` of a deposit that the issuer before a hand-over can have made. Only the depositor's receipts
-/// show that, because the chain does not list former issuers.
-fn check_other_issuers(sender: &mut Sender, chain: &ChainArguments, transfer: &Transfer) -> anyhow::Result<()> {
-    let (issuer, state) =
-        (sender.get_account()?, chain.trust.load_state(&sender.genesis, &chain.gateways.create_pool()?)?);
-    let is_deposit = |receipt: &Receipt| {
-        let has_reference =
-            |(payment, _): (&Transfer, _)| (payment.asset, &payment.reference) == (transfer.asset, &transfer.reference);
-        receipt.sender != issuer && receipt.get_payment().is_some_and(has_reference)
-    };
-    let (mut client, runtime) = (state.create_client(), create_runtime()?);
-    let (account, _) =
-        runtime.block_on(client.fetch_account(&transfer.recipient)).map_err(|error| state.explain_error(error))?;
-    let result = runtime.block_on(find_payment(&mut client, &account, transfer.lane, is_deposit));
-    state.save_state(client.get_light_client(), sender.output);
-    match result? {
-        PaymentSearch::Found(receipt) => bail!(
-            "the depositor has received transaction {} with this reference from {}, which may be a former issuer; \
-             pass --allow-repeat if that was not this deposit",
-            receipt.id,
-            receipt.sender
-        ),
-        PaymentSearch::Pruned => {
-            let record = sender.genesis.assets.get(usize::from(transfer.asset.0));
-            let is_first_issuer = record.is_some_and(|record| record.issuer == issuer);
-            sender.pruned_deposits = Some(PrunedDeposits { asset: transfer.asset, is_first_issuer });
-        }
-        PaymentSearch::Absent => {}
-    }
-    Ok(())
 }
 
 fn redeem_payment(id: TransactionId, arguments: &SenderArguments, output: Output) -> anyhow::Result<()> {
@@ -275,8 +245,9 @@ fn redeem_payment(id: TransactionId, arguments: &SenderArguments, output: Output
     let (issuer, state) =
         (sender.get_account()?, chain.trust.load_state(&sender.genesis, &chain.gateways.create_pool()?)?);
     let result = create_runtime()?.block_on(state.create_client().fetch_receipt(&id));
-    let (proven, _) =
-        result.map_err(|error| state.explain_error(error)).with_context(|| format!("payment {id} is not proven"))?;
+    let result =
+        result.map_err(|error| state.explain_error(error)).with_context(|| format!("payment {id} is not proven"));
+    let (proven, _) = result.map_err(|error| sender.mark_unresolved(error, |payer| payer.find_pending_refund(id)))?;
     let (payment, _) =
         proven.get_receipts()[0].get_payment().with_context(|| format!("{id} is not a successful payment"))?;
     ensure!(payment.recipient == issuer, "payment {id} went to {}, not to this issuer", payment.recipient);

@@ -24,6 +24,7 @@ mod edge;
 mod election_limits;
 mod exchange;
 mod file_arguments;
+mod former_issuers;
 mod genesis;
 mod governance;
 mod hold;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tilbury_payer::{BatchName, MAX_OFFLINE_DAY_COUNT, PayError, Payer, PayerConfig, PrunedDeposits, Row, Signer};
-use tilbury_types::{Address, Genesis, Leg};
+use tilbury_types::{Address, Genesis, Leg, TransactionId};
 
 use super::account_key::{AccountKey, build_signer, get_token_uri};
 use super::assets::AssetList;
@@ -15,7 +15,7 @@ use super::client_arguments::create_runtime;
 use super::governance::Demand;
 use super::output_file::{check_output_path, write_output_file};
 use super::payer_arguments::{PayerArguments, PayerSetup, print_progress};
-use super::payer_outcome::report_actions;
+use super::payer_outcome::{OutcomeError, report_actions};
 use super::time_arguments::parse_time_ms;
 use super::transaction::print_file;
 use crate::output::Output;
@@ -38,8 +38,9 @@ pub(super) struct SenderArguments {
     /// stopped without a result.
     #[arg(long, value_name = "NAME")]
     pub(super) batch: Option<String>,
-    /// The time until which the batch can execute, such as 2027-02-01T12:00Z, at most 15 days ahead. The run then needs no
-    /// journal, and compares with no other batch. Store it with the order, and pass the same time on every attempt.
+    /// The time until which the batch can execute, such as 2027-02-01T12:00Z, at most 15 days ahead. A failure is then final.
+    /// With --batch, the run needs no journal, and compares with no other batch. Store it with the order, and pass the same
+    /// time on every attempt.
     #[arg(long = "deadline", value_name = "TIME", value_parser = parse_deadline)]
     deadline_s: Option<u32>,
     /// Report a row that an earlier run of the batch has proven as failed, instead of sending it again.
@@ -248,6 +249,19 @@ impl Sender<'_> {
             refusal,
         };
         create_runtime()?.block_on(self.arguments.payer.run_payer(setup, self.output, use_payer))
+    }
+
+    /// Gives `error`, which precedes the run of a payer, the exit code of an unknown result if `find_transaction` finds one in
+    /// the journal.
+    pub(super) fn mark_unresolved(
+        &self,
+        error: anyhow::Error,
+        find_transaction: impl FnOnce(&Payer) -> Result<Option<TransactionId>, PayError>,
+    ) -> anyhow::Error {
+        match self.run_payer((self.arguments.build_config(), true), async |payer| find_transaction(payer)) {
+            Ok((Some(id), _)) => error.context(OutcomeError::from_pay_error(PayError::UnknownFate(id), Into::into)),
+            _ => error,
+        }
     }
 
     /// Writes `rows` to the file `path` of `--unsigned`.

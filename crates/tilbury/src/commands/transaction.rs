@@ -1,24 +1,26 @@
 //! `tilbury transaction`: reads, joins, signs, combines and submits the files that `--unsigned` writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use serde_json::json;
 use tilbury_api::{describe_amount, describe_leg};
-use tilbury_payer::{FileTransaction, Payer, PayerConfig, Row, Signer, TransactionFile};
+use tilbury_payer::{BatchName, FileTransaction, Payer, PayerConfig, Row, Signer, TransactionFile};
 use tilbury_payment_file::PaymentRow;
-use tilbury_types::{Address, Amount, AssetId, AssetRecord, Genesis, Leg, StakingAction};
+use tilbury_types::{Address, Amount, AssetId, AssetRecord, Genesis, IdempotencyKey, KeyId, Leg, StakingAction};
 
 use super::account_key::AccountKey;
 use super::assets::AssetList;
 use super::client_arguments::{GenesisArguments, create_runtime};
+use super::former_issuers::Deposit;
 use super::governance::Demand;
 use super::output_file::{check_output_path, write_output_file};
 use super::payer_arguments::{PayerArguments, PayerSetup};
 use super::payer_outcome::report_actions;
 use super::staking::check_remaining_stake;
+use super::time_arguments::format_time;
 use super::transfer::{ProgressDisplay, report_file, write_partial_results};
 use crate::output::Output;
 
@@ -43,6 +45,12 @@ pub(crate) struct Arguments {
 struct FileArguments {
     /// The transaction file.
     file: PathBuf,
+    /// The name of your batch. The file is refused unless each leg of --account has one of its idempotency keys.
+    #[arg(long, value_name = "NAME", requires = "account")]
+    batch: Option<String>,
+    /// The account of --batch.
+    #[arg(long, value_name = "ADDRESS", requires = "batch")]
+    account: Option<Address>,
     #[command(flatten)]
     genesis: GenesisArguments,
 }
@@ -109,9 +117,28 @@ fn read_file(path: &Path, genesis: &Genesis) -> anyhow::Result<TransactionFile> 
     read_content().with_context(|| format!("cannot use {}", path.display()))
 }
 
+/// The description of a batch, and the index of each of its keys.
+type NamedKeys = (String, HashMap<KeyId, u32>);
+
+/// Describes what keeps an instruction with `key` from executing: twice, or after the cancellation of one of `batches`.
+fn describe_key(key: Option<IdempotencyKey>, unless_key: Option<KeyId>, batches: &[NamedKeys]) -> String {
+    let describe_id = |id: KeyId| {
+        let text = batches.iter().find_map(|(name, indices)| Some(format!("{} of {name}", indices.get(&id)?)));
+        text.unwrap_or_else(|| hex::encode(id.0))
+    };
+    let text = match key {
+        Some(IdempotencyKey { id, deadline_s }) => {
+            format!("idempotency key {}, until {}", describe_id(id), format_time(u64::from(deadline_s) * 1000))
+        }
+        None => "no idempotency key, so `batch cancel` cannot revoke this".into(),
+    };
+    text + &unless_key.map(|id| format!("; the use of key {} revokes it", describe_id(id))).unwrap_or_default()
+}
+
 /// Prints every leg and the terms of `transaction`, and adds its transfers to `totals`.
 fn print_transaction(
     (file, transaction): (&TransactionFile, &FileTransaction),
+    batches: &[NamedKeys],
     assets: &[AssetRecord],
     totals: &mut BTreeMap<AssetId, u128>,
     output: Output,
@@ -128,7 +155,10 @@ fn print_transaction(
             if is_atomic { "together or not at all" } else { "separately" }
         ),
     };
+    let mut previous_instruction = None;
     for (index, (instruction, leg)) in compound.iterate_legs().enumerate() {
+        let key = describe_key(instruction.key, compound.unless_key, batches);
+        let is_first = previous_instruction.replace(instruction).is_none_or(|it| !std::ptr::eq(it, instruction));
         let (line_number, owner) = (transaction.line_numbers.get(index), instruction.get_owner(&file.account));
         let action = match transaction.is_upgrade() {
             true => "upgrade the account to idempotency keys, which stops its payers of earlier releases".into(),
@@ -136,12 +166,14 @@ fn print_transaction(
         };
         let line = json!({
             "line": line_number, "id": id, "account": owner, "action": action, "is_atomic": compound.is_atomic,
-            "max_fee": max_fee, "valid_until": valid_until,
+            "max_fee": max_fee, "valid_until": valid_until, "key": key,
         });
         let subject = line_number.map_or_else(|| format!("account {owner}"), |number| format!("line {number}"));
+        let heading =
+            if is_first && !transaction.is_upgrade() { format!("account {owner} has {key}\n") } else { String::new() };
         output.print_result(
             &line,
-            format_args!("{subject}: {action}{}", if index + 1 == leg_count { &terms } else { "" }),
+            format_args!("{heading}{subject}: {action}{}", if index + 1 == leg_count { &terms } else { "" }),
         )?;
         if let Some(transfer) = leg.get_transfer() {
             *totals.entry(transfer.asset).or_default() += u128::from(transfer.amount.0);
@@ -152,8 +184,26 @@ fn print_transaction(
 
 /// Prints everything in `file` that needs signatures, then its sums and its signers.
 pub(super) fn print_file(file: &TransactionFile, assets: &AssetList, output: Output) -> anyhow::Result<()> {
+    print_named_file(file, None, assets, output)
+}
+
+/// As [`print_file`]. It also names the keys of the batch `own_name`, which can be another account's.
+fn print_named_file(
+    file: &TransactionFile,
+    own_name: Option<&str>,
+    assets: &AssetList,
+    output: Output,
+) -> anyhow::Result<()> {
     let (assets, mut totals) = (&assets.records, BTreeMap::new());
-    file.transactions.iter().try_for_each(|it| print_transaction((file, it), assets, &mut totals, output))?;
+    let describe_batch = |batch: BatchName| match &batch {
+        BatchName::Explicit(name) | BatchName::Derived(name) => {
+            Some((format!("batch {name:?}"), file.derive_key_indices(&batch)))
+        }
+        _ => None,
+    };
+    let names = own_name.map(|name| BatchName::Explicit(name.into())).into_iter().chain([file.batch.clone()]);
+    let batches: Vec<_> = names.filter_map(describe_batch).collect();
+    file.transactions.iter().try_for_each(|it| print_transaction((file, it), &batches, assets, &mut totals, output))?;
     let describe_total = |(asset, total): (AssetId, u128)| match u64::try_from(total) {
         Ok(total) => describe_amount(assets, asset, Amount(total)),
         Err(_) => format!("more than {}", describe_amount(assets, asset, Amount(u64::MAX))),
@@ -164,6 +214,9 @@ pub(super) fn print_file(file: &TransactionFile, assets: &AssetList, output: Out
     let mut text = format!("{count} transactions of account {account}");
     text += &if totals.is_empty() { String::new() } else { format!(", which pay {}", totals.join(" and ")) };
     text += &if sent_count == 0 { String::new() } else { format!("; {sent_count} other rows were sent earlier") };
+    if file.list_parties().len() > 1 {
+        text += "\na signature counts for each of these accounts whose signer its key is";
+    }
     let names: Vec<_> = signers.iter().map(Address::to_string).collect();
     text += &format!("\nsigned by {}", if names.is_empty() { "nobody".into() } else { names.join(", ") });
     let summary = json!({
@@ -181,12 +234,23 @@ impl FileArguments {
     ) -> anyhow::Result<()> {
         let (genesis, assets) = self.genesis.read_chain()?;
         let original = read_file(&self.file, &genesis)?;
+        self.check_batch(&original)?;
         let mut file = original.clone();
         update(&mut file, &genesis)?;
         if file != original {
             write_output_file("the transaction file", &self.file, &file.to_bytes())?;
         }
-        print_file(&file, &assets, output)
+        print_named_file(&file, self.batch.as_deref(), &assets, output)
+    }
+
+    fn check_batch(&self, file: &TransactionFile) -> anyhow::Result<()> {
+        if let Some((account, name)) = self.account.zip(self.batch.as_deref()) {
+            ensure!(
+                file.is_revocable(&account, name),
+                "account {account} has no leg, or one without a key of the batch {name:?}"
+            );
+        }
+        Ok(())
     }
 }
 
@@ -204,7 +268,7 @@ fn submit_file(path: &Path, payer: &PayerArguments, allows_low_stake: bool, outp
     let select_signers = |party| Ok((party, payer.select_signers(&genesis, party, &file.list_signers())?));
     let result = (file.list_rows().into_iter().try_for_each(check_stake))
         .and_then(|()| file.list_parties().into_iter().map(select_signers).collect());
-    let refusal = result.map(|signers| file.retain_signers(&signers)).err().map(|error| format!("{error:#}"));
+    let mut refusal = result.map(|signers| file.retain_signers(&signers)).err().map(|error| format!("{error:#}"));
     // During an outage, only the journal can tell whether a transaction is in flight.
     let governance = payer.chain.fetch_governance(&genesis, &mut assets, Demand::Required, output);
     let rows = file.list_rows();
@@ -212,13 +276,26 @@ fn submit_file(path: &Path, payer: &PayerArguments, allows_low_stake: bool, outp
         governance?;
         bail!("line {}: asset {} does not exist", row.line_number, row.leg.get_fee_asset());
     }
+    let mut config = payer.build_config(PayerConfig::default().validity);
+    let is_unconfirmed_deposit = matches!(file.batch, BatchName::Deposit(_)) && !config.allows_repeats;
+    // The issuer can have changed since the build, which has covered the time before an export.
+    if let Some(transfer) = rows.iter().find_map(|row| row.leg.get_transfer()).filter(|_| is_unconfirmed_deposit) {
+        match (Deposit { issuer: file.account, transfer, has_former_journals: true }).check_other_issuers(
+            &payer.chain,
+            &genesis,
+            output,
+        ) {
+            Ok(pruned_deposits) => config.pruned_deposits = pruned_deposits,
+            Err(error) => refusal = refusal.or(Some(format!("{error:#}"))),
+        }
+    }
     let setup = PayerSetup {
         genesis: &genesis,
         assets: &assets,
         signer: Signer::Offline(file.account),
         journal_path: None,
         former_journal_paths: &[],
-        config: payer.build_config(PayerConfig::default().validity),
+        config,
         is_dry_run: false,
         refusal,
     };
@@ -251,8 +328,9 @@ fn join_files(arguments: &FileArguments, others: &[PathBuf], output_path: &Path,
     for path in others {
         file.join_file(&read_file(path, &genesis)?).with_context(|| format!("cannot join {}", path.display()))?;
     }
+    arguments.check_batch(&file)?;
     write_output_file("--output", output_path, &file.to_bytes())?;
-    print_file(&file, &assets, output)
+    print_named_file(&file, arguments.batch.as_deref(), &assets, output)
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {

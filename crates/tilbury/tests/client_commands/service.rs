@@ -271,7 +271,7 @@ fn hold_is_placed_once_and_ends_once() {
     let mut authorization = build_payout(&sender, "90", &deadline);
     authorization["expires"] = format_deadline(3600).into();
     authorization["hash_lock"] = json!(tilbury_types::compute_hash_lock(b"code"));
-    let (_, outcome) = holder.put_json("/v1/authorizations/pump", &authorization);
+    let (_, mut outcome) = holder.put_json("/v1/authorizations/pump", &authorization);
     assert_eq!(holder.put_json("/v1/authorizations/pump", &authorization), (200, outcome.clone()));
     authorization["expires"] = format_deadline(7200).into();
     assert_eq!(summarize_response(holder.put_json("/v1/authorizations/pump", &authorization)), "409 conflict");
@@ -286,6 +286,7 @@ fn hold_is_placed_once_and_ends_once() {
         let path = format!("/v1/holds/{}/{action}", outcome["hold_id"].as_str().unwrap());
         assert_eq!(summarize_response(recipient.put_json(&path, &body)), expected, "{action} with {body}");
     }
+    outcome["status"] = "captured".into();
     assert_eq!(holder.fetch_json("/v1/authorizations/pump").1, outcome);
     holder.put_json("/v1/authorizations/other/cancellation", &json!({ "asset": "USD", "deadline": deadline }));
     assert_eq!(summarize_response(holder.put_json("/v1/authorizations/other", &authorization)), "200 cancelled");
@@ -343,7 +344,7 @@ fn one_quote_per_order_executes() {
 }
 
 #[test]
-fn retry_of_a_failure_by_the_command_is_reported_or_cancelled() {
+fn failure_is_final_for_the_command_too() {
     let (sender, deadline) = (Sender::create(), format_deadline(600));
     let (replica, payout) =
         (Replica::start(&sender, &sender.get_gateway_url(), ""), build_payout(&sender, "2000", &deadline));
@@ -353,8 +354,12 @@ fn retry_of_a_failure_by_the_command_is_reported_or_cancelled() {
     }
     replica.put_json("/v1/payouts/cancelled/cancellation", &json!({ "asset": "USD", "deadline": deadline }));
     sender.run_transfer(&format!("--key recipient.key --to {} --amount 9000", sender.address));
-    sender.assert_refused(&format!("--to TO --amount 2000 --batch cancelled --deadline {deadline}"), "cancelled");
-    sender.run_transfer(&format!("--to TO --amount 2000 --batch retried --deadline {deadline}"));
-    assert_eq!(summarize_response(replica.put_json("/v1/payouts/retried", &payout)), "200 paid");
-    assert_eq!(summarize_response(replica.fetch_json("/v1/payouts/retried")), "200 paid");
+    for (key, expected) in [("retried", "200 failed"), ("cancelled", "200 cancelled")] {
+        for options in [format!("--deadline {deadline}"), String::new()] {
+            sender.assert_refused(&format!("--to TO --amount 2000 --batch {key} {options}"), "insufficient_funds");
+        }
+        assert_eq!(summarize_response(replica.put_json(&format!("/v1/payouts/{key}"), &payout)), expected);
+        assert_eq!(summarize_response(replica.fetch_json(&format!("/v1/payouts/{key}"))), expected);
+    }
+    assert_eq!(sender.fetch_balance(), "0");
 }

@@ -1,0 +1,81 @@
+//! The open issues of `docs/known-issues.md`. Each needs something that neither the chain nor the journal records.
+
+use super::cases::{INVOICES, PAID, build_refund};
+use super::network::DAY_MS;
+use super::world::{World, build_rows, parse_name};
+
+#[test]
+#[should_panic(expected = "known issue: the edited refund row is paid twice")]
+fn known_issue_cleared_refund_cell_pays_again_without_the_journal() {
+    let (mut world, id) = World::create_issuer();
+    world.assert_rows(parse_name("returns"), build_refund(id, 30), "paid");
+    world.machine_index = 1;
+    let _ = world.pay_batch("returns", &[(1, 30, "")]);
+    assert_eq!(world.list_payments().len(), 1, "known issue: the edited refund row is paid twice");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the payment in flight is repeated")]
+fn known_issue_unnamed_payment_in_flight_is_repeated_without_the_journal() {
+    let mut world = World::new(0);
+    let transaction = world.interrupt_run(parse_name(""), build_rows(&INVOICES[..1]));
+    world.machine_index = 1;
+    let _ = world.pay_batch("", &INVOICES[..1]);
+    world.network.borrow_mut().append_block(0, vec![transaction]);
+    assert_eq!(world.list_payments().len(), 1, "known issue: the payment in flight is repeated");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the order is paid under both deadlines")]
+fn known_issue_order_with_another_deadline_pays_again_after_every_gateway_has_pruned_it() {
+    let mut world = World::new(0);
+    for machine_index in [0, 1] {
+        world.machine_index = machine_index;
+        world.set_deadline(DAY_MS);
+        let _ = world.pay_batch("order", &INVOICES[..1]);
+        world.advance_time(30 * DAY_MS);
+        world.network.borrow_mut().prune_receipts(21 * DAY_MS);
+    }
+    assert!(world.list_payments().len() < 2, "known issue: the order is paid under both deadlines");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the final failure is retried")]
+fn known_issue_deadline_that_resembles_a_default_one_is_retried_by_a_run_without_it() {
+    let mut world = World::new(0);
+    world.set_deadline(7 * DAY_MS + 100_000);
+    world.fail_first_invoice("order");
+    (world.machine_index, world.config.deadline_s) = (1, None);
+    let _ = world.pay_batch("order", &INVOICES);
+    assert_eq!(world.list_payments().len(), 2, "known issue: the final failure is retried");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the batch of the former chain is paid again")]
+fn known_issue_outdated_journal_of_the_chain_before_an_export_counts_as_complete() {
+    let mut former_world = World::new(0);
+    former_world.use_first_key();
+    former_world.machine_index = 1;
+    former_world.assert_payment("january", &INVOICES, PAID);
+    former_world.machine_index = 0;
+    let mut world = former_world.start_next_chain(20, Vec::new());
+    world.config.export_time_ms = Some(world.network.borrow().time_ms);
+    let _ = world.pay_batch("january", &INVOICES);
+    assert!(world.list_payments().is_empty(), "known issue: the batch of the former chain is paid again");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the row is paid after never_executed")]
+fn known_issue_never_executed_ignores_a_file_that_another_machine_has_signed() {
+    let mut world = World::new(0);
+    world.use_first_key();
+    let file = world.build_file(parse_name("order"), build_rows(&INVOICES[..1])).unwrap();
+    (world.machine_index, world.network.borrow_mut().signing_delay_ms) = (1, 120_000);
+    let status = world.pay_batch("order", &INVOICES[..1]).unwrap()[0].get_status();
+    world.send_raw_file(&file);
+    world.run_until_idle();
+    assert!(
+        status != "never_executed" || world.list_payments().len() == 1,
+        "known issue: the row is paid after never_executed"
+    );
+}

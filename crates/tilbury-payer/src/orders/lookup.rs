@@ -1,0 +1,100 @@
+//! The look-up of a transaction's keys before it is signed. The ledger forgets a key after its deadline, so only this stops
+//! an order that returns with another one.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use tilbury_api::{BINARY_MEDIA_TYPE, HeightRange, SEARCHED_HEIGHTS_HEADER, TransactionState, paths};
+use tilbury_client::{ClientError, Gateway, GatewayError, Search, limit_response_time};
+use tilbury_types::{Height, MAX_KEY_LIFETIME_S, decode, encode};
+use tokio::time::Instant;
+
+use super::OrderClient;
+use super::packer::Entry;
+
+/// Number of gateways that get a look-up at the same time, so that one slow gateway delays no order.
+const CONCURRENT_LOOKUP_COUNT: usize = 2;
+/// Number of blocks by which a denial can end below the client's finalized block. The tracker has their receipts.
+const MAX_LAG_BLOCK_COUNT: u64 = 4;
+/// Time after which the client asks again how far back the gateways can search.
+const HORIZON_LIFETIME: Duration = Duration::from_secs(60);
+
+/// The lowest height at which any backend or archive of the gateways finds a key.
+pub(super) struct Horizon {
+    first_height: Height,
+    /// The lowest height that their look-ups had searched at `update_time`.
+    tested_height: Height,
+    update_time: Instant,
+}
+
+/// Returns whether each of `entries` has a final receipt at `gateway`, and the heights that it has searched if it says so.
+async fn ask_gateway(gateway: &Gateway, entries: &[&Entry]) -> Result<(Vec<bool>, Option<HeightRange>), GatewayError> {
+    let body = encode(&Vec::from_iter(entries.iter().map(|entry| entry.prefix)));
+    let headers =
+        [(http::header::CONTENT_TYPE, http::HeaderValue::from_static(BINARY_MEDIA_TYPE))].into_iter().collect();
+    let (headers, body) =
+        gateway.relay_request(http::Method::POST, paths::KEY_LOOKUP, headers, body.into(), 1 << 20).await?;
+    let states = Some(decode::<Vec<TransactionState>>(&body)?).filter(|states| states.len() == entries.len());
+    let states = states.ok_or_else(|| GatewayError::Malformed("the look-up has not one state per key".into()))?;
+    let heights = headers.get(SEARCHED_HEIGHTS_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+    Ok((states.iter().map(|state| matches!(state, TransactionState::Final { .. })).collect(), heights))
+}
+
+impl OrderClient {
+    /// Returns whether each of `entries` needs a search of its own: because a gateway claims its receipt, or because none
+    /// has denied it for all blocks in which that search can find it.
+    pub(super) async fn look_up_keys(&self, entries: &[&Entry]) -> Result<Vec<bool>, ClientError> {
+        let (pool, timeout) = (&self.0.pool, self.0.config.query.response_timeout);
+        let (finalized_height, slot_duration_ms) = {
+            let light_client = &self.0.view.borrow().light_client;
+            (light_client.get_finalized_height().0, light_client.get_parameters().slot_duration_ms)
+        };
+        let first_height =
+            Height(finalized_height.saturating_sub(u64::from(MAX_KEY_LIFETIME_S) * 1000 / slot_duration_ms).max(1));
+        let mut indices = Vec::from_iter(0..pool.get_gateways().len());
+        indices.sort_by_key(|index| !pool.is_available(*index));
+        let ask_index = |index: usize| async move {
+            (index, limit_response_time(timeout, ask_gateway(pool.get_gateway(index), entries)).await)
+        };
+        let mut answers = futures_util::stream::iter(indices).map(ask_index).buffer_unordered(CONCURRENT_LOOKUP_COUNT);
+        let (mut needs_search, mut failures) = (vec![false; entries.len()], Vec::new());
+        let (mut lowest_height, mut has_heights) = (Height(u64::MAX), false);
+        while let Some((index, answer)) = answers.next().await {
+            match answer {
+                Ok((claims, heights)) => {
+                    needs_search.iter_mut().zip(claims).for_each(|(needs_search, is_used)| *needs_search |= is_used);
+                    let current_heights =
+                        heights.filter(|it| it.last_height.0.saturating_add(MAX_LAG_BLOCK_COUNT) >= finalized_height);
+                    lowest_height = current_heights.map_or(lowest_height, |it| lowest_height.min(it.first_height));
+                    has_heights |= heights.is_some();
+                }
+                Err(error) => failures.push((pool.get_gateway(index).to_string(), error)),
+            }
+            if lowest_height <= first_height {
+                return Ok(needs_search);
+            }
+        }
+        if failures.len() == pool.get_gateways().len() {
+            return Err(ClientError::Unavailable(failures));
+        }
+        // The gateways of release 0.4.0 do not say what they have searched.
+        let is_complete = failures.is_empty()
+            && (!has_heights
+                || (lowest_height.0 <= finalized_height && self.reaches_horizon(lowest_height, entries[0]).await?));
+        Ok(if is_complete { needs_search } else { vec![true; entries.len()] })
+    }
+
+    /// Returns whether no search can find a key below `height`. It learns that from the search for the key of `entry`.
+    async fn reaches_horizon(&self, height: Height, entry: &Entry) -> Result<bool, ClientError> {
+        let mut horizon = self.0.horizon.lock().await;
+        let is_current = |it: &Horizon| it.update_time.elapsed() < HORIZON_LIFETIME;
+        // Pruning raises `height` and the horizon together.
+        if !horizon.as_ref().is_some_and(|it| is_current(it) && height <= it.first_height.max(it.tested_height)) {
+            let Search::Absent(HeightRange { first_height, .. }) = self.search_key(&entry.order.key.id).await? else {
+                return Ok(false);
+            };
+            *horizon = Some(Horizon { first_height, tested_height: height, update_time: Instant::now() });
+        }
+        Ok(horizon.as_ref().is_some_and(|it| height <= it.first_height))
+    }
+}
