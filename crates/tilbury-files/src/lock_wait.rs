@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 const REPORT_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY_MS: u32 = 20;
+const DELAY_HALF_LIFE: Duration = Duration::from_secs(4);
+const MAX_HALVING_COUNT: f64 = 7.0;
 
 static LOCK_TIMEOUT_MS: AtomicU64 = AtomicU64::new(60_000);
 
@@ -34,6 +36,23 @@ pub fn wait_for_lock_retry(resource: impl Display, attempt_index: u32) -> bool {
         let limit = if timeout.as_millis() < u64::MAX.into() { format!(" up to {timeout:?}") } else { String::new() };
         tracing::warn!("waiting{limit} for another process, which may be suspended, to unlock {resource}");
     }
-    std::thread::sleep(Duration::from_millis(attempt_index.clamp(1, MAX_RETRY_DELAY_MS).into()));
+    std::thread::sleep(compute_retry_delay(attempt_index, elapsed));
     true
+}
+
+/// A lock has no queue, so a process that has waited for `elapsed` polls more often than those that came later.
+fn compute_retry_delay(attempt_index: u32, elapsed: Duration) -> Duration {
+    let delay = Duration::from_millis(attempt_index.clamp(1, MAX_RETRY_DELAY_MS).into());
+    delay.div_f64(elapsed.div_duration_f64(DELAY_HALF_LIFE).min(MAX_HALVING_COUNT).exp2())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn longest_waiter_polls_more_often_than_thirty_later_ones_together() {
+        let get_rate = |elapsed_s| compute_retry_delay(1000, Duration::from_secs(elapsed_s)).as_secs_f64().recip();
+        assert!(get_rate(30) > 30.0 * get_rate(5));
+    }
 }

@@ -182,7 +182,9 @@ pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, po
         binding_attempts.iter().copied().find(|it| it.part_index.is_some() && policy.deadline_s.is_some());
     let longer_attempt =
         replaceable_attempts.into_iter().find(outlives_key).or(undecided_attempt).map(|it| it.first_receipt_id);
-    let detached_part = state.detached_part.as_ref().filter(|it| it.sequence >= policy.history_end_sequence);
+    // A cancellation would suggest that the pruned parts before it have paid nothing.
+    let detached_part =
+        state.detached_part.as_ref().filter(|it| it.sequence >= policy.history_end_sequence || cancellation.is_some());
     let conflicts = [
         (Guard::ConsecutiveParts, detached_part.map(|receipt| Conflict::IncompletePart(receipt.id))),
         (Guard::CompletePart, state.incomplete_part.map(Conflict::IncompletePart)),

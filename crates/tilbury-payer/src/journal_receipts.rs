@@ -90,7 +90,9 @@ impl ReceiptSource for JournalReceipts<'_> {
             }
         }
         let state = self.state.insert(batch.load_state(journal)?);
-        if let Some(id) = state.incomplete_part {
+        if let Some(id) =
+            state.incomplete_part.or(state.detached_part.as_ref().filter(|it| !it.is_executed_order()).map(|it| it.id))
+        {
             return Err(PayError::IncompleteBatch(id));
         }
         let mut receipts = state.receipts.clone();

@@ -96,7 +96,7 @@ impl KeyLocation {
         handles.try_into().map_err(|_| TokenError::KeyCount { count, expected_count: N })
     }
 
-    fn into_key(self) -> Result<TokenKey, TokenError> {
+    fn into_key(self, uri: &str) -> Result<TokenKey, TokenError> {
         let ([public_key], [handle]) =
             (self.find_keys(ObjectClass::PUBLIC_KEY)?, self.find_keys(ObjectClass::PRIVATE_KEY)?);
         // PKCS#11 3.1 specifies the bare key. Earlier tokens wrap it in a DER octet string.
@@ -104,15 +104,20 @@ impl KeyLocation {
             [Attribute::EcPoint(point)] => point.last_chunk().copied().map(Address),
             _ => None,
         };
-        Ok(TokenKey { session: Mutex::new(self.session), handle, address: address.ok_or(TokenError::Mismatch)? })
+        Ok(TokenKey {
+            uri: uri.into(),
+            session: Mutex::new((self.session, handle)),
+            address: address.ok_or(TokenError::Mismatch)?,
+        })
     }
 }
 
 /// An account key that never leaves its token.
 #[derive(Debug)]
 pub struct TokenKey {
-    session: Mutex<Session>,
-    handle: ObjectHandle,
+    uri: String,
+    /// The session, and the private key's handle in it.
+    session: Mutex<(Session, ObjectHandle)>,
     address: Address,
 }
 
@@ -122,7 +127,7 @@ impl TokenKey {
     /// # Errors
     /// Returns [`TokenError`] unless the token accepts the PIN and has exactly one such key.
     pub fn open(uri: &str) -> Result<Self, TokenError> {
-        KeyLocation::open(uri)?.into_key()
+        KeyLocation::open(uri)?.into_key(uri)
     }
 
     /// Generates the key of `uri` in its token. It cannot be extracted.
@@ -142,7 +147,7 @@ impl TokenKey {
         ];
         let (public, private) = ([&common[..], &public].concat(), [&common[..], &private].concat());
         location.session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)?;
-        location.into_key()
+        location.into_key(uri)
     }
 
     /// Returns the public key.
@@ -156,7 +161,12 @@ impl TokenKey {
     /// Returns [`TokenError`] if the token fails, or its signature is not valid for the public key.
     pub fn sign(&self, message: &[u8]) -> Result<Ed25519Signature, TokenError> {
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-        let bytes = self.session.lock().expect("signing does not panic").sign(&mechanism, self.handle, message)?;
+        let mut session = self.session.lock().expect("signing does not panic");
+        let bytes = session.0.sign(&mechanism, session.1, message).or_else(|_| {
+            // An outage of the token invalidates its sessions and handles.
+            *session = Self::open(&self.uri)?.session.into_inner().expect("the mutex is new");
+            Ok::<_, TokenError>(session.0.sign(&mechanism, session.1, message)?)
+        })?;
         let signature = bytes.try_into().ok().map(Ed25519Signature);
         signature.filter(|signature| signature.is_valid(&self.address.0, message)).ok_or(TokenError::Mismatch)
     }

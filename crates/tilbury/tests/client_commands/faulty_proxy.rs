@@ -6,6 +6,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use serde_json::json;
+
+/// A height above those of any test.
+const LATER_HEIGHT: u64 = 1 << 40;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ProxyFault {
     /// Closes the connection instead of passing a submission on.
@@ -16,6 +21,12 @@ pub(crate) enum ProxyFault {
     LostGovernance,
     /// Denies the terms receipt of each hold, as a gateway that has pruned it does.
     PrunedTerms,
+    /// Knows no key in its look-up of one, and only later blocks, as a gateway whose receipts are in the archive.
+    ArchivedKeys,
+    /// As [`Self::ArchivedKeys`], and proves no key either.
+    PrunedKeys,
+    /// Claims that every account needs only the signature of this key.
+    FalseSigner(tilbury_types::Address),
     /// Removes the `Upgrade` header.
     DroppedUpgrade,
     /// Routes the first four connections that submit to a gateway without peers, as a load balancer can.
@@ -96,6 +107,14 @@ fn format_refusal(status: u16, code: &str) -> String {
     format!("HTTP/1.1 {status} Refused\r\ncontent-length: {}\r\n\r\n{body}", body.len())
 }
 
+/// Answers the current request of `client`, and waits until it has closed the connection.
+fn send_last_response(mut client: &TcpStream, status: u16, headers: &str, body: &[u8]) -> io::Result<()> {
+    let head =
+        format!("HTTP/1.1 {status} Proxy\r\nconnection: close\r\n{headers}content-length: {}\r\n\r\n", body.len());
+    client.write_all(&[head.as_bytes(), body].concat())?;
+    io::copy(&mut client, &mut io::sink()).map(drop)
+}
+
 impl Shared {
     /// A client writes a request's head at once and waits for the answer, so a request starts at the start of a read.
     fn forward_requests(&self, mut client: &TcpStream, mut gateway: &TcpStream) -> io::Result<()> {
@@ -124,6 +143,24 @@ impl Shared {
                 {
                     client.write_all(format_refusal(404, "not_found").as_bytes())?;
                     continue;
+                }
+                ProxyFault::ArchivedKeys | ProxyFault::PrunedKeys if bytes.starts_with(b"POST /v1/key-lookup") => {
+                    let header = format!("{}: {LATER_HEIGHT}-{LATER_HEIGHT}\r\n", tilbury_api::SEARCHED_HEIGHTS_HEADER);
+                    return send_last_response(
+                        client,
+                        200,
+                        &header,
+                        &tilbury_types::encode(&vec![tilbury_api::TransactionState::Unknown]),
+                    );
+                }
+                ProxyFault::PrunedKeys if bytes.starts_with(b"GET /v1/proofs/key") => {
+                    let heights = json!({ "first_height": LATER_HEIGHT, "last_height": LATER_HEIGHT });
+                    let body = json!({ "code": "not_found", "message": "pruned", "searched_heights": heights });
+                    return send_last_response(client, 404, "", body.to_string().as_bytes());
+                }
+                ProxyFault::FalseSigner(key) if String::from_utf8_lossy(bytes).contains("/controls ") => {
+                    let body = json!({ "address": key, "threshold": 1, "signers": [key], "frozen_assets": [], "is_removed": false });
+                    return send_last_response(client, 200, "", body.to_string().as_bytes());
                 }
                 ProxyFault::DroppedUpgrade if is_subscription => {
                     let offset = bytes.windows(9).position(|window| window.eq_ignore_ascii_case(b"\nupgrade:"));

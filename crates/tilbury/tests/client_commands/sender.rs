@@ -69,6 +69,16 @@ impl Sender {
         )
     }
 
+    /// Returns the command `arguments`, in which `TO` stands for the recipient, with the chain's options.
+    pub(crate) fn format_command(&self, arguments: &str) -> String {
+        let gateway = if arguments.contains("--gateway") {
+            String::new()
+        } else {
+            format!("--gateway {}", self.get_gateway_url())
+        };
+        format!("{} --genesis genesis.json {gateway}", arguments.replace("TO", &self.recipient))
+    }
+
     /// Returns the `terminal` or `bridge` command `arguments` for the recipient.
     pub(crate) fn format_consumer(&self, arguments: &str) -> String {
         format!("{arguments} --genesis genesis.json --gateway {} --address {}", self.get_gateway_url(), self.recipient)

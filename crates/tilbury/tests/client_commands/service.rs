@@ -1,5 +1,8 @@
 //! `tilbury serve`, as a back end uses it.
 
+mod missing_receipts;
+mod outcomes;
+
 use std::collections::BTreeSet;
 
 use reqwest::Method;

@@ -12,10 +12,6 @@ fn format_deadline(lifetime_s: i64) -> String {
 }
 
 impl Sender {
-    fn format_command(&self, arguments: &str) -> String {
-        format!("{arguments} --genesis genesis.json --gateway {}", self.get_gateway_url())
-    }
-
     /// Returns the exit code and the error code of the transfer with `arguments`.
     fn run_failing_transfer(&self, arguments: &str) -> Value {
         let (exit_code, error) =

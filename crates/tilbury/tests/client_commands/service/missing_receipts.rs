@@ -1,0 +1,48 @@
+//! Orders that return with another deadline after the ledger has forgotten their keys.
+
+use super::*;
+
+#[test]
+fn order_and_refund_are_not_repeated_if_only_a_slower_search_finds_their_receipts() {
+    let sender = Sender::create();
+    let id = sender.run_transfer("--to TO --amount 100")["id"].as_str().unwrap().to_owned();
+    sender.run_transfer("--to TO --amount 1000");
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "--key recipient.key");
+    let send_orders = |replica: &Replica, deadline: &str| {
+        let payout = json!({ "to": sender.address, "amount": "1", "asset": "USD", "deadline": deadline });
+        let refund = json!({ "amount": "80", "deadline": deadline });
+        [("/v1/payouts/order".into(), payout), (format!("/v1/receipts/{id}/refunds/1"), refund)]
+            .map(|(path, body)| replica.start_request(Method::PUT, &path, TOKEN, body.to_string()))
+            .map(|request| summarize_response(replica.runtime.block_on(request).unwrap()))
+    };
+    // The ledger keeps a key until the next whole minute.
+    let deadline_s = (get_unix_time_ms() / 1000 + 30).next_multiple_of(60);
+    assert_eq!(
+        send_orders(&replica, &jiff::Timestamp::from_second(deadline_s as i64).unwrap().to_string()),
+        ["200 paid"; 2]
+    );
+    wait_until("the keys have expired", || {
+        replica.fetch_json("/v1/status").1["finalized_timestamp_ms"].as_u64() > Some((deadline_s + 2) * 1000)
+    });
+
+    let (proxy, deadline) = (sender.start_proxy(ProxyFault::ArchivedKeys), format_deadline(600));
+    assert_eq!(
+        send_orders(&Replica::start(&sender, &proxy.url, "--key recipient.key"), &deadline),
+        ["409 conflict"; 2]
+    );
+    let proxy = sender.start_proxy(ProxyFault::PrunedKeys);
+    let replica =
+        Replica::start(&sender, &format!("{},{}", proxy.url, sender.get_gateway_url()), "--key recipient.key");
+    assert_eq!(send_orders(&replica, &deadline), ["409 conflict"; 2]);
+    let replica = Replica::start(&sender, &proxy.url, "--key recipient.key");
+    for (number, amount, expected) in
+        [(1, "80", "409 conflict"), (2, "21", "422 invalid_refund"), (2, "20", "200 paid")]
+    {
+        let refund = json!({ "amount": amount, "deadline": deadline });
+        assert_eq!(
+            summarize_response(replica.put_json(&format!("/v1/receipts/{id}/refunds/{number}"), &refund)),
+            expected
+        );
+    }
+    assert_eq!(sender.fetch_balance(), "999.00");
+}

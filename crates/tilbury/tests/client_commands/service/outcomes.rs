@@ -1,0 +1,103 @@
+//! Answers that must describe the whole order, as it is now.
+
+use std::io::{Read, Write};
+
+use super::*;
+
+#[test]
+fn repeated_authorization_has_the_present_status_of_its_own_hold() {
+    let (sender, deadline) = (Sender::create(), format_deadline(600));
+    let [holder, recipient] =
+        ["", "--key recipient.key"].map(|key| Replica::start(&sender, &sender.get_gateway_url(), key));
+    let mut authorization = build_payout(&sender, "90", &deadline);
+    authorization["expires"] = format_deadline(3600).into();
+    let (_, outcome) = holder.put_json("/v1/authorizations/pump", &authorization);
+    assert_eq!(outcome["status"], "held");
+    recipient.put_json(&format!("/v1/holds/{}/release", outcome["hold_id"].as_str().unwrap()), &json!({}));
+    assert_eq!(summarize_response(holder.put_json("/v1/authorizations/pump", &authorization)), "200 released");
+    let command = format!(
+        "hold create --key payer.key --to TO --amount 90 --asset USD --expires-in-s 3600 --batch pump --deadline {deadline}"
+    );
+    assert_eq!(sender.workspace.run_until_error(&sender.format_command(&command)).1["code"], "hold_ended");
+
+    holder.put_json("/v1/payouts/large", &build_payout(&sender, "10001", &deadline));
+    authorization["expires"] = format_deadline(-5).into();
+    assert_eq!(summarize_response(holder.put_json("/v1/authorizations/large", &authorization)), "409 conflict");
+}
+
+#[test]
+fn capture_uses_no_idempotency_key() {
+    let sender = Sender::create();
+    let command = "hold create --key payer.key --to TO --amount 90 --asset USD --expires-in-s 3600 --batch pump";
+    let hold = sender.workspace.run_command(&sender.format_command(command)).remove(0);
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "--key recipient.key");
+    let path = format!("/v1/holds/{}/capture", hold["hold_id"].as_str().unwrap());
+    assert_eq!(summarize_response(replica.put_json(&path, &json!({}))), "200 captured");
+    let body = json!({ "accounts": [sender.recipient], "until_current": true });
+    let request = replica.client.post(format!("{}/v1/feed", replica.url)).bearer_auth(TOKEN).json(&body);
+    let text = replica.runtime.block_on(async { request.send().await?.text().await }).unwrap();
+    let capture =
+        text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()).find(|it| it["result"] == "captured");
+    // The ID of a keyed receipt ends with its `leg_count` and `leg_index`.
+    assert!(!capture.unwrap()["id"].as_str().unwrap().ends_with("00010000"));
+}
+
+#[test]
+fn batch_with_different_results_has_no_single_status() {
+    let sender = Sender::create();
+    sender.write_payroll("payroll.csv", &[("10001", "A"), ("10", "B")]);
+    sender.assert_refused("--file payroll.csv --batch payroll --skip-balance-check", "1 rows failed");
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
+    assert_eq!(summarize_response(replica.fetch_json("/v1/payouts/payroll")), "409 conflict");
+}
+
+#[test]
+fn quote_refuses_an_unknown_field_and_shows_the_kind_of_its_reference() {
+    let sender = Sender::create();
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
+    for (field, expected_status, expected_kind) in [
+        ("partnerAddress", 400, Value::Null),
+        ("partner_address", 200, "partner_address".into()),
+        ("reference", 200, "invoice".into()),
+    ] {
+        let payment = json!({ "to": sender.address, "amount": "1", "asset": "USD", field: "ACC-7" });
+        let offer =
+            json!({ "customer": sender.recipient, "order": "a", "deadline": format_deadline(600), "payment": payment });
+        let request = replica.start_request(Method::POST, "/v1/quotes", TOKEN, offer.to_string());
+        let (status, quote) = replica.runtime.block_on(request).unwrap();
+        assert_eq!((status, &quote["legs"][0]["reference_kind"]), (expected_status, &expected_kind));
+    }
+}
+
+#[test]
+fn feed_disables_proxy_buffering_and_http2_allows_every_pending_request() {
+    let sender = Sender::create();
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "--max-pending 5000");
+    let request = replica
+        .client
+        .post(format!("{}/v1/feed", replica.url))
+        .bearer_auth(TOKEN)
+        .json(&json!({ "accounts": [sender.address] }));
+    assert_eq!(replica.runtime.block_on(async { request.send().await }).unwrap().headers()["x-accel-buffering"], "no");
+
+    // RFC 9113: the server's first frame is SETTINGS, whose identifier 3 is SETTINGS_MAX_CONCURRENT_STREAMS.
+    let (mut stream, mut header) = (std::net::TcpStream::connect(replica.url.replace("http://", "")).unwrap(), [0; 9]);
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").unwrap();
+    stream.read_exact(&mut header).unwrap();
+    let mut settings = vec![0; header[2].into()];
+    stream.read_exact(&mut settings).unwrap();
+    assert!(
+        settings.chunks(6).any(|setting| setting == [&[0, 3][..], &5000u32.to_be_bytes()].concat()),
+        "{settings:?}"
+    );
+}
+
+#[test]
+fn reads_of_unknown_receipts_do_not_exhaust_the_service() {
+    let sender = Sender::create();
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
+    let paths = (0..900).map(|_| format!("/v1/receipts/{}", hex::encode(rand::random::<[u8; 32]>())));
+    for request in Vec::from_iter(paths.map(|path| replica.start_request(Method::GET, &path, TOKEN, String::new()))) {
+        assert_eq!(summarize_response(replica.runtime.block_on(request).unwrap()), "404 not_found");
+    }
+}
