@@ -90,7 +90,14 @@ impl NamedOrder<'_> {
             let state =
                 source.read_state(chain, &mut history, refusal.as_ref().is_some_and(PayError::is_expiry)).await?;
             let Some(key_index) = state.usable_key_index else {
-                return self.decide_state(&state, None).ok_or(PayError::KeyUsed);
+                let result = self.decide_state(&state, None).ok_or(PayError::KeyUsed)?;
+                if result.outcome != OrderOutcome::Failed || refusal.is_some() {
+                    return Ok(result);
+                }
+                // A later block can have a retry.
+                refusal = Some(PayError::Failed(result.receipt.id, result.receipt.code));
+                history = History::fetch_audit(chain, true).await?;
+                continue;
             };
             source.check_unused(chain, &history).await?;
             match action.sign_transaction(chain, &history, KeyId::derive(self.name.as_bytes(), key_index)).await {

@@ -50,10 +50,14 @@ impl Chain for Gateway {
         }
         if is_settled {
             network.append_block(0, Vec::new());
+            network.lagging_index = None;
         }
         let (is_stale, count) = (network.draw_fault(0.15), network.audits.len());
         let index = if is_stale { network.random.random_range(0..count) } else { count - 1 };
-        let audit = network.audits[index].clone();
+        let (audit, is_stale) = (
+            network.audits[network.lagging_index.unwrap_or(index)].clone(),
+            is_stale || network.lagging_index.is_some(),
+        );
         drop(network);
         self.visible_count = if is_stale { audit.record.outgoing_sequence as usize } else { usize::MAX };
         Ok(audit)

@@ -32,6 +32,8 @@ pub(crate) struct Network {
     pub(crate) has_faults: bool,
     /// Whether no gateway proves the account.
     pub(super) is_unreachable: bool,
+    /// The index in `audits` of the state that the gateways serve until they are asked for the present one.
+    pub(super) lagging_index: Option<usize>,
     pub(crate) ledger: Ledger,
     pub(crate) chain_id: ChainId,
     /// The key of the account that pays.
@@ -68,6 +70,7 @@ impl Network {
             random: StdRng::seed_from_u64(seed),
             has_faults: false,
             is_unreachable: false,
+            lagging_index: None,
             ledger: Ledger::from_initial_state(&genesis, &GENESIS.1).unwrap(),
             chain_id: genesis.compute_chain_id(),
             key: derive_account_key(0),

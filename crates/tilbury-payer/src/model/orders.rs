@@ -193,6 +193,22 @@ fn final_failure_is_retried_by_no_kind_of_order() {
 }
 
 #[test]
+fn lagging_gateway_does_not_hide_the_retry_of_a_failure() {
+    for kind in [Kind::Transfer, Kind::Hold] {
+        let mut world = World::new(0);
+        let request = world.build_request(kind, 100);
+        world.network.borrow_mut().set_frozen(get_address(2), true);
+        world.assert_request(&request, "failed");
+        world.network.borrow_mut().set_frozen(get_address(2), false);
+        let audit_index = world.network.borrow().audits.len() - 1;
+        world.assert_request(&request, "executed");
+        (world.machine_index, world.config.is_failure_final) = (1, true);
+        world.network.borrow_mut().lagging_index = Some(audit_index);
+        world.assert_request(&request, "executed");
+    }
+}
+
+#[test]
 fn refused_key_is_no_failure() {
     check_kinds(&[true], |mut world, request| {
         world.network.borrow_mut().set_key_quota(0);

@@ -72,6 +72,10 @@ impl Run<'_> {
         self.batches.iter().map(|active| (active, active.list_due_rows())).filter(|(_, rows)| !rows.is_empty())
     }
 
+    fn has_failed_row(&self) -> bool {
+        !self.is_cancellation() && self.list_results().iter().any(|result| result.get_status() == "failed")
+    }
+
     /// Returns the published fees if a row is to be sent, or the reason against it. `checks_funds` is false if the funds
     /// can arrive later.
     pub(super) async fn check_due_rows(
@@ -83,6 +87,7 @@ impl Run<'_> {
         match self.check_against_history(chain, history, checks_funds).await {
             // The latest final block can have brought the funds, the asset, a lower fee, or the payment itself.
             Err(error) if error.depends_on_state() => {}
+            Ok(None) if self.submitted_id.is_none() && self.has_failed_row() => {}
             result => return result,
         }
         let limit_ms = self.sender.config.get_time_limit_ms();
