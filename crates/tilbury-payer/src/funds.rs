@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tilbury_api::{describe_amount, format_amount};
 use tilbury_types::{
-    AccountRecord, Address, Amount, AssetId, AssetRecord, GovernanceAction, GovernanceState, Leg, MAX_LEG_COUNT,
+    AccountRecord, Address, Amount, AssetId, AssetRecord, Compound, GovernanceAction, GovernanceState, Leg,
+    MAX_LEG_COUNT,
 };
 
 use crate::chain::Chain;
@@ -30,6 +31,13 @@ struct Cost {
     debits: u128,
     mints: u128,
     recipients: BTreeSet<Address>,
+}
+
+/// Returns the highest sum of a fee and an account price that `leg`, whose fee asset has `record`, pays without a confirmation.
+fn compute_fee_limit(record: &AssetRecord, leg: &Leg) -> u64 {
+    (ORDINARY_FEE_UNITS.saturating_mul(10u64.saturating_pow(record.decimals.into())))
+        .max(ORDINARY_FEE_BASE_UNITS)
+        .max(leg.get_transfer().map_or(0, |transfer| transfer.amount.0) / ORDINARY_FEE_DIVISOR)
 }
 
 /// The published fees and limits.
@@ -69,9 +77,7 @@ impl Fees {
     pub(crate) fn check_fees(&self, rows: &[&Row]) -> Result<(), PayError> {
         for row @ &&Row { line_number, ref leg } in rows {
             let (record, price) = self.find_asset(row)?;
-            let limit = (ORDINARY_FEE_UNITS.saturating_mul(10u64.saturating_pow(record.decimals.into())))
-                .max(ORDINARY_FEE_BASE_UNITS)
-                .max(leg.get_transfer().map_or(0, |transfer| transfer.amount.0) / ORDINARY_FEE_DIVISOR);
+            let limit = compute_fee_limit(record, leg);
             let max_fee = record.fee.0.saturating_add(price);
             if max_fee > limit {
                 let [fee, limit] =
@@ -80,6 +86,17 @@ impl Fees {
             }
         }
         Ok(())
+    }
+
+    /// Makes the ledger skip `compound`, whose legs have one fee asset, if that fee has become too high for one of them.
+    pub(crate) fn limit_fees(&self, compound: &mut Compound) {
+        let compute_limit = |(_, leg): (_, &Leg)| {
+            let asset = leg.get_fee_asset();
+            (asset, self.assets.get(usize::from(asset.0)).map_or(0, |record| compute_fee_limit(record, leg)))
+        };
+        let (limit, leg_count) = (compound.iterate_legs().map(compute_limit).min(), compound.count_legs() as u64);
+        compound.max_fees =
+            Vec::from_iter(limit.map(|(asset, limit)| (asset, Amount(limit.saturating_mul(leg_count)))));
     }
 
     /// Returns the fees in the asset of `leg`, unless they need a confirmation that `config` lacks.

@@ -145,7 +145,7 @@ impl History {
         let start_time_ms = start_time_ms.max(u64::from(key_start_s) * 1000);
         let lacks_former_chain = self.is_complete
             && config.export_time_ms.is_some_and(|time_ms| time_ms > start_time_ms)
-            && !journal.other_journals.iter().any(|it| it.sender == journal.sender && it.chain_id != journal.chain_id);
+            && !journal.other_journals.iter().any(|it| it.chain_id != journal.chain_id);
         let (last_sequence, error) = match self.gap.clone().map(RangeInclusive::into_inner) {
             Some((first_sequence, last_sequence)) => {
                 (last_sequence, PayError::HistoryGap { first_sequence, last_sequence })

@@ -85,3 +85,10 @@ fn join_refuses_refund_rows_that_their_cancellation_could_not_revoke() {
     let [mut first, second] = files;
     assert!(matches!(first.join_file(&second), Err(crate::TransactionFileError::JoinedRefunds)));
 }
+
+#[test]
+fn asset_is_not_handed_over_to_a_small_order_key() {
+    let action = tilbury_types::GovernanceAction::SetIssuer(PAYMENT_ASSET, tilbury_types::Address([0; 32]));
+    let rows = vec![crate::row::build_issuer_leg(PAYMENT_ASSET, action).into()];
+    World::create_issuer().0.assert_rows(parse_name(""), rows, "small_order_key");
+}

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_authority_key};
-use tilbury_types::{Action, Amount, AssetFees, GovernanceAction, GovernanceRequest, STAKING_ASSET};
+use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key, derive_authority_key};
+use tilbury_types::{Action, Amount, AssetFees, Compound, GovernanceAction, GovernanceRequest, STAKING_ASSET};
 
 use super::cases::{INVOICES, PAID, describe_outcome};
 use super::network::DAY_MS;
 use super::world::{World, build_rows, parse_name};
+use crate::funds::Fees;
 
 #[test]
 fn file_is_paid_by_a_signer_that_needs_many_validity_periods() {
@@ -26,6 +27,27 @@ fn file_is_paid_with_a_clock_that_is_behind_by_more_than_the_validity() {
     assert_eq!(world.list_payments().len(), INVOICES.len());
 }
 
+fn raise_fee(world: &World, fee: u64) {
+    let fees = AssetFees { fee: Amount(fee), account_price: Amount(0) };
+    let request =
+        GovernanceRequest { fee_asset: STAKING_ASSET, action: GovernanceAction::SetFees(PAYMENT_ASSET, fees) };
+    world.network.borrow_mut().execute_action(&derive_authority_key(), Action::Governance(request.into()));
+    world.network.borrow_mut().append_block(DAY_MS, Vec::new());
+}
+
+#[test]
+fn order_that_was_checked_against_outdated_fees_pays_no_high_one() {
+    let world = World::new(0);
+    let fees = Fees::from_state(world.network.borrow().ledger.get_finalized_state().get_governance(), &world.config);
+    let mut compound = Compound::new(None, vec![build_rows(&INVOICES).remove(0).leg]);
+    fees.limit_fees(&mut compound);
+    for _ in 0..2 {
+        world.network.borrow_mut().execute_action(&derive_account_key(0), compound.clone().into());
+        assert_eq!(world.network.borrow().receipts.len(), 1);
+        raise_fee(&world, 40_000);
+    }
+}
+
 #[test]
 fn fee_that_rose_during_a_pause_at_any_step_stops_the_run() {
     let mut counts_at_refusal = BTreeSet::new();
@@ -37,11 +59,7 @@ fn fee_that_rose_during_a_pause_at_any_step_stops_the_run() {
             break;
         }
         let payment_count = world.list_payments().len();
-        let fees = AssetFees { fee: Amount(1_000_000_000), account_price: Amount(0) };
-        let request =
-            GovernanceRequest { fee_asset: STAKING_ASSET, action: GovernanceAction::SetFees(PAYMENT_ASSET, fees) };
-        world.network.borrow_mut().execute_action(&derive_authority_key(), Action::Governance(request.into()));
-        world.network.borrow_mut().append_block(DAY_MS, Vec::new());
+        raise_fee(&world, 1_000_000_000);
         let status = describe_outcome(world.await_process(&slot));
         assert_eq!(world.list_payments().len(), payment_count, "step_count {step_count}, status {status}");
         if status == "high_fee" {

@@ -71,8 +71,12 @@ impl OrderClient {
             key: entry.has_key.then_some(entry.order.key),
             legs: vec![entry.order.leg.clone()],
         };
-        let compound =
+        let mut compound =
             Compound { instructions: entries.iter().map(build_instruction).collect(), ..Compound::default() };
+        // The fees that the orders were checked against can be as old as a pause or an outage.
+        if !config.accepts_high_fee {
+            self.0.view.borrow().fees.limit_fees(&mut compound);
+        }
         let time_ms = get_unix_time_ms().max(self.0.view.borrow().audit_time_ms);
         let valid_until_ms = time_ms + config.validity.as_millis() as u64;
         let body = TransactionBody::new(chain_id, *account, rand::random(), valid_until_ms, compound.into());

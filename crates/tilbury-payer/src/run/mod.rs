@@ -13,7 +13,7 @@ use std::collections::HashSet;
 
 pub use offline::MAX_OFFLINE_DAY_COUNT;
 use tilbury_client::StorageError;
-use tilbury_types::{Leg, StakingAction, TransactionId, is_small_order_key};
+use tilbury_types::{GovernanceAction, Leg, StakingAction, TransactionId, is_small_order_key};
 
 use crate::batch::{Batch, BatchState};
 use crate::chain::Chain;
@@ -26,7 +26,7 @@ use crate::journal::{Attempt, BatchLock, Journal, RunRecord};
 use crate::match_key::Fields;
 use crate::outcome::{Fate, Progress, RowResult};
 use crate::refund::{Original, split_refunds};
-use crate::row::{BatchName, Row, is_setting};
+use crate::row::{BatchName, Row, get_governance_action, is_setting};
 use crate::sender::Sender;
 use crate::transaction_file::TransactionFile;
 
@@ -122,7 +122,14 @@ pub(crate) fn check_row_keys(row: &Row) -> Result<(), PayError> {
         Leg::Transfer(transfer) => transfer.recipient,
         Leg::Staking(StakingAction::Admit(owner)) => *owner,
         Leg::PayInvoice { .. } => return Err(PayError::Refused("an invoice is paid as a BatchName::Request".into())),
-        _ => return Ok(()),
+        leg => match get_governance_action(leg) {
+            Some(
+                GovernanceAction::SetIssuer(_, address)
+                | GovernanceAction::SetAuthority(address)
+                | GovernanceAction::AddAsset { issuer: address, .. },
+            ) => *address,
+            _ => return Ok(()),
+        },
     };
     let line_number = row.line_number;
     if row.leg.get_transfer().is_some_and(|transfer| transfer.amount.0 == 0) {

@@ -159,7 +159,7 @@ impl Shared {
                     return send_last_response(client, 404, "", body.to_string().as_bytes());
                 }
                 ProxyFault::FalseSigner(key) if String::from_utf8_lossy(bytes).contains("/controls ") => {
-                    let body = json!({ "address": key, "threshold": 1, "signers": [key], "frozen_assets": [], "is_removed": false });
+                    let body = json!({ "address": key, "threshold": 1, "signers": [key], "frozen_assets": [], "is_removed": false, "hides_amounts": true });
                     return send_last_response(client, 200, "", body.to_string().as_bytes());
                 }
                 ProxyFault::DroppedUpgrade if is_subscription => {

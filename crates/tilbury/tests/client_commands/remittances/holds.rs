@@ -19,6 +19,7 @@ fn locked_hold_is_placed_and_captured_once_and_others_end_unpaid() {
     assert_eq!((&rerun["hold_id"], &rerun["expires_ms"]), (&hold["hold_id"], &hold["expires_ms"]));
     corridor.assert_error(&format!("{pick_up} --amount 90 --secret-file code"), 1, "conflict");
     corridor.assert_error(&format!("{pick_up} --amount 900 --secret-file other-code"), 1, "conflict");
+    cluster.workspace.write_secret_file("other-code", "123456789012345678901234");
     assert_eq!(corridor.fetch_amounts(alice, "KES"), ["999.00", "900.00", "99.00"]);
     corridor.assert_error(
         &format!("transfer --key alice.key --to {bob} --asset KES --amount 100"),
@@ -40,7 +41,7 @@ fn locked_hold_is_placed_and_captured_once_and_others_end_unpaid() {
     corridor.assert_error(&format!("{capture} --secret @code --amount 1"), 1, "hold_ended");
     corridor.assert_error(&format_end("release", &hold), 1, "hold_ended");
     corridor.assert_error(&format!("{capture} --secret @other-code"), 1, "wrong_preimage");
-    assert_eq!(corridor.run_command(&format!("{pick_up} --amount 900 --secret-file code"))["status"], "captured");
+    corridor.assert_error(&format!("{pick_up} --amount 900 --secret-file code"), 1, "hold_ended");
 
     let expiring = corridor.run_command(&format!("{create} --amount 40 --expires-in-s 8 --batch expiring"));
     let released = corridor.run_command(&format!("{create} --amount 50 --expires-in-s 600 --batch released"));

@@ -162,12 +162,14 @@ impl RestrictedEdge {
             self.run_as("bob", &format!("hold capture --key bob.key --hold {id}")).unwrap()["status"],
             "captured"
         );
-        assert_eq!(self.run_as("alice", &create).unwrap()["status"], "captured");
+        self.assert_error("alice", &create, "has already ended: it is captured");
         let request = format!("hold request --to {bob} --amount 9 --asset KES --hold-for-s 600");
         self.assert_error("bob", &format!("{request} --wait --expires-in-s 1"), "ended without an open hold");
         let printed = self.run_as("bob", &request).unwrap();
         self.run_as("alice", &format!("hold create --key alice.key --request {}", get_text(&printed, "request")))
             .unwrap();
+        let second_answer = format!("hold create --key issuer.key --request {}", get_text(&printed, "request"));
+        self.assert_error("issuer", &second_answer, r#""code":"hold_exists""#);
         let release = format!("hold release --key bob.key --hold {}", get_text(&printed, "hold_id"));
         assert_eq!(self.run_as("bob", &release).unwrap()["status"], "released");
     }

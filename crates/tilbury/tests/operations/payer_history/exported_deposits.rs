@@ -46,11 +46,13 @@ fn deposit_that_is_open_at_an_export_is_minted_once() {
     workspace.run_command(&paid_deposit);
     start_exported_chain(&workspace, &mut network);
     assert!(workspace.run_failing_command(&paid_deposit).contains("on another chain"));
-    // Without the old journal, the exported key stops it.
-    let (exit_code, error) = workspace.run_until_error(&format!("{paid_deposit} --journal new.journal --validity-s 4"));
+    // Without the old journal, the missing history stops it, and after a false confirmation the exported key.
+    assert_eq!(workspace.run_until_error(&format!("{paid_deposit} --journal new.journal")).1["code"], "history_gap");
+    let (exit_code, error) =
+        workspace.run_until_error(&format!("{paid_deposit} --journal new.journal --validity-s 4 --accept-history-gap"));
     assert_eq!((exit_code, error["code"].as_str()), (4, Some("missing_receipts")));
     // The failed deposit has used its key too, so it gets a new reference.
-    for reference in ["W1-B", "W1-B", "W2"] {
+    for reference in ["W1-B --accept-history-gap", "W1-B", "W2"] {
         workspace.run_command(&deposit.replace("W1", reference));
     }
     network.wait_for_balance(&holder, "EUR", "150.00", "");
@@ -67,7 +69,21 @@ fn deposit_in_the_journal_of_a_former_issuer_is_refused_after_an_export() {
     workspace.run_command(&format!("{deposit} issuer.key"));
     workspace.run_command(&format!("issuer hand-over {options} --key issuer.key --to {successor}"));
     start_exported_chain(&workspace, &mut network);
+    assert_eq!(workspace.run_until_error(&format!("{deposit} successor.key")).1["code"], "history_gap");
     let command = format!("{deposit} successor.key --former-journal issuer.key.journal");
     assert!(workspace.run_failing_command(&command).contains("of a former issuer"));
     workspace.run_command(&command.replace("W1", "W2"));
+}
+
+#[test]
+fn signed_deposit_is_not_submitted_after_the_former_issuer_has_made_it() {
+    let workspace = Workspace::create();
+    let ((network, options), successor) = (start_network(&workspace), generate_account(&workspace, "successor.key"));
+    let deposit = format!("issuer deposit {options} --amount 50 --to {} --reference W1", network.merchant);
+    workspace.run_command(&format!("{deposit} --account {successor} --unsigned deposit.json"));
+    workspace.run_command("transaction sign deposit.json --genesis genesis.json --key successor.key");
+    workspace.run_command(&format!("{deposit} --key issuer.key"));
+    workspace.run_command(&format!("issuer hand-over {options} --key issuer.key --to {successor}"));
+    let submission = format!("transaction submit deposit.json {}", network.format_chain_arguments());
+    assert!(workspace.run_failing_command(&submission).contains("which may be a former issuer"));
 }
