@@ -46,7 +46,7 @@ fn machine_without_an_asset_list_uses_the_current_assets_and_fees() {
     let error = workspace.run_failing_command(&format!(
         "transfer {chain} --key payer.key --asset USD --file payroll.csv --total 5 GOLD"
     ));
-    assert!(error.contains("5.00 GOLD"), "{error}");
+    assert!(error.contains("with \"GOLD\", but it would be paid in USD"), "{error}");
 
     let options = format!("{chain} --key issuer.key --asset GOLD");
     let deposit = format!("issuer deposit {options} --amount 500 --to {holder} --reference W1");
