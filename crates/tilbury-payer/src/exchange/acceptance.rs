@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tilbury_client::{QueryClient, Search};
-use tilbury_types::{Address, ChainId, Height, KeyId, Leg, ResultCode, Transaction, TransactionId};
+use tilbury_types::{
+    Address, ChainId, Height, KeyId, Leg, MAX_OFFLINE_VALIDITY_MS, ResultCode, Transaction, TransactionId,
+};
 
 use super::{Quote, QuoteError, QuoteView, check_governance, list_requirements};
 use crate::chain::Chain;
@@ -46,6 +48,11 @@ impl<F: FnOnce(&QuoteView) -> Result<(), PayError>> OrderAction for Acceptance<'
     ) -> Result<Transaction, PayError> {
         let quote = self.quote;
         quote.check_expiry(chain.get_time_ms() + history.clock_lag_ms)?;
+        // A key that was used after the audit must outlive the quote.
+        let (terms, proof_time_ms) = (quote.get_terms(), history.audit.timestamp_ms);
+        if terms.deadline_s.is_none() && terms.expiry_ms > proof_time_ms + MAX_OFFLINE_VALIDITY_MS {
+            return Err(PayError::StaleHistory(chain.get_time_ms().saturating_sub(proof_time_ms)));
+        }
         let governance =
             chain.fetch_governance().await?.ok_or(PayError::UnsupportedVersion(history.audit.protocol_version))?;
         check_governance(&governance, quote.get_terms())?;

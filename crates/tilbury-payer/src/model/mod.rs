@@ -50,6 +50,11 @@ fn nothing_is_paid_twice_or_skipped_silently() {
 }
 
 #[test]
+fn key_that_has_executed_under_two_deadlines_repeats_no_row() {
+    assert_no_violation(scenarios::find_repetition_under_two_deadlines);
+}
+
+#[test]
 fn every_reported_outcome_of_an_order_agrees_with_the_ledger() {
     assert_no_violation(orders::find_violation);
 }
@@ -64,7 +69,7 @@ fn disabling_any_guard_causes_a_violation() {
             Guard::PaidRowsRemain | Guard::Cancellation | Guard::HistoryGap => search_scenario::<0>,
             Guard::LongDeadline => search_scenario::<71>,
             Guard::ValidityFromProof => search_scenario::<3181>,
-            Guard::SameDeadline => search_scenario::<513>,
+            Guard::SameDeadline => scenarios::find_repetition_under_two_deadlines,
             Guard::RefundSum | Guard::RefundNumber => search_scenario::<15>,
             Guard::UpgradeFirst | Guard::SaltSearch => search_scenario::<16>,
             Guard::CompleteReceipts | Guard::UnnamedResumption => search_scenario::<27>,

@@ -305,3 +305,20 @@ fn run_other_name(world: &mut World) -> Verdict {
     }
     check_debts(world)
 }
+
+/// A row fails under one deadline, and its key pays the extended file under a second. A gateway can serve either execution.
+pub(super) fn find_repetition_under_two_deadlines(seed: u64) -> Option<String> {
+    let mut world = World::new(seed);
+    world.set_deadline(600_000);
+    world.network.borrow_mut().set_frozen(get_address(2), true);
+    world.pay_batch("january", &INVOICES[..1]).unwrap();
+    world.advance_time(DAY_MS);
+    world.set_deadline(DAY_MS);
+    world.network.borrow_mut().has_faults = true;
+    for _ in 0..4 {
+        world.replace_journal(None);
+        world.start_payer(parse_name("january"), build_rows(&INVOICES[..2]), None);
+        world.run_until_idle();
+    }
+    (!contains_payments(&INVOICES, &world.list_payments())).then(|| format!("seed {seed}: a row is paid twice"))
+}
