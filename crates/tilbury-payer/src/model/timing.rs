@@ -45,6 +45,8 @@ fn order_that_was_checked_against_outdated_fees_pays_no_high_one() {
         world.network.borrow_mut().execute_action(&derive_account_key(0), compound.clone().into());
         assert_eq!(world.network.borrow().receipts.len(), 1);
         raise_fee(&world, 40_000);
+        // A rise applies after ten minutes without a stall.
+        (0..12).for_each(|_| world.advance_time(55_000));
     }
 }
 
