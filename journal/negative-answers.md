@@ -15,8 +15,9 @@ failure counted as a gap, or a proof of up to 8 s of age counted as the present.
 | Always prove it, by the account's counter and every receipt | It is the only proof, and payers use it before they say "not paid". It is too slow before each submission, and a token cannot read another party's stream. |
 | **Each denial names the heights that were searched** | Each response is judged by itself, and passes through an edge unchanged. |
 
-A denial is still a claim, so there are two scopes. A conclusion needs every gateway's denial, so that one honest gateway refutes a lie. A check before a
-submission takes the first complete one, because a spare gateway must stop no payment, and the ledger protects a key until its deadline.
+A denial is still a claim, so the scope matters. A conclusion needs every gateway's denial, so that one honest gateway refutes a lie. A check before a
+submission takes the first complete one, because a spare gateway must stop no payment, and the ledger protects a key until its deadline. If the
+running gateways retain less than a key's lifetime, a stopped one does block that check: it may have the receipt of an order that would be paid twice.
 
 The first draft retried each gateway inside its own future. A dead first gateway then delayed the second by 1.5 s, so each future now sends one request.
 

@@ -116,6 +116,11 @@ pub(super) fn is_note_name(name: &str) -> bool {
     ["comment", "description", "note", "remark"].iter().any(|word| normalize_name(name).contains(word))
 }
 
+/// Returns whether `cell`, in the unnamed column at `index`, is the row index that data-frame libraries write.
+pub(super) fn is_row_index(index: usize, cell: &str) -> bool {
+    index == 0 && cell.parse::<u64>().is_ok()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::LazyLock;
 
-use tilbury_types::AssetRecord;
+use tilbury_types::{AssetId, AssetRecord};
 
 use super::error::{RowProblem, quote_cell};
 
@@ -64,6 +64,14 @@ pub(super) fn iterate_markers<'a>(text: &'a str, assets: &'a [AssetRecord]) -> i
             || assets.iter().any(|asset| asset.code.eq_ignore_ascii_case(word) && has_one_case());
         if is_code { Some(word) } else { word.contains(is_currency_sign).then(|| word.trim_matches(char::is_numeric)) }
     })
+}
+
+/// Returns the assets whose code, in any letter case, or whose symbol is a word of `text`.
+pub(super) fn list_named_assets(text: &str, assets: &[AssetRecord]) -> Vec<AssetId> {
+    let upper_case_text = text.to_uppercase();
+    let markers = Vec::from_iter(iterate_markers(text, assets).chain(iterate_markers(&upper_case_text, assets)));
+    let is_named = |asset| markers.iter().any(|marker| is_marker_of(asset, marker));
+    (0..).zip(assets).filter(|(_, asset)| is_named(asset)).map(|(index, _)| AssetId(index)).collect()
 }
 
 /// Returns the markers in the column name `name`, and the codes that it has in any letter case, as in `netPayEur`.

@@ -6,7 +6,7 @@ use std::io::Read;
 use csv::StringRecord;
 use tilbury_types::Address;
 
-use crate::column::{is_descriptive_name, is_ignored_name, is_note_name};
+use crate::column::{is_descriptive_name, is_ignored_name, is_note_name, is_row_index};
 use crate::error::quote_cell;
 use crate::table::{DELIMITERS, contains_address, create_reader, is_address_like};
 use crate::workbook::{CellType, WORKBOOK_PREFIX, read_workbook};
@@ -104,8 +104,7 @@ fn check_other_cells(cells: &StringRecord, header: &StringRecord, ignored_names:
         match name {
             _ if cell.is_empty() || (contains_address(cell) && word_count == 1) => {}
             _ if contains_address(cell) => return Err(format!("{:?} has text beside the address", value())),
-            // Data-frame libraries write the row index as a first column without a name.
-            Some("") if index == 0 => {}
+            Some("") if is_row_index(index, cell) => {}
             None | Some("") => return Err(format!("{:?} is in a column without a name; add a header", value())),
             Some(name)
                 if is_ignored_name(name, ignored_names) || (is_descriptive_name(name) && !is_note_name(name)) => {}

@@ -8,7 +8,7 @@ use crate::cell::{
     parse_reference,
 };
 use crate::column::strip_column_name;
-use crate::currency::{check_markers, iterate_markers, list_name_markers};
+use crate::currency::{check_markers, list_name_markers, list_named_assets};
 use crate::error::quote_cell;
 use crate::notation::Notations;
 use crate::table::{AmountSplit, Row, RowKind, Table, contains_address};
@@ -106,7 +106,7 @@ struct RowParser<'a> {
     options: ReadOptions,
     /// The currency symbols in the header of the amounts.
     header_labels: Vec<String>,
-    /// The assets whose codes are above the header.
+    /// The assets that the titles name, or else the latest row of text that names any.
     title_assets: Vec<AssetId>,
     notations: Notations,
     /// Whether the file shows that its author fills the column after the amount, and omits no cell. A split amount
@@ -146,7 +146,13 @@ impl<'a> RowParser<'a> {
             }
             RowKind::Title => self.check_title(row).map(|()| self.skip_row(row, SkipCause::Title)),
             RowKind::Text if row.is_other_header(self.assets) => Err(RowProblem::SecondHeader),
-            RowKind::Text => row.check_quotes().map(|()| self.skip_row(row, SkipCause::NoRecipient)),
+            RowKind::Text => {
+                let named_assets = list_named_assets(&row.join_cells(), self.assets);
+                if !named_assets.is_empty() {
+                    self.title_assets = named_assets;
+                }
+                row.check_quotes().map(|()| self.skip_row(row, SkipCause::NoRecipient))
+            }
             RowKind::Header => {
                 row.check_quotes().and(check_encoding("the header", row.get_cell(Column::Amount).unwrap_or_default()))
             }
@@ -162,8 +168,7 @@ impl<'a> RowParser<'a> {
     }
 
     fn check_title(&mut self, row: &Row) -> Result<(), RowProblem> {
-        let markers = row.iterate_cells().flat_map(|cell| iterate_markers(cell, self.assets));
-        self.title_assets.extend(markers.filter_map(|marker| find_asset(self.assets, marker)));
+        self.title_assets.extend(list_named_assets(&row.join_cells(), self.assets));
         let is_amount = |cell: &str| {
             let is_number =
                 |asset| !matches!(amount::parse_amount_cell(cell, asset, None), Err(AmountCellError::Malformed(_)));

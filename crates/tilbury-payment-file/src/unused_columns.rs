@@ -2,7 +2,7 @@
 
 use tilbury_types::{Address, AssetRecord, Transfer};
 
-use crate::column::{is_descriptive_name, is_ignored_name, is_note_name};
+use crate::column::{is_descriptive_name, is_ignored_name, is_note_name, is_row_index};
 use crate::currency::{is_marker_of, iterate_markers};
 use crate::error::quote_cell;
 use crate::table::Table;
@@ -52,8 +52,7 @@ pub(super) fn check_unused_columns(
                 let (column_number, name, value) = (column.index + 1, quote_cell(column.name), quote_cell(cell));
                 return Err(PaymentFileError::ConflictingColumn { field, column_number, name, line_number, value });
             }
-            // Data-frame libraries write the row index as a first column without a name.
-            column.is_uninterpreted |= column.name.is_empty() && column.index > 0;
+            column.is_uninterpreted |= column.name.is_empty() && !is_row_index(column.index, cell);
             column.is_uninterpreted |= column.is_note;
         }
         Ok(())

@@ -90,7 +90,7 @@ impl QueryClient {
         let (mut present, mut end_search) = (self.start_present_query(), None);
         let scope = loop {
             let (open_state, block) = self.fetch_open_hold(id).await?;
-            let scope = SearchScope::Retained { last_height: get_parent_height(&block) };
+            let scope = SearchScope::RetainedByAll { last_height: get_parent_height(&block) };
             match open_state {
                 Some(state) if accepts_recent || present.accept_block(self, &block).await? => {
                     return Ok(Search::Found(state));
@@ -137,7 +137,7 @@ impl QueryClient {
             )]));
         };
         if let Search::Found(terms) =
-            self.find_receipt(&id.to_terms_id(), SearchScope::Retained { last_height }).await?
+            self.find_receipt(&id.to_terms_id(), SearchScope::RetainedByAll { last_height }).await?
         {
             let terms = HoldTerms::from_receipt(&terms.get_receipts()[0]);
             state.placement = terms.map(|(transfer, terms)| (transfer.amount, terms));

@@ -67,6 +67,11 @@ impl<T> Search<T> {
 pub enum SearchScope {
     /// Every gateway has searched up to the last of these blocks, and one has searched them all. It is for a conclusion.
     Complete(HeightRange),
+    /// Every gateway has searched the blocks that it retains. It is for a conclusion about a receipt of any age.
+    RetainedByAll {
+        /// The block up to which a denial must reach.
+        last_height: Height,
+    },
     /// One gateway has searched all blocks, or for a key those of its longest lifetime. Failing that, every gateway has
     /// searched those that it retains. It is for a check before a submission, which waits for no spare gateway.
     Retained {
@@ -85,8 +90,12 @@ impl SearchScope {
 /// The answer of one URL.
 enum Answer {
     Proof(Box<Proof>),
-    /// The lowest height from which a current backend denies the receipt, and the latest denial.
-    Denial(Height, GatewayError),
+    /// A current backend denies the receipt from `first_height` on.
+    Denial {
+        first_height: Height,
+        is_complete: bool,
+        error: GatewayError,
+    },
     Failure(GatewayError),
 }
 
@@ -115,20 +124,25 @@ impl GatewaySearch {
         (self, response)
     }
 
-    /// Returns the answer of the URL about `heights`, or `None` if `error` calls for another request.
-    fn judge_error(&mut self, error: GatewayError, heights: HeightRange, retry_deadline: Instant) -> Option<Answer> {
+    /// Returns the answer of the URL about the blocks up to `last_height`, or `None` if `error` calls for another request.
+    fn judge_error(
+        &mut self,
+        error: GatewayError,
+        last_height: Height,
+        covers_scope: impl Fn(HeightRange) -> bool,
+        retry_deadline: Instant,
+    ) -> Option<Answer> {
         if let GatewayError::Refused(ApiError { code: ErrorCode::NotFound, searched_heights: Some(searched), .. }) =
             error
-            && searched.last_height >= heights.last_height
+            && searched.last_height >= last_height
         {
             self.first_heights.push(searched.first_height);
-            let is_complete = searched.first_height <= heights.first_height || self.first_heights.len() == SAMPLE_COUNT;
-            return self
-                .first_heights
-                .iter()
-                .min()
-                .filter(|_| is_complete)
-                .map(|height| Answer::Denial(*height, error));
+            let (first_height, is_complete) = (*self.first_heights.iter().min()?, covers_scope(searched));
+            return (is_complete || self.first_heights.len() == SAMPLE_COUNT).then_some(Answer::Denial {
+                first_height,
+                is_complete,
+                error,
+            });
         }
         // This backend can have what the sampled ones lack.
         self.first_heights.clear();
@@ -156,16 +170,22 @@ impl QueryClient {
     ) -> Result<Search<VerifiedReceipts>, ClientError> {
         let mut heights = match scope {
             SearchScope::Complete(heights) => heights,
-            SearchScope::Retained { last_height } => {
+            SearchScope::Retained { last_height } | SearchScope::RetainedByAll { last_height } => {
                 HeightRange { first_height: Height(last_height.0.saturating_sub(retained_block_count)), last_height }
             }
         };
         heights.first_height = heights.first_height.max(Height(1));
+        // A gateway counts a key's lifetime from its own finalized block.
+        let covers_scope = |searched: HeightRange| {
+            searched.first_height <= heights.first_height
+                || (!matches!(scope, SearchScope::Complete(_))
+                    && searched.last_height.0.saturating_sub(searched.first_height.0) >= retained_block_count)
+        };
         let retry_deadline = self.start_attempts().await?.deadline;
         let (pool, response_timeout) = (self.get_pool().clone(), self.get_response_timeout());
         let mut unasked_indices = VecDeque::from(pool.list_indices(self.get_gateway_index()));
         let (mut requests, mut answers) = (FuturesUnordered::new(), BTreeMap::new());
-        let (is_conclusion, mut first_heights) = (matches!(scope, SearchScope::Complete(_)), Vec::new());
+        let (needs_all_blocks, mut first_heights) = (matches!(scope, SearchScope::Complete(_)), Vec::new());
         // A gateway that sends each sample just within its timeout must not hold the caller.
         let end_time = retry_deadline + response_timeout * MAX_SAMPLING_TIMEOUT_COUNT;
         while answers.len() < pool.get_gateways().len() {
@@ -180,7 +200,7 @@ impl QueryClient {
             let answer = match response {
                 Ok(proof) => Some(Answer::Proof(proof)),
                 Err(error) if end_time <= Instant::now() => Some(Answer::Failure(error)),
-                Err(error) => search.judge_error(error, heights, retry_deadline),
+                Err(error) => search.judge_error(error, heights.last_height, covers_scope, retry_deadline),
             };
             let error = match answer {
                 None => {
@@ -199,11 +219,13 @@ impl QueryClient {
                         Err(Failure::Gateway(error)) => error,
                     }
                 }
-                Some(Answer::Denial(first_height, _)) if !is_conclusion && first_height <= heights.first_height => {
+                Some(Answer::Denial { first_height, is_complete: true, .. })
+                    if matches!(scope, SearchScope::Retained { .. }) =>
+                {
                     self.record_answer(search.index);
                     return Ok(Search::Absent(HeightRange { first_height, ..heights }));
                 }
-                Some(Answer::Denial(first_height, error)) => {
+                Some(Answer::Denial { first_height, error, .. }) => {
                     first_heights.push(first_height);
                     error
                 }
@@ -212,7 +234,7 @@ impl QueryClient {
             answers.insert(search.index, (search.gateway.to_string(), error));
         }
         let is_sufficient = |first_height: &Height| {
-            first_heights.len() == answers.len() && (!is_conclusion || *first_height <= heights.first_height)
+            first_heights.len() == answers.len() && (!needs_all_blocks || *first_height <= heights.first_height)
         };
         Ok(match first_heights.iter().copied().min().filter(is_sufficient) {
             Some(first_height) => Search::Absent(HeightRange { first_height, ..heights }),

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use tilbury_api::ReceiptStream;
+use tilbury_api::{ApiError, ErrorCode, HeightRange, ReceiptStream};
 use tilbury_client::{
-    ClientError, EventKind, GatewayPool, QueryClient, QueryConfig, ReceiptsResult, Search, SubscriptionConfig,
+    ClientError, EventKind, GatewayPool, QueryClient, QueryConfig, ReceiptsResult, Search, SearchScope,
+    SubscriptionConfig,
 };
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
-use tilbury_types::{Lane, TransactionId};
+use tilbury_types::{Height, KeyId, Lane, MAX_KEY_LIFETIME_S, TransactionId};
 
 use crate::subscription::subscribe_lane;
 
@@ -110,4 +111,24 @@ async fn stalled_subscription_probes_each_gateway_without_waiting_for_another() 
     let mut subscription = subscribe_lane(create_pool(&gateways), chain.create_client(), 1, config);
     limit_time(async { while !matches!(subscription.receive_event().await.unwrap().kind, EventKind::Receipts(_)) {} })
         .await;
+}
+
+/// A gateway searches a key's lifetime below its own finalized block, which can be above the client's.
+#[tokio::test]
+async fn denial_of_a_whole_key_lifetime_needs_no_spare_gateway_on_an_old_chain() {
+    let chain = MockChain::new();
+    let block_count = u64::from(MAX_KEY_LIFETIME_S) * 1000 / chain.create_client().get_parameters().slot_duration_ms;
+    let heights = HeightRange { first_height: Height(110), last_height: Height(110 + block_count) };
+    let denial = (
+        axum::http::StatusCode::NOT_FOUND,
+        axum::Json(ApiError::new(ErrorCode::NotFound, "").with_searched_heights(heights)),
+    );
+    let (listener, spare) =
+        (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), MockGateway::start(&chain, Fault::Unavailable));
+    let pool = GatewayPool::without_proxy([format!("http://{}", listener.local_addr().unwrap()), spare.get_url()]);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(denial)).into_future());
+    let (mut client, scope) =
+        (create_client(&chain, pool.unwrap()), SearchScope::Retained { last_height: Height(100 + block_count) });
+    let search = client.fetch_key_receipts(&get_address(0), &KeyId::derive(b"order", 0), scope).await;
+    assert!(matches!(search, Ok(Search::Absent(_))), "{search:?}");
 }

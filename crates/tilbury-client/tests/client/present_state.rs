@@ -136,3 +136,15 @@ async fn hold_that_waits_to_be_freed_after_its_expiry_is_not_open() {
     let search = limit_time(create_client(&chain, create_pool([&gateway])).fetch_hold(request.compute_hold_id())).await;
     assert_eq!(search.unwrap().into_result().unwrap().unwrap().status, HoldStatus::Expired);
 }
+
+#[tokio::test]
+async fn one_false_denial_does_not_hide_the_end_of_a_hold() {
+    let (chain, request) = (start_chain().await, build_request());
+    let gateways = [Fault::WithheldReceipts, Fault::None].map(|fault| MockGateway::start(&chain, fault));
+    place_hold(&chain, &request);
+    release_hold(&chain, &request);
+    wait_for_final_slot(&chain).await;
+    let mut client = create_client(&chain, create_pool(&gateways)).with_default_retries();
+    let state = limit_time(client.fetch_hold(request.compute_hold_id())).await.unwrap().into_result().unwrap();
+    assert_eq!(state.map(|state| (state.status, state.placement.is_some())), Some((HoldStatus::Released, true)));
+}

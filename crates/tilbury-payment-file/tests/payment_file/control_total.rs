@@ -143,6 +143,11 @@ fn total_does_not_excuse_a_title_that_names_another_asset() {
     let result = confirm_text("January payroll (NGN)\nto,amount\nADDRESS,3", &[], &[300]);
     assert_error(result, "line 3: a title shows the amount with \"NGN\", but it would be paid in USD");
     for text in
+        ["Payroll in ₦\nto,amount\nADDRESS,3", "(Ngn)\nto,amount\nADDRESS,3", "USD\nto,amount\nPaid in NGN\nADDRESS,3"]
+    {
+        assert_error(confirm_text(text, &[], &[300]), "a title shows the amount with \"NGN\"");
+    }
+    for text in
         ["NGN\nto,amount,asset\nADDRESS,3,USD", "NGN\nto,Amount (USD)\nADDRESS,3", "NGN in USD\nto,amount\nADDRESS,3"]
     {
         assert_eq!(confirm_text(text, &[], &[300]), Ok(vec![300]), "{text}");

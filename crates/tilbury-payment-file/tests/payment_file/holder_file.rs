@@ -38,6 +38,7 @@ fn refuses_a_row_that_could_be_a_missed_or_an_excluded_holder() {
 fn refuses_a_cell_that_could_exclude_its_holder() {
     for text in [
         format!("name,address,status\nAda,{FIRST},\nBo,{SECOND},REJECTED"),
+        format!(",address\n0,{FIRST}\nREJECTED,{SECOND}"),
         format!("address;note\n{FIRST};\n{SECOND};do not admit"),
         format!("address\n{FIRST}\n{SECOND} rejected"),
         format!("\n{FIRST}\n{SECOND},rejected"),

@@ -335,5 +335,6 @@ fn text_formula_has_the_value_that_a_spreadsheet_shows() {
 #[test]
 fn note_needs_a_control_total_although_its_row_has_an_asset() {
     assert_refused("to,amount,asset,note\nADDRESS,9,USD,\nADDRESS,70,USD,DO NOT PAY\n", "column 4, \"note\"");
+    assert_refused(",to,amount\nDO NOT PAY,ADDRESS,9\n", "column 1");
     assert_eq!(read_amounts("to,amount,asset,note\nADDRESS,9,USD,\n"), Ok(vec![900]));
 }
