@@ -1,0 +1,20 @@
+# A proof of absence showed a chosen customer's balances
+
+**Found by.** Model testers who wrote none of the product: `limits/absence_proof_reveals_foreign_balance`,
+`gateways/notice_proof_reveals_chosen_balance`, `gateways/sibling_hash_reveals_chosen_balance`.
+
+**How it showed.** A token for an address without an account, or for any account's absent notice account, returned the neighbouring record.
+
+**Cause.** The request was authorized, and the answer was not filtered.
+
+**Fix.** All four routes that carry a state path withhold one with a foreign leaf, and `token issue` refuses an address without an account.
+
+**Cost.** A new shop must be paid once before it gets a token. Its subscription to hold notices is refused until its first hold.
+
+**Test.** `proof_of_absence_with_a_foreign_record_is_withheld_on_every_route`.
+
+**Wrong guesses and rejected options.** Sending only the leaf's hash proves nothing: it is one SHA-256 of the address and the record, so a client
+could not tell it from its own leaf. **Two leaks remain**, as `known_issue_sibling_hash_is_that_of_a_foreign_record` and
+`known_issue_holder_proof_has_a_foreign_hold`. Withholding those proofs would stop the audits of nearly every terminal, and `balance` and `transfer`
+of 0.4.0. Salted leaves need a new tree, which released terminals cannot verify, and a salt that validators share but customers cannot derive. Neither
+was built.
