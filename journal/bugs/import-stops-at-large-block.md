@@ -6,8 +6,8 @@
 
 **Cause.** The bound assumed one receipt per unit of weight.
 
-**Fix.** It is four per unit of the highest block limit.
+**Fix.** It is three per unit of the highest block limit.
 
-**Cost.** A faulty source can make the importer hold four times as many receipts.
+**Cost.** A faulty source can make the importer hold three times as many receipts.
 
 **Test.** Only the case; CI has no test of it. Such a block takes the case over a minute.

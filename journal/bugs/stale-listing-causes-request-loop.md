@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Only the case; CI has no test of it.
+**Test.** `listing_that_lags_behind_the_uploads_causes_no_loop_of_requests`.

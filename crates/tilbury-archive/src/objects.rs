@@ -116,3 +116,6 @@ impl Archive {
         Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
     }
 }
+
+#[cfg(test)]
+mod tests;

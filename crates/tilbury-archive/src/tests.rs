@@ -201,9 +201,35 @@ async fn sequence_ranges_end_at_the_gaps() {
     let (chain, archive) = (TestChain::generate(1, [10; 64 * 10]), create_memory_archive());
     chain.upload_segments(&archive, [1, 2, 4, 7, 8]).await.unwrap();
     let search = ReceiptSearch::new(archive.clone(), chain.create_header_source());
-    let ranges = search.list_sequence_ranges(&list_coverage(&archive).await, STREAM, 5000).await.unwrap();
+    let ranges =
+        search.list_sequence_ranges(&list_coverage(&archive).await, STREAM, 5000, Height(7 * 64 + 1)).await.unwrap();
     let ranges = Vec::from_iter(ranges.iter().map(|range| (range.first_sequence, range.last_sequence)));
     assert_eq!(ranges, [(641, 1920), (2561, 3200), (4481, 5000)]);
+}
+
+#[tokio::test]
+async fn short_sequence_range_between_two_gaps_is_found() {
+    let counts = [100, 1, 200, 0, 100, 1].into_iter().flat_map(|count| [count; 64]);
+    let (chain, archive) = (TestChain::generate(1, [30; 64].into_iter().chain(counts)), create_memory_archive());
+    chain.upload_segments(&archive, [2, 4, 6]).await.unwrap();
+    let (search, coverage) =
+        (ReceiptSearch::new(archive.clone(), chain.create_header_source()), list_coverage(&archive).await);
+    let ranges = search.list_sequence_ranges(&coverage, STREAM, 432 * 64, Height(6 * 64 + 1)).await.unwrap();
+    let ranges = Vec::from_iter(ranges.iter().map(|range| (range.first_sequence, range.last_sequence)));
+    assert_eq!(ranges, [(130 * 64 + 1, 131 * 64), (431 * 64 + 1, 432 * 64)]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a replaced index hides")]
+async fn known_issue_replaced_index_hides_a_receipt() {
+    let (chain, archive) = (TestChain::generate(1, [1; 64]), create_memory_archive());
+    chain.upload_segments(&archive, [0]).await.unwrap();
+    object_store::ObjectStoreExt::delete(&archive.store, &"receipts/index-0/0000/0/0/0/0.0000".into()).await.unwrap();
+    let (last_header, receipts) = &chain.blocks[63];
+    let empty_index = index::SegmentIndex::new(Span::from_height(Height(1)));
+    empty_index.upload_index(&archive, last_header.compute_hash()).await.unwrap();
+    let result = find_receipt(&archive, &chain, &receipts[0].id).await;
+    assert!(!matches!(result, Ok(None)), "known issue: a replaced index hides a receipt");
 }
 
 #[test]
@@ -215,6 +241,7 @@ fn unusable_locations_are_refused_without_a_request() {
         ("s3://a bucket", "http://127.0.0.1:1", "id:secret", "letters, digits"),
         ("s3://bucket", "127.0.0.1:1", "id:secret", "http:// or https://"),
         ("s3://bucket", "http://127.0.0.1:1", "secret", "expected ACCESS_KEY_ID:"),
+        ("s3://bucket", "http://id:secret@127.0.0.1:1", "id:secret", "must have no credentials"),
         ("bucket", "http://127.0.0.1:1", "id:secret", "starts with s3://"),
     ] {
         std::fs::write(&file, credentials).unwrap();

@@ -407,3 +407,20 @@ impl Prover {
         self.check_imports().err().unwrap_or_else(|| Failure::new(ErrorCode::Pruned, message))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tilbury_ledger::fixture::GenesisBuilder;
+    use tilbury_node::ChainWriter;
+
+    use super::*;
+
+    #[test]
+    fn missing_term_is_pruned_only_below_the_retention() {
+        let (directory, genesis) = (tempfile::tempdir().unwrap(), GenesisBuilder::new(4, 0, 3).build().0);
+        let (writer, _) = ChainWriter::open(directory.path(), &genesis, 1 << 20).unwrap();
+        let codes =
+            [0, 1].map(|first_term| report_missing_election(&writer.stores.terms, Term(0), Term(first_term)).0.code);
+        assert_eq!(codes, [ErrorCode::NotCaughtUp, ErrorCode::Pruned]);
+    }
+}

@@ -121,7 +121,8 @@ impl Prover {
         let StreamRange { first_sequence, last_sequence, earlier_ranges: mut ranges } = stored;
         let catalog = archive.wait_for_catalog(&heights).await?;
         let coverage = catalog.readable.select_spans(&heights);
-        ranges.extend(archive.list_sequence_ranges(coverage, stream, first_sequence - 1).await?);
+        let first_complete_height = self.get_first_receipt_height();
+        ranges.extend(archive.list_sequence_ranges(coverage, stream, first_sequence - 1, first_complete_height).await?);
         ranges.push(SequenceRange { first_sequence, last_sequence });
         ranges.sort_unstable_by_key(|range| range.first_sequence);
         let mut earlier_ranges = Vec::from_iter(ranges.into_iter().coalesce(|lower, upper| {

@@ -10,7 +10,7 @@ use tilbury_api::{ErrorCode, HeightRange, ReceiptStream, SequenceRange};
 use tilbury_archive::{
     Archive, ArchiveError, ArchiveLocation, ArchivedReceipt, Coverage, HeaderSource, ReceiptSearch, ReceiptSelector,
 };
-use tilbury_types::ChainId;
+use tilbury_types::{ChainId, Height};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 
@@ -218,9 +218,12 @@ impl ArchiveLookups {
         coverage: Coverage,
         stream: ReceiptStream,
         last_sequence: u64,
+        first_complete_height: Height,
     ) -> Result<Vec<SequenceRange>> {
         let pool = self.stream_searches.clone();
-        let search = async move { pool.search.list_sequence_ranges(&coverage, stream, last_sequence).await };
+        let search = async move {
+            pool.search.list_sequence_ranges(&coverage, stream, last_sequence, first_complete_height).await
+        };
         self.run_search(&self.stream_searches, SEARCH_TIMEOUT, search).await
     }
 }

@@ -12,12 +12,14 @@ use super::deliveries::Deliveries;
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
 use super::upstream::{RequestKind, Upstream};
 use crate::failure::Result;
-use crate::http::compute_keyed_receipt_id;
+use crate::http::{compute_keyed_receipt_id, measure_decoded_share};
 
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) struct EncodedTransaction {
     pub(super) bytes: Box<[u8]>,
+    /// See [`measure_decoded_share`].
+    decoded_share: usize,
     pub(super) id: TransactionId,
     /// The ID of its first receipt, if its idempotency key is accepted.
     pub(super) keyed_receipt_id: Option<TransactionId>,
@@ -37,7 +39,7 @@ impl Submissions {
     /// Accepted transactions are retained within `max_retained_size` bytes.
     pub(super) fn start(upstream: Arc<Upstream>, chain_id: ChainId, max_retained_size: usize) -> Self {
         let deliveries = Arc::new(Deliveries::new(upstream.clone(), max_retained_size));
-        let get_size = |transaction: &EncodedTransaction| transaction.bytes.len();
+        let get_size = |transaction: &EncodedTransaction| transaction.bytes.len().max(transaction.decoded_share);
         let batcher = Batcher::start(MAX_SUBMIT_TRANSACTION_COUNT, get_size, MIN_BATCH_INTERVAL, move |batch| {
             submit_batch(deliveries.clone(), batch)
         });
@@ -47,6 +49,7 @@ impl Submissions {
     pub(super) async fn submit_transactions(&self, transactions: Vec<Transaction>) -> Result<Vec<Refusal>> {
         let encode_transaction = |transaction: Transaction| EncodedTransaction {
             bytes: encode(&transaction)[..].into(),
+            decoded_share: measure_decoded_share(&transaction),
             id: transaction.body.compute_id(&self.chain_id),
             keyed_receipt_id: compute_keyed_receipt_id(&self.chain_id, &transaction.body),
         };

@@ -1,7 +1,7 @@
 //! The memory of a submission's compound transactions, whose legs can take 60 times the size of their encodings.
 
 use borsh::BorshDeserialize;
-use tilbury_api::MAX_SUBMIT_TRANSACTION_COUNT;
+use tilbury_api::{MAX_REQUEST_BODY_SIZE, MAX_SUBMIT_TRANSACTION_COUNT};
 use tilbury_types::{Action, DecodeError, GovernanceRequest, Hold, Instruction, Leg, Transaction, decode};
 
 use crate::buffer_pool::Reservation;
@@ -27,6 +27,18 @@ fn measure_legs(legs: &Vec<Leg>) -> usize {
     legs.capacity() * size_of::<Leg>() + legs.iter().map(measure_box).sum::<usize>()
 }
 
+fn measure_compound(transaction: &Transaction) -> usize {
+    let Action::Compound(compound) = &transaction.body.action else { return 0 };
+    let leg_sizes = compound.instructions.iter().map(|instruction| measure_legs(&instruction.legs));
+    compound.instructions.capacity() * size_of::<Instruction>() + leg_sizes.sum::<usize>()
+}
+
+/// Returns the share of a request's limit of decoded legs that `transaction` takes, in units of which the limit has
+/// [`MAX_REQUEST_BODY_SIZE`].
+pub(crate) fn measure_decoded_share(transaction: &Transaction) -> usize {
+    measure_compound(transaction).div_ceil(MAX_DECODED_SIZE / MAX_REQUEST_BODY_SIZE)
+}
+
 impl DecodedSize {
     /// Decodes the `Vec<Transaction>` in `bytes`. It stops at the first one that exceeds a limit.
     pub(super) fn decode_transactions(&mut self, mut bytes: &[u8]) -> Result<Vec<Transaction>> {
@@ -42,10 +54,7 @@ impl DecodedSize {
     }
 
     pub(super) fn add_transaction(&mut self, transaction: &Transaction) -> Result<()> {
-        if let Action::Compound(compound) = &transaction.body.action {
-            self.0 += compound.instructions.capacity() * size_of::<Instruction>();
-            self.0 += compound.instructions.iter().map(|instruction| measure_legs(&instruction.legs)).sum::<usize>();
-        }
+        self.0 += measure_compound(transaction);
         check_item_count("bytes of decoded legs", self.0, MAX_DECODED_SIZE)
     }
 

@@ -28,9 +28,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// The time that one source gets before the next is asked. It doubles while it is too short for any block.
 const MIN_TURN_DURATION: Duration = Duration::from_secs(10);
 const MAX_TURN_DURATION: Duration = Duration::from_secs(1280);
-/// Above the receipts of any valid block. The highest block limit is 2^20 legs, each of which has up to two receipts per unit
-/// of its weight. The expiries of holds add to those.
-const MAX_BLOCK_RECEIPT_COUNT: u32 = 1 << 22;
+/// A leg has up to two receipts per unit of its weight. The remainder covers the receipts of expired holds and of rewards.
+const MAX_BLOCK_RECEIPT_COUNT: u32 = 3 * tilbury_types::MAX_BLOCK_LIMIT;
 
 #[derive(Debug, thiserror::Error)]
 enum ImportError {

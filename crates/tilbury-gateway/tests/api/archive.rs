@@ -4,14 +4,19 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use futures_util::SinkExt;
 use serde_json::Value;
 use tempfile::TempDir;
-use tilbury_api::{ErrorCode, LookupRequest, Status, StreamRange, TransactionState, paths};
+use tilbury_api::{
+    ErrorCode, LookupRequest, MultiplexedRequest, ServerMessage, Status, StreamRange, StreamStart, TransactionState,
+    paths,
+};
 use tilbury_gateway::{ArchiveStoreConfig, GatewayConfig};
 use tilbury_types::{Height, ResultCode, TransactionId, decode, encode};
+use tokio_tungstenite::tungstenite::Message;
 
 use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
-use crate::subscriber::Subscriber;
+use crate::subscriber::{Subscriber, open_socket, receive_bytes};
 
 /// Returns a configuration that retains only the last few blocks.
 fn configure_archive(archive_store: ArchiveStoreConfig) -> GatewayConfig {
@@ -301,4 +306,68 @@ async fn heights_that_are_lost_during_an_outage_of_the_archive_are_not_denied() 
     chain.finalizations.drain(..2);
     let codes = fetch_error_codes(&chain).await;
     assert!(codes.iter().all(|code| code.is_retryable()), "{codes:?}");
+}
+
+#[tokio::test]
+async fn unreadable_backlog_stops_no_other_stream() {
+    let directory = TempDir::new().unwrap();
+    let mut chain = start_pruned_chain(&directory).await;
+    list_objects(directory.path(), "receipts/data").iter().for_each(|path| std::fs::write(path, "").unwrap());
+    let path = format!("{}?term=0&height=0&heartbeat_ms=100", paths::MULTIPLEXED_SUBSCRIPTION);
+    let mut socket = open_socket(&chain, &path).await.unwrap();
+    let request = MultiplexedRequest::Add([1, 2].map(get_address).map(StreamStart::AllLanes).into());
+    socket.send(Message::binary(encode(&request))).await.unwrap();
+    let mut heartbeat_count = 0;
+    loop {
+        match decode(&receive_bytes(&mut socket).await).unwrap() {
+            ServerMessage::Error(error) => panic!("{error}"),
+            ServerMessage::Payment(_) => break,
+            ServerMessage::Heartbeat { .. } => heartbeat_count += 1,
+            _ => continue,
+        }
+        assert!(heartbeat_count < 600, "the new payment has not arrived");
+        if heartbeat_count == 10 {
+            let transaction = chain.sign_transfer(0, 2, 1, "");
+            chain.execute_block(&[transaction]).await;
+            chain.finalize_blocks(1).await;
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a receipt of an incomplete segment")]
+async fn known_issue_incomplete_segment_is_pruned_without_an_upload() {
+    let directory = TempDir::new().unwrap();
+    let mut chain = ScriptedChain::start_with(configure_directory(&directory, false));
+    chain.skip_blocks(1, 0).await;
+    chain.produce_blocks(127, 1).await;
+    wait_for_pruning(&mut chain, 100).await;
+    let result =
+        send_request(chain.build_get(&paths::fill_path(paths::PAYMENT_PROOF, get_receipt_id(&chain, 2)))).await;
+    assert!(result.is_ok(), "known issue: a receipt of an incomplete segment is pruned although no archive has it");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn listing_that_lags_behind_the_uploads_causes_no_loop_of_requests() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (credentials, endpoint) =
+        (tempfile::NamedTempFile::new().unwrap(), format!("http://{}", listener.local_addr().unwrap()));
+    std::fs::write(&credentials, "id:secret").unwrap();
+    // Every object exists, and no listing has it.
+    let (counter, mut head_count) = tokio::sync::watch::channel(0);
+    let answer_request = async move |method: axum::http::Method, uri: axum::http::Uri| {
+        counter.send_modify(|count| *count += usize::from(method == "HEAD"));
+        let body = if uri.query().is_some() { b"<ListBucketResult/>".to_vec() } else { vec![0; 24] };
+        ([("etag", "1"), ("last-modified", "Fri, 01 Jan 2027 00:00:00 GMT")], body)
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer_request)).into_future());
+    let mut chain = ScriptedChain::start_with(configure_archive(ArchiveStoreConfig {
+        url: "s3://records".into(),
+        endpoint: Some(endpoint),
+        credentials_file: Some(credentials.path().into()),
+        ..Default::default()
+    }));
+    chain.produce_blocks(64, 0).await;
+    tokio::time::timeout(TIMEOUT, head_count.wait_for(|count| *count > 0)).await.unwrap().unwrap();
+    assert!(tokio::time::timeout(Duration::from_secs(2), head_count.wait_for(|count| *count > 20)).await.is_err());
 }

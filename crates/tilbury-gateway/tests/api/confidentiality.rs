@@ -103,3 +103,17 @@ async fn known_issue_holder_proof_has_a_foreign_hold() {
         assert!(!is_revealed, "known issue: the proof that an account has no hold has another account's");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: any token learns the result")]
+async fn known_issue_guessed_key_has_its_result_revealed() {
+    let deadline_s = (get_unix_time_ms() / 1000) as u32;
+    let chain =
+        start_chain(false, async |chain| crate::keys::execute_keyed(chain, "payroll", deadline_s, 1).await).await;
+    let prefix =
+        KeyId::derive(b"payroll", 0).compute_receipt_prefix(&chain.genesis.compute_chain_id(), &get_address(SENDER));
+    let request = chain.build_binary_post(paths::KEY_LOOKUP, encode(&vec![prefix]));
+    let answer = send_request(request.bearer_auth(issue_token(&chain, THIRD_PARTY))).await;
+    let result = encode(&vec![TransactionState::Final { height: Height(1), code: ResultCode::SUCCESS }]);
+    assert!(answer != Ok(result), "known issue: any token learns the result of another account's idempotency key");
+}

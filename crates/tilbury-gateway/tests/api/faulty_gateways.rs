@@ -131,3 +131,19 @@ async fn edge_hides_false_proofs_of_governance_and_holds() {
         assert!(send_request(chain.build_get(path)).await.unwrap() == expected && pair.has_lied(), "{path}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_lookups_delay_no_other_request_of_an_edge() {
+    let mut chain = ScriptedChain::start();
+    let hold_lookups = |path: &str, answer| Vec::from_iter((!path.starts_with("/v1/transactions/")).then_some(answer));
+    let proxy = LyingProxy::start(&chain.address, hold_lookups);
+    chain.start_edge(&[&proxy.address]);
+    let lookups = Vec::from_iter((0..300).map(|number| {
+        tokio::spawn(chain.build_get(&paths::fill_path(paths::TRANSACTION, format!("{number:064}"))).send())
+    }));
+    wait_until(|| proxy.count_hanging_requests() >= 128).await;
+    for _ in 0..10 {
+        chain.get_json::<GovernanceView>(paths::GOVERNANCE).await;
+    }
+    assert!(!lookups.iter().any(|lookup| lookup.is_finished()), "the requests have waited for the look-ups' timeout");
+}

@@ -24,13 +24,12 @@ async fn submission_that_decodes_to_many_times_its_size_is_refused() {
     assert_eq!(result.unwrap_err().code, ErrorCode::RequestTooLarge);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn edge_merges_no_submissions_beyond_the_limit_of_a_body() {
+/// Sends six concurrent requests to an edge, each with `transaction_count` transactions of the most copies of `leg`.
+async fn check_concurrent_submissions(leg: Leg, transaction_count: usize) {
     let (mut chain, _) = crate::keys::start_chain();
     let proxy = crate::lying_proxy::LyingProxy::start(&chain.address, |_, answer| vec![answer]);
     chain.start_edge(&[&proxy.address]);
-    let (small, large) =
-        (chain.sign_payments(32), sign_legs(&mut chain, None, vec![Leg::Transfer(build_transfer()); MAX_LEG_COUNT]));
+    let (small, large) = (chain.sign_payments(32), sign_legs(&mut chain, None, vec![leg; MAX_LEG_COUNT]));
     // The small submissions occupy all batches, so the large ones wait together.
     proxy.set_paused(true);
     let mut requests = Vec::new();
@@ -43,8 +42,19 @@ async fn edge_merges_no_submissions_beyond_the_limit_of_a_body() {
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
         proxy.set_paused(false);
     };
-    let submissions = join_all((0..6).map(|_| submit_transactions(&chain, std::slice::from_ref(&large))));
-    assert_eq!(tokio::join!(submissions, resumption).0, vec![Ok(Vec::new()); 6]);
+    let transactions = vec![large; transaction_count];
+    let submissions = join_all((0..6).map(|_| async { submit_transactions(&chain, &transactions).await.err() }));
+    assert_eq!(tokio::join!(submissions, resumption).0, [None; 6]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edge_merges_no_submissions_beyond_the_limit_of_a_body() {
+    check_concurrent_submissions(Leg::Transfer(build_transfer()), 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edge_merges_no_submissions_beyond_the_limit_of_decoded_legs() {
+    check_concurrent_submissions(Leg::Staking(StakingAction::Withdraw), 5).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
