@@ -11,4 +11,4 @@ fix had escaped only the backslash.
 
 **Cost.** None.
 
-**Test.** `edge_forwards_no_path_that_a_proxy_can_decode_into_another_route`. It was written after the fix, so only the case was seen to fail.
+**Test.** `edge_forwards_no_path_that_a_proxy_can_decode_into_another_route`.

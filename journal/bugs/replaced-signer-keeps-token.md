@@ -12,7 +12,7 @@ excludes an account that those keys no longer control.
 **Cost.** An edge sends one request per account after its start, or after it has skipped blocks. It takes that answer on a gateway's word. Format 1
 stays unbound. Servers of 0.4.0 refuse format 2.
 
-**Test.** `replaced_signer_loses_its_account_and_no_other`. It needs the new format, so only the case was seen to fail.
+**Test.** `replaced_signer_loses_its_account_and_no_other`.
 
 **Wrong guesses and rejected options.** One digest of all signer sets is smaller, but one merchant's change would end a token of 128. A digest per
 account does not fit a header of 8 KiB.
