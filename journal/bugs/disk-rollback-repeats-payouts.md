@@ -1,11 +1,13 @@
 # A rollback of the whole disk repeats payouts
 
-- **Found by:** the project's own records.
-- **Symptom:** A consumer acts again after a rollback to a snapshot, and so does a second consumer of the lane.
-- **Cause:** Its state and its inputs equal those of a correct consumer.
-- **Fix:** None is possible locally. A disk that is rolled back to a moment equals one that lost power at that moment, and after a power loss
-  the consumer must process the later payments. Only a record outside the disk tells them apart. A consumer has no key to write one to the
-  chain, and trusts no gateway to keep one. So the receiver of the effect must deduplicate by sequence number, as the EVM contract does. Partial
-  restores are detected.
-- **Result:** A [sink](../sinks.md) does that. Without one, it is a stated assumption.
-- **Test:** `rollback_of_the_whole_disk_is_undetectable_without_a_sink`.
+- **Found by:** the project's own records, and again by a model tester who wrote none of the product (`open/limits/rolled_back_bridge_pays_twice`,
+  `open/limits/rolled_back_terminal_releases_twice`).
+- **Symptom:** After a return to a snapshot, a bridge paid 1, 2, 3, 2, 3.
+- **Cause:** Its state and its inputs equalled those of a consumer that lost power at the snapshot.
+- **Fix:** Another input: [a signed position at the gateways](../published-positions.md).
+- **Wrong turns:** This entry used to say that no fix is possible, because a consumer has no key and trusts no gateway. It needs neither an account
+  key nor trust: a record signed with a secret of its own can be withheld, but not forged.
+- **Cost:** One SQLite commit and one round trip before each group of payments, and database format 5. Without a gateway that has the position, the
+  bug remains.
+- **Tests:** `gateway_reveals_a_rollback_of_the_database_and_both_markers`, the module `published_positions`, the guard `PublishedPosition` of the
+  model, and `known_issue_rollback_needs_a_gateway_with_the_position`.

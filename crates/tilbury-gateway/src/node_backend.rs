@@ -136,7 +136,7 @@ impl Backend for NodeBackend {
         Ok((0..).zip(self.prover.node.submit(transactions).await).filter_map(to_refusal).collect())
     }
 
-    async fn exchange_position(&self, signed: SignedPosition) -> Result<PositionReply> {
+    async fn exchange_position(&self, signed: SignedPosition, _first_reply: bool) -> Result<PositionReply> {
         self.positions.exchange_position(signed).await
     }
 

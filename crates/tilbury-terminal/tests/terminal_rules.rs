@@ -105,3 +105,15 @@ fn capture_and_payment_for_a_restored_invoice_are_parked() {
         assert_eq!(payment.find_parked_reason(Some(&invoice)), Some(expected_reason));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: invoices last longer")]
+fn known_issue_clock_that_starts_seconds_ahead_extends_invoices() {
+    let mut clock =
+        ChainClock::new(ClockSettings { slot_duration_ms: 750, polling_delay_ms: 0, stops_in_suspension: false }, 0);
+    let read_local_time = |chain_time_ms| TimeSample { unix_ms: chain_time_ms + 5000, monotonic_ms: chain_time_ms };
+    for chain_time_ms in (6000..=60_000).step_by(6000) {
+        clock.record_audit(chain_time_ms - 1500, AuditAge::Recent, read_local_time(chain_time_ms));
+    }
+    assert!(clock.estimate_time_ms(read_local_time(60_000)) <= 62_000, "known issue: invoices last longer");
+}

@@ -1,6 +1,7 @@
 mod abandoned_forks;
 mod acceptance;
 mod forks;
+mod hold_notices;
 mod lagging_gateways;
 mod links;
 mod migrations;

@@ -17,6 +17,7 @@ use tilbury_types::{
 use super::backlog::BacklogQuery;
 use super::forwarding::Forwarder;
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
+use super::positions::PositionForwarder;
 use super::proofs::UpstreamProofs;
 use super::retention::intersect_height_ranges;
 use super::submissions::Submissions;
@@ -34,6 +35,7 @@ pub(super) struct EdgeBackend {
     proofs: Arc<UpstreamProofs>,
     submissions: Submissions,
     forwarder: Forwarder,
+    positions: Arc<PositionForwarder>,
 }
 
 impl EdgeBackend {
@@ -46,7 +48,8 @@ impl EdgeBackend {
         let chain_id = proofs.verifier.chain_id;
         let submissions = Submissions::start(upstream.clone(), chain_id, limits.request_buffers.get_limit());
         let forwarder = Forwarder::new(upstream.clone(), proofs.clone(), limits);
-        Self { genesis: genesis.clone(), chain_id, upstream, proofs, submissions, forwarder }
+        let positions = PositionForwarder::new(upstream.clone(), chain_id);
+        Self { positions, genesis: genesis.clone(), chain_id, upstream, proofs, submissions, forwarder }
     }
 
     /// Refuses unless the tips are current with a gateway that satisfies `condition`, which `description` names.
@@ -150,8 +153,8 @@ impl Backend for EdgeBackend {
         self.submissions.submit_transactions(transactions).await
     }
 
-    async fn exchange_position(&self, signed: SignedPosition) -> Result<PositionReply> {
-        super::positions::exchange_position(&self.upstream, &self.chain_id, signed).await
+    async fn exchange_position(&self, signed: SignedPosition, first_reply: bool) -> Result<PositionReply> {
+        self.positions.exchange_position(signed, first_reply).await
     }
 
     async fn serve_node_request(self: Arc<Self>, request: Request, _handler: Next) -> Result<Response> {

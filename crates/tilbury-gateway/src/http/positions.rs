@@ -6,22 +6,32 @@ use tilbury_terminal::position::SignedPosition;
 use tilbury_types::decode;
 
 use super::admission::Client;
-use super::request::BufferedBody;
+use super::request::{BufferedBody, Query};
 use super::response::{Binary, BinaryBody};
 use crate::failure::Result;
 use crate::service::SharedService;
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PositionQuery {
+    /// Whether an edge answers as soon as one of its gateways has.
+    #[serde(default)]
+    first_reply: bool,
+}
+
 /// Stores a consumer's signed position, and returns the latest one that the same consumer has signed.
-#[utoipa::path(post, path = paths::POSITIONS, tag = "consumers",
+#[utoipa::path(post, path = paths::POSITIONS, tag = "consumers", params(PositionQuery),
     request_body(description = "Borsh `SignedPosition`", content = BinaryBody, content_type = "application/octet-stream"),
     responses((status = 200, description = "Borsh `PositionReply`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn exchange_position(
     service: SharedService,
     Extension(client): Extension<Client>,
+    Query(query): Query<PositionQuery>,
     body: BufferedBody,
 ) -> Result<Binary> {
     let signed: SignedPosition = decode(body.get_bytes())?;
     drop(body);
     client.check_accounts([signed.position.address])?;
-    Ok(Binary::encode(&service.backend.exchange_position(signed).await?))
+    Ok(Binary::encode(&service.backend.exchange_position(signed, query.first_reply).await?))
 }

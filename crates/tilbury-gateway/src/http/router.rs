@@ -31,6 +31,7 @@ const QUERY_PATHS: &[&str] = &[
     paths::KEY_PROOF,
     paths::MULTIPLEXED_SUBSCRIPTION,
     paths::PAYMENT_PROOF,
+    paths::POSITIONS,
     paths::RECEIPT_EXPORT,
     paths::RECEIPT_PROOFS,
     paths::STREAM_RANGE,

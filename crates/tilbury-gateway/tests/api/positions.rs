@@ -32,3 +32,16 @@ async fn edge_stores_a_position_at_every_gateway_and_returns_the_latest_valid_on
     assert_eq!(exchange_position(&second, 3).await, sign_position(&second, 5));
     assert_eq!(exchange_position(&first, 1).await, sign_position(&first, 3));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failing_or_paused_gateway_hides_no_position_from_an_edge() {
+    let (damaged, mut healthy) = (ScriptedChain::start(), ScriptedChain::start());
+    std::fs::write(damaged.directory.path().join("positions.db"), [1; 4096]).unwrap();
+    let request = damaged.build_binary_post(paths::POSITIONS, encode(&sign_position(&damaged, 1)));
+    assert_eq!(send_request(request).await.unwrap_err().code, tilbury_api::ErrorCode::Internal);
+    exchange_position(&healthy, 5).await;
+    let proxy = LyingProxy::start(&healthy.address, |_, answer| vec![answer]);
+    healthy.start_edge(&[&damaged.address, &proxy.address, &healthy.address.clone()]);
+    proxy.set_paused(true);
+    assert_eq!(exchange_position(&healthy, 3).await, sign_position(&healthy, 5));
+}

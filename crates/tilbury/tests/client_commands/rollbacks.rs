@@ -1,9 +1,10 @@
 //! Restores and rollbacks of a terminal, and a second terminal on its lane.
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use crate::sender::Sender;
-use crate::workspace::wait_until;
+use crate::workspace::{Process, wait_until};
 
 fn run_script(sender: &Sender, script: &str) {
     assert!(
@@ -77,4 +78,15 @@ fn terminal_lists_the_refund_of_an_accepted_overpayment() {
     ));
     let list_payments = || sender.workspace.run_command("payments --genesis genesis.json --state till.db");
     wait_until("the refund is listed", || list_payments()[0]["refund_amount"] == "25.00");
+}
+
+#[test]
+fn new_terminal_reports_subscribed_only_with_its_proven_position() {
+    let sender = Sender::create();
+    let mut command = sender.workspace.build_command(&format_terminal(&sender, ""));
+    let mut terminal = Process(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(terminal.0.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("subscribed")));
+    let database = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("till.db")).unwrap();
+    assert_eq!(database.query_row("SELECT is_confirmed FROM consumer", [], |row| row.get(0)), Ok(true));
 }

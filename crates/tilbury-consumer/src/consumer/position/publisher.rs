@@ -65,8 +65,13 @@ fn is_permanent_refusal(error: &GatewayError) -> bool {
     }
 }
 
-async fn send_position(gateway: Arc<Gateway>, body: Vec<u8>, timeout: Duration) -> Result<PositionReply, GatewayError> {
-    let send_request = || gateway.post_binary(paths::POSITIONS, body.clone());
+async fn send_position(
+    gateway: Arc<Gateway>,
+    path: String,
+    body: Vec<u8>,
+    timeout: Duration,
+) -> Result<PositionReply, GatewayError> {
+    let send_request = || gateway.post_binary(&path, body.clone());
     limit_response_time(
         timeout,
         send_request.retry(RETRY_POLICY).sleep(tokio::time::sleep).when(|error| !is_permanent_refusal(error)),
@@ -141,8 +146,10 @@ impl PositionPublisher {
     fn start_round(&mut self) -> Round {
         self.round_index += 1;
         let (round_index, gateways) = (self.round_index, self.pool.get_gateways());
+        let path = format!("{}?first_reply={}", paths::POSITIONS, self.is_checked);
         for gateway in gateways {
-            let request = send_position(gateway.clone(), encode(&self.position), self.config.response_timeout);
+            let request =
+                send_position(gateway.clone(), path.clone(), encode(&self.position), self.config.response_timeout);
             self.requests.spawn(async move { (round_index, request.await) });
         }
         let deadline = Instant::now() + self.config.silence_timeout;

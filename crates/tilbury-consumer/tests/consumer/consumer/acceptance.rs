@@ -187,3 +187,19 @@ async fn totals_count_refunds_across_pages_and_report_an_incomplete_search() {
     drop(gateway);
     assert_eq!(fetch_totals().await, (0, false));
 }
+
+#[tokio::test]
+async fn acceptance_ignores_the_outgoing_receipts_after_its_audit() {
+    let mut till = Till::create(1).await;
+    let database = tilbury_consumer::rusqlite::Connection::open(&till.path).unwrap();
+    // The terminal has audited the account, and examined each outgoing receipt but the newest.
+    let script = "UPDATE consumer SET audit_block_time_ms = requested_audit_time_ms, next_outgoing_sequence = next_outgoing_sequence + 1;
+        DELETE FROM refund_gaps;
+        INSERT INTO refund_gaps SELECT next_outgoing_sequence - 1, next_outgoing_sequence - 1, 1 << 40 FROM consumer";
+    let mut acceptance = std::pin::pin!(till.checkout.audit_and_accept_payments(&till.reference, &[1]));
+    let poll_acceptance = |context: &mut std::task::Context| {
+        database.execute_batch(script).unwrap();
+        acceptance.as_mut().poll(context)
+    };
+    assert!(std::future::poll_fn(poll_acceptance).await.unwrap().status.is_outcome());
+}

@@ -18,6 +18,7 @@ struct Ledger {
     cursor: Option<SinkCursor>,
     paid_sequences: Vec<u64>,
     attempt_count: usize,
+    read_count: usize,
 }
 
 /// Of three commits, the first fails before it takes effect, and the second afterwards.
@@ -32,6 +33,7 @@ impl FaultySink {
 
 impl PaymentSink for FaultySink {
     async fn read_cursor(&mut self, _: LaneId) -> Result<Option<SinkCursor>, SinkError> {
+        self.0.lock().unwrap().read_count += 1;
         Ok(self.read_ledger().cursor)
     }
 
@@ -98,7 +100,7 @@ impl Scenario {
         skipped_gap_sequence: Option<u64>,
     ) -> SinkConsumer<FaultySink> {
         let path = self.directory.path().join(format!("{}.state", rand::random::<u64>()));
-        let store = Box::new(StateFile::create(&path, &self.chain.create_client()).unwrap());
+        let store = Box::new(StateFile::create(&path, &super::build_setup(&self.chain).light_client).unwrap());
         let setup = SinkSetup { address: get_address(1), lane: Lane(0), first_sequence, skipped_gap_sequence };
         let audit_interval = Some(Duration::from_millis(200));
         let config = SubscriptionConfig {
@@ -255,4 +257,17 @@ async fn operator_cannot_skip_a_payment_that_a_gateway_serves() {
         assert!(error.to_string().contains(expected_text), "{error}");
         assert_eq!(scenario.sink.read_ledger().cursor, cursor);
     }
+}
+
+#[tokio::test]
+async fn new_consumer_of_an_old_chain_waits_for_a_gateway() {
+    let mut scenario = Scenario::start(0);
+    scenario.pool = GatewayPool::new(["http://127.0.0.1:0"]).unwrap();
+    tilbury_client::internal::SIMULATED_TIMES_MS.set(Some((scenario.chain.create_client().get_expiry_ms() + 1, 0)));
+    let mut consumer = scenario.create_consumer(None, None);
+    tokio::select! {
+        result = consumer.process_event() => panic!("the consumer has returned {result:?}"),
+        () = tilbury_test_support::wait_until(|| scenario.sink.read_ledger().read_count > 1) => {}
+    }
+    tilbury_client::internal::SIMULATED_TIMES_MS.set(None);
 }

@@ -1,0 +1,62 @@
+//! The subscription to hold notices shares the consumer's trusted state and demand.
+
+use tilbury_api::{FinalityMode, ServerMessage};
+use tilbury_client::SubscriptionConfig;
+use tilbury_consumer::{Consumer, ConsumerDatabase, Terminal, read_light_client};
+use tilbury_test_support::mock_chain::MockChain;
+use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::{TEST_TIMEOUT, limit_time};
+
+use super::{build_setup, process_until_audit};
+
+/// Returns a current till that expects a payment. Its timeouts cause no reconnection.
+async fn start_till(
+    directory: &tempfile::TempDir,
+    chain: &MockChain,
+    gateway: &MockGateway,
+    has_standing_connection: bool,
+) -> Consumer<Terminal> {
+    let database = ConsumerDatabase::open_or_create::<Terminal>(&directory.path().join("till.db"), &build_setup(chain));
+    let config = SubscriptionConfig {
+        max_staleness: TEST_TIMEOUT,
+        silence_timeout: TEST_TIMEOUT / 2,
+        response_timeout: TEST_TIMEOUT,
+        has_standing_connection,
+        ..SubscriptionConfig::for_consumer(FinalityMode::DirectChild)
+    };
+    let mut till =
+        Consumer::new(database.unwrap(), Terminal { accepts_any_invoice: true }, create_pool([gateway]), config)
+            .unwrap();
+    process_until_audit(&mut till).await.unwrap();
+    till.follow_hold_notices();
+    till
+}
+
+#[tokio::test]
+async fn conflict_in_the_notice_stream_freezes_the_database() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let fork = chain.create_fork();
+    chain.append_blocks(3);
+    fork.execute_transfers([super::build_payout(1, b"A")]);
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let mut till = start_till(&directory, &chain, &gateway, false).await;
+    let proof = fork.lock().prove_block(chain.lock().get_finalized_height());
+    gateway.coalesce_next_backlog(|backlog| backlog.insert(0, ServerMessage::Finality(proof)));
+    limit_time(async { while till.process_event().await.is_ok() {} }).await;
+    assert!(read_light_client(&directory.path().join("till.db")).unwrap().get_conflict().is_some());
+}
+
+#[tokio::test]
+async fn notices_get_an_active_connection_while_a_payment_is_expected() {
+    let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let mut till = start_till(&directory, &chain, &gateway, true).await;
+    // A standing connection asks for a heartbeat every 40 s.
+    let count_active_connections = || gateway.list_heartbeat_intervals_ms().iter().filter(|it| **it < 40_000).count();
+    limit_time(async {
+        while count_active_connections() < 2 {
+            till.process_event().await.unwrap();
+        }
+    })
+    .await;
+}

@@ -1,0 +1,11 @@
+# A bridge that started during a restore paid without the trigger
+
+- **Found by:** a model tester who wrote none of the product (`open/limits/bridge_start_during_restore_skips_trigger`).
+- **Symptom:** 3 of 5 payouts were never posted.
+- **Cause:** Even a refused start created the tables, with the foreign key that signals a complete restore.
+- **Fix:** The tables are created only with the first cursor, and never by a machine that has the sink's marker.
+- **Wrong turns:** Considered: the names of the triggers in the cursor's row. An empty database has no such row, and the documented role cannot add a
+  column.
+- **Cost:** A new sink for the same lane needs the deletion of that marker. Without a marker and with `--first-sequence`, the start still equals a
+  first one.
+- **Tests:** `postgres_bridge_that_starts_before_a_restore_creates_no_tables`, `known_issue_postgres_bridge_without_a_marker_starts_an_empty_sink`.
