@@ -32,7 +32,7 @@ use futures_util::{FutureExt, StreamExt};
 pub(crate) use payment::list_payments;
 pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund, RepeatRule};
 pub(crate) use position::Progress;
-pub(crate) use position::identity::{bind_to_file, is_bound_to_file, read_creation_time};
+pub(crate) use position::identity::{bind_to_file, is_bound_to_file};
 pub(crate) use position::marker::{MarkerRecord, read_marker_directory};
 use position::publisher::PositionPublisher;
 pub use position::takeover::SinkMarker;
@@ -60,14 +60,14 @@ pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges, read_skipped
 use search::{Finding, HeadRequests, request_heads, search_receipts, wait_for_later_block};
 pub(crate) use shared_writer::{ConsumerState, commit_repeatable_write, commit_shared_write, store_conflict};
 use skipped::SkippedPayments;
-use tilbury_api::ReceiptStream;
+use tilbury_api::{ErrorCode, ReceiptStream};
 use tilbury_light::{LightClient, VerifiedHeader, VerifiedReceipts};
 use tilbury_types::Term;
 use tokio::time::{Instant, sleep_until};
 
 use tilbury_client::{
-    ClientError, Event, EventKind, GatewayPool, PositionError, QueryClient, StateStore, StorageError, Subscription,
-    SubscriptionConfig, get_unix_time_ms,
+    ClientError, Event, EventKind, GatewayError, GatewayPool, PositionError, QueryClient, StateStore, StorageError,
+    Subscription, SubscriptionConfig, get_unix_time_ms,
 };
 
 /// Maximum number of events in one commit. An event has at most 64 payments.
@@ -204,7 +204,10 @@ impl<H: PaymentHandler> Consumer<H> {
             let result = notices.receive_event().await;
             let kind = self.check_notice(result)?.kind;
             notices::commit_notices(&self.recorder.database, &kind)?;
-            if kind.get_audit().is_some_and(|account| account.get_block().get_height() >= end_height) {
+            // A restricted gateway refuses the audit of a notice account, until the first hold has created it.
+            let is_absent =
+                matches!(&kind, EventKind::Disconnected(GatewayError::Refused(it)) if it.code == ErrorCode::Forbidden);
+            if is_absent || kind.get_audit().is_some_and(|account| account.get_block().get_height() >= end_height) {
                 break;
             }
         }

@@ -9,10 +9,11 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use rusqlite::Connection;
 use tilbury_client::StorageError;
+use tilbury_files::read_creation_time;
 use tilbury_light::DEFAULT_MAX_CLOCK_DRIFT_MS;
 
 use super::read_version;
-use crate::consumer::{read_creation_time, read_light_client};
+use crate::consumer::read_light_client;
 
 /// Unix times of a database, and of the lock file that its consumer creates first and never writes.
 #[derive(Clone, Copy)]

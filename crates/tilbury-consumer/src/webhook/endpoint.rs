@@ -7,8 +7,9 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::{Client, Url, header};
-use sha2::Sha256;
+use sha2::{Digest, Sha256};
 use tilbury_client::{StorageError, create_http_client_builder, get_unix_time_ms};
+use tilbury_types::{ChainId, TransactionId};
 
 use super::WebhookError;
 use crate::describe_error;
@@ -24,6 +25,8 @@ pub(super) struct Endpoint {
     client: Client,
     url: Url,
     signer: Hmac<Sha256>,
+    /// See [`super::Webhook::set_exported_chain`].
+    pub(super) exported_chain_id: Option<ChainId>,
 }
 
 impl Endpoint {
@@ -41,7 +44,16 @@ impl Endpoint {
             client: builder.timeout(RESPONSE_TIMEOUT).build().expect("a preconfigured backend loads no resources"),
             url,
             signer,
+            exported_chain_id: None,
         })
+    }
+
+    /// Returns the `webhook-id` of the capture or hold notice `receipt_id`.
+    pub(super) fn format_hold_event_id(&self, receipt_id: TransactionId) -> String {
+        match self.exported_chain_id {
+            Some(chain_id) => hex::encode(Sha256::digest([chain_id.0, receipt_id.0].concat())),
+            None => receipt_id.to_string(),
+        }
     }
 
     async fn send_body(&self, id: &str, body: &str) -> Result<(), String> {

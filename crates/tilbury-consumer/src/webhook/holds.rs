@@ -56,7 +56,9 @@ impl HoldWebhook {
                 report_warning(format!("the webhook has not accepted hold {hold_id}, which is sent again: {cause}"));
                 Ok(())
             };
-            self.endpoint.deliver_body(&record.notice.to_id().to_string(), &body, handle_failure).await?;
+            self.endpoint
+                .deliver_body(&self.endpoint.format_hold_event_id(record.notice.to_id()), &body, handle_failure)
+                .await?;
             self.database.execute("DELETE FROM hold_notices WHERE sequence = ?", [sequence])?;
         }
         Ok(())

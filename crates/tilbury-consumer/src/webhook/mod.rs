@@ -17,6 +17,7 @@ pub use holds::{HoldWebhook, NoticeRecord};
 use rusqlite::Connection;
 use tilbury_client::database::Database;
 use tilbury_client::internal::try_lock_file;
+use tilbury_types::{ChainId, HoldId};
 
 use crate::consumer::{MISSING, check_role, open_any_database, read_ranges, read_record_page};
 use crate::migrations::{has_old_format, upgrade_database};
@@ -101,6 +102,12 @@ impl Webhook {
         Ok(webhook)
     }
 
+    /// States that the consumer's chain `chain_id` has started from an export. Its holds keep their receipt IDs, so their events
+    /// get IDs that depend on the chain. Call it before [`Self::open_hold_webhook`].
+    pub fn set_exported_chain(&mut self, chain_id: ChainId) {
+        self.endpoint.exported_chain_id = Some(chain_id);
+    }
+
     /// Deletes the position in the database `database_path`, whose consumer must be stopped. Pruning then waits for no
     /// delivery, and the next webhook starts with the oldest stored payment.
     ///
@@ -153,6 +160,8 @@ impl Webhook {
             Ok((self.numeric_id_offset + payment.sequence).to_string())
         } else if payment.timestamp_ms.unwrap_or(0) < self.unknown_id_end_ms {
             Err(WebhookError::UnknownId(payment.sequence))
+        } else if HoldId::from_receipt_id(&payment.id).is_some() {
+            Ok(self.endpoint.format_hold_event_id(payment.id))
         } else {
             Ok(payment.id.to_string())
         }

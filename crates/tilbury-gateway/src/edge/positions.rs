@@ -77,10 +77,10 @@ impl PositionForwarder {
         body: Vec<u8>,
     ) -> std::result::Result<PositionReply, GatewayError> {
         let mut request = UpstreamRequest::new_get(paths::POSITIONS.to_owned());
-        (request.method, request.body) = (Method::POST, body.into());
+        (request.method, request.body, request.max_response_size) = (Method::POST, body.into(), MAX_REPLY_SIZE);
         limit_response_time(REQUEST_TIMEOUT, async {
             let _permit = self.permits[index].acquire().await;
-            Ok(decode(&self.upstream.links[index].send_request(&request, false, MAX_REPLY_SIZE).await?.body)?)
+            Ok(decode(&self.upstream.links[index].send_request(&request, false).await?.body)?)
         })
         .await
     }

@@ -169,7 +169,7 @@ impl ConsumerArguments {
         // A restart would not end the wait for a suspended process that locks the database.
         tilbury_files::set_lock_timeout(Duration::MAX);
         let result = crate::output::run_with_warning_queue(|| {
-            let mut webhook = self.webhook.open_webhook(&self.state)?;
+            let mut webhook = self.webhook.open_webhook(&self.state, genesis)?;
             let assets = ConsumerAssets {
                 list: AssetList::load(genesis, self.genesis.assets.as_deref())?.into(),
                 genesis,

@@ -7,7 +7,7 @@ use serde_json::json;
 use tilbury_api::{AmountView, ReferenceView};
 use tilbury_consumer::{HoldWebhook, NoticeRecord, PaymentHandler, PaymentRecord, Webhook};
 use tilbury_keys::resolve_secret_argument;
-use tilbury_types::{HoldNotice, HoldStep};
+use tilbury_types::{Genesis, HoldNotice, HoldStep};
 
 use super::consumer_assets::ConsumerAssets;
 use crate::output::Output;
@@ -31,12 +31,15 @@ impl WebhookArguments {
         self.webhook.is_some()
     }
 
-    pub(super) fn open_webhook(&self, database_path: &Path) -> anyhow::Result<Option<Webhook>> {
+    pub(super) fn open_webhook(&self, database_path: &Path, genesis: &Genesis) -> anyhow::Result<Option<Webhook>> {
         let Some((url, path)) = self.webhook.as_ref().zip(self.webhook_secret.as_ref()) else {
             return Ok(None);
         };
         let secret = tilbury_keys::read_secret_file(path).context("cannot read --webhook-secret")?;
         let mut webhook = Webhook::open(database_path, url, &secret)?;
+        if genesis.is_exported() {
+            webhook.set_exported_chain(genesis.compute_chain_id());
+        }
         self.webhook_numeric_until.map_or(Ok(()), |sequence| webhook.set_last_numeric_sequence(sequence))?;
         Ok(Some(webhook))
     }

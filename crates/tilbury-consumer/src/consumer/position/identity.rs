@@ -1,30 +1,14 @@
 //! Tells a consumer's database from a copy of it.
 
-use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
 
 use rusqlite::Connection;
+use tilbury_files::read_file_id;
 
 use super::decision::Evidence;
 use crate::consumer::effects::{record_unknown_acceptances, record_unknown_invoices};
 use crate::guard::Guard;
 use tilbury_client::StorageError;
-
-pub(crate) fn read_creation_time(path: &Path) -> io::Result<Option<Duration>> {
-    let time = path.metadata()?.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(time.filter(|time| !time.is_zero()))
-}
-
-/// Returns a value that a rename of the file `path` keeps, and that a copy does not have. The creation time comes first,
-/// because some file systems assign inode numbers anew at each mount.
-pub(super) fn read_file_id(path: &Path) -> io::Result<String> {
-    Ok(match read_creation_time(path)? {
-        Some(time) => format!("created {}", time.as_nanos()),
-        None => format!("inode {}", path.metadata()?.ino()),
-    })
-}
 
 /// Stores that another database can have processed later payments, and accepted any of the parked ones.
 pub(crate) fn mark_as_copy(database: &Connection) -> rusqlite::Result<()> {

@@ -16,11 +16,10 @@ use rusqlite::Connection;
 use sha2::{Digest, Sha256};
 use tilbury_client::database::begin_write;
 use tilbury_client::{PositionError, StorageError};
-use tilbury_files::FileLock;
+use tilbury_files::{FileLock, read_file_id};
 use tilbury_types::{decode, encode};
 
 use super::decision::{Evidence, Marker};
-use super::identity::read_file_id;
 use super::{Progress, StoredPosition};
 use crate::consumer::ranges::{self, Range, SKIPPED};
 use crate::consumer::schema::{read_lane_id, read_role};

@@ -1,11 +1,12 @@
 //! The subscription to hold notices shares the consumer's trusted state and demand.
 
-use tilbury_api::{FinalityMode, ServerMessage};
+use tilbury_api::{ApiError, ErrorCode, FinalityMode, ServerMessage};
 use tilbury_client::SubscriptionConfig;
 use tilbury_consumer::{Consumer, ConsumerDatabase, Terminal, read_light_client};
 use tilbury_test_support::mock_chain::MockChain;
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
+use tilbury_types::{AccountRecord, derive_notice_address};
 
 use super::{build_setup, process_until_audit};
 
@@ -59,4 +60,39 @@ async fn notices_get_an_active_connection_while_a_payment_is_expected() {
         }
     })
     .await;
+}
+
+/// Returns a till whose gateway ends the first subscription to its notices with `code`.
+async fn refuse_notices(
+    directory: &tempfile::TempDir,
+    chain: &MockChain,
+    code: ErrorCode,
+) -> (Consumer<Terminal>, MockGateway) {
+    chain.append_blocks(3);
+    let gateway = MockGateway::start(chain, Fault::PrunedBelow(2));
+    let till = start_till(directory, chain, &gateway, false).await;
+    gateway.coalesce_next_backlog(move |backlog| *backlog = vec![ServerMessage::Error(ApiError::new(code, ""))]);
+    (till, gateway)
+}
+
+#[tokio::test]
+async fn forbidden_notice_account_does_not_block_the_exit() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (mut till, gateway) = refuse_notices(&directory, &chain, ErrorCode::Forbidden).await;
+    // Later connections get no audit.
+    gateway.set_fault(Fault::FirstReceiptOnly);
+    limit_time(till.finish_hold_notices()).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the notice is never requested again")]
+async fn known_issue_pruned_hold_notice_is_skipped_for_good() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let address = derive_notice_address(&build_setup(&chain).address).unwrap();
+    chain.lock().blocks.set_account(address, AccountRecord { outgoing_sequence: 1, ..Default::default() });
+    let (mut till, _gateway) = refuse_notices(&directory, &chain, ErrorCode::Pruned).await;
+    limit_time(till.finish_hold_notices()).await.unwrap();
+    let database = tilbury_consumer::rusqlite::Connection::open(directory.path().join("till.db")).unwrap();
+    let sequence = database.query_row("SELECT next_notice_sequence FROM webhook", [], |row| row.get(0));
+    assert_ne!(sequence, Ok(2), "known issue: the notice is never requested again");
 }

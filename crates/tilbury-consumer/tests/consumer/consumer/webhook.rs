@@ -1,6 +1,7 @@
 //! Which records a webhook delivers.
 
 use std::cell::RefCell;
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
@@ -10,7 +11,7 @@ use super::{build_invoice, open_consumer, process_until_audit};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_test_support::wait_until;
-use tilbury_types::{KeyId, KeyedReceiptId, encode};
+use tilbury_types::{ChainId, HoldId, KeyId, KeyedReceiptId, Receipt, decode, encode};
 
 async fn open_webhook(path: &Path) -> Webhook {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -155,4 +156,25 @@ async fn orderly_stop_repeats_only_the_request_in_flight() {
         () = wait_until(|| receiver.ids.lock().unwrap().len() == 4) => {}
     }
     assert_eq!(receiver.deliver_payments(&path).await, [&ids[..4], &ids[3..]].concat());
+}
+
+#[tokio::test]
+async fn capture_has_another_id_on_each_exported_chain() {
+    let (directory, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
+    let path = directory.path().join("till.db");
+    let ids: Vec<_> = create_used_till(&path).await.iter().map(|record| record.payment.id).collect();
+    let database = tilbury_consumer::rusqlite::Connection::open(&path).unwrap();
+    let bytes: Vec<u8> =
+        database.query_row("SELECT receipt FROM payments WHERE sequence = 1", [], |row| row.get(0)).unwrap();
+    let capture = Receipt { id: HoldId::derive(&ids[0]).to_end_id(), ..decode(&bytes).unwrap() };
+    database.execute("UPDATE payments SET receipt = ? WHERE sequence = 1", [encode(&capture)]).unwrap();
+    for chain_id in [None, Some(ChainId([1; 32])), Some(ChainId([2; 32]))] {
+        Webhook::reset_position(&path).unwrap();
+        let mut webhook = Webhook::open(&path, &receiver.url, &"A".repeat(32)).unwrap();
+        chain_id.into_iter().for_each(|chain_id| webhook.set_exported_chain(chain_id));
+        webhook.deliver_records::<Terminal>(|_| String::new(), drop).await.unwrap();
+    }
+    let distinct_ids = HashSet::<String>::from_iter(receiver.ids.lock().unwrap().clone());
+    assert_eq!(distinct_ids.len(), 4);
+    assert!([capture.id, ids[1]].iter().all(|id| distinct_ids.contains(&id.to_string())));
 }

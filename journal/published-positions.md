@@ -1,0 +1,37 @@
+# A consumer leaves its position with its gateways
+
+## Problem
+
+A rolled-back disk equals one that lost power, so no local file can tell them apart. A bridge paid 1, 2, 3, 2, 3.
+
+## Options
+
+They were compared from the code, and only the last was built.
+
+| option | verdict |
+|---|---|
+| Ask the operator about every payment that precedes a start | A terminal that was offline would no longer resume unattended. |
+| One record per lane, which stops any other consumer | A consumer has no account key, so a stranger or a faulty gateway could stop every terminal. |
+| A signed record after each commit | `invoice --wait` and webhooks read the commit before the record has left. A crash then hides the last payment. |
+| A signed record before each commit, not stored | A crash between them looks like a rollback. |
+| **Store the signed record, send it, wait for one reply, commit** | Intact storage is never behind a gateway, and no effect precedes the record. |
+
+A refusal is stored. Otherwise each restart by a supervisor would raise the counter until it passed the gateway's. A nonce distinguishes two copies
+that reach the same counter, which also stops one of two running clones.
+
+If no gateway replies, the consumer warns and continues, because those of 0.4.0 never will. The record is therefore evidence of a rollback, and no lock:
+two clones with different nearest gateways can both process one payment before the later replies stop them.
+
+The gateway uses SQLite without a flush per commit. The rows are rewritten at each start, and two million of them should not occupy its memory. On an
+open gateway, a stranger can evict them with as many requests, which disables the check and stops nobody.
+
+The first edge used its general fan-out, which waited for the slowest gateway, and discarded valid replies if another had failed.
+
+## Cost
+
+Debug builds of 0.4.0 and of this change, on loopback, on three cores of an overloaded machine. A real link adds its round trip, which was not measured.
+
+| | 0.4.0 | now |
+|---|--:|--:|
+| Delay of the `paid` line behind 0.4.0 for the same 30 payments: minimum, median, maximum | | -1, 12, 37 ms |
+| A backlog of 20,000 payments, in alternating runs | 1.48, 1.44, 1.67 s | 2.18, 2.62, 2.23 s |
