@@ -122,3 +122,12 @@ test("restored or lost records release no payment again, and none for a cancelle
   const listReleased = (it) => it.listPayments().filter(({ parkedReason }) => parkedReason === null).map(({ reference }) => reference);
   assert.deepEqual(tills.map(listReleased), [["C"], ["C"]]);
 });
+
+test("the records of release adb43b4a keep their invoices, payments and totals", (context) => {
+  const { records, invoices, payments, totals } = JSON.parse(readFileSync(new URL("till-adb43b4a.json", import.meta.url)));
+  const till = createLane(context).startTill([{ isDown: true }], undefined, undefined, { records, saveRecords() {} });
+  assert.deepEqual([till.listPayments(), till.computeTotals()], [payments, totals]);
+  const statuses = invoices.map(({ reference }) => till.getInvoice(reference).status);
+  assert.deepEqual(statuses, ["paid", "paid", "cancelled", "expired", "unknown"]);
+  assert.deepEqual(till.getInvoice("open").parkedPayments, invoices.at(-1).parkedPayments);
+});

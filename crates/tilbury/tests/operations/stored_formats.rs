@@ -43,14 +43,14 @@ fn start_nodes<'a>(validator: &mut Node<'a>, gateway: &mut Node<'a>) {
     gateway.wait_for_blocks(2);
 }
 
-/// Pays an invoice once, runs the terminal up to `sequence`, and returns the payer's result.
-fn pay_invoice(workspace: &Workspace, gateway: &Node, merchant: &str, sequence: u64) -> Value {
+/// Pays an invoice once with the further `options`, runs the terminal up to `sequence`, and returns the payer's result.
+fn pay_invoice(workspace: &Workspace, gateway: &Node, merchant: &str, sequence: u64, options: &str) -> Value {
     let chain = format!("--genesis genesis.json --gateway {}", gateway.get_gateway_url());
     let terminal = format!("terminal {chain} --state till.db --address {merchant}");
     workspace.run_command(&format!("{terminal} --until-current"));
     let payment = format!("--asset USD --amount 12.50 --reference INV-{sequence}");
     workspace.run_command(&format!("invoice --genesis genesis.json --state till.db {payment}"));
-    let transfer = format!("transfer {chain} --key payer.key --to {merchant} {payment}");
+    let transfer = format!("transfer {chain} --key payer.key --to {merchant} {payment} {options}");
     let result = workspace.run_command(&transfer).remove(0);
     workspace.run_command(&format!("{terminal} --until-sequence {sequence}"));
     result
@@ -102,6 +102,11 @@ fn opens_and_continues_the_files_of_version_0_3() {
 }
 
 #[test]
+fn opens_and_continues_the_files_of_version_0_4() {
+    assert_opens_and_continues("version-0.4.0");
+}
+
+#[test]
 fn snapshot_of_version_0_3_can_be_served_without_a_new_final_block() {
     let workspace = Workspace::create();
     copy_files(&get_fixture_directory("version-0.3.0"), &workspace.get_path(""), |_| true);
@@ -136,13 +141,13 @@ fn assert_opens_and_continues(fixture_name: &str) {
     let (merchant, id) = (expected["merchant"].as_str().unwrap(), expected["id"].as_str().unwrap());
     let url = gateway.get_gateway_url();
     workspace.run_command(&format!("light fetch-proof --state light.state --gateway {url} --output old.proof {id}"));
-    // The chain lacks protocol version 4, so only the journal can report the batch.
+    // No gateway has this address, so only the journal can report the batch.
     let repeated = workspace.run_command(&format!(
         "transfer --genesis genesis.json --gateway http://127.0.0.1:0 --key payer.key --to {merchant} --asset USD \
          --amount 12.50 --reference INV-1 --batch order-1 --dry-run"
     ));
     assert_eq!(repeated, [json!({ "row_count": 1, "paid_earlier_count": 1, "unknown_count": 0 })]);
-    let second = pay_invoice(&workspace, &gateway, merchant, 2);
+    let second = pay_invoice(&workspace, &gateway, merchant, 2, "");
     let records = workspace.run_command("payments --genesis genesis.json --state till.db");
     let outcomes: Vec<_> = records.iter().map(|record| json!([record["event"], record["id"]])).collect();
     assert_eq!(outcomes, [json!(["released", id]), json!(["released", second["id"]])]);
@@ -176,7 +181,7 @@ fn write_fixture() {
     let (validator, gateway) = (&mut network.validators[0], &mut network.gateway);
     validator.run_command("node --init");
     start_nodes(validator, gateway);
-    let payment = pay_invoice(&workspace, gateway, &network.merchant, 1);
+    let payment = pay_invoice(&workspace, gateway, &network.merchant, 1, "--batch order-1");
     workspace.run_command("light init --state light.state --genesis genesis.json");
     gateway.wait_for_blocks(70);
     let mut expected = json!({ "merchant": network.merchant, "id": payment["id"] });

@@ -71,7 +71,7 @@ fn released_bridge_continues_without_a_flag_and_its_backup_does_not() {
 }
 
 /// Returns a chain, its arguments, and the addresses of its accounts 0 and 1.
-fn start_chain() -> (Devnet, String, [String; 2]) {
+pub(crate) fn start_chain() -> (Devnet, String, [String; 2]) {
     let devnet = Devnet::start(Current, DEFAULT_SLOT_DURATION_MS, 0);
     let status = devnet.read_status();
     let chain = format!("--genesis net/genesis.json --gateway {}", status["gateway_urls"][0].as_str().unwrap());

@@ -5,6 +5,7 @@
 
 mod administration;
 mod checks;
+mod client_files;
 mod clients;
 mod cluster;
 mod compound_receipts;

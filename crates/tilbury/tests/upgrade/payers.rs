@@ -52,7 +52,12 @@ impl<'a> HalfPaidBatch<'a> {
         if !is_first_release {
             let repeat = format!("{transfer} --journal old-{account_index} --allow-repeat");
             let output = devnet.build_command(Released, &repeat).output().unwrap();
-            assert!(String::from_utf8_lossy(&output.stderr).contains("rows failed"), "{output:?}");
+            // Release 0.4.0 has the idempotency keys of the current payer, so it finds the receipts.
+            let (text, expected_text) = match version.trim_end().ends_with(" 0.4.0") {
+                true => (&output.stdout, r#""paid_earlier_count":4"#),
+                false => (&output.stderr, "rows failed"),
+            };
+            assert!(String::from_utf8_lossy(text).contains(expected_text), "{output:?}");
         }
         let account = devnet.run_command(Current, &format!("balance {chain_options} {recipient}"));
         assert_eq!(account["balances"][0]["value"], "1111.00");
