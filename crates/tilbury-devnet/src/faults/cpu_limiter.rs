@@ -12,6 +12,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A process can save its allowance for this long, which is also the default period of a cgroup's quota.
 const PERIOD_MS: f64 = 100.0;
 
+/// The CPU time that a process may still use. It starts at zero.
+#[derive(Default)]
+struct Allowance {
+    remaining_ms: f64,
+    previous_sample: Option<(Instant, u64)>,
+}
+
+impl Allowance {
+    /// Records that the process has used `cpu_ms` in total at `time`, and returns whether it exceeds `core_count` cores.
+    fn record_sample(&mut self, core_count: f64, time: Instant, cpu_ms: u64) -> bool {
+        if let Some((previous_time, previous_cpu_ms)) = self.previous_sample.replace((time, cpu_ms)) {
+            let saved_ms = self.remaining_ms + core_count * (time - previous_time).as_secs_f64() * 1000.0;
+            self.remaining_ms = saved_ms.min(core_count * PERIOD_MS) - cpu_ms.saturating_sub(previous_cpu_ms) as f64;
+        }
+        self.remaining_ms < 0.0
+    }
+}
+
 /// Limits a process, across its restarts, until this value is dropped. The process then runs.
 pub(super) struct CpuLimiter(Option<(Sender<()>, JoinHandle<()>)>);
 
@@ -19,15 +37,10 @@ impl CpuLimiter {
     pub(super) fn start(process: ProcessHandle, core_count: f64) -> Self {
         let (sender, receiver) = channel();
         let thread = std::thread::spawn(move || {
-            let (mut allowance_ms, mut previous) = (0.0, None::<(Instant, u64)>);
+            let mut allowance = Allowance::default();
             while receiver.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 let Some(sample) = process.sample_process() else { continue };
-                if let Some((time, cpu_ms)) = previous.replace((Instant::now(), sample.cpu_ms)) {
-                    allowance_ms += core_count * time.elapsed().as_secs_f64() * 1000.0;
-                    allowance_ms =
-                        allowance_ms.min(core_count * PERIOD_MS) - sample.cpu_ms.saturating_sub(cpu_ms) as f64;
-                }
-                if sample.is_paused != (allowance_ms < 0.0) {
+                if sample.is_paused != allowance.record_sample(core_count, Instant::now(), sample.cpu_ms) {
                     process.send_signal(if sample.is_paused { Signal::Continue } else { Signal::Stop });
                 }
             }
@@ -52,6 +65,17 @@ mod tests {
 
     use super::*;
     use crate::cluster::ProcessGroup;
+
+    #[test]
+    fn allowance_starts_at_zero_and_is_saved_for_one_period() {
+        let (mut allowance, start_time) = (Allowance::default(), Instant::now());
+        for (time_ms, cpu_ms, is_exceeded) in
+            [(0, 500, false), (10, 502, true), (19, 502, true), (21, 502, false), (5000, 511, false), (5000, 513, true)]
+        {
+            let time = start_time + Duration::from_millis(time_ms);
+            assert_eq!(allowance.record_sample(0.1, time, cpu_ms), is_exceeded, "time_ms {time_ms}, cpu_ms {cpu_ms}");
+        }
+    }
 
     #[test]
     fn busy_process_gets_at_most_its_share_and_runs_afterwards() {

@@ -153,6 +153,7 @@ fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> R
             index,
             counter: PaymentCounter::new(index, address),
             is_failing_over: false,
+            connected_gateways: Vec::new(),
             gateway_indices,
             subscription,
             sales,

@@ -9,6 +9,7 @@ use tilbury_types::{Address, Receipt};
 use super::Recorder;
 use crate::label::TransferLabel;
 use crate::plan::ProcessName;
+use crate::receipt_ids::ReceiptIds;
 use crate::results::{Promise, compute_fingerprint};
 
 /// Number of disconnections whose cause a shard writes to its log.
@@ -17,16 +18,17 @@ const MAX_LOGGED_DISCONNECTION_COUNT: u64 = 100;
 /// A payment's label and fingerprint.
 type Payment = (TransferLabel, u64);
 
-/// Checks, independently of the SDK, that one terminal gets its own payments in order.
+/// Checks, independently of the SDK, that one terminal gets its own payments in order, and none twice.
 pub(super) struct PaymentCounter {
     terminal_index: u32,
     address: Address,
     pub(super) payment_count: u64,
+    receipt_ids: ReceiptIds,
 }
 
 impl PaymentCounter {
     pub(super) fn new(terminal_index: u32, address: Address) -> Self {
-        Self { terminal_index, address, payment_count: 0 }
+        Self { terminal_index, address, payment_count: 0, receipt_ids: ReceiptIds::default() }
     }
 
     /// Returns the payment of `receipt`, or records a violation if it is not the terminal's next.
@@ -36,6 +38,9 @@ impl PaymentCounter {
             && (transfer.recipient, sequence) == (self.address, self.payment_count)
             && let Some(label) = TransferLabel::from_reference(&transfer.reference)
         {
+            if let Err(error) = self.receipt_ids.add_payment(label, &receipt.id) {
+                recorder.add_violation(ProcessName::Terminal(self.terminal_index), Promise::P5, error.to_string());
+            }
             return Some((label, compute_fingerprint(&receipt.id, &receipt.sender, transfer)));
         }
         let message = format!("received {receipt:?} as its payment {}", self.payment_count);
@@ -73,5 +78,33 @@ impl Recorder {
             latency.record_interval(start_us + label.at_us, verified_us);
         }
         result.deliveries.record_block(name, block.get_id());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::{Amount, AssetId, Lane, ReceiptDetail, ResultCode, TransactionId, Transfer};
+
+    use super::*;
+    use crate::label::TransferClass;
+
+    #[test]
+    fn second_execution_with_the_next_sequence_number_violates_p5() {
+        let (recorder, recipient) = (Recorder::default(), Address([1; 32]));
+        let reference = TransferLabel { class: TransferClass::Regular, at_us: 7 }.to_reference(false, None);
+        let transfer = Transfer { recipient, lane: Lane(0), asset: AssetId(1), amount: Amount(5), reference };
+        let mut counter = PaymentCounter::new(0, recipient);
+        for (incoming_sequence, id_byte, expected_count) in [(1, 1, 0), (2, 2, 0), (3, 1, 1)] {
+            let receipt = Receipt {
+                id: TransactionId([id_byte; 32]),
+                sender: Address([2; 32]),
+                outgoing_sequence: incoming_sequence,
+                fee: Amount(1),
+                code: ResultCode::SUCCESS,
+                detail: ReceiptDetail::Transfer { transfer: transfer.clone(), incoming_sequence },
+            };
+            counter.count_payment(&receipt, &recorder);
+            assert_eq!(recorder.result.lock().deliveries.violations.0.len(), expected_count);
+        }
     }
 }

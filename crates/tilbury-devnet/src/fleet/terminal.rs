@@ -29,8 +29,10 @@ pub(super) enum FirstConnection {
 pub(super) struct FleetTerminal {
     pub(super) index: u32,
     pub(super) counter: PaymentCounter,
-    /// Whether it has verified no audit or payment since its latest disconnection.
+    /// Whether it has verified no audit or payment since it lost a connection.
     pub(super) is_failing_over: bool,
+    /// The pool index of the gateway of each subscribed connection, oldest first.
+    pub(super) connected_gateways: Vec<usize>,
     /// The cluster's index of each gateway in the subscription's pool.
     pub(super) gateway_indices: Vec<usize>,
     pub(super) subscription: Subscription,
@@ -54,6 +56,9 @@ impl FleetTerminal {
                 Ok(event) => event,
                 Err(error) => return self.add_violation(Promise::UnexpectedExit, format!("stopped: {error}")),
             };
+            if event.kind == EventKind::Subscribed {
+                self.connected_gateways.push(event.gateway_index);
+            }
             match &event.kind {
                 EventKind::Subscribed if !has_subscribed => {
                     has_subscribed = true;
@@ -64,7 +69,10 @@ impl FleetTerminal {
                 EventKind::Disconnected(error) if has_subscribed => {
                     let name = ProcessName::Terminal(self.index);
                     self.recorder.record_disconnection(name, self.gateway_indices[event.gateway_index], error);
-                    self.set_failing_over(true);
+                    // The second connection of each new invoice can try a gateway that died long ago. That is no failover.
+                    if self.connected_gateways.extract_if(.., |index| *index == event.gateway_index).count() > 0 {
+                        self.set_failing_over(true);
+                    }
                 }
                 EventKind::Disconnected(_) => {}
                 EventKind::Audited(_) => {
@@ -94,6 +102,9 @@ impl FleetTerminal {
                 self.sales.get_state(start_us, get_time_us(), self.counter.payment_count)
             };
             self.subscription.set_expecting(is_open);
+            if !is_open {
+                self.connected_gateways.truncate(1);
+            }
             tokio::select! {
                 biased;
                 result = self.subscription.receive_event() => return result,

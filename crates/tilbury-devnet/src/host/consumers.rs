@@ -17,6 +17,7 @@ use crate::cluster::{Cluster, GENESIS_FILE_NAME};
 use crate::files::{FORMAT_VERSION, create_directory, open_for_append, read_json_lines, write_json};
 use crate::label::TransferLabel;
 use crate::plan::{BRIDGE_ACCOUNT, Customer, Plan, ProcessName};
+use crate::receipt_ids::ReceiptIds;
 use crate::results::{Deliveries, Promise, compute_fingerprint};
 
 /// The fields that are read from a line of a consumer's standard output.
@@ -64,8 +65,12 @@ pub(super) fn build_consumer_arguments(plan: &Plan, cluster: &Cluster, name: Pro
     for gateway_index in rank_gateways(plan, name) {
         add_option("--gateway", authorize_url(plan.cluster.get_server_url(gateway_index)).into());
     }
-    // A fault plan can end with one gateway running, and the bridge must still complete its payouts.
-    arguments.push(if name == ProcessName::Bridge { "--min-gateways=1" } else { "--accept-any-invoice" }.into());
+    if name != ProcessName::Bridge {
+        arguments.push("--accept-any-invoice".into());
+    } else if !plan.ends_with_server_majority() {
+        // The default bridge would never complete its payouts.
+        arguments.push("--min-gateways=1".into());
+    }
     arguments
 }
 
@@ -145,6 +150,7 @@ impl ConsumerMonitor {
         // The commands have no injected delay, so the delay of the link to the nearest gateway is added here.
         let link_delay_us =
             plan.cluster.regions.get_injected_delay_ms(name.get_index(), rank_gateways(plan, name)[0]) * 1000.0;
+        let mut receipt_ids = ReceiptIds::default();
         for (sequence, PaymentRecord { payment, outcome, .. }) in (1..).zip(&records) {
             let label = TransferLabel::from_reference(&payment.transfer.reference);
             let Some(label) = label.filter(|_| payment.sequence == sequence && *outcome == Outcome::Fulfilled) else {
@@ -153,6 +159,9 @@ impl ConsumerMonitor {
                 deliveries.violations.add_violation(Promise::P5, message);
                 continue;
             };
+            if let Err(error) = receipt_ids.add_payment(label, &payment.id) {
+                deliveries.violations.add_violation(Promise::P5, format_args!("{name} {error}"));
+            }
             // A payment whose line was lost to SIGKILL counts from the next line.
             let time_us = times_us.range(sequence..).next().map_or_else(get_time_us, |(_, time_us)| *time_us);
             let fingerprint = compute_fingerprint(&payment.id, &payment.sender, &payment.transfer);

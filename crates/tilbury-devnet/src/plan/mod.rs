@@ -10,6 +10,7 @@ mod random_faults;
 mod rate_schedule;
 mod regions;
 mod replay_file;
+mod server_majority;
 mod traffic_mix;
 
 use std::collections::BTreeSet;

@@ -67,6 +67,34 @@ fn list_node_events(
 
 /// Checks P4. The verdict's indices are those of the plan's nodes, whose validators come first.
 pub(super) fn check_liveness(plan: &ClusterPlan, measurements: &Measurements) -> Verdict {
+    check_run(build_run(plan, measurements))
+}
+
+/// Adds to `unjudged` the time in which `verdict` applied no time limit only because of gray failures.
+pub(super) fn describe_exemption(
+    plan: &ClusterPlan,
+    measurements: &Measurements,
+    verdict: &Verdict,
+    unjudged: &mut Violations,
+) {
+    let mut run = build_run(plan, measurements);
+    if run.events.extract_if(.., |(.., event)| matches!(event, Event::Impaired(_))).count() == 0 {
+        return;
+    }
+    let strict_verdict = check_run(run);
+    let sum_losses_us = |verdict: &Verdict| verdict.quorum_losses.iter().map(|it| it.end - it.start).sum::<u64>();
+    let exempt_ms = sum_losses_us(verdict).saturating_sub(sum_losses_us(&strict_verdict)) / 1000;
+    if exempt_ms > 0 {
+        let message = format!(
+            "no time limit applied for {exempt_ms} ms, in which every quorum had a gray failure; the longest stall of a \
+             node was {} ms",
+            strict_verdict.max_stall_us / 1000
+        );
+        unjudged.add_violation(Promise::P4, message);
+    }
+}
+
+fn build_run(plan: &ClusterPlan, measurements: &Measurements) -> Run {
     let mut events = Vec::new();
     for (index, node) in plan.nodes.iter().enumerate() {
         let Some(summary) = measurements.nodes.get(&node.name) else { continue };
@@ -77,13 +105,13 @@ pub(super) fn check_liveness(plan: &ClusterPlan, measurements: &Measurements) ->
     let to_members = |seats: &Vec<Seat>| -> Members {
         seats.iter().map(|it| (plan.find_validator(&it.vote_key).unwrap_or(plan.nodes.len()), it.stake)).collect()
     };
-    check_run(Run {
+    Run {
         parameters: measurements.parameters,
         period: measurements.period.clone(),
         node_count: plan.nodes.len() + 1,
         sets: measurements.validator_sets.iter().map(to_members).collect(),
         events,
-    })
+    }
 }
 
 /// Adds the violations of `verdict` to `violations`.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use tilbury_types::{BlockId, Hash, Height, Seat, Stake};
 
-use super::liveness::{check_liveness, describe_violations};
+use super::liveness::{check_liveness, describe_exemption, describe_violations};
 use super::measurements::Measurements;
 use crate::faults::FaultEvent;
 use crate::plan::{Plan, ProcessName, build_test_plan};
@@ -100,4 +100,24 @@ fn judges_the_shared_cases() {
     let (plan, measurements) = build_run(&cases[0]);
     let verdict = check_liveness(&plan.cluster, &measurements);
     assert_eq!((verdict.max_lag, verdict.max_stall_us, verdict.checked_us), (2, 1_000_000, 4 * 37_000_000));
+}
+
+#[test]
+fn stall_is_unjudged_only_if_every_quorum_has_a_gray_failure() {
+    for (limited_nodes, is_judged) in [(&[0, 1, 2, 3][..], false), (&[0], true)] {
+        let case = serde_json::json!({
+            "name": "stall", "duration_ms": 40_000, "sets": [[0, 1, 2, 3]], "violations": {},
+            "steps": [
+                {"at_ms": 0, "action": "start", "nodes": [0, 1, 2, 3], "height": 0},
+                {"at_ms": 1000, "until_ms": 10_000, "action": "report", "nodes": [0, 1, 2, 3], "height": 1},
+                {"at_ms": 5500, "action": "limit_upload", "nodes": limited_nodes},
+                {"at_ms": 31_000, "until_ms": 40_000, "action": "report", "nodes": [0, 1, 2, 3], "height": 11},
+            ],
+        });
+        let (plan, measurements) = build_run(&serde_json::from_value(case).unwrap());
+        let (verdict, mut unjudged) = (check_liveness(&plan.cluster, &measurements), Violations::default());
+        describe_exemption(&plan.cluster, &measurements, &verdict, &mut unjudged);
+        assert_eq!((!verdict.violations.is_empty(), unjudged.0.is_empty()), (is_judged, is_judged));
+        assert!(unjudged.0.iter().all(|it| it.message.contains("34500 ms") && it.message.ends_with("21000 ms")));
+    }
 }

@@ -33,7 +33,7 @@ use crate::files::{FORMAT_VERSION, write_json};
 use crate::histogram::{DurationHistogram, Quantiles};
 use crate::label::TransferClass;
 use crate::plan::{ClusterOptions, Plan, WorkloadOptions};
-use crate::results::{SentWindow, Violation};
+use crate::results::{Violation, Violations};
 
 /// A p99 of the harness's own delays above this is reported as a bottleneck.
 const MAX_HARNESS_DELAY_MS: f64 = 50.0;
@@ -43,8 +43,10 @@ const MAX_HARNESS_DELAY_MS: f64 = 50.0;
 pub struct Report {
     /// The version of this format.
     pub format_version: u16,
-    /// The observations that contradict a promise. It is empty when all promises held.
+    /// The observations that contradict a promise.
     pub violations: Vec<Violation>,
+    /// The promises that the run could not judge completely, with the causes. All promises held if both lists are empty.
+    pub unjudged: Vec<Violation>,
     /// Conditions that weaken the measurement, such as a saturated load generator or fleet.
     pub warnings: Vec<String>,
     /// The transfers to terminals and the bridge, except those of `--burst-transfers`.
@@ -151,7 +153,9 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
     let mut violations = safety::check_safety(measurements, plan.workload.finality);
     let liveness = liveness::check_liveness(&plan.cluster, measurements);
     liveness::describe_violations(&plan.cluster, measurements, &liveness, &mut violations);
-    windows.check_payments(&mut violations);
+    let mut unjudged = Violations::default();
+    liveness::describe_exemption(&plan.cluster, measurements, &liveness, &mut unjudged);
+    windows.check_payments(&mut violations, &mut unjudged);
     let (transfers, verified_latency_ms) = windows.compute_figures(|key| key.class == TransferClass::Regular);
     let (slot_fill_ratio, late_attestation_ratio) = chain::compute_block_ratios(measurements);
     let (validator_cpu_cores, validator_rss_bytes) = compute_median_usage(measurements, "validator");
@@ -168,6 +172,7 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
     let mut report = Report {
         format_version: FORMAT_VERSION,
         violations: violations.0,
+        unjudged: unjudged.0,
         warnings: measurements.warnings.clone(),
         verified_per_second: transfers.verified_count as f64 * 1000.0 / plan.duration_ms as f64,
         transfers,
@@ -266,19 +271,6 @@ impl Report {
                 self.warnings
                     .push(format!("the {part} is a bottleneck: the p99 of its {delay_name} is {} ms", delay.p99));
             }
-        }
-        let sent_windows = measurements.loads.iter().flat_map(|load| load.windows.values());
-        let open_count: u64 = sent_windows.clone().map(SentWindow::count_open).sum();
-        if open_count > 0 {
-            self.warnings.push(format!(
-                "the payers learned no outcome of {open_count} transfers; any failure receipt among them counts as unresolved"
-            ));
-        }
-        let unconfirmed_count: u64 = sent_windows.map(|window| window.unconfirmed_refusal_count).sum();
-        if unconfirmed_count > 0 {
-            self.warnings.push(format!(
-                "no look-up confirmed {unconfirmed_count} refusals; the check of P5 allows a payment for each of them"
-            ));
         }
         let late_terminal_count: u64 = measurements.fleets.iter().map(|fleet| fleet.late_terminal_count).sum();
         if late_terminal_count > 0 {

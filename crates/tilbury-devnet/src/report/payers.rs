@@ -25,7 +25,7 @@ pub struct WithoutTerminalFigures {
     pub unresolved_count: u64,
     /// `paid_count` divided by the length of the measurement.
     pub paid_per_second: f64,
-    /// From the intended send time until the median gateway had finalized the transfer's block. A transfer that was
+    /// From the intended send time until half of the gateways had finalized the transfer's block. A transfer that was
     /// refused or stayed unresolved counts as [`crate::INFINITE_MS`].
     pub finality_ms: Quantiles,
 }
@@ -39,6 +39,11 @@ pub struct StatusQueryFigures {
     pub failed_count: u64,
     /// The time that a query took, without injected delays. A failed one counts as [`crate::INFINITE_MS`].
     pub latency_ms: Quantiles,
+}
+
+/// Returns the lower median of the sorted `times_us`, so that one gateway of two cannot add its downtime.
+fn get_median_us(times_us: &[u64]) -> u64 {
+    times_us[(times_us.len() - 1) / 2]
 }
 
 pub(super) fn describe_transfers_without_terminal(
@@ -57,7 +62,7 @@ pub(super) fn describe_transfers_without_terminal(
     let mut finality_time = DurationHistogram::default();
     for ((height, at_us), count) in measurements.loads.iter().flat_map(|load| &load.inclusion_counts) {
         if let Some(times_us) = final_times_us.get(height) {
-            finality_time.record_intervals(measurements.period.start + at_us, times_us[times_us.len() / 2], *count);
+            finality_time.record_intervals(measurements.period.start + at_us, get_median_us(times_us), *count);
         }
     }
     (sent.submitted_count > 0).then(|| WithoutTerminalFigures {
@@ -77,4 +82,12 @@ pub(super) fn describe_status_queries(measurements: &Measurements) -> Option<Sta
     let failed_count = measurements.loads.iter().map(|load| load.failed_status_query_count).sum();
     let (verified_count, latency_ms) = (query_time.get_count(), query_time.compute_quantiles(failed_count));
     (verified_count + failed_count > 0).then_some(StatusQueryFigures { verified_count, failed_count, latency_ms })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn gateway_that_was_down_does_not_set_the_median() {
+        assert_eq!([&[5, 20_000][..], &[5, 6, 20_000]].map(super::get_median_us), [5, 6]);
+    }
 }

@@ -119,7 +119,12 @@ impl Report {
         rows.extend(self.list_recovery_rows());
         rows.extend(self.warnings.iter().take(MAX_LISTED_COUNT).map(|warning| ("warning", warning.clone())));
         rows.extend(self.violations.iter().map(|it| ("VIOLATION", format!("{:?}: {}", it.promise, it.message))));
-        let verdict = if self.violations.is_empty() { "all held" } else { "VIOLATED" };
+        rows.extend(self.unjudged.iter().map(|it| ("NOT JUDGED", format!("{:?}: {}", it.promise, it.message))));
+        let verdict = match (self.violations.is_empty(), self.unjudged.is_empty()) {
+            (true, true) => "all held",
+            (true, false) => "INCONCLUSIVE",
+            (false, _) => "VIOLATED",
+        };
         rows.push(("promises", format!("{verdict} (seed {})", self.seed)));
         rows
     }

@@ -52,13 +52,17 @@ impl TransferWindows {
         Self(windows)
     }
 
-    /// Checks that the recipients verified no payment twice, and none that the payers did not send as it arrived.
-    pub(super) fn check_payments(&self, violations: &mut Violations) {
+    /// Checks that the recipients verified no payment twice, and none that the payers did not send as it arrived. Adds what
+    /// the records cannot decide to `unjudged`.
+    pub(super) fn check_payments(&self, violations: &mut Violations, unjudged: &mut Violations) {
+        let (mut unknown_count, mut undelivered_count) = (0, 0);
         for (WindowKey { class, second }, (sent, verified)) in &self.0 {
+            unknown_count += sent.count_open() + sent.unconfirmed_refusal_count;
             let sent = if *class == TransferClass::WithoutTerminal { &SentWindow::default() } else { sent };
             let payable_count =
                 sent.submitted_count - sent.failed_count - sent.refused_count + sent.unconfirmed_refusal_count;
             let verified_count = verified.latency.get_count();
+            undelivered_count += sent.succeeded_count.saturating_sub(verified_count);
             if verified_count > payable_count {
                 let message = format!(
                     "{verified_count} payments were verified for the {payable_count} transfers of second {second}"
@@ -72,6 +76,18 @@ impl TransferWindows {
                     format!("the payments verified for second {second} differ from the transfers that were sent");
                 violations.add_violation(Promise::WrongAnswer, message);
             }
+        }
+        if undelivered_count > 0 {
+            let message =
+                format!("the run ended before the recipients had verified {undelivered_count} final payments");
+            unjudged.add_violation(Promise::P5, message);
+        }
+        if unknown_count > 0 {
+            let message = format!(
+                "the run ended before the payers had looked up {unknown_count} transfers, so the payments of their seconds \
+                 were not compared with them"
+            );
+            unjudged.add_violation(Promise::WrongAnswer, message);
         }
     }
 
@@ -128,7 +144,7 @@ mod tests {
 
     fn list_violations(verified_fingerprints: &[u64]) -> Vec<Promise> {
         let mut violations = Violations::default();
-        build_windows(verified_fingerprints).check_payments(&mut violations);
+        build_windows(verified_fingerprints).check_payments(&mut violations, &mut Violations::default());
         violations.0.iter().map(|violation| violation.promise).collect()
     }
 
@@ -145,8 +161,22 @@ mod tests {
             let (mut windows, mut violations) = (build_windows(&vec![1; payment_count]), Violations::default());
             let (sent, _) = windows.0.values_mut().next().unwrap();
             (sent.submitted_count, sent.refused_count, sent.unconfirmed_refusal_count) = (6, 1, unconfirmed_count);
-            windows.check_payments(&mut violations);
+            windows.check_payments(&mut violations, &mut Violations::default());
             assert_eq!(violations.0.iter().any(|it| it.promise == Promise::P5), is_violation);
+        }
+    }
+
+    #[test]
+    fn missing_payment_and_unconfirmed_refusal_leave_a_promise_unjudged() {
+        for (fingerprints, refused_count, expected_promises) in
+            [(&[1, 2, 3][..], 0, &[][..]), (&[1, 2], 0, &[Promise::P5]), (&[1, 2, 3], 1, &[Promise::WrongAnswer])]
+        {
+            let (mut windows, mut unjudged) = (build_windows(fingerprints), Violations::default());
+            let (sent, _) = windows.0.values_mut().next().unwrap();
+            sent.submitted_count += refused_count;
+            (sent.refused_count, sent.unconfirmed_refusal_count) = (refused_count, refused_count);
+            windows.check_payments(&mut Violations::default(), &mut unjudged);
+            assert_eq!(Vec::from_iter(unjudged.0.iter().map(|it| it.promise)), expected_promises);
         }
     }
 

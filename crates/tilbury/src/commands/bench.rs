@@ -191,12 +191,13 @@ impl RunArguments {
 }
 
 impl ReportArguments {
-    /// Prints `report` and writes its files. It fails if a promise was violated.
+    /// Prints `report` and writes its files. It fails if a promise was violated or not judged.
     fn publish_report(&self, report: &Report, output: Output) -> Result<()> {
         self.report.iter().try_for_each(|path| report.write_file(path))?;
         self.plot.iter().try_for_each(|path| report.write_plot(path))?;
         output.print_result(report, report)?;
         ensure!(report.violations.is_empty(), "the run violated a promise: {}", report.violations[0].message);
+        ensure!(report.unjudged.is_empty(), "the run is inconclusive: {}", report.unjudged[0].message);
         Ok(())
     }
 }
