@@ -21,10 +21,13 @@ fn fetch_preferred_state(url: &str) -> Value {
 #[test]
 fn transfer_is_queued_during_a_stall_and_becomes_final_without_another_submission() {
     let workspace = Workspace::create();
-    let mut network = Network::start_traced(&workspace, "", "");
+    let mut network = Network::assemble_traced(&workspace, "", "");
+    // A proposal of the surviving validator would make the transfer `pending`.
+    network.validators[0].set_config("testing.conditions.withholds_proposals = true");
+    network.start_nodes();
     let (chain_id, gateway_url) = (network.gateway.wait_for_blocks(1).chain_id, network.gateway.get_gateway_url());
     network.validators[1..].iter_mut().for_each(Node::kill_process);
-    // The remaining validator has then made its one proposal of the round.
+    // The stall exceeds the limit of P4 before the submission.
     std::thread::sleep(std::time::Duration::from_secs(4));
     let transaction = sign_transaction(&network, &chain_id);
     let path = format!("{}/{}", paths::TRANSACTIONS, transaction.body.compute_id(&chain_id));
