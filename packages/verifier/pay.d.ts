@@ -114,7 +114,18 @@ export interface QuoteView {
   dealer: string;
   customer: string;
   expires_ms: number;
-  legs: { role: "payout" | "payment" | "commission"; from: string; to: string; lane: number; amount: QuotedAmount; reference: string | null; fee: QuotedAmount; id: string }[];
+  legs: {
+    role: "payout" | "payment" | "commission";
+    from: string;
+    to: string;
+    lane: number;
+    amount: QuotedAmount;
+    reference: string | null;
+    /** A bridge pays out only to a partner address. */
+    reference_kind: "invoice" | "partner_address" | "refund" | null;
+    fee: QuotedAmount;
+    id: string;
+  }[];
   customer_pays: QuotedAmount[];
   max_fees: QuotedAmount[];
 }

@@ -37,6 +37,8 @@ export class PositionPublisher {
   isChecked = false;
   /** @type {Promise<void> | null} */
   #pendingCheck = null;
+  /** Whether any gateway has stored a position of this process. */
+  #hasReply = false;
 
   /**
    * @param {import("./index.js").LightClient} client
@@ -89,7 +91,8 @@ export class PositionPublisher {
     return new Promise((resolve, reject) => {
       const requests = gatewayUrls.map(async (gatewayUrl) => {
         const answer = await this.#sendPosition(gatewayUrl);
-        if (answer === "replied" && this.isChecked) resolve();
+        this.#hasReply ||= answer === "replied";
+        if (this.isChecked && answer === (this.#hasReply ? "replied" : "refused")) resolve();
         else if (answer && !hasAnswer) timer = setTimeout(resolve, SPARE_GATEWAY_TIMEOUT_MS);
         hasAnswer ||= answer !== null;
       });

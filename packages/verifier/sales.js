@@ -51,6 +51,7 @@ export function selectPayments(store, reference, sequences) {
   if (result.Err) throw new InvoiceError(`the parked payments are below the price of ${invoice.amount}`);
   const payments = result.Ok.map((sequence) => store.payments.getRow(sequence));
   if (payments.some((it) => it.precedesFreeze)) throw new InvoiceError("a payment was parked before a freeze, and can be of an abandoned fork");
+  if (payments.some((it) => it.precedesRestore)) throw new InvoiceError("a payment was parked before a restore, and the lost records can have accepted it");
   return payments;
 }
 
@@ -78,7 +79,7 @@ export function recordFreeze(store) {
 export function recordRestore({ progress, invoices, payments }, nextSequence) {
   progress.restoreEndSequence = Math.max(progress.restoreEndSequence ?? 0, nextSequence);
   for (const invoice of invoices.listRows()) if (invoice.status === "open") invoices.putRow({ ...invoice, firstSequence: 0 });
-  for (const payment of payments.listRows().filter(isUnresolved)) payments.putRow({ ...payment, parkedReason: POSSIBLY_RELEASED_REASON });
+  for (const payment of payments.listRows().filter(isUnresolved)) payments.putRow({ ...payment, precedesRestore: true });
 }
 
 const getAssetAmount = ({ asset, amount }) => ({ asset, baseUnits: String(toBaseUnits(amount)) });

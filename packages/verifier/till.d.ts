@@ -43,6 +43,8 @@ export interface Payment {
   acceptedFor?: string;
   /** It was parked when the client froze, so it cannot be accepted. Refund it if the chain that continued has it. */
   precedesFreeze?: true;
+  /** It was parked in restored records, so it cannot be accepted. Refund it if your own records show no sale for it. */
+  precedesRestore?: true;
   /** Its proven refunds. */
   refunds: Refund[];
   /** The sum of `refunds`, with the ID of the first. It is absent if there is none. */

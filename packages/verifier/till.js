@@ -316,6 +316,7 @@ export class Till {
     } finally {
       this.#waitingAcceptanceCount -= 1;
     }
+    await this.#publisher.checkPosition(this.#gatewayUrls ?? []);
     await this.#closeInvoice((store) => {
       const refusal = findRefusal(store);
       if (refusal) throw new InvoiceError(`the payments may be refunded: ${refusal}`);

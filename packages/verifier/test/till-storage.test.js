@@ -131,3 +131,16 @@ test("the records of release adb43b4a keep their invoices, payments and totals",
   assert.deepEqual(statuses, ["paid", "paid", "cancelled", "expired", "unknown"]);
   assert.deepEqual(till.getInvoice("open").parkedPayments, invoices.at(-1).parkedPayments);
 });
+
+test("restored records accept no payment again", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime, waitForResult }, gateway] = [createLane(context), {}];
+  const till = startTill([gateway]);
+  await openInvoice(till, "A");
+  payInvoice("A", "6.00");
+  await advanceTime(2_000);
+  const backup = lane.savedState;
+  await waitForResult(till.acceptPayments("A"));
+  await advanceTime(1_000);
+  gateway.isDown = true;
+  await assert.rejects(waitForResult(startTill([{}], backup).acceptPayments("A")), /before a restore/);
+});
