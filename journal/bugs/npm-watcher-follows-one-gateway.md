@@ -8,7 +8,7 @@
   header confirms the local clock.
 - **Cost:** One round trip and one pairing per other gateway before each page of new payments.
 - **Limit:** Payments that fill a gap are not compared again. A browser sees `Date` from another origin only if the server exposes it.
-- **Other copies:** The relayer already compared all gateways, and concludes nothing from a denial. The C example has no invoices, and does not compare its
-  gateways.
+- **Other copies:** The relayer already compared all gateways, and concludes nothing from a denial. The C example has no invoices.
+  It now asks each other gateway for the block at its own height, which misses a shorter fork.
 - **Tests:** `verifier.test.js`: "yields no payment of a chain that another gateway contradicts" and "adopts the highest checkpoint ..."; `till.test.js`: "the
   only gateway's lag ...".

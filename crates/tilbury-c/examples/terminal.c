@@ -25,7 +25,7 @@
 
 #include "tilbury_verifier.h"
 
-enum { PAYMENT_CAPACITY = 16, MAX_STALENESS_MS = 27000, POSITION_TIMEOUT_MS = 5000 };
+enum { PAYMENT_CAPACITY = 16, MAX_STALENESS_MS = 27000, POSITION_TIMEOUT_MS = 5000, COMPARISON_TIMEOUT_MS = 1000 };
 enum { MAX_SEARCH_INTERVAL_MS = 640000, HTTP_STATUS_PRUNED = 410, HTTP_STATUS_RATE_LIMITED = 429 };
 /* The time for one response, and after which the next gateway continues a catch-up, a backlog or a search. */
 #ifndef GATEWAY_TIMEOUT_MS
@@ -60,6 +60,8 @@ static uint64_t search_time_ms, search_interval_ms;
 static TilburyStartCheck *start_check;
 static bool is_position_proven;
 static TilburySecret secret;
+/* All gateways, and then NULL. */
+static char **gateway_urls;
 
 static uint64_t read_clock_ms(clockid_t clock_id) {
     struct timespec now;
@@ -245,6 +247,19 @@ static long fetch_page(CURL *curl, const char *gateway, uint64_t sequence) {
                      get_status().finalized.height);
 }
 
+/* Exits if another gateway proves in time another block at the client's finalized height. */
+static void compare_gateways(CURL *curl, const char *gateway) {
+    uint64_t height = get_status().finalized.height;
+    curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, (long)COMPARISON_TIMEOUT_MS);
+    for (char **other = gateway_urls; *other != NULL; other++) {
+        TilburyBlock block;
+        if (*other == gateway) continue;
+        fetch_url(curl, "%s/v1/proofs/finality?height=%" PRIu64, *other, height);
+        exit_if_unusable(tilbury_verify_block(client, buffer, buffer_size, get_time_ms(), &block));
+    }
+    curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, (long)GATEWAY_TIMEOUT_MS);
+}
+
 static bool has_unused_gap(void) {
     for (const TilburyGap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
         if (gap->first_sequence == 0) return true;
@@ -274,6 +289,7 @@ static TilburyCode process_payments(CURL *curl, const char *gateway, const Tilbu
         tilbury_verify_payments(client, buffer, buffer_size, get_time_ms(), &cursor, payments, capacity, count);
     exit_if_unusable(code);
     if (*count == 0) return code;
+    compare_gateways(curl, gateway);
     if (cursor.next_sequence > range.first_sequence) search_time_ms = search_interval_ms = 0;
     check_code(tilbury_record_payments(&lane, gaps, GAP_CAPACITY, cursor.next_sequence, *count));
     /* A real terminal stores its release of the goods in this same write. */
@@ -411,6 +427,7 @@ static bool publish_position(CURL *curl, const char *gateway) {
 }
 
 static void run_terminal(char **gateways, int gateway_count) {
+    gateway_urls = gateways;
     CURL *curl = curl_easy_init();
     if (curl == NULL) errx(1, "cannot initialize libcurl");
     curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_response);

@@ -35,6 +35,11 @@ const oldAnswers = await fetchOldAnswers();
 
 /** @type {import("node:http").RequestListener} */
 async function answerRequest({ url }, response) {
+  // A terminal sends these to all its gateways, so they do not show which one it follows.
+  if (/\/v1\/(positions|proofs\/finality)/.test(url)) {
+    if (url.startsWith("/spare/")) console.log(url);
+    return response.writeHead(404).end();
+  }
   console.log(url);
   const [, name, path] = /^\/([^/]*)(.*)/.exec(url);
   requestedNames.add(name);
