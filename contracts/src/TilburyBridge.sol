@@ -49,11 +49,14 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         uint64 limit;
     }
 
+    /// @dev It is never stored.
+    // solhint-disable-next-line gas-struct-packing
     struct LaneConfig {
         bytes32 account;
         uint16 lane;
         uint64 firstSequence;
         uint256 periodS;
+        uint64 reviewEndSequence;
     }
 
     struct Payment {
@@ -141,6 +144,7 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
     ) TilburyLightClient(chain, admin) {
         require(config.firstSequence != 0 && config.periodS != 0, InvalidConfiguration());
         (ACCOUNT, LANE, nextSequence, PERIOD_S) = (config.account, config.lane, config.firstSequence, config.periodS);
+        reviewEndSequence = config.reviewEndSequence;
         for (uint256 index; index < earlierPayouts.length; ++index) {
             EarlierPayouts memory payouts = earlierPayouts[index];
             _windows[payouts.asset].startWindow(

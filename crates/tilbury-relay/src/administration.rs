@@ -23,8 +23,17 @@ pub struct BridgeConfig {
     pub period_s: u64,
 }
 
-/// Deploys a contract whose administrator is the account of `partner`. It is frozen until [`start_bridge`], and its rate
-/// limits count `earlier_payouts`. If `partner` resumes the transaction of that function, it returns that transaction's contract.
+/// What a contract takes over from the lane's previous one.
+#[derive(Clone, Debug, Default)]
+pub struct LaneHistory {
+    /// It parks the payments below this sequence number, which an abandoned fork can have used.
+    pub review_end_sequence: u64,
+    /// Its rate limits count these.
+    pub payouts: Vec<EarlierPayouts>,
+}
+
+/// Deploys a contract whose administrator is the account of `partner`. It is frozen until [`start_bridge`]. If
+/// `partner` resumes the transaction of that function, it returns that transaction's contract.
 ///
 /// # Errors
 /// Returns the error of [`Partner::send_transaction`].
@@ -33,7 +42,7 @@ pub async fn deploy_bridge(
     chain_id: &ChainId,
     parameters: &ChainParameters,
     config: BridgeConfig,
-    earlier_payouts: Vec<EarlierPayouts>,
+    history: LaneHistory,
 ) -> Result<Address, RelayError> {
     let BridgeConfig { account, lane, first_sequence, period_s } = config;
     if let Some((hash, contract)) = partner.fetch_resumed_contract().await? {
@@ -54,26 +63,22 @@ pub async fn deploy_bridge(
             lane: lane.0,
             firstSequence: first_sequence,
             periodS: U256::from(period_s),
+            reviewEndSequence: history.review_end_sequence,
         },
-        earlier_payouts,
+        history.payouts,
     );
     let receipt = partner.send_transaction(builder.into_transaction_request()).await?;
     receipt.contract_address.ok_or_else(|| RelayError::Partner("the receipt has no contract address".into()))
 }
 
-/// As [`recover_bridge`], but it has no effect on a contract that was ever started. So it never undoes a freeze.
+/// As [`trust_header`], but it has no effect on a contract that was ever started. So it never undoes a freeze.
 ///
 /// # Errors
 /// As [`trust_header`].
-pub async fn start_bridge(
-    partner: &mut Partner,
-    contract: Address,
-    client: &LightClient,
-    fork_sequence: Option<u64>,
-) -> Result<(), RelayError> {
+pub async fn start_bridge(partner: &mut Partner, contract: Address, client: &LightClient) -> Result<(), RelayError> {
     let is_new =
         async |partner: &Partner| Ok::<_, RelayError>(partner.fetch_state(contract).await?.set_hashes.is_empty());
-    let request = build_trust_request(partner, contract, client, fork_sequence).await?;
+    let request = build_trust_request(partner, contract, client, None).await?;
     // The pending transaction of an earlier run can start it.
     if is_new(partner).await? && partner.fetch_resumed_contract().await?.is_none() {
         partner.wait_for_free_nonce(&request).await?;

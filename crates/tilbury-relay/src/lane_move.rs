@@ -20,7 +20,11 @@ fn get_retired_role() -> B256 {
     keccak256("RETIRED_ROLE")
 }
 
-pub(crate) async fn is_retired(partner: &Partner, contract: Address) -> Result<bool, RelayError> {
+/// Returns whether `contract` is retired.
+///
+/// # Errors
+/// Returns [`RelayError::Partner`] if a request fails.
+pub async fn is_retired(partner: &Partner, contract: Address) -> Result<bool, RelayError> {
     let bridge = TilburyBridge::new(contract, partner.get_provider());
     let result = if partner.has_fork_recovery(contract).await? {
         bridge.isRetired().call().await

@@ -22,11 +22,13 @@ mod retries;
 mod step;
 mod views;
 
-pub use administration::{BridgeConfig, deploy_bridge, recover_bridge, set_asset, start_bridge, trust_header};
+pub use administration::{
+    BridgeConfig, LaneHistory, deploy_bridge, recover_bridge, set_asset, start_bridge, trust_header,
+};
 pub use batch_size::DEFAULT_MAX_GAS;
 pub use error::RelayError;
 pub use first_sequence::{FirstSequenceError, check_first_sequence, fetch_first_sequence, find_fork_sequence};
-pub use lane_move::{fetch_earlier_payouts, retire_bridge};
+pub use lane_move::{fetch_earlier_payouts, is_retired, retire_bridge};
 pub use parked::ParkedPayment;
 pub use partner::{BridgeState, Partner, PartnerConfig};
 pub use relayer::Relayer;

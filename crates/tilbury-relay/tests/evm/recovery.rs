@@ -50,10 +50,15 @@ async fn move_lane(fixture: &mut Fixture, client: &LightClient, fork_sequence: O
     let sequences = fetch_first_sequence(admin, previous, (*chain_id, BRIDGE_ACCOUNT, Lane(1))).await.unwrap();
     let payouts = fetch_earlier_payouts(admin, previous).await.unwrap();
     retire_bridge(admin, previous).await.unwrap();
-    let config =
-        BridgeConfig { account: BRIDGE_ACCOUNT, lane: Lane(1), first_sequence: sequences.end, period_s: PERIOD_S };
-    let contract = deploy_bridge(admin, chain_id, client.get_parameters(), config, payouts).await.unwrap();
-    start_bridge(admin, contract, client, fork_sequence.or(sequences.clone().next())).await.unwrap();
+    let config = BridgeConfig {
+        account: BRIDGE_ACCOUNT,
+        lane: Lane(1),
+        first_sequence: fork_sequence.unwrap_or(sequences.start),
+        period_s: PERIOD_S,
+    };
+    let history = LaneHistory { review_end_sequence: sequences.end, payouts };
+    let contract = deploy_bridge(admin, chain_id, client.get_parameters(), config, history).await.unwrap();
+    start_bridge(admin, contract, client).await.unwrap();
     assert!(matches!(trust_header(admin, previous, client).await, Err(RelayError::Retired)));
     fixture.bridge.set_address(contract);
 }

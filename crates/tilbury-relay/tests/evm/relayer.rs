@@ -152,6 +152,45 @@ async fn evm_recovery_makes_a_released_contract_pay_in_a_halt_after_an_early_che
 
 #[tokio::test]
 #[ignore = "needs anvil"]
+#[should_panic(expected = "known issue: the contract of 0.2.0 does not pay in the halt")]
+async fn known_issue_evm_released_contract_waits_in_a_halt_after_an_early_checkpoint() {
+    let (Setup { mut fixture, lane, gateways, .. }, checkpoint) = create_halted_setup().await;
+    let bytecode = alloy::hex::decode(include_str!("../fixtures/bridge-7d4f95d.hex").trim()).unwrap();
+    fixture.replace_bridge(&bytecode, 1, &lane.chain.create_client()).await;
+    fixture.add_token(0, 2).await;
+    fixture.send_call(&build_update(&lane.chain, &Proof::Checkpoint(checkpoint))).await.unwrap();
+    let kinds = run_steps(&mut create_relayer(&fixture, &gateways), 4).await;
+    assert_eq!(kinds, ["payout"], "known issue: the contract of 0.2.0 does not pay in the halt");
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+#[should_panic(expected = "known issue: the relayer has paid for failed retries")]
+async fn known_issue_evm_retry_fails_after_its_simulation() {
+    let Setup { mut fixture, token, mut lane, gateways, mut relayer } = create_setup().await;
+    let build_blocking = |is_blocked| token.setBlocked(RECIPIENT, is_blocked).into_transaction_request();
+    fixture.admin.send_transaction(build_blocking(true)).await.unwrap();
+    append_payment(&mut lane, 1);
+    gateways[0].serve_chain(&mut lane, 6);
+    assert_eq!(run_steps(&mut relayer, 1).await, ["parked"]);
+    // Every simulation sees the only block in which the recipient accepts tokens.
+    let block_number = fixture.admin.send_transaction(build_blocking(false)).await.unwrap().block_number.unwrap();
+    fixture.admin.send_transaction(build_blocking(true)).await.unwrap();
+    let partner = connect_through_proxy(&fixture.node, move |request| {
+        if request["method"] == "eth_call" || request["method"] == "eth_estimateGas" {
+            request["params"][1] = json!(U256::from(block_number));
+        }
+        true
+    });
+    assert_eq!(run_steps(&mut create_relayer_with_partner(partner.await, &fixture, &gateways), 6).await, [""; 0]);
+    let retry_count =
+        fixture.admin.get_provider().get_transaction_count(fixture.relayer.get_sender()).await.unwrap() - 1;
+    assert!(retry_count <= 3, "{retry_count} retries exceed the limit");
+    assert_eq!(retry_count, 0, "known issue: the relayer has paid for failed retries");
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
 async fn evm_relayer_pays_although_each_transaction_takes_two_terms() {
     let Setup { fixture: _fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
     lane.chain.extend_to(Height(16));

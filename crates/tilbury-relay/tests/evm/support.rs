@@ -83,9 +83,10 @@ impl Fixture {
         let (node, client) = (start_evm_node(), chain.create_client());
         let (mut admin, relayer) = (connect_partner(&node, 0), connect_partner(&node, 1));
         let config = BridgeConfig { account: BRIDGE_ACCOUNT, lane: Lane(1), first_sequence: 1, period_s: PERIOD_S };
-        let address = deploy_bridge(&mut admin, client.get_chain_id(), client.get_parameters(), config, Vec::new())
-            .await
-            .unwrap();
+        let address =
+            deploy_bridge(&mut admin, client.get_chain_id(), client.get_parameters(), config, LaneHistory::default())
+                .await
+                .unwrap();
         trust_header(&mut admin, address, &client).await.unwrap();
         Self { chain, bridge: TilburyBridgeInstance::new(address, admin.get_provider().clone()), admin, relayer, node }
     }
@@ -94,9 +95,10 @@ impl Fixture {
     pub(crate) async fn replace_bridge(&mut self, bytecode: &[u8], first_sequence: u64, client: &LightClient) {
         let chain = convert_parameters(client.get_chain_id(), client.get_parameters());
         let account = alloy::primitives::B256::from(BRIDGE_ACCOUNT.0);
-        // Released contracts ignore the last argument.
-        let arguments = (chain, self.admin.get_sender(), account, 1u16, first_sequence, PERIOD_S, Vec::<u64>::new())
-            .abi_encode_params();
+        // Released contracts ignore the last two arguments.
+        let arguments =
+            (chain, self.admin.get_sender(), account, 1u16, first_sequence, PERIOD_S, 0u64, Vec::<u64>::new())
+                .abi_encode_params();
         let deployment = TransactionRequest::default().create().input([bytecode, &arguments].concat().into());
         let address = self.admin.send_transaction(deployment).await.unwrap().contract_address.unwrap();
         trust_header(&mut self.admin, address, client).await.unwrap();

@@ -156,8 +156,10 @@ async fn evm_deployment_resumes_from_either_transaction_and_undoes_no_freeze() {
         let block = partner.get_provider().get_block_by_number(block_number.into()).await.unwrap().unwrap();
         partner.resume_transaction(block.transactions.hashes().next().unwrap());
         let contract =
-            deploy_bridge(&mut partner, &state.chain_id, client.get_parameters(), config, Vec::new()).await.unwrap();
-        start_bridge(&mut partner, contract, &client, None).await.unwrap();
+            deploy_bridge(&mut partner, &state.chain_id, client.get_parameters(), config, Default::default())
+                .await
+                .unwrap();
+        start_bridge(&mut partner, contract, &client).await.unwrap();
         assert_eq!((contract, fixture.fetch_state().await.is_frozen), (*fixture.bridge.address(), true));
     }
 }
@@ -179,4 +181,19 @@ async fn evm_unrecognized_error_of_a_submission_is_no_failure() {
     })
     .await;
     partner.send_transaction(build_transfer()).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+#[should_panic(expected = "known issue: the command has used the nonce of the wallet's freeze")]
+async fn known_issue_evm_command_displaces_a_transaction_in_a_private_mempool() {
+    let mut fixture = Fixture::create().await;
+    let private_nonce = fixture.admin.get_provider().get_transaction_count(fixture.admin.get_sender()).await.unwrap();
+    fixture.admin.send_transaction(build_transfer()).await.unwrap();
+    let freeze = fixture.build_request(&freezeClientCall).nonce(private_nonce).gas_limit(100_000);
+    let error = fixture.admin.get_provider().send_transaction(freeze).await.err().map(|error| error.to_string());
+    assert!(
+        !error.is_some_and(|it| it.contains("nonce too low")),
+        "known issue: the command has used the nonce of the wallet's freeze"
+    );
 }

@@ -159,6 +159,7 @@ fn evm_balances_equal_the_payments_across_kills_a_second_relayer_a_stuck_transac
     freeze_contract();
     assert_eq!(workspace.run_command(&move_command)[0]["next_sequence"], next_sequence);
     assert!(workspace.run_failing_command(&trust_command).contains("the contract is retired"));
+    assert!(workspace.run_failing_command(&move_command).contains("is already retired"));
 }
 
 #[test]

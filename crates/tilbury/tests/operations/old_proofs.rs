@@ -20,6 +20,7 @@ fn old_proof_verifies_with_a_gateway_and_a_changed_one_does_not() {
     let id = payment["id"].as_str().unwrap();
     workspace.run_command("light init --state light.state --genesis genesis.json");
     workspace.run_command(&format!("light fetch-proof --state light.state --gateway {url} --output old.proof {id}"));
+    workspace.run_command(&format!("governance --genesis genesis.json --gateway {url} --proof governance.proof"));
     let term = network.gateway.fetch_status().term.0 + 2;
     network.gateway.wait_for_status("has passed two handoffs", |status| status.term.0 >= term);
     workspace.run_command(&format!("light sync --state light.state --gateway {url}"));
@@ -27,6 +28,7 @@ fn old_proof_verifies_with_a_gateway_and_a_changed_one_does_not() {
     assert!(error.starts_with("the proof is older than the state") && error.contains("--gateway"), "{error}");
 
     let verify = format!("light verify --state light.state --genesis genesis.json --gateway {url}");
+    workspace.run_command(&format!("{verify} --any-proof governance.proof"));
     let result = workspace.run_command(&format!("{verify} old.proof")).remove(0);
     assert_eq!((&result["is_paid"], &result["receipts"][0]["id"]), (&true.into(), &payment["id"]));
     let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_tilbury"));

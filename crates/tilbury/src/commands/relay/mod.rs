@@ -14,8 +14,9 @@ use tilbury_client::{GatewayPool, create_http_client_builder};
 use tilbury_consumer::read_light_client;
 use tilbury_keys::{read_secret_file, resolve_secret_argument};
 use tilbury_relay::{
-    BridgeConfig, BridgeState, ParkedPayment, Partner, PartnerConfig, RelayError, Relayer, check_first_sequence,
-    deploy_bridge, fetch_earlier_payouts, fetch_first_sequence, recover_bridge, retire_bridge, set_asset, start_bridge,
+    BridgeConfig, BridgeState, LaneHistory, ParkedPayment, Partner, PartnerConfig, RelayError, Relayer,
+    check_first_sequence, deploy_bridge, fetch_earlier_payouts, fetch_first_sequence, is_retired, recover_bridge,
+    retire_bridge, set_asset, start_bridge,
 };
 use tilbury_types::{Address, Lane};
 
@@ -76,6 +77,9 @@ enum Command {
         start: StartArguments,
         #[command(flatten)]
         history: HistoryArguments,
+        /// Confirm that no contract has paid the lane since --previous-contract was retired, by a wallet or by a failed run.
+        #[arg(long)]
+        allow_retired: bool,
         /// The length of a period of the rate limit.
         #[arg(long, default_value_t = 86_400, value_parser = clap::value_parser!(u64).range(1..))]
         period_s: u64,
@@ -219,7 +223,7 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
             let relayer = Relayer::new(partner, target.contract, gateways.create_pool()?).with_max_gas(max_gas);
             return run_relayer(relayer, Duration::from_millis(poll_interval_ms), output).await;
         }
-        Command::Deploy { partner, transaction, state, address, lane, start, history, period_s } => {
+        Command::Deploy { partner, transaction, state, address, lane, start, history, allow_retired, period_s } => {
             // The state's height bounds the earlier payments, so it is read before a key that can block.
             let (mut client, gateway_urls) = (read_light_client(&state)?, &history.gateway_urls);
             let mut partner = transaction.create_partner(&partner)?;
@@ -229,17 +233,24 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
                 history.fork_height.is_none() || start.previous_contract.is_some(),
                 "--fork-height needs --previous-contract"
             );
-            let (mut earlier_payouts, mut fork_sequence) = (Vec::new(), None);
+            let mut lane_history = LaneHistory::default();
             if let Some(contract) = start.previous_contract {
                 let sequences =
                     fetch_first_sequence(&partner, contract, (*client.get_chain_id(), address, lane)).await?;
                 let stream = ReceiptStream::new(address, Some(lane));
-                fork_sequence = (history
+                ensure!(
+                    allow_retired || transaction.resume.is_some() || !is_retired(&partner, contract).await?,
+                    "contract {contract} is already retired, so its lane may have moved: pass the latest contract as \
+                     --previous-contract, or add --allow-retired if no contract has paid the lane since"
+                );
+                let fork_sequence = history
                     .locate_fork(&state, &mut client, stream, sequences.start, transaction.resume.is_some())
-                    .await?)
-                    .or(sequences.clone().next());
-                (config.first_sequence, earlier_payouts) =
-                    (sequences.end, fetch_earlier_payouts(&partner, contract).await?);
+                    .await?;
+                config.first_sequence = fork_sequence.unwrap_or(sequences.start);
+                lane_history = LaneHistory {
+                    review_end_sequence: sequences.end,
+                    payouts: fetch_earlier_payouts(&partner, contract).await?,
+                };
                 (retire_bridge(&mut partner, contract).await.map_err(|error| add_resume_hint(error, SAME_COMMAND)))
                     .with_context(|| format!("contract {contract} is not retired, which needs its administrator"))?;
             } else if config.first_sequence > 1 {
@@ -251,10 +262,10 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
                 check_first_sequence(&config, &client, GatewayPool::new(gateway_urls)?).await?;
             }
             let contract =
-                (deploy_bridge(&mut partner, client.get_chain_id(), client.get_parameters(), config, earlier_payouts)
+                (deploy_bridge(&mut partner, client.get_chain_id(), client.get_parameters(), config, lane_history)
                     .await)
                     .map_err(|error| add_resume_hint(error, SAME_COMMAND))?;
-            (start_bridge(&mut partner, contract, &client, fork_sequence).await)
+            (start_bridge(&mut partner, contract, &client).await)
                 .map_err(|error| add_resume_hint(error, SAME_COMMAND))
                 .with_context(|| format!("contract {contract} is deployed, but its start, which `tilbury relay trust` can also make, is not confirmed"))?;
             (partner, contract)
