@@ -11,7 +11,7 @@ finalized blocks of future slots, and the chain then waited for those slots.
 restarted nodes the same files, readings and messages, and P4 requires them to resume within 4 s. The manual now says to start the
 unit only once the clock is set, and no longer says that a short step is harmless at the start.
 
-**Test.** `quorum_that_starts_with_clocks_ahead_finalizes_a_future_slot_that_clients_refuse`. The promises assume that a quorum's clocks are right at its start.
+**Test.** `set_that_starts_with_all_clocks_ahead_finalizes_a_future_slot_that_clients_refuse`. The later continuity rule lets one seat with a correct clock prevent this: `quorum_that_starts_with_clocks_ahead_waits_for_their_correction`.
 
 **Attempt.** A starting signer waited, for up to 121 s, while any seat showed a clock more than 60 s behind its own. It was not
 kept: a machine that boots with an old clock is an ordinary fault, and it then delays every restart. In the simulator, with 4 seats:

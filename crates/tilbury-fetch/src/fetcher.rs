@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tilbury_types::{Hash, NetworkKey, Time};
 
 use crate::peer_order::PeerOrder;
-use crate::{FetchEffect, FetchInput, Item, PeerInfo};
+use crate::{FetchEffect, FetchInput, FetchMode, Item, PeerInfo};
 
 /// Maximum number of open batch requests for one block.
 const MAX_OPEN_REQUEST_COUNT: usize = 3;
@@ -14,6 +14,8 @@ const MAX_OPEN_REQUEST_COUNT: usize = 3;
 const RESPONSE_MARGIN_US: u64 = 60_000;
 /// Time beyond the round trip after which a request without an end marker no longer counts as open.
 const REQUEST_LIFETIME_US: u64 = 800_000;
+/// The same in [`FetchMode::Congested`].
+const CONGESTED_REQUEST_LIFETIME_US: u64 = 1_500_000;
 /// Time before the first attempt for batches that are probably on their way.
 const BULK_DELAY_US: u64 = 100_000;
 /// Round trip that is assumed until it is measured.
@@ -33,6 +35,7 @@ enum Target {
 #[derive(Debug, Default)]
 struct Fetch {
     missing_digests: BTreeSet<Hash>,
+    mode: FetchMode,
     order: PeerOrder,
     /// Number of attempts since a batch last arrived.
     failed_attempt_count: u64,
@@ -45,6 +48,8 @@ struct Fetch {
 #[derive(Debug)]
 struct OpenRequest {
     target: Target,
+    /// The requested batches in [`FetchMode::Congested`].
+    exclusive_digests: Vec<Hash>,
     /// When it stops counting against the limit of its target.
     expiry_us: u64,
     /// When its peer can be asked again. A request to a peer that is still sending would only repeat the queued batches.
@@ -79,13 +84,13 @@ impl Fetcher {
                 self.peers = peers;
             }
             FetchInput::BlockNeeded { hash, holders } => {
-                self.start_fetch(Target::Block(hash), Vec::new(), holders, false)
+                self.start_fetch(Target::Block(hash), Vec::new(), holders, FetchMode::Urgent)
             }
             FetchInput::BatchesNeeded { hash, digests, .. } if digests.is_empty() => {
                 self.fetches.remove(&Target::Batches(hash));
             }
-            FetchInput::BatchesNeeded { hash, digests, holders, is_bulk } => {
-                self.start_fetch(Target::Batches(hash), digests, holders, is_bulk);
+            FetchInput::BatchesNeeded { hash, digests, holders, mode } => {
+                self.start_fetch(Target::Batches(hash), digests, holders, mode);
             }
             FetchInput::Received(Item::Block(hash)) => drop(self.fetches.remove(&Target::Block(hash))),
             FetchInput::Received(Item::Batch(digest)) => self.receive_batch(&digest),
@@ -112,11 +117,11 @@ impl Fetcher {
         self.fetches.values().filter_map(|fetch| get_deadline_us(fetch).or(first_expiry_us)).min()
     }
 
-    fn start_fetch(&mut self, target: Target, digests: Vec<Hash>, holders: Vec<NetworkKey>, is_bulk: bool) {
-        let due_us = self.now_us + if is_bulk { BULK_DELAY_US } else { 0 };
+    fn start_fetch(&mut self, target: Target, digests: Vec<Hash>, holders: Vec<NetworkKey>, mode: FetchMode) {
+        let due_us = self.now_us + if mode == FetchMode::Urgent { 0 } else { BULK_DELAY_US };
         let due_range_us = (due_us, due_us + REQUEST_LIFETIME_US);
         let fetch = self.fetches.entry(target).or_insert_with(|| Fetch { due_us, due_range_us, ..Fetch::default() });
-        fetch.missing_digests = digests.into_iter().collect();
+        (fetch.missing_digests, fetch.mode) = (digests.into_iter().collect(), mode);
         fetch.order.add_holders(holders);
     }
 
@@ -162,6 +167,11 @@ impl Fetcher {
         let candidates: Vec<_> = self.peers.iter().filter(is_available).copied().collect();
         let max_count = MAX_OPEN_REQUEST_COUNT - self.count_open_requests(target);
         let fetch = self.fetches.get_mut(&target).expect("the target is that of a fetch");
+        let is_congested = fetch.mode == FetchMode::Congested;
+        let unexpired = self.open_requests.values().filter(|request| is_congested && request.expiry_us > self.now_us);
+        let requested_digests = BTreeSet::from_iter(unexpired.flat_map(|request| &request.exclusive_digests).copied());
+        let digests = Vec::from_iter(fetch.missing_digests.difference(&requested_digests).copied());
+        let max_count = if is_congested { max_count.min(digests.len()) } else { max_count };
         let peers = fetch.order.take_peers(&candidates, max_count, self.tie_breaker);
         let get_response_time_us = |peer: &PeerInfo| self.now_us + peer.round_trip_us.unwrap_or(DEFAULT_ROUND_TRIP_US);
         let Some(response_time_us) = peers.iter().map(get_response_time_us).max() else { return Vec::new() };
@@ -169,14 +179,19 @@ impl Fetcher {
         let backoff_us = (fetch.failed_attempt_count * BACKOFF_STEP_US).min(MAX_BACKOFF_US);
         fetch.due_range_us = (self.now_us + backoff_us, response_time_us + REQUEST_LIFETIME_US);
         fetch.due_us = fetch.due_range_us.0.max(response_time_us + RESPONSE_MARGIN_US);
-        let open_request = |peer: &PeerInfo| match target {
+        let (share_count, lifetime_us) =
+            if is_congested { (peers.len(), CONGESTED_REQUEST_LIFETIME_US) } else { (1, REQUEST_LIFETIME_US) };
+        let open_request = |(index, peer): (usize, &PeerInfo)| match target {
             Target::Block(hash) => FetchEffect::RequestBlock(peer.key, hash),
             Target::Batches(_) => {
-                let expiry_us = get_response_time_us(peer) + REQUEST_LIFETIME_US;
-                self.open_requests.insert(peer.key, OpenRequest { target, expiry_us, release_us: expiry_us });
-                FetchEffect::RequestBatches(peer.key, fetch.missing_digests.iter().copied().collect())
+                let share = Vec::from_iter(digests.iter().copied().skip(index % share_count).step_by(share_count));
+                let exclusive_digests = if is_congested { share.clone() } else { Vec::new() };
+                let expiry_us = get_response_time_us(peer) + lifetime_us;
+                self.open_requests
+                    .insert(peer.key, OpenRequest { target, exclusive_digests, expiry_us, release_us: expiry_us });
+                FetchEffect::RequestBatches(peer.key, share)
             }
         };
-        peers.iter().map(open_request).collect()
+        peers.iter().enumerate().map(open_request).collect()
     }
 }

@@ -51,9 +51,8 @@ pub enum FetchInput {
         hash: Hash,
         /// The digests of the missing batches.
         digests: Vec<Hash>,
-        /// Whether they are large and probably on their way, so that requests would only load the links further. The
-        /// first attempt then waits until they stop arriving.
-        is_bulk: bool,
+        /// How the requests trade bandwidth for time.
+        mode: FetchMode,
         /// Peers that name the block, in order of preference. Other peers are asked too.
         holders: Vec<NetworkKey>,
     },
@@ -74,4 +73,16 @@ pub enum FetchEffect {
     RequestBlock(NetworkKey, Hash),
     /// Ask the peer for the batches with these digests.
     RequestBatches(NetworkKey, Vec<Hash>),
+}
+
+/// How a fetch of batches trades bandwidth for time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FetchMode {
+    /// Several peers are asked for the same batches at once.
+    #[default]
+    Urgent,
+    /// The batches are probably on their way, so the first attempt waits until they stop arriving.
+    Bulk,
+    /// The links are full. In addition, only one peer at a time is asked for each batch, with a longer timeout.
+    Congested,
 }

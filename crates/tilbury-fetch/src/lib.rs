@@ -14,4 +14,4 @@ mod interface;
 mod peer_order;
 
 pub use fetcher::Fetcher;
-pub use interface::{FetchEffect, FetchInput, Item, PeerInfo};
+pub use interface::{FetchEffect, FetchInput, FetchMode, Item, PeerInfo};

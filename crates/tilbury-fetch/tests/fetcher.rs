@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tilbury_fetch::{FetchEffect, FetchInput, Fetcher, Item, PeerInfo};
+use tilbury_fetch::{FetchEffect, FetchInput, FetchMode, Fetcher, Item, PeerInfo};
 use tilbury_types::{Hash, NetworkKey, Stake, Time};
 
 const BLOCK_HASH: Hash = Hash([0xb0; 32]);
@@ -48,7 +48,7 @@ impl Harness {
 
 fn build_batch_input(hash: Hash, digest_bytes: &[u8], holder_index: u8) -> FetchInput {
     let digests = digest_bytes.iter().map(|byte| Hash([*byte; 32])).collect();
-    FetchInput::BatchesNeeded { hash, digests, holders: vec![NetworkKey([holder_index; 32])], is_bulk: false }
+    FetchInput::BatchesNeeded { hash, digests, holders: vec![NetworkKey([holder_index; 32])], mode: FetchMode::Urgent }
 }
 
 fn build_block_input(holder_index: u8) -> FetchInput {
@@ -108,7 +108,8 @@ fn end_markers_start_the_next_attempt_for_the_remaining_digests() {
 fn nearest_peers_are_asked_in_turn_while_a_distant_holder_answers_although_all_are_listed_as_holders() {
     let mut harness = Harness::new(40);
     let holders = (0..40).rev().map(|index| NetworkKey([index; 32])).collect();
-    let input = FetchInput::BatchesNeeded { hash: BLOCK_HASH, digests: vec![Hash::ZERO], holders, is_bulk: false };
+    let input =
+        FetchInput::BatchesNeeded { hash: BLOCK_HASH, digests: vec![Hash::ZERO], holders, mode: FetchMode::Urgent };
     assert_eq!(harness.submit_input(input), [39, 0]);
     assert_eq!((harness.end_response(0), harness.run_timer()), (vec![], vec![38, 1]));
     assert_eq!((harness.end_response(1), harness.run_timer()), (vec![], vec![2]));
@@ -165,7 +166,12 @@ fn fetch_without_peers_starts_when_one_connects() {
 fn bulk_is_requested_only_when_it_stops_arriving() {
     let (mut harness, digests) = (Harness::new(2), vec![Hash([1; 32]), Hash([2; 32])]);
     assert_eq!(
-        harness.submit_input(FetchInput::BatchesNeeded { hash: BLOCK_HASH, digests, holders: vec![], is_bulk: true }),
+        harness.submit_input(FetchInput::BatchesNeeded {
+            hash: BLOCK_HASH,
+            digests,
+            holders: vec![],
+            mode: FetchMode::Bulk
+        }),
         []
     );
     harness.now_us = 90_000;
@@ -186,4 +192,20 @@ fn peer_is_not_asked_again_while_its_response_arrives_and_does_not_block_other_p
     }
     assert_eq!(asked_peers, [1, 0, 2, 3]);
     assert_eq!((harness.run_timer(), harness.now_us), (vec![1, 0], 2_800_000));
+}
+
+#[test]
+fn congested_fetches_ask_one_peer_at_a_time_for_each_batch() {
+    let (mut harness, digests) = (Harness::new(6), Vec::from_iter((1..=4).map(|byte| Hash([byte; 32]))));
+    for hash in [BLOCK_HASH, Hash([0xee; 32])] {
+        let (digests, mode) = (digests.clone(), FetchMode::Congested);
+        harness.submit_input(FetchInput::BatchesNeeded { hash, digests, holders: vec![], mode });
+    }
+    let count_requested_batches = |now_us| -> usize {
+        harness.now_us = now_us;
+        let count_batches =
+            |effect| if let FetchEffect::RequestBatches(_, digests) = effect { digests.len() } else { 0 };
+        harness.collect_effects(FetchInput::Timer).into_iter().map(count_batches).sum()
+    };
+    assert_eq!([100_000, 1_500_000, 1_700_000].map(count_requested_batches), [4, 0, 4]);
 }

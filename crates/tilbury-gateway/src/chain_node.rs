@@ -30,6 +30,10 @@ pub struct NodeProgress {
 pub trait ChainNode: Send + Sync {
     /// Returns the node's progress.
     fn get_progress(&self) -> NodeProgress;
+    /// Returns the node's clock minus the median of the seats' clocks, once it has measured that.
+    fn get_clock_offset_ms(&self) -> Option<i64> {
+        None
+    }
     /// Returns the readers of the finalized chain.
     fn get_stores(&self) -> &ChainStores;
     /// Returns the client of the receipts of peer gateways, if the node has a network.
@@ -55,6 +59,10 @@ pub trait ChainNode: Send + Sync {
 }
 
 impl ChainNode for NodeHandle {
+    fn get_clock_offset_ms(&self) -> Option<i64> {
+        NodeHandle::get_clock_offset_ms(self)
+    }
+
     fn get_peer_receipt_client(&self) -> Option<PeerReceiptClient> {
         Some(self.get_peer_receipt_client().clone())
     }

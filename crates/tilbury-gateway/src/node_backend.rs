@@ -25,6 +25,9 @@ use crate::prover::{Prover, StreamPage, build_payment_proof};
 use crate::read_queues::ReadQueues;
 use crate::searched_heights::get_first_complete_height;
 
+/// The clock error above which a gateway accepts no submission, because it would refuse valid ones as expired.
+const MAX_CLOCK_OFFSET_MS: u64 = 20_000;
+
 pub(crate) struct NodeBackend {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) chain_id: ChainId,
@@ -46,6 +49,12 @@ impl Backend for NodeBackend {
 
     fn check_ready(&self) -> Result<()> {
         self.prover.check_caught_up()?;
+        let offset_ms = self.prover.node.get_clock_offset_ms().unwrap_or(0);
+        if offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS {
+            let message =
+                format!("gateway's clock differs from the seats' by {offset_ms} ms, limit {MAX_CLOCK_OFFSET_MS}");
+            return Err(Failure::new(ErrorCode::NotCaughtUp, message));
+        }
         if self.prover.node.get_progress().is_seat_reachable {
             return Ok(());
         }

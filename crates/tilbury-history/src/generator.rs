@@ -14,6 +14,7 @@ use tilbury_types::{
     ChainParameters, Checkpoint, CheckpointSignature, FinalityCertificate, FinalityProof, Genesis, Height,
     MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, ProtocolRules, QuorumSignature,
     SeatIndex, SignerBitmap, Slot, Statement, Term, Transaction, ValidatorSet, Vote, compute_allocations_hash,
+    to_heartbeat_nonce,
 };
 
 use crate::candidates::Candidates;
@@ -100,6 +101,7 @@ pub fn write_history(
         checkpoint: Checkpoint::from_root(Term(0), &genesis.build_header()),
         unrecorded_attestations: Vec::new(),
         last_link: None,
+        has_heartbeats: false,
     };
     visit_set(&generator.set);
 
@@ -179,6 +181,8 @@ struct Generator {
     unrecorded_attestations: Vec<Attestation>,
     /// The link to the latest block from its parent.
     last_link: Option<Vote>,
+    /// Whether the protocol version of the latest block has heartbeats.
+    has_heartbeats: bool,
 }
 
 impl Generator {
@@ -189,6 +193,9 @@ impl Generator {
         if root_distance == CHECKPOINT_OFFSET {
             self.unrecorded_operations = self.sign_checkpoint();
         }
+        if self.has_heartbeats && height.next() == self.parameters.get_heartbeat_window(term).end {
+            self.unrecorded_operations.extend(self.build_heartbeats());
+        }
         let operation_count = self.unrecorded_operations.len().min(MAX_BLOCK_OPERATION_COUNT);
         let operations = self.unrecorded_operations.drain(..operation_count).collect();
         let (protocol_version, proposer) = (self.protocol_version, self.population.select_proposer(&self.set, slot));
@@ -198,6 +205,7 @@ impl Generator {
         if height == self.parameters.get_last_height(term) {
             self.checkpoint = Checkpoint::from_root(term.next(), &block.header);
         }
+        self.has_heartbeats = ProtocolRules::for_version(block.header.protocol_version).has_heartbeats;
         self.set = executed.child_validator_set.clone();
         self.last_link =
             Some(Vote { term: self.parameters.get_term(parent.height), source: parent, target: executed.id });
@@ -211,7 +219,8 @@ impl Generator {
         if !ProtocolRules::for_version(self.protocol_version).has_rounds {
             return signed_attestations;
         }
-        let signers = SignerBitmap::from_signers(self.parameters.seat_count.into(), []);
+        let voters = (0..self.parameters.seat_count).filter(|_| self.has_heartbeats).map(SeatIndex);
+        let signers = SignerBitmap::from_signers(self.parameters.seat_count.into(), voters);
         let signature = QuorumSignature { signers, aggregate: BlsSignature::ZERO };
         let vote = self.last_link.filter(|_| parent.height.next() != self.final_height);
         Vec::from_iter(vote.map(|vote| Attestation { vote, signature }))
@@ -235,6 +244,15 @@ impl Generator {
         let keys = self.population.list_checkpoint_keys().into_par_iter();
         keys.map(|(vote_key, key)| CheckpointSignature { checkpoint, vote_key, signature: key.sign(&message) })
             .map(Operation::CheckpointSignature)
+            .collect()
+    }
+
+    /// Returns the heartbeats of the keys without a seat. They are unsigned, because their block is not retained.
+    fn build_heartbeats(&self) -> Vec<Operation> {
+        let (nonce, signature) = (to_heartbeat_nonce(self.checkpoint.term), BlsSignature::ZERO);
+        let keys = self.population.list_checkpoint_keys().into_keys();
+        keys.filter(|vote_key| self.set.find_seat(vote_key).is_none())
+            .map(|vote_key| Operation::FenceNonce { nonce, vote_key, signature })
             .collect()
     }
 

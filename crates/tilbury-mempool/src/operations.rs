@@ -23,6 +23,8 @@ const MAX_CLIENT_EVIDENCE_COUNT: usize = 32;
 const MAX_KEY_OPERATION_COUNT: usize = 8;
 /// Number of finalizations for which an operation that has no effect yet is kept.
 const MAX_WAIT_COUNT: u32 = 16;
+/// Number of finalizations after which evidence that has not taken effect is broadcast again.
+const EVIDENCE_REPEAT_INTERVAL: u32 = 8;
 /// Maximum number of slots over which the validators spread their checkpoint signatures.
 const MAX_CHECKPOINT_SPREAD_SLOTS: u64 = 12;
 
@@ -32,6 +34,8 @@ struct VerifiedOperation {
     /// See [`list_subjects`].
     subjects: Vec<BlsPublicKey>,
     wait_count: u32,
+    /// Number of finalizations since its arrival.
+    finalization_count: u32,
 }
 
 #[derive(Debug, Default)]
@@ -73,8 +77,14 @@ impl OperationPool {
     }
 
     fn add_verified(&mut self, environment: &Environment, operation: Operation) {
-        if environment.config.is_validator && self.has_capacity(&operation) {
-            self.verified.push(VerifiedOperation { subjects: list_subjects(&operation), operation, wait_count: 0 });
+        let is_needed = environment.config.is_validator || matches!(operation, Operation::Evidence(_));
+        if is_needed && self.has_capacity(&operation) {
+            self.verified.push(VerifiedOperation {
+                subjects: list_subjects(&operation),
+                operation,
+                wait_count: 0,
+                finalization_count: 0,
+            });
         }
     }
 
@@ -87,6 +97,16 @@ impl OperationPool {
                 rejection.is_retryable() && pooled.wait_count <= MAX_WAIT_COUNT
             }
         });
+    }
+
+    /// Must be called once per finalization. Validators keep evidence in memory only, and its sender may not repeat it.
+    pub(crate) fn repeat_evidence(&mut self, environment: &mut Environment) {
+        for pooled in self.verified.iter_mut().filter(|pooled| matches!(pooled.operation, Operation::Evidence(_))) {
+            pooled.finalization_count += 1;
+            if pooled.finalization_count.is_multiple_of(EVIDENCE_REPEAT_INTERVAL) {
+                environment.broadcast_message(&Gossip::Operation(Box::new(pooled.operation.clone())));
+            }
+        }
     }
 
     /// Drops the unverified operations of the peers that are no longer connected.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use tilbury_fetch::{FetchInput, Item};
+use tilbury_fetch::{FetchInput, FetchMode, Item};
 use tilbury_ledger::ExecutedBlock;
 use tilbury_types::{Batch, Block, Hash, MAX_BLOCK_LIMIT, NetworkKey, Operation, OperationError};
 
@@ -96,12 +96,12 @@ impl PinnedBlocks {
         if was_incomplete {
             let digests = pinned.missing.keys().copied().collect();
             let is_bulk = pinned.transaction_count * pinned.missing.len() > MAX_URGENT_FETCH_COUNT * pinned.held.len();
-            environment.effects.push(MempoolEffect::Fetch(FetchInput::BatchesNeeded {
-                hash,
-                digests,
-                holders,
-                is_bulk,
-            }));
+            let mode = match (environment.are_links_full, is_bulk) {
+                (true, _) => FetchMode::Congested,
+                (false, true) => FetchMode::Bulk,
+                (false, false) => FetchMode::Urgent,
+            };
+            environment.effects.push(MempoolEffect::Fetch(FetchInput::BatchesNeeded { hash, digests, holders, mode }));
         }
         self.report_availability(environment, pool, hash);
     }

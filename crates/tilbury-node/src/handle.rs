@@ -80,6 +80,11 @@ impl NodeHandle {
         crate::admin::seat_health::list_seat_health(self)
     }
 
+    /// Returns this node's clock minus the median of the connected seats' clocks, once it has measured that.
+    pub fn get_clock_offset_ms(&self) -> Option<i64> {
+        self.view.sample.lock().as_ref()?.clock_offset_ms
+    }
+
     /// Verifies `transactions` and queues the valid ones for broadcast. Returns one result for each, in order.
     pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<Result<TransactionId, SubmitError>> {
         // The driver reads no request while the ledger is loading.

@@ -45,6 +45,11 @@ impl LinkCapacity {
         }
     }
 
+    /// Returns whether the batches of the last blocks have arrived late.
+    pub(super) fn is_late(&self) -> bool {
+        self.late_block_count >= MIN_LATE_BLOCK_COUNT
+    }
+
     /// Records a block of `transaction_count` transactions, whose last batch arrived `wait_us` after it.
     pub(super) fn record_block(&mut self, transaction_count: usize, wait_us: u64) {
         self.peak_count = transaction_count.max(self.peak_count * PEAK_RETENTION_PERCENT / 100);
@@ -52,7 +57,7 @@ impl LinkCapacity {
         self.late_block_count = if wait_us > self.slot_us / 3 { self.late_block_count + 1 } else { 0 };
         if self.late_block_count == 0 {
             self.limit = self.limit.saturating_add(self.limit / 100 * INCREASE_PERCENT);
-        } else if self.late_block_count >= MIN_LATE_BLOCK_COUNT && self.mean_count > super::MIN_BLOCK_LIMIT {
+        } else if self.is_late() && self.mean_count > super::MIN_BLOCK_LIMIT {
             self.limit = (self.limit.min(self.mean_count) / 100 * DECREASE_PERCENT).max(super::MIN_BLOCK_LIMIT);
         }
     }

@@ -90,6 +90,10 @@ impl SendQueue {
         self.ready.weight + self.delayed_count
     }
 
+    pub(super) fn find_max_delayed_weight(&self) -> usize {
+        self.delayed.values().map(|queue| queue.weight).max().unwrap_or(0)
+    }
+
     pub(super) fn is_delayed(&self, sender: &Address) -> bool {
         self.delayed.contains_key(sender)
     }
@@ -105,7 +109,7 @@ impl SendQueue {
         let (sender, limit) = (entry.get_sender(), compute_sender_limit(total_rate));
         let bucket = self.sender_buckets.entry(sender).or_default();
         if bucket.count_available(limit, now_us) > 0 && !self.delayed.contains_key(&sender) {
-            bucket.take_tokens(limit, now_us, entry.get_weight());
+            bucket.borrow_tokens(limit, now_us, entry.get_weight());
             self.ready.push_entry(entry);
         } else {
             self.delayed_count += entry.get_weight();
@@ -127,13 +131,16 @@ impl SendQueue {
     /// Makes the delayed transactions ready that their senders' rates allow at `now_us`.
     pub(super) fn release_delayed(&mut self, total_rate: usize, now_us: u64) {
         let limit = compute_sender_limit(total_rate);
+        // New transactions of other senders wait behind the ready ones.
+        let free_weight = (total_rate / 4).max(limit.burst_count).saturating_sub(self.ready.weight);
+        let sender_share = free_weight.div_ceil(self.delayed.len().max(1));
         self.delayed.retain(|sender, queue| {
             let (bucket, previous_weight) = (self.sender_buckets.entry(*sender).or_default(), queue.weight);
             queue
-                .take_entries(bucket.count_available(limit, now_us))
+                .take_entries(bucket.count_available(limit, now_us).min(sender_share))
                 .into_iter()
                 .for_each(|it| self.ready.push_entry(it));
-            bucket.take_tokens(limit, now_us, previous_weight - queue.weight);
+            bucket.borrow_tokens(limit, now_us, previous_weight - queue.weight);
             self.delayed_count -= previous_weight - queue.weight;
             !queue.entries.is_empty()
         });
@@ -219,5 +226,13 @@ mod tests {
         assert!(queue.has_capacity(&sender));
         push_copies(&mut queue, 0, 1, HIGH_RATE, 0);
         assert_eq!([sender, Address([1; 32])].map(|sender| queue.has_capacity(&sender)), [false, true]);
+    }
+
+    #[test]
+    fn delayed_transactions_stay_delayed_while_the_ready_ones_wait() {
+        let mut queue = SendQueue::default();
+        push_copies(&mut queue, 0, 50_000, LOW_RATE, 0);
+        (1..=10).for_each(|step| queue.release_delayed(LOW_RATE, step * 1_000_000));
+        assert_eq!(queue.count_ready(), MIN_SENDER_BURST_COUNT);
     }
 }

@@ -49,7 +49,7 @@ pub(super) struct SendWindow {
     full_since_us: Option<u64>,
     /// The same for its delivery limit.
     congested_since_us: Option<u64>,
-    /// The weight by which the backlog may exceed its limit, because a stall is no overload.
+    /// The weight by which the backlog may exceed its limit, because a stall is no overload unless the links are full.
     stall_weight: usize,
     /// The time at which that ends. Blocks get as long for the backlog as the stall has lasted.
     stall_expiry_us: u64,
@@ -72,8 +72,12 @@ impl SendWindow {
     }
 
     /// Records that `queued_weight` remains after the gateway has used `free_weight`.
-    pub(super) fn record_flush(&mut self, now_us: u64, free_weight: FreeWeight, queued_weight: usize) {
-        let is_congested = queued_weight > 0 && free_weight.by_delivery <= free_weight.by_proposals;
+    pub(super) fn record_flush(&mut self, environment: &Environment, free_weight: FreeWeight, queued_weight: usize) {
+        let now_us = environment.time.monotonic_us;
+        // Full links delay blocks, which then close the other bound of the window too.
+        let is_congested = queued_weight > 0
+            && (free_weight.by_delivery <= free_weight.by_proposals
+                || self.was_congested_before_final_block(environment));
         self.full_since_us = (queued_weight > 0).then(|| self.full_since_us.unwrap_or(now_us));
         self.congested_since_us = is_congested.then(|| self.congested_since_us.unwrap_or(now_us));
     }
@@ -99,6 +103,11 @@ impl SendWindow {
         has_lasted_one_slot(environment, self.congested_since_us)
     }
 
+    /// Returns whether the congestion is older than the final block, and so is no result of a stall.
+    fn was_congested_before_final_block(&self, environment: &Environment) -> bool {
+        self.is_congested(environment) && self.congested_since_us < Some(environment.final_arrival_us)
+    }
+
     /// Returns the time for which a transaction behind `queued_weight` waits for its delivery.
     pub(super) fn estimate_wait_us(&self, now_us: u64, delivery_limit: &DeliveryLimit, queued_weight: usize) -> u64 {
         let wait_us = (queued_weight + delivery_limit.get_weight()) as u64 * 1_000_000
@@ -106,16 +115,19 @@ impl SendWindow {
         self.congested_since_us.map_or(0, |since_us| wait_us.min(now_us - since_us))
     }
 
-    /// Returns the weight that the gateway can still accept.
+    /// Returns the weight that the gateway can still accept. It is negative if the backlog exceeds its limit.
     pub(super) fn compute_admissible_weight(
         &mut self,
         environment: &Environment,
         capacity: &Capacity,
         delivery_limit: &DeliveryLimit,
         occupancy: Occupancy,
-    ) -> usize {
-        let (parameters, block_weight) = (environment.get_parameters(), capacity.get_estimate());
-        let (slot_ms, stall_ms) = (parameters.slot_duration_ms, environment.get_stall_duration_us() / 1000);
+    ) -> isize {
+        let parameters = environment.get_parameters();
+        let are_links_full = environment.are_links_full || self.was_congested_before_final_block(environment);
+        let block_weight = if are_links_full { capacity.get_block_limit() } else { capacity.get_estimate() };
+        let slot_ms = parameters.slot_duration_ms;
+        let stall_ms = if are_links_full { 0 } else { environment.get_stall_duration_us() / 1000 };
         // Half of the capacity, so that blocks can work the backlog off under the same load.
         let stall_weight = (block_weight as u64 * stall_ms / slot_ms / 2) as usize;
         self.stall_weight = self.stall_weight.max(stall_weight.min(MAX_STALL_WEIGHT));
@@ -125,12 +137,12 @@ impl SendWindow {
         let age_ms = environment.time.slot_clock_ms.saturating_sub(newest_block_ms);
         let age_percent = (100 * age_ms / slot_ms).clamp(MIN_BLOCK_AGE_PERCENT, MAX_BLOCK_AGE_PERCENT) as usize;
         let backlog_limit = block_weight * (age_percent + MAX_EXCESS_PERCENT) / 100 + self.stall_weight;
-        let mut queue_limit = backlog_limit.saturating_sub(occupancy.unproposed_weight);
+        let mut queue_limit = backlog_limit as isize - occupancy.unproposed_weight as isize;
         if self.is_congested(environment) {
             let slot_weight = delivery_limit.compute_weight_per_second() * slot_ms as usize / 1000;
-            queue_limit = queue_limit.min(slot_weight + self.stall_weight);
+            queue_limit = queue_limit.min((slot_weight + self.stall_weight) as isize);
         }
-        queue_limit.saturating_sub(occupancy.queued_weight)
+        queue_limit - occupancy.queued_weight as isize
     }
 }
 

@@ -37,7 +37,9 @@ pub(super) fn select_batches<'a>(
     let mut selected = Vec::new();
     for (_, pooled) in candidates.into_iter().take(MAX_BLOCK_BATCH_COUNT) {
         let is_oversized = pooled.get_weight() > MAX_BATCH_TRANSACTION_COUNT.max(max_transaction_count / 2);
-        let weight = if is_oversized && selected.is_empty() { max_transaction_count / 2 } else { pooled.get_weight() };
+        // A limit below the size of a batch is that of a stall, which a large block would prolong.
+        let is_exempt = is_oversized && selected.is_empty() && max_transaction_count >= MAX_BATCH_TRANSACTION_COUNT;
+        let weight = if is_exempt { max_transaction_count / 2 } else { pooled.get_weight() };
         match remaining_count.checked_sub(weight) {
             Some(count) => remaining_count = count,
             None if is_oversized => continue,

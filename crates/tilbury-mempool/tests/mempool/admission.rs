@@ -248,3 +248,19 @@ fn unverified_batches_of_many_peers_count_as_one_origin() {
     }
     entries.chunks(50).for_each(|chunk| assert!(node.submit_entries(chunk).iter().all(Result::is_ok)));
 }
+
+#[test]
+fn backlog_of_one_large_sender_does_not_exclude_a_small_one() {
+    let mut node = Node::start_gateway();
+    node.import_block(&[]);
+    // The limit is highest just before a late block.
+    node.advance_time(2 * SLOT_MS);
+    node.submit_entries(&build_entries(1, 0..6000));
+    for _ in 0..2 {
+        node.import_block(&[]);
+        node.submit_entries(&build_entries(2, 0..1000));
+    }
+    node.submit_entries(&Vec::from_iter((3..7).flat_map(|sender_index| build_entries(sender_index, 0..300))));
+    assert_eq!(node.submit_entries(&build_entries(1, 6000..6001)), [Err(SubmitError::Overloaded)]);
+    assert!(node.submit_entries(&build_entries(7, 0..50)).iter().all(Result::is_ok));
+}

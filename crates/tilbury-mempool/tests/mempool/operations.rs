@@ -161,3 +161,11 @@ fn checkpoint_signature_of_another_fork_is_not_proposed_as_evidence() {
     node.submit_input(MempoolInput::SubmitEvidence(SubmissionId(0), evidence));
     assert_eq!((node.sent.len(), node.select_content().1), (0, vec![]));
 }
+
+#[test]
+fn gateway_repeats_accepted_evidence_that_no_block_holds() {
+    let (mut node, evidence) = (Node::start_gateway(), Evidence::Conflict(Box::new(sign_double_proposal(0, 1))));
+    node.submit_input(MempoolInput::SubmitEvidence(SubmissionId(0), evidence));
+    (0..16).for_each(|_| node.import_block(&[]));
+    assert_eq!(node.sent.iter().filter(|(_, message)| matches!(message, Gossip::Operation(_))).count(), 3);
+}

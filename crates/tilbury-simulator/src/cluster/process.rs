@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use tilbury_consensus::{Config, Consensus, RecoveryRequest, RestoredState, SlotClock, Status};
+use tilbury_consensus::{Config, Consensus, RecoveryRequest, RestoredState, SigningStatus, SlotClock, Status};
 use tilbury_replica::{NetworkEvent, Replica, ReplicaConfig, ReplicaEffect, ReplicaInput, RestoredChain, Role};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{Priority, Time};
@@ -30,7 +30,7 @@ pub(crate) struct Hardware {
     pub(crate) disk: Disk,
     /// The offset of its wall clock in the absence of faults.
     pub(super) clock_skew_ms: i64,
-    /// The highest time that the slot clock of any of its processes has shown.
+    /// The highest time that the slot clock of any of its processes has shown after its startup.
     pub(crate) max_slot_clock_ms: u64,
     /// Present if its next process is that of `signer recover`.
     pub(super) recovery: Option<RecoveryRequest>,
@@ -183,7 +183,9 @@ impl Process {
         let offset_ms = hardware.clock_skew_ms + environment.faults.get_clock_offset_ms(node);
         let time = read_time(&mut self.clock, start_us, offset_ms);
         self.clock_error_ms = time.slot_clock_ms as i64 - (start_us / 1000) as i64;
-        hardware.max_slot_clock_ms = hardware.max_slot_clock_ms.max(time.slot_clock_ms);
+        if self.status.signing != SigningStatus::Starting {
+            hardware.max_slot_clock_ms = hardware.max_slot_clock_ms.max(time.slot_clock_ms);
+        }
         if environment.traced_node == Some(node) {
             environment.observations.extend(format_input(&input).map(|text| (node, Observation::Traced(text))));
         }

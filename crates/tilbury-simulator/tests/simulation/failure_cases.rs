@@ -136,15 +136,23 @@ fn clocks_that_are_briefly_4_hours_ahead_have_no_lasting_effect() {
     assert_eq!((report.block_count, report.yield_count), (report.slot_count, 0), "{report}");
 }
 
-/// To the restarted seats, this is an outage of 4 hours after which a few peers have a slow clock.
-#[test]
-fn quorum_that_starts_with_clocks_ahead_finalizes_a_future_slot_that_clients_refuse() {
-    let mut scenario = Scenario { swap_count: 0, ..Scenario::new(0, 4) };
-    scenario.faults = vec![
-        build_fault(build_height_trigger(4), 1000, 0..3, Crash(DiskDamage::None)),
-        build_fault(build_height_trigger(4), 10_000, 0..3, ClockOffset(4 * 3_600_000)),
+fn build_start_with_clocks_ahead(seat_count: usize) -> Scenario {
+    let faults = vec![
+        build_fault(build_height_trigger(4), 1000, 0..seat_count, Crash(DiskDamage::None)),
+        build_fault(build_height_trigger(4), 10_000, 0..seat_count, ClockOffset(4 * 3_600_000)),
     ];
-    let failure = run_scenario(&scenario, None).unwrap_err();
+    Scenario { swap_count: 0, faults, ..Scenario::new(0, 4) }
+}
+
+#[test]
+fn quorum_that_starts_with_clocks_ahead_waits_for_their_correction() {
+    run_scenario(&build_start_with_clocks_ahead(3), None).unwrap();
+}
+
+/// To the restarted seats, this is an outage of 4 hours.
+#[test]
+fn set_that_starts_with_all_clocks_ahead_finalizes_a_future_slot_that_clients_refuse() {
+    let failure = run_scenario(&build_start_with_clocks_ahead(4), None).unwrap_err();
     assert!(failure.to_string().contains("more than 60000 ms after now_ms"), "{failure}");
 }
 

@@ -1,0 +1,16 @@
+# An overload of the links stopped finality beyond the end of the load
+
+**Found by** a model tester who wrote none of the product: overload/growing_proposals_halt_chain, stall_backlog_collapses_finality,
+full_links_collapse_finality.
+
+**How it showed.** On 5 Mbit/s links, finality stopped for over 10 minutes after a surge of 30 s.
+
+**Cause.** Every control took a stall for an outage. Proposals grew during it, gateways admitted more, late batches were not measured, and each
+missing batch was requested from three peers. A gateway also forgot its congestion whenever late blocks closed its window.
+
+**Fix.** Proposals that fail to end a stall are halved. While the links are full, a stall extends no backlog, and each batch is requested once. Late
+blocks count during a recovery too, and a congestion lasts until the queue is empty.
+
+**Cost.** On full links, a silent peer delays a batch by 1.5 s. Two late blocks after an outage lower the limit until it has grown back.
+
+**Test.** `proposals_that_do_not_end_a_stall_are_halved_until_a_finalization`, `congested_fetches_ask_one_peer_at_a_time_for_each_batch`.
