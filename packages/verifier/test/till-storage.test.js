@@ -144,3 +144,19 @@ test("restored records accept no payment again", async (context) => {
   gateway.isDown = true;
   await assert.rejects(waitForResult(startTill([{}], backup).acceptPayments("A")), /before a restore/);
 });
+
+test("known_issue_restored_npm_till_needs_a_gateway_with_its_position", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime }, gateway] = [createLane(context), {}];
+  const till = startTill([gateway]);
+  await openInvoice(till, "A");
+  const backup = lane.savedState;
+  payInvoice("A", "5.00");
+  await advanceTime(2_000);
+  assert.equal(till.getInvoice("A").status, "paid");
+  gateway.isDown = true;
+  lane.positions.clear();
+  const restoredTill = startTill([{}], backup);
+  await advanceTime(2_000);
+  const [{ parkedReason }] = restoredTill.listPayments();
+  assert.throws(() => assert.equal(parkedReason, "possibly_released"), { actual: null }, "the known issue no longer shows");
+});
