@@ -19,8 +19,9 @@ They were compared from the code, and only the last was built.
 A refusal is stored. Otherwise each restart by a supervisor would raise the counter until it passed the gateway's. A nonce distinguishes two copies
 that reach the same counter, which also stops one of two running clones.
 
-If no gateway replies, the consumer warns and continues, because those of 0.4.0 never will. The record is therefore evidence of a rollback, and no lock:
-two clones with different nearest gateways can both process one payment before the later replies stop them.
+If every gateway refuses permanently, as those of 0.4.0 do, the consumer warns and continues. The record is therefore evidence of a rollback, and no lock.
+A majority for every payment would make it one, and add the round trip to a distant region to a p99 that has 0.2 s to spare. Only the first payment of a
+process waits for all, which stops a new clone, but not a clone of the running process's memory. A tester found [further holes](bugs/holes-in-published-positions.md).
 
 The gateway uses SQLite without a flush per commit. The rows are rewritten at each start, and two million of them should not occupy its memory. On an
 open gateway, a stranger can evict them with as many requests, which disables the check and stops nobody.

@@ -352,11 +352,11 @@ pub enum PositionError {
         /// The first payment that the other copy had not processed.
         next_sequence: u64,
     },
-    /// The database is new, and a gateway claims to know another consumer of its lane.
+    /// The database is new or newly converted, and a gateway claims to know another consumer of its lane.
     #[error(
-        "this database is new, and a gateway knows another consumer of lane {0}. Both would act on each payment, so pass an \
+        "this database is new or newly converted, and a gateway knows another consumer of lane {0}. Both would act on each payment, so pass an \
          unused --lane. If the other one has stopped for good, pass --first-sequence with the first payment that it has not \
-         processed, which is 1 if it has processed none"
+         processed, which is 1 if no consumer has processed any"
     )]
     OtherConsumer(tilbury_types::Lane),
     /// A process on this machine holds the lock of the lane.

@@ -34,7 +34,7 @@ pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, Paymen
 pub(crate) use position::Progress;
 pub(crate) use position::identity::{bind_to_file, is_bound_to_file};
 pub(crate) use position::marker::{MarkerRecord, read_marker_directory};
-use position::publisher::PositionPublisher;
+pub(crate) use position::publisher::{PositionPublisher, register_sink};
 pub use position::takeover::SinkMarker;
 use ranges::Range;
 pub(crate) use ranges::{
@@ -57,7 +57,7 @@ pub(crate) use schema::{
 };
 use schema::{read_confirmed_client, write_confirmed_client};
 pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges};
-use search::{Finding, HeadRequests, request_heads, search_receipts, wait_for_later_block};
+use search::{Finding, HeadRequests, compare_start_state, request_heads, search_receipts, wait_for_later_block};
 pub(crate) use shared_writer::{ConsumerState, commit_repeatable_write, commit_shared_write, store_conflict};
 use skipped::SkippedPayments;
 use tilbury_api::{ErrorCode, ReceiptStream};
@@ -104,6 +104,9 @@ pub struct Consumer<H> {
     unpublished_input: Option<Input>,
     /// Whether the last records can be of an abandoned fork.
     needs_fork_check: bool,
+    /// The trusted state of the previous process, until the first input starts [`Self::start_comparison`].
+    start_client: Option<Box<QueryClient>>,
+    start_comparison: Option<BoxFuture<'static, Option<QueryClient>>>,
     follows_notices: bool,
     /// The subscription to hold notices. It starts once the position is proven, so that the validator sets are downloaded once.
     notices: Option<Box<Subscription>>,
@@ -158,6 +161,8 @@ impl<H: PaymentHandler> Consumer<H> {
             pool,
             config,
             unpublished_input: None,
+            start_client: Some(subscription.create_query_client().into()),
+            start_comparison: None,
             follows_notices: false,
             notices: None,
             recorder,
@@ -329,11 +334,19 @@ impl<H: PaymentHandler> Consumer<H> {
             if let Input::Group(events, _) = &input {
                 self.recorder.check_payments(events, self.subscription.get_light_client())?;
             }
+            let is_advance = |event: &Event| event.kind == EventKind::Advanced;
+            let is_catching_up = matches!(&input, Input::Group(events, _) if events.iter().all(is_advance));
+            let compare_states = |client| compare_start_state(client, self.subscription.create_query_client()).boxed();
+            self.start_comparison = self.start_client.take_if(|_| !is_catching_up).map(compare_states);
             self.unpublished_input = Some(input);
         }
         let next_sequence =
             self.unpublished_input.as_ref().and_then(|it| self.recorder.find_next_sequence(&self.list_blocks(it)));
-        self.publisher.prepare_commit(&mut self.recorder.database, next_sequence).await?;
+        if let Some(result) = OptionFuture::from(self.start_comparison.as_mut()).await {
+            self.start_comparison = None;
+            result.map_or(Ok(()), |frozen_client| self.compare_copy(&frozen_client))?;
+        }
+        self.publisher.prepare_commit(&mut self.recorder.database.connection, next_sequence).await?;
         Ok(self.unpublished_input.take().expect("the input is stored above"))
     }
 

@@ -441,7 +441,7 @@ impl<H: PaymentHandler> Recorder<H> {
         &self,
         payment: &Payment,
         skipped_ranges: &[Range],
-    ) -> rusqlite::Result<Option<&'static str>> {
+    ) -> Result<Option<&'static str>, StorageError> {
         if recovery::is_possibly_processed(&self.database.connection, payment)? {
             return Ok(Some("possibly_processed"));
         }

@@ -12,7 +12,7 @@ use rusqlite::{Connection, params};
 use tilbury_api::ErrorCode;
 use tilbury_client::database::begin_write;
 use tilbury_client::{ClientError, GatewayError, QueryClient, StorageError};
-use tilbury_types::{BlockId, ShortBytes};
+use tilbury_types::{BlockId, KeyedReceiptId, ShortBytes};
 
 use super::effects::{record_unknown_acceptances, record_unknown_invoices};
 use super::ranges::MISSING;
@@ -127,6 +127,9 @@ pub(super) fn rewind_database(
     ] {
         transaction.execute(statement, [first_sequence])?;
     }
+    if has_invoices(&transaction)? {
+        Terminal::reopen_invoices(&transaction, first_sequence)?;
+    }
     // A crash must not leave a marker ahead of the database.
     database.markers.write_locked_progress(&transaction)?;
     transaction.commit()?;
@@ -149,7 +152,7 @@ pub(super) fn take_abandoned_outcome(
     // The ID of a payment with an idempotency key does not cover its content.
     let Some(record) = query_abandoned_records(database, "WHERE id = ?", [payment.id.0])?
         .into_iter()
-        .find(|record| (record.payment.sender, &record.payment.transfer) == (payment.sender, &payment.transfer))
+        .find(|record| has_equal_content(&record.payment, payment))
     else {
         return Ok(None);
     };
@@ -162,8 +165,20 @@ pub(super) fn take_abandoned_outcome(
     Ok(Some((record.outcome, record.accepted_reference)))
 }
 
-/// Returns whether another database can have processed `payment`, before this one was rewound.
-pub(super) fn is_possibly_processed(database: &Connection, payment: &Payment) -> rusqlite::Result<bool> {
+fn has_equal_content(first: &Payment, second: &Payment) -> bool {
+    (first.sender, &first.transfer) == (second.sender, &second.transfer)
+}
+
+/// Returns whether `payment` can repeat one that was processed before the database was rewound.
+pub(super) fn is_possibly_processed(database: &Connection, payment: &Payment) -> Result<bool, StorageError> {
+    // The rerun of an order has its idempotency key, and usually another deadline. So does a later order with that name.
+    let prefix = KeyedReceiptId::from_id(&payment.id).prefix.0;
+    let records = query_abandoned_records(
+        database,
+        "WHERE id BETWEEN ? AND ?",
+        [prefix.to_vec(), [&prefix[..], &[u8::MAX; 8]].concat()],
+    )?;
     let query = "SELECT 1 FROM consumer WHERE max_uncertain_height >= ? OR max_uncertain_sequence >= ?";
-    database.prepare_cached(query)?.exists([payment.block.height.0, payment.sequence])
+    Ok(records.iter().any(|record| has_equal_content(&record.payment, payment))
+        || database.prepare_cached(query)?.exists([payment.block.height.0, payment.sequence])?)
 }

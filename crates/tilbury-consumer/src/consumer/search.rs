@@ -111,3 +111,22 @@ pub(super) async fn wait_for_later_block(client: &mut QueryClient) -> Result<Opt
     }
     Ok(Some(client.get_light_client().get_finalized().clone()))
 }
+
+/// Returns a copy of `start_client` that has compared its finalized block with the gateway of `client`, if that gateway has
+/// another block at its height. A catch-up does not show whether it continues the fork of the state from which it starts.
+pub(super) async fn compare_start_state(start_client: Box<QueryClient>, client: QueryClient) -> Option<QueryClient> {
+    let (block, index) = (start_client.get_light_client().get_finalized().get_id(), client.get_gateway_index());
+    // `client` has caught up, so this request downloads no validator set.
+    if block.height.0 == 0
+        || matches!(
+            super::is_abandoned(&mut client.clone_for_gateway(index), block).await,
+            Ok(false) | Err(ClientError::Unavailable(_))
+        )
+    {
+        return None;
+    }
+    let mut copy = start_client.clone_for_gateway(index);
+    // The state of `copy` has the conflict.
+    let _ = copy.cross_check_gateways().await;
+    Some(copy)
+}

@@ -155,8 +155,7 @@ pub(super) fn migrate_to_version_5(database: &Connection) -> Result<(), StorageE
             sequence INTEGER PRIMARY KEY, receipt BLOB NOT NULL, height INTEGER NOT NULL, timestamp_ms INTEGER NOT NULL
         ) STRICT;",
     )?;
-    // A new database has no row in `consumer` yet.
-    let insert = "INSERT INTO published_position VALUES (?, 0, 0, 1, 0, EXISTS (SELECT 1 FROM consumer), FALSE, FALSE)";
+    let insert = "INSERT INTO published_position VALUES (?, 0, 0, 1, 0, FALSE, FALSE, FALSE)";
     Ok(database.execute(insert, [rand::random::<[u8; 32]>()]).map(drop)?)
 }
 

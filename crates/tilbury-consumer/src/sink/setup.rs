@@ -1,11 +1,12 @@
 //! The first cursor of a lane, and the operator's changes to it.
 
 use tilbury_api::ReceiptStream;
-use tilbury_client::{PositionError, QueryClient, ReceiptsResult};
+use tilbury_client::{PositionError, QueryClient, ReceiptsResult, StorageError, SubscriptionConfig};
 use tilbury_types::{Address, Height, Lane};
 
 use super::{LaneId, PaymentSink, SinkCursor, SinkError};
 use crate::SinkMarker;
+use crate::consumer::register_sink;
 
 /// The lane of a [`crate::SinkConsumer`], and where it starts.
 #[derive(Clone, Copy, Debug)]
@@ -34,14 +35,28 @@ impl SinkSetup {
         client: &mut QueryClient,
         takeover: Option<&(SinkMarker, bool)>,
     ) -> Result<SinkCursor, SinkError> {
+        let has_other_consumer =
+            register_sink(client.get_pool(), lane_id, SubscriptionConfig::default().silence_timeout).await;
         // Another process can win each write, so the result is always read back.
         loop {
             match (sink.read_cursor(lane_id).await?, self.first_sequence) {
                 (None, _) => {
                     let cursor = self.prove_first_cursor(client).await?;
-                    takeover
-                        .map_or(Ok(()), |(marker, is_lost)| marker.take_over_lane(cursor.next_sequence, *is_lost))?;
-                    sink.create_cursor(lane_id, cursor).await?;
+                    if has_other_consumer && self.first_sequence.is_none() {
+                        return Err(PositionError::OtherConsumer(self.lane).into());
+                    }
+                    let new_marker = match takeover {
+                        Some((marker, is_lost)) => {
+                            marker.take_over_lane(cursor.next_sequence, *is_lost)?.then_some(marker)
+                        }
+                        None => None,
+                    };
+                    let result = sink.create_cursor(lane_id, cursor).await;
+                    if let (Err(SinkError::Unusable(_)), Some(path)) = (&result, new_marker.map(SinkMarker::get_path)) {
+                        // The sink has refused the cursor, so the lane stays with the previous bridge.
+                        std::fs::remove_file(&path).map_err(StorageError::from_io(&path))?;
+                    }
+                    result?;
                 }
                 (Some(SinkCursor { next_sequence, .. }), Some(first_sequence)) if first_sequence > next_sequence => {
                     if self.skipped_gap_sequence != Some(next_sequence) {

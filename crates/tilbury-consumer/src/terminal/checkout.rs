@@ -13,7 +13,7 @@ use super::Terminal;
 use super::acceptance::{RefundCheck, check_unrefunded, select_payments};
 use super::invoices::{Invoice, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
 use crate::consumer::{
-    add_to_checksum, commit_shared_write, open_shared_database, raise_revision, read_audit_record,
+    PositionPublisher, add_to_checksum, commit_shared_write, open_shared_database, raise_revision, read_audit_record,
     read_first_complete_sequence, read_first_unprocessed_sequence, read_light_client, read_next_outgoing_sequence,
     read_unrefunded_payments, request_later_audit, store_conflict,
 };
@@ -276,6 +276,12 @@ impl Checkout {
             store_conflict(&self.path, search.client.get_light_client())?;
             if !matches!(result, Err(InvoiceError::NoCurrentAudit(_))) {
                 result?;
+                // A stopped terminal has not asked the gateways whether this database was rolled back.
+                let pool = search.client.get_pool().clone();
+                let mut publisher = PositionPublisher::new(&self.reader.stored, pool, Default::default())?;
+                let publication =
+                    tokio::time::timeout(timeout, publisher.prepare_commit(&mut self.reader.stored, Some(0)));
+                publication.await.map_err(|_| InvoiceError::NoCurrentAudit(sequences[0]))??;
                 return self.commit_acceptance(reference, &sequences, |_, _| Ok(()));
             }
         }

@@ -85,19 +85,26 @@ impl Terminal {
         database.execute(update, [start, wrong_start]).map(drop)
     }
 
-    /// Gives the invoice that `record` has settled on an abandoned fork the payment's `sequence` on the continuing chain.
+    /// Makes the invoices unknown that the payments of an abandoned fork, from `first_sequence` on, have settled.
+    pub(crate) fn reopen_invoices(database: &Connection, first_sequence: u64) -> rusqlite::Result<()> {
+        let update = "UPDATE invoices SET status = 'open', paid_by_sequence = NULL, first_sequence = 0 WHERE paid_by_sequence >= ?";
+        add_to_checksum(database, (database.execute(update, [first_sequence])? as u64).wrapping_neg())
+    }
+
+    /// Settles the invoice again that `record` has settled on an abandoned fork, by the continuing chain's payment `sequence`.
     pub(crate) fn renumber_payment(
         database: &Connection,
         record: &PaymentRecord,
         sequence: u64,
     ) -> rusqlite::Result<()> {
-        let ((Some(reference), _) | (None, Reference::Invoice(reference))) =
-            (&record.accepted_reference, &record.payment.transfer.reference)
+        let ((Some(reference), ..) | (None, Outcome::Fulfilled, Reference::Invoice(reference))) =
+            (&record.accepted_reference, &record.outcome, &record.payment.transfer.reference)
         else {
             return Ok(());
         };
-        let update = "UPDATE invoices SET paid_by_sequence = ? WHERE reference = ? AND paid_by_sequence = ?";
-        database.execute(update, params![sequence, reference.as_slice(), record.payment.sequence]).map(drop)
+        let update = "UPDATE invoices SET status = 'paid', paid_by_sequence = ? WHERE reference = ? AND status = 'open' \
+                      AND first_sequence = 0 AND NOT EXISTS (SELECT 1 FROM abandoned_payments WHERE accepted_reference = reference)";
+        add_to_checksum(database, database.execute(update, params![sequence, reference.as_slice()])? as u64)
     }
 }
 

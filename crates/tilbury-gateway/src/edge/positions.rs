@@ -49,11 +49,16 @@ impl PositionForwarder {
         let mut failure = Failure::new(ErrorCode::NotFound, "the edge's gateways store no positions");
         while replies.is_empty() {
             match requests.next().await.transpose().map_err(Failure::new_internal)? {
-                Some(Ok(reply)) => replies.push(reply),
-                Some(Err(GatewayError::Refused(error))) if error.code == ErrorCode::NotFound => {}
+                Some(Ok(reply)) if reply.latest == signed || signed.is_superseded_by(&reply.latest, &self.chain_id) => {
+                    replies.push(reply)
+                }
+                // An honest gateway returns no other position, so this reply must not end the wait for one.
+                Some(Ok(_)) => {}
+                Some(Err(GatewayError::Refused(error)))
+                    if matches!(error.code, ErrorCode::NotFound | ErrorCode::Internal) => {}
                 Some(Err(error)) => {
                     failure = Failure::new(
-                        ErrorCode::Internal,
+                        ErrorCode::NotCaughtUp,
                         format!("no gateway of the edge has stored the position: {error}"),
                     )
                 }

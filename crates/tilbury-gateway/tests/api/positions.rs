@@ -5,7 +5,7 @@ use tilbury_terminal::position::{Position, PositionReply, SignedPosition};
 use tilbury_types::{Lane, decode, encode};
 
 use crate::lying_proxy::LyingProxy;
-use crate::scripted_chain::{ScriptedChain, get_address, send_request};
+use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, send_request};
 
 pub(crate) fn sign_position(chain: &ScriptedChain, counter: u64) -> SignedPosition {
     Position { address: get_address(0), lane: Lane(0), counter, nonce: 0, next_sequence: 1 }
@@ -30,7 +30,9 @@ async fn edge_stores_a_position_at_every_gateway_and_returns_the_latest_valid_on
     });
     second.start_edge(&[&proxy.address, &second.address.clone()]);
     assert_eq!(exchange_position(&second, 3).await, sign_position(&second, 5));
-    assert_eq!(exchange_position(&first, 1).await, sign_position(&first, 3));
+    // The edge does not wait for a slow gateway, and still sends it the position.
+    let wait_for_position = async { while exchange_position(&first, 1).await != sign_position(&first, 3) {} };
+    tokio::time::timeout(TIMEOUT, wait_for_position).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -90,3 +90,16 @@ fn new_terminal_reports_subscribed_only_with_its_proven_position() {
     let database = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("till.db")).unwrap();
     assert_eq!(database.query_row("SELECT is_confirmed FROM consumer", [], |row| row.get(0)), Ok(true));
 }
+
+#[test]
+fn stopped_terminal_accepts_no_payment_again_after_a_rollback() {
+    let sender = create_till();
+    sender.run_transfer("--to TO --amount 125 --reference A");
+    sender.workspace.run_command(&format_terminal(&sender, "--until-sequence 1"));
+    run_script(&sender, "mkdir snapshot; cp -r till.db* state snapshot");
+    run_invoice(&sender, "--accept");
+    run_script(&sender, "cp -r snapshot/. .");
+    let error =
+        sender.workspace.run_failing_command("invoice --genesis genesis.json --state till.db --reference A --accept");
+    assert!(error.contains("may have been accepted"), "{error}");
+}

@@ -104,9 +104,8 @@ impl Shop {
         let (database, Some(latest)) = (&process.recorder.database.connection, self.position.clone()) else { return };
         let (lane_id, start_sequence) =
             (read_lane_id(database).unwrap(), read_first_unprocessed_sequence(database).unwrap());
-        let (own, reply) =
-            (published::read_position(database, lane_id).unwrap(), PositionReply { latest, has_other_consumer: false });
-        match published::apply_reply(database, lane_id, &own, start_sequence, &reply) {
+        let reply = PositionReply { latest, has_other_consumer: false };
+        match published::apply_reply(database, lane_id, start_sequence, &reply) {
             Err(StorageError::Position(PositionError::Superseded { next_sequence })) => {
                 self.restart_process(Some(next_sequence))
             }

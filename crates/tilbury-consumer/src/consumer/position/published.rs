@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `secret`, `counter`, `nonce`, `next_sequence` | the latest position, which is stored before it is sent |
 //! | `revision` | that of `consumer_effects` when the position was stored |
-//! | `is_admitted` | whether the database has passed its first start, so that other consumers of the lane no longer stop it |
+//! | `is_admitted` | whether the database has passed its first start in this format, so that other consumers of the lane no longer stop it |
 //! | `is_known_copy` | whether local evidence has revealed a restore since that position |
 //! | `is_superseded` | whether the position is that of another copy, so that a start needs the operator's first sequence number |
 
@@ -41,8 +41,10 @@ pub(super) fn has_unpublished_effects(database: &Connection) -> rusqlite::Result
     database.prepare_cached(query)?.exists([])
 }
 
-pub(super) fn record_admission(database: &Connection) -> rusqlite::Result<()> {
-    database.execute("UPDATE published_position SET is_admitted = TRUE WHERE NOT is_admitted", []).map(drop)
+/// Stores that the gateways have replied to a start, so that any later position of another copy is news.
+pub(super) fn record_check(database: &Connection) -> rusqlite::Result<()> {
+    let update = "UPDATE published_position SET is_admitted = TRUE, is_known_copy = FALSE WHERE NOT is_admitted OR is_known_copy";
+    database.execute(update, []).map(drop)
 }
 
 /// Applies the operator's `first_sequence`, and fails if another copy of `database` can have processed that payment.
@@ -57,19 +59,26 @@ pub(crate) fn check_first_sequence(database: &Connection, first_sequence: Option
     Ok(database.execute(update, [first_sequence.is_some()]).map(drop)?)
 }
 
-/// Applies `reply` to `database`, whose latest position is `own` and whose process has started at the payment `start_sequence`.
+/// Applies `reply` to `database`, whose process has started at the payment `start_sequence`.
 /// Returns whether that has changed the position.
 pub(crate) fn apply_reply(
     database: &Connection,
     lane_id: LaneId,
-    own: &SignedPosition,
     start_sequence: u64,
     reply: &PositionReply,
 ) -> Result<bool, StorageError> {
     let is_set = |column| database.prepare(&format!("SELECT 1 FROM published_position WHERE {column}"))?.exists([]);
     if reply.has_other_consumer && !is_set("is_admitted")? {
+        // A converted database can be a snapshot from before its upgrade, which has no secret yet.
+        if database.prepare("SELECT 1 FROM consumer WHERE is_confirmed")?.exists([])? {
+            let transaction = begin_write(database)?;
+            mark_as_copy(database).and_then(|()| record_lost_effects(database))?;
+            transaction.commit()?;
+        }
         return Err(PositionError::OtherConsumer(lane_id.lane).into());
     }
+    // An acceptance in another process can have advanced it.
+    let own = read_position(database, lane_id)?;
     if !own.is_superseded_by(&reply.latest, &lane_id.chain_id) || !Guard::PublishedPosition.is_enabled() {
         return Ok(false);
     }

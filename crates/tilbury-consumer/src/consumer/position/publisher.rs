@@ -1,23 +1,26 @@
 //! Sends a consumer's position to its gateways, before the consumer acts.
 //!
 //! A *round* sends one position to all gateways. The first round of a process is a *check*, which waits for all replies, because
-//! a gateway can have missed the latest positions. Any other round ends at the first reply. A later reply is still applied.
+//! a gateway can have missed the latest positions. The round before its first payments waits for as many, so that a new clone
+//! notices its original at any gateway. Any other round ends at the first reply. A later reply is still applied.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use backon::{ConstantBuilder, Retryable};
+use futures_util::future::join_all;
 use rusqlite::Connection;
-use tilbury_api::paths;
+use tilbury_api::{ErrorCode, paths};
+use tilbury_client::database::Database;
 use tilbury_client::{Gateway, GatewayError, GatewayPool, StorageError, SubscriptionConfig, limit_response_time};
-use tilbury_terminal::position::{PositionReply, SignedPosition};
+use tilbury_terminal::position::{Position, PositionReply};
 use tilbury_types::encode;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
 use super::published;
+use crate::LaneId;
 use crate::consumer::{read_first_unprocessed_sequence, read_lane_id};
-use crate::{ConsumerDatabase, LaneId};
 
 const RETRY_POLICY: ConstantBuilder = ConstantBuilder::new().with_delay(Duration::from_millis(200)).with_max_times(2);
 
@@ -30,7 +33,7 @@ struct Round {
     pending_count: usize,
     /// Whether a gateway has replied, or has refused permanently, as one of release 0.4.0 does.
     has_answer: bool,
-    has_reply: bool,
+    reply_count: usize,
     last_error: Option<GatewayError>,
 }
 
@@ -48,29 +51,32 @@ pub(crate) struct PositionPublisher {
     lane_id: LaneId,
     /// The first payment that this process may apply, except in gaps.
     start_sequence: u64,
-    /// The content of the table `published_position`.
-    position: SignedPosition,
     requests: JoinSet<Response>,
     round: Option<Round>,
     round_index: u64,
     step: Step,
     is_checked: bool,
-    has_warned: bool,
+    /// Number of replies that end a round.
+    required_reply_count: usize,
+    /// Whether no gateway has replied since a round without a reply. A refusal then ends a round too.
+    lacks_replies: bool,
 }
 
+/// Returns whether `error` shows a gateway without a usable store of positions, or a proxy that does not pass them.
 fn is_permanent_refusal(error: &GatewayError) -> bool {
     match error {
-        GatewayError::Refused(refusal) => !refusal.code.is_retryable(),
-        error => matches!(error, GatewayError::HttpStatus(400..=499 | 501)),
+        GatewayError::Refused(refusal) => !refusal.code.is_retryable() || refusal.code == ErrorCode::Internal,
+        error => matches!(error, GatewayError::HttpStatus(400..=501) | GatewayError::Malformed(_)),
     }
 }
 
 async fn send_position(
     gateway: Arc<Gateway>,
-    path: String,
+    first_reply: bool,
     body: Vec<u8>,
     timeout: Duration,
 ) -> Result<PositionReply, GatewayError> {
+    let path = format!("{}?first_reply={first_reply}", paths::POSITIONS);
     let send_request = || gateway.post_binary(&path, body.clone());
     limit_response_time(
         timeout,
@@ -91,13 +97,13 @@ impl PositionPublisher {
             config,
             lane_id,
             start_sequence: read_first_unprocessed_sequence(database)?,
-            position: published::read_position(database, lane_id)?,
             requests: JoinSet::new(),
             round: None,
             round_index: 0,
             step: Step::Start,
             is_checked: false,
-            has_warned: false,
+            required_reply_count: usize::MAX,
+            lacks_replies: false,
         })
     }
 
@@ -105,21 +111,21 @@ impl PositionPublisher {
     /// a cancellation, repeat the call with the same `next_sequence`.
     pub(crate) async fn prepare_commit(
         &mut self,
-        database: &mut ConsumerDatabase,
+        database: &mut Database,
         next_sequence: Option<u64>,
     ) -> Result<(), StorageError> {
-        if self.step == Step::Start {
-            self.round = (!self.is_checked).then(|| self.start_round());
-            self.step = Step::Check;
-        }
-        if self.step == Step::Check {
+        loop {
             self.finish_round(database).await?;
-            self.round = self.publish_progress(&database.connection, next_sequence)?;
-            self.step = Step::Publication;
+            if !self.is_checked && (self.step == Step::Start || next_sequence.is_some()) {
+                (self.round, self.step) = (Some(self.start_round(database)?), Step::Check);
+            } else if self.step != Step::Publication {
+                (self.round, self.step) = (self.publish_progress(database, next_sequence)?, Step::Publication);
+            } else {
+                self.step = Step::Start;
+                self.required_reply_count = if next_sequence.is_some() { 1 } else { self.required_reply_count };
+                return Ok(());
+            }
         }
-        self.finish_round(database).await?;
-        self.step = Step::Start;
-        Ok(())
     }
 
     /// Applies the replies that have arrived after their rounds, and publishes what other processes have done to invoices.
@@ -139,41 +145,53 @@ impl PositionPublisher {
             return Ok(None);
         }
         published::advance_position(database, next_sequence.unwrap_or(0))?;
-        self.position = published::read_position(database, self.lane_id)?;
-        Ok(Some(self.start_round()))
+        self.start_round(database).map(Some)
     }
 
-    fn start_round(&mut self) -> Round {
+    fn start_round(&mut self, database: &Connection) -> rusqlite::Result<Round> {
+        let body = encode(&published::read_position(database, self.lane_id)?);
         self.round_index += 1;
         let (round_index, gateways) = (self.round_index, self.pool.get_gateways());
-        let path = format!("{}?first_reply={}", paths::POSITIONS, self.is_checked);
         for gateway in gateways {
-            let request =
-                send_position(gateway.clone(), path.clone(), encode(&self.position), self.config.response_timeout);
+            let request = send_position(
+                gateway.clone(),
+                self.required_reply_count == 1,
+                body.clone(),
+                self.config.response_timeout,
+            );
             self.requests.spawn(async move { (round_index, request.await) });
         }
         let deadline = Instant::now() + self.config.silence_timeout;
-        Round { deadline, pending_count: gateways.len(), has_answer: false, has_reply: false, last_error: None }
+        Ok(Round { deadline, pending_count: gateways.len(), has_answer: false, reply_count: 0, last_error: None })
     }
 
-    async fn finish_round(&mut self, database: &mut ConsumerDatabase) -> Result<(), StorageError> {
-        while let Some(round) =
-            self.round.as_ref().filter(|it| it.pending_count > 0 && !(it.has_reply && self.is_checked))
-        {
+    fn is_waiting(&self, round: &Round) -> bool {
+        round.pending_count > 0
+            && round.reply_count < self.required_reply_count
+            && !(round.has_answer && self.lacks_replies)
+    }
+
+    async fn finish_round(&mut self, database: &mut Database) -> Result<(), StorageError> {
+        while let Some(round) = self.round.as_ref().filter(|round| self.is_waiting(round)) {
             tokio::select! {
                 biased;
-                Some(response) = self.requests.join_next() => self.apply_response(&database.connection, response)?,
+                Some(response) = self.requests.join_next() => self.apply_response(database, response)?,
                 () = sleep_until(round.deadline), if round.has_answer => break,
             }
         }
         let Some(round) = self.round.take() else { return Ok(()) };
-        if round.has_reply && !self.is_checked {
-            published::record_admission(&database.connection)?;
+        if round.has_answer && !self.is_checked {
+            (self.is_checked, self.required_reply_count) = (true, round.reply_count.max(1));
+            if round.reply_count > 0 {
+                published::record_check(database)?;
+            }
         }
-        if let Some(error) = round.last_error.filter(|_| !round.has_reply && !self.has_warned) {
-            tracing::warn!(%error, "no gateway has stored the position, so none would reveal a rollback of this machine's disk");
+        if let Some(error) = round.last_error.filter(|_| round.reply_count == 0 && !self.lacks_replies) {
+            self.lacks_replies = self.is_checked;
+            let effect =
+                if self.is_checked { "none would reveal a rollback of this machine's disk" } else { "payments wait" };
+            tracing::warn!(%error, "no gateway has stored the position, so {effect}");
         }
-        (self.is_checked, self.has_warned) = (self.is_checked || round.has_answer, !round.has_reply);
         Ok(())
     }
 
@@ -183,17 +201,31 @@ impl PositionPublisher {
         response: Result<Response, JoinError>,
     ) -> Result<(), StorageError> {
         let (round_index, result) = response.expect("a request neither panics nor is aborted");
-        if let Ok(reply) = &result
-            && published::apply_reply(database, self.lane_id, &self.position, self.start_sequence, reply)?
-        {
-            self.position = published::read_position(database, self.lane_id)?;
+        if let Ok(reply) = &result {
+            self.lacks_replies = false;
+            // The gateway has kept another copy's position instead, so the publication is repeated.
+            if published::apply_reply(database, self.lane_id, self.start_sequence, reply)?
+                && self.step == Step::Publication
+            {
+                self.step = Step::Check;
+            }
         }
         if let Some(round) = self.round.as_mut().filter(|_| round_index == self.round_index) {
             round.pending_count -= 1;
-            round.has_reply |= result.is_ok();
+            round.reply_count += usize::from(result.is_ok());
             round.last_error = result.err();
             round.has_answer |= round.last_error.as_ref().is_none_or(is_permanent_refusal);
         }
         Ok(())
     }
+}
+
+/// Tells the gateways that `lane_id` has a sink, and returns whether one of them knows a consumer without a sink. All sinks share
+/// one public secret, because the position of a sink reveals nothing.
+pub(crate) async fn register_sink(pool: &GatewayPool, lane_id: LaneId, timeout: Duration) -> bool {
+    let LaneId { chain_id, address, lane } = lane_id;
+    let body = encode(&Position { address, lane, counter: 0, nonce: 0, next_sequence: 1 }.sign(&chain_id, [0; 32]));
+    let requests =
+        pool.get_gateways().iter().map(|gateway| send_position(gateway.clone(), false, body.clone(), timeout));
+    join_all(requests).await.into_iter().flatten().any(|reply| reply.has_other_consumer)
 }

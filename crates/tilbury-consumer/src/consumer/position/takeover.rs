@@ -35,8 +35,8 @@ impl SinkMarker {
     /// Stores that the sink has every payment below `next_sequence`.
     pub(crate) fn write_position(&self, next_sequence: u64) -> io::Result<()> {
         let path = self.get_path();
-        let progress =
-            Progress { next_sequence, settled_count: next_sequence.saturating_sub(1), revision: 0, gaps: None };
+        // Release 0.4.0 refuses only a marker that is ahead of its database, so this one counts a further payment.
+        let progress = Progress { next_sequence, settled_count: next_sequence, revision: 0, gaps: None };
         if !path.exists() {
             tilbury_files::create_directory(&self.directory)?;
         }
@@ -46,8 +46,9 @@ impl SinkMarker {
     }
 
     /// Stops this machine's bridge databases for good, for a new sink that starts at `first_sequence`. One of them must have
-    /// settled exactly the earlier payments, unless the operator states that the previous bridge `is_lost`.
-    pub(crate) fn take_over_lane(&self, first_sequence: u64, is_lost: bool) -> Result<(), SinkError> {
+    /// settled exactly the earlier payments, unless the operator states that the previous bridge `is_lost`. Returns whether
+    /// it has created the marker.
+    pub(crate) fn take_over_lane(&self, first_sequence: u64, is_lost: bool) -> Result<bool, SinkError> {
         let read_markers = || read_other_markers(&self.get_path(), &self.lane_prefix, self.lane_id);
         // The lock keeps the previous bridge from advancing. A machine without one needs no writable directory.
         let lock = (!read_markers().is_empty()).then(|| lock_lane(&self.directory, &self.lane_prefix)).transpose()?;
@@ -66,6 +67,10 @@ impl SinkMarker {
             return Err(SinkError::PredecessorGap { missing_count });
         }
         let to_error = |cause| StorageError::MarkerDirectory { directory: self.directory.clone(), cause };
-        Ok(lock.map_or(Ok(()), |_lock| self.write_position(first_sequence)).map_err(to_error)?)
+        let is_new = lock.is_some() && !self.get_path().exists();
+        if is_new {
+            self.write_position(first_sequence).map_err(to_error)?;
+        }
+        Ok(is_new)
     }
 }

@@ -1,10 +1,12 @@
 //! One case for each row of the decision table.
 
 use tilbury_client::PositionError::{FirstSequenceConflict, Outdated, Unconfirmed};
+use tilbury_types::{Address, ChainId, Lane};
 
 use super::StoredPosition;
 use super::decision::StartAction::{Confirm, Continue, SkipAfterProof, SkipGaps};
 use super::decision::{Evidence, Marker, StartRequest};
+use crate::{LaneId, SinkMarker};
 
 #[test]
 fn start_follows_the_decision_table() {
@@ -45,4 +47,17 @@ fn start_follows_the_decision_table() {
         let result = decision.map(|decision| (decision.adopted_progress, decision.action));
         assert_eq!(result, expected, "first_sequence is {first_sequence:?} for {evidence:?}");
     }
+}
+
+/// Release 0.4.0 has only this table.
+#[test]
+fn marker_of_a_new_sink_is_ahead_of_the_previous_bridge() {
+    let lane_id = LaneId { chain_id: ChainId([1; 32]), address: Address([2; 32]), lane: Lane(0) };
+    let directory = tempfile::tempdir().unwrap();
+    let marker = SinkMarker::new(directory.path(), lane_id);
+    marker.write_position(10).unwrap();
+    let stored = StoredPosition { next_sequence: 10, revision: 0, gaps: Vec::new(), is_confirmed: true };
+    let other_markers = Vec::from_iter(super::marker::read_marker(&marker.get_path(), lane_id).unwrap());
+    let result = Evidence { stored, own_markers: Vec::new(), other_markers }.decide_start(&StartRequest::default());
+    assert!(matches!(result, Err(Outdated { .. })), "{result:?}");
 }

@@ -3,13 +3,14 @@
 use std::path::Path;
 
 use tilbury_client::get_unix_time_ms;
+use tilbury_consumer::rusqlite::Connection;
 use tilbury_consumer::{
     Bridge, Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceStatus, PaymentHandler, PaymentRecord,
     Terminal, open_state_store, read_abandoned_records, read_payment_records,
 };
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
-use tilbury_types::Transfer;
+use tilbury_types::{KeyedReceiptId, Transfer};
 
 use super::{build_invoice, build_payout, build_setup, list_outcomes, open_consumer, process_until_audit};
 
@@ -77,8 +78,13 @@ async fn recovered_till_renumbers_the_payment_of_an_invoice() {
     let (path, invoice) = (directory.path().join("till.db"), build_invoice("A", 4));
     drop(ConsumerDatabase::open_or_create::<Terminal>(&path, &build_setup(&chain)).unwrap());
     let checkout = Checkout::open(&path).unwrap();
-    checkout.open_invoice(&invoice, None).unwrap();
-    recover_from_fork::<Terminal>(&path, &chain, |amount| build_transfer(amount, "A")).await;
+    let abandoned_invoice = build_invoice("B", 2);
+    for invoice in [&invoice, &abandoned_invoice] {
+        checkout.open_invoice(invoice, None).unwrap();
+    }
+    recover_from_fork::<Terminal>(&path, &chain, |amount| build_transfer(amount, if amount == 2 { "B" } else { "A" }))
+        .await;
+    assert_eq!(checkout.read_invoice(&abandoned_invoice.reference).unwrap().status, InvoiceStatus::Unknown);
     assert_eq!(checkout.read_invoice(&invoice.reference).unwrap().status, InvoiceStatus::Paid { sequence: 2 });
 }
 
@@ -118,4 +124,42 @@ async fn totals_that_reveal_a_fork_freeze_the_stopped_till() {
     let filter = tilbury_consumer::PaymentFilter::default();
     let (_, failure_cause) = filter.fetch_totals_from::<Terminal>(&path, Some(&create_pool([&gateway]))).await.unwrap();
     assert!(tilbury_consumer::read_light_client(&path).unwrap().get_conflict().is_some(), "{failure_cause:?}");
+}
+
+#[tokio::test]
+async fn rerun_of_an_abandoned_order_with_another_deadline_is_parked() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("partner.db");
+    recover_from_fork::<Bridge>(&path, &chain, |amount| build_payout(amount, b"A")).await;
+    chain.execute_transfers([build_payout(8, b"A")]);
+    let id = KeyedReceiptId::from_id(&chain.lock().receipts.last().unwrap().2.id);
+    let earlier_id = KeyedReceiptId { deadline_s: id.deadline_s ^ 1, ..id }.to_id();
+    Connection::open(&path).unwrap().execute("UPDATE abandoned_payments SET id = ?", [earlier_id.0]).unwrap();
+    run_consumer::<Bridge>(&path, &chain).await;
+    assert_eq!(list_outcomes(&read_payment_records::<Bridge>(&path, 5, 1).unwrap()), [(5, "possibly_processed")]);
+}
+
+#[tokio::test]
+async fn bridge_that_has_seen_only_the_abandoned_fork_freezes_at_its_restart() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
+    fork.execute_transfers([build_payout(1, b"A")]);
+    run_consumer::<Bridge>(&path, &fork).await;
+    chain.execute_transfers([build_payout(2, b"A")]);
+    chain.append_blocks(8);
+    let gateway = MockGateway::start(&chain, Fault::None);
+    process_until_audit(&mut open_consumer(&path, &chain, create_pool([&gateway]), Bridge)).await.unwrap_err();
+    assert!(tilbury_consumer::read_light_client(&path).unwrap().get_conflict().is_some());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: payment 2 is skipped")]
+async fn known_issue_pruned_first_payment_of_a_fork_hides_a_later_one() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("partner.db");
+    follow_abandoned_fork::<Bridge>(&path, &chain, |amount| build_payout(amount, b"A")).await;
+    let read_payment = || read_payment_records::<Bridge>(&path, 2, 1).unwrap().remove(0).payment;
+    tilbury_consumer::prune_payment_records::<Bridge>(&path, read_payment().timestamp_ms.unwrap() + 1).unwrap();
+    run_consumer::<Bridge>(&path, &chain).await;
+    assert_eq!(read_payment().sequence, 2, "known issue: payment 2 is skipped");
 }

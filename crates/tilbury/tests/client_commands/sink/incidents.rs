@@ -155,3 +155,29 @@ fn postgres_bridge_replaces_its_operator_key_for_good() {
     let light_client = tilbury_consumer::read_light_client(&sender.workspace.get_path("bridge.state")).unwrap();
     assert_eq!(light_client.get_settings().operator_key.unwrap().to_string(), sender.recipient);
 }
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_sink_and_a_bridge_on_another_machine_do_not_share_an_unused_lane() {
+    let (server, [first, second]) = (PostgresServer::start(), [(); 2].map(|()| Sender::create()));
+    let format_bridge = |sender: &Sender| sender.format_consumer("bridge --state partner.db --until-current");
+    run_bridge(&first, &server, "").unwrap();
+    second.workspace.run_command(&format_bridge(&second));
+    for sender in [&first, &second] {
+        std::fs::remove_dir_all(sender.workspace.get_path("state")).unwrap();
+    }
+    assert_refused(Err(first.workspace.run_failing_command(&format_bridge(&first))), "another consumer");
+    assert_refused(run_bridge(&second, &server, ""), "another consumer");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_takeover_can_be_repeated_after_a_refused_creation_of_the_tables() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    sender.workspace.run_command(&sender.format_consumer("bridge --state partner.db --until-current"));
+    server.run_query("DROP SCHEMA public").unwrap();
+    assert_refused(run_bridge(&sender, &server, "--first-sequence 1"), "no schema");
+    server.run_query("CREATE SCHEMA public").unwrap();
+    let _bridge = start_bridge(&sender, &server, &server.format_url());
+    wait_for_payouts(&server, 0);
+}
