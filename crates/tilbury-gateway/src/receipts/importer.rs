@@ -72,7 +72,6 @@ impl ReceiptImporter {
             // If the archive does not answer, the other gateways are the only source.
             let _ = archive.wait_for_catalog(&[]).await;
         }
-        let mut has_failed = false;
         loop {
             let height = stored_height.borrow_and_update().0;
             self.fork_check.compare_headers(&self.history)?;
@@ -81,11 +80,12 @@ impl ReceiptImporter {
             let required_count: u64 = ranges.iter().map(|range| range.last_height.0 - range.first_height.0 + 1).sum();
             metrics::gauge!("tilbury_gateway_missing_receipt_blocks").set(required_count as f64);
             let Some(sources) = sources.filter(|_| !ranges.is_empty()) else {
-                has_failed = false;
                 self.local.last_unavailable_height.fetch_max(height, Ordering::Relaxed);
                 let _ = stored_height.changed().await;
                 continue;
             };
+            let last_unrequired_height = ranges[ranges.len() - 1].first_height.0 - 1;
+            self.local.last_unavailable_height.fetch_max(last_unrequired_height, Ordering::Relaxed);
             let mut due_ranges = Vec::new();
             for range in &ranges {
                 due_ranges.extend(self.is_import_due(range, &previous_ranges)?.then_some(*range));
@@ -95,17 +95,19 @@ impl ReceiptImporter {
                 due_ranges.reverse();
             }
             if self.import_next_range(&sources.select_sources().await, &due_ranges, &mut turns).await? {
-                has_failed = false;
-                self.local.last_unavailable_height.store(0, Ordering::Relaxed);
+                self.local.last_unavailable_height.store(last_unrequired_height, Ordering::Relaxed);
             } else {
-                // The first round after a start can precede the connections to the peers.
-                if std::mem::replace(&mut has_failed, true)
-                    && (due_ranges.len() == ranges.len() || ranges == previous_ranges)
-                {
+                if due_ranges.len() == ranges.len() || ranges == previous_ranges {
                     self.local.last_unavailable_height.fetch_max(height, Ordering::Relaxed);
                 }
                 previous_ranges = ranges;
-                tokio::time::sleep(RETRY_INTERVAL).await;
+                let has_new_gap = |stored: &Height| {
+                    self.local
+                        .list_missing_ranges(*stored)
+                        .iter()
+                        .any(|it| (height + 1..=stored.0).contains(&it.last_height.0))
+                };
+                let _ = tokio::time::timeout(RETRY_INTERVAL, stored_height.wait_for(has_new_gap)).await;
             }
         }
     }
