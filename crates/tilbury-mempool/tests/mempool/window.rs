@@ -125,3 +125,25 @@ fn gateway_holds_a_transaction_from_its_acceptance_until_it_is_settled() {
     node.import_block(&[to_batch(&entries[..1])]);
     assert_eq!(ids.map(|id| node.mempool.holds_transaction(&id)), [false, true, false]);
 }
+
+/// Every echo returns after 500 ms, whatever the load of 1,600 transfers per second, and no ping has shown that yet.
+#[test]
+#[should_panic(expected = "known issue: transfers are refused")]
+fn known_issue_longer_round_trip_counts_as_a_full_link() {
+    let mut node = Node::start_gateway();
+    node.has_timely_relays = false;
+    let build_peer = |index| PeerInfo { key: get_peer(index), stake: Stake(1), round_trip_us: Some(0) };
+    node.submit_input(MempoolInput::Peers((0..4).map(build_peer).collect()));
+    node.advance_time(2 * SLOT_MS);
+    let mut in_flight_messages = vec![Vec::new(); 4];
+    for _ in 0..20 {
+        assert_eq!(submit_from_all(&mut node, 20), 160, "known issue: transfers are refused");
+        node.advance_time(97);
+        in_flight_messages.push(std::mem::take(&mut node.sent));
+        for (_, message) in in_flight_messages.remove(0) {
+            if let Gossip::RelayRequest(batch) = message {
+                (0..4).for_each(|peer_index| node.receive_batch(peer_index, &batch));
+            }
+        }
+    }
+}

@@ -103,3 +103,36 @@ fn overloaded_links_do_not_delay_the_first_final_block() {
     assert_eq!(run_seeds(15..300, 0, build_scenario, |_| {}).unwrap().1, []);
     overload_narrow_links(15);
 }
+
+/// Returns 7 seats whose links of 10 Mbit/s are used to 22%, and gateways with ten times that.
+fn build_slow_links(seed: u64) -> Scenario {
+    let named = build_small_scenario("narrow-links");
+    let mut scenario = Scenario { timing: named.timing, clients: named.clients, ..Scenario::new(seed, 7) };
+    (scenario.gateway_count, scenario.certificate_sample_interval, scenario.handoff_count) = (2, 16, 5);
+    (scenario.timing.link_mbit_per_second, scenario.clients.empty_region_count) = (100, 0);
+    let (trigger, nodes) = (build_height_trigger(1), Vec::from_iter(0..scenario.list_nodes().len() - 2));
+    let build_limit = |kind| Fault { trigger, delay_ms: 0, duration_ms: Some(75_000), nodes: nodes.clone(), kind };
+    scenario.faults = [FaultKind::LimitUpload(10), FaultKind::LimitDownload(10)].map(build_limit).into();
+    scenario.set_rate(1700);
+    Scenario { checks_liveness_bounds: false, ..scenario }
+}
+
+#[test]
+fn surge_on_slow_links_does_not_collapse_finality() {
+    for seed in 0..2 {
+        let mut scenario = build_slow_links(seed);
+        scenario.clients.burst = Some(Burst { start_ms: 8000, ramp_ms: 0, duration_ms: OVERLOAD_MS, factor: 12.0 });
+        let report = run_passing_scenario(&scenario);
+        assert!(report.refused_count > 0 && report.max_stall_ms <= 5000, "{report}");
+    }
+}
+
+#[test]
+fn backlog_of_a_stall_on_slow_links_does_not_collapse_finality() {
+    for seed in 0..2 {
+        let (mut scenario, trigger, nodes) = (build_slow_links(seed), build_height_trigger(8), vec![0, 1, 2]);
+        scenario.faults.push(Fault { trigger, delay_ms: 0, duration_ms: Some(30_000), nodes, kind: FaultKind::Pause });
+        let report = run_passing_scenario(&scenario);
+        assert!(report.max_stall_ms <= 5000, "{report}");
+    }
+}
