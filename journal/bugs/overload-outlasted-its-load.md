@@ -14,3 +14,7 @@ blocks count during a recovery too, and a congestion lasts until the queue is em
 **Cost.** On full links, a silent peer delays a batch by 1.5 s. Two late blocks after an outage lower the limit until it has grown back.
 
 **Test.** `proposals_that_do_not_end_a_stall_are_halved_until_a_finalization`, `congested_fetches_ask_one_peer_at_a_time_for_each_batch`.
+
+**Remainder.** stall_backlog_collapses_finality now drains its backlog, but its longest gap was 3.2 s and 6.1 s in two runs on a
+busy machine, against a limit of 5 s. The probable cause, which no trace has confirmed, is the floor of 4,096 for the first proposals:
+`known_issue_first_proposals_after_an_outage_ignore_slow_links`. The two simulator tests of slow links were not run without the fix.
