@@ -181,7 +181,7 @@ async fn silent_archive_delays_no_payment_and_loses_no_receipt() {
     let (listener, credentials) =
         (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::NamedTempFile::new().unwrap());
     std::fs::write(&credentials, "id:secret").unwrap();
-    let mut chain = ScriptedChain::start_with(configure_archive(ArchiveStoreConfig {
+    let mut chain = ScriptedChain::start_in_memory(configure_archive(ArchiveStoreConfig {
         url: "s3://records".into(),
         endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
         credentials_file: Some(credentials.path().into()),
@@ -192,24 +192,15 @@ async fn silent_archive_delays_no_payment_and_loses_no_receipt() {
     assert_eq!(fetch_first_stored_height(&chain).await, 3);
     assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Overloaded; 4]);
 
-    // A poll ends after 3 s, so it is repeated with a new payment if the block's fsyncs took longer.
-    let (mut subscriber, mut last_sequence) = (Subscriber::connect(&chain, get_lane_stream(1), 3).await, 72);
-    let deadline = Instant::now() + TIMEOUT;
-    let (path, poll) = loop {
-        assert!(Instant::now() < deadline, "no block became final during its poll");
-        let transactions = chain.sign_payments(1);
-        let path = paths::fill_path(paths::PAYMENT_PROOF, chain.get_id(&transactions[0]));
-        let (poll_start, mut poll) = (Instant::now(), tokio::spawn(send_request(chain.build_get(&path))));
-        assert!(tokio::time::timeout(Duration::from_millis(100), &mut poll).await.is_err());
-        chain.execute_block(&transactions).await;
-        chain.finalize_blocks(1).await;
-        last_sequence += 1;
-        if poll_start.elapsed() < Duration::from_secs(3) {
-            break (path, poll);
-        }
-    };
+    let (transactions, mut subscriber) =
+        (chain.sign_payments(1), Subscriber::connect(&chain, get_lane_stream(1), 3).await);
+    let path = paths::fill_path(paths::PAYMENT_PROOF, chain.get_id(&transactions[0]));
+    let mut poll = tokio::spawn(send_request(chain.build_get(&path)));
+    assert!(tokio::time::timeout(Duration::from_millis(100), &mut poll).await.is_err());
+    chain.execute_block(&transactions).await;
+    chain.finalize_blocks(1).await;
     assert_eq!(poll.await.unwrap().unwrap(), send_request(chain.build_get(&path)).await.unwrap());
-    subscriber.verify_through(last_sequence).await;
+    subscriber.verify_through(73).await;
 }
 
 #[tokio::test]

@@ -164,13 +164,25 @@ impl ScriptedChain {
     }
 
     pub(crate) fn start_with_genesis(config: GatewayConfig, change_genesis: impl FnOnce(&mut Genesis)) -> Self {
+        Self::start_in_directory(TempDir::new().unwrap(), config, change_genesis)
+    }
+
+    /// As [`Self::start_with`], on tmpfs if there is one, so that no fsync takes a part of a timeout.
+    pub(crate) fn start_in_memory(config: GatewayConfig) -> Self {
+        Self::start_in_directory(TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap(), config, |_| {})
+    }
+
+    fn start_in_directory(
+        directory: TempDir,
+        config: GatewayConfig,
+        change_genesis: impl FnOnce(&mut Genesis),
+    ) -> Self {
         let mut builder = GenesisBuilder::new(SEAT_COUNT, CANDIDATE_COUNT - usize::from(SEAT_COUNT), 4);
         (builder.parameters.epoch_length, builder.parameters.switch_delay) = (EPOCH_LENGTH, 2);
         builder.stakes[SEAT_COUNT.into()..].fill(Stake(1_000_001));
         let (mut genesis, allocations) = builder.build();
         change_genesis(&mut genesis);
         let ledger = Ledger::from_genesis(&genesis, &allocations).unwrap();
-        let directory = TempDir::new().unwrap();
         let (writer, _) = ChainWriter::open(directory.path(), &genesis, 1 << 30).unwrap();
         let node = Arc::new(ScriptedNode {
             chain_id: genesis.compute_chain_id(),

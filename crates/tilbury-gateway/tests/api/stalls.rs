@@ -1,10 +1,17 @@
 //! A gateway whose disk, node or chain is behind its clients.
 
-use tilbury_api::{FinalityMode, IDLE_HEARTBEAT_MS, SubscriptionQuery};
+use std::cell::Cell;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tilbury_api::{ErrorCode, FinalityMode, IDLE_HEARTBEAT_MS, SubscriptionQuery};
 use tilbury_types::{Height, Lane, Term};
 
-use crate::scripted_chain::{EPOCH_LENGTH, NOW_MS, ScriptedChain, get_address, get_lane_stream};
+use crate::scripted_chain::{EPOCH_LENGTH, NOW_MS, ScriptedChain, TIMEOUT, get_address, get_lane_stream};
 use crate::subscriber::{Subscriber, open_socket};
+
+const TERMINAL_COUNT: usize = 400;
 
 fn build_query(heartbeat_ms: u64) -> SubscriptionQuery {
     let (address, lane, finality, heartbeat_ms) =
@@ -66,4 +73,41 @@ async fn threads_that_the_node_waits_for_have_the_priority_of_those_that_serve_c
     let find_nice_value =
         |name| lines.iter().find_map(|line| line.split_once(name)?.1.split_whitespace().nth(16)).unwrap();
     assert_eq!(["(gateway-push)", "(receipt-writer)"].map(find_nice_value), [find_nice_value("(gateway-http)"); 2]);
+}
+
+/// Terminals of 0.1.0 reconnect after each stale audit, and the scripted blocks are decades old.
+#[tokio::test]
+async fn payment_reaches_every_terminal_while_all_reconnect_after_each_audit() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(2, 0).await;
+    let mut steady_subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
+    for sequence in 1..=3 {
+        let connections = (0..TERMINAL_COUNT).map(|_| Subscriber::connect(&chain, get_lane_stream(1), sequence));
+        let mut subscribers = join_all(connections).await;
+        join_all(subscribers.iter_mut().map(Subscriber::request_audit)).await;
+        chain.produce_blocks(1, 1).await;
+        steady_subscriber.verify_through(sequence).await;
+        join_all(subscribers.iter_mut().map(|subscriber| subscriber.verify_through(sequence))).await;
+    }
+}
+
+#[tokio::test]
+async fn terminals_that_retry_at_once_all_connect_after_a_sync() {
+    let chain = ScriptedChain::start();
+    chain.node.is_caught_up.store(false, Ordering::Relaxed);
+    let (path, refusal_count) = (build_query(1000).to_path_and_query(), Cell::new(0));
+    let connect_terminal = async |_| {
+        while let Err(error) = open_socket(&chain, &path).await {
+            assert_eq!(error.code, ErrorCode::NotCaughtUp);
+            refusal_count.set(refusal_count.get() + 1);
+        }
+    };
+    let end_sync = async {
+        while refusal_count.get() < 2 * TERMINAL_COUNT {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        chain.node.is_caught_up.store(true, Ordering::Relaxed);
+    };
+    let tasks = futures_util::future::join(join_all((0..50).map(connect_terminal)), end_sync);
+    tokio::time::timeout(TIMEOUT, tasks).await.unwrap();
 }

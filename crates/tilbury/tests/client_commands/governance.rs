@@ -12,7 +12,6 @@ fn add_euro(cluster: &Cluster) -> String {
     let issuer = cluster.generate_key("issuer.key");
     let asset = format!("--code EUR --decimals 2 --fee 0.01 --account-price 0 --issuer {issuer}");
     workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
-    cluster.wait_for_gateways();
     workspace.run_command(&format!("issuer mint {chain} --key issuer.key --asset EUR --amount 1"));
     issuer
 }

@@ -12,10 +12,8 @@ fn npm_package_pays_and_proves_the_result() {
     for (code, fee) in [("FEE", "50"), ("EUR", "0.01")] {
         let asset = format!("--code {code} --decimals 2 --fee {fee} --account-price 0 --issuer {issuer}");
         workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
-        cluster.wait_for_gateways();
     }
     workspace.run_command(&format!("issuer mint {chain} --key issuer.key --asset EUR --amount 5"));
-    cluster.wait_for_gateways();
 
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packages/verifier/test/pay-on-cluster.js");
     let gateway_url = chain.rsplit(',').next().unwrap();

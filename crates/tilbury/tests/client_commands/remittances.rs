@@ -36,11 +36,9 @@ impl Corridor {
         format!("{arguments} {}", self.cluster.format_chain_arguments())
     }
 
-    /// Returns the last line that a successful command prints, once every gateway has its effect.
+    /// Returns the last line that a successful command prints.
     fn run_command(&self, arguments: &str) -> Value {
-        let line = self.cluster.workspace.run_command(&self.add_chain(arguments)).pop().unwrap();
-        self.cluster.wait_for_gateways();
-        line
+        self.cluster.workspace.run_command(&self.add_chain(arguments)).pop().unwrap()
     }
 
     #[track_caller]

@@ -1,5 +1,6 @@
 //! A funded account of its own for each test, on a cluster that concurrent tests share.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use serde_json::Value;
@@ -10,8 +11,9 @@ use crate::workspace::{Process, Workspace, wait_until};
 
 const EPOCH_LENGTH: u64 = 200;
 static SHARED_CLUSTER: Mutex<Weak<Cluster>> = Mutex::new(Weak::new());
-/// Serializes the funding transfers. They share a journal, whose lock has no queue and a timeout of 60 s.
-static FUNDING_LOCK: Mutex<()> = Mutex::new(());
+static SENDER_COUNT: AtomicUsize = AtomicUsize::new(0);
+/// Number of senders that one account of the cluster funds, from its 1,000,000.00 USD.
+const SENDERS_PER_ACCOUNT: usize = 90;
 
 /// A directory with `genesis.json`, the funded `payer.key`, and `recipient.key`.
 pub(crate) struct Sender {
@@ -35,13 +37,11 @@ impl Sender {
             key.write_file(&workspace.get_path(name)).unwrap();
             tilbury_keys::read_account_key(&workspace.get_path(name)).unwrap().get_address().to_string()
         });
-        let chain = cluster.format_chain_arguments();
-        let funding_guard = FUNDING_LOCK.lock().unwrap_or_else(|error| error.into_inner());
+        let account_index = 1 + SENDER_COUNT.fetch_add(1, Ordering::Relaxed) / SENDERS_PER_ACCOUNT;
+        let (chain, key) = (cluster.format_chain_arguments(), format!("devnet/keys/account-{account_index}.key"));
         cluster
             .workspace
-            .run_command(&format!("transfer {chain} --key payer.key --asset USD --to {address} --amount 10000"));
-        drop(funding_guard);
-        cluster.wait_for_gateways();
+            .run_command(&format!("transfer {chain} --key {key} --asset USD --to {address} --amount 10000"));
         Self { cluster, workspace, address, recipient }
     }
 

@@ -106,7 +106,6 @@ fn token_key_signs_online_and_offline_and_helps_to_replace_a_lost_signer() {
     workspace.run_command(&format!("account set-signers {account} {signers} --unsigned signers.json"));
     sign_file(&cluster, "signers.json", &["alice.key", TOKEN_KEY]);
     workspace.run_command(&format!("transaction submit signers.json {chain}"));
-    cluster.wait_for_gateways();
 
     let payment =
         format!("transfer {account} --asset USD --to {} --amount 7 --key {TOKEN_KEY}", cluster.get_address(2));

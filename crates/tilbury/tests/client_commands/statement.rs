@@ -32,7 +32,6 @@ fn statements_reconcile_with_proven_balances_and_supply() {
 
     let asset = format!("--code EUR --decimals 2 --fee 0.01 --account-price 0.10 --issuer {issuer}");
     workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
-    cluster.wait_for_gateways();
     let sender = format!("{chain} --key issuer.key --asset EUR");
     workspace.run_command(&format!("issuer mint {sender} --amount 100"));
     workspace.run_command(&format!("transfer {sender} --to {holder} --amount 30 --lane 7 --reference =1+1"));
@@ -145,7 +144,6 @@ fn fetch_owner_statements() -> [Value; 3] {
     };
     let asset = format!("--code EUR --decimals 2 --fee 5 --account-price 0 --issuer {}", cluster.get_address(1));
     workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
-    cluster.wait_for_gateways();
     workspace.run_command(&format!("issuer mint {chain} --key payer.key --asset EUR --amount 100000"));
     let pay_owner =
         || workspace.run_command(&format!("transfer {chain} --key payer.key --asset EUR --to {owner} --amount 1"));

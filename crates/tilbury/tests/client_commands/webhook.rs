@@ -61,7 +61,6 @@ fn webhook_sends_a_new_asset_in_its_own_unit_despite_a_hangup_and_a_closed_stand
     let asset =
         format!("--code EUR --decimals 2 --fee 0.01 --account-price 0 --issuer {}", cluster.generate_key("issuer.key"));
     workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
-    cluster.wait_for_gateways();
     workspace.run_command(&format!("issuer mint {chain} --key issuer.key --asset EUR --amount 20"));
     workspace.run_command(&format!("transfer {chain} --key issuer.key --asset EUR --to {address} --amount 12.50"));
     wait_until("the payment is parked", || workspace.read_output("till.out").iter().any(|it| it["event"] == "parked"));

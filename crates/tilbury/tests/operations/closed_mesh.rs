@@ -118,8 +118,6 @@ fn recovery_continues_above_the_blocks_of_a_gateway_whose_listing_is_lost() {
     let mut network = start_closed_network(&workspace, 1);
     let (survivor, key) = network.start_unlisted_gateway(&[]);
     network.run_authority_command(&format!("list-gateway --network-key {key}"));
-    // A sync alone can reach the first height. The recovery needs a certificate, which only a live block brings.
-    survivor.wait_for_blocks(2);
     let finalized = survivor.wait_for_blocks(2).finalized;
     network.validators[0].wipe_disk();
     network.gateway.wipe_disk();

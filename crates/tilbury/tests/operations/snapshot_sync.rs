@@ -55,7 +55,10 @@ fn assert_serves_all_handoffs(network: &Network) {
     for term in 1..=network.gateway.fetch_status().term.0 {
         let url = format!("{}/v1/proofs/handoff/{term}", network.gateway.get_gateway_url());
         // The terms between its own blocks and the snapshot arrive in the background.
-        wait_until(&format!("the gateway has downloaded term {term}"), || send_request(&url, None).unwrap().0 == 200);
+        wait_until(&format!("the gateway has downloaded term {term}"), || {
+            let error = serde_json::from_slice::<tilbury_api::ApiError>(&send_request(&url, None).unwrap().1);
+            !error.is_ok_and(|error| error.code.is_retryable())
+        });
         let (status_code, body) = send_request(&url, None).unwrap();
         assert_eq!(status_code, 200, "handoff {term}: {}", String::from_utf8_lossy(&body));
         let tilbury_types::Proof::Handoff(handoff) = decode(&body).unwrap() else { panic!("another kind of proof") };

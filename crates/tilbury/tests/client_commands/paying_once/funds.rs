@@ -25,7 +25,6 @@ fn balance_check_counts_account_prices_and_the_latest_block_also_in_a_dry_run() 
         assert!(error.ends_with("exceed the balance of 1000000.00 USD by 0.01"), "{error}");
     }
     workspace.run_command(&format_transfer("first.csv", &recipient, &["600000.00"]));
-    cluster.wait_for_gateways();
     let payment =
         format!("transfer {chain} --key payer.key --asset USD --to {recipient} --amount 500000 --batch second");
     let error = workspace.run_failing_command(&payment);
@@ -40,7 +39,6 @@ fn machine_without_an_asset_list_uses_the_current_assets_and_fees() {
     let forget_assets = || std::fs::remove_dir_all(workspace.get_path("state")).unwrap();
     let asset = format!("--code GOLD --decimals 2 --fee 0 --account-price 0 --issuer {issuer}");
     workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
-    cluster.wait_for_gateways();
     forget_assets();
     workspace.write_file("payroll.csv", format!("January (GOLD)\nrecipient,amount\n{issuer},5\n"));
     let error = workspace.run_failing_command(&format!(
