@@ -1,6 +1,6 @@
 //! The switch to the latest protocol version while elections seat standbys that still run the released binary.
 
-use tilbury_types::LATEST_PROTOCOL_VERSION;
+use tilbury_types::{LATEST_PROTOCOL_VERSION, PROTOCOL_VERSION_4};
 
 use crate::clients::run_under_load;
 use crate::cluster::Version::{Current, Released};
@@ -36,11 +36,17 @@ fn switch_waits_until_outdated_standbys_can_take_less_than_a_third_of_the_seats(
         nodes[..SEAT_COUNT].iter_mut().for_each(upgrade_until_ready);
         let term = authority.schedule_version(&nodes[GATEWAY_INDEX], LATEST_PROTOCOL_VERSION);
         wait_for_height(&mut nodes, [GATEWAY_INDEX], (term + 2) * EPOCH_LENGTH);
-        assert_eq!(authority.read_version(), released_version);
-        assert!(has_logged(&nodes[0], "trace-Current.err", "the scheduled protocol version waits"));
-
-        upgrade_until_ready(&mut nodes[OUTDATED_INDEX + 1]);
-        wait_until("the outdated standby has stopped", || !nodes[OUTDATED_INDEX].is_running());
+        let mut outdated_indices = OUTDATED_INDEX..GATEWAY_INDEX;
+        // From version 4, the ledger counts the signals of the next set, so outdated standbys without a seat delay no switch.
+        if released_version < PROTOCOL_VERSION_4 {
+            assert_eq!(authority.read_version(), released_version);
+            assert!(has_logged(&nodes[0], "trace-Current.err", "the scheduled protocol version waits"));
+            outdated_indices.end -= 1;
+            upgrade_until_ready(&mut nodes[outdated_indices.end]);
+        }
+        wait_until("each outdated standby has stopped", || {
+            !nodes[outdated_indices.clone()].iter_mut().any(Node::is_running)
+        });
         assert!(has_logged(
             &nodes[OUTDATED_INDEX],
             "trace-Released.err",
@@ -50,7 +56,7 @@ fn switch_waits_until_outdated_standbys_can_take_less_than_a_third_of_the_seats(
         wait_for_height(&mut nodes, [GATEWAY_INDEX], height);
         assert_eq!(authority.read_version(), LATEST_PROTOCOL_VERSION);
 
-        nodes[OUTDATED_INDEX].start_process(Current);
+        nodes[outdated_indices].iter_mut().for_each(|node| node.start_process(Current));
         wait_for_height(&mut nodes, 0..GATEWAY_INDEX + 2, height + EPOCH_LENGTH);
         upgrade_height
     });
