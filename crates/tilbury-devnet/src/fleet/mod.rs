@@ -2,6 +2,7 @@
 //! verifier, audits and failover, and without a database. It has an open invoice for each of its planned payments.
 
 mod acquirer;
+mod connections;
 mod payments;
 mod sales;
 mod terminal;
@@ -153,7 +154,7 @@ fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> R
             index,
             counter: PaymentCounter::new(index, address),
             is_failing_over: false,
-            connected_gateways: Vec::new(),
+            connections: Default::default(),
             gateway_indices,
             subscription,
             sales,

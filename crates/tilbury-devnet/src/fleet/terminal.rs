@@ -11,6 +11,7 @@ use tilbury_types::{Height, Term, decode};
 use tokio::sync::Semaphore;
 
 use super::Recorder;
+use super::connections::Connections;
 use super::payments::PaymentCounter;
 use super::sales::Sales;
 use crate::clock::{get_time_us, sleep_until, to_unix_time_us};
@@ -31,8 +32,7 @@ pub(super) struct FleetTerminal {
     pub(super) counter: PaymentCounter,
     /// Whether it has verified no audit or payment since it lost a connection.
     pub(super) is_failing_over: bool,
-    /// The pool index of the gateway of each subscribed connection, oldest first.
-    pub(super) connected_gateways: Vec<usize>,
+    pub(super) connections: Connections,
     /// The cluster's index of each gateway in the subscription's pool.
     pub(super) gateway_indices: Vec<usize>,
     pub(super) subscription: Subscription,
@@ -56,8 +56,8 @@ impl FleetTerminal {
                 Ok(event) => event,
                 Err(error) => return self.add_violation(Promise::UnexpectedExit, format!("stopped: {error}")),
             };
-            if event.kind == EventKind::Subscribed {
-                self.connected_gateways.push(event.gateway_index);
+            if self.connections.record_event(&event) {
+                self.set_failing_over(true);
             }
             match &event.kind {
                 EventKind::Subscribed if !has_subscribed => {
@@ -69,10 +69,6 @@ impl FleetTerminal {
                 EventKind::Disconnected(error) if has_subscribed => {
                     let name = ProcessName::Terminal(self.index);
                     self.recorder.record_disconnection(name, self.gateway_indices[event.gateway_index], error);
-                    // The second connection of each new invoice can try a gateway that died long ago. That is no failover.
-                    if self.connected_gateways.extract_if(.., |index| *index == event.gateway_index).count() > 0 {
-                        self.set_failing_over(true);
-                    }
                 }
                 EventKind::Disconnected(_) => {}
                 EventKind::Audited(_) => {
@@ -103,7 +99,7 @@ impl FleetTerminal {
             };
             self.subscription.set_expecting(is_open);
             if !is_open {
-                self.connected_gateways.truncate(1);
+                self.connections.close_second_connection();
             }
             tokio::select! {
                 biased;
