@@ -64,6 +64,8 @@ pub enum Fault {
     RepeatedReceipt,
     /// Sends no receipts, denies each one, and answers audits.
     WithheldReceipts,
+    /// Denies each receipt, and refuses each proof of a hold as a restricted gateway refuses a proof of absence.
+    WithheldHolds,
     /// Refuses pages that start below this sequence number, as pruned.
     PrunedBelow(u64),
     /// As [`Self::PrunedBelow`], and refuses such subscriptions too.
@@ -259,7 +261,7 @@ async fn serve_payment(State(server): SharedServer, Path(id): Path<TransactionId
     for (height, index, receipt) in state.receipts.iter().filter(|entry| entry.0 <= state.get_finalized_height()) {
         if receipt.outgoing_sequence < fault.get_first_retained_sequence() {
             heights.first_height = height.next();
-        } else if receipt.id == id && fault != Fault::WithheldReceipts {
+        } else if receipt.id == id && !matches!(fault, Fault::WithheldReceipts | Fault::WithheldHolds) {
             let proof = state.blocks.prove_payment(HeaderProof::Finality(state.prove_block(*height)), &[*index]);
             return encode(&Proof::Payment(proof)).into_response();
         }
@@ -270,7 +272,10 @@ async fn serve_payment(State(server): SharedServer, Path(id): Path<TransactionId
     })
 }
 
-async fn serve_holding(State(server): SharedServer) -> Result<Vec<u8>, axum::http::StatusCode> {
+async fn serve_holding(State(server): SharedServer) -> axum::response::Result<Vec<u8>> {
+    if server.get_fault() == Fault::WithheldHolds {
+        return Err((axum::http::StatusCode::FORBIDDEN, Json(ApiError::new(ErrorCode::Forbidden, ""))).into());
+    }
     Ok(encode(&server.lock_chain().prove_holding().ok_or(axum::http::StatusCode::NOT_FOUND)?))
 }
 

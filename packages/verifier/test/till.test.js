@@ -7,6 +7,11 @@ import { createLane } from "./scripted-lane.js";
 
 const HOUR_MS = 3_600_000;
 
+/** Registers an expected failure: `checkOutcome` returns whether the outcome is right. */
+function testKnownIssue(name, checkOutcome) {
+  test(name, async (context) => assert.equal(await checkOutcome(context), false, `${name} no longer fails`));
+}
+
 /** Returns the time for which a new invoice with `expiresInS` 60 can be paid, in seconds. */
 async function measureLifetime(till, lane) {
   return Math.floor(((await till.openInvoice({ asset: "USD", amount: "5", expiresInS: 60 })).expiresMs - lane.timeMs + 10) / 1000);
@@ -386,9 +391,9 @@ for (const [name, options] of [
 }
 
 // Its inputs are those of a correct position and a correct clock, behind gateways that lag by an hour.
-test("limit: a clock that is ahead hides a position that is too high", async (context) => {
+testKnownIssue("known_issue_fast_clock_hides_a_position_that_is_too_high", async (context) => {
   const errors = await payBelowPosition(context, 9_500, { clockErrorMs: HOUR_MS });
-  assert.doesNotMatch(errors, /fromSequence 2 is too high/);
+  return /fromSequence 2 is too high/.test(errors);
 });
 
 for (const [name, gateways, clockErrorMs, isHalted] of [
@@ -447,21 +452,20 @@ test("a small step of the clock extends no invoice, and a short suspension short
   }
 });
 
-test("limit: a till whose clock and gateways all lag accepts a payment that was just refunded", async (context) => {
+testKnownIssue("known_issue_clock_and_gateways_that_all_lag_hide_a_refund_from_an_acceptance", async (context) => {
   const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs: 25_000 }], -25_000);
   refundPayment(2, "100.00");
-  assert.equal((await acceptPayment(2)).status, "paid");
+  return (await acceptPayment(2)).status !== "paid";
 });
 
-test("limit: gateways that all lag from the start shorten invoices", async (context) => {
+testKnownIssue("known_issue_gateways_that_all_lag_from_the_start_shorten_npm_invoices", async (context) => {
   const { lane, startTill, advanceTime } = createLane(context);
   const till = startTill([{ lagMs: 30_000 }]);
   await advanceTime(10_000);
-  const lifetimeS = await measureLifetime(till, lane);
-  assert.ok(lifetimeS < 60, `lifetimeS is ${lifetimeS}`);
+  return (await measureLifetime(till, lane)) >= 60;
 });
 
-test("limit: gateways that all lag stop a new client whose clock is behind", async (context) => {
+testKnownIssue("known_issue_clock_and_gateways_that_all_lag_stop_a_new_npm_client", async (context) => {
   const [{ lane, startTill, payInvoice, advanceTime }, errors] = [createLane(context), []];
   payInvoice("A", "1.00");
   startTill([{}]);
@@ -469,7 +473,7 @@ test("limit: gateways that all lag stop a new client whose clock is behind", asy
   lane.clockErrorMs = -30_000;
   startTill([{ lagMs: 20_000, pageLength: 0 }, { lagMs: 20_000, pageLength: 0 }], lane.savedState, (error) => errors.push(error));
   await advanceTime(30_000);
-  assert.match(errors.join(), /fromSequence 2 is too high/);
+  return !/fromSequence 2 is too high/.test(errors.join());
 });
 
 test("an unresolved parked payment stays listed after later ones are pruned", async (context) => {

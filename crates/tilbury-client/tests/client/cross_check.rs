@@ -65,3 +65,28 @@ async fn default_comparison_waits_for_no_response_timeout() {
     limit_time(async { while !matches!(subscription.receive_event().await.unwrap().kind, EventKind::Receipts(_)) {} })
         .await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a fork's payment is yielded")]
+async fn known_issue_silent_gateway_hides_a_fork_from_a_terminal() {
+    let [chain, other_chain] = create_forks();
+    let gateways = [MockGateway::start(&chain, Fault::None), MockGateway::start(&other_chain, Fault::Unavailable)];
+    let config = SubscriptionConfig::for_consumer(Default::default());
+    let mut subscription = subscribe_lane(create_pool(&gateways), chain.create_client(), 1, config);
+    let wait_for_payment =
+        async { while !matches!(subscription.receive_event().await.unwrap().kind, EventKind::Receipts(_)) {} };
+    assert!(
+        tokio::time::timeout(TEST_TIMEOUT, wait_for_payment).await.is_err(),
+        "known issue: a fork's payment is yielded"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a fork's receipt is returned")]
+async fn known_issue_query_compares_no_gateways() {
+    let chains = create_forks();
+    let gateways = chains.each_ref().map(|chain| MockGateway::start(chain, Fault::None));
+    let id = chains[0].lock().receipts[0].2.id;
+    let result = limit_time(crate::denials::create_client(&chains[0], create_pool(&gateways)).fetch_receipt(&id)).await;
+    assert!(result.is_err(), "known issue: a fork's receipt is returned");
+}

@@ -148,3 +148,15 @@ async fn one_false_denial_does_not_hide_the_end_of_a_hold() {
     let state = limit_time(client.fetch_hold(request.compute_hold_id())).await.unwrap().into_result().unwrap();
     assert_eq!(state.map(|state| (state.status, state.placement.is_some())), Some((HoldStatus::Released, true)));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an open hold is absent")]
+async fn known_issue_restricted_gateway_can_deny_an_open_hold() {
+    let (chain, request) = (start_chain().await, build_request());
+    let gateway = MockGateway::start(&chain, Fault::WithheldHolds);
+    place_hold(&chain, &request);
+    let pool = tilbury_client::GatewayPool::new([gateway.get_url().replace("://", "://customer:token@")]).unwrap();
+    let mut client = create_client(&chain, pool).with_default_retries();
+    let search = limit_time(client.fetch_hold(request.compute_hold_id())).await.unwrap();
+    assert!(!matches!(search, tilbury_client::Search::Absent(_)), "known issue: an open hold is absent");
+}

@@ -192,3 +192,24 @@ async fn period_that_has_ended_needs_a_later_proof_and_a_future_one_ends_at_the_
     assert!(matches!(fetch_period(proof_time_ms + 1).await, Err(StatementError::UnfinishedPeriod { .. })));
     assert_eq!(fetch_period(2 * proof_time_ms).await.unwrap(), 0..proof_time_ms);
 }
+
+/// The command takes `is_validator_owner` from a gateway's unverified list.
+#[tokio::test]
+#[should_panic(expected = "known issue: the opening balance includes a later reward")]
+async fn known_issue_unlisted_validator_gets_a_wrong_opening_balance() {
+    let history = History::create();
+    // Before protocol version 4, a reward has no receipt.
+    let gateways = [MockGateway::start(&history.chain, Fault::None)];
+    let mut record = history.fetch_account(&gateways).await.1.get_record().unwrap().clone();
+    record.balances[0].1.0 += 7;
+    history.chain.lock().blocks.set_account(get_address(0), record);
+    history.chain.append_blocks(4);
+    let (statement, _) =
+        history.fetch_statement(&[Fault::None], history.get_second_block_period_ms(), None).await.unwrap();
+    let opening_balance = statement.assets[&AssetId(0)].opening_balance;
+    assert_ne!(
+        opening_balance,
+        Some(INITIAL_BALANCE.0 - BLOCK_COST + 7),
+        "known issue: the opening balance includes a later reward"
+    );
+}

@@ -201,14 +201,15 @@ fn restored_certificate_stays_stored_while_its_block_is_missing() {
 
 /// To the recovered node, a statement that no peer shows is the same as none, and without one it must sign.
 #[test]
-fn recovered_key_signs_although_no_peer_shows_its_conflicting_statement() {
+#[should_panic(expected = "known issue: the recovered key signs a conflict")]
+fn known_issue_recovered_key_conflicts_with_a_hidden_statement() {
     let (mut node, chain) = (start_recovery(false), build_chain(1));
     let hidden_statement = Statement::Commit(chain[1].build_rival().to_commit());
     node.wait_until(END_MS);
     node.decide_block(&chain[1]);
     let mut signatures = node.iterate_broadcasts().filter_map(|(_, message)| message.get_own_signature());
     let has_conflict = signatures.any(|signed| signed.statement.conflicts_in_version_2(&hidden_statement));
-    assert!(has_conflict);
+    assert!(!has_conflict, "known issue: the recovered key signs a conflict");
 }
 
 #[test]
@@ -230,7 +231,8 @@ fn seat_is_behind_its_watermark_until_it_has_the_certificate_of_that_round() {
 
 /// An export of format 2 has no state record. If every seat has moved with one, another node must hold the certificate.
 #[test]
-fn seat_signs_nothing_without_the_certificate_of_its_round_watermark() {
+#[should_panic(expected = "known issue: the seat never signs")]
+fn known_issue_watermark_of_a_format_2_export_lacks_its_certificate() {
     let mut node = TestNode::new(0);
     node.send_quorum(TestBlock::from_genesis().to_certificate(4));
     let disk = RestoredState { state: StateRecord::default(), ..node.disk.clone() };
@@ -239,5 +241,6 @@ fn seat_signs_nothing_without_the_certificate_of_its_round_watermark() {
         node.wait_until(20_000);
         node.iterate_broadcasts().any(|(_, message)| message.get_own_signature().is_some())
     });
-    assert_eq!((with_record, without_record), (true, false));
+    assert!(with_record);
+    assert!(without_record, "known issue: the seat never signs");
 }

@@ -42,10 +42,21 @@ pub(crate) fn open_consumer<H: PaymentHandler>(
     pool: GatewayPool,
     handler: H,
 ) -> Consumer<H> {
+    open_with_min_gateways(path, chain, pool, handler, None)
+}
+
+/// Without a `min_gateway_count`, a payment needs a majority, as that of a default bridge does.
+fn open_with_min_gateways<H: PaymentHandler>(
+    path: &Path,
+    chain: &MockChain,
+    pool: GatewayPool,
+    handler: H,
+    min_gateway_count: Option<usize>,
+) -> Consumer<H> {
     let database = ConsumerDatabase::open_or_create::<H>(path, &build_setup(chain)).unwrap();
     let config = SubscriptionConfig {
         is_cross_checked: true,
-        min_gateway_count: Some(1),
+        min_gateway_count,
         max_staleness: tilbury_test_support::TEST_TIMEOUT,
         ..Default::default()
     };

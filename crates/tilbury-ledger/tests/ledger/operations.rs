@@ -198,10 +198,13 @@ fn keys_that_never_had_a_seat_make_no_evidence_of_honest_signatures() {
 
 /// An honest signer of an abandoned fork and a forger sign the same bytes.
 #[test]
-fn block_can_slash_a_signer_of_the_checkpoint_of_an_abandoned_fork() {
+#[should_panic(expected = "known issue: an honest signer is slashed")]
+fn known_issue_block_can_slash_a_signer_of_the_checkpoint_of_an_abandoned_fork() {
     let (mut chain, checkpoint) = create_forked_chain();
     chain.add_block(&[], &[chain.sign_false_checkpoint(&[0], checkpoint)]);
-    assert_eq!(get_jailed_owners(&chain), [0]);
+    let jailed_owners = get_jailed_owners(&chain);
+    assert!(jailed_owners.iter().all(|owner| *owner == 0), "{jailed_owners:?}");
+    assert!(jailed_owners.is_empty(), "known issue: an honest signer is slashed");
 }
 
 #[test]

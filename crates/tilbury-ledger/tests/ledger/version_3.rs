@@ -147,3 +147,11 @@ fn salt_of_a_plain_account_does_not_outlast_an_offline_transaction() {
     let code = repeat_ordinary_transfer(&mut TestChain::with_version_3_genesis());
     assert_eq!(code, SUCCESS);
 }
+
+/// The stored blocks of version 2 must replay, so its charges cannot change.
+#[test]
+#[should_panic(expected = "known issue: a transfer pays a fee that was raised after its signature")]
+fn known_issue_issuer_charges_any_fee_in_version_2() {
+    let fees = change_fees(&mut TestChain::with_version_2_genesis(), 0);
+    assert_eq!(fees[0], 110, "known issue: a transfer pays a fee that was raised after its signature");
+}

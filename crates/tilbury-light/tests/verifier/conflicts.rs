@@ -169,3 +169,15 @@ fn cross_check_detects_gateways_on_different_chains() {
         (client.get_conflict(), Height(0))
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the client moves to another fork")]
+fn known_issue_distant_headers_of_two_forks_freeze_nothing() {
+    let (chain, fork) = build_rival_chains(5, 20);
+    let (mut client, now_ms) = (chain.create_client(), chain.get_time_ms());
+    client.verify_finality(&chain.prove_finality(Height(10)), now_ms).unwrap();
+    assert!(
+        client.verify_finality(&fork.prove_finality(Height(15)), now_ms).is_err(),
+        "known issue: the client moves to another fork"
+    );
+}

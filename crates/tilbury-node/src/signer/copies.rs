@@ -329,4 +329,18 @@ mod tests {
         writer.sync_during(|| Ok(())).unwrap_err();
         assert_eq!(SignerRecord::open(directory.path(), ChainId::ZERO).unwrap().1, None);
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: the signer has no copy of the block")]
+    fn known_issue_damaged_segment_destroys_both_copies_of_a_large_block() {
+        let (directory, stored) = (tempfile::tempdir().unwrap(), build_large_block());
+        let (mut writer, (mut log, position)) =
+            (start_writer(directory.path()), append_to_log(directory.path(), &stored));
+        let segment_path = position.as_ref().unwrap().path.clone();
+        writer.add_block(&stored, position);
+        writer.sync_during(move || log.sync()).unwrap();
+        std::fs::write(segment_path, []).unwrap();
+        let blocks = SignerCopies::open(directory.path(), ChainId::ZERO).unwrap().1.blocks;
+        assert!(blocks == [stored], "known issue: the signer has no copy of the block");
+    }
 }

@@ -203,16 +203,6 @@ fn file_is_no_copy_of_a_single_payment_with_only_its_recipient() {
     world.assert_payment("payroll.csv", &[(2, 100, "")], "paid");
 }
 
-/// Without a receipt or a journal, nothing links the two names. `docs/promises.md` states this limit.
-#[test]
-fn batch_without_a_receipt_or_journal_is_a_new_order() {
-    let mut world = World::new(0);
-    world.refuse_batch("january", &INVOICES);
-    world.assert_payment("retry", &INVOICES, PAID);
-    world.replace_journal(None);
-    world.assert_payment("january", &INVOICES, PAID);
-}
-
 #[test]
 fn failure_is_final_on_request_also_for_another_amount_and_machine() {
     let mut world = World::new(0);

@@ -79,3 +79,29 @@ fn known_issue_never_executed_ignores_a_file_that_another_machine_has_signed() {
         "known issue: the row is paid after never_executed"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the rows are paid under both names")]
+fn known_issue_unpaid_batch_repeats_its_replacement_without_the_journal() {
+    let mut world = World::new(0);
+    world.refuse_batch("january", &INVOICES);
+    world.assert_payment("retry", &INVOICES, PAID);
+    world.replace_journal(None);
+    let _ = world.pay_batch("january", &INVOICES);
+    assert_eq!(world.list_payments().len(), INVOICES.len(), "known issue: the rows are paid under both names");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a payer of 0.1.0 repeats the row")]
+fn known_issue_first_release_pays_after_the_first_key() {
+    let mut world = World::new(0);
+    world.assert_payment("january", &INVOICES[..1], "paid");
+    let mut network = world.network.borrow_mut();
+    // That release has random salts without the prefix of a single-use one.
+    let (salt, action) = (7, tilbury_types::Action::Transfer(super::world::build_transfer(INVOICES[0])));
+    let transaction =
+        tilbury_types::Transaction::sign(&network.chain_id, &network.key, salt, network.time_ms + 60_000, action);
+    network.append_block(0, vec![transaction]);
+    drop(network);
+    assert_eq!(world.list_payments().len(), 1, "known issue: a payer of 0.1.0 repeats the row");
+}

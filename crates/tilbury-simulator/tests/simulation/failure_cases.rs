@@ -151,9 +151,11 @@ fn quorum_that_starts_with_clocks_ahead_waits_for_their_correction() {
 
 /// To the restarted seats, this is an outage of 4 hours.
 #[test]
-fn set_that_starts_with_all_clocks_ahead_finalizes_a_future_slot_that_clients_refuse() {
-    let failure = run_scenario(&build_start_with_clocks_ahead(4), None).unwrap_err();
-    assert!(failure.to_string().contains("more than 60000 ms after now_ms"), "{failure}");
+#[should_panic(expected = "known issue: a final block is in the future")]
+fn known_issue_start_with_clocks_ahead_finalizes_a_future_slot() {
+    let failure = run_scenario(&build_start_with_clocks_ahead(4), None).err();
+    assert!(failure.iter().all(|it| it.to_string().contains("more than 60000 ms after now_ms")), "{failure:?}");
+    assert!(failure.is_none(), "known issue: a final block is in the future");
 }
 
 /// Version 1 watermarks forbid every vote until the chain has passed their targets.

@@ -101,7 +101,8 @@ fn restored_quorum_follows_a_gateway_whose_sync_is_slow_or_blocked() {
 
 /// To the only seat, its backup and a paused gateway are the same as a restart and a gateway that has nothing newer.
 #[test]
-fn restored_quorum_forks_while_every_newer_node_is_silent() {
+#[should_panic(expected = "known issue: the chain forks")]
+fn known_issue_recent_volume_snapshots_cause_conflicting_decisions() {
     let build_scenario = |seed| {
         let mut scenario = Scenario { swap_count: 0, checks_liveness_bounds: false, ..Scenario::new(seed, 1) };
         let trigger = build_height_trigger(8);
@@ -113,5 +114,5 @@ fn restored_quorum_forks_while_every_newer_node_is_silent() {
     };
     let (_, failures) = run_seeds(0..8, 0, build_scenario, |_| {}).unwrap();
     let has_fork = failures.iter().any(|failure| matches!(failure.violation, Violation::ConflictingDecisions(..)));
-    assert!(has_fork, "{failures:?}");
+    assert!(!has_fork, "known issue: the chain forks");
 }

@@ -484,3 +484,18 @@ fn large_blocks_at_any_alignment_are_read_back_before_and_after_a_restart() {
         assert!(log.get_reader().read_stored_block(stored.block.header.height).unwrap().unwrap() == stored);
     }
 }
+
+/// An archive of a release without `archive-start` has the files of a pruned node after this loss.
+#[test]
+#[should_panic(expected = "known issue: the lost blocks are not reported")]
+fn known_issue_archive_takes_a_segment_lost_before_its_marker_for_pruned() {
+    let directory = tempdir().unwrap();
+    write_chain(&mut open_log(directory.path(), 1).0, &build_chain(6));
+    for name in ["000000000000.log", "000000000000.index"] {
+        fs::remove_file(directory.path().join(name)).unwrap();
+    }
+    assert!(
+        open_log(directory.path(), 1).0.mark_as_archive().is_err(),
+        "known issue: the lost blocks are not reported"
+    );
+}

@@ -143,4 +143,18 @@ mod tests {
             assert_eq!(list.list_codes(), expected_codes);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: an invented asset is accepted")]
+    fn known_issue_asset_file_is_not_authenticated() {
+        let genesis = TestChain::new(ChainParameters::new(0, 4), Churn::Pool).get_genesis().clone();
+        let invented_asset = AssetRecord { code: "GOLD".into(), decimals: 6, ..genesis.assets[0].clone() };
+        let content = AssetFile {
+            chain_id: genesis.compute_chain_id(),
+            assets: [genesis.assets.clone(), vec![invented_asset]].concat(),
+        };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        serde_json::to_writer(&file, &content).unwrap();
+        assert!(AssetList::load(&genesis, Some(file.path())).is_err(), "known issue: an invented asset is accepted");
+    }
 }

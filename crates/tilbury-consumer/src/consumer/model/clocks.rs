@@ -70,10 +70,11 @@ fn lagging_gateway_shortens_no_invoice_while_another_has_not_answered() {
 
 /// The till has the same inputs as one whose clock is ahead.
 #[test]
-fn gateways_that_all_lag_from_the_start_shorten_invoices() {
+#[should_panic(expected = "known issue: the invoice expires early")]
+fn known_issue_gateways_that_all_lag_from_the_start_shorten_invoices() {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
     let (_, expiry_ms) = start_with_old_audits(&mut chain, &directory.path().join("till.db"));
-    assert!(expiry_ms < tilbury_client::get_unix_time_ms());
+    assert!(expiry_ms >= tilbury_client::get_unix_time_ms(), "known issue: the invoice expires early");
 }
 
 #[test]
@@ -153,17 +154,19 @@ fn start_behind_lagging_gateways(
 }
 
 #[test]
-fn clock_and_gateways_that_all_lag_refute_a_correct_first_sequence() {
+#[should_panic(expected = "known issue: a correct first_sequence is refused")]
+fn known_issue_clock_and_gateways_that_all_lag_refute_a_correct_first_sequence() {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
     let (mut process, [audit, ..]) = start_behind_lagging_gateways(&mut chain, directory.path(), Some(2));
     let kind = process.verify_message(audit).unwrap();
     let is_refuted =
         matches!(process.commit_event(kind), Err(StorageError::Position(PositionError::CounterAhead { .. })));
-    assert!(is_refuted);
+    assert!(!is_refuted, "known issue: a correct first_sequence is refused");
 }
 
 #[test]
-fn clock_and_gateways_that_all_lag_make_an_old_payment_look_new() {
+#[should_panic(expected = "known issue: a new database acts on an old payment")]
+fn known_issue_clock_and_gateways_that_all_lag_make_an_old_payment_look_new() {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
     let (mut process, [audit, payment, later_audit]) =
         start_behind_lagging_gateways(&mut chain, directory.path(), None);
@@ -171,7 +174,11 @@ fn clock_and_gateways_that_all_lag_make_an_old_payment_look_new() {
     process.commit_event(kind).unwrap();
     let [kind, later_audit] = [payment, later_audit].map(|message| process.verify_message(message).unwrap());
     process.recorder.record_later_block(later_audit.get_audit().unwrap().get_block()).unwrap();
-    assert_eq!(process.commit_event(kind).unwrap().len(), 1);
+    assert_eq!(
+        process.commit_event(kind).map_or(0, |records| records.len()),
+        0,
+        "known issue: a new database acts on an old payment"
+    );
 }
 
 /// Parks a payment, stops the terminal, refunds that payment, and accepts it `delay_ms` later.

@@ -10,7 +10,7 @@ use tilbury_consumer::{
 };
 use tilbury_types::{Lane, Stake};
 
-use super::{build_invoice, build_payout, open_consumer, process_until_audit};
+use super::{build_invoice, build_payout, open_consumer, open_with_min_gateways, process_until_audit};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
@@ -78,7 +78,8 @@ async fn frozen_till_opens_and_settles_no_invoice() {
 }
 
 #[tokio::test]
-async fn expired_client_accepts_a_false_checkpoint_of_a_leaked_key() {
+#[should_panic(expected = "known issue: the client follows a false chain")]
+async fn known_issue_expired_client_accepts_a_false_checkpoint_of_a_leaked_key() {
     let chain = MockChain::new();
     let (mut client, false_chain) = (super::build_setup(&chain).light_client, chain.create_fork());
     false_chain.execute_transfers([build_payout(1000, b"B")]);
@@ -91,13 +92,20 @@ async fn expired_client_accepts_a_false_checkpoint_of_a_leaked_key() {
     let now_ms = client.get_expiry_ms() + 1;
     let file =
         signer.get_light_client().export_checkpoint(&tilbury_types::fixtures::derive_authority_key(), now_ms).unwrap();
-    client.import_checkpoint(&file, now_ms).unwrap();
-    assert_eq!(client.get_finalized(), signer.get_light_client().get_finalized());
+    let _ = client.import_checkpoint(&file, now_ms);
+    assert_ne!(
+        client.get_finalized(),
+        signer.get_light_client().get_finalized(),
+        "known issue: the client follows a false chain"
+    );
 }
 
 /// Runs the bridge at `path` until it stops, and asserts that it is frozen, and has paid nothing.
 async fn assert_bridge_freezes(path: &Path, chain: &MockChain, gateways: &[MockGateway]) {
-    let mut bridge = open_consumer(path, chain, create_pool(gateways), Bridge);
+    assert_freeze(path, open_consumer(path, chain, create_pool(gateways), Bridge)).await;
+}
+
+async fn assert_freeze(path: &Path, mut bridge: Consumer<Bridge>) {
     while let Ok((_, records)) = limit_time(bridge.process_event()).await {
         assert_eq!(records, []);
     }
@@ -155,7 +163,8 @@ async fn payment_that_a_fork_puts_in_a_gap_is_not_paid() {
         limit_time(bridge.process_event()).await.unwrap();
     }
     drop(bridge);
-    assert_bridge_freezes(&path, &chain, &gateways).await;
+    // The fork's gateway proves no block, so no event would get a majority.
+    assert_freeze(&path, open_with_min_gateways(&path, &chain, create_pool(&gateways), Bridge, Some(1))).await;
 }
 
 #[tokio::test]
@@ -193,7 +202,13 @@ async fn gateway_that_is_only_behind_stops_no_payout() {
         let gateways = [&chain, &chain.create_fork()].map(|chain| MockGateway::start(chain, Fault::None));
         chain.append_blocks(block_count);
         chain.execute_transfers([build_payout(1, b"A")]);
-        let mut bridge = open_consumer(&directory.path().join("partner.db"), &chain, create_pool(&gateways), Bridge);
+        let mut bridge = open_with_min_gateways(
+            &directory.path().join("partner.db"),
+            &chain,
+            create_pool(&gateways),
+            Bridge,
+            Some(1),
+        );
         assert_eq!(process_until_audit(&mut bridge).await.unwrap().len(), 1);
     }
 }
@@ -203,7 +218,8 @@ async fn gateway_that_answers_no_cross_check_stops_no_payout() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let faults = [Fault::None, Fault::UnansweredFinalityProofs, Fault::RefusedFinalityProofs];
     let gateways = faults.map(|fault| MockGateway::start(&chain, fault));
-    let mut bridge = open_consumer(&directory.path().join("partner.db"), &chain, create_pool(&gateways), Bridge);
+    let mut bridge =
+        open_with_min_gateways(&directory.path().join("partner.db"), &chain, create_pool(&gateways), Bridge, Some(1));
     let mut sequences = Vec::new();
     let send_payments = async {
         for amount in 1..=20 {

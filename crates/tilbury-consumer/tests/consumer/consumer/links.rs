@@ -265,10 +265,15 @@ async fn consumer_passes_and_fills_a_gap_when_every_audit_is_old() {
 }
 
 #[tokio::test]
-async fn catch_up_takes_a_step_per_term_when_every_retired_key_stops_at_once() {
+#[should_panic(expected = "known issue: the catch-up checks a signature per term")]
+async fn known_issue_catch_up_takes_a_step_per_term_when_every_retired_key_stops_at_once() {
     let (chain, gateway) = start_paid_chain(0, Fault::None);
     let mut client = create_query_client(&chain, &[gateway.get_url()]);
     client.catch_up().await.unwrap();
     let term_count = client.get_light_client().get_term().0;
-    assert!(term_count >= 10 && client.get_statistics().signature_check_count as u64 >= term_count);
+    assert!(term_count >= 10);
+    assert!(
+        (client.get_statistics().signature_check_count as u64) < term_count,
+        "known issue: the catch-up checks a signature per term"
+    );
 }
