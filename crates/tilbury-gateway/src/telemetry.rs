@@ -33,6 +33,7 @@ pub(crate) fn describe_metrics() {
         ("upstream_gateways", "The gateways that an edge follows, and that are caught up."),
         ("subscriptions", "Open subscriptions."),
         ("buffered_bytes", "Memory held by request bodies, and by answers that clients have not read."),
+        ("free_disk_bytes", "Free space of the file system of the receipts, or of a local archive."),
         ("finalized_height", "The highest block that the gateway can prove final."),
         ("first_receipt_height", "The height from which the gateway has the receipts of every block."),
         ("missing_receipt_blocks", "Blocks within the retention period whose receipts the gateway lacks."),

@@ -94,10 +94,11 @@ impl ReceiptImporter {
             if self.stores.count_stores() + due_ranges.len() > MAX_STORE_COUNT / 4 {
                 due_ranges.reverse();
             }
-            if self.import_next_range(&sources.select_sources().await, &due_ranges, &mut turns).await? {
+            let sources = sources.select_sources().await;
+            if self.import_next_range(&sources, &due_ranges, &mut turns).await? {
                 self.local.last_unavailable_height.store(last_unrequired_height, Ordering::Relaxed);
             } else {
-                if due_ranges.len() == ranges.len() || ranges == previous_ranges {
+                if sources.is_empty() || due_ranges.len() == ranges.len() || ranges == previous_ranges {
                     self.local.last_unavailable_height.fetch_max(height, Ordering::Relaxed);
                 }
                 previous_ranges = ranges;
