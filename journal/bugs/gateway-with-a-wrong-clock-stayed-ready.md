@@ -10,4 +10,4 @@
 
 **Cost.** A gateway whose only peer has a wrong clock is unready too.
 
-**Test.** Only the reproduction.
+**Test.** `gateway_with_a_wrong_clock_is_not_ready`.

@@ -81,3 +81,12 @@ async fn handshake_of_a_subscription_names_the_chain() {
     let (_, response) = tokio_tungstenite::connect_async(url).await.unwrap();
     assert_eq!(response.headers()[tilbury_api::CHAIN_ID_HEADER], chain.genesis.compute_chain_id().to_string());
 }
+
+#[tokio::test]
+async fn gateway_with_a_wrong_clock_is_not_ready() {
+    let chain = ScriptedChain::start();
+    for (offset_ms, expected_status) in [(20_001, 503), (-20_001, 503), (20_000, 200)] {
+        *chain.node.clock_offset_ms.lock() = Some(offset_ms);
+        assert_eq!(chain.build_get(paths::READINESS).send().await.unwrap().status(), expected_status);
+    }
+}

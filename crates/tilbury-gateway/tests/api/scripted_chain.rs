@@ -42,10 +42,15 @@ pub(crate) struct ScriptedNode {
     pub(crate) state: Mutex<(FinalizedState, Option<Arc<FinalityProof>>)>,
     pub(crate) is_caught_up: AtomicBool,
     pub(crate) is_seat_reachable: AtomicBool,
+    pub(crate) clock_offset_ms: Mutex<Option<i64>>,
     pub(crate) accepted_transactions: Mutex<Vec<Transaction>>,
 }
 
 impl ChainNode for ScriptedNode {
+    fn get_clock_offset_ms(&self) -> Option<i64> {
+        *self.clock_offset_ms.lock()
+    }
+
     fn get_progress(&self) -> NodeProgress {
         let finalized_height = self.state.lock().0.get_header().height;
         let is_caught_up = self.is_caught_up.load(Ordering::Relaxed);
@@ -190,6 +195,7 @@ impl ScriptedChain {
             state: Mutex::new((ledger.get_finalized_state(), None)),
             is_caught_up: AtomicBool::new(true),
             is_seat_reachable: AtomicBool::new(true),
+            clock_offset_ms: Mutex::default(),
             accepted_transactions: Mutex::default(),
         });
         let mut chain = Self {
