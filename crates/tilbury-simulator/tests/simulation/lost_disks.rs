@@ -102,7 +102,7 @@ fn restored_quorum_follows_a_gateway_whose_sync_is_slow_or_blocked() {
 /// To the only seat, its backup and a paused gateway are the same as a restart and a gateway that has nothing newer.
 #[test]
 #[should_panic(expected = "known issue: the chain forks")]
-fn known_issue_recent_volume_snapshots_cause_conflicting_decisions() {
+fn known_issue_recent_volume_snapshots_fork_the_chain_of_one_seat() {
     let build_scenario = |seed| {
         let mut scenario = Scenario { swap_count: 0, checks_liveness_bounds: false, ..Scenario::new(seed, 1) };
         let trigger = build_height_trigger(8);
