@@ -11,4 +11,4 @@ slow_clock_ends_feed_before_final_payment.
 
 **Cost.** `until_current` ends up to one audit later.
 
-**Test.** `feed_with_a_slow_clock_accepts_a_new_position_and_ends_after_it`.
+**Test.** `faketime_feed_with_a_slow_clock_accepts_a_new_position_and_ends_after_it`.

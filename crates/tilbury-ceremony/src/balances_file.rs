@@ -19,11 +19,18 @@ pub(crate) fn read_balances(
         balances.extend(rows.iter().map(|PaymentRow { line_number, transfer }| {
             (transfer.recipient, transfer.asset, u32::try_from(*line_number).unwrap_or(u32::MAX), transfer.amount)
         }));
-        // The control total is each asset's supply, which every participant inspects. It excuses no skipped balance.
-        let can_hold_balance = |part: &&Uninterpreted| {
-            matches!(part, Uninterpreted::Column { .. } | Uninterpreted::Row { cause: SkipCause::NoRecipient, .. })
+        // The file has no control total, and a title such as "in thousands" changes every balance.
+        let can_change_balance = |part: &&Uninterpreted| {
+            matches!(
+                part,
+                Uninterpreted::Column { .. }
+                    | Uninterpreted::Row {
+                        cause: SkipCause::NoRecipient | SkipCause::Title | SkipCause::AnnotatedTotal,
+                        ..
+                    }
+            )
         };
-        uninterpreted.iter().find(can_hold_balance).cloned().map(PaymentFileError::MissingTotal).map_or(Ok(()), Err)
+        uninterpreted.iter().find(can_change_balance).cloned().map(PaymentFileError::MissingTotal).map_or(Ok(()), Err)
     };
     let read_file = || stream_payment_file(File::open(path)?, assets, collect_rows, report_progress);
     read_file().map_err(|error| {

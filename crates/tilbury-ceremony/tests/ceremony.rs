@@ -7,6 +7,14 @@ use tilbury_types::fixtures::{derive_account_key, derive_network_key, derive_own
 use tilbury_types::{Address, Amount, Endpoint, GenesisError, GenesisValidator, Hash, SignerSet, Stake};
 
 fn read_ceremony(parameters: &str, balance_rows: &[(usize, &str)]) -> Result<Ceremony, CeremonyError> {
+    read_titled_ceremony("", parameters, balance_rows)
+}
+
+fn read_titled_ceremony(
+    title: &str,
+    parameters: &str,
+    balance_rows: &[(usize, &str)],
+) -> Result<Ceremony, CeremonyError> {
     let directory = tempfile::tempdir().unwrap();
     let get_address = |index| {
         if index < 100 {
@@ -17,7 +25,7 @@ fn read_ceremony(parameters: &str, balance_rows: &[(usize, &str)]) -> Result<Cer
     };
     let rows: String =
         balance_rows.iter().map(|(index, amount)| format!("{},{amount},USD\n", get_address(*index))).collect();
-    std::fs::write(directory.path().join("balances.csv"), format!("recipient,amount,asset\n{rows}")).unwrap();
+    std::fs::write(directory.path().join("balances.csv"), format!("{title}recipient,amount,asset\n{rows}")).unwrap();
     let document = format!(
         "network_name = \"test\"\ngenesis_time = 2027-03-01T12:00:00Z\nauthority = \"{}\"\n\
          balances_file = \"balances.csv\"\n[parameters]\n{parameters}\n\
@@ -130,4 +138,10 @@ fn rejects_an_owner_key_that_the_exported_state_has_replaced() {
 fn balances_file_can_exceed_the_row_limit_of_a_payment_file() {
     let rows = Vec::from_iter((0..=tilbury_payment_file::MAX_ROW_COUNT).map(|index| (index, "1")));
     assert_eq!(read_ceremony("", &rows).unwrap().initial_state.allocations.len(), rows.len());
+}
+
+#[test]
+fn refuses_a_title_above_the_balances() {
+    let message = read_titled_ceremony("In thousands\n", "", &[(0, "1")]).unwrap_err().to_string();
+    assert!(message.contains("is above the header"), "{message}");
 }

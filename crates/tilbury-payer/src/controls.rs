@@ -11,7 +11,7 @@ use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tilbury_api::{AmountView, ControlsView, format_amount, parse_amount, paths};
 use tilbury_client::{ClientError, GatewayPool, QueryConfig, limit_response_time};
-use tilbury_types::{Address, Amount, AssetId, AssetRecord, Transfer};
+use tilbury_types::{Address, Amount, AssetId, AssetRecord, Leg, Transfer};
 use tokio::time::{Instant, timeout_at};
 
 /// Time after which a gateway counts as having no answer.
@@ -45,6 +45,13 @@ pub enum ControlError {
         /// The sum of the account's open holds.
         held: Box<str>,
     },
+}
+
+impl ControlError {
+    /// Returns whether a chain with free releases executes `leg` despite this error, in a transaction of its own.
+    pub(crate) fn permits_leg(&self, leg: &Leg) -> bool {
+        matches!((self, leg), (Self::Frozen(..) | Self::NotAdmitted(..), Leg::Release { .. }))
+    }
 }
 
 /// Returns each gateway's claim of the signers of `account`. A signature depends on them, so the caller checks them all.

@@ -369,6 +369,7 @@ impl PayError {
                     | Self::UnknownFee(_)
                     | Self::HighFee { .. }
                     | Self::BrokenExchange(..)
+                    | Self::RevokedExchange(_)
                     | Self::Control(_)
                     | Self::Hold(HoldError::InvalidExpiry)
             )

@@ -10,10 +10,11 @@ use tokio::task::JoinHandle;
 
 use super::chain::{Audit, Chain, FinalReceipt, ReceiptPage, Submission, Update};
 use super::config::PayerConfig;
+use super::key_search::{choose_scope, is_key_claimed};
 use super::settlement::{Settlement, get_first_receipt, iterate_receipts, to_audit};
 use tilbury_client::internal::format_receipts_path;
 use tilbury_client::{
-    ClientError, GatewayPool, HoldState, QueryClient, ReceiptsResult, SearchScope, get_unix_time_ms,
+    ClientError, GatewayPool, HoldState, QueryClient, ReceiptsResult, Search, SearchScope, get_unix_time_ms,
     limit_response_time,
 };
 
@@ -158,7 +159,20 @@ impl Chain for GatewayChain {
         key_id: &KeyId,
     ) -> Result<Option<Vec<FinalReceipt>>, ClientError> {
         let client = self.end_settlement();
-        let receipts = client.fetch_key_receipts(owner, key_id, client.get_retained_scope()).await?.into_result()?;
+        let prefix = key_id.compute_receipt_prefix(client.get_light_client().get_chain_id(), owner);
+        let (pool, scope) = (client.get_pool().clone(), choose_scope(client, false));
+        let search = async {
+            let receipts = client.fetch_key_receipts(owner, key_id, scope).await.and_then(Search::into_result);
+            if matches!(receipts, Ok(None)) { Ok(()) } else { Err(receipts) }
+        };
+        // Only a denial waits for the other gateways, one of which can contradict it.
+        let receipts = match tokio::try_join!(search, async { Ok(is_key_claimed(&pool, prefix).await) }) {
+            Ok(((), true)) => {
+                client.fetch_key_receipts(owner, key_id, choose_scope(client, true)).await?.into_result()?
+            }
+            Ok(((), false)) => None,
+            Err(receipts) => receipts?,
+        };
         Ok(receipts.map(|receipts| receipts.get_pages().iter().flat_map(iterate_receipts).collect()))
     }
 

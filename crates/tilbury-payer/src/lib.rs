@@ -26,6 +26,7 @@ mod history;
 mod hold;
 mod journal;
 mod journal_receipts;
+mod key_search;
 mod match_key;
 mod migrations;
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! The steps of a hold or an exchange: one transaction, which the ledger executes once without the journal's attempts.
 
 use tilbury_types::{
-    Address, ChainId, Compound, IdempotencyKey, KeyId, KeyedReceiptId, Leg, PROTOCOL_VERSION_4, Transaction,
-    TransactionBody,
+    Address, ChainId, Compound, IdempotencyKey, KeyId, KeyedReceiptId, Leg, PROTOCOL_VERSION_4, ProtocolRules,
+    Transaction, TransactionBody,
 };
 
 use crate::chain::{Chain, FinalReceipt, Submission};
@@ -105,7 +105,11 @@ impl Sender {
         let fees = Fees::fetch(chain, self).await?;
         requirements.add_debit(journal.sender, leg.get_fee_asset(), fees.approve_fee(&leg, &config)?.fee);
         if let Some(pool) = chain.get_pool() {
-            requirements.check_accounts(pool, fees.get_assets()).await?;
+            let has_free_releases = ProtocolRules::for_version(history.audit.protocol_version).has_free_releases;
+            match requirements.check_accounts(pool, fees.get_assets()).await {
+                Err(error) if has_free_releases && error.permits_leg(&leg) => {}
+                result => result?,
+            }
         }
 
         let key = key_id.map(|id| IdempotencyKey { id, deadline_s: choose_deadline(limits, &leg, valid_until_ms) });

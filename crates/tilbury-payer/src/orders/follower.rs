@@ -43,8 +43,11 @@ impl OrderClient {
                     iterate_receipts(&verified).for_each(|receipt| self.0.tracker.record_receipt(receipt));
                 }
                 EventKind::Audited(account) | EventKind::Stalled(_, Some(account)) => {
-                    let time_ms = account.get_block().get_timestamp_ms();
-                    self.0.view.send_modify(|view| view.audit_time_ms = view.audit_time_ms.max(time_ms));
+                    let audit = crate::settlement::to_audit(&account);
+                    self.0.view.send_modify(|view| {
+                        view.audit_time_ms = view.audit_time_ms.max(audit.timestamp_ms);
+                        view.protocol_version = view.protocol_version.max(audit.protocol_version);
+                    });
                     failed_indices.remove(&event.gateway_index);
                 }
                 EventKind::Disconnected(error) if failed_indices.insert(event.gateway_index) => {

@@ -4,13 +4,14 @@
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use tilbury_api::{BINARY_MEDIA_TYPE, HeightRange, SEARCHED_HEIGHTS_HEADER, TransactionState, paths};
-use tilbury_client::{ClientError, Gateway, GatewayError, Search, limit_response_time};
-use tilbury_types::{Height, MAX_KEY_LIFETIME_S, decode, encode};
+use tilbury_api::HeightRange;
+use tilbury_client::{ClientError, Search, limit_response_time};
+use tilbury_types::{Height, MAX_KEY_LIFETIME_S};
 use tokio::time::Instant;
 
 use super::OrderClient;
 use super::packer::Entry;
+use crate::key_search::fetch_key_claims;
 
 /// Number of gateways that get a look-up at the same time, so that one slow gateway delays no order.
 const CONCURRENT_LOOKUP_COUNT: usize = 2;
@@ -27,19 +28,6 @@ pub(super) struct Horizon {
     update_time: Instant,
 }
 
-/// Returns whether each of `entries` has a final receipt at `gateway`, and the heights that it has searched if it says so.
-async fn ask_gateway(gateway: &Gateway, entries: &[&Entry]) -> Result<(Vec<bool>, Option<HeightRange>), GatewayError> {
-    let body = encode(&Vec::from_iter(entries.iter().map(|entry| entry.prefix)));
-    let headers =
-        [(http::header::CONTENT_TYPE, http::HeaderValue::from_static(BINARY_MEDIA_TYPE))].into_iter().collect();
-    let (headers, body) =
-        gateway.relay_request(http::Method::POST, paths::KEY_LOOKUP, headers, body.into(), 1 << 20).await?;
-    let states = Some(decode::<Vec<TransactionState>>(&body)?).filter(|states| states.len() == entries.len());
-    let states = states.ok_or_else(|| GatewayError::Malformed("the look-up has not one state per key".into()))?;
-    let heights = headers.get(SEARCHED_HEIGHTS_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-    Ok((states.iter().map(|state| matches!(state, TransactionState::Final { .. })).collect(), heights))
-}
-
 impl OrderClient {
     /// Returns whether each of `entries` needs a search of its own: because a gateway claims its receipt, or because none
     /// has denied it for all blocks in which that search can find it.
@@ -53,8 +41,9 @@ impl OrderClient {
             Height(finalized_height.saturating_sub(u64::from(MAX_KEY_LIFETIME_S) * 1000 / slot_duration_ms).max(1));
         let mut indices = Vec::from_iter(0..pool.get_gateways().len());
         indices.sort_by_key(|index| !pool.is_available(*index));
+        let prefixes = &Vec::from_iter(entries.iter().map(|entry| entry.prefix));
         let ask_index = |index: usize| async move {
-            (index, limit_response_time(timeout, ask_gateway(pool.get_gateway(index), entries)).await)
+            (index, limit_response_time(timeout, fetch_key_claims(pool.get_gateway(index), prefixes)).await)
         };
         let mut answers = futures_util::stream::iter(indices).map(ask_index).buffer_unordered(CONCURRENT_LOOKUP_COUNT);
         let (mut needs_search, mut failures) = (vec![false; entries.len()], Vec::new());
@@ -90,7 +79,8 @@ impl OrderClient {
         let is_current = |it: &Horizon| it.update_time.elapsed() < HORIZON_LIFETIME;
         // Pruning raises `height` and the horizon together.
         if !horizon.as_ref().is_some_and(|it| is_current(it) && height <= it.first_height.max(it.tested_height)) {
-            let Search::Absent(HeightRange { first_height, .. }) = self.search_key(&entry.order.key.id).await? else {
+            let Search::Absent(HeightRange { first_height, .. }) = self.search_key(&entry.order.key.id, false).await?
+            else {
                 return Ok(false);
             };
             *horizon = Some(Horizon { first_height, tested_height: height, update_time: Instant::now() });

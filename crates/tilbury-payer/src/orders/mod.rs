@@ -27,6 +27,7 @@ use tracker::{Outcome, Tracker};
 
 use crate::funds::Fees;
 use crate::journal::StoredReceipt;
+use crate::key_search::choose_scope;
 use crate::order_outcome::{OrderContent, OrderOutcome, decide_order};
 use crate::run::check_row_keys;
 use crate::settlement::{iterate_receipts, to_audit};
@@ -52,6 +53,7 @@ struct ChainView {
     fees: Arc<Fees>,
     /// The time of a final block before which the tracker has had every receipt since the client's start.
     audit_time_ms: u64,
+    protocol_version: u16,
 }
 
 struct Shared {
@@ -98,6 +100,7 @@ impl OrderClient {
             fees: Fees::from_state(&governance, &config).into(),
             governance,
             audit_time_ms: audit.timestamp_ms,
+            protocol_version: audit.protocol_version,
         });
         let ((queue, entries), tracker, horizon) = (mpsc::unbounded_channel(), Tracker::new(), None.into());
         let [order_permits, query_permits] = [MAX_CONCURRENT_QUERY_COUNT; 2].map(Semaphore::new);
@@ -199,30 +202,34 @@ impl OrderClient {
             Err(error @ PayError::HighFee { .. }) => error,
             Err(error) => return Err(error.into()),
         };
-        Ok(Some(self.find_legs(&order.key.id).await?).filter(|legs| !legs.is_empty()).ok_or(error)?)
+        Ok(Some(self.find_legs(&order.key.id, false).await?).filter(|legs| !legs.is_empty()).ok_or(error)?)
     }
 
-    /// Returns the first receipt of the latest known execution of `key_id`. Its absence is only the gateways' claim.
+    /// Returns the first receipt of the latest known execution of `key_id`. Its absence is only every gateway's claim.
     ///
     /// # Errors
-    /// Returns [`OrderError::Payer`] if no gateway answers.
+    /// Returns [`OrderError::Payer`] if no gateway has it, and one does not answer.
     pub async fn find_receipt(&self, key_id: &KeyId) -> Result<Option<Arc<FinalReceipt>>, OrderError> {
-        Ok(self.find_legs(key_id).await?.into_iter().next())
+        Ok(self.find_legs(key_id, true).await?.into_iter().next())
     }
 
-    /// As [`Self::find_receipt`], for every leg.
-    async fn find_legs(&self, key_id: &KeyId) -> Result<Vec<Arc<FinalReceipt>>, ClientError> {
-        Ok(self.search_key(key_id).await?.into_result()?.unwrap_or_default())
+    /// As [`Self::find_receipt`], for every leg. Without `needs_all_gateways`, one complete denial suffices.
+    async fn find_legs(&self, key_id: &KeyId, needs_all_gateways: bool) -> Result<Vec<Arc<FinalReceipt>>, ClientError> {
+        Ok(self.search_key(key_id, needs_all_gateways).await?.into_result()?.unwrap_or_default())
     }
 
-    async fn search_key(&self, key_id: &KeyId) -> Result<Search<Vec<Arc<FinalReceipt>>>, ClientError> {
+    async fn search_key(
+        &self,
+        key_id: &KeyId,
+        needs_all_gateways: bool,
+    ) -> Result<Search<Vec<Arc<FinalReceipt>>>, ClientError> {
         let cached_receipt = self.0.tracker.find_receipt(&self.compute_prefix(key_id));
         if let Some(receipt) = cached_receipt.filter(|it| KeyedReceiptId::from_id(&it.receipt.id).leg_count == 1) {
             return Ok(Search::Found(vec![receipt]));
         }
         let account = &self.0.account;
         let query = |mut client: QueryClient| async move {
-            (client.fetch_key_receipts(account, key_id, client.get_retained_scope()).await, client)
+            (client.fetch_key_receipts(account, key_id, choose_scope(&client, needs_all_gateways)).await, client)
         };
         Ok(match self.run_order_query(query).await? {
             Search::Found(receipts) => {
@@ -286,7 +293,7 @@ impl OrderClient {
             match self.0.tracker.await_outcome(prefix, order, enqueue_order).await {
                 Outcome::Executed(receipt) => return Ok(receipt),
                 Outcome::Unfinished => {}
-                Outcome::NeedsSearch => match self.find_receipt(&order.key.id).await? {
+                Outcome::NeedsSearch => match self.find_legs(&order.key.id, !needs_lookup).await?.into_iter().next() {
                     Some(receipt) => return Ok(receipt),
                     None if needs_lookup => needs_lookup = false,
                     None => return Err(PayError::KeyUsed.into()),

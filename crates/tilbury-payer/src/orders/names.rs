@@ -68,7 +68,7 @@ impl OrderClient {
         name: &str,
         order: Option<&Order>,
     ) -> Result<Option<Arc<FinalReceipt>>, OrderError> {
-        let mut receipts = self.find_legs(&KeyId::derive(name.as_bytes(), 0)).await?;
+        let mut receipts = self.find_legs(&KeyId::derive(name.as_bytes(), 0), order.is_none()).await?;
         self.append_retries(name, &mut receipts).await?;
         (!receipts.is_empty()).then(|| self.check_content(order, &receipts)).transpose()
     }
@@ -86,7 +86,7 @@ impl OrderClient {
         let mut key_index = 0;
         while has_only_failures(receipts) {
             key_index += 1;
-            let legs = self.find_legs(&KeyId::derive(name.as_bytes(), key_index)).await?;
+            let legs = self.find_legs(&KeyId::derive(name.as_bytes(), key_index), false).await?;
             if legs.is_empty() {
                 break;
             }

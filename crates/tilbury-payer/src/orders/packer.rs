@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tilbury_api::ErrorCode;
 use tilbury_client::{Refusal, RefusalReason, Submitter, SubmitterConfig, get_unix_time_ms};
-use tilbury_types::{Action, Compound, Instruction, ReceiptPrefix, Transaction, TransactionBody};
+use tilbury_types::{Action, Compound, Instruction, Leg, ProtocolRules, ReceiptPrefix, Transaction, TransactionBody};
 use tokio::sync::{broadcast, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -44,6 +44,10 @@ impl OrderClient {
             let is_full = queue.recv_many(&mut entries, max_count).await == max_count;
             // The ledger skips a whole transaction if the account cannot pay its fees in one asset.
             let mut groups = BTreeMap::<_, Vec<_>>::new();
+            // An account that is frozen or not admitted can release a hold only in a transaction of its own.
+            for release in entries.extract_if(.., |entry| matches!(entry.order.leg, Leg::Release { .. })) {
+                tasks.spawn(self.clone().send_entries(vec![release], submitter.clone(), refusals.subscribe()));
+            }
             entries.into_iter().for_each(|entry| {
                 groups.entry((entry.order.leg.get_fee_asset(), entry.order.leg.get_weight())).or_default().push(entry)
             });
@@ -120,7 +124,10 @@ impl OrderClient {
         for asset in compound.iterate_legs().map(|(_, leg)| leg.get_fee_asset()) {
             requirements.add_debit(self.0.account, asset, governance.assets.get(usize::from(asset.0))?.fee);
         }
-        requirements.check_accounts(&self.0.pool, &governance.assets).await.err().map(|error| error.to_string())
+        let error = requirements.check_accounts(&self.0.pool, &governance.assets).await.err()?;
+        let has_free_releases = ProtocolRules::for_version(self.0.view.borrow().protocol_version).has_free_releases;
+        let is_permitted = has_free_releases && compound.iterate_legs().all(|(_, leg)| error.permits_leg(leg));
+        (!is_permitted).then(|| error.to_string())
     }
 
     /// Submits `transaction` while `is_needed`, and returns the outcome of the attempts that no receipt has ended.

@@ -12,6 +12,7 @@ use tilbury_types::{
 
 use super::{Order, OrderClient, OrderError};
 use crate::journal::convert_detail;
+use crate::key_search::choose_scope;
 use crate::row::{format_refund_name, get_debit};
 use crate::settlement::{get_first_receipt, iterate_receipts, to_audit};
 use crate::{FinalReceipt, PayError, RefundProblem};
@@ -65,7 +66,7 @@ async fn search_receipt(
     mut client: QueryClient,
     id: &TransactionId,
 ) -> (Result<Option<FinalReceipt>, ClientError>, QueryClient) {
-    let result = client.find_receipt(id, client.get_retained_scope()).await.and_then(Search::into_result);
+    let result = client.find_receipt(id, choose_scope(&client, true)).await.and_then(Search::into_result);
     (result.map(|receipts| receipts.as_ref().map(get_first_receipt)), client)
 }
 
@@ -120,7 +121,7 @@ impl OrderClient {
         original: &FinalReceipt,
         key_id: &KeyId,
     ) -> Result<Option<Arc<FinalReceipt>>, OrderError> {
-        let heights = match self.search_key(key_id).await? {
+        let heights = match self.search_key(key_id, false).await? {
             Search::Absent(searched) if searched.first_height > original.height => {
                 original.height..searched.first_height
             }

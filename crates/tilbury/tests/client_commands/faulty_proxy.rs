@@ -25,6 +25,8 @@ pub(crate) enum ProxyFault {
     ArchivedKeys,
     /// As [`Self::ArchivedKeys`], and proves no key either.
     PrunedKeys,
+    /// Denies every key in all blocks.
+    DeniedKeys,
     /// Claims that every account needs only the signature of this key.
     FalseSigner(tilbury_types::Address),
     /// Removes the `Upgrade` header.
@@ -153,8 +155,11 @@ impl Shared {
                         &tilbury_types::encode(&vec![tilbury_api::TransactionState::Unknown]),
                     );
                 }
-                ProxyFault::PrunedKeys if bytes.starts_with(b"GET /v1/proofs/key") => {
-                    let heights = json!({ "first_height": LATER_HEIGHT, "last_height": LATER_HEIGHT });
+                fault @ (ProxyFault::PrunedKeys | ProxyFault::DeniedKeys)
+                    if bytes.starts_with(b"GET /v1/proofs/key") =>
+                {
+                    let first_height = if matches!(fault, ProxyFault::DeniedKeys) { 1 } else { LATER_HEIGHT };
+                    let heights = json!({ "first_height": first_height, "last_height": LATER_HEIGHT });
                     let body = json!({ "code": "not_found", "message": "pruned", "searched_heights": heights });
                     return send_last_response(client, 404, "", body.to_string().as_bytes());
                 }

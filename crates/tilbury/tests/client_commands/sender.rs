@@ -17,7 +17,7 @@ const SENDERS_PER_ACCOUNT: usize = 90;
 
 /// A directory with `genesis.json`, the funded `payer.key`, and `recipient.key`.
 pub(crate) struct Sender {
-    cluster: Arc<Cluster>,
+    pub(crate) cluster: Arc<Cluster>,
     pub(crate) workspace: Workspace,
     pub(crate) address: String,
     pub(crate) recipient: String,

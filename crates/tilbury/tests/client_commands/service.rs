@@ -1,5 +1,7 @@
 //! `tilbury serve`, as a back end uses it.
 
+mod environment;
+mod known_issues;
 mod missing_receipts;
 mod outcomes;
 
@@ -26,12 +28,18 @@ struct Replica {
 
 impl Replica {
     fn start(sender: &Sender, gateway_url: &str, options: &str) -> Self {
+        Self::start_with_environment(sender, gateway_url, options, &[])
+    }
+
+    fn start_with_environment(sender: &Sender, gateway_url: &str, options: &str, variables: &[(&str, &str)]) -> Self {
         let (workspace, name) = (&sender.workspace, format!("replica-{}", rand::random::<u32>()));
         workspace.write_secret_file("token", format!("{TOKEN}\n"));
         let key = if options.contains("--key") { "" } else { "--key payer.key" };
         let chain = format!("--genesis genesis.json --gateway {gateway_url}");
-        let process = workspace
-            .spawn_command(&format!("serve {chain} {key} --token-file token --listen 127.0.0.1:0 {options}"), &name);
+        let mut command =
+            workspace.build_command(&format!("serve {chain} {key} --token-file token --listen 127.0.0.1:0 {options}"));
+        command.envs(variables.iter().copied());
+        let process = workspace.spawn_built_command(command, &name);
         wait_until("the service listens", || !workspace.read_output(&name).is_empty());
         let url = workspace.read_output(&name)[0]["url"].as_str().unwrap().to_owned();
         let client = tilbury_client::create_http_client_builder(&url.parse().unwrap()).build().unwrap();

@@ -44,5 +44,29 @@ fn order_and_refund_are_not_repeated_if_only_a_slower_search_finds_their_receipt
             expected
         );
     }
+
+    let proxy = sender.start_proxy(ProxyFault::DeniedKeys);
+    let urls = format!("{},{}", proxy.url, sender.get_gateway_url());
+    let replica = Replica::start(&sender, &urls, "--key recipient.key");
+    assert_eq!(summarize_response(replica.fetch_json("/v1/payouts/order")), "200 paid");
     assert_eq!(sender.fetch_balance(), "999.00");
+}
+
+#[test]
+fn command_repeats_no_order_that_only_its_first_gateway_denies() {
+    let (sender, deadline_s) = (Sender::create(), (get_unix_time_ms() / 1000 + 40).next_multiple_of(60));
+    let order = "--to TO --amount 100 --batch order --deadline";
+    // The command reads the account's first and latest receipts in any case.
+    sender.run_transfer("--to TO --amount 1 --batch first");
+    sender.run_transfer(&format!("{order} {}", jiff::Timestamp::from_second(deadline_s as i64).unwrap()));
+    let references = Vec::from_iter((0..1500).map(|index| format!("row-{index}")));
+    sender.write_payroll("rows.csv", &Vec::from_iter(references.iter().map(|reference| ("1", &reference[..]))));
+    sender.workspace.run_command(&sender.format_transfer_through(&sender.get_gateway_url(), "--file rows.csv"));
+    wait_until("the key has expired", || get_unix_time_ms() > (deadline_s + 4) * 1000);
+
+    let proxy = sender.start_proxy(ProxyFault::DeniedKeys);
+    let (urls, deadline) = (format!("{},{}", proxy.url, sender.get_gateway_url()), format_deadline(600));
+    let command = sender.format_transfer_through(&urls, &format!("{order} {deadline} --journal other"));
+    sender.workspace.build_command(&command).output().unwrap();
+    assert_eq!(sender.fetch_balance(), "1601.00");
 }

@@ -101,3 +101,25 @@ fn reads_of_unknown_receipts_do_not_exhaust_the_service() {
         assert_eq!(summarize_response(replica.runtime.block_on(request).unwrap()), "404 not_found");
     }
 }
+
+#[test]
+fn frozen_recipient_releases_holds_with_the_command_and_the_service() {
+    let sender = Sender::create();
+    let run_command = |command: String| sender.workspace.run_command(&sender.format_command(&command)).remove(0);
+    let create = "hold create --key payer.key --to TO --asset USD --expires-in-s 3600";
+    let ids = [1, 2, 3]
+        .map(|it| run_command(format!("{create} --amount {it} --batch {it}"))["hold_id"].as_str().unwrap().to_owned());
+    let (chain, holder) = (sender.cluster.format_chain_arguments(), &sender.recipient);
+    sender
+        .cluster
+        .workspace
+        .run_command(&format!("issuer freeze {chain} --key devnet/keys/authority.key --asset USD --holder {holder}"));
+    sender.cluster.wait_for_gateways();
+
+    assert_eq!(run_command(format!("hold release --key recipient.key --hold {}", ids[0]))["status"], "released");
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "--key recipient.key");
+    let start_release = |id| replica.start_request(Method::PUT, &format!("/v1/holds/{id}/release"), TOKEN, "{}".into());
+    for request in [&ids[1], &ids[2]].map(start_release) {
+        assert_eq!(summarize_response(replica.runtime.block_on(request).unwrap()), "200 released");
+    }
+}
