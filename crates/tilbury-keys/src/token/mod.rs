@@ -4,7 +4,7 @@
 mod uri;
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Mutex, RwLock};
 
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::error::{Error, RvError};
@@ -22,8 +22,10 @@ pub const TOKEN_SCHEME: &str = "pkcs11:";
 /// The DER encoding of the object identifier of Ed25519 (RFC 8410).
 const ED25519_PARAMETERS: &[u8] = b"\x06\x03\x2b\x65\x70";
 
-/// The loaded modules by path. Each is initialized once, and stays so for the life of the process.
+/// The loaded modules by path. Each stays loaded for the life of the process.
 static MODULES: Mutex<BTreeMap<String, Pkcs11>> = Mutex::new(BTreeMap::new());
+/// Signatures share it. [`restart_module`] needs it exclusively, because no call may overlap `C_Finalize`.
+static RESTART_LOCK: RwLock<()> = RwLock::new(());
 
 /// A key in a token cannot be used. No message contains the PIN.
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +74,14 @@ fn load_module(path: String) -> Result<Pkcs11, Error> {
     Ok(modules[&path].clone())
 }
 
+/// Initializes the module of `uri` again, which ends all of its sessions. Some modules find a returned token only then.
+fn restart_module(uri: &str) -> Result<(), TokenError> {
+    let module = load_module(TokenUri::parse(uri)?.module_path)?;
+    // It fails if the previous initialization has.
+    drop(module.clone().finalize());
+    Ok(module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))?)
+}
+
 impl KeyLocation {
     fn open(uri: &str) -> Result<Self, TokenError> {
         let uri = TokenUri::parse(uri)?;
@@ -106,7 +116,7 @@ impl KeyLocation {
         };
         Ok(TokenKey {
             uri: uri.into(),
-            session: Mutex::new((self.session, handle)),
+            session: Mutex::new(Some((self.session, handle))),
             address: address.ok_or(TokenError::Mismatch)?,
         })
     }
@@ -116,8 +126,8 @@ impl KeyLocation {
 #[derive(Debug)]
 pub struct TokenKey {
     uri: String,
-    /// The session, and the private key's handle in it.
-    session: Mutex<(Session, ObjectHandle)>,
+    /// The session, and the private key's handle in it. It is `None` during an outage of the token.
+    session: Mutex<Option<(Session, ObjectHandle)>>,
     address: Address,
 }
 
@@ -162,12 +172,20 @@ impl TokenKey {
     pub fn sign(&self, message: &[u8]) -> Result<Ed25519Signature, TokenError> {
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
         let mut session = self.session.lock().expect("signing does not panic");
-        let bytes = session.0.sign(&mechanism, session.1, message).or_else(|_| {
-            // An outage of the token invalidates its sessions and handles.
-            *session = Self::open(&self.uri)?.session.into_inner().expect("the mutex is new");
-            Ok::<_, TokenError>(session.0.sign(&mechanism, session.1, message)?)
-        })?;
-        let signature = bytes.try_into().ok().map(Ed25519Signature);
-        signature.filter(|signature| signature.is_valid(&self.address.0, message)).ok_or(TokenError::Mismatch)
+        let create_signature = |(session, handle): &(Session, ObjectHandle)| {
+            let signature = session.sign(&mechanism, *handle, message)?.try_into().ok().map(Ed25519Signature);
+            signature.filter(|signature| signature.is_valid(&self.address.0, message)).ok_or(TokenError::Mismatch)
+        };
+        let shared_guard = RESTART_LOCK.read().expect("signing does not panic");
+        if let Some(Ok(signature)) = session.as_ref().map(create_signature) {
+            return Ok(signature);
+        }
+        drop(shared_guard);
+        // An outage of the token invalidates its sessions and handles.
+        let _exclusive_guard = RESTART_LOCK.write().expect("signing does not panic");
+        *session = None;
+        let key = Self::open(&self.uri).or_else(|_| restart_module(&self.uri).and_then(|()| Self::open(&self.uri)))?;
+        *session = key.session.into_inner().expect("the mutex is new");
+        create_signature(session.as_ref().expect("a new key has a session"))
     }
 }

@@ -31,7 +31,7 @@ fn service_signs_again_after_a_token_outage() {
     let workspace = &sender.workspace;
     workspace.create_token();
     let key = workspace.run_command(&format!("key generate --kind account --output {TOKEN_KEY}")).remove(0);
-    sender.run_transfer(&format!("--to {} --amount 100", key["address"].as_str().unwrap()));
+    sender.run_transfer(&format!("--to {} --amount 100", key["public_key"].as_str().unwrap()));
     let replica = Replica::start(&sender, &sender.get_gateway_url(), &format!("--key {TOKEN_KEY}"));
     let payout = build_payout(&sender, "1", &format_deadline(600));
     assert_eq!(summarize_response(replica.put_json("/v1/payouts/1", &payout)), "200 paid");

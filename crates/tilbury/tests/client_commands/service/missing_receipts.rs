@@ -57,7 +57,7 @@ fn command_repeats_no_order_that_only_its_first_gateway_denies() {
     let (sender, deadline_s) = (Sender::create(), (get_unix_time_ms() / 1000 + 40).next_multiple_of(60));
     let order = "--to TO --amount 100 --batch order --deadline";
     // The command reads the account's first and latest receipts in any case.
-    sender.run_transfer("--to TO --amount 1 --batch first");
+    sender.run_transfer("--to TO --amount 7 --batch first");
     sender.run_transfer(&format!("{order} {}", jiff::Timestamp::from_second(deadline_s as i64).unwrap()));
     let references = Vec::from_iter((0..1500).map(|index| format!("row-{index}")));
     sender.write_payroll("rows.csv", &Vec::from_iter(references.iter().map(|reference| ("1", &reference[..]))));
@@ -68,5 +68,5 @@ fn command_repeats_no_order_that_only_its_first_gateway_denies() {
     let (urls, deadline) = (format!("{},{}", proxy.url, sender.get_gateway_url()), format_deadline(600));
     let command = sender.format_transfer_through(&urls, &format!("{order} {deadline} --journal other"));
     sender.workspace.build_command(&command).output().unwrap();
-    assert_eq!(sender.fetch_balance(), "1601.00");
+    assert_eq!(sender.fetch_balance(), "1607.00");
 }
