@@ -149,9 +149,20 @@ pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, po
     }
     for failure in final_failures {
         let (leg, id, fate) = describe_receipt(failure);
+        // Beside paid rows, a due row for another recipient is a new payment, and no edit of the failure.
+        let get_recipient = |leg: &Leg| leg.get_transfer().map(|transfer| transfer.recipient);
+        let is_removed = || {
+            state.receipts.iter().any(StoredReceipt::is_success)
+                && leg.and_then(get_recipient).is_some_and(|recipient| {
+                    rows.iter().zip(&is_due).all(|(row, is_due)| !is_due || get_recipient(&row.leg) != Some(recipient))
+                })
+        };
         if let Some(index) = assignment.assign_result(leg, id, fate) {
             is_due[index] = false;
-        } else if is_final(failure) && leg.is_none_or(|leg| !assignment.open_rows.contains_key(&encode(leg))) {
+        } else if is_final(failure)
+            && !is_removed()
+            && leg.is_none_or(|leg| !assignment.open_rows.contains_key(&encode(leg)))
+        {
             missing_row.get_or_insert((id, leg));
         }
     }

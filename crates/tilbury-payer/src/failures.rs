@@ -23,7 +23,7 @@ pub(crate) fn has_caller_deadline(receipt: &StoredReceipt) -> bool {
     let deadline_s = KeyedReceiptId::from_id(&receipt.id).deadline_s;
     let validity_ms = (u64::from(deadline_s) * 1000).checked_sub(receipt.timestamp_ms + MAX_OFFLINE_VALIDITY_MS);
     let is_default = |validity_ms| {
-        let (is_online, is_offline) = (validity_ms <= MAX_VALIDITY_MS + 2000, deadline_s % DAY_S <= 1);
+        let (is_online, is_offline) = (validity_ms <= MAX_VALIDITY_MS + 2000, deadline_s % DAY_S == 1);
         is_online || is_offline || receipt.leg.as_ref().is_none_or(has_opaque_receipt)
     };
     !validity_ms.is_some_and(is_default)
@@ -36,14 +36,15 @@ pub(crate) async fn is_possibly_final(
     name: &str,
     failure: &StoredReceipt,
 ) -> Result<bool, PayError> {
+    let mut was_due = false;
     for journal in iterate_signer_journals(journal) {
-        let due_sequence = journal.find_run(name)?.and_then(|run| run.due_sequence);
-        if journal.has_sent(&failure.id)? || due_sequence.is_some_and(|sequence| sequence <= failure.sequence) {
+        if journal.has_sent(&failure.id)? {
             return Ok(false);
         }
+        was_due |= journal.find_run(name)?.and_then(|run| run.due_sequence).is_some_and(|it| it <= failure.sequence);
     }
     let KeyedReceiptId { deadline_s, leg_count, .. } = KeyedReceiptId::from_id(&failure.id);
-    if deadline_s.is_multiple_of(MINUTE_S) {
+    if !was_due && deadline_s.is_multiple_of(MINUTE_S) {
         return Ok(true);
     }
     Ok(leg_count <= MAX_QUOTE_LEG_COUNT

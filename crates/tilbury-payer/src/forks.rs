@@ -2,6 +2,9 @@
 //!
 //! A receipt that no gateway retains is compared only with the sender's counter.
 
+use tilbury_api::ErrorCode;
+use tilbury_client::{ClientError, GatewayError};
+
 use crate::chain::{Audit, Chain, FinalReceipt, ReceiptPage};
 use crate::error::PayError;
 use crate::journal::{Journal, StoredReceipt, convert_detail};
@@ -17,7 +20,12 @@ pub(crate) async fn check_stored_receipts(
     receipts.retain(|receipt| receipt.sequence > 0);
     receipts.sort_by_key(|receipt| receipt.sequence);
     let last_receipt = journal.find_last_receipt()?.filter(|last| receipts.last().is_none_or(|it| it.id != last.id));
-    compare_counted_receipts(chain, last_receipt.as_slice(), audit).await?;
+    let is_importing = |error: &_| matches!(error, GatewayError::Refused(it) if it.code == ErrorCode::NotCaughtUp);
+    match compare_counted_receipts(chain, last_receipt.as_slice(), audit).await {
+        // A receipt that a new gateway has yet to import is treated as a pruned one.
+        Err(PayError::Client(ClientError::Unavailable(errors))) if errors.iter().any(|it| is_importing(&it.1)) => {}
+        result => _ = result?,
+    }
     let mut receipts = compare_counted_receipts(chain, &receipts, audit).await?;
     // An audit does not count the receipts of its own block, of which a run that has just ended is one.
     while let Some(first) = receipts.first() {

@@ -105,3 +105,35 @@ fn known_issue_first_release_pays_after_the_first_key() {
     drop(network);
     assert_eq!(world.list_payments().len(), 1, "known issue: a payer of 0.1.0 repeats the row");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a payment before the outage counts as a repetition")]
+fn known_issue_outage_makes_an_earlier_batch_of_another_machine_a_repetition() {
+    let mut world = World::new(0);
+    world.assert_payment("january", &INVOICES, PAID);
+    world.advance_time(30 * DAY_MS);
+    (world.machine_index, world.network.borrow_mut().is_unreachable) = (1, true);
+    world.assert_payment("february", &INVOICES, "chain_unavailable");
+    world.network.borrow_mut().is_unreachable = false;
+    let result = world.pay_batch("february", &INVOICES);
+    assert!(result.is_ok(), "known issue: a payment before the outage counts as a repetition");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the other machine's receipt counts for this action")]
+fn known_issue_overlapping_actions_with_one_name_and_deadline_share_a_receipt() {
+    use tilbury_types::{Leg, Stake, StakingAction};
+    let (mut world, name) = (World::new(0), parse_name("rebalance"));
+    world.network.borrow_mut().key = tilbury_ledger::fixture::derive_owner_key(0);
+    world.advance_time(0);
+    world.set_deadline(DAY_MS);
+    let build_rows = |action| vec![Leg::Staking(action).into()];
+    let transaction = world.interrupt_run(name.clone(), build_rows(StakingAction::Bond(Stake(5))));
+    world.machine_index = 1;
+    let slot = world.start_payer(name, build_rows(StakingAction::Unbond(Stake(3))), None);
+    world.await_submission();
+    world.network.borrow_mut().in_flight.clear();
+    world.network.borrow_mut().append_block(0, vec![transaction]);
+    let outcome = super::cases::describe_outcome(world.await_process(&slot));
+    assert_ne!(outcome, "paid", "known issue: the other machine's receipt counts for this action");
+}

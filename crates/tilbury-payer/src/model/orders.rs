@@ -406,3 +406,17 @@ pub(super) fn find_violation(seed: u64) -> Option<String> {
     let violation = check_reports(&network, &reports, world.config.deadline_s.is_some()).err()?;
     Some(format!("seed {seed}: {violation}\n{}", network.log.join("\n")))
 }
+
+#[test]
+fn unsent_run_does_not_permit_the_retry_of_a_failed_exchange() {
+    let mut world = World::new(0);
+    let transfer = world.build_request(Kind::Transfer, 100);
+    world.network.borrow_mut().is_unreachable = true;
+    world.run_request(&transfer);
+    world.network.borrow_mut().is_unreachable = false;
+    world.network.borrow_mut().set_frozen(get_address(2), true);
+    world.assert_request(&world.build_request(Kind::Sponsored, 100), "failed");
+    world.network.borrow_mut().set_frozen(get_address(2), false);
+    world.run_request(&transfer);
+    assert!(list_executions(&world.network.borrow()).is_empty());
+}

@@ -317,3 +317,35 @@ fn file_with_a_deadline_can_be_built_again_after_a_refusal_on_another_machine() 
         assert_eq!(describe_outcome(world.submit_file(&file)), expected);
     }
 }
+
+#[test]
+fn file_with_a_deadline_pays_a_new_row_after_a_failed_one_is_removed() {
+    let mut world = World::new(0);
+    world.set_deadline(DAY_MS);
+    world.fail_first_invoice("payroll");
+    world.assert_payment("payroll", &[INVOICES[1], INVOICES[2], (INVOICES[0].0, 77, "new")], "conflict");
+    world.assert_payment("payroll", &[INVOICES[1], INVOICES[2], (8, 77, "new")], PAID);
+}
+
+#[test]
+fn failure_under_a_distant_deadline_at_midnight_is_final() {
+    let mut world = World::new(0);
+    let time_ms = world.network.borrow().time_ms;
+    world.set_deadline(10 * DAY_MS - time_ms % DAY_MS);
+    world.fail_first_invoice("order");
+    world.config.deadline_s = None;
+    let _ = world.pay_batch("order", &INVOICES);
+    assert_eq!(world.list_payments().len(), 2);
+}
+
+#[test]
+fn order_with_a_deadline_hides_no_recent_payment_of_another_journal() {
+    let mut world = World::new(0);
+    world.use_first_key();
+    world.assert_payment("", &INVOICES[..1], "paid");
+    world.machine_index = 1;
+    world.set_deadline(DAY_MS);
+    world.assert_payment("order", &INVOICES[1..2], "paid");
+    world.config.deadline_s = None;
+    world.assert_payment("", &INVOICES[..1], "possible_repeat");
+}

@@ -70,6 +70,20 @@ impl OrderClient {
     ) -> Result<Option<Arc<FinalReceipt>>, OrderError> {
         let mut receipts = self.find_legs(&KeyId::derive(name.as_bytes(), 0), order.is_none()).await?;
         self.append_retries(name, &mut receipts).await?;
+        // A command retries a failure without a caller's deadline.
+        if let Some(last) = receipts.last().filter(|_| order.is_none() && has_only_failures(&receipts))
+            && !crate::failures::has_caller_deadline(&(&**last).into())
+        {
+            return Err(OrderError::Conflict(last.clone()));
+        }
+        // A command's batch can continue after a part that is paid.
+        if order.is_none() && receipts.iter().any(|it| it.receipt.code.is_effective()) {
+            let key_count = receipts.iter().filter(|it| KeyedReceiptId::from_id(&it.receipt.id).leg_index == 0).count();
+            let legs = self.find_legs(&KeyId::derive(name.as_bytes(), key_count as u32), false).await?;
+            if let Some(leg) = legs.into_iter().find(|it| it.receipt.code != ResultCode::CANCELLED) {
+                return Err(OrderError::Conflict(leg));
+            }
+        }
         (!receipts.is_empty()).then(|| self.check_content(order, &receipts)).transpose()
     }
 

@@ -164,8 +164,8 @@ impl Run<'_> {
             return Ok(());
         }
         let journal = &self.sender.journal;
-        let unread_sequence = journal.find_last_receipt()?.map_or(1, |receipt| receipt.sequence + 1);
-        let first_sequence = unread_sequence.max(history.next_sequence.saturating_sub(RECENT_RECEIPT_COUNT));
+        // An order with a deadline stores only its own receipts, so the journal can lack some below its last one.
+        let first_sequence = history.next_sequence.saturating_sub(RECENT_RECEIPT_COUNT);
         match history.fetch_receipts(chain, journal, first_sequence).await {
             // These receipts can be years old, and an archive's outage must not stop the payment.
             Ok(_) | Err(PayError::Client(ClientError::Unavailable(_)) | PayError::WithheldReceipt(_)) => {}

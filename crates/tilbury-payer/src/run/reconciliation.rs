@@ -35,6 +35,13 @@ impl Run<'_> {
                 return Err(PayError::UnsupportedVersion(version));
             }
             self.update_decisions(None)?;
+            // A lagging gateway could hide the action that has reset an interrupted setting.
+            let super::ActiveBatch { batch, state, .. } = &self.batches[0];
+            let is_resumed =
+                batch.name == crate::BatchName::Unnamed && !(state.receipts.is_empty() && state.attempts.is_empty());
+            if is_resumed && batch.rows.iter().all(|row| super::is_setting(&row.leg)) {
+                history = History::fetch_audit(chain, true).await?;
+            }
             let receipts = self.batches.iter().flat_map(|active| &active.state.receipts);
             check_stored_receipts(chain, journal, receipts.cloned().collect(), &history.audit).await?;
         }

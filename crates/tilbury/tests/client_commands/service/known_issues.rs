@@ -14,10 +14,16 @@ fn known_issue_refund_numbers_differ_after_a_failure() {
             (format!("/v1/receipts/{id}/refunds/{number}"), json!({ "amount": amount, "deadline": deadline }));
         assert_eq!(summarize_response(replica.put_json(&path, &refund)), expected);
     }
-    let command = format!("transfer --key recipient.key --to {} --asset USD --refund {id} --amount 10 --refund-number 2", sender.address);
+    let command = format!(
+        "transfer --key recipient.key --to {} --asset USD --refund {id} --amount 10 --refund-number 2",
+        sender.address
+    );
     let output = sender.workspace.build_command(&sender.format_command(&command)).output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    assert!(!text.contains("numbers refunds differently"), "known issue: the command does not recognize refund 2 of the service");
+    assert!(
+        !text.contains("numbers refunds differently"),
+        "known issue: the command does not recognize refund 2 of the service"
+    );
     assert!(output.status.success(), "{text}");
 }
 

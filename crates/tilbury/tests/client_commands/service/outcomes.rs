@@ -49,6 +49,17 @@ fn batch_with_different_results_has_no_single_status() {
     sender.assert_refused("--file payroll.csv --batch payroll --skip-balance-check", "1 rows failed");
     let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
     assert_eq!(summarize_response(replica.fetch_json("/v1/payouts/payroll")), "409 conflict");
+
+    sender.assert_refused("--to TO --amount 10003 --batch retryable --skip-balance-check", "insufficient_funds");
+    assert_eq!(summarize_response(replica.fetch_json("/v1/payouts/retryable")), "409 conflict");
+
+    sender.write_payroll("extended.csv", &[("20", "C")]);
+    sender.workspace.run_command(
+        &sender.format_transfer_through(&sender.get_gateway_url(), "--file extended.csv --batch extended"),
+    );
+    sender.write_payroll("extended.csv", &[("20", "C"), ("10002", "D")]);
+    sender.assert_refused("--file extended.csv --batch extended --skip-balance-check", "1 rows failed");
+    assert_eq!(summarize_response(replica.fetch_json("/v1/payouts/extended")), "409 conflict");
 }
 
 #[test]
