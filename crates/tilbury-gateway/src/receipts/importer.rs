@@ -108,7 +108,18 @@ impl ReceiptImporter {
                         .iter()
                         .any(|it| (height + 1..=stored.0).contains(&it.last_height.0))
                 };
-                let _ = tokio::time::timeout(RETRY_INTERVAL, stored_height.wait_for(has_new_gap)).await;
+                let waiting_range = previous_ranges.iter().find(|range| !due_ranges.contains(range));
+                let has_new_headers =
+                    || waiting_range.is_some_and(|range| self.is_import_due(range, &[]).unwrap_or(true));
+                let change = async {
+                    while stored_height.changed().await.is_ok() {
+                        let stored = *stored_height.borrow();
+                        if has_new_gap(&stored) || has_new_headers() {
+                            break;
+                        }
+                    }
+                };
+                let _ = tokio::time::timeout(RETRY_INTERVAL, change).await;
             }
         }
     }
