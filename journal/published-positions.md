@@ -36,3 +36,15 @@ Debug builds of 0.4.0 and of this change, on loopback, on three cores of an over
 |---|--:|--:|
 | Delay of the `paid` line behind 0.4.0 for the same 30 payments: minimum, median, maximum | | -1, 12, 37 ms |
 | A backlog of 20,000 payments, in alternating runs | 1.48, 1.44, 1.67 s | 2.18, 2.62, 2.23 s |
+
+These figures precede the tester's fixes.
+
+## Runs under faults
+
+`consumer_fault_run.py`, with [its patch](patches/reproductions-consumers.patch). No consumer stopped without cause.
+
+| code | variant | payments | gaps | result |
+|---|---|--:|--:|---|
+| before the tester's fixes | two edges | 39,420 | 0 | no violation |
+| before them | `USES_GAPS` | 44,980 | 6 | Every payment was right. 22 holds lacked events, as documented for notices that all of a terminal's gateways have pruned. The patch now counts such holds if the terminal has warned, and no longer fails on them. |
+| after them | `USES_GAPS` | 36,394 | 0 | No violation, but no gap either. Why was not examined. |
