@@ -34,6 +34,8 @@ pub(crate) struct Scope {
     /// The sequence number of the batch's first receipt.
     first_sequence: Option<u64>,
     has_paid_row: bool,
+    /// Whether the batch is a refund row of a file without `--batch`.
+    pub(crate) is_in_unnamed_file: bool,
 }
 
 fn find_minimum(first: Option<u64>, second: Option<u64>) -> Option<u64> {
@@ -78,7 +80,8 @@ impl Scope {
     /// they do. Without one, only those of stopped runs do. `was_due` says that the batch was due on an earlier chain.
     fn list_conditions(&self, name: &BatchName, leg: &Leg, was_due: bool) -> Vec<(MatchKey, Option<u64>)> {
         let own_key = Fields::All(leg).compute_key();
-        let is_copy = matches!(name, BatchName::Derived(_)) && Guard::CopiedFile.is_enabled();
+        let is_copy =
+            (matches!(name, BatchName::Derived(_)) || self.is_in_unnamed_file) && Guard::CopiedFile.is_enabled();
         let due_sequence = find_minimum(self.due_sequence, self.due_rows.get(&own_key).copied());
         let select_later = |sequence: Option<u64>| sequence.filter(|_| Guard::LaterPayment.is_enabled());
         let sequence = if is_copy || was_due { Some(0) } else { select_later(due_sequence) };

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use rusqlite::{Params, params};
+use rusqlite::{OptionalExtension, Params, params};
 use tilbury_client::StorageError;
 use tilbury_types::{AssetId, KeyedReceiptId, TransactionId};
 
@@ -119,6 +119,31 @@ impl Journal {
         self.database.prepare_cached(query)?.execute(params![sequence, run_id])?;
         let mut statement = self.database.prepare_cached("INSERT OR IGNORE INTO due_rows VALUES (?, ?, ?)")?;
         Ok(row_keys.iter().try_for_each(|key| statement.execute(params![run_id, key.0, sequence]).map(drop))?)
+    }
+
+    /// Records that the next [`Self::mark_due`] of the batch `name` has only a lower bound of the `sequence` at the local time
+    /// `time_ms`, unless the batch is due already.
+    pub(crate) fn insert_outage(&self, name: &str, sequence: u64, time_ms: u64) -> Result<(), StorageError> {
+        let query = "INSERT OR REPLACE INTO outages SELECT ?1, ?2, ?3 \
+                     WHERE NOT EXISTS (SELECT 1 FROM runs WHERE name = ?1 AND due_sequence IS NOT NULL)";
+        Ok(self.database.execute(query, params![name, sequence, time_ms]).map(drop)?)
+    }
+
+    /// Raises the bound of [`Self::insert_outage`] above the stored receipts that precede it by more than `margin_ms`.
+    pub(crate) fn resolve_outage(&self, name: &str, margin_ms: u64) -> Result<(), StorageError> {
+        let query = "SELECT sequence, coalesce((SELECT max(history.sequence) + 1 FROM history \
+                     WHERE timestamp_ms + ?2 < time_ms AND history.sequence >= outages.sequence), sequence) \
+                     FROM outages WHERE name = ?1";
+        let mut statement = self.database.prepare_cached(query)?;
+        let sequences = statement.query_row(params![name, margin_ms], |row| <(u64, u64)>::try_from(row)).optional()?;
+        let Some((old_sequence, new_sequence)) = sequences else { return Ok(()) };
+        for query in [
+            "UPDATE runs SET due_sequence = ?3 WHERE name = ?1 AND due_sequence = ?2",
+            "UPDATE due_rows SET sequence = ?3 WHERE run_id = (SELECT run_id FROM runs WHERE name = ?1) AND sequence = ?2",
+        ] {
+            self.database.execute(query, params![name, old_sequence, new_sequence])?;
+        }
+        Ok(self.database.execute("DELETE FROM outages WHERE name = ?", [name]).map(drop)?)
     }
 
     /// Returns the earliest `sequence` of [`Self::mark_due`] for each row key of the batch `name`.

@@ -7,6 +7,7 @@
 //! - `runs` and `pending_parts` hold the [`super::RunRecord`] and [`super::Attempt`] values.
 //! - `receipt_prefixes` attributes the keys that this journal has sent, so that an error can name a receipt's batch.
 //! - `due_rows` has the rows that a run has left unsent, because they can be removed and restored.
+//! - `outages` has the time of each run that has marked its batch as due since `sequence` without reading the chain.
 //! - `file_refunds` has the receipt IDs of the refund rows that a file has sent, because their keys do not name it.
 //! - `sent_actions` has the transactions of holds and quotes that have no result yet.
 //! - `accepted_gaps` has the batches that the user has confirmed as unpaid by the missing receipts up to `last_sequence`,
@@ -50,6 +51,9 @@ pub(crate) fn create_tables(database: &Connection) -> Result<(), StorageError> {
          CREATE TABLE IF NOT EXISTS due_rows (
              run_id INTEGER NOT NULL, match_key BLOB NOT NULL, sequence INTEGER NOT NULL,
              PRIMARY KEY (run_id, match_key)
+         ) STRICT, WITHOUT ROWID;
+         CREATE TABLE IF NOT EXISTS outages (
+             name TEXT PRIMARY KEY, sequence INTEGER NOT NULL, time_ms INTEGER NOT NULL
          ) STRICT, WITHOUT ROWID;
          CREATE TABLE IF NOT EXISTS file_refunds (
              name TEXT NOT NULL, original_id BLOB NOT NULL, receipt_id BLOB NOT NULL, PRIMARY KEY (name, receipt_id)

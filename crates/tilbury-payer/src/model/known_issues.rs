@@ -111,7 +111,7 @@ fn known_issue_first_release_pays_after_the_first_key() {
 fn known_issue_outage_makes_an_earlier_batch_of_another_machine_a_repetition() {
     let mut world = World::new(0);
     world.assert_payment("january", &INVOICES, PAID);
-    world.advance_time(30 * DAY_MS);
+    world.advance_time(600_000);
     (world.machine_index, world.network.borrow_mut().is_unreachable) = (1, true);
     world.assert_payment("february", &INVOICES, "chain_unavailable");
     world.network.borrow_mut().is_unreachable = false;
@@ -136,4 +136,30 @@ fn known_issue_overlapping_actions_with_one_name_and_deadline_share_a_receipt() 
     world.network.borrow_mut().append_block(0, vec![transaction]);
     let outcome = super::cases::describe_outcome(world.await_process(&slot));
     assert_ne!(outcome, "paid", "known issue: the other machine's receipt counts for this action");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the row that was paid by hand is paid again")]
+fn known_issue_run_that_is_killed_before_reading_the_chain_leaves_no_due_rows() {
+    let mut world = World::new(0);
+    world.start_payer(parse_name("january"), build_rows(&INVOICES), None);
+    world.run_step();
+    world.kill_processes();
+    world.assert_payment("", &INVOICES[..1], "paid");
+    let _ = world.pay_batch("january", &INVOICES);
+    assert!(world.list_payments().len() <= 3, "known issue: the row that was paid by hand is paid again");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a key that no cancellation uses counts as revocable")]
+fn known_issue_later_key_index_passes_the_check_of_a_batch() {
+    let mut world = World::new(0);
+    world.use_first_key();
+    let mut file = world.build_file(parse_name("order"), build_rows(&INVOICES[..1])).unwrap();
+    let tilbury_types::Action::Compound(compound) = &mut file.transactions[0].body.action else { unreachable!() };
+    compound.instructions[0].key.as_mut().unwrap().id = tilbury_types::KeyId::derive(b"order", 40);
+    assert!(
+        !file.is_revocable(&file.account, "order"),
+        "known issue: a key that no cancellation uses counts as revocable"
+    );
 }

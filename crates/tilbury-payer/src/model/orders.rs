@@ -420,3 +420,31 @@ fn unsent_run_does_not_permit_the_retry_of_a_failed_exchange() {
     world.run_request(&transfer);
     assert!(list_executions(&world.network.borrow()).is_empty());
 }
+
+#[test]
+#[should_panic(expected = "known issue: the transfer is refused while its name's exchange can execute")]
+fn known_issue_transfer_ignores_the_exchange_in_flight_of_its_name() {
+    let mut world = World::new(0);
+    world.set_deadline(DAY_MS);
+    world.start_request(&world.build_request(Kind::Sponsored, 100));
+    world.intercept_transaction();
+    world.network.borrow_mut().is_unreachable = true;
+    let outcome = world.run_request(&world.build_request(Kind::Transfer, 100));
+    assert!(
+        outcome.starts_with("unresolved"),
+        "known issue: the transfer is refused while its name's exchange can execute"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the interrupted exchange is paid under a new name")]
+fn known_issue_new_name_repeats_an_interrupted_exchange() {
+    let mut world = World::new(0);
+    world.use_first_key();
+    world.start_request(&world.build_request(Kind::Sponsored, 100));
+    let transaction = world.intercept_transaction();
+    let result = world.pay_batch("new name", &[(2, 100, "")]);
+    world.network.borrow_mut().append_block(0, vec![transaction]);
+    assert_eq!(list_executions(&world.network.borrow()).len(), 1);
+    assert!(result.is_err(), "known issue: the interrupted exchange is paid under a new name");
+}

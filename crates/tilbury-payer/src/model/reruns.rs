@@ -349,3 +349,36 @@ fn order_with_a_deadline_hides_no_recent_payment_of_another_journal() {
     world.config.deadline_s = None;
     world.assert_payment("", &INVOICES[..1], "possible_repeat");
 }
+
+#[test]
+fn outage_does_not_make_last_month_a_repetition() {
+    for (manual_count, expected) in [(0, PAID), (1, "possible_repeat")] {
+        let mut world = World::new(0);
+        world.assert_payment("january", &INVOICES, PAID);
+        world.advance_time(30 * DAY_MS);
+        (world.machine_index, world.network.borrow_mut().is_unreachable) = (1, true);
+        world.assert_payment("february", &INVOICES, "chain_unavailable");
+        world.network.borrow_mut().is_unreachable = false;
+        (0..manual_count).for_each(|_| world.assert_payment("", &INVOICES[..1], "paid"));
+        world.advance_time(DAY_MS);
+        world.assert_payment("february", &INVOICES, expected);
+    }
+}
+
+#[test]
+fn renamed_file_does_not_repeat_a_row_as_a_refund() {
+    let (mut world, id) = World::create_issuer();
+    world.assert_payment("first.csv", &[(1, 30, "")], "paid");
+    world.assert_rows(parse_name("second.csv"), build_refund(id, 30), "possible_repeat");
+}
+
+#[test]
+fn pruned_history_does_not_stop_a_file_with_a_deadline() {
+    let mut world = World::new(0);
+    world.use_first_key();
+    world.advance_time(30 * DAY_MS);
+    world.network.borrow_mut().prune_receipts(21 * DAY_MS);
+    world.machine_index = 1;
+    world.set_deadline(DAY_MS);
+    world.assert_payment("payroll.csv", &INVOICES, PAID);
+}

@@ -36,6 +36,8 @@ use crate::{FinalReceipt, PayError, PayerConfig, Row, Signer};
 
 /// Number of proofs that a client requests at the same time: for its orders, and again for its callers.
 const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
+/// Number of concurrent reads of a hold's present state, each of which waits for a later block.
+const MAX_CONCURRENT_HOLD_QUERY_COUNT: usize = 1024;
 
 /// One action that executes at most once.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +70,7 @@ struct Shared {
     queue: mpsc::UnboundedSender<packer::Entry>,
     order_permits: Semaphore,
     query_permits: Semaphore,
+    hold_permits: Semaphore,
     horizon: tokio::sync::Mutex<Option<lookup::Horizon>>,
 }
 
@@ -115,6 +118,7 @@ impl OrderClient {
             queue,
             order_permits,
             query_permits,
+            hold_permits: Semaphore::new(MAX_CONCURRENT_HOLD_QUERY_COUNT),
             horizon,
         };
         let client = Self(shared.into());

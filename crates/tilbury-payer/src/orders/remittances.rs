@@ -82,7 +82,7 @@ impl OrderClient {
 
     async fn find_hold(&self, id: HoldId) -> Result<Option<HoldState>, ClientError> {
         let query = |mut client: QueryClient| async move { (client.fetch_hold(id).await, client) };
-        Box::pin(self.run_query(query)).await?.into_result()
+        Box::pin(self.run_limited_query(Some(&self.0.hold_permits), query)).await?.into_result()
     }
 
     /// Captures or releases the hold in `state`, a result of [`Self::fetch_hold`], unless it has ended in that way.

@@ -161,6 +161,13 @@ impl Run<'_> {
 
     /// Calls [`History::check_gap`] for each batch with due rows.
     pub(super) fn check_gaps(&self, history: &History) -> Result<(), PayError> {
+        // Until its deadline, the ledger has the keys of such a file. It reads the history only to find a renamed copy.
+        let is_open = |deadline_s: u32| history.audit.timestamp_ms / 1000 < deadline_s.into();
+        if matches!(self.batches[0].batch.name, BatchName::Derived(_))
+            && self.sender.config.deadline_s.is_some_and(is_open)
+        {
+            return Ok(());
+        }
         self.iterate_due_batches().try_for_each(|(ActiveBatch { batch, original, .. }, _)| {
             let start_time_ms = match batch.name {
                 // A request names its chain.

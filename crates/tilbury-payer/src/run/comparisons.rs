@@ -59,8 +59,10 @@ impl Run<'_> {
     }
 
     pub(super) fn load_scopes(&mut self) -> Result<(), PayError> {
+        let is_unnamed_file = matches!(self.batches[0].batch.name, BatchName::Derived(_));
         for active in &mut self.batches {
             let mut scope = Scope::load(&self.sender.journal, &active.batch, &active.state)?;
+            scope.is_in_unnamed_file = is_unnamed_file;
             if let Some(file) =
                 self.file.filter(|_| active.batch.rows.iter().any(|row| row.leg.get_transfer().is_some()))
             {

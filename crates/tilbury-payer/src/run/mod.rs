@@ -226,7 +226,7 @@ impl<'a> Run<'a> {
                     (result, Ok(())) => result,
                 }
             }
-            Err(error) => self.end_without_chain(error, report_progress),
+            Err(error) => self.end_without_chain(error, chain.get_time_ms(), report_progress),
         };
         match (result, self.iterate_pending_attempts().next()) {
             (Err(error @ PayError::Unresolved(..)), _) => Err(error),
@@ -261,6 +261,7 @@ impl<'a> Run<'a> {
     fn end_without_chain(
         &mut self,
         error: PayError,
+        time_ms: u64,
         report_progress: &mut impl FnMut(Progress),
     ) -> Result<(), PayError> {
         self.decide_without_chain()?;
@@ -274,7 +275,13 @@ impl<'a> Run<'a> {
         }
         if matches!(error, PayError::Client(_) | PayError::WithheldReceipt(_)) {
             // Any receipt that the journal lacks can follow this run.
-            self.record_due_rows(self.sender.journal.find_last_receipt()?.map_or(0, |receipt| receipt.sequence) + 1)?;
+            let journal = &self.sender.journal;
+            let sequence = journal.find_last_receipt()?.map_or(0, |receipt| receipt.sequence) + 1;
+            let records = self.iterate_due_batches().map(|(active, _)| &active.batch.record);
+            let names = Vec::from_iter(records.filter(|record| record.is_named).map(|record| &record.name));
+            journal
+                .run_transaction(|| names.iter().try_for_each(|name| journal.insert_outage(name, sequence, time_ms)))?;
+            self.record_due_rows(sequence)?;
         }
         Err(error)
     }

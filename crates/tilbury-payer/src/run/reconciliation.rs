@@ -14,6 +14,9 @@ use crate::history::History;
 use crate::journal::{Attempt, Journal};
 use crate::sender::Sender;
 
+/// Time by which the local clock can have been set back since a run that has not reached the chain.
+const MAX_CLOCK_CORRECTION_MS: u64 = 60 * 60 * 1000;
+
 impl Run<'_> {
     /// Proves the sender's account, stores the receipts that the run needs, and decides. The first call of a run, which
     /// `is_first` marks, also compares the journal with the chain.
@@ -73,7 +76,11 @@ impl Run<'_> {
         } else if let Some(first_sequence) = self.find_first_needed_sequence(&stopped_names)? {
             history.fetch_receipts(chain, journal, first_sequence).await?;
         }
+        let margin_ms = chain.get_time_ms().saturating_sub(history.audit.timestamp_ms) + MAX_CLOCK_CORRECTION_MS;
         journal.run_transaction(|| {
+            for active in self.batches.iter().filter(|_| self.reads_history) {
+                journal.resolve_outage(&active.batch.record.name, margin_ms)?;
+            }
             stopped_names.iter().try_for_each(|name| journal.resolve_attempts(name, history).map(drop))?;
             self.attribute_file_receipts()?;
             self.resolve_attempts(history)
