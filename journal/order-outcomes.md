@@ -31,3 +31,16 @@ Where a batch's own receipt can look like a final one, the journal or `--allow-r
 - The first run of the new model test failed at seed 165, after all hand-written cases had passed: [a cancellation hid a pruned
   payment](bugs/pruned-payment-is-reported-cancelled.md).
 - `unless_key` seemed free for online refunds. The ledger accepts it only in the offline form, which costs the account price.
+
+## Measured cost
+
+Median of six alternating runs in ms, 0.4.0's release build against this test build, on one devnet and a loaded machine. Each range is at least 260 ms wide.
+Throughput and deposits were not compared.
+
+| | 0.4.0 | now |
+|---|---|---|
+| `transfer` | 1,327 | 1,337 |
+| with `--batch` | 1,338 | 1,332 |
+| with `--batch` and `--deadline` | 1,317 | 1,327 |
+| `hold create` | 1,320 | 1,327 |
+| the service's payout | 1,311 | 1,308 |

@@ -8,6 +8,6 @@
 
 **Fix.** They have 1,024 permits of their own.
 
-**Cost.** Each read still waits for a block.
+**Cost.** Each read still waits for a block. On a saturated machine, the script had no 504, but a median of 11 s.
 
 **Test.** Only the tester's script.
