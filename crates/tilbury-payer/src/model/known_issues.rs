@@ -163,3 +163,19 @@ fn known_issue_later_key_index_passes_the_check_of_a_batch() {
         "known issue: a key that no cancellation uses counts as revocable"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the refund row is paid after the cancellation")]
+fn known_issue_cancellation_misses_a_refund_row_of_release_0_4() {
+    use tilbury_types::{Action, Leg};
+    let (mut world, id) = World::create_issuer();
+    world.use_first_key();
+    let mut transaction = world.interrupt_run(parse_name("returns"), build_refund(id, 30));
+    // That release signs the row without `unless_key`.
+    let Action::Compound(compound) = &mut transaction.body.action else { unreachable!() };
+    assert!(compound.unless_key.take().is_some());
+    let cancellation = Leg::Cancel { fee_asset: tilbury_ledger::fixture::PAYMENT_ASSET };
+    world.execute_rows(parse_name("returns"), vec![cancellation.into()]).unwrap();
+    world.network.borrow_mut().append_block(0, vec![transaction]);
+    assert_eq!(world.list_payments().len(), 1, "known issue: the refund row is paid after the cancellation");
+}
