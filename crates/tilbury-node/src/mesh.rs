@@ -148,4 +148,14 @@ mod tests {
         assert!(!accepts_hello(other_peer, process_key, &member_hello));
         assert!(!accepts_hello(peer, process_key, &foreign_hello));
     }
+
+    /// Nothing in a validator's genesis or configuration shows that the gateways restrict access.
+    #[test]
+    #[should_panic(expected = "known issue: any node can connect")]
+    fn known_issue_mesh_is_open_if_no_validator_closes_it() {
+        let genesis = build_genesis(ChainParameters::new(0, 1), &[Stake(1)], 0).0;
+        let mut config: NodeConfig = toml::from_str(include_str!("../../../deploy/validator.toml")).unwrap();
+        config.network.peers = PeerPolicy::Auto;
+        assert!(Mesh::new(&config, &genesis, false).build_filter().is_some(), "known issue: any node can connect");
+    }
 }

@@ -1,8 +1,8 @@
 //! What a node reports about its state in each handshake, and the rule that separates the nodes of two forks.
 //!
 //! The proofs of one fork stop the other: its validators take them for a later state, or for signatures of a second process.
-//! Between validators that is intended, because it ends the fork of a restored validator. It must not depend on a node without
-//! a vote key, nor outlast the operators' choice of a fork.
+//! That is intended, because it ends the fork of a restored validator. But a node without a vote key may stop only a shorter
+//! chain than its own, and no node may stop the fork that the operators have chosen.
 
 use std::sync::Arc;
 
@@ -58,8 +58,7 @@ impl AttributeCheck for ForkCheck {
 
     fn is_other_fork(&self, attributes: &str) -> bool {
         PeerAttributes::decode(attributes).is_some_and(|peer| {
-            let are_both_validators = peer.has_vote_key && self.view.get_status().vote_key.is_some();
-            let finalized = Some(peer.finalized).filter(|_| !are_both_validators);
+            let finalized = Some(peer.finalized).filter(|_| !peer.has_vote_key);
             finalized.into_iter().chain(peer.trusted_block).any(|block| self.has_conflict(block))
         })
     }

@@ -14,6 +14,8 @@ use crate::terms::TermSet;
 /// The age of the last final block up to which a restart of all machines explains it. It is below the smallest offset
 /// between two time zones that are in wide use.
 pub const MAX_RESTART_DURATION_MS: u64 = 15 * 60 * 1000;
+/// The time for which a confirmation counts. A snapshot of the volume can contain it.
+const CONFIRMATION_LIFETIME_MS: u64 = 60 * 60 * 1000;
 /// The difference up to which two clocks agree. It includes the delay of a status.
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
 
@@ -29,8 +31,10 @@ pub(crate) fn is_continuation_safe(
     let block_time_ms = tree.parameters.get_slot_start_ms(header.slot);
     // A new chain can start at any time after its genesis time.
     let is_recent = header.height.0 == 0 || time.slot_clock_ms <= block_time_ms + MAX_RESTART_DURATION_MS;
+    let confirmation_time_ms =
+        evidence.confirmation_time_ms.filter(|time_ms| time.slot_clock_ms <= time_ms + CONFIRMATION_LIFETIME_MS);
     if (is_recent && Some(block_time_ms) >= evidence.copy_time_ms)
-        || evidence.confirmation_time_ms >= evidence.copy_time_ms.max(Some(block_time_ms))
+        || confirmation_time_ms >= evidence.copy_time_ms.max(Some(block_time_ms))
     {
         return true;
     }

@@ -73,6 +73,7 @@ fn copied_signer_directory_needs_every_seat_and_a_confirmation_counts_only_if_it
         (5, MINUTE_MS, Some(MINUTE_MS), Some(MINUTE_MS), true),
         (5, HOUR_MS, None, Some(MINUTE_MS), true),
         (5, HOUR_MS, None, Some(0), false),
+        (5, 2 * HOUR_MS, None, Some(MINUTE_MS), false),
     ] {
         let [copy_time_ms, confirmation_time_ms] =
             [copy_ms, confirmation_ms].map(|time_ms| Some(GENESIS_TIME_MS + time_ms?));
@@ -88,4 +89,29 @@ fn copied_signer_directory_needs_every_seat_and_a_confirmation_counts_only_if_it
 fn known_issue_recent_volume_snapshots_fork_the_chain() {
     let has_started = starts_signing(&mut restart_seats(5, 10 * MINUTE_MS));
     assert!(!has_started, "known issue: a quorum continues from recent volume snapshots");
+}
+
+/// A status does not show that its sender has lost its disk, and so cannot know of a later block.
+#[test]
+#[should_panic(expected = "known issue: an empty seat confirms an old state")]
+fn known_issue_empty_seat_confirms_a_restored_quorum() {
+    let mut node = restart_seats(7, HOUR_MS);
+    node.edit_status = Box::new(|seat, status| {
+        status.is_signing = false;
+        if seat == 6 {
+            (status.stored_round, status.progress.finalized_height) = (None, Height(0));
+        }
+    });
+    assert!(!starts_signing(&mut node), "known issue: an empty seat confirms an old state");
+}
+
+/// A restored image of height 0, and clocks that are ahead at the launch, look like a late launch.
+#[test]
+#[should_panic(expected = "known issue: a quorum continues from an old genesis block")]
+fn known_issue_genesis_block_needs_no_confirmation() {
+    let disk = TestNode::build_disk(LagState::NEW_CHAIN);
+    let mut node = TestNode::load_with_evidence(Some(0), disk, GENESIS_TIME_MS + HOUR_MS, RestartEvidence::default());
+    node.submit_input(Input::PeerDisconnected(get_peer(6)));
+    node.edit_status = Box::new(|_, status| status.is_signing = false);
+    assert!(!starts_signing(&mut node), "known issue: a quorum continues from an old genesis block");
 }

@@ -162,3 +162,16 @@ fn known_issue_one_account_fills_the_key_quota() {
     let codes = chain.execute_legs(1, build_key(0, DAY_S), &[build_payment(3, 1)]);
     assert_ne!(codes, [ResultCode::QUOTA_EXCEEDED], "known issue: one account has filled the quota");
 }
+
+/// The standby crashes after its heartbeat in the first block of the window.
+#[test]
+#[should_panic(expected = "known issue: a crashed standby is elected")]
+fn known_issue_crash_after_the_heartbeat_does_not_prevent_an_election() {
+    let mut chain = create_chain(5);
+    chain.execute_action(4, Bond(Stake(HIGH_STAKE)));
+    chain.advance_to(WINDOW_HEIGHT - 1);
+    chain.add_block(&[], &[chain.sign_heartbeat(4, 0)]);
+    chain.ready_keys.retain(|key| *key != 4);
+    chain.advance_to(EPOCH_LENGTH);
+    assert!(!chain.get_elected_keys().contains(&4), "known issue: a crashed standby is elected");
+}

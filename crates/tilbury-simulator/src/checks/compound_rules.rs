@@ -4,8 +4,8 @@ use std::collections::{HashMap, HashSet};
 
 use tilbury_ledger::FinalizedState;
 use tilbury_types::{
-    Action, Address, BatchEntry, Compound, HoldId, KeyId, Leg, Receipt, ResultCode, TransactionId, encode,
-    is_single_use_salt,
+    Action, Address, BatchEntry, Compound, HoldId, KeyId, Leg, ProtocolRules, Receipt, ResultCode, TransactionId,
+    encode, is_single_use_salt,
 };
 
 use super::block_store::StoredBlock;
@@ -13,10 +13,17 @@ use super::holds::OpenHolds;
 use super::violation::{CheckResult, Violation};
 use crate::Report;
 
+/// The lifetime from which a key is long.
+const MIN_LONG_LIFETIME_S: u64 = 900;
+
 #[derive(Default)]
 pub(super) struct CompoundRules {
     /// The deadline of the latest execution of each key.
     key_deadlines_s: HashMap<(Address, KeyId), u64>,
+    /// Those whose latest execution was long.
+    long_keys: HashSet<(Address, KeyId)>,
+    /// Whether long keys above a lowered quota do not count.
+    reserves_short_keys: bool,
     keyed_owners: HashSet<Address>,
     /// The encoded legs.
     paid_invoices: HashSet<Vec<u8>>,
@@ -37,6 +44,7 @@ impl CompoundRules {
     /// Checks the next final `block`, whose timestamp is in the second `time_s`, and the `state` after it.
     pub(super) fn check_block(&mut self, block: &StoredBlock, time_s: u64, state: &FinalizedState) -> CheckResult {
         let (mut entries, mut receipts) = (block.batches.iter().flat_map(|it| it.get_entries()), &block.receipts[..]);
+        self.reserves_short_keys = ProtocolRules::for_version(state.get_header().protocol_version).reserves_short_keys;
         for id in &block.transaction_ids {
             let entry = entries.find(|entry| entry.get_id() == id).expect("transactions execute in block order");
             receipts = &receipts[receipts.iter().take_while(|it| HoldId::from_receipt_id(&it.id).is_some()).count()..];
@@ -91,8 +99,17 @@ impl CompoundRules {
                 let earlier_deadline_s = self.key_deadlines_s.insert((owner, key.id), key.deadline_s.into());
                 let is_unused = earlier_deadline_s.is_none_or(|deadline_s| deadline_s < time_s);
                 require_condition(is_unused && time_s <= key.deadline_s.into(), Violation::KeyExecutedAgain(id))?;
-                let count_live_keys = || self.key_deadlines_s.values().filter(|it| **it >= time_s).count() as u32;
-                let is_within_quota = self.quota.is_none_or(|quota| count_live_keys() <= quota + quota / 5);
+                match u64::from(key.deadline_s) >= time_s + MIN_LONG_LIFETIME_S {
+                    true => self.long_keys.insert((owner, key.id)),
+                    false => self.long_keys.remove(&(owner, key.id)),
+                };
+                let is_within_quota = self.quota.is_none_or(|quota| {
+                    let live_keys = self.key_deadlines_s.iter().filter(|(_, deadline_s)| **deadline_s >= time_s);
+                    let long_count = live_keys.clone().filter(|(key, _)| self.long_keys.contains(key)).count() as u32;
+                    let is_reserved = self.reserves_short_keys && !self.long_keys.contains(&(owner, key.id));
+                    let exempt_count = if is_reserved { long_count.saturating_sub(quota) } else { 0 };
+                    live_keys.count() as u32 - exempt_count <= quota + quota / 5
+                });
                 require_condition(is_within_quota, Violation::KeyQuotaExceeded(id))?;
                 self.keyed_owners.insert(owner);
             }

@@ -499,3 +499,19 @@ fn known_issue_archive_takes_a_segment_lost_before_its_marker_for_pruned() {
         "known issue: the lost blocks are not reported"
     );
 }
+
+/// A rollback deletes the directory, and the older release then starts the log at a peer's snapshot.
+#[test]
+#[should_panic(expected = "known issue: no block is reported missing")]
+fn known_issue_archive_forgets_its_start_with_its_directory() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(5));
+    let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
+    log.mark_as_archive().unwrap();
+    write_chain(&mut log, &chain);
+    drop(log);
+    fs::remove_dir_all(directory.path()).and_then(|()| fs::create_dir(directory.path())).unwrap();
+    let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
+    log.reset(&chain[4].block, &chain[4].batches, &build_tip(&chain[4]).proof).unwrap();
+    log.mark_as_archive().unwrap();
+    assert!(log.get_reader().get_missing_range().is_some(), "known issue: no block is reported missing");
+}
