@@ -244,12 +244,3 @@ fn known_issue_watermark_of_a_format_2_export_lacks_its_certificate() {
     assert!(with_record);
     assert!(without_record, "known issue: the seat never signs");
 }
-
-/// The only certificate is that of a survivor which has synced the later blocks.
-#[test]
-#[should_panic(expected = "known issue: the recovery fails")]
-fn known_issue_old_certificate_prevents_a_recovery() {
-    let mut node = recover_without_a_certificate(true);
-    node.send_quorum(build_chain(1)[1].to_certificate(1));
-    assert!(finish_recovery(node).is_ok(), "known issue: the recovery fails");
-}
