@@ -89,7 +89,7 @@ fn restored_founder_of_a_closed_mesh_catches_up_from_a_peer_that_its_state_does_
 }
 
 /// Returns stopped validators, the stopped gateway of the last one's longer fork, and the others' final block.
-fn create_longer_fork(workspace: &Workspace) -> (Network, Node, String) {
+fn create_longer_fork(workspace: &Workspace) -> (Network<'_>, Node<'_>, String) {
     let mut network = Network::assemble_traced(workspace, "parameters.epoch_length = 10000", "network.peers = 'any'");
     let [mut first_twin, mut second_twin, mut fork_gateway] = start_fork(&mut network);
     let block = network.validators[0].fetch_status().finalized;
