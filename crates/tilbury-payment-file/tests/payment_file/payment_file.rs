@@ -85,6 +85,7 @@ fn ambiguous_amount_takes_its_separator_from_the_file_or_an_option() {
     let expected = "the file has invalid rows, and nothing was sent:\n  line 2: amount \"1.200\" is ambiguous, \
                     because its separator can mark thousands or decimals; set --decimal-separator";
     assert_eq!(read_amounts("ADDRESS;1.200", None), Err(expected.into()));
+    assert_eq!(read_amounts("ADDRESS;1.200\nADDRESS;3.50", None), Err(expected.into()));
     assert_eq!(read_amounts("ADDRESS;1.200\nADDRESS;3,50\nADDRESS;3.50", None), Err(expected.into()));
 }
 
