@@ -1,4 +1,4 @@
-//! The open issues of `docs/known-issues.md`. Each needs something that neither the chain nor the journal records.
+//! The known issues of the README. Each needs something that neither the chain nor the journal records.
 
 use super::cases::{INVOICES, PAID, build_refund};
 use super::network::DAY_MS;
