@@ -230,7 +230,7 @@ fn runbook_keeps_the_steps_that_later_procedures_depend_on() {
         ("Move a machine", "`retired-vote-keys/`"),
         ("Lost disk", "`retired-vote-keys/`"),
         ("Lost disk", "`network.seeds`"),
-        ("Frozen bridge", "except `signer/`"),
+        ("Frozen bridge", "keep the rest of `signer/`"),
         ("Jailed validator", "has no `seat`"),
     ] {
         assert!(sections.iter().any(|section| section.starts_with(title) && section.contains(step)), "{title}: {step}");
