@@ -173,7 +173,7 @@ impl FinalChain {
         let headers = self.store.iterate_chain(&tip.hash).map(|stored| &stored.block.header);
         for header in headers {
             report.version_3_block_count += u64::from(header.protocol_version == 3);
-            report.version_4_block_count += u64::from(header.protocol_version >= 4);
+            report.version_4_block_count += u64::from(header.protocol_version == 4);
         }
         report.handoff_count = self.store.parameters.get_open_term(tip.height).0;
         report.swap_count = (1..=report.handoff_count).map(count_swaps).sum();

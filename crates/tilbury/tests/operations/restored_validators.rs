@@ -42,8 +42,8 @@ fn restored_quorum_signs_nothing_until_the_newer_seat_fences_it() {
     network.validators[3].start_process();
     for node in &network.validators[..3] {
         node.wait_for_status("has the later blocks", |status| status.finalized >= finalized);
-        // The target decides whether a vote can compete with a final block.
-        assert!(node.read_votes().iter().all(|vote| vote.target.height >= finalized.height));
+        let votes = node.read_votes();
+        assert!(votes.iter().all(|vote| vote.source.height >= finalized.height), "{finalized:?}: {votes:?}");
     }
 }
 
