@@ -101,14 +101,13 @@ impl ReceiptImporter {
                 if sources.is_empty() || due_ranges.len() == ranges.len() || ranges == previous_ranges {
                     self.local.last_unavailable_height.fetch_max(height, Ordering::Relaxed);
                 }
-                previous_ranges = ranges;
                 let has_new_gap = |stored: &Height| {
                     self.local
                         .list_missing_ranges(*stored)
                         .iter()
                         .any(|it| (height + 1..=stored.0).contains(&it.last_height.0))
                 };
-                let waiting_range = previous_ranges.iter().find(|range| !due_ranges.contains(range));
+                let waiting_range = ranges.iter().find(|range| !due_ranges.contains(range));
                 let has_new_headers =
                     || waiting_range.is_some_and(|range| self.is_import_due(range, &[]).unwrap_or(true));
                 let change = async {
@@ -119,7 +118,10 @@ impl ReceiptImporter {
                         }
                     }
                 };
-                let _ = tokio::time::timeout(RETRY_INTERVAL, change).await;
+                // Only a start that is unchanged for all of `RETRY_INTERVAL` shows that a header download has stopped.
+                if tokio::time::timeout(RETRY_INTERVAL, change).await.is_err() {
+                    previous_ranges = ranges;
+                }
             }
         }
     }
