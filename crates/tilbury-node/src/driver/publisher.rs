@@ -122,8 +122,7 @@ impl Publisher {
                 MAX_RESTART_DURATION_MS / 60_000
             );
         }
-        // A fenced validator can still need the blocks of a peer that its old state does not list.
-        if status.is_caught_up && !status.is_fenced {
+        if status.is_caught_up {
             self.mesh.finish_start(&self.network);
         }
         if previous.is_some_and(|previous| previous.is_yielding != status.is_yielding) {
