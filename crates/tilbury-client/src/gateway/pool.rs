@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use reqwest::Url;
 use rustls::pki_types::CertificateDer;
+use tilbury_light::VerifiedHeader;
 
 use super::http::{Gateway, LinkConfig};
 use super::tls;
@@ -20,6 +22,8 @@ const REGION_HANDSHAKE_TOLERANCE: Duration = Duration::from_millis(20);
 pub struct GatewayPool {
     gateways: Arc<[Arc<Gateway>]>,
     availability: Arc<[AtomicBool]>,
+    /// The block of the latest query result that was compared with the other gateways' chains.
+    pub(crate) compared_block: Arc<Mutex<Option<VerifiedHeader>>>,
 }
 
 impl GatewayPool {
@@ -90,7 +94,8 @@ impl GatewayPool {
     }
 
     fn from_gateways(gateways: Arc<[Arc<Gateway>]>) -> Self {
-        Self { availability: gateways.iter().map(|_| AtomicBool::new(true)).collect(), gateways }
+        let availability = gateways.iter().map(|_| AtomicBool::new(true)).collect();
+        Self { gateways, availability, compared_block: Arc::default() }
     }
 
     /// Returns a pool for another client in this process. It shares the connections, but no knowledge of failures.

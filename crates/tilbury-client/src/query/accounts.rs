@@ -32,6 +32,9 @@ impl QueryClient {
                     break accounts;
                 }
             });
+            if let Some(account) = accounts.last() {
+                self.compare_result_block(account.get_block()).await?;
+            }
         }
         Ok(accounts)
     }

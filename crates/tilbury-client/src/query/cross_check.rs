@@ -6,7 +6,7 @@ use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tilbury_api::{ApiError, ErrorCode, paths};
-use tilbury_light::{LightClient, VerifiedClaim, VerifiedHeader, VerifyError};
+use tilbury_light::{LightClient, VerifiedClaim, VerifiedHeader, VerifiedReceipts, VerifyError};
 use tilbury_types::{HeaderProof, Height, Proof};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -126,8 +126,32 @@ impl QueryClient {
     /// # Errors
     /// Returns [`ClientError::Unusable`], with the state frozen, if a gateway proves another block.
     pub async fn compare_finalized_block(&mut self) -> Result<(), ClientError> {
-        let (client, claim) = (self.clone_without_store(), self.light_client.get_finalized_claim());
-        self.adopt_light_client(&client.compare_responsive_gateways(claim, None, DEFAULT_COMPARISON_TIMEOUT).await)?;
+        self.compare_claim(self.light_client.get_finalized_claim(), None).await
+    }
+
+    /// As [`Self::compare_finalized_block`], for the `block` of a result that the selected gateway has proven. Consecutive
+    /// results of one block share a comparison, among all clients of the pool.
+    pub(super) async fn compare_result_block(&mut self, block: &VerifiedHeader) -> Result<(), ClientError> {
+        let pool = self.get_pool().clone();
+        if pool.get_gateways().len() > 1 && pool.compared_block.lock().as_ref() != Some(block) {
+            self.compare_claim(self.light_client.create_claim(block), Some(self.get_gateway_index())).await?;
+            *pool.compared_block.lock() = Some(block.clone());
+        }
+        Ok(())
+    }
+
+    /// As [`Self::compare_result_block`], for the latest block of `page`.
+    pub(super) async fn compare_page(&mut self, page: &[VerifiedReceipts]) -> Result<(), ClientError> {
+        match page.last() {
+            Some(receipts) => self.compare_result_block(receipts.get_block()).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn compare_claim(&mut self, claim: VerifiedClaim, source_index: Option<usize>) -> Result<(), ClientError> {
+        let client = self.clone_without_store();
+        let comparison = client.compare_responsive_gateways(claim, source_index, DEFAULT_COMPARISON_TIMEOUT).boxed();
+        self.adopt_light_client(&comparison.await)?;
         self.check_usable()
     }
 

@@ -253,8 +253,8 @@ impl QueryClient {
                     self.check_timestamp(state.get_block().get_timestamp_ms())?;
                     Ok((value.map_err(|error| GatewayError::Malformed(error.to_string()))?, state.get_block().clone()))
                 });
-            if let Some(result) = self.finish_attempt(&mut attempts, &gateway, result).await? {
-                return Ok(result);
+            if let Some((value, block)) = self.finish_attempt(&mut attempts, &gateway, result).await? {
+                return self.compare_result_block(&block).await.map(|()| (value, block));
             }
         }
     }

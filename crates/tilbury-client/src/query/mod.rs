@@ -300,9 +300,11 @@ impl QueryClient {
         loop {
             let gateway = self.selector.start_attempt().await;
             let result = self.verify_response(&gateway, path).await;
-            let result = result.and_then(|(verified, proof)| Ok((select_result(verified, self)?, proof)));
-            if let Some(result) = self.finish_attempt(&mut attempts, &gateway, result).await? {
-                return Ok(result);
+            let result = result.and_then(|(verified, proof)| {
+                Ok((verified.get_block().clone(), select_result(verified, self)?, proof))
+            });
+            if let Some((block, value, proof)) = self.finish_attempt(&mut attempts, &gateway, result).await? {
+                return self.compare_result_block(&block).await.map(|()| (value, proof));
             }
         }
     }

@@ -131,8 +131,10 @@ impl QueryClient {
                 let result = self.fetch_page(&gateway, stream, from_sequence, to_sequence).await;
                 match self.finish_attempt(&mut attempts, &gateway, result).await? {
                     Some(Retained::Page(page)) if !page.is_empty() => {
+                        let response_time = start_time.elapsed();
+                        self.compare_page(&page).await?;
                         // Otherwise short pages that each take almost a timeout could hold the caller for hours.
-                        if start_time.elapsed() > self.config.response_timeout / 4 {
+                        if response_time > self.config.response_timeout / 4 {
                             self.select_gateway(self.get_pool().find_available_index(index + 1).unwrap_or(index));
                         }
                         return Ok(ReceiptsResult::Page(page));
@@ -193,7 +195,7 @@ impl QueryClient {
             let gateway = self.selector.start_attempt().await;
             let result = self.fetch_page(&gateway, stream, from_sequence, None).await;
             match self.finish_attempt(&mut attempts, &gateway, result).await? {
-                Some(Retained::Page(page)) => return Ok(page),
+                Some(Retained::Page(page)) => return self.compare_page(&page).await.map(|()| page),
                 Some(Retained::Pruned { .. }) => return Ok(Vec::new()),
                 None => {}
             }

@@ -213,6 +213,7 @@ impl QueryClient {
                     match result {
                         Ok(receipts) => {
                             self.record_answer(search.index);
+                            self.compare_result_block(receipts.get_block()).await?;
                             return Ok(Search::Found(receipts));
                         }
                         Err(Failure::Client(error)) => return Err(error),

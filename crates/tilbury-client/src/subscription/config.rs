@@ -67,7 +67,7 @@ impl Default for SubscriptionConfig {
             audit_interval: Some(Duration::from_secs(10)),
             is_cross_checked: false,
             min_gateway_count: None,
-            comparison_timeout: None,
+            comparison_timeout: Some(DEFAULT_COMPARISON_TIMEOUT),
             skips_gaps: false,
             refills_gaps: false,
             has_standing_connection: false,
@@ -79,15 +79,7 @@ impl SubscriptionConfig {
     /// Returns the settings of a terminal or a bridge that accepts the certificates of `finality`.
     pub fn for_consumer(finality: FinalityMode) -> Self {
         let audit_interval = Some(CONSUMER_AUDIT_INTERVAL);
-        let comparison_timeout = Some(DEFAULT_COMPARISON_TIMEOUT);
-        Self {
-            finality,
-            audit_interval,
-            comparison_timeout,
-            skips_gaps: true,
-            has_standing_connection: true,
-            ..Self::default()
-        }
+        Self { finality, audit_interval, skips_gaps: true, has_standing_connection: true, ..Self::default() }
     }
 
     /// Returns the settings of the standing connection on a chain with `parameters`.

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use tilbury_api::ReceiptStream;
 use tilbury_client::{ClientError, EventKind, SubscriptionConfig};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
 
+use crate::denials::create_client;
 use crate::subscription::subscribe_lane;
 
 /// Returns two forks of the same height, of which only the first has a payment.
@@ -82,11 +84,43 @@ async fn known_issue_silent_gateway_hides_a_fork_from_a_terminal() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a fork's receipt is returned")]
-async fn known_issue_query_compares_no_gateways() {
-    let chains = create_forks();
-    let gateways = chains.each_ref().map(|chain| MockGateway::start(chain, Fault::None));
-    let id = chains[0].lock().receipts[0].2.id;
-    let result = limit_time(crate::denials::create_client(&chains[0], create_pool(&gateways)).fetch_receipt(&id)).await;
-    assert!(result.is_err(), "known issue: a fork's receipt is returned");
+async fn each_query_freezes_if_another_gateway_proves_a_fork() {
+    for query_index in 0..5 {
+        let chains = create_forks();
+        let gateways = chains.each_ref().map(|chain| MockGateway::start(chain, Fault::None));
+        let receipt = chains[0].lock().receipts[0].2.clone();
+        let mut client = create_client(&chains[0], create_pool(&gateways));
+        let stream = ReceiptStream::Outgoing { address: receipt.sender };
+        let result = match query_index {
+            0 => client.fetch_receipt(&receipt.id).await.map(drop),
+            1 => client.find_receipt(&receipt.id, client.get_retained_scope()).await.map(drop),
+            2 => client.fetch_receipts(stream, 1, None).await.map(drop),
+            3 => client.fetch_latest_receipts(stream, 1).await.map(drop),
+            _ => client.fetch_account(&receipt.sender).await.map(drop),
+        };
+        assert!(matches!(result, Err(ClientError::Unusable(_))), "query {query_index}: {result:?}");
+        assert!(client.get_light_client().get_conflict().is_some());
+    }
+}
+
+#[tokio::test]
+async fn client_of_the_continuing_chain_returns_no_receipt_of_a_much_shorter_fork() {
+    let [abandoned_chain, chain] = create_forks();
+    chain.append_blocks(5);
+    let gateways = [&chain, &abandoned_chain].map(|chain| MockGateway::start(chain, Fault::None));
+    let mut client = create_client(&chain, create_pool(&gateways));
+    client.catch_up().await.unwrap();
+    let id = abandoned_chain.lock().receipts[0].2.id;
+    assert!(matches!(limit_time(client.fetch_receipt(&id)).await, Err(ClientError::Unusable(_))));
+}
+
+#[tokio::test]
+async fn query_needs_no_answer_of_a_spare_gateway() {
+    for fault in [Fault::Unavailable, Fault::Silent] {
+        let [chain, _] = create_forks();
+        let gateways = [Fault::None, fault].map(|fault| MockGateway::start(&chain, fault));
+        let id = chain.lock().receipts[0].2.id;
+        let (receipts, _) = limit_time(create_client(&chain, create_pool(&gateways)).fetch_receipt(&id)).await.unwrap();
+        assert_eq!(receipts.get_receipts()[0].id, id);
+    }
 }
