@@ -66,6 +66,7 @@ pub(crate) struct PositionPublisher {
 fn is_permanent_refusal(error: &GatewayError) -> bool {
     match error {
         GatewayError::Refused(refusal) => !refusal.code.is_retryable() || refusal.code == ErrorCode::Internal,
+        GatewayError::HttpStatus(408 | 429 | 500) => false,
         error => matches!(error, GatewayError::HttpStatus(400..=501) | GatewayError::Malformed(_)),
     }
 }

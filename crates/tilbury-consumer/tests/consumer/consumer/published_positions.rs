@@ -21,6 +21,13 @@ use tilbury_types::{Lane, decode, encode};
 
 use super::{build_invoice, build_setup, list_outcomes, process_until_audit};
 
+const TRANSIENT_STATUSES: [StatusCode; 4] = [
+    StatusCode::TOO_MANY_REQUESTS,
+    StatusCode::REQUEST_TIMEOUT,
+    StatusCode::INTERNAL_SERVER_ERROR,
+    StatusCode::SERVICE_UNAVAILABLE,
+];
+
 struct Scenario {
     chain: MockChain,
     gateway: MockGateway,
@@ -35,8 +42,9 @@ async fn start_position_store(overloaded_count: usize, edit_reply: fn(&mut Posit
     let request_count = Arc::new(AtomicUsize::new(0));
     let positions = Arc::new(Mutex::new(HashMap::<_, SignedPosition>::new()));
     let exchange_position = async move |body: axum::body::Bytes| {
-        if request_count.fetch_add(1, Ordering::SeqCst) < overloaded_count {
-            return Err(StatusCode::SERVICE_UNAVAILABLE);
+        let request_index = request_count.fetch_add(1, Ordering::SeqCst);
+        if request_index < overloaded_count {
+            return Err(TRANSIENT_STATUSES[request_index % TRANSIENT_STATUSES.len()]);
         }
         let (signed, mut positions) = (decode::<SignedPosition>(&body).unwrap(), positions.lock().unwrap());
         let latest = positions.entry(signed.consumer_key).or_insert(signed.clone());
