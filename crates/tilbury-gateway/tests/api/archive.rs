@@ -304,8 +304,13 @@ async fn unreadable_backlog_stops_no_other_stream() {
     let directory = TempDir::new().unwrap();
     let mut chain = start_pruned_chain(&directory).await;
     list_objects(directory.path(), "receipts/data").iter().for_each(|path| std::fs::write(path, "").unwrap());
+    assert_other_stream_is_delivered(&mut chain).await;
+}
+
+/// Subscribes to account 1, whose backlog is unavailable, and to account 2, and awaits a new payment to the latter.
+pub(crate) async fn assert_other_stream_is_delivered(chain: &mut ScriptedChain) {
     let path = format!("{}?term=0&height=0&heartbeat_ms=100", paths::MULTIPLEXED_SUBSCRIPTION);
-    let mut socket = open_socket(&chain, &path).await.unwrap();
+    let mut socket = open_socket(chain, &path).await.unwrap();
     let request = MultiplexedRequest::Add([1, 2].map(get_address).map(StreamStart::AllLanes).into());
     socket.send(Message::binary(encode(&request))).await.unwrap();
     let mut heartbeat_count = 0;

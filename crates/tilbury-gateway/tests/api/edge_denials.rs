@@ -47,6 +47,14 @@ async fn receipt_is_not_denied_while_its_only_holder_is_down() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn backlog_whose_only_holder_is_down_stops_no_other_stream() {
+    let (mut chain, mut holder, _) = start_unequal_gateways().await;
+    holder.stop_gateway().await;
+    chain.wait_for_status(|status| status.first_receipt_height == Height(2)).await;
+    crate::archive::assert_other_stream_is_delivered(&mut chain).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn complete_gateway_answers_alone() {
     let (mut chain, _holder, paths) = start_unequal_gateways().await;
     chain.stop_gateway().await;

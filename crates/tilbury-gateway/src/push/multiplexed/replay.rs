@@ -109,7 +109,9 @@ impl MultiplexedSubscription {
         // The client can have removed the stream during the read, and added it at another position.
         let next_sequence = self.table.get_next_sequence(&stream);
         let is_complete = match result {
-            Err(failure) if matches!(failure.0.code, ErrorCode::Internal | ErrorCode::Overloaded) => {
+            Err(failure)
+                if matches!(failure.0.code, ErrorCode::Internal | ErrorCode::Overloaded | ErrorCode::NotCaughtUp) =>
+            {
                 self.replays.retries.push_back((Instant::now() + RETRY_DELAY, stream));
                 return Ok(());
             }
