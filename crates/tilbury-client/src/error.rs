@@ -359,6 +359,16 @@ pub enum PositionError {
          processed, which is 1 if no consumer has processed any"
     )]
     OtherConsumer(tilbury_types::Lane),
+    /// Most gateways claim that another consumer has taken over the lane since this one did.
+    #[error(
+        "the gateways report that another database or sink has taken over this lane, and both would act on each payment. If that \
+         one has stopped for good, pass --first-sequence with the first payment that neither has processed: {next_sequence} if \
+         it has processed no later one"
+    )]
+    Replaced {
+        /// The first payment that this consumer has not processed.
+        next_sequence: u64,
+    },
     /// A process on this machine holds the lock of the lane.
     #[error("another consumer of this lane is running on this machine, and holds {}; stop it first", .0.display())]
     LaneInUse(PathBuf),

@@ -4,7 +4,7 @@
 pub use crate::clock::SIMULATED_TIMES_MS;
 pub use crate::clock::get_monotonic_time_ms;
 pub use crate::gateway::tls::build_system_config;
-pub use crate::gateway::{DEFAULT_MAX_STALENESS, SAMPLE_COUNT, check_age, create_backoff};
+pub use crate::gateway::{CONCURRENT_SAMPLE_COUNT, DEFAULT_MAX_STALENESS, SAMPLE_COUNT, check_age, create_backoff};
 pub use crate::query::{MAX_CROSS_CHECK_COUNT, check_account_paths, format_receipts_path};
 pub use crate::storage::try_lock_file;
 pub use crate::subscription::{AcceptedMessage, BlockFeed, Cursor};

@@ -18,7 +18,7 @@ use crate::query::format_stream;
 /// backends with a probability of 0.01%.
 pub const SAMPLE_COUNT: usize = 32;
 /// A balancer that prefers the backend with the fewest connections spreads only concurrent requests.
-const CONCURRENT_SAMPLE_COUNT: usize = 8;
+pub const CONCURRENT_SAMPLE_COUNT: usize = 8;
 const MAX_CACHED_POSITION_COUNT: usize = 1024;
 
 /// For each stream position that no sampled backend retained, the lowest later one that any did. A consumer requests

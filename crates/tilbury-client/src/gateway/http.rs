@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::header::{self, HeaderMap, HeaderName};
+use reqwest::header::{self, HeaderMap, HeaderName, HeaderValue};
 use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
@@ -234,6 +234,14 @@ impl Gateway {
     pub async fn post_binary<T: BorshDeserialize>(&self, path: &str, body: Vec<u8>) -> Result<T, GatewayError> {
         let request = self.build_request(Method::POST, path).header(header::CONTENT_TYPE, BINARY_MEDIA_TYPE).body(body);
         Ok(decode(&self.send_request(request, MAX_RESPONSE_BODY_SIZE).await?)?)
+    }
+
+    /// As [`Gateway::post_binary`], and closes the connection. A refusal has no effect on later requests.
+    #[doc(hidden)]
+    pub async fn probe_binary<T: BorshDeserialize>(&self, path: &str, body: Vec<u8>) -> Result<T, GatewayError> {
+        let headers = [(header::CONTENT_TYPE, BINARY_MEDIA_TYPE), (header::CONNECTION, "close")];
+        let headers = headers.into_iter().map(|(name, value)| (name, HeaderValue::from_static(value))).collect();
+        Ok(decode(&self.relay_request(Method::POST, path, headers, body.into(), MAX_RESPONSE_BODY_SIZE).await?.1)?)
     }
 
     /// Sends a `GET` request for `path_and_query`, and returns the response body.

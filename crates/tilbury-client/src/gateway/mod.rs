@@ -15,7 +15,7 @@ mod throttle;
 pub(crate) mod tls;
 
 pub(crate) use backends::Retained;
-pub use backends::SAMPLE_COUNT;
+pub use backends::{CONCURRENT_SAMPLE_COUNT, SAMPLE_COUNT};
 pub use http::{Gateway, limit_response_time};
 pub(crate) use http::{SocketLimits, WebSocket, encode_submission};
 pub use http_client::create_http_client_builder;

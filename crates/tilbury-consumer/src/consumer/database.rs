@@ -14,7 +14,7 @@ use super::payment::PaymentHandler;
 use super::position::decision::{StartAction, StartDecision, StartRequest};
 use super::position::identity::{bind_to_file, record_identity, record_lost_effects, record_successors};
 use super::position::marker::MarkerFiles;
-use super::position::{Progress, StoredPosition, published};
+use super::position::{Progress, StoredPosition, published, succession};
 use super::ranges::{self, MISSING, Range, SKIPPED};
 use super::refunds;
 use super::schema::{check_role, has_invoices, read_lane_id, read_light_client, write_light_client};
@@ -145,6 +145,9 @@ impl ConsumerDatabase {
         })?;
         record_successors(&transaction, &evidence)?;
         let previous_start = ranges::read_first_unprocessed_sequence(&transaction)?;
+        if decision.action != StartAction::Continue {
+            succession::request_claim(&transaction)?;
+        }
         database.pending_skip = database.apply_decision(decision)?;
         if setup.first_sequence.is_some() {
             database.clear_undated_start()?;

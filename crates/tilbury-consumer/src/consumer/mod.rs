@@ -27,14 +27,16 @@ pub(crate) use audit_record::{read_audit_record, request_later_audit};
 pub use database::{ConsumerDatabase, ConsumerSetup};
 pub use effects::add_to_checksum;
 pub(crate) use effects::{is_acceptance_unknown, raise_revision};
-use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::future::{BoxFuture, OptionFuture, try_join};
 use futures_util::{FutureExt, StreamExt};
 pub(crate) use payment::list_payments;
 pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund, RepeatRule};
 pub(crate) use position::Progress;
 pub(crate) use position::identity::{bind_to_file, is_bound_to_file};
 pub(crate) use position::marker::{MarkerRecord, read_marker_directory};
-pub(crate) use position::publisher::{PositionPublisher, register_sink};
+pub(crate) use position::publisher::PositionPublisher;
+use position::succession::Succession;
+pub(crate) use position::succession::{Claim, ClaimRegister};
 pub use position::takeover::SinkMarker;
 use ranges::Range;
 pub(crate) use ranges::{
@@ -100,6 +102,7 @@ pub struct Consumer<H> {
     pool: GatewayPool,
     config: SubscriptionConfig,
     publisher: PositionPublisher,
+    succession: Succession,
     /// The next input, while it waits for [`Self::publisher`].
     unpublished_input: Option<Input>,
     /// Whether the last records can be of an abandoned fork.
@@ -157,6 +160,7 @@ impl<H: PaymentHandler> Consumer<H> {
         let (deferred_error, next_demand_time) = (None, Instant::now());
         let mut consumer = Self {
             publisher: PositionPublisher::new(&recorder.database.connection, pool.clone(), config)?,
+            succession: Succession::new(&recorder.database.connection, pool.clone(), config)?,
             needs_fork_check: recovery::needs_fork_check(&recorder.database.connection)?,
             pool,
             config,
@@ -346,7 +350,12 @@ impl<H: PaymentHandler> Consumer<H> {
             self.start_comparison = None;
             result.map_or(Ok(()), |frozen_client| self.compare_copy(&frozen_client))?;
         }
-        self.publisher.prepare_commit(&mut self.recorder.database.connection, next_sequence).await?;
+        let (database, handler) = (&mut self.recorder.database.connection, &self.recorder.handler);
+        // The checks overlap, so that a silent gateway delays a start once. A rollback has the more specific error.
+        let check_claim = self.succession.wait_for_check().map(Ok);
+        try_join(self.publisher.check_position(database), check_claim).await?;
+        self.succession.prepare_commit(database, |database| Ok(handler.read_demand(database)?.is_expecting)).await?;
+        self.publisher.prepare_commit(database, next_sequence).await?;
         Ok(self.unpublished_input.take().expect("the input is stored above"))
     }
 

@@ -30,7 +30,7 @@ const REFUND_WAIT_MS: u64 = 10 * 60 * 1000;
 
 pub(super) struct Recorder<H> {
     pub(super) database: ConsumerDatabase,
-    handler: H,
+    pub(super) handler: H,
     /// `None` once a proof has confirmed the position.
     unproven_start: Option<Start>,
     /// The start of a new or copied database, until its first payment. If the local clock is behind, a gateway that lags can

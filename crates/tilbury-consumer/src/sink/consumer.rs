@@ -26,6 +26,7 @@ pub struct SinkConsumer<S> {
     setup: SinkSetup,
     /// The arguments of [`Self::set_takeover`].
     takeover: Option<(SinkMarker, bool)>,
+    is_new_sink: bool,
     lane_id: LaneId,
     store: Box<dyn StateStore>,
     /// The content of `store`.
@@ -63,6 +64,7 @@ impl<S: PaymentSink> SinkConsumer<S> {
             sink,
             setup,
             takeover: None,
+            is_new_sink: false,
             lane_id,
             store,
             stored_client,
@@ -80,6 +82,11 @@ impl<S: PaymentSink> SinkConsumer<S> {
     /// on this machine, and exactly at [`SinkSetup::first_sequence`], unless the operator states that it `is_lost`.
     pub fn set_takeover(&mut self, marker: SinkMarker, is_lost: bool) {
         self.takeover = Some((marker, is_lost));
+    }
+
+    /// States that the sink replaces the lane's earlier one, so that a missing cursor is no [`SinkError::LostCursor`].
+    pub fn set_new_sink(&mut self, is_new_sink: bool) {
+        self.is_new_sink = is_new_sink;
     }
 
     /// Makes the consumer commit no payment after `last_sequence`.
@@ -165,7 +172,10 @@ impl<S: PaymentSink> SinkConsumer<S> {
 
     /// Returns the cursor at which this process starts, unless the payment before it is from another fork.
     async fn prepare_cursor(&mut self, client: &mut QueryClient) -> Result<SinkCursor, SinkError> {
-        let cursor = self.setup.prepare_cursor(&mut self.sink, self.lane_id, client, self.takeover.as_ref()).await?;
+        let cursor = self
+            .setup
+            .prepare_cursor(&mut self.sink, self.lane_id, client, self.takeover.as_ref(), self.is_new_sink)
+            .await?;
         let sequence = cursor.next_sequence - 1;
         let Some(block) = self.sink.read_block(self.lane_id, sequence).await? else { return Ok(cursor) };
         // A stalled chain proves an old block too.

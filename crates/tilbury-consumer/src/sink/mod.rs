@@ -106,6 +106,12 @@ pub enum SinkError {
         /// The lane's proven counter.
         payment_count: u64,
     },
+    /// The sink has no cursor, and most gateways claim that a sink has had one for this lane.
+    #[error(
+        "the sink has no cursor for this lane, and the gateways report that a sink has had one. Correct --sink, or complete its \
+         restore. To start a new sink instead, pass --new-sink once"
+    )]
+    LostCursor,
     /// [`SinkSetup::first_sequence`] would skip a payment that does not exist yet.
     #[error("--first-sequence {0} is too high: no gateway proves that payment #{previous} exists", previous = .0 - 1)]
     UnprovenFirstSequence(u64),

@@ -5,8 +5,8 @@ use tilbury_client::{PositionError, QueryClient, ReceiptsResult, StorageError, S
 use tilbury_types::{Address, Height, Lane};
 
 use super::{LaneId, PaymentSink, SinkCursor, SinkError};
-use crate::SinkMarker;
-use crate::consumer::register_sink;
+use crate::consumer::{Claim, ClaimRegister};
+use crate::{Bridge, PaymentHandler, SinkMarker};
 
 /// The lane of a [`crate::SinkConsumer`], and where it starts.
 #[derive(Clone, Copy, Debug)]
@@ -34,15 +34,24 @@ impl SinkSetup {
         lane_id: LaneId,
         client: &mut QueryClient,
         takeover: Option<&(SinkMarker, bool)>,
+        is_new_sink: bool,
     ) -> Result<SinkCursor, SinkError> {
-        let has_other_consumer =
-            register_sink(client.get_pool(), lane_id, SubscriptionConfig::default().silence_timeout).await;
+        // An unusable sink is reported even if no gateway answers.
+        sink.read_cursor(lane_id).await?;
+        let register =
+            ClaimRegister::new(client.get_pool().clone(), SubscriptionConfig::default(), lane_id, Bridge::ROLE);
+        // A sink claims its lane after it has a cursor, so the claim must be read first.
+        let claims = register.exchange_claim(Claim::default(), false).await?;
+        let (has_sink_claim, mut has_created_cursor) = (claims.has_majority(|claim| claim.is_sink), false);
         // Another process can win each write, so the result is always read back.
         loop {
             match (sink.read_cursor(lane_id).await?, self.first_sequence) {
                 (None, _) => {
                     let cursor = self.prove_first_cursor(client).await?;
-                    if has_other_consumer && self.first_sequence.is_none() {
+                    if has_sink_claim && !is_new_sink {
+                        return Err(SinkError::LostCursor);
+                    }
+                    if claims.has_database_consumer() && self.first_sequence.is_none() {
                         return Err(PositionError::OtherConsumer(self.lane).into());
                     }
                     let new_marker = match takeover {
@@ -57,6 +66,7 @@ impl SinkSetup {
                         std::fs::remove_file(&path).map_err(StorageError::from_io(&path))?;
                     }
                     result?;
+                    has_created_cursor = true;
                 }
                 (Some(SinkCursor { next_sequence, .. }), Some(first_sequence)) if first_sequence > next_sequence => {
                     if self.skipped_gap_sequence != Some(next_sequence) {
@@ -68,7 +78,16 @@ impl SinkSetup {
                         tracing::warn!("the sink has skipped payments #{next_sequence} to #{last_sequence}");
                     }
                 }
-                (Some(cursor), _) => return Ok(cursor),
+                (Some(cursor), _) if has_sink_claim => return Ok(cursor),
+                (Some(cursor @ SinkCursor { next_sequence, .. }), first_sequence) => {
+                    let is_replaced = claims.has_majority(|claim| claim.generation > 0 && !claim.is_sink);
+                    if is_replaced && !has_created_cursor && first_sequence != Some(next_sequence) {
+                        return Err(PositionError::Replaced { next_sequence }.into());
+                    }
+                    let claim = Claim { generation: claims.compute_next_generation(), is_sink: true };
+                    register.exchange_claim(claim, true).await?;
+                    return Ok(cursor);
+                }
             }
         }
     }

@@ -13,14 +13,14 @@ use super::Terminal;
 use super::acceptance::{RefundCheck, check_unrefunded, select_payments};
 use super::invoices::{Invoice, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
 use crate::consumer::{
-    PositionPublisher, add_to_checksum, commit_shared_write, open_shared_database, raise_revision, read_audit_record,
-    read_first_complete_sequence, read_first_unprocessed_sequence, read_light_client, read_next_outgoing_sequence,
-    read_unrefunded_payments, request_later_audit, store_conflict,
+    PositionPublisher, add_to_checksum, commit_shared_write, create_query_client, open_shared_database, raise_revision,
+    read_audit_record, read_first_complete_sequence, read_first_unprocessed_sequence, read_light_client,
+    read_next_outgoing_sequence, read_unrefunded_payments, request_later_audit, store_conflict,
 };
 use crate::migrations::DatabaseReader;
 use crate::{Payment, PaymentRecord};
 use tilbury_client::internal::try_lock_file;
-use tilbury_client::{GatewayPool, InvoiceError, PaymentRequest, StorageError, get_unix_time_ms};
+use tilbury_client::{GatewayPool, InvoiceError, PaymentRequest, StorageError, SubscriptionConfig, get_unix_time_ms};
 
 /// Time in which a terminal that was idle notices a new invoice, connects and audits.
 const FIRST_AUDIT_TIMEOUT_MS: u64 = 3_000;
@@ -114,8 +114,8 @@ impl Checkout {
         Self { marker_directory, ..self }
     }
 
-    /// Sets the gateways that an acceptance asks instead of the terminal's, whose credentials the database does not store.
-    /// [`Self::accept_payments`] blocks its thread, so they must share no connection with a client on that thread.
+    /// Sets the gateways that an acceptance or a cancellation asks instead of the terminal's, whose credentials the database does not store.
+    /// Those block their thread, so they must share no connection with a client on that thread.
     #[must_use]
     pub fn with_gateways(self, gateways: Option<GatewayPool>) -> Self {
         Self { gateways, ..self }
@@ -191,9 +191,42 @@ impl Checkout {
 
     /// Cancels the invoice `reference` unless it has ended, and returns its state. A later payment for it is parked.
     ///
+    /// It blocks until a gateway has a later position, which would reveal a rollback past the cancellation, or for a few seconds
+    /// if none answers. At a stopped terminal, it first asks them whether the database was rolled back.
+    ///
     /// # Errors
-    /// Returns [`InvoiceError::Paid`] if a payment came first.
+    /// Returns [`InvoiceError::Paid`] if a payment came first, and [`tilbury_client::PositionError`] after a rollback.
     pub fn cancel_invoice(&self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
+        let (is_open, client) = self.commit_write(|transaction| {
+            let is_open = find_invoice(transaction, reference)?.phase == Phase::Open;
+            Ok((is_open, create_query_client(transaction, self.gateways.as_ref())?))
+        })?;
+        let Some(client) = client.filter(|_| is_open) else { return self.commit_cancellation(reference) };
+        let pool = client.get_pool().clone();
+        self.run_on_own_thread(async |checkout| checkout.cancel_and_publish(reference, pool).await)
+    }
+
+    async fn cancel_and_publish(
+        &mut self,
+        reference: &ShortBytes,
+        pool: GatewayPool,
+    ) -> Result<InvoiceState, StorageError> {
+        let (is_running, config) = (try_lock_file(&self.path).is_err(), SubscriptionConfig::default());
+        let mut publisher = PositionPublisher::for_checkout(&self.reader.stored, pool, is_running)?;
+        publisher.check_position(&mut self.reader.stored).await?;
+        let state = self.commit_cancellation(reference)?;
+        if publisher.is_checked() {
+            let publication = publisher.prepare_commit(&mut self.reader.stored, Some(0));
+            tokio::time::timeout(config.silence_timeout, publication).await.unwrap_or(Ok(()))?;
+        } else {
+            tracing::warn!(
+                "no gateway has answered, so until the terminal's next start, a rollback would reopen the invoice"
+            );
+        }
+        Ok(state)
+    }
+
+    fn commit_cancellation(&self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
         self.commit_write(|transaction| {
             match check_open(&find_invoice(transaction, reference)?) {
                 Ok(()) => {
@@ -216,16 +249,22 @@ impl Checkout {
     /// Returns [`InvoiceError`] if the invoice is not open, or the payments are unusable, below its price or possibly
     /// refunded.
     pub fn accept_payments(&self, reference: &ShortBytes, sequences: &[u64]) -> Result<InvoiceState, StorageError> {
+        self.run_on_own_thread(async |checkout| checkout.search_and_accept(reference, sequences, true).await)
+    }
+
+    /// Runs `action` with another connection to the database. The caller's thread can be within a runtime, which forbids a second one.
+    fn run_on_own_thread(
+        &self,
+        action: impl AsyncFnOnce(&mut Self) -> Result<InvoiceState, StorageError> + Send,
+    ) -> Result<InvoiceState, StorageError> {
         let mut checkout = Self::open(&self.path)?
             .with_marker_directory(self.marker_directory.clone())
             .with_gateways(self.gateways.clone());
-        // The caller's thread can be within a runtime, which forbids a second one.
-        let run_acceptance = move || {
+        let run_action = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            let runtime = runtime.map_err(StorageError::from_io(&checkout.path))?;
-            runtime.block_on(checkout.search_and_accept(reference, sequences, true))
+            runtime.map_err(StorageError::from_io(&checkout.path))?.block_on(action(&mut checkout))
         };
-        let result = std::thread::scope(|scope| scope.spawn(run_acceptance).join());
+        let result = std::thread::scope(|scope| scope.spawn(run_action).join());
         result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
@@ -278,7 +317,7 @@ impl Checkout {
                 result?;
                 // A stopped terminal has not asked the gateways whether this database was rolled back.
                 let pool = search.client.get_pool().clone();
-                let mut publisher = PositionPublisher::new(&self.reader.stored, pool, Default::default())?;
+                let mut publisher = PositionPublisher::for_checkout(&self.reader.stored, pool, false)?;
                 let publication =
                     tokio::time::timeout(timeout, publisher.prepare_commit(&mut self.reader.stored, Some(0)));
                 publication.await.map_err(|_| InvoiceError::NoCurrentAudit(sequences[0]))??;

@@ -10,6 +10,7 @@ mod recovery;
 mod restores;
 mod sinks;
 mod skipped_payments;
+mod succession;
 mod webhook;
 
 use std::path::Path;

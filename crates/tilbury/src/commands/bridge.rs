@@ -31,21 +31,30 @@ pub(crate) struct Arguments {
     /// State that the database of the bridge that has processed the payments below --first-sequence no longer exists.
     #[arg(long, requires_all = ["sink", "first_sequence"])]
     previous_bridge_lost: bool,
+    /// State that the sink replaces an earlier one of this lane, and awaits no restore. Keep it out of restart scripts.
+    #[arg(long, requires = "sink")]
+    new_sink: bool,
     /// Pay out on the first gateway's proof. By default, a bridge with several gateways works as with --cross-check.
     #[arg(long, conflicts_with_all = ["cross_check", "min_gateways"])]
     no_cross_check: bool,
 }
 
 pub(crate) fn run_command(
-    Arguments { consumer, sink, previous_bridge_lost, no_cross_check }: Arguments,
+    Arguments { consumer, sink, previous_bridge_lost, new_sink, no_cross_check }: Arguments,
     output: Output,
 ) -> anyhow::Result<()> {
     let (genesis, mut config) = (consumer.genesis.read_genesis()?, consumer.build_config(!no_cross_check)?);
     config.comparison_timeout = None;
     match sink {
-        Some(url) => {
-            run_with_sink(&consumer, &genesis, PostgresLedger::new(&url)?, previous_bridge_lost, config, output)
-        }
+        Some(url) => run_with_sink(
+            &consumer,
+            &genesis,
+            PostgresLedger::new(&url)?,
+            previous_bridge_lost,
+            new_sink,
+            config,
+            output,
+        ),
         None => {
             consumer.run_consumer(&genesis, consumer.open_database::<Bridge>(&genesis, output)?, Bridge, config, output)
         }
@@ -57,6 +66,7 @@ fn run_with_sink(
     genesis: &Genesis,
     mut ledger: PostgresLedger,
     is_previous_bridge_lost: bool,
+    is_new_sink: bool,
     config: SubscriptionConfig,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -74,10 +84,11 @@ fn run_with_sink(
     let lane_id = LaneId { chain_id: genesis.compute_chain_id(), address, lane };
     let mut marker_directory = find_state_directory();
     let marker = marker_directory.as_ref().map(|directory| SinkMarker::new(directory, lane_id));
-    if marker.as_ref().is_some_and(|marker| marker.get_path().exists()) {
+    if !is_new_sink && marker.as_ref().is_some_and(|marker| marker.get_path().exists()) {
         ledger = ledger.with_existing_tables();
     }
     let mut consumer = SinkConsumer::new(ledger, setup, store, pool.clone(), config)?;
+    consumer.set_new_sink(is_new_sink);
     consumer.set_last_sequence(until_sequence.unwrap_or(u64::MAX));
     if let Some(marker) = marker {
         consumer.set_takeover(marker, is_previous_bridge_lost);

@@ -54,7 +54,7 @@ impl GatewayArguments {
 
 #[derive(clap::Args)]
 pub(super) struct RefundGatewayArguments {
-    /// A gateway to ask for refunds instead of those in the database, which stores no credentials: its URL, or @FILE for
+    /// A gateway to ask instead of those in the database, which stores no credentials: its URL, or @FILE for
     /// a private file that holds one with NAME:TOKEN@. Repeat it, or separate values with commas.
     #[arg(long = "gateway", value_name = "URL", value_delimiter = ',', value_parser = resolve_secret_argument)]
     urls: Vec<String>,

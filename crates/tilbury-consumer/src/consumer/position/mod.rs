@@ -1,13 +1,16 @@
 //! Keeps a consumer without a sink from repeating or skipping payments when its database is lost, copied or restored.
 //!
 //! [`marker`] stores one position record twice, [`identity`] recognizes a copied file, and [`decision`] has their rules.
-//! [`published`] and [`publisher`] leave a third record with the gateways, and [`takeover`] passes a lane to a sink.
+//! [`published`] and [`publisher`] leave a third record with the gateways, [`succession`] stops a replaced consumer on another
+//! machine, and [`takeover`] passes a lane to a sink.
 
 pub(super) mod decision;
 pub(super) mod identity;
 pub(super) mod marker;
 pub(super) mod published;
 pub(super) mod publisher;
+mod requests;
+pub(super) mod succession;
 pub(super) mod takeover;
 #[cfg(test)]
 mod tests;

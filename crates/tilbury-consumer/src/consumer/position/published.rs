@@ -6,6 +6,7 @@
 //! | `revision` | that of `consumer_effects` when the position was stored |
 //! | `is_admitted` | whether the database has passed its first start in this format, so that other consumers of the lane no longer stop it |
 //! | `is_known_copy` | whether local evidence has revealed a restore since that position |
+//! | `generation`, `needs_claim` | see [`super::succession`] |
 //! | `is_superseded` | whether the position is that of another copy, so that a start needs the operator's first sequence number |
 
 use rusqlite::{Connection, params};
@@ -34,6 +35,18 @@ pub(crate) fn advance_position(database: &Connection, next_sequence: u64) -> rus
     database.prepare_cached(update)?.execute(values).map(drop)
 }
 
+/// As [`advance_position`], beside a consumer. It keeps the payments that the consumer is about to commit, and leaves `revision`,
+/// so that the consumer publishes the caller's change too, until every gateway has it.
+pub(super) fn advance_shared_position(database: &Connection) -> rusqlite::Result<()> {
+    let update = "UPDATE published_position SET counter = counter + 1, nonce = ?, is_known_copy = FALSE, is_admitted = TRUE, \
+                  next_sequence = max(next_sequence, (SELECT next_sequence FROM consumer))";
+    database.execute(update, [rand::random::<u64>() >> 1]).map(drop)
+}
+
+pub(super) fn is_admitted(database: &Connection) -> rusqlite::Result<bool> {
+    database.prepare_cached("SELECT 1 FROM published_position WHERE is_admitted")?.exists([])
+}
+
 /// Returns whether an invoice was accepted, cancelled or has expired since the latest position.
 pub(super) fn has_unpublished_effects(database: &Connection) -> rusqlite::Result<bool> {
     let query = "SELECT 1 FROM published_position AS published, consumer_effects AS effects \
@@ -55,8 +68,10 @@ pub(crate) fn check_first_sequence(database: &Connection, first_sequence: Option
     if is_superseded && first_sequence < Some(next_sequence) {
         return Err(PositionError::Superseded { next_sequence }.into());
     }
-    let update = "UPDATE published_position SET is_admitted = TRUE, is_superseded = FALSE WHERE ?";
-    Ok(database.execute(update, [first_sequence.is_some()]).map(drop)?)
+    if first_sequence.is_some() {
+        database.execute("UPDATE published_position SET is_admitted = TRUE, is_superseded = FALSE", [])?;
+    }
+    Ok(())
 }
 
 /// Applies `reply` to `database`, whose process has started at the payment `start_sequence`.
@@ -68,7 +83,7 @@ pub(crate) fn apply_reply(
     reply: &PositionReply,
 ) -> Result<bool, StorageError> {
     let is_set = |column| database.prepare(&format!("SELECT 1 FROM published_position WHERE {column}"))?.exists([]);
-    if reply.has_other_consumer && !is_set("is_admitted")? {
+    if reply.has_other_consumer && !is_admitted(database)? {
         // A converted database can be a snapshot from before its upgrade, which has no secret yet.
         if database.prepare("SELECT 1 FROM consumer WHERE is_confirmed")?.exists([])? {
             let transaction = begin_write(database)?;

@@ -1,39 +1,57 @@
 //! Sends a consumer's position to its gateways, before the consumer acts.
 //!
 //! A *round* sends one position to all gateways. The first round of a process is a *check*, which waits for all replies, because
-//! a gateway can have missed the latest positions. The round before its first payments waits for as many, so that a new clone
-//! notices its original at any gateway. Any other round ends at the first reply. A later reply is still applied.
+//! a gateway can have missed the latest positions. It samples the backends of each URL that replies, because a load balancer has
+//! passed each position to only one. The round before its first payments waits for as many, so that a new clone
+//! notices its original at any gateway. Any other round ends at the first reply. A later reply is still applied, and a
+//! gateway that has failed gets the latest position again, at growing intervals.
 
-use std::sync::Arc;
+use std::collections::HashSet;
 use std::time::Duration;
 
-use backon::{ConstantBuilder, Retryable};
-use futures_util::future::join_all;
+use futures_util::FutureExt;
 use rusqlite::Connection;
-use tilbury_api::{ErrorCode, paths};
 use tilbury_client::database::Database;
-use tilbury_client::{Gateway, GatewayError, GatewayPool, StorageError, SubscriptionConfig, limit_response_time};
-use tilbury_terminal::position::{Position, PositionReply};
+use tilbury_client::{GatewayError, GatewayPool, StorageError, SubscriptionConfig};
+use tilbury_terminal::position::PositionReply;
 use tilbury_types::encode;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
 use super::published;
+use super::requests::{is_permanent_refusal, sample_backends, send_position};
 use crate::LaneId;
 use crate::consumer::{read_first_unprocessed_sequence, read_lane_id};
 
-const RETRY_POLICY: ConstantBuilder = ConstantBuilder::new().with_delay(Duration::from_millis(200)).with_max_times(2);
+const MIN_RESEND_DELAY: Duration = Duration::from_millis(500);
+const MAX_RESEND_DELAY: Duration = Duration::from_secs(60);
 
-/// The index of a round, and one gateway's result in it.
-type Response = (u64, Result<PositionReply, GatewayError>);
+#[derive(Clone, Copy, PartialEq)]
+enum RequestKind {
+    First,
+    /// It is for another backend of a load balancer.
+    Sample,
+    /// It follows a failure after this delay. No round waits for it.
+    Resend(Duration),
+}
+
+struct Response {
+    round_index: u64,
+    gateway_index: usize,
+    kind: RequestKind,
+    result: Result<PositionReply, GatewayError>,
+}
 
 struct Round {
     /// After this time, a round that has any answer waits for no further gateway.
     deadline: Instant,
+    /// Each reply to a check postpones `deadline`, at most until this time.
+    max_deadline: Instant,
     pending_count: usize,
     /// Whether a gateway has replied, or has refused permanently, as one of release 0.4.0 does.
     has_answer: bool,
-    reply_count: usize,
+    /// The indices of the gateways that have replied.
+    replying_indices: HashSet<usize>,
     last_error: Option<GatewayError>,
 }
 
@@ -54,36 +72,18 @@ pub(crate) struct PositionPublisher {
     requests: JoinSet<Response>,
     round: Option<Round>,
     round_index: u64,
+    /// The signed position of the latest round.
+    body: Vec<u8>,
     step: Step,
     is_checked: bool,
+    /// [`Round::has_answer`] of the latest finished round.
+    has_answer: bool,
     /// Number of replies that end a round.
     required_reply_count: usize,
     /// Whether no gateway has replied since a round without a reply. A refusal then ends a round too.
     lacks_replies: bool,
-}
-
-/// Returns whether `error` shows a gateway without a usable store of positions, or a proxy that does not pass them.
-fn is_permanent_refusal(error: &GatewayError) -> bool {
-    match error {
-        GatewayError::Refused(refusal) => !refusal.code.is_retryable() || refusal.code == ErrorCode::Internal,
-        GatewayError::HttpStatus(408 | 429 | 500) => false,
-        error => matches!(error, GatewayError::HttpStatus(400..=501) | GatewayError::Malformed(_)),
-    }
-}
-
-async fn send_position(
-    gateway: Arc<Gateway>,
-    first_reply: bool,
-    body: Vec<u8>,
-    timeout: Duration,
-) -> Result<PositionReply, GatewayError> {
-    let path = format!("{}?first_reply={first_reply}", paths::POSITIONS);
-    let send_request = || gateway.post_binary(&path, body.clone());
-    limit_response_time(
-        timeout,
-        send_request.retry(RETRY_POLICY).sleep(tokio::time::sleep).when(|error| !is_permanent_refusal(error)),
-    )
-    .await
+    /// False for a [`crate::Checkout`].
+    is_consumer: bool,
 }
 
 impl PositionPublisher {
@@ -101,11 +101,44 @@ impl PositionPublisher {
             requests: JoinSet::new(),
             round: None,
             round_index: 0,
+            body: Vec::new(),
             step: Step::Start,
             is_checked: false,
+            has_answer: false,
             required_reply_count: usize::MAX,
             lacks_replies: false,
+            is_consumer: true,
         })
+    }
+
+    /// Creates the publisher of a [`crate::Checkout`]. If its terminal `is_running`, that process makes the check.
+    pub(crate) fn for_checkout(
+        database: &Connection,
+        pool: GatewayPool,
+        is_running: bool,
+    ) -> Result<Self, StorageError> {
+        published::check_first_sequence(database, None)?;
+        let is_checked = is_running && published::is_admitted(database)?;
+        let required_reply_count = if is_checked { 1 } else { usize::MAX };
+        Ok(Self {
+            is_checked,
+            required_reply_count,
+            is_consumer: false,
+            ..Self::new(database, pool, Default::default())?
+        })
+    }
+
+    /// Returns whether a gateway has answered the check.
+    pub(crate) fn is_checked(&self) -> bool {
+        self.is_checked
+    }
+
+    /// Makes one attempt at the check, unless it is complete. It is safe to cancel.
+    pub(crate) async fn check_position(&mut self, database: &mut Database) -> Result<(), StorageError> {
+        if !self.is_checked && self.step == Step::Start {
+            (self.round, self.step) = (Some(self.start_round(database)?), Step::Check);
+        }
+        self.finish_round(database).await
     }
 
     /// Completes the check, and publishes that the next commit processes payments below `next_sequence`, if it has any. After
@@ -121,6 +154,8 @@ impl PositionPublisher {
                 (self.round, self.step) = (Some(self.start_round(database)?), Step::Check);
             } else if self.step != Step::Publication {
                 (self.round, self.step) = (self.publish_progress(database, next_sequence)?, Step::Publication);
+            } else if next_sequence.is_some() && !self.has_answer {
+                self.round = Some(self.start_round(database)?);
             } else {
                 self.step = Step::Start;
                 self.required_reply_count = if next_sequence.is_some() { 1 } else { self.required_reply_count };
@@ -145,53 +180,69 @@ impl PositionPublisher {
         if next_sequence.is_none() && !(self.is_checked && published::has_unpublished_effects(database)?) {
             return Ok(None);
         }
-        published::advance_position(database, next_sequence.unwrap_or(0))?;
+        match self.is_consumer {
+            true => published::advance_position(database, next_sequence.unwrap_or(0))?,
+            false => published::advance_shared_position(database)?,
+        }
         self.start_round(database).map(Some)
     }
 
     fn start_round(&mut self, database: &Connection) -> rusqlite::Result<Round> {
-        let body = encode(&published::read_position(database, self.lane_id)?);
+        self.body = encode(&published::read_position(database, self.lane_id)?);
         self.round_index += 1;
-        let (round_index, gateways) = (self.round_index, self.pool.get_gateways());
-        for gateway in gateways {
-            let request = send_position(
-                gateway.clone(),
-                self.required_reply_count == 1,
-                body.clone(),
-                self.config.response_timeout,
-            );
-            self.requests.spawn(async move { (round_index, request.await) });
-        }
+        let pending_count = self.pool.get_gateways().len();
+        (0..pending_count).for_each(|index| self.send_request(index, RequestKind::First));
         let deadline = Instant::now() + self.config.silence_timeout;
-        Ok(Round { deadline, pending_count: gateways.len(), has_answer: false, reply_count: 0, last_error: None })
+        let max_deadline = deadline.max(Instant::now() + self.config.response_timeout);
+        let (has_answer, replying_indices, last_error) = Default::default();
+        Ok(Round { deadline, max_deadline, pending_count, has_answer, replying_indices, last_error })
+    }
+
+    fn send_request(&mut self, gateway_index: usize, kind: RequestKind) {
+        let (gateway, round_index) = (self.pool.get_gateway(gateway_index).clone(), self.round_index);
+        let request =
+            send_position(gateway, self.required_reply_count == 1, self.body.clone(), self.config.response_timeout);
+        self.requests.spawn(async move {
+            if let RequestKind::Resend(delay) = kind {
+                tokio::time::sleep(delay).await;
+            }
+            Response { round_index, gateway_index, kind, result: request.await }
+        });
     }
 
     fn is_waiting(&self, round: &Round) -> bool {
         round.pending_count > 0
-            && round.reply_count < self.required_reply_count
+            && round.replying_indices.len() < self.required_reply_count
             && !(round.has_answer && self.lacks_replies)
     }
 
     async fn finish_round(&mut self, database: &mut Database) -> Result<(), StorageError> {
         while let Some(round) = self.round.as_ref().filter(|round| self.is_waiting(round)) {
+            // A gateway that stores no positions says nothing about those of a slower one.
+            let deadline =
+                if self.is_checked || !round.replying_indices.is_empty() { round.deadline } else { round.max_deadline };
             tokio::select! {
                 biased;
                 Some(response) = self.requests.join_next() => self.apply_response(database, response)?,
-                () = sleep_until(round.deadline), if round.has_answer => break,
+                () = sleep_until(deadline), if round.has_answer => break,
             }
         }
         let Some(round) = self.round.take() else { return Ok(()) };
+        let reply_count = round.replying_indices.len();
+        self.has_answer = round.has_answer;
         if round.has_answer && !self.is_checked {
-            (self.is_checked, self.required_reply_count) = (true, round.reply_count.max(1));
-            if round.reply_count > 0 {
+            (self.is_checked, self.required_reply_count) = (true, reply_count.max(1));
+            if reply_count > 0 {
                 published::record_check(database)?;
             }
         }
-        if let Some(error) = round.last_error.filter(|_| round.reply_count == 0 && !self.lacks_replies) {
-            self.lacks_replies = self.is_checked;
+        if let Some(error) = round.last_error.filter(|_| reply_count == 0 && !self.lacks_replies) {
+            self.lacks_replies = round.has_answer;
             let effect =
-                if self.is_checked { "none would reveal a rollback of this machine's disk" } else { "payments wait" };
-            tracing::warn!(%error, "no gateway has stored the position, so {effect}");
+                if round.has_answer { "none would reveal a rollback of this machine's disk" } else { "payments wait" };
+            if self.is_consumer {
+                tracing::warn!(%error, "no gateway has stored the position, so {effect}");
+            }
         }
         Ok(())
     }
@@ -201,7 +252,8 @@ impl PositionPublisher {
         database: &Connection,
         response: Result<Response, JoinError>,
     ) -> Result<(), StorageError> {
-        let (round_index, result) = response.expect("a request neither panics nor is aborted");
+        let Response { round_index, gateway_index, kind, result } =
+            response.expect("a request neither panics nor is aborted");
         if let Ok(reply) = &result {
             self.lacks_replies = false;
             // The gateway has kept another copy's position instead, so the publication is repeated.
@@ -211,22 +263,34 @@ impl PositionPublisher {
                 self.step = Step::Check;
             }
         }
-        if let Some(round) = self.round.as_mut().filter(|_| round_index == self.round_index) {
-            round.pending_count -= 1;
-            round.reply_count += usize::from(result.is_ok());
-            round.last_error = result.err();
-            round.has_answer |= round.last_error.as_ref().is_none_or(is_permanent_refusal);
+        if round_index != self.round_index {
+            return Ok(());
+        }
+        match kind {
+            _ if result.as_ref().err().is_none_or(is_permanent_refusal) => {}
+            RequestKind::First => self.send_request(gateway_index, RequestKind::Resend(MIN_RESEND_DELAY)),
+            RequestKind::Resend(delay) => {
+                self.send_request(gateway_index, RequestKind::Resend(MAX_RESEND_DELAY.min(2 * delay)))
+            }
+            RequestKind::Sample => {}
+        }
+        let Some(round) = &mut self.round else { return Ok(()) };
+        round.pending_count -= usize::from(!matches!(kind, RequestKind::Resend(_)));
+        round.last_error = result.err();
+        round.has_answer |= round.last_error.as_ref().is_none_or(is_permanent_refusal);
+        if round.last_error.is_some() {
+            return Ok(());
+        }
+        if round.replying_indices.insert(gateway_index) && !self.is_checked {
+            let (gateway, kind) = (self.pool.get_gateway(gateway_index), RequestKind::Sample);
+            for request in sample_backends(gateway, self.body.clone(), self.config.response_timeout) {
+                self.requests.spawn(request.map(move |result| Response { round_index, gateway_index, kind, result }));
+                round.pending_count += 1;
+            }
+        }
+        if !self.is_checked {
+            round.deadline = round.max_deadline.min(Instant::now() + self.config.silence_timeout);
         }
         Ok(())
     }
-}
-
-/// Tells the gateways that `lane_id` has a sink, and returns whether one of them knows a consumer without a sink. All sinks share
-/// one public secret, because the position of a sink reveals nothing.
-pub(crate) async fn register_sink(pool: &GatewayPool, lane_id: LaneId, timeout: Duration) -> bool {
-    let LaneId { chain_id, address, lane } = lane_id;
-    let body = encode(&Position { address, lane, counter: 0, nonce: 0, next_sequence: 1 }.sign(&chain_id, [0; 32]));
-    let requests =
-        pool.get_gateways().iter().map(|gateway| send_position(gateway.clone(), false, body.clone(), timeout));
-    join_all(requests).await.into_iter().flatten().any(|reply| reply.has_other_consumer)
 }

@@ -54,10 +54,7 @@ impl PostgresLedger {
         let query = format!("SELECT {HAS_FOREIGN_KEY} WHERE to_regclass('tilbury_cursors') IS NOT NULL");
         let cause = match self.connector.run_script(&query).await? {
             None if !self.expects_tables => return Ok(false),
-            None => {
-                "its tables are missing, as before a restore. To start a new sink instead, stop this bridge, and delete the \
-                 lane's *-sink.position in $XDG_STATE_HOME/tilbury"
-            }
+            None => "its tables are missing, as before a restore. To start a new sink instead, pass --new-sink once",
             Some(row) if row.get(0) == Some("t") => return Ok(true),
             Some(_) => "tilbury_payments has no foreign key to tilbury_cursors, as during a restore",
         };

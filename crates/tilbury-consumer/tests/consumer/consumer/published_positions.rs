@@ -3,16 +3,18 @@
 use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::http::{StatusCode, Uri};
 use axum::response::Redirect;
-use tilbury_api::paths;
+use tilbury_api::{ApiError, ErrorCode, paths};
 use tilbury_client::{ClientError, GatewayPool, PositionError, StorageError, SubscriptionConfig};
 use tilbury_consumer::rusqlite::Connection;
-use tilbury_consumer::{Checkout, Consumer, ConsumerDatabase, ConsumerSetup, PaymentRecord, Terminal};
+use tilbury_consumer::{
+    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceState, PaymentHandler, PaymentRecord, Terminal,
+};
 use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
@@ -37,8 +39,18 @@ struct Scenario {
     path: PathBuf,
 }
 
+/// Serves `router` on a thread of its own, because a cancellation blocks that of the test. Returns its URL.
+fn start_server(router: axum::Router) -> String {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    listener.set_nonblocking(true).unwrap();
+    let serve_requests = async { axum::serve(tokio::net::TcpListener::from_std(listener)?, router).await };
+    std::thread::spawn(|| tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve_requests));
+    url
+}
+
 /// Returns the URL of a gateway that serves only positions, after it has refused `overloaded_count` requests.
-async fn start_position_store(overloaded_count: usize, edit_reply: fn(&mut PositionReply)) -> String {
+pub(super) fn start_position_store(overloaded_count: usize, edit_reply: fn(&mut PositionReply)) -> String {
     let request_count = Arc::new(AtomicUsize::new(0));
     let positions = Arc::new(Mutex::new(HashMap::<_, SignedPosition>::new()));
     let exchange_position = async move |body: axum::body::Bytes| {
@@ -55,17 +67,13 @@ async fn start_position_store(overloaded_count: usize, edit_reply: fn(&mut Posit
         edit_reply(&mut reply);
         Ok(encode(&reply))
     };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let position_url = format!("http://{}", listener.local_addr().unwrap());
-    let router = axum::Router::new().route(paths::POSITIONS, axum::routing::post(exchange_position));
-    tokio::spawn(axum::serve(listener, router).into_future());
-    position_url
+    start_server(axum::Router::new().route(paths::POSITIONS, axum::routing::post(exchange_position)))
 }
 
 impl Scenario {
     /// Creates a till with the open invoice A. The gateway passes each reply through `edit_reply`.
     async fn start(edit_reply: fn(&mut PositionReply)) -> Self {
-        let position_url = start_position_store(0, edit_reply).await;
+        let position_url = start_position_store(0, edit_reply);
         let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
         let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("till.db"));
         let scenario = Self { chain, gateway, position_url, directory, path };
@@ -90,6 +98,10 @@ impl Scenario {
         process_until_audit(&mut self.open_till(&self.path, first_sequence)?).await
     }
 
+    fn cancel_invoice(&self) -> Result<InvoiceState, StorageError> {
+        Checkout::open(&self.path)?.cancel_invoice(&build_invoice("A", 5).reference)
+    }
+
     /// Returns a function that rewrites the database and its marker in place, with their present content.
     fn take_snapshot(&self) -> impl FnOnce() {
         let files = [self.path.clone(), self.path.with_added_extension("position")]
@@ -99,14 +111,16 @@ impl Scenario {
 }
 
 #[track_caller]
-fn assert_refusal(result: Result<Vec<PaymentRecord>, ClientError>, expected_error: PositionError) {
+pub(super) fn assert_refusal(result: Result<Vec<PaymentRecord>, ClientError>, expected_error: PositionError) {
     assert!(
         matches!(&result, Err(ClientError::Storage(StorageError::Position(it))) if *it == expected_error),
         "{result:?}"
     );
 }
 
-async fn wait_for_records(till: &mut Consumer<Terminal>) -> Result<Vec<PaymentRecord>, ClientError> {
+pub(super) async fn wait_for_records(
+    till: &mut Consumer<impl PaymentHandler>,
+) -> Result<Vec<PaymentRecord>, ClientError> {
     loop {
         let (_, records) = limit_time(till.process_event()).await?;
         if !records.is_empty() {
@@ -139,7 +153,7 @@ async fn till_that_was_rolled_back_past_a_cancellation_parks_its_payment() {
     scenario.run_till(Some(1)).await.unwrap();
     Terminal::add_unpaid_invoices(&scenario.path, &[build_invoice("A", 5)]).unwrap();
     let restore_snapshot = scenario.take_snapshot();
-    Checkout::open(&scenario.path).unwrap().cancel_invoice(&build_invoice("A", 5).reference).unwrap();
+    scenario.cancel_invoice().unwrap();
     scenario.run_till(None).await.unwrap();
     restore_snapshot();
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
@@ -147,15 +161,99 @@ async fn till_that_was_rolled_back_past_a_cancellation_parks_its_payment() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the cancelled invoice is released")]
-async fn known_issue_rollback_forgets_a_cancellation_at_a_stopped_till() {
+async fn rollback_past_a_cancellation_at_a_stopped_till_parks_its_payment() {
     let scenario = Scenario::start(|_| {}).await;
     let restore_snapshot = scenario.take_snapshot();
-    Checkout::open(&scenario.path).unwrap().cancel_invoice(&build_invoice("A", 5).reference).unwrap();
+    scenario.cancel_invoice().unwrap();
     restore_snapshot();
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
-    let records = scenario.run_till(None).await.unwrap();
-    assert_ne!(list_outcomes(&records), [(1, "fulfilled")], "known issue: the cancelled invoice is released");
+    assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "invoice_possibly_paid")]);
+}
+
+#[tokio::test]
+async fn cancellation_is_published_before_a_running_till_notices_it() {
+    let scenario = Scenario::start(|_| {}).await;
+    let mut till = scenario.open_till(&scenario.path, None).unwrap();
+    process_until_audit(&mut till).await.unwrap();
+    let restore_snapshot = scenario.take_snapshot();
+    scenario.cancel_invoice().unwrap();
+    drop(till);
+    restore_snapshot();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "invoice_possibly_paid")]);
+}
+
+#[tokio::test]
+async fn rolled_back_till_that_is_stopped_cancels_no_paid_invoice() {
+    let scenario = Scenario::start(|_| {}).await;
+    let restore_snapshot = scenario.take_snapshot();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    scenario.run_till(None).await.unwrap();
+    restore_snapshot();
+    for _ in 0..2 {
+        let result = scenario.cancel_invoice();
+        assert!(
+            matches!(result, Err(StorageError::Position(PositionError::Superseded { next_sequence: 2 }))),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn cancellation_in_an_outage_is_sent_again() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    let (store_url, is_down) = (scenario.position_url.clone(), Arc::new(AtomicBool::new(false)));
+    let (down_url, request_count) = (start_position_store(usize::MAX, |_| {}), Arc::new(AtomicUsize::new(0)));
+    let (flag, count) = (is_down.clone(), request_count.clone());
+    scenario.position_url = start_balancer(&scenario.gateway, move || {
+        count.fetch_add(1, Ordering::SeqCst);
+        if flag.load(Ordering::SeqCst) { down_url.clone() } else { store_url.clone() }
+    });
+    let mut till = scenario.open_till(&scenario.path, None).unwrap();
+    process_until_audit(&mut till).await.unwrap();
+    is_down.store(true, Ordering::SeqCst);
+    scenario.cancel_invoice().unwrap();
+    // One round has three attempts, so the fourth shows that the till has not given up.
+    let final_count = request_count.load(Ordering::SeqCst) + 4;
+    tokio::select! {
+        result = wait_for_records(&mut till) => panic!("{result:?}"),
+        () = tilbury_test_support::wait_until(|| request_count.load(Ordering::SeqCst) >= final_count) => {}
+    }
+}
+
+#[tokio::test]
+async fn rollback_is_detected_at_any_backend_of_a_load_balancer() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    let restore_snapshot = scenario.take_snapshot();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    scenario.run_till(None).await.unwrap();
+    restore_snapshot();
+    // The backend with the position gets only the 20th request, so only the check can reach it.
+    let (urls, request_count) =
+        ([start_position_store(0, |_| {}), scenario.position_url], Arc::new(AtomicUsize::new(1)));
+    let select_url = move || urls[usize::from(request_count.fetch_add(1, Ordering::SeqCst) == 20)].clone();
+    scenario.position_url = start_balancer(&scenario.gateway, select_url);
+    assert_refusal(scenario.run_till(None).await, PositionError::Superseded { next_sequence: 2 });
+}
+
+#[tokio::test]
+async fn refused_token_does_not_end_the_check() {
+    let scenario = Scenario::start(|_| {}).await;
+    let restore_snapshot = scenario.take_snapshot();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    scenario.run_till(None).await.unwrap();
+    restore_snapshot();
+    let refuse_token = async || (StatusCode::UNAUTHORIZED, axum::Json(ApiError::new(ErrorCode::Unauthorized, "")));
+    let (urls, request_count) =
+        ([start_position_store(usize::MAX, |_| {}), scenario.position_url], Arc::new(AtomicUsize::new(0)));
+    let select_url = move || urls[usize::from(request_count.fetch_add(1, Ordering::SeqCst) >= 24)].clone();
+    let urls =
+        [start_balancer(&scenario.gateway, select_url), start_server(axum::Router::new().fallback(refuse_token))];
+    let database = ConsumerDatabase::open_or_create::<Terminal>(&scenario.path, &build_setup(&scenario.chain));
+    let mut till =
+        Consumer::new(database.unwrap(), Terminal::default(), GatewayPool::new(urls).unwrap(), Default::default())
+            .unwrap();
+    assert_refusal(wait_for_records(&mut till).await, PositionError::Superseded { next_sequence: 2 });
 }
 
 #[tokio::test]
@@ -169,7 +267,7 @@ async fn only_one_of_two_running_copies_releases_a_payment() {
     }
     // The first publication of the copy loses against that of this cancellation.
     drop(original);
-    Checkout::open(&scenario.path).unwrap().cancel_invoice(&build_invoice("A", 5).reference).unwrap();
+    scenario.cancel_invoice().unwrap();
     let mut original = scenario.open_till(&scenario.path, None).unwrap();
     process_until_audit(&mut original).await.unwrap();
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
@@ -186,16 +284,6 @@ async fn second_till_of_a_lane_is_refused_and_the_first_continues() {
     }
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
     assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "fulfilled")]);
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: both tills process the payment")]
-async fn known_issue_replaced_database_on_another_machine_keeps_acting() {
-    let scenario = Scenario::start(|_| {}).await;
-    let mut successor = scenario.open_till(&scenario.directory.path().join("second.db"), Some(1)).unwrap();
-    scenario.chain.execute_transfers([build_transfer(5, "A")]);
-    wait_for_records(&mut successor).await.unwrap();
-    assert!(scenario.run_till(None).await.is_err(), "known issue: both tills process the payment");
 }
 
 #[tokio::test]
@@ -238,12 +326,8 @@ async fn refused_start_of_a_backup_does_not_stop_the_original() {
 async fn payment_waits_until_an_overloaded_gateway_has_answered_the_check() {
     let mut scenario = Scenario::start(|_| {}).await;
     // The proxy answers for the chain's gateway, whose permanent refusal would end the check.
-    let store_url = start_position_store(20, |reply| reply.has_other_consumer = true).await;
-    let gateway_url = scenario.gateway.get_url();
-    scenario.position_url = start_redirection(Duration::ZERO, move |path| {
-        if path == paths::POSITIONS { store_url.clone() } else { gateway_url.clone() }
-    })
-    .await;
+    let store_url = start_position_store(20, |reply| reply.has_other_consumer = true);
+    scenario.position_url = start_balancer(&scenario.gateway, move || store_url.clone());
     Connection::open(&scenario.path).unwrap().execute("UPDATE published_position SET is_admitted = FALSE", []).unwrap();
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
     let setup = ConsumerSetup { first_sequence: None, ..build_setup(&scenario.chain) };
@@ -254,18 +338,23 @@ async fn payment_waits_until_an_overloaded_gateway_has_answered_the_check() {
 }
 
 /// Returns the URL of a server that redirects each request after `delay`, to the server that `select_url` returns for its path.
-async fn start_redirection(
-    delay: Duration,
-    select_url: impl Fn(&str) -> String + Clone + Send + Sync + 'static,
-) -> String {
-    let redirect_request = move |uri: Uri| async move {
+fn start_redirection(delay: Duration, select_url: impl Fn(&str) -> String + Clone + Send + Sync + 'static) -> String {
+    start_server(axum::Router::new().fallback(move |uri: Uri| async move {
         tokio::time::sleep(delay).await;
         Redirect::temporary(&format!("{}{uri}", select_url(uri.path())))
-    };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(redirect_request)).into_future());
-    url
+    }))
+}
+
+/// Returns a URL that serves the chain of `gateway`, and passes each position to the server that `select_url` returns.
+pub(super) fn start_balancer(
+    gateway: &MockGateway,
+    select_url: impl Fn() -> String + Clone + Send + Sync + 'static,
+) -> String {
+    let gateway_url = gateway.get_url();
+    start_redirection(
+        Duration::ZERO,
+        move |path| if path == paths::POSITIONS { select_url() } else { gateway_url.clone() },
+    )
 }
 
 #[tokio::test]
@@ -274,8 +363,8 @@ async fn new_clone_waits_for_the_distant_gateway_of_its_original() {
     let (copy_path, original_url) = (scenario.directory.path().join("copy.db"), scenario.position_url.clone());
     fs::copy(&scenario.path, &copy_path).unwrap();
     let mut original = scenario.open_till(&scenario.path, None).unwrap();
-    let distant_url = start_redirection(Duration::from_millis(100), move |_| original_url.clone()).await;
-    scenario.position_url = format!("{distant_url},{}", start_position_store(0, |_| {}).await);
+    let distant_url = start_redirection(Duration::from_millis(100), move |_| original_url.clone());
+    scenario.position_url = format!("{distant_url},{}", start_position_store(0, |_| {}));
     let mut copy = scenario.open_till(&copy_path, Some(1)).unwrap();
     process_until_audit(&mut copy).await.unwrap();
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
@@ -299,18 +388,15 @@ async fn database_whose_secret_is_from_a_second_conversion_is_refused() {
 async fn refusal_ends_a_round_beside_a_silent_gateway() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let (gateway, request_count) = (MockGateway::start(&chain, Fault::None), Arc::new(AtomicUsize::new(0)));
-    let refuse_once = async move || {
-        if request_count.fetch_add(1, Ordering::SeqCst) > 0 {
+    // A first start checks the position, and reads and writes the claim.
+    let refuse_start = async move || {
+        if request_count.fetch_add(1, Ordering::SeqCst) >= 3 {
             std::future::pending::<()>().await;
         }
         StatusCode::NOT_FOUND
     };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let pool = GatewayPool::new([gateway.get_url(), format!("http://{}", listener.local_addr().unwrap())]).unwrap();
-    tokio::spawn(
-        axum::serve(listener, axum::Router::new().route(paths::POSITIONS, axum::routing::post(refuse_once)))
-            .into_future(),
-    );
+    let url = start_server(axum::Router::new().route(paths::POSITIONS, axum::routing::post(refuse_start)));
+    let pool = GatewayPool::new([gateway.get_url(), url]).unwrap();
     let timeout = 2 * TEST_TIMEOUT;
     let config = SubscriptionConfig { silence_timeout: timeout, response_timeout: timeout, ..Default::default() };
     let database =

@@ -90,16 +90,32 @@ fn postgres_bridge_that_starts_before_a_restore_creates_no_tables() {
 
 #[test]
 #[ignore = "needs PostgreSQL"]
-#[should_panic(expected = "known issue: the bridge pays without the trigger")]
-fn known_issue_postgres_bridge_without_a_marker_starts_an_empty_sink() {
+fn postgres_bridge_without_a_marker_starts_an_empty_sink_only_on_request() {
     let (sender, server, _) = lose_tables();
     std::fs::remove_dir_all(sender.workspace.get_path("state")).unwrap();
     assert_refused(run_bridge(&sender, &server, ""), "pass --first-sequence");
+    assert_refused(run_bridge(&sender, &server, "--first-sequence 1"), "a sink has had one");
     assert!(server.run_query("TABLE tilbury_cursors").is_err());
-    assert!(
-        run_bridge(&sender, &server, "--first-sequence 1").is_err(),
-        "known issue: the bridge pays without the trigger"
-    );
+    run_bridge(&sender, &server, "--first-sequence 1 --new-sink").unwrap();
+    wait_for_payouts(&server, 1);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_sink_and_a_bridge_on_another_machine_refuse_to_restart_once_replaced() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    let run_remote_bridge = |arguments: &str| {
+        let arguments = sender.format_consumer(&format!("bridge --state partner.db --until-current {arguments}"));
+        let mut command = sender.workspace.build_command(&arguments);
+        let output = command.env("XDG_STATE_HOME", sender.workspace.get_path("remote")).output().unwrap();
+        if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+    };
+    run_remote_bridge("").unwrap();
+    run_bridge(&sender, &server, "--first-sequence 1").unwrap();
+    assert_refused(run_remote_bridge(""), "has taken over this lane");
+    run_bridge(&sender, &server, "").unwrap();
+    run_remote_bridge("--first-sequence 1").unwrap();
+    assert_refused(run_bridge(&sender, &server, ""), "has taken over this lane");
 }
 
 #[test]

@@ -1,0 +1,146 @@
+//! A consumer that restarts after the operator has given its lane to a database on another machine.
+
+use std::path::PathBuf;
+
+use tilbury_client::{ClientError, GatewayPool, PositionError, SubscriptionConfig};
+use tilbury_consumer::{Bridge, Consumer, ConsumerDatabase, ConsumerSetup, PaymentHandler, PaymentRecord, Terminal};
+use tilbury_test_support::TEST_TIMEOUT;
+use tilbury_test_support::mock_chain::{MockChain, build_transfer};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway};
+
+use super::published_positions::{assert_refusal, start_balancer, start_position_store, wait_for_records};
+use super::{build_invoice, build_payout, build_setup, list_outcomes, process_until_audit};
+
+struct Scenario {
+    chain: MockChain,
+    _gateway: MockGateway,
+    /// Each has a store of positions of its own.
+    urls: [String; 2],
+    directory: tempfile::TempDir,
+}
+
+impl Scenario {
+    fn start() -> Self {
+        let chain = MockChain::start();
+        let gateway = MockGateway::start(&chain, Fault::None);
+        let urls =
+            [(); 2].map(|()| start_position_store(0, |_| {})).map(|url| start_balancer(&gateway, move || url.clone()));
+        Self { chain, _gateway: gateway, urls, directory: tempfile::tempdir().unwrap() }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn open_consumer<H: PaymentHandler + Default>(
+        &self,
+        name: &str,
+        first_sequence: Option<u64>,
+        urls: &[String],
+    ) -> Consumer<H> {
+        let setup = ConsumerSetup { first_sequence, ..build_setup(&self.chain) };
+        let database = ConsumerDatabase::open_or_create::<H>(&self.get_path(name), &setup).unwrap();
+        let config =
+            SubscriptionConfig { max_staleness: TEST_TIMEOUT, silence_timeout: TEST_TIMEOUT, ..Default::default() };
+        Consumer::new(database, H::default(), GatewayPool::new(urls).unwrap(), config).unwrap()
+    }
+
+    async fn run_consumer<H: PaymentHandler + Default>(
+        &self,
+        name: &str,
+        first_sequence: Option<u64>,
+    ) -> Result<Vec<PaymentRecord>, ClientError> {
+        process_until_audit(&mut self.open_consumer::<H>(name, first_sequence, &self.urls)).await
+    }
+
+    /// Sends a payout, and returns whether the bridge `name` pays it after a restart.
+    async fn is_paid_after_restart(&self, name: &str) -> bool {
+        self.chain.execute_transfers([build_payout(5, b"A")]);
+        self.run_consumer::<Bridge>(name, None).await.is_ok_and(|records| records.len() == 1)
+    }
+}
+
+#[tokio::test]
+async fn replaced_bridge_stays_stopped_until_the_operator_gives_it_the_lane_again() {
+    let scenario = Scenario::start();
+    for name in ["first.db", "second.db"] {
+        scenario.run_consumer::<Bridge>(name, Some(1)).await.unwrap();
+    }
+    assert_refusal(
+        scenario.run_consumer::<Bridge>("first.db", None).await,
+        PositionError::Replaced { next_sequence: 1 },
+    );
+    assert!(scenario.is_paid_after_restart("second.db").await);
+    let payment_time_ms = scenario.chain.lock().get_finalized_time_ms();
+    tilbury_test_support::wait_until(|| tilbury_client::get_unix_time_ms() > payment_time_ms).await;
+    assert!(scenario.run_consumer::<Bridge>("first.db", None).await.is_err());
+    assert_eq!(scenario.run_consumer::<Bridge>("first.db", Some(2)).await.unwrap(), []);
+    assert!(scenario.is_paid_after_restart("first.db").await);
+    assert_refusal(
+        scenario.run_consumer::<Bridge>("second.db", None).await,
+        PositionError::Replaced { next_sequence: 2 },
+    );
+}
+
+#[tokio::test]
+async fn replaced_till_parks_the_payments_of_its_open_invoices() {
+    let scenario = Scenario::start();
+    for name in ["first.db", "second.db"] {
+        let mut till = scenario.open_consumer::<Terminal>(name, Some(1), &scenario.urls);
+        Terminal::add_invoices(&scenario.get_path(name), &[build_invoice("A", 5)]).unwrap();
+        process_until_audit(&mut till).await.unwrap();
+    }
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    for (name, expected_outcome) in [("second.db", "fulfilled"), ("first.db", "invoice_possibly_paid")] {
+        assert_eq!(
+            list_outcomes(&scenario.run_consumer::<Terminal>(name, None).await.unwrap()),
+            [(1, expected_outcome)]
+        );
+    }
+}
+
+#[tokio::test]
+async fn listing_replaces_no_till() {
+    let scenario = Scenario::start();
+    scenario.run_consumer::<Terminal>("till.db", Some(1)).await.unwrap();
+    Terminal::add_invoices(&scenario.get_path("till.db"), &[build_invoice("A", 5)]).unwrap();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    scenario.run_consumer::<Terminal>("listing.db", Some(1)).await.unwrap();
+    assert_eq!(list_outcomes(&scenario.run_consumer::<Terminal>("till.db", None).await.unwrap()), [(1, "fulfilled")]);
+}
+
+#[tokio::test]
+async fn claim_at_one_of_two_gateways_or_of_a_till_stops_no_bridge() {
+    let scenario = Scenario::start();
+    scenario.run_consumer::<Bridge>("bridge.db", Some(1)).await.unwrap();
+    process_until_audit(&mut scenario.open_consumer::<Bridge>("forged.db", Some(1), &scenario.urls[..1]))
+        .await
+        .unwrap();
+    for name in ["first.db", "second.db"] {
+        let mut till = scenario.open_consumer::<Terminal>(name, Some(1), &scenario.urls);
+        Terminal::add_invoices(&scenario.get_path(name), &[build_invoice("A", 5)]).unwrap();
+        process_until_audit(&mut till).await.unwrap();
+    }
+    assert!(scenario.is_paid_after_restart("bridge.db").await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: both bridges pay")]
+async fn known_issue_replaced_consumer_that_keeps_running_keeps_acting() {
+    let scenario = Scenario::start();
+    let mut bridge = scenario.open_consumer::<Bridge>("first.db", Some(1), &scenario.urls);
+    process_until_audit(&mut bridge).await.unwrap();
+    scenario.run_consumer::<Bridge>("second.db", Some(1)).await.unwrap();
+    assert!(scenario.is_paid_after_restart("second.db").await);
+    assert!(wait_for_records(&mut bridge).await.is_err(), "known issue: both bridges pay");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the bridge needs its operator")]
+async fn known_issue_stranger_claims_a_lane() {
+    let scenario = Scenario::start();
+    for name in ["bridge.db", "stranger.db"] {
+        scenario.run_consumer::<Bridge>(name, Some(1)).await.unwrap();
+    }
+    assert!(scenario.is_paid_after_restart("bridge.db").await, "known issue: the bridge needs its operator");
+}
