@@ -555,8 +555,15 @@ export class LightClient {
    * @param {string | URL} gatewayUrl
    */
   confirmsLocalClock(gatewayUrl) {
-    const remoteTimeMs = remoteClockOffsetsMs.get(splitCredentials(gatewayUrl).publicUrl.origin) + performance.now();
-    return Math.abs(remoteTimeMs - Date.now()) <= MAX_CLOCK_DIFFERENCE_MS;
+    return Math.abs(this.estimateGatewayTimeMs(gatewayUrl) - Date.now()) <= MAX_CLOCK_DIFFERENCE_MS;
+  }
+
+  /**
+   * Returns the present time by the gateway's latest `Date` header, or `NaN` without one. It is internal to the package.
+   * @param {string | URL} gatewayUrl
+   */
+  estimateGatewayTimeMs(gatewayUrl) {
+    return remoteClockOffsetsMs.get(splitCredentials(gatewayUrl).publicUrl.origin) + performance.now();
   }
 
   /**

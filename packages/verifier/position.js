@@ -5,6 +5,7 @@ import { ReceiptSearch } from "./search.js";
 
 export class PositionCheck {
   #client;
+  #gatewayUrls;
   #search;
   /** The sequence number before the position. */
   #sequence;
@@ -20,6 +21,7 @@ export class PositionCheck {
    */
   constructor(client, gatewayUrls, lane, fromSequence, start) {
     [this.#client, this.#search, this.#sequence] = [client, new ReceiptSearch(client, gatewayUrls, lane), fromSequence - 1];
+    this.#gatewayUrls = gatewayUrls;
     const slotDurationMs = client.getStatus().slot_duration_ms;
     this.#check = applyRule("create_start_check", fromSequence, gatewayUrls.length, slotDurationMs, start.finalizedTimeMs, start.monotonicMs);
   }
@@ -35,6 +37,15 @@ export class PositionCheck {
     return receipts.length > 0 ? { verified: receipts[0].timestamp_ms } : "absent";
   }
 
+  /** Returns the local time, or that of the nearest gateway's clock if those of all gateways are on one side of it. */
+  #readCorrectedTime() {
+    // A `Date` header has whole seconds.
+    const timesMs = this.#gatewayUrls.map((url) => Math.floor(this.#client.estimateGatewayTimeMs(url)) + 1_000).filter((timeMs) => timeMs >= 0);
+    const now = readLocalTime();
+    if (timesMs.length === 0 || this.#gatewayUrls.some((url) => this.#client.confirmsLocalClock(url))) return now;
+    return { ...now, unixMs: Math.min(Math.max(now.unixMs, Math.min(...timesMs)), Math.max(...timesMs)) };
+  }
+
   /**
    * Throws a gateway error unless the position is proven, and a `RangeError` if it is refuted.
    * @param {string | URL} gatewayUrl
@@ -45,7 +56,7 @@ export class PositionCheck {
     const isCounted = audit.paymentCount >= this.#sequence;
     const updateVerdict = (payment) => {
       const finalizedTimeMs = this.#client.getStatus().finalized_timestamp_ms;
-      [this.#verdict, this.#check] = applyRule("check_start_audit", this.#check, { ...audit, finalizedTimeMs }, payment, readLocalTime());
+      [this.#verdict, this.#check] = applyRule("check_start_audit", this.#check, { ...audit, finalizedTimeMs }, payment, this.#readCorrectedTime());
     };
     updateVerdict("unrequested");
     if (this.#verdict === "needs_payment") updateVerdict(await this.#fetchPreviousPayment(gatewayUrl, isCounted));

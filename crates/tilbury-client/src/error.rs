@@ -345,7 +345,7 @@ pub enum PositionError {
     #[error(
         "this database was rolled back or cloned: a gateway proves that another copy of it has run, and may have processed \
          the payments up to #{}. Stop that copy if it still exists, and pass --first-sequence {next_sequence} to continue \
-         after them",
+         after them. Settle the last of them by hand if that copy has stopped before it processed them",
         next_sequence - 1
     )]
     Superseded {

@@ -46,6 +46,7 @@ function createClient(lane) {
     }),
     findLaterPosition: (own, latest) => (latest.counter > own.counter || (latest.counter === own.counter && latest.nonce !== own.nonce) ? latest : null),
     compareGateways: async () => {},
+    estimateGatewayTimeMs: ({ sendsDate = false }) => (sendsDate ? lane.timeMs - (lane.timeMs % 1_000) : NaN),
     confirmsLocalClock: ({ sendsDate = false }) => sendsDate && lane.clockErrorMs === 0,
     fetchGovernance: answer(() => ({ governance: { assets: [...JSON.parse(genesis).assets, { code: "EUR", decimals: 2 }] } })),
     fetchAccount: answer(({ lagMs = 0 }) => {

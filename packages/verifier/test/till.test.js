@@ -390,7 +390,24 @@ for (const [name, options] of [
   });
 }
 
-// Its inputs are those of a correct position and a correct clock, behind gateways that lag by an hour.
+test("a gateway's clock reveals a position that is too high to a clock that is ahead", async (context) => {
+  assert.match(await payBelowPosition(context, 9_500, { clockErrorMs: HOUR_MS, gateways: [{ sendsDate: true }] }), /fromSequence 2 is too high/);
+});
+
+for (const clockErrorMs of [-30_000, HOUR_MS]) {
+  test(`lagging gateways with correct clocks do not stop a new client whose clock is off by ${clockErrorMs} ms`, async (context) => {
+    const [{ lane, startTill, payInvoice, advanceTime }, errors] = [createLane(context), []];
+    payInvoice("A", "1.00");
+    startTill([{}]);
+    await advanceTime(1_000);
+    lane.clockErrorMs = clockErrorMs;
+    startTill([0, 1].map(() => ({ lagMs: 20_000, pageLength: 0, sendsDate: true })), lane.savedState, (error) => errors.push(error));
+    await advanceTime(30_000);
+    assert.deepEqual(errors, []);
+  });
+}
+
+// Without a `Date` header, its inputs are those of a correct position and a correct clock, behind gateways that lag by an hour.
 testKnownIssue("known_issue_fast_clock_hides_a_position_that_is_too_high", async (context) => {
   const errors = await payBelowPosition(context, 9_500, { clockErrorMs: HOUR_MS });
   return /fromSequence 2 is too high/.test(errors);

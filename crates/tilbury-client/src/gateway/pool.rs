@@ -139,6 +139,19 @@ impl GatewayPool {
         self.gateways.iter().any(|gateway| gateway.clock.matches_local_clock())
     }
 
+    /// Returns the time by which the local clock is at least ahead of the clocks of all gateways that have answered. It is negative
+    /// if it is behind all of them, and zero if it agrees with one or lies between them.
+    pub fn estimate_clock_error_ms(&self) -> i64 {
+        // A `Date` header has whole seconds.
+        let times_ms = self.gateways.iter().filter_map(|gateway| Some(gateway.clock.estimate_time_ms()? + 1000));
+        match (times_ms.clone().min().zip(times_ms.max()), crate::get_unix_time_ms()) {
+            (Some((min_ms, max_ms)), now_ms) if !self.confirms_local_clock() => {
+                now_ms.wrapping_sub(now_ms.clamp(min_ms, max_ms)).cast_signed()
+            }
+            _ => 0,
+        }
+    }
+
     /// Returns whether a gateway other than `gateway` is available.
     pub(crate) fn has_available_alternative(&self, gateway: &Gateway) -> bool {
         (self.gateways.iter().enumerate())

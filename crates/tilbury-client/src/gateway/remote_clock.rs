@@ -22,11 +22,12 @@ impl RemoteClock {
         }
     }
 
+    pub(super) fn estimate_time_ms(&self) -> Option<u64> {
+        self.0.lock().map(|(unix_ms, monotonic_ms)| unix_ms + get_monotonic_time_ms().saturating_sub(monotonic_ms))
+    }
+
     /// A step of the local clock since the response ends the match.
     pub(super) fn matches_local_clock(&self) -> bool {
-        self.0.lock().is_some_and(|(unix_ms, monotonic_ms)| {
-            let remote_time_ms = unix_ms + get_monotonic_time_ms().saturating_sub(monotonic_ms);
-            remote_time_ms.abs_diff(get_unix_time_ms()) <= MAX_CLOCK_DIFFERENCE_MS
-        })
+        self.estimate_time_ms().is_some_and(|time_ms| time_ms.abs_diff(get_unix_time_ms()) <= MAX_CLOCK_DIFFERENCE_MS)
     }
 }

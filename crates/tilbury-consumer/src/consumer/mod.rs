@@ -76,6 +76,8 @@ use tilbury_client::{
 pub(crate) const MAX_GROUP_EVENT_COUNT: usize = 64;
 /// Time after which a consumer notices an invoice that another process has opened.
 const DEMAND_INTERVAL: Duration = Duration::from_millis(200);
+/// Minimum time between two searches for missing hold notices. A new terminal of an old account can lack some for good.
+const NOTICE_SEARCH_INTERVAL: Duration = Duration::from_secs(60);
 
 /// An event, the client that has waited for a later block, and that block unless the chain has stalled.
 type DelayedEvent = (Event, QueryClient, Result<Option<VerifiedHeader>, ClientError>);
@@ -118,6 +120,8 @@ pub struct Consumer<H> {
     stream: ReceiptStream,
     gap_search: Option<BoxFuture<'static, Finding>>,
     refund_search: Option<BoxFuture<'static, Finding>>,
+    notice_search: Option<BoxFuture<'static, Finding>>,
+    next_notice_search_time: Instant,
     /// Yields the subscription's latest event, which is not committed yet, once a later block has dated it.
     delayed_event: Option<BoxFuture<'static, DelayedEvent>>,
     /// They date the first start of a new or copied database, and any start at a gateway whose block is old.
@@ -179,6 +183,8 @@ impl<H: PaymentHandler> Consumer<H> {
             delayed_input: None,
             gap_search: None,
             refund_search: None,
+            notice_search: None,
+            next_notice_search_time: Instant::now(),
             deferred_error,
             is_always_expecting: false,
             next_demand_time,
@@ -219,6 +225,24 @@ impl<H: PaymentHandler> Consumer<H> {
             if is_absent || kind.get_audit().is_some_and(|account| account.get_block().get_height() >= end_height) {
                 break;
             }
+        }
+        self.start_notice_search()?;
+        while let Some(search) = &mut self.notice_search {
+            let finding = search.await;
+            self.notice_search = None;
+            self.commit_finding(finding)?;
+        }
+        Ok(())
+    }
+
+    fn start_notice_search(&mut self) -> Result<(), StorageError> {
+        if let Some(stream) = notices::find_stream(&self.recorder.database)
+            && self.follows_notices
+            && self.notice_search.is_none()
+        {
+            let gaps = notices::read_gaps(&self.recorder.database.connection)?;
+            self.notice_search = self.start_search(self.subscription.create_query_client(), stream, gaps);
+            self.next_notice_search_time = Instant::now() + NOTICE_SEARCH_INTERVAL;
         }
         Ok(())
     }
@@ -425,6 +449,10 @@ impl<H: PaymentHandler> Consumer<H> {
                     self.refund_search = None;
                     return Ok(Input::Finding(finding.into()));
                 }
+                Some(finding) = OptionFuture::from(self.notice_search.as_mut()) => {
+                    self.notice_search = None;
+                    return Ok(Input::Finding(finding.into()));
+                }
                 Some(result) = OptionFuture::from(self.delayed_event.as_mut()) => {
                     self.delayed_event = None;
                     let (event, client, result) = result;
@@ -433,6 +461,7 @@ impl<H: PaymentHandler> Consumer<H> {
                     return self.collect_group(Ok(event));
                 }
                 result = self.subscription.receive_event(), if !is_delaying => {
+                    self.recorder.clock_error_ms = self.pool.estimate_clock_error_ms();
                     match result.inspect(|event| self.start_head_requests(&event.kind)) {
                         Ok(event) if self.needs_heads(&event.kind) => self.undated_payment = Some(event),
                         Ok(event) if self.recorder.needs_later_block(&event.kind)? => self.delay_event(event),
@@ -572,6 +601,7 @@ impl<H: PaymentHandler> Consumer<H> {
             write_confirmed_client(&self.recorder.database.connection, Some(confirmed_client))?;
             self.confirmed_term = confirmed_client.get_term();
         }
+        self.recorder.clock_error_ms = self.pool.estimate_clock_error_ms();
         self.recorder.has_pending_heads = self.has_pending_heads();
         self.recorder.is_local_clock_confirmed = self.subscription.get_pool().confirms_local_clock();
         self.recorder.commit_events(events, self.subscription.get_light_client(), self.subscription.get_next_sequence())
@@ -597,6 +627,9 @@ impl<H: PaymentHandler> Consumer<H> {
             self.refund_search =
                 self.start_search(self.subscription.create_query_client(), stream, self.recorder.read_refund_gaps(0)?);
         }
+        if Instant::now() >= self.next_notice_search_time {
+            self.start_notice_search()?;
+        }
         Ok(())
     }
 
@@ -605,6 +638,13 @@ impl<H: PaymentHandler> Consumer<H> {
         self.compare_copy(&client)?;
         let (page, gateway_index, mut records) = (page?, client.get_gateway_index(), Vec::new());
         let kind = match page.last() {
+            last_block if Some(stream) == notices::find_stream(&self.recorder.database) => {
+                if last_block.is_some() {
+                    notices::commit_filled_page(&self.recorder.database, &page)?;
+                    self.start_notice_search()?;
+                }
+                EventKind::Advanced
+            }
             last_block if stream != self.stream => {
                 self.recorder.commit_refunds(&page)?;
                 let last_receipt = last_block.and_then(|block| block.get_receipts().last());
@@ -634,7 +674,8 @@ impl<H: PaymentHandler> Consumer<H> {
         ranges: Vec<Range>,
     ) -> Option<BoxFuture<'static, Finding>> {
         // Each audit adds a range of outgoing receipts, and each request has its own cross-check.
-        let ranges = if stream == self.stream { ranges } else { ranges::join_adjacent_ranges(&ranges) };
+        let is_refund_search = stream == (ReceiptStream::Outgoing { address: self.stream.get_address() });
+        let ranges = if is_refund_search { ranges::join_adjacent_ranges(&ranges) } else { ranges };
         let min_gateway_count = self.subscription.get_min_gateway_count();
         (!ranges.is_empty()).then(|| search_receipts(client, stream, ranges, min_gateway_count).boxed())
     }

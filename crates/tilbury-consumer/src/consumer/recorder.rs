@@ -43,6 +43,8 @@ pub(super) struct Recorder<H> {
     pub(super) has_pending_heads: bool,
     /// Whether a gateway's clock agrees with the local one, so that old blocks show no error of that clock.
     pub(super) is_local_clock_confirmed: bool,
+    /// See [`tilbury_client::GatewayPool::estimate_clock_error_ms`].
+    pub(super) clock_error_ms: i64,
     pub(super) skipped_payments: SkippedPayments,
     clock: ChainClock,
     /// The payments that this process may apply. The subscription can yield others before and after them.
@@ -78,6 +80,7 @@ impl<H: PaymentHandler> Recorder<H> {
             min_audit_height: None,
             has_pending_heads: false,
             is_local_clock_confirmed: false,
+            clock_error_ms: 0,
             skipped_payments: SkippedPayments::default(),
             clock,
             window: next_sequence..=u64::MAX,
@@ -206,7 +209,7 @@ impl<H: PaymentHandler> Recorder<H> {
     /// Returns whether the event `kind` is an audit that would stop the consumer with [`PositionError::CounterAhead`].
     pub(super) fn refutes_position(&self, kind: &EventKind) -> bool {
         let (Some(start), Some(account)) = (self.unproven_start, kind.get_audit()) else { return false };
-        self.check_counter(start, start.estimate_time_ms(&self.clock), account).is_err()
+        self.check_counter(start, start.estimate_time_ms(&self.clock, self.clock_error_ms), account).is_err()
     }
 
     /// Revokes the position, if final blocks show that the first payment in `events` precedes the start of this database.
@@ -271,6 +274,7 @@ impl<H: PaymentHandler> Recorder<H> {
                 unproven_start = None;
                 self.database.pending_skip.as_ref().map_or(Ok(()), |range| self.database.skip_to(range))?;
                 self.database.mark_confirmed()?;
+                self.record_skipped_block(&event.kind)?;
             }
             if let EventKind::Receipts(verified) = &event.kind {
                 let range = intersect_ranges(&get_range(verified), &self.window);
@@ -297,6 +301,21 @@ impl<H: PaymentHandler> Recorder<H> {
         self.database.markers.write_progress(database).map(|()| records)
     }
 
+    /// Stores the block of the event `kind`, which has proven the position, for the skipped payments just before that position.
+    fn record_skipped_block(&self, kind: &EventKind) -> rusqlite::Result<()> {
+        let block = match kind {
+            EventKind::Receipts(verified) => Some(verified.get_block()),
+            kind => kind.get_audit().map(VerifiedAccount::get_block),
+        };
+        let (database, last_sequence) = (&self.database.connection, self.window.start() - 1);
+        match (block, ranges::read_ranges(database, SKIPPED)?.pop().filter(|range| *range.end() == last_sequence)) {
+            (Some(block), Some(range)) => {
+                recovery::record_passed_block(database, *range.start(), block.get_id(), Some(block.get_timestamp_ms()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Stores `page`, which fills part of a gap, in one transaction.
     pub(super) fn commit_filled_page(&mut self, page: &[VerifiedReceipts]) -> Result<Vec<PaymentRecord>, StorageError> {
         let (database, mut records) = (&self.database.connection, Vec::new());
@@ -319,10 +338,12 @@ impl<H: PaymentHandler> Recorder<H> {
 
     /// Returns whether the event `kind` proves that `start` is right, and fails if it shows that it may be wrong.
     fn check_start(&self, start: Start, kind: &EventKind) -> Result<bool, StorageError> {
-        let start_time_ms = start.estimate_time_ms(&self.clock);
+        let start_time_ms = start.estimate_time_ms(&self.clock, self.clock_error_ms);
+        // Gateways whose clocks are behind must not make an old payment look new.
+        let latest_start_time_ms = start.estimate_time_ms(&self.clock, self.clock_error_ms.min(0));
         // A block after this time is later than every payment that a predecessor of this database has processed.
         let since_ms = match self.database.read_origin()? {
-            Origin::Unconfirmed { creation_time_ms } => Some(creation_time_ms.unwrap_or(start_time_ms)),
+            Origin::Unconfirmed { creation_time_ms } => Some(creation_time_ms.unwrap_or(latest_start_time_ms)),
             Origin::Confirmed => None,
         };
         let since_ms = since_ms.filter(|_| self.database.pending_skip.is_none() && Guard::OldPayment.is_enabled());
@@ -346,7 +367,7 @@ impl<H: PaymentHandler> Recorder<H> {
                 Ok(self.check_counter(start, start_time_ms, account).map(|_| false)?)
             }
             EventKind::Audited(account) => {
-                self.database.record_creation_time(start_time_ms)?;
+                self.database.record_creation_time(latest_start_time_ms)?;
                 Ok(self.check_counter(start, start_time_ms, account)? && is_new(account.get_block().get_timestamp_ms()))
             }
             EventKind::Stalled(_, Some(account)) => {

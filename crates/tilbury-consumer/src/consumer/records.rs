@@ -11,6 +11,7 @@ use tilbury_types::{Amount, AssetId, BlockId, Hash, Height, Receipt, ShortBytes,
 
 use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund, sum_confirmed_refunds};
 use super::ranges;
+use super::recovery::{delete_old_blocks, record_passed_block};
 use super::refunds::{RefundReceipts, fetch_refunds, is_refund_of, read_refunds};
 use super::schema::{open_any_database, open_shared_database, read_lane_id};
 use super::{add_to_checksum, commit_shared_write, store_conflict};
@@ -311,10 +312,11 @@ fn prune_page(database: &Connection, sequences: Range<u64>, before_ms: u64) -> R
     // A record without a time precedes `listed_since_ms`.
     let delete = "DELETE FROM payments WHERE coalesce(timestamp_ms, (SELECT listed_since_ms - 1 FROM consumer)) < ? \
                   AND (parked_reason IS NULL OR accepted_reference IS NOT NULL OR is_fully_refunded) \
-                  AND sequence >= ? AND sequence < ? RETURNING sequence, timestamp_ms, accepted_reference IS NOT NULL";
+                  AND sequence >= ? AND sequence < ? RETURNING sequence, timestamp_ms, accepted_reference IS NOT NULL, \
+                  height, block_hash";
     let mut statement = database.prepare(delete)?;
     let rows = statement.query_map([before_ms, sequences.start, sequences.end], |row| row.try_into())?;
-    let mut rows: Vec<(u64, Option<u64>, bool)> = rows.collect::<Result<_, _>>()?;
+    let mut rows: Vec<(u64, Option<u64>, bool, u64, [u8; 32])> = rows.collect::<Result<_, _>>()?;
     rows.sort_unstable();
     for run in rows.chunk_by(|earlier, later| earlier.0 + 1 == later.0) {
         let (first, last) = (run[0].0, run[run.len() - 1].0);
@@ -323,6 +325,11 @@ fn prune_page(database: &Connection, sequences: Range<u64>, before_ms: u64) -> R
             .prepare_cached("DELETE FROM refunds WHERE payment_sequence BETWEEN ? AND ?")?
             .execute([first, last])?;
     }
+    for run in rows.chunk_by(|earlier, later| earlier.3 == later.3) {
+        let (sequence, timestamp_ms, _, height, hash) = run[0];
+        record_passed_block(database, sequence, BlockId { height: Height(height), hash: Hash(hash) }, timestamp_ms)?;
+    }
+    delete_old_blocks(database)?;
     add_to_checksum(database, rows.iter().map(|row| 1 + u64::from(row.2)).sum::<u64>().wrapping_neg())?;
     let listed_since_ms = rows.iter().filter_map(|row| row.1).max().map_or(0, |time_ms| time_ms + 1);
     database.execute("UPDATE consumer SET listed_since_ms = max(listed_since_ms, ?)", [listed_since_ms])?;

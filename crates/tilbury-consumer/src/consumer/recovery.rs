@@ -5,22 +5,26 @@
 //! moves back with its outcome, and has no second effect. If the fork had payments without a record, any payment up to
 //! `max_uncertain_height` can be one of them, and is parked. So are those up to `max_uncertain_sequence`, which the operator has
 //! listed with another database, to settle them by hand.
+//!
+//! Pruned and skipped payments have no record, so `passed_blocks` stands in: the payments from a row's `first_sequence` to the next
+//! row or record are in that row's block or its ancestors.
 
 use std::time::Duration;
 
-use rusqlite::{Connection, params};
+use rusqlite::{Connection, OptionalExtension, Row, params};
 use tilbury_api::ErrorCode;
 use tilbury_client::database::begin_write;
 use tilbury_client::{ClientError, GatewayError, QueryClient, StorageError};
-use tilbury_types::{BlockId, KeyedReceiptId, ShortBytes};
+use tilbury_light::LightClient;
+use tilbury_types::{BlockId, Hash, Height, KeyedReceiptId, ShortBytes};
 
 use super::effects::{record_unknown_acceptances, record_unknown_invoices};
-use super::ranges::MISSING;
+use super::ranges::{MISSING, read_next_sequence};
 use super::records::{query_abandoned_records, query_records};
 use super::refunds::restart_refund_search;
 use super::schema::{has_invoices, read_light_client, write_confirmed_client};
 use crate::guard::Guard;
-use crate::{ConsumerDatabase, Outcome, Payment, Terminal, add_to_checksum};
+use crate::{ConsumerDatabase, Outcome, Payment, PaymentRecord, Terminal, add_to_checksum};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -32,6 +36,7 @@ pub(super) fn record_recovery(database: &Connection) -> rusqlite::Result<()> {
     database.execute_batch(
         "UPDATE webhook SET next_notice_sequence = 1;
         DELETE FROM hold_notices;
+        DELETE FROM notice_gaps;
         UPDATE refunds SET precedes_freeze = TRUE;
         UPDATE payments SET is_fully_refunded = FALSE WHERE sequence IN (SELECT payment_sequence FROM refunds);",
     )?;
@@ -59,31 +64,74 @@ pub(super) async fn leave_abandoned_fork(
     database: &mut ConsumerDatabase,
     client: &mut QueryClient,
 ) -> Result<(), ClientError> {
-    let mut abandoned_payments: Vec<Payment> = Vec::new();
-    loop {
-        let end_sequence = abandoned_payments.last().map_or(i64::MAX.cast_unsigned(), |payment| payment.sequence);
-        let clauses = "WHERE sequence < ? ORDER BY sequence DESC LIMIT 1";
-        let Some(record) = query_records(&database.connection, clauses, [end_sequence])?.pop() else { break };
-        let is_same_block = abandoned_payments.last().is_some_and(|later| later.block == record.payment.block);
-        if !is_same_block && !wait_for_comparison(client, &record.payment).await? {
+    let (mut first_sequence, mut abandoned_block) = (None, None);
+    while let Some((sequence, block, timestamp_ms)) = read_previous_block(&database.connection, first_sequence)? {
+        if abandoned_block != Some(block) && !wait_for_comparison(client, sequence, block, timestamp_ms).await? {
             break;
         }
-        abandoned_payments.push(record.payment);
+        (first_sequence, abandoned_block) = (Some(sequence), Some(block));
     }
-    Ok(rewind_database(database, &abandoned_payments)?)
+    Ok(rewind_database(database, first_sequence, client.get_light_client().get_finalized_height())?)
 }
 
-/// Returns whether the block of `payment` is abandoned, once a gateway shows that.
-async fn wait_for_comparison(client: &mut QueryClient, payment: &Payment) -> Result<bool, ClientError> {
-    let light_client = client.get_light_client();
-    let age_ms = light_client.get_finalized().get_timestamp_ms().saturating_sub(payment.timestamp_ms.unwrap_or(0));
-    let is_old = age_ms > light_client.get_parameters().trusting_period_ms;
+/// Returns the sequence number, block and time of the last record or passed block, before `end_sequence` if there is one.
+fn read_previous_block(
+    database: &Connection,
+    end_sequence: Option<u64>,
+) -> Result<Option<(u64, BlockId, u64)>, StorageError> {
+    let query = "SELECT sequence, height, block_hash, timestamp_ms FROM payments WHERE sequence < ?1 UNION ALL \
+                 SELECT * FROM passed_blocks WHERE first_sequence < ?1 ORDER BY 1 DESC LIMIT 1";
+    let read_row = |row: &Row| {
+        let block = BlockId { height: Height(row.get(1)?), hash: Hash(row.get(2)?) };
+        Ok((row.get(0)?, block, row.get::<_, Option<u64>>(3)?.unwrap_or(0)))
+    };
+    Ok(database
+        .prepare_cached(query)?
+        .query_row([end_sequence.unwrap_or(i64::MAX.cast_unsigned())], read_row)
+        .optional()?)
+}
+
+/// Stores that the payments without a record from `first_sequence` on are in `block` or its ancestors, unless it has such a block.
+pub(super) fn record_passed_block(
+    database: &Connection,
+    first_sequence: u64,
+    block: BlockId,
+    timestamp_ms: Option<u64>,
+) -> rusqlite::Result<()> {
+    let values = params![first_sequence, block.height.0, block.hash.0, timestamp_ms];
+    database.prepare_cached("INSERT OR IGNORE INTO passed_blocks VALUES (?, ?, ?, ?)")?.execute(values).map(drop)
+}
+
+/// Deletes the passed blocks that are older than the trusting period, which no recovery can compare.
+pub(super) fn delete_old_blocks(database: &Connection) -> Result<(), StorageError> {
+    let min_time_ms = compute_min_comparable_time_ms(&read_light_client(database)?);
+    Ok(database.execute("DELETE FROM passed_blocks WHERE coalesce(timestamp_ms, 0) < ?", [min_time_ms]).map(drop)?)
+}
+
+fn compute_min_comparable_time_ms(light_client: &LightClient) -> u64 {
+    light_client.get_finalized().get_timestamp_ms().saturating_sub(light_client.get_parameters().trusting_period_ms)
+}
+
+/// Returns whether `block`, of the payment `sequence`, is abandoned, once a gateway shows that.
+async fn wait_for_comparison(
+    client: &mut QueryClient,
+    sequence: u64,
+    block: BlockId,
+    timestamp_ms: u64,
+) -> Result<bool, ClientError> {
+    let is_old = timestamp_ms < compute_min_comparable_time_ms(client.get_light_client());
     loop {
-        match is_abandoned(client, payment.block).await {
+        // The height of the chain limits the payments that can repeat one of the fork, and a checkpoint can be older than those.
+        match async {
+            client.catch_up().await?;
+            is_abandoned(client, block).await
+        }
+        .await
+        {
             // Gateways delete only headers that are older than the trusting period, and waiting would not bring them back.
             Err(error) if is_old && has_refusal(&error, ErrorCode::Pruned) => return Ok(false),
             Err(error @ ClientError::Unavailable(_)) => {
-                tracing::warn!(%error, "cannot tell yet whether payment #{} is from an abandoned fork", payment.sequence);
+                tracing::warn!(%error, "cannot tell yet whether payment #{sequence} is from an abandoned fork");
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
             result => return result,
@@ -91,35 +139,38 @@ async fn wait_for_comparison(client: &mut QueryClient, payment: &Payment) -> Res
     }
 }
 
-/// Moves `abandoned_payments`, which are the last records in descending order, out of the lane.
+/// Moves the payments from `first_sequence` on, if there is one, out of the lane. The continuing chain has reached `height`.
 pub(super) fn rewind_database(
     database: &mut ConsumerDatabase,
-    abandoned_payments: &[Payment],
+    first_sequence: Option<u64>,
+    height: Height,
 ) -> Result<(), StorageError> {
     let transaction = begin_write(&database.connection)?;
     transaction.execute("UPDATE consumer SET needs_fork_check = FALSE", [])?;
-    let Some(first_sequence) =
-        abandoned_payments.last().filter(|_| Guard::Rewind.is_enabled()).map(|payment| payment.sequence)
-    else {
+    let Some(first_sequence) = first_sequence.filter(|_| Guard::Rewind.is_enabled()) else {
         return Ok(transaction.commit()?);
     };
     record_recovery(&transaction)?;
-    for payment in abandoned_payments.iter().rev() {
+    let last_sequence = read_next_sequence(&transaction)? - 1;
+    for PaymentRecord { payment, .. } in
+        query_records(&transaction, "WHERE sequence >= ? ORDER BY sequence", [first_sequence])?
+    {
         let insert = "INSERT INTO abandoned_payments SELECT ?, height, block_hash, receipt, parked_reason, timestamp_ms, \
                       accepted_reference FROM payments WHERE sequence = ? RETURNING 1 + (accepted_reference IS NOT NULL)";
         let checksum: u64 = transaction.query_row(insert, params![payment.id.0, payment.sequence], |row| row.get(0))?;
         add_to_checksum(&transaction, checksum.wrapping_neg())?;
     }
     let update = "UPDATE consumer SET max_uncertain_height = ? \
-                  WHERE EXISTS (SELECT 1 FROM gaps WHERE first_sequence > ? AND status != ?)";
-    transaction
-        .execute(update, params![read_light_client(&transaction)?.get_finalized_height().0, first_sequence, MISSING])?;
+                  WHERE EXISTS (SELECT 1 FROM gaps WHERE last_sequence >= ? AND status != ?)";
+    transaction.execute(update, params![height.0, first_sequence, MISSING])?;
     if let Some(sequence) = database.markers.find_last_listed_sequence(first_sequence) {
         transaction.execute("UPDATE consumer SET max_uncertain_sequence = ?", [sequence])?;
     }
     for statement in [
         "DELETE FROM payments WHERE sequence >= ?",
         "DELETE FROM gaps WHERE first_sequence >= ?",
+        "UPDATE gaps SET last_sequence = ?1 - 1 WHERE last_sequence >= ?1",
+        "DELETE FROM passed_blocks WHERE first_sequence >= ?",
         "DELETE FROM refunds WHERE payment_sequence >= ?",
         "DELETE FROM unknown_acceptances WHERE sequence >= ?",
         "UPDATE consumer SET next_sequence = ?",
@@ -134,9 +185,8 @@ pub(super) fn rewind_database(
     database.markers.write_locked_progress(&transaction)?;
     transaction.commit()?;
     database.pending_skip = database.pending_skip.take().map(|range| first_sequence..=*range.end());
-    let last_sequence = abandoned_payments[0].sequence;
     tracing::warn!(
-        "payments #{first_sequence} to #{last_sequence} were from an abandoned fork; `tilbury payments` lists them"
+        "payments #{first_sequence} to #{last_sequence} can be from an abandoned fork; `tilbury payments` lists those with a record"
     );
     Ok(())
 }

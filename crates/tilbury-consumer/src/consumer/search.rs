@@ -19,7 +19,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// The result of a search, and the client that verified it.
 pub(super) struct Finding {
     pub(super) client: QueryClient,
-    /// The lane's missing payments, or the account's outgoing receipts.
+    /// The lane's missing payments, the account's outgoing receipts, or its hold notices.
     pub(super) stream: ReceiptStream,
     /// The last requested sequence number.
     pub(super) last_sequence: u64,

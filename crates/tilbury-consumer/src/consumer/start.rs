@@ -29,12 +29,15 @@ impl Start {
     }
 
     /// Returns the Unix time of the start. A device can boot with a clock that is years behind and set it later, so this
-    /// counts back from now, by the local clock or by the final blocks that `clock` has seen.
-    pub(super) fn estimate_time_ms(&self, clock: &ChainClock) -> u64 {
+    /// counts back from now, by the local clock or by the final blocks that `clock` has seen. The local clock is ahead by
+    /// `clock_error_ms`.
+    pub(super) fn estimate_time_ms(&self, clock: &ChainClock, clock_error_ms: i64) -> u64 {
         if !Guard::ChainTime.is_enabled() {
             return self.unix_time_ms;
         }
-        self.subtract_elapsed_time(get_unix_time_ms().max(clock.compute_lower_bound_ms()))
+        self.subtract_elapsed_time(
+            get_unix_time_ms().saturating_sub_signed(clock_error_ms).max(clock.compute_lower_bound_ms()),
+        )
     }
 
     fn subtract_elapsed_time(&self, now_ms: u64) -> u64 {

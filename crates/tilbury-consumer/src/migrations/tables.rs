@@ -151,6 +151,10 @@ pub(super) fn migrate_to_version_5(database: &Connection) -> Result<(), StorageE
             timestamp_ms INTEGER, accepted_reference BLOB
         ) STRICT;
         CREATE INDEX abandoned_payment_ids ON abandoned_payments (id);
+        CREATE TABLE passed_blocks (
+            first_sequence INTEGER PRIMARY KEY, height INTEGER NOT NULL, block_hash BLOB NOT NULL, timestamp_ms INTEGER
+        ) STRICT;
+        CREATE TABLE notice_gaps (first_sequence INTEGER PRIMARY KEY, last_sequence INTEGER NOT NULL) STRICT;
         CREATE TABLE hold_notices (
             sequence INTEGER PRIMARY KEY, receipt BLOB NOT NULL, height INTEGER NOT NULL, timestamp_ms INTEGER NOT NULL
         ) STRICT;",

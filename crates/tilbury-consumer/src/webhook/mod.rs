@@ -116,7 +116,9 @@ impl Webhook {
     pub fn reset_position(database_path: &Path) -> Result<(), StorageError> {
         let (database, _lock) = (open_any_database(database_path)?, try_lock_file(database_path)?);
         upgrade_database(&database, database_path)?;
-        Ok(database.execute_batch("UPDATE webhook SET next_sequence = NULL, next_notice_sequence = 1")?)
+        Ok(database.execute_batch(
+            "UPDATE webhook SET next_sequence = NULL, next_notice_sequence = 1; DELETE FROM notice_gaps",
+        )?)
     }
 
     /// Stores that the payments up to `sequence` have the numeric IDs of an earlier release, and later ones do not. It

@@ -11,7 +11,7 @@ use crate::journal::Attempt;
 use crate::row::{BatchName, Row};
 use crate::sender::Sender;
 use crate::transaction_file::to_compound;
-use crate::validity::{choose_deadline, is_within_key_lifetime};
+use crate::validity::{choose_deadline, choose_invoice_expiry};
 
 /// Upper bound of the encoded size of an instruction without its legs.
 const INSTRUCTION_SIZE: usize = 32;
@@ -72,10 +72,11 @@ impl Run<'_> {
         let config = &self.sender.config;
         let build_instruction = |part: &Part| {
             let (batch, rows) = (&self.batches[part.batch_index].batch, self.list_part_rows(part));
-            let invoice_expiry_s = (config.expiry_ms.map(|expiry_ms| expiry_ms / 1000))
-                .filter(|it| matches!(batch.name, BatchName::Request(_)) && is_within_key_lifetime(*it, block_time_ms));
-            let build_leg = |row: &&Row| match (row.leg.clone(), invoice_expiry_s) {
-                (Leg::Transfer(transfer), Some(expiry_s)) => Leg::PayInvoice { transfer, expiry_s: expiry_s as u32 },
+            let build_leg = |row: &&Row| match (row.leg.clone(), &batch.name) {
+                (Leg::Transfer(transfer), BatchName::Request(_)) => {
+                    let expiry_s = choose_invoice_expiry(&transfer, config.expiry_ms, valid_until_ms, block_time_ms);
+                    Leg::PayInvoice { transfer, expiry_s }
+                }
                 (leg, _) => leg,
             };
             let deadline_s = choose_deadline((&batch.name, config), &rows[0].leg, valid_until_ms);

@@ -226,8 +226,7 @@ fn totals_count_the_refund_of_a_sale() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: both customers are debited")]
-fn known_issue_two_customers_pay_an_invoice_without_an_expiry() {
+fn second_customer_cannot_pay_an_invoice_without_an_expiry() {
     let [first, second] = [(); 2].map(|()| crate::sender::Sender::create());
     first.workspace.run_command(&first.format_consumer("terminal --state till.db --until-current"));
     let invoice = first.workspace.run_command("invoice --genesis genesis.json --state till.db --amount 5 --asset USD");
@@ -235,5 +234,5 @@ fn known_issue_two_customers_pay_an_invoice_without_an_expiry() {
     let command = format!("{command} {}", invoice[0]["request"].as_str().unwrap());
     first.workspace.run_command(&command);
     let output = second.workspace.build_command(&command).output().unwrap();
-    assert!(!output.status.success(), "known issue: both customers are debited");
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains("invoice_paid"), "{output:?}");
 }

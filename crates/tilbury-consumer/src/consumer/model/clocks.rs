@@ -181,6 +181,34 @@ fn known_issue_clock_and_gateways_that_all_lag_make_an_old_payment_look_new() {
     );
 }
 
+#[test]
+fn clocks_of_lagging_gateways_date_a_start_whose_own_clock_is_behind() {
+    for first_sequence in [None, Some(2)] {
+        let (mut chain, directory) = (Chain::new(), super::create_directory());
+        let local_time_ms = chain.get_time_ms();
+        let (mut process, [audit, payment, _]) =
+            start_behind_lagging_gateways(&mut chain, directory.path(), first_sequence);
+        process.recorder.clock_error_ms = local_time_ms.wrapping_sub(chain.get_time_ms()).cast_signed();
+        let kind = process.verify_message(audit).unwrap();
+        process.commit_event(kind).unwrap();
+        let kind = process.verify_message(payment).unwrap();
+        assert_eq!(process.commit_event(kind).ok(), first_sequence.map(|_| Vec::new()));
+    }
+}
+
+#[test]
+fn clocks_of_the_gateways_reveal_a_high_first_sequence_to_a_clock_that_is_ahead() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    set_clock(&chain, 3_600_000);
+    let mut process = Process::start(&chain, &directory.path().join("till.db"), Some(2)).unwrap();
+    process.recorder.clock_error_ms = 3_600_000;
+    chain.advance_time(6);
+    append_payment(&mut chain);
+    set_clock(&chain, 3_600_000);
+    let result = deliver_first_payment(&mut process, &chain);
+    assert!(matches!(result, Err(StorageError::Position(PositionError::LaterPayment { .. }))), "{result:?}");
+}
+
 /// Parks a payment, stops the terminal, refunds that payment, and accepts it `delay_ms` later.
 fn accept_refunded_payment(delay_ms: i64) -> Result<(), StorageError> {
     let (mut chain, directory) = (Chain::new(), super::create_directory());

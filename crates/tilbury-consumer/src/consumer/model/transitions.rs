@@ -180,7 +180,7 @@ impl Shop {
         self.payment_ids.push(payments[1].id);
         let database = &mut self.process.as_mut().unwrap().recorder.database;
         database.save_light_client(&self.chain.blocks.create_client()).unwrap();
-        rewind_database(database, &payments).unwrap();
+        rewind_database(database, Some(common_count + 1), self.chain.get_finalized_height()).unwrap();
         self.restart_process(None);
         Ok(())
     }

@@ -25,13 +25,15 @@ use crate::consumer::{read_first_unprocessed_sequence, read_lane_id};
 
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(500);
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(60);
+/// An edge discards the replies after its first, so one in this many rounds is repeated for all of them.
+const FULL_REPLY_ROUND_INTERVAL: u64 = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 enum RequestKind {
     First,
     /// It is for another backend of a load balancer.
     Sample,
-    /// It follows a failure after this delay. No round waits for it.
+    /// It repeats a first request after this delay. No round waits for it.
     Resend(Duration),
 }
 
@@ -80,6 +82,8 @@ pub(crate) struct PositionPublisher {
     has_answer: bool,
     /// Number of replies that end a round.
     required_reply_count: usize,
+    /// Whether an edge may answer after the first of its gateways.
+    accepts_first_reply: bool,
     /// Whether no gateway has replied since a round without a reply. A refusal then ends a round too.
     lacks_replies: bool,
     /// False for a [`crate::Checkout`].
@@ -106,6 +110,7 @@ impl PositionPublisher {
             is_checked: false,
             has_answer: false,
             required_reply_count: usize::MAX,
+            accepts_first_reply: false,
             lacks_replies: false,
             is_consumer: true,
         })
@@ -123,6 +128,7 @@ impl PositionPublisher {
         Ok(Self {
             is_checked,
             required_reply_count,
+            accepts_first_reply: is_checked,
             is_consumer: false,
             ..Self::new(database, pool, Default::default())?
         })
@@ -158,7 +164,9 @@ impl PositionPublisher {
                 self.round = Some(self.start_round(database)?);
             } else {
                 self.step = Step::Start;
-                self.required_reply_count = if next_sequence.is_some() { 1 } else { self.required_reply_count };
+                if next_sequence.is_some() {
+                    (self.required_reply_count, self.accepts_first_reply) = (1, true);
+                }
                 return Ok(());
             }
         }
@@ -192,6 +200,9 @@ impl PositionPublisher {
         self.round_index += 1;
         let pending_count = self.pool.get_gateways().len();
         (0..pending_count).for_each(|index| self.send_request(index, RequestKind::First));
+        if self.accepts_first_reply && self.round_index.is_multiple_of(FULL_REPLY_ROUND_INTERVAL) {
+            (0..pending_count).for_each(|index| self.send_request(index, RequestKind::Resend(MIN_RESEND_DELAY)));
+        }
         let deadline = Instant::now() + self.config.silence_timeout;
         let max_deadline = deadline.max(Instant::now() + self.config.response_timeout);
         let (has_answer, replying_indices, last_error) = Default::default();
@@ -200,8 +211,8 @@ impl PositionPublisher {
 
     fn send_request(&mut self, gateway_index: usize, kind: RequestKind) {
         let (gateway, round_index) = (self.pool.get_gateway(gateway_index).clone(), self.round_index);
-        let request =
-            send_position(gateway, self.required_reply_count == 1, self.body.clone(), self.config.response_timeout);
+        let first_reply = self.accepts_first_reply && kind == RequestKind::First;
+        let request = send_position(gateway, first_reply, self.body.clone(), self.config.response_timeout);
         self.requests.spawn(async move {
             if let RequestKind::Resend(delay) = kind {
                 tokio::time::sleep(delay).await;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use tilbury_client::get_unix_time_ms;
+use tilbury_client::{SubscriptionConfig, get_unix_time_ms};
 use tilbury_consumer::rusqlite::Connection;
 use tilbury_consumer::{
     Bridge, Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceStatus, PaymentHandler, PaymentRecord,
@@ -42,7 +42,11 @@ async fn follow_abandoned_fork<H: PaymentHandler + Default>(
     }
     chain.append_blocks(6);
     assert_eq!(run_consumer::<H>(path, &fork).await, [1, 2, 4, 8, 16]);
+    replace_frozen_state(path, chain);
+}
 
+/// Freezes the database `path` with a proof of `chain`, and gives it a new trusted state of that chain.
+fn replace_frozen_state(path: &Path, chain: &MockChain) {
     let store = open_state_store(path).unwrap();
     let mut frozen_client = store.load_light_client().unwrap();
     let proof = chain.lock().prove_block(frozen_client.get_finalized_height());
@@ -96,8 +100,7 @@ async fn recovered_bridge_parks_the_payments_that_were_listed_for_manual_settlem
     follow_abandoned_fork::<Bridge>(&path, &chain, |amount| build_payout(amount, b"A")).await;
     tilbury_test_support::wait_until(|| get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
     let gateway = MockGateway::start(&chain, Fault::None);
-    let config =
-        tilbury_client::SubscriptionConfig { max_staleness: tilbury_test_support::TEST_TIMEOUT, ..Default::default() };
+    let config = SubscriptionConfig { max_staleness: tilbury_test_support::TEST_TIMEOUT, ..Default::default() };
     let setup = ConsumerSetup { first_sequence: Some(2), ..build_setup(&chain) };
     let database =
         ConsumerDatabase::open_with_marker_directory::<Terminal>(&listing_path, &setup, marker_directory).unwrap();
@@ -153,13 +156,42 @@ async fn bridge_that_has_seen_only_the_abandoned_fork_freezes_at_its_restart() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: payment 2 is skipped")]
-async fn known_issue_pruned_first_payment_of_a_fork_hides_a_later_one() {
+async fn recovered_bridge_parks_the_payments_whose_numbers_it_has_pruned_on_the_fork() {
+    for last_pruned_sequence in [2, 5] {
+        let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+        let path = directory.path().join("partner.db");
+        follow_abandoned_fork::<Bridge>(&path, &chain, |amount| build_payout(amount, b"A")).await;
+        let payment = read_payment_records::<Bridge>(&path, last_pruned_sequence, 1).unwrap().remove(0).payment;
+        tilbury_consumer::prune_payment_records::<Bridge>(&path, payment.timestamp_ms.unwrap() + 1).unwrap();
+        run_consumer::<Bridge>(&path, &chain).await;
+        chain.execute_transfers([build_payout(64, b"A")]);
+        assert_eq!(run_consumer::<Bridge>(&path, &chain).await, [64]);
+        let records = read_payment_records::<Bridge>(&path, 1, u32::MAX).unwrap();
+        let second_outcome = if last_pruned_sequence == 2 { "fulfilled" } else { "possibly_processed" };
+        assert_eq!(list_outcomes(&records), [(2, second_outcome), (3, "possibly_processed"), (4, "fulfilled")]);
+        assert_eq!(Bridge::read_balances(&path).unwrap()[0].amount.0, 31 + 64);
+    }
+}
+
+#[tokio::test]
+async fn recovered_bridge_parks_the_payments_whose_numbers_it_has_skipped_on_the_fork() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
-    let path = directory.path().join("partner.db");
-    follow_abandoned_fork::<Bridge>(&path, &chain, |amount| build_payout(amount, b"A")).await;
-    let read_payment = || read_payment_records::<Bridge>(&path, 2, 1).unwrap().remove(0).payment;
-    tilbury_consumer::prune_payment_records::<Bridge>(&path, read_payment().timestamp_ms.unwrap() + 1).unwrap();
-    run_consumer::<Bridge>(&path, &chain).await;
-    assert_eq!(read_payment().sequence, 2, "known issue: payment 2 is skipped");
+    let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
+    for (chain, amount) in [(&fork, 1), (&chain, 2)] {
+        chain.execute_transfers([build_payout(amount, b"A")]);
+    }
+    tilbury_test_support::wait_until(|| get_unix_time_ms() > fork.lock().get_finalized_time_ms()).await;
+    chain.append_blocks(6);
+    let run_bridge = async |chain, first_sequence| {
+        let (gateway, setup) =
+            (MockGateway::start(chain, Fault::None), ConsumerSetup { first_sequence, ..build_setup(chain) });
+        let database = ConsumerDatabase::open_or_create::<Bridge>(&path, &setup).unwrap();
+        let config = SubscriptionConfig { max_staleness: tilbury_test_support::TEST_TIMEOUT, ..Default::default() };
+        process_until_audit(&mut Consumer::new(database, Bridge, create_pool([&gateway]), config).unwrap())
+            .await
+            .unwrap()
+    };
+    assert_eq!(run_bridge(&fork, Some(2)).await, []);
+    replace_frozen_state(&path, &chain);
+    assert_eq!(list_outcomes(&run_bridge(&chain, None).await), [(1, "possibly_processed")]);
 }

@@ -3,10 +3,10 @@
 use tilbury_api::{ApiError, ErrorCode, FinalityMode, ServerMessage};
 use tilbury_client::SubscriptionConfig;
 use tilbury_consumer::{Consumer, ConsumerDatabase, Terminal, read_light_client};
-use tilbury_test_support::mock_chain::MockChain;
+use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
-use tilbury_types::{AccountRecord, derive_notice_address};
+use tilbury_types::{AccountRecord, HoldId, HoldNotice, HoldStep, TransactionId, derive_notice_address};
 
 use super::{build_setup, process_until_audit};
 
@@ -85,14 +85,24 @@ async fn forbidden_notice_account_does_not_block_the_exit() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the notice is never requested again")]
-async fn known_issue_pruned_hold_notice_is_skipped_for_good() {
+async fn pruned_hold_notice_is_queued_once_a_gateway_serves_it() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let address = derive_notice_address(&build_setup(&chain).address).unwrap();
+    let (hold_id, transfer) = (HoldId::derive(&TransactionId([1; 32])), build_transfer(5, "A"));
+    let notice = HoldNotice { hold_id, step: HoldStep::Released, transfer, expiry_s: 1, has_hash_lock: false };
     chain.lock().blocks.set_account(address, AccountRecord { outgoing_sequence: 1, ..Default::default() });
-    let (mut till, _gateway) = refuse_notices(&directory, &chain, ErrorCode::Pruned).await;
+    chain.execute_holding_change(Some(notice.into_receipt(address, 1)), None);
+    let (mut till, gateway) = refuse_notices(&directory, &chain, ErrorCode::Pruned).await;
     limit_time(till.finish_hold_notices()).await.unwrap();
+    drop(till);
     let database = tilbury_consumer::rusqlite::Connection::open(directory.path().join("till.db")).unwrap();
-    let sequence = database.query_row("SELECT next_notice_sequence FROM webhook", [], |row| row.get(0));
-    assert_ne!(sequence, Ok(2), "known issue: the notice is never requested again");
+    let count_queued =
+        || database.query_row("SELECT count(*) FROM hold_notices", [], |row| row.get::<_, u64>(0)).unwrap();
+    assert_eq!(count_queued(), 0);
+    gateway.set_fault(Fault::None);
+    for expected_count in [1, 0] {
+        limit_time(start_till(&directory, &chain, &gateway, false).await.finish_hold_notices()).await.unwrap();
+        assert_eq!(count_queued(), expected_count);
+        database.execute("DELETE FROM hold_notices", []).unwrap();
+    }
 }

@@ -372,10 +372,49 @@ async fn new_clone_waits_for_the_distant_gateway_of_its_original() {
     assert_refusal(wait_for_records(&mut copy).await, PositionError::Superseded { next_sequence: 2 });
 }
 
+/// Returns the URL of an edge. Its first reply is from `near_url`, and only `far_url` knows another copy.
+fn start_edge(near_url: String, far_url: String) -> String {
+    start_server(axum::Router::new().fallback(async move |uri: Uri| {
+        Redirect::temporary(&format!(
+            "{}{uri}",
+            if uri.query() == Some("first_reply=true") { &near_url } else { &far_url }
+        ))
+    }))
+}
+
+#[tokio::test]
+async fn new_clone_behind_an_edge_waits_for_all_its_gateways() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    let copy_path = scenario.directory.path().join("copy.db");
+    fs::copy(&scenario.path, &copy_path).unwrap();
+    let mut original = scenario.open_till(&scenario.path, None).unwrap();
+    scenario.position_url = start_edge(start_position_store(0, |_| {}), scenario.position_url);
+    let mut copy = scenario.open_till(&copy_path, Some(1)).unwrap();
+    process_until_audit(&mut copy).await.unwrap();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    wait_for_records(&mut original).await.unwrap();
+    assert_refusal(wait_for_records(&mut copy).await, PositionError::Superseded { next_sequence: 2 });
+}
+
+/// The gateway has the same position as if that copy had processed the payment.
+#[tokio::test]
+#[should_panic(expected = "known issue: no copy processes the payment")]
+async fn known_issue_copy_announces_a_payment_and_stops() {
+    let scenario = Scenario::start(|_| {}).await;
+    let restore_snapshot = scenario.take_snapshot();
+    let trigger = "CREATE TRIGGER crash AFTER INSERT ON payments BEGIN SELECT raise(ABORT, 'crash'); END";
+    Connection::open(&scenario.path).unwrap().execute_batch(trigger).unwrap();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    scenario.run_till(None).await.unwrap_err();
+    restore_snapshot();
+    assert!(scenario.run_till(Some(1)).await.is_ok(), "known issue: no copy processes the payment");
+}
+
 #[tokio::test]
 async fn database_whose_secret_is_from_a_second_conversion_is_refused() {
     let scenario = Scenario::start(|_| {}).await;
     let script = "DROP TABLE published_position; DROP TABLE abandoned_payments; DROP TABLE hold_notices;
+        DROP TABLE passed_blocks; DROP TABLE notice_gaps;
         ALTER TABLE consumer DROP COLUMN needs_fork_check; ALTER TABLE consumer DROP COLUMN max_uncertain_height;
         ALTER TABLE consumer DROP COLUMN max_uncertain_sequence; PRAGMA user_version = 4";
     Connection::open(&scenario.path).unwrap().execute_batch(script).unwrap();
