@@ -6,6 +6,5 @@
 - **Fix:** The tables are created only with the first cursor, and never by a machine that has the sink's marker.
 - **Wrong turns:** Considered: the names of the triggers in the cursor's row. An empty database has no such row, and the documented role cannot add a
   column.
-- **Cost:** A new sink for the same lane needs the deletion of that marker. Without a marker and with `--first-sequence`, the start still equals a
-  first one.
-- **Tests:** `postgres_bridge_that_starts_before_a_restore_creates_no_tables`, `known_issue_postgres_bridge_without_a_marker_starts_an_empty_sink`.
+- **Cost:** A new sink for the same lane needs `--new-sink`. A machine without the marker [asks the gateways](replaced-consumer-restarted.md).
+- **Tests:** `postgres_bridge_that_starts_before_a_restore_creates_no_tables`.

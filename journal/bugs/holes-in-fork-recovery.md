@@ -3,8 +3,7 @@
 - **Found by:** a model tester who was asked to break [that fix](recovered-consumer-skips-payments.md).
 - **Symptom:** A skipped payment, a repeated payout, and an invoice that an unrelated payment seemed to have paid.
 - **Cost:** One finality proof at each start. A gateway that does not serve it is not compared.
-- **Still open:** A pruned record has no block hash, so one at the start of the fork counts as common
-  (`known_issue_pruned_first_payment_of_a_fork_hides_a_later_one`).
+- **Later:** [pruned and skipped payments](pruned-fork-payment-hid-a-later-one.md).
 
 | script | cause | fix | test |
 |---|---|---|---|

@@ -6,7 +6,7 @@
   `--first-sequence`.
 - **Wrong turns:** A secret derived from the file's creation time would survive a second conversion, but a gateway could guess it, and then forge a
   position.
-- **Still open:** A load balancer passes the position to one backend. Sampling its backends at every start was not built.
+- **Later:** [load balancers](load-balancer-hid-rollback.md), [cancellations](rollback-forgot-a-cancellation.md) and [edges](clones-behind-edges-both-paid.md).
 
 | script | cause | fix | test |
 |---|---|---|---|

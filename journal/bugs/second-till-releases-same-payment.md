@@ -9,5 +9,4 @@
   type, and not the request's expiry.
 - **Cost:** A replacement on a lane without payments needs `--first-sequence 1`. A stranger can cause that too, as with a payment of one cent. A
   listing cannot run beside its till.
-- **Tests:** `second_terminal_of_a_lane_is_refused_on_another_machine`, `second_till_of_a_lane_is_refused_and_the_first_continues`,
-  `known_issue_replaced_database_on_another_machine_keeps_acting`.
+- **Tests:** `second_terminal_of_a_lane_is_refused_on_another_machine`, `second_till_of_a_lane_is_refused_and_the_first_continues`.

@@ -1,0 +1,13 @@
+# A wrong clock misdated a consumer's start
+
+- **Found by:** the project's own known issues.
+- **Symptom:** With a clock that was ahead, a first sequence number that was too high skipped a payment. With one that was behind, and lagging gateways,
+  a new database acted on an old payment, and a correct number was refused.
+- **Cause:** The start was dated by the local clock and the final blocks, which give only a lower bound.
+- **Fix:** If the `Date` headers of all gateways that have answered are on one side of the local clock, the nearest one dates the start, in Rust and npm.
+  Only a later date decides whether a payment is old, so gateways with slow clocks cannot make one look new.
+- **Cost:** None measured.
+- **Still open:** A gateway whose clock has the client's error, or no `Date` header, leaves no input that differs from a correct clock. The acceptance of
+  an npm till and the C example do not use the header.
+- **Tests:** `clocks_of_the_gateways_reveal_a_high_first_sequence_to_a_clock_that_is_ahead`,
+  `clocks_of_lagging_gateways_date_a_start_whose_own_clock_is_behind`, and in `till.test.js` "a gateway's clock reveals a position ...".
