@@ -307,6 +307,9 @@ pub fn prune_payment_records<H: PaymentHandler>(path: &Path, before_ms: u64) -> 
     Ok(pruned_count)
 }
 
+/// A sequence number, its time, whether it was accepted, and the height and hash of its block.
+type PrunedRow = (u64, Option<u64>, bool, u64, [u8; 32]);
+
 /// Deletes the resolved records among `sequences` whose blocks precede `before_ms`, and returns their number.
 fn prune_page(database: &Connection, sequences: Range<u64>, before_ms: u64) -> Result<usize, StorageError> {
     // A record without a time precedes `listed_since_ms`.
@@ -316,7 +319,7 @@ fn prune_page(database: &Connection, sequences: Range<u64>, before_ms: u64) -> R
                   height, block_hash";
     let mut statement = database.prepare(delete)?;
     let rows = statement.query_map([before_ms, sequences.start, sequences.end], |row| row.try_into())?;
-    let mut rows: Vec<(u64, Option<u64>, bool, u64, [u8; 32])> = rows.collect::<Result<_, _>>()?;
+    let mut rows: Vec<PrunedRow> = rows.collect::<Result<_, _>>()?;
     rows.sort_unstable();
     for run in rows.chunk_by(|earlier, later| earlier.0 + 1 == later.0) {
         let (first, last) = (run[0].0, run[run.len() - 1].0);
