@@ -4,6 +4,7 @@
 //! genesis allocations and the amounts of staking actions have no receipt. An earlier balance exposes their sum.
 
 mod entry;
+mod rewards;
 mod stream_reader;
 mod totals;
 
@@ -55,7 +56,7 @@ pub struct PeriodEnd {
 pub struct StatementContext {
     /// The end of the statement whose account proof is [`StatementRequest::earlier_proof`].
     pub previous_end: Option<PeriodEnd>,
-    /// Whether the account owns or has owned a validator, whose rewards have no receipts.
+    /// Whether the account owns a validator of the genesis document. Its own receipts show a later registration.
     pub is_validator_owner: bool,
     /// Whether the account is or was the issuer of the staking asset, which receives slashed stake without a receipt.
     pub is_staking_issuer: bool,
@@ -156,7 +157,7 @@ pub async fn fetch_statement(
 pub async fn fetch_statement_with(
     client: &mut QueryClient,
     StatementRequest { account, period_ms, earlier_proof }: StatementRequest,
-    context: StatementContext,
+    mut context: StatementContext,
     mut handle_event: impl FnMut(StatementEvent<'_>) -> std::io::Result<()>,
 ) -> Result<Statement, StatementError> {
     let earlier_account = match earlier_proof {
@@ -189,6 +190,12 @@ pub async fn fetch_statement_with(
     }
     let mut counters: Vec<_> =
         ranges.iter().map(|(stream, sequences)| (stream.get_lane(), sequences.start - 1)).collect();
+    // Between two proofs, a reward shows as a difference.
+    if !context.is_validator_owner && earlier_time_ms.is_none_or(|time_ms| period_ms.start < time_ms) {
+        let outgoing_count = counters.last().map_or(0, |(_, count)| *count);
+        context.is_validator_owner =
+            rewards::can_hide_rewards(client, &account, outgoing_count, period_ms.start).await?;
+    }
     let total_count = ranges.iter().map(|(_, sequences)| sequences.end - sequences.start).sum();
     // Before its first receipt, an account holds only what has no receipt.
     let earlier_record = match earlier_account {

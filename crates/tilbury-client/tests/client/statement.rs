@@ -9,7 +9,7 @@ use tilbury_client::statement::{
 };
 use tilbury_client::{ClientError, GatewayError, QueryClient, QueryConfig};
 use tilbury_types::fixtures::{FEE, INITIAL_BALANCE};
-use tilbury_types::{AccountProof, AssetId};
+use tilbury_types::{AccountProof, AccountRecord, AssetId, Receipt, ReceiptDetail, ResultCode, TransactionId};
 
 use tilbury_test_support::limit_time;
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
@@ -29,7 +29,11 @@ struct History {
 
 impl History {
     fn create() -> Self {
-        let (chain, mut block_times_ms, mut proofs) = (MockChain::new(), Vec::new(), Vec::new());
+        Self::create_on(MockChain::new())
+    }
+
+    fn create_on(chain: MockChain) -> Self {
+        let (mut block_times_ms, mut proofs) = (Vec::new(), Vec::new());
         for _ in 0..3 {
             chain.execute_transfers((0..BLOCK_SIZE).map(|_| build_transfer(1, "")));
             let state = chain.lock();
@@ -118,7 +122,7 @@ async fn lying_gateway_alone_yields_no_statement() {
 
 #[tokio::test]
 async fn pruned_receipts_make_only_dependent_balances_unknown() {
-    let history = History::create();
+    let history = History::create_on(MockChain::with_idempotency_keys());
     let complete_summary = build_second_block_summary(Reconciliation::Unchecked);
     let (opening_balance, closing_balance) = (complete_summary.opening_balance, complete_summary.closing_balance);
     for (first_retained_sequence, expected_missing, expected_balances, expected_count) in [
@@ -193,23 +197,32 @@ async fn period_that_has_ended_needs_a_later_proof_and_a_future_one_ends_at_the_
     assert_eq!(fetch_period(2 * proof_time_ms).await.unwrap(), 0..proof_time_ms);
 }
 
-/// The command takes `is_validator_owner` from a gateway's unverified list.
 #[tokio::test]
-#[should_panic(expected = "known issue: the opening balance includes a later reward")]
-async fn known_issue_unlisted_validator_gets_a_wrong_opening_balance() {
+async fn registration_before_the_period_makes_derived_balances_unknown_before_version_4() {
+    for (chain, has_reward_receipts) in [(MockChain::new(), false), (MockChain::with_idempotency_keys(), true)] {
+        let (id, sender, code) = (TransactionId([9; 32]), get_address(0), ResultCode::SUCCESS);
+        let registration = Receipt { id, sender, outgoing_sequence: 1, fee: FEE, code, detail: ReceiptDetail::Staking };
+        let record = AccountRecord {
+            balances: vec![(AssetId(0), INITIAL_BALANCE)],
+            outgoing_sequence: 1,
+            ..AccountRecord::default()
+        };
+        chain.execute_holding_change(Some(registration), None);
+        chain.lock().blocks.set_account(sender, record);
+        chain.append_blocks(4);
+        let start_ms = chain.lock().get_finalized_time_ms();
+        chain.append_blocks(8);
+        let history = History { chain, block_times_ms: Vec::new(), proofs: Vec::new() };
+        let (statement, _) = history.fetch_statement(&[Fault::None], Some(start_ms..u64::MAX), None).await.unwrap();
+        let expected_balance = has_reward_receipts.then_some(INITIAL_BALANCE.0);
+        assert_eq!(statement.assets[&AssetId(0)].opening_balance, expected_balance);
+    }
+}
+
+#[tokio::test]
+async fn pruned_receipt_can_be_a_registration_before_version_4() {
     let history = History::create();
-    // Before protocol version 4, a reward has no receipt.
-    let gateways = [MockGateway::start(&history.chain, Fault::None)];
-    let mut record = history.fetch_account(&gateways).await.1.get_record().unwrap().clone();
-    record.balances[0].1.0 += 7;
-    history.chain.lock().blocks.set_account(get_address(0), record);
-    history.chain.append_blocks(4);
-    let (statement, _) =
-        history.fetch_statement(&[Fault::None], history.get_second_block_period_ms(), None).await.unwrap();
-    let opening_balance = statement.assets[&AssetId(0)].opening_balance;
-    assert_ne!(
-        opening_balance,
-        Some(INITIAL_BALANCE.0 - BLOCK_COST + 7),
-        "known issue: the opening balance includes a later reward"
-    );
+    let (faults, period_ms) = ([Fault::PrunedBelow(300)], history.get_second_block_period_ms());
+    let summary = history.fetch_statement(&faults, period_ms, None).await.unwrap().0.assets[&AssetId(0)];
+    assert_eq!((summary.opening_balance, summary.closing_balance), (None, None));
 }

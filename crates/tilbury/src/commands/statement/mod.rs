@@ -12,7 +12,6 @@ use anyhow::{Context, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 pub(super) use proof_file::decode_proof_file;
 use proof_file::{encode_proof_file, read_account_proof};
-use tilbury_api::{ValidatorsView, paths};
 use tilbury_client::statement::{
     StatementContext, StatementError, StatementEvent, StatementRequest, fetch_statement_with,
 };
@@ -95,12 +94,9 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     {
         chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
     }
-    // This claim, or its absence, can only turn a derived balance into an unknown one.
-    let validators = runtime.block_on(client.fetch_json::<ValidatorsView>(paths::VALIDATORS)).ok();
     let context = StatementContext {
         previous_end: previous_end.flatten(),
-        is_validator_owner: genesis.validators.iter().any(|validator| validator.owner == address)
-            || validators.is_none_or(|view| view.candidates.iter().any(|candidate| candidate.owner == address)),
+        is_validator_owner: genesis.validators.iter().any(|validator| validator.owner == address),
         is_staking_issuer: [&genesis.assets, &assets.records].iter().any(|records| records[0].issuer == address),
     };
 
