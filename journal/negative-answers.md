@@ -34,3 +34,6 @@ suspended since.
 
 `query_model.rs` draws up to three URLs with up to two backends each, which lag, prune, fail, hang or deny falsely. It excuses a false `Absent` only if a liar
 exists and no honest URL retains the receipt, or the scope is that of a submission.
+
+The model cannot be compiled against 0.4.0, whose queries return no `Search`. With that release's two rules put back (the first `not_found` ends a search, and any recent block is the present),
+`no_search_denies_a_receipt_that_a_gateway_may_have` failed at seed 4, and `no_query_reports_an_old_state_as_the_present_one` at seed 1.

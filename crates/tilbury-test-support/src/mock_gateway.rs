@@ -66,6 +66,10 @@ pub enum Fault {
     WithheldReceipts,
     /// Denies each receipt, and refuses each proof of a hold as a restricted gateway refuses a proof of absence.
     WithheldHolds,
+    /// As [`Self::WithheldHolds`], but serves receipts, as a current backend beside one that lacks the hold does.
+    RefusedHoldProofs,
+    /// Trails the chain by this many blocks from the first request for a proof of holds on, as after a change of backend.
+    LagFromHoldProof(u64),
     /// Refuses pages that start below this sequence number, as pruned.
     PrunedBelow(u64),
     /// As [`Self::PrunedBelow`], and refuses such subscriptions too.
@@ -273,7 +277,10 @@ async fn serve_payment(State(server): SharedServer, Path(id): Path<TransactionId
 }
 
 async fn serve_holding(State(server): SharedServer) -> axum::response::Result<Vec<u8>> {
-    if server.get_fault() == Fault::WithheldHolds {
+    if let Fault::LagFromHoldProof(lag_block_count) = server.get_fault() {
+        server.lag_block_count.store(lag_block_count, Ordering::SeqCst);
+    }
+    if matches!(server.get_fault(), Fault::WithheldHolds | Fault::RefusedHoldProofs) {
         return Err((axum::http::StatusCode::FORBIDDEN, Json(ApiError::new(ErrorCode::Forbidden, ""))).into());
     }
     Ok(encode(&server.lock_chain().prove_holding().ok_or(axum::http::StatusCode::NOT_FOUND)?))

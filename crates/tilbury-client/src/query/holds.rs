@@ -58,7 +58,10 @@ impl QueryClient {
             ((amounts, height), (account, proof)) =
                 tokio::try_join!(copy.fetch_held_amounts(address), self.fetch_account(address))?;
             let new_height = get_parent_height(account.get_block());
-            if height == new_height
+            if new_height < old_height {
+                // Another gateway or backend has answered, and its block can precede the call.
+                (account, proof) = self.fetch_settled_account(address).await?;
+            } else if height == new_height
                 || ((old_height..new_height).contains(&height) && get_counter(&account) == old_counter)
             {
                 return Ok((account, proof, amounts));
@@ -115,12 +118,16 @@ impl QueryClient {
         };
         let search = self.find_ended_hold(id, scope).await?;
         // A restricted gateway refuses another customer's open hold as it refuses an absent one, but not its terms receipt.
-        if let Search::Absent(_) = search
-            && let Search::Unknown(failures) = self.find_receipt(&id.to_terms_id(), scope).await?
-        {
-            return Ok(Search::Unknown(failures));
-        }
-        Ok(search)
+        let Search::Absent(heights) = search else { return Ok(search) };
+        Ok(match self.find_receipt(&id.to_terms_id(), scope).await? {
+            Search::Unknown(failures) => Search::Unknown(failures),
+            Search::Found(terms) if terms.get_block().get_height() <= heights.last_height => {
+                let message = format!("it proves that hold {id} was placed, but neither that it is open nor its end");
+                let gateway = self.get_pool().get_gateway(self.get_gateway_index());
+                Search::Unknown(vec![(gateway.to_string(), GatewayError::Malformed(message))])
+            }
+            Search::Found(_) | Search::Absent(_) => search,
+        })
     }
 
     async fn find_ended_hold(&mut self, id: HoldId, scope: SearchScope) -> Result<Search<HoldState>, ClientError> {
@@ -211,7 +218,7 @@ impl QueryClient {
 
     async fn fetch_open_hold(&mut self, id: HoldId) -> Result<(Option<HoldState>, VerifiedHeader), ClientError> {
         let (path, mut earlier_block) = (paths::fill_path(paths::HOLD_PROOF, id), None);
-        let has_tokens = self.get_pool().get_gateways().iter().all(|gateway| gateway.has_credentials());
+        let has_tokens = self.get_pool().get_gateways().iter().any(|gateway| gateway.has_credentials());
         let (value, block) = loop {
             match self.fetch_holding(&path, HoldingKey::Hold(id)).await {
                 // A restricted gateway withholds a proof of absence. Its refusal counts for a block that preceded it.

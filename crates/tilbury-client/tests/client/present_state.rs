@@ -129,6 +129,17 @@ async fn balance_has_the_held_amounts_of_an_account_without_receipts() {
 }
 
 #[tokio::test]
+async fn balance_is_not_older_than_the_question_after_a_change_to_a_lagging_backend() {
+    let chain = start_chain().await;
+    let gateway = MockGateway::start(&chain, Fault::LagFromHoldProof(LAG_BLOCK_COUNT));
+    let (mut client, address) = (create_client(&chain, create_pool([&gateway])), get_address(0));
+    client.catch_up().await.unwrap();
+    chain.execute_transfers([build_transfer(1, "")]);
+    let (account, ..) = limit_time(client.fetch_balances(&address)).await.unwrap();
+    assert_eq!(account.get_record().unwrap().outgoing_sequence, 1);
+}
+
+#[tokio::test]
 async fn hold_that_waits_to_be_freed_after_its_expiry_is_not_open() {
     let (chain, request) = (start_chain().await, build_request_until(get_unix_time_ms() / 1000 - 900));
     let gateway = MockGateway::start(&chain, Fault::None);
@@ -147,6 +158,29 @@ async fn one_false_denial_does_not_hide_the_end_of_a_hold() {
     let mut client = create_client(&chain, create_pool(&gateways)).with_default_retries();
     let state = limit_time(client.fetch_hold(request.compute_hold_id())).await.unwrap().into_result().unwrap();
     assert_eq!(state.map(|state| (state.status, state.placement.is_some())), Some((HoldStatus::Released, true)));
+}
+
+#[tokio::test]
+async fn hold_with_a_proven_placement_is_not_absent() {
+    let (chain, request) = (start_chain().await, build_request());
+    let gateway = MockGateway::start(&chain, Fault::RefusedHoldProofs);
+    place_hold(&chain, &request);
+    wait_for_final_slot(&chain).await;
+    let pool = tilbury_client::GatewayPool::new([gateway.get_url().replace("://", "://customer:token@")]).unwrap();
+    let search = limit_time(create_client(&chain, pool).fetch_hold(request.compute_hold_id())).await.unwrap();
+    assert!(matches!(search, tilbury_client::Search::Unknown(_)), "{search:?}");
+}
+
+#[tokio::test]
+async fn restricted_gateway_proves_the_end_of_a_hold_while_an_open_gateway_is_down() {
+    let (chain, request) = (start_chain().await, build_request());
+    let gateways = [Fault::RefusedHoldProofs, Fault::Unavailable].map(|fault| MockGateway::start(&chain, fault));
+    place_hold(&chain, &request);
+    release_hold(&chain, &request);
+    let urls = [gateways[0].get_url().replace("://", "://customer:token@"), gateways[1].get_url()];
+    let mut client = create_client(&chain, tilbury_client::GatewayPool::new(urls).unwrap());
+    let state = limit_time(client.fetch_hold(request.compute_hold_id())).await.unwrap().into_result().unwrap();
+    assert_eq!(state.unwrap().status, HoldStatus::Released);
 }
 
 #[tokio::test]
