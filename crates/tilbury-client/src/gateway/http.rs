@@ -99,6 +99,8 @@ pub struct Gateway {
     pub(super) clock: RemoteClock,
     /// The duration of the latest comparison of a block with this gateway's chain.
     pub(crate) comparison_time: Mutex<Duration>,
+    /// Held by the comparison that measures a slow gateway again.
+    pub(crate) measurement_lock: tokio::sync::Mutex<()>,
 }
 
 fn read_min_time(time_us: &AtomicU64) -> Option<Duration> {
@@ -132,6 +134,7 @@ impl Gateway {
             pruned_positions: PrunedPositions::default(),
             clock: RemoteClock::default(),
             comparison_time: Mutex::default(),
+            measurement_lock: tokio::sync::Mutex::default(),
         }
     }
 

@@ -93,7 +93,7 @@ impl GatewayPool {
         Self::from_gateways(urls.into_iter().zip(links).map(|(url, link)| Arc::new(Gateway::new(url, link))).collect())
     }
 
-    fn from_gateways(gateways: Arc<[Arc<Gateway>]>) -> Self {
+    pub(crate) fn from_gateways(gateways: Arc<[Arc<Gateway>]>) -> Self {
         let availability = gateways.iter().map(|_| AtomicBool::new(true)).collect();
         Self { gateways, availability, compared_block: Arc::default() }
     }

@@ -1,5 +1,6 @@
 //! The comparison of a final block with the chains of gateways, at the highest height that both have finalized.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select_ok;
@@ -149,10 +150,25 @@ impl QueryClient {
     }
 
     async fn compare_claim(&mut self, claim: VerifiedClaim, source_index: Option<usize>) -> Result<(), ClientError> {
+        self.measure_slow_gateways(&claim);
         let client = self.clone_without_store();
         let comparison = client.compare_responsive_gateways(claim, source_index, DEFAULT_COMPARISON_TIMEOUT).boxed();
         self.adopt_light_client(&comparison.await)?;
         self.check_usable()
+    }
+
+    /// Compares `claim` in the background with each gateway that results skip, so that they await it once it is fast again.
+    fn measure_slow_gateways(&self, claim: &VerifiedClaim) {
+        let is_slow = |gateway: &&Arc<Gateway>| *gateway.comparison_time.lock() >= DEFAULT_COMPARISON_TIMEOUT;
+        for gateway in self.get_pool().get_gateways().iter().filter(is_slow) {
+            let client = Comparison { finality_timeout: Duration::ZERO, ..self.create_comparison() };
+            let (gateway, claim) = (gateway.clone(), claim.clone());
+            tokio::spawn(async move {
+                if let Ok(_guard) = gateway.measurement_lock.try_lock() {
+                    let _ = client.compare_gateway(&gateway, &claim).await;
+                }
+            });
+        }
     }
 
     /// As [`Self::confirm_claim`], but it needs no second gateway, and ends after `limit`. It skips each gateway whose latest

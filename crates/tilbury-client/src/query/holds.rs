@@ -60,7 +60,7 @@ impl QueryClient {
             let new_height = get_parent_height(account.get_block());
             if new_height < old_height {
                 // Another gateway or backend has answered, and its block can precede the call.
-                (account, proof) = self.fetch_settled_account(address).await?;
+                account = self.fetch_settled_account(address).await?.0;
             } else if height == new_height
                 || ((old_height..new_height).contains(&height) && get_counter(&account) == old_counter)
             {

@@ -7,6 +7,7 @@ mod cross_check;
 mod evidence;
 mod holds;
 mod keys;
+mod known_block;
 mod later_account;
 mod present;
 mod receipts;
@@ -22,6 +23,7 @@ pub use claim::fetch_claim;
 pub(crate) use cross_check::DEFAULT_COMPARISON_TIMEOUT;
 pub use cross_check::MAX_CROSS_CHECK_COUNT;
 pub use keys::KeyReceipts;
+pub(crate) use known_block::{KnownBlock, compare_known_block};
 pub use receipts::{ReceiptsResult, format_receipts_path};
 pub(crate) use receipts::{check_sequences, format_stream};
 pub use search::{Search, SearchScope};
@@ -94,6 +96,8 @@ struct Attempts {
     received_sizes: Vec<u64>,
     /// Number of attempts that timed out while an answer was arriving.
     slow_attempt_count: usize,
+    /// The state from which the next attempt starts.
+    earlier_client: Box<LightClient>,
 }
 
 impl QueryClient {
@@ -406,6 +410,7 @@ impl QueryClient {
             last_errors: BTreeMap::new(),
             received_sizes: self.get_pool().get_gateways().iter().map(|gateway| gateway.get_received_size()).collect(),
             slow_attempt_count: 0,
+            earlier_client: self.light_client.clone().into(),
         }
     }
 
@@ -416,8 +421,14 @@ impl QueryClient {
         gateway: &Gateway,
         result: Result<T, Failure>,
     ) -> Result<Option<T>, ClientError> {
-        self.save_state()?;
         let gateway_index = self.selector.get_gateway_index();
+        match result {
+            // The next gateway that answers is asked instead.
+            Err(Failure::Client(_) | Failure::Gateway(GatewayError::Timeout(_) | GatewayError::Transport(_))) => {
+                self.save_state()?;
+            }
+            _ => self.save_advanced_state(&mut attempts.earlier_client, gateway_index).await?,
+        }
         let previous_size = std::mem::replace(&mut attempts.received_sizes[gateway_index], gateway.get_received_size());
         let mut error = match result {
             Ok(value) => {

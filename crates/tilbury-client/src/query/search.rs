@@ -15,7 +15,7 @@ use tilbury_types::{Height, Proof, TransactionId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::keys::select_receipts;
-use super::{POLL_INTERVAL, QueryClient};
+use super::{Attempts, POLL_INTERVAL, QueryClient};
 use crate::error::Failure;
 use crate::gateway::{SAMPLE_COUNT, SILENCE_TIMEOUT, create_backoff};
 use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms, limit_response_time};
@@ -181,7 +181,7 @@ impl QueryClient {
                 || (!matches!(scope, SearchScope::Complete(_))
                     && searched.last_height.0.saturating_sub(searched.first_height.0) >= retained_block_count)
         };
-        let retry_deadline = self.start_attempts().await?.deadline;
+        let Attempts { deadline: retry_deadline, mut earlier_client, .. } = self.start_attempts().await?;
         let (pool, response_timeout) = (self.get_pool().clone(), self.get_response_timeout());
         let mut unasked_indices = VecDeque::from(pool.list_indices(self.get_gateway_index()));
         let (mut requests, mut answers) = (FuturesUnordered::new(), BTreeMap::new());
@@ -209,7 +209,7 @@ impl QueryClient {
                 }
                 Some(Answer::Proof(proof)) => {
                     let result = self.verify_found_proof(&search.gateway, path, &proof, &is_expected).await;
-                    self.save_state()?;
+                    self.save_advanced_state(&mut earlier_client, search.index).await?;
                     match result {
                         Ok(receipts) => {
                             self.record_answer(search.index);

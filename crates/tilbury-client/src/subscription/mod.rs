@@ -19,6 +19,7 @@ mod confirmation;
 mod cursor;
 mod event;
 mod failback;
+mod fork_check;
 mod multiplexed;
 mod polling;
 mod session;

@@ -13,6 +13,7 @@ use super::audit::AuditSchedule;
 use super::config::SubscriptionConfig;
 use super::cursor::{AcceptedMessage, Cursor, get_position};
 use super::event::{Event, EventKind};
+use super::fork_check::ForkCheck;
 use super::polling::PollingConnection;
 use super::stall::StallMonitor;
 use super::websocket::{WebSocketConnection, open_websocket, to_heartbeat_ms};
@@ -34,6 +35,7 @@ enum Connection {
 
 pub(super) struct Session {
     connection: Connection,
+    fork_check: ForkCheck,
     pool: GatewayPool,
     gateway_index: usize,
     config: SubscriptionConfig,
@@ -75,10 +77,14 @@ impl Session {
         let [response_timeout, silence_timeout] = timeouts.map(|timeout| selector.scale_timeout(timeout));
         let (pool, gateway_index) = (selector.get_pool().clone(), selector.get_gateway_index());
         let (attempt, chain_id) = (selector.start_attempt(), *cursor.light_client.get_chain_id());
+        let light_client = Box::new(cursor.light_client.clone());
         async move {
             let (gateway, path) = (attempt.await, query.to_path_and_query());
             let handshake = open_websocket(&gateway, &path, chain_id, response_timeout > config.response_timeout);
-            let connection = match limit_response_time(response_timeout, handshake).await? {
+            let handshake = limit_response_time(response_timeout, handshake);
+            let (websocket, fork_check) =
+                ForkCheck::start_with(handshake, gateway.clone(), light_client, response_timeout).await?;
+            let connection = match websocket {
                 Some(websocket) => {
                     Connection::WebSocket(WebSocketConnection::new(websocket, response_timeout, silence_timeout).into())
                 }
@@ -90,6 +96,7 @@ impl Session {
             };
             let mut session = Self {
                 connection,
+                fork_check,
                 pool,
                 gateway_index,
                 config,
@@ -184,7 +191,7 @@ impl Session {
         Poll::Pending
     }
 
-    fn poll_message(&mut self, context: &mut Context<'_>, cursor: &Cursor) -> Poll<Result<Bytes, GatewayError>> {
+    fn poll_message(&mut self, context: &mut Context<'_>, cursor: &mut Cursor) -> Poll<Result<Bytes, Failure>> {
         if let Some(message) = self.postponed_message.take() {
             return Poll::Ready(Ok(message));
         }
@@ -198,12 +205,12 @@ impl Session {
                 Connection::Polling(connection) => connection.request_audit(),
             }
         }
-        match &mut self.connection {
-            Connection::WebSocket(connection) => connection.poll_message(context),
-            Connection::Polling(connection) => {
-                connection.poll_message(context, &cursor.light_client, cursor.next_sequence)
+        self.fork_check.poll_message(context, &mut cursor.light_client, |context, light_client| {
+            match &mut self.connection {
+                Connection::WebSocket(connection) => connection.poll_message(context),
+                Connection::Polling(connection) => connection.poll_message(context, light_client, cursor.next_sequence),
             }
-        }
+        })
     }
 
     /// Detects an honest gateway that has lost its peers, at no cost. An audit detects one that lies about it.

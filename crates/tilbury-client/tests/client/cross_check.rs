@@ -124,3 +124,20 @@ async fn query_needs_no_answer_of_a_spare_gateway() {
         assert_eq!(receipts.get_receipts()[0].id, id);
     }
 }
+
+#[tokio::test]
+async fn gateway_that_was_slow_once_is_compared_again() {
+    let chains = create_forks();
+    let gateways = [MockGateway::start(&chains[0], Fault::None), MockGateway::start(&chains[1], Fault::Hung)];
+    let mut client = create_client(&chains[0], create_pool(&gateways));
+    client.catch_up().await.unwrap();
+    client.compare_finalized_block().await.unwrap();
+    gateways[1].set_fault(Fault::None);
+    limit_time(async {
+        while client.compare_finalized_block().await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    assert!(client.get_light_client().get_conflict().is_some());
+}

@@ -5,6 +5,7 @@ mod checkpoints;
 mod cross_check;
 mod denials;
 mod failover;
+mod fork_changes;
 mod hedging;
 mod load_balancers;
 mod multiplexing;

@@ -131,12 +131,12 @@ async fn balance_has_the_held_amounts_of_an_account_without_receipts() {
 #[tokio::test]
 async fn balance_is_not_older_than_the_question_after_a_change_to_a_lagging_backend() {
     let chain = start_chain().await;
-    let gateway = MockGateway::start(&chain, Fault::LagFromHoldProof(LAG_BLOCK_COUNT));
-    let (mut client, address) = (create_client(&chain, create_pool([&gateway])), get_address(0));
+    let gateway = MockGateway::start(&chain, Fault::LagFromHoldProof(12));
+    let (mut client, address) = (create_client(&chain, create_pool([&gateway])).with_default_retries(), get_address(0));
     client.catch_up().await.unwrap();
-    chain.execute_transfers([build_transfer(1, "")]);
+    let time_ms = get_unix_time_ms();
     let (account, ..) = limit_time(client.fetch_balances(&address)).await.unwrap();
-    assert_eq!(account.get_record().unwrap().outgoing_sequence, 1);
+    assert!(account.get_block().get_timestamp_ms() > time_ms);
 }
 
 #[tokio::test]

@@ -11,8 +11,10 @@ use tilbury_types::{Address, ChainParameters, encode};
 
 use super::MultiplexedConfig;
 use super::polling::PollingConnection;
+use crate::error::Failure;
 use crate::gateway::{GatewaySelector, SocketLimits, check_age, limit_response_time};
 use crate::subscription::audit::AuditSchedule;
+use crate::subscription::fork_check::ForkCheck;
 use crate::subscription::stall::StallMonitor;
 use crate::subscription::websocket::{WebSocketConnection, to_heartbeat_ms};
 use crate::{GatewayError, get_unix_time_ms};
@@ -26,6 +28,7 @@ enum Transport {
 
 pub(super) struct Connection {
     transport: Transport,
+    fork_check: ForkCheck,
     pub(super) audits: AuditSchedule,
     pub(super) start_time_ms: u64,
     response_timeout: Duration,
@@ -50,10 +53,13 @@ impl Connection {
         let [response_timeout, silence_timeout] =
             [config.response_timeout, config.silence_timeout].map(|timeout| selector.scale_timeout(timeout));
         let (attempt, chain_id) = (selector.start_attempt(), *light_client.get_chain_id());
+        let light_client = Box::new(light_client.clone());
         async move {
             let (gateway, path) = (attempt.await, query.to_path_and_query());
-            let websocket =
-                limit_response_time(response_timeout, gateway.open_websocket(&path, chain_id, SOCKET_LIMITS)).await?;
+            let handshake =
+                limit_response_time(response_timeout, gateway.open_websocket(&path, chain_id, SOCKET_LIMITS));
+            let (websocket, fork_check) =
+                ForkCheck::start_with(handshake, gateway.clone(), light_client, response_timeout).await?;
             let mut audits = AuditSchedule::new(None);
             audits.request_audit(Duration::ZERO);
             let transport = match websocket {
@@ -66,7 +72,15 @@ impl Connection {
                 }
             };
             let start_time_ms = get_unix_time_ms();
-            Ok(Self { transport, audits, start_time_ms, response_timeout, stall_monitor: None, successor_index: None })
+            Ok(Self {
+                transport,
+                fork_check,
+                audits,
+                start_time_ms,
+                response_timeout,
+                stall_monitor: None,
+                successor_index: None,
+            })
         }
     }
 
@@ -93,13 +107,13 @@ impl Connection {
     pub(super) fn poll_message(
         &mut self,
         context: &mut Context<'_>,
-        light_client: &LightClient,
+        light_client: &mut LightClient,
         table: &StreamTable,
-    ) -> Poll<Result<Bytes, GatewayError>> {
-        match &mut self.transport {
+    ) -> Poll<Result<Bytes, Failure>> {
+        self.fork_check.poll_message(context, light_client, |context, light_client| match &mut self.transport {
             Transport::WebSocket(socket) => socket.poll_message(context),
             Transport::Polling(connection) => connection.poll_message(context, light_client, table),
-        }
+        })
     }
 
     /// Is ready when an audit is due. Fails if the answer to the previous one is overdue.

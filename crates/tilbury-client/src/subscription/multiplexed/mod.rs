@@ -200,7 +200,7 @@ impl MultiplexedSubscription {
                 while connection.poll_audit(context, self.light_client.get_parameters())?.is_ready() {
                     connection.send_audit(self.audit_round.start_batch(&self.table));
                 }
-                let message = ready!(connection.poll_message(context, &self.light_client, &self.table))?;
+                let message = ready!(connection.poll_message(context, &mut self.light_client, &self.table))?;
                 return Poll::Ready(match MultiplexedReply::matches_tag(&message) {
                     true => self.handle_reply(decode(&message).map_err(GatewayError::from)?),
                     false => self.handle_message(decode(&message).map_err(GatewayError::from)?, message.len()),
