@@ -7,6 +7,8 @@ use tilbury_types::{
 
 use tilbury_client::{ClientError, HoldState};
 
+use crate::clock::ClockReading;
+
 /// A verified receipt, with its final block.
 #[derive(Clone, Debug)]
 pub struct FinalReceipt {
@@ -63,6 +65,9 @@ pub(super) struct Update {
 pub(super) trait Chain {
     /// Returns the Unix time of the local clock.
     fn get_time_ms(&self) -> u64;
+
+    /// Returns the local clocks.
+    fn read_clocks(&self) -> ClockReading;
 
     /// Returns the gateways, for claims that can only cause a refusal.
     fn get_pool(&self) -> Option<&tilbury_client::GatewayPool> {

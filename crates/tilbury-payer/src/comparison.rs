@@ -67,8 +67,8 @@ impl Scope {
         Ok(scope)
     }
 
-    /// Records that the batch was built for offline signers at `sequence`.
-    pub(crate) fn add_build(&mut self, sequence: u64) {
+    /// Records that the batch had unpaid rows at `sequence`, as when it was built for offline signers.
+    pub(crate) fn add_due_sequence(&mut self, sequence: u64) {
         self.due_sequence = find_minimum(self.due_sequence, Some(sequence));
     }
 
@@ -154,7 +154,7 @@ impl<'a> OtherPayments<'a> {
                     true => BatchState { attempts: source.load_attempts(&run.name)?, ..BatchState::default() },
                     false => BatchState::load(source, run)?,
                 };
-                let receipts = state.receipts.iter().filter(|receipt| receipt.is_success());
+                let receipts = state.receipts.iter().filter(|receipt| receipt.is_executed_order());
                 let attempts = state.attempts.iter().filter(|it| it.is_pending()).flat_map(|it| it.iterate_legs());
                 let stopped_index = (!is_running).then_some(stopped_names.len());
                 stopped_names.extend(stopped_index.map(|_| run.name.clone()));
@@ -196,7 +196,7 @@ impl<'a> OtherPayments<'a> {
     }
 
     /// Adds those `rows` of the batch `name`, which has `scope`, to `repeats` that a payment stops.
-    fn check_rows(
+    pub(crate) fn check_rows(
         &mut self,
         (name, scope): (&BatchName, &Scope),
         rows: &[&Row],
@@ -248,7 +248,11 @@ impl<'a> OtherPayments<'a> {
         let mut was_due = false;
         for (_, journal) in journals {
             let state = compare_with_former_runs(journal, batch, rows, repeats)?;
-            let scope = Scope::load(journal, batch, &state)?;
+            let mut scope = Scope::load(journal, batch, &state)?;
+            journal
+                .list_run_starts(&batch.record.name)?
+                .iter()
+                .for_each(|start| scope.add_due_sequence(start.sequence));
             OtherPayments::load(journal, &[(batch, &state)])?.check_rows(
                 (&batch.name, &scope),
                 rows,

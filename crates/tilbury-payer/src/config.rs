@@ -40,6 +40,8 @@ pub struct PayerConfig {
     pub max_part_length: usize,
     /// Whether a batch counts as stopped until [`super::Payer::mark_reported`], and not only until its run returns.
     pub defers_report: bool,
+    /// The result of [`super::Journal::record_start`], if that has recorded the start of the next run.
+    pub start_id: Option<super::RunStartId>,
     /// Settings of the requests for the sender's account and earlier receipts.
     pub query: QueryConfig,
     /// Settings of the subscription to the sender's receipts.
@@ -70,6 +72,7 @@ impl Default for PayerConfig {
             is_failure_final: false,
             max_part_length: tilbury_types::MAX_LEG_COUNT,
             defers_report: false,
+            start_id: None,
             query: QueryConfig::default(),
             subscription: SubscriptionConfig::default(),
         }

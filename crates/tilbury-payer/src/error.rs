@@ -101,6 +101,18 @@ pub enum PayError {
         /// Its batch.
         batch_name: String,
     },
+    /// A row matches a refund of which the journal does not know the file.
+    #[error(
+        "line {line_number} may already be paid: refund {id} has its recipient and amount, and can be this row before an edit \
+         of its refund cell. Restore that cell, or pass --allow-repeat to pay the row in addition"
+    )]
+    #[strum(serialize = "possible_repeat")]
+    UnattributedRefund {
+        /// The row.
+        line_number: u64,
+        /// The refund.
+        id: TransactionId,
+    },
     /// A row can have been executed by a transaction without a key, which the payer cannot attribute to any batch.
     #[error(
         "line {line_number} may already have executed: transaction {id}, which this journal did not send, precedes the \

@@ -9,6 +9,7 @@ use tilbury_types::{
 use tokio::task::JoinHandle;
 
 use super::chain::{Audit, Chain, FinalReceipt, ReceiptPage, Submission, Update};
+use super::clock::ClockReading;
 use super::config::PayerConfig;
 use super::key_search::{choose_scope, is_key_claimed};
 use super::settlement::{Settlement, get_first_receipt, iterate_receipts, to_audit};
@@ -62,6 +63,10 @@ async fn is_account_absent(client: &mut QueryClient, address: &Address) -> Resul
 impl Chain for GatewayChain {
     fn get_time_ms(&self) -> u64 {
         get_unix_time_ms()
+    }
+
+    fn read_clocks(&self) -> ClockReading {
+        ClockReading::read_clocks()
     }
 
     fn get_pool(&self) -> Option<&GatewayPool> {

@@ -28,6 +28,7 @@ pub(crate) struct History {
     pub(crate) next_sequence: u64,
     /// The pruned receipts that the journal lacks and that can stop a batch, from the first to the last.
     gap: Option<RangeInclusive<u64>>,
+    /// Whether [`Self::complete_journal`] has requested every receipt.
     is_complete: bool,
 }
 
@@ -54,11 +55,6 @@ impl History {
                 Some(_) => {}
             }
         }
-    }
-
-    /// Returns whether [`Self::complete_journal`] has requested every receipt.
-    pub(crate) fn is_complete(&self) -> bool {
-        self.is_complete
     }
 
     /// Returns `error`, unless it says that a time limit has passed which the audit does not follow.

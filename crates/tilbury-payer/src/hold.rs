@@ -347,9 +347,9 @@ impl Payer {
         prepare_sending: impl FnMut() -> Result<(), PayError>,
         mut report_progress: impl FnMut(Progress),
     ) -> Result<HoldResult, PayError> {
-        let result = self.sender.place_hold(&mut self.chain, (name, hold), prepare_sending, &mut report_progress).await;
-        self.chain.end_settlement();
-        result
+        let placement = self.sender.place_hold(&mut self.chain, (name, hold), prepare_sending, &mut report_progress);
+        let result = self.sender.track_order(name, Box::pin(placement)).await;
+        self.finish_order(result)
     }
 
     /// Places the hold of a merchant's `request`, unless this account has placed it.

@@ -1,22 +1,24 @@
 //! The receipts of a hold's or a quote's name as a batch with that name would read them: with those of earlier releases
 //! and earlier chains.
 
-use tilbury_types::{Leg, ResultCode, TransactionId};
+use tilbury_types::{Leg, ResultCode, TransactionBody};
 
 use crate::batch::{Batch, BatchState};
 use crate::chain::{Chain, FinalReceipt};
-use crate::comparison::iterate_former_journals;
+use crate::comparison::{OtherPayments, Scope, iterate_former_journals};
 use crate::decision::{Policy, is_final_failure};
 use crate::failures::is_possibly_final;
 use crate::forks::check_stored_receipts;
 use crate::history::History;
-use crate::journal::RunRecord;
+use crate::journal::{Attempt, RunRecord, StoredReceipt};
 use crate::migrations::OldReceipts;
 use crate::named_order::{NameState, NamedOrder, OrderAction, OrderResult, ReceiptSource};
 use crate::order_outcome::is_retryable;
 use crate::repeats::Repeats;
+use crate::run::FinishedRun;
 use crate::sender::Sender;
-use crate::{BatchName, PayError, Progress, Row};
+use crate::transaction_file::to_compound;
+use crate::{BatchName, HoldError, PayError, Progress, Row};
 
 struct JournalReceipts<'a> {
     sender: &'a Sender,
@@ -48,11 +50,31 @@ impl Sender {
         };
         let mut source =
             JournalReceipts { sender: self, batch, state: None, retries_failures: matches!(legs, [Leg::Hold(_)]) };
-        let result = order.execute_action(chain, &mut source, action, report_progress).await;
-        // An entry that remains only makes a later error more cautious.
-        result
-            .inspect(|_| drop(self.journal.delete_sent_actions(order.name, None)))
-            .map_err(|error| self.journal.mark_unresolved(order.name, error))
+        order.execute_action(chain, &mut source, action, report_progress).await
+    }
+
+    /// Marks the order `name` as running during `execution`, which calls [`Self::execute_order`]. Until its result is
+    /// reported, it stops a matching payment under another name.
+    pub(crate) async fn track_order<T>(
+        &self,
+        name: &str,
+        execution: impl Future<Output = Result<T, PayError>>,
+    ) -> Result<(T, FinishedRun), PayError> {
+        let journal = &self.journal;
+        let lock = journal.lock_order(name).map_err(|error| journal.mark_unresolved(name, error.into()))?;
+        let (result, run) = (execution.await, FinishedRun { names: vec![name.into()], _lock: lock });
+        let error = match result {
+            Ok(value) => return Ok((value, run)),
+            Err(error) => journal.mark_unresolved(name, error),
+        };
+        let record = RunRecord { name: name.into(), is_named: true, ..RunRecord::default() };
+        let is_unused = |state: BatchState| !state.receipts.iter().any(StoredReceipt::is_executed_order);
+        let has_ended = matches!(error, PayError::Hold(HoldError::HoldEnded(..)));
+        if !error.is_unresolved() && (has_ended || BatchState::load(journal, &record).is_ok_and(is_unused)) {
+            // A failure leaves the order unreported, which only makes a later comparison more cautious.
+            let _ = run.mark_reported(journal);
+        }
+        Err(error)
     }
 }
 
@@ -77,8 +99,11 @@ impl ReceiptSource for JournalReceipts<'_> {
         let is_unused = || batch.load_state(journal).map(|state| is_retryable(state.receipts.iter().map(|it| it.code)));
         if !has_new_part && (config.deadline_s.is_none() || (proves_absence && is_unused()?)) {
             history.complete_journal(chain, journal).await?;
-            journal.resolve_attempts(&batch.record.name, history)?;
+            for (run, _) in journal.list_unreported_runs()?.iter().filter(|(_, is_running)| !is_running) {
+                journal.resolve_attempts(&run.name, history)?;
+            }
         }
+        journal.resolve_attempts(&batch.record.name, history)?;
         if is_first && is_unused()? {
             if config.deadline_s.is_some() {
                 history.fetch_old_receipts(chain, journal).await?;
@@ -125,6 +150,10 @@ impl ReceiptSource for JournalReceipts<'_> {
                     repeats.add_row(1, id, PayError::PaidOnOtherChain { line_number: 1, id });
                 }
             }
+            if config.deadline_s.is_none() {
+                let mut others = OtherPayments::load(journal, &[(&self.batch, state)])?;
+                others.check_rows((name, &Scope::default()), &Vec::from_iter(rows), false, &mut repeats)?;
+            }
             if let Some(receipts) = OldReceipts::find(journal, signer)? {
                 receipts.check_rows(
                     name,
@@ -139,26 +168,33 @@ impl ReceiptSource for JournalReceipts<'_> {
             }
         }
         repeats.into_result()?;
-        history.check_gap(self.sender, &record.name, 0)?;
-        if history.is_complete() {
-            journal.delete_sent_actions(&record.name, Some(history.audit.timestamp_ms))?;
-        }
-        Ok(())
+        history.check_gap(self.sender, &record.name, 0)
     }
 
-    fn record_transaction(
-        &mut self,
-        id: &TransactionId,
-        valid_until_ms: u64,
-        history: &History,
-    ) -> Result<(), PayError> {
-        let (journal, record) = (&self.sender.journal, &self.batch.record);
+    fn record_transaction(&mut self, body: &TransactionBody, history: &History) -> Result<(), PayError> {
+        let (Sender { journal, config, .. }, Batch { rows, record, .. }) = (self.sender, &self.batch);
+        let (state, compound) =
+            (self.state.as_ref().expect("read_state precedes record_transaction"), to_compound(body));
+        let key = compound.instructions.last().and_then(|it| it.key).expect("an order has a key");
+        let attempt = Attempt {
+            id: body.compute_id(&journal.chain_id).to_receipt_id(compound.count_legs() - 1),
+            first_receipt_id: journal.compute_first_receipt_id(key, rows.len()),
+            part_index: Some(state.part_count),
+            legs: rows.iter().map(|row| row.leg.clone()).collect(),
+            valid_until_ms: body.valid_until_ms,
+            first_sequence: history.find_unused_sequence(journal)?,
+            expiry_height: None,
+            body: None,
+        };
+        if config.allows_repeats {
+            OtherPayments::load(journal, &[(&self.batch, state)])?.confirm_rows(&Vec::from_iter(rows))?;
+        }
         Ok(journal.run_transaction(|| {
             // This makes a failure the journal's own, which it may retry.
-            if self.retries_failures && self.sender.config.deadline_s.is_none() {
+            if self.retries_failures && config.deadline_s.is_none() {
                 journal.mark_due(record, history.next_sequence, &[])?;
             }
-            journal.insert_sent_action(&record.name, id, valid_until_ms)
+            journal.insert_order_attempt(record, &attempt).map(drop)
         })?)
     }
 

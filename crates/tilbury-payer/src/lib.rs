@@ -10,6 +10,7 @@
 
 mod batch;
 mod chain;
+mod clock;
 mod comparison;
 mod config;
 mod controls;
@@ -59,7 +60,7 @@ pub use exchange::{
 };
 use gateway_chain::GatewayChain;
 pub use hold::{HoldEnd, HoldError, HoldResult};
-pub use journal::{Journal, JournalLocation};
+pub use journal::{Journal, JournalLocation, RunStartId};
 pub use orders::{Order, OrderClient, OrderError};
 pub use outcome::{Fate, Progress, RowResult};
 pub use result_file::{BYTE_ORDER_MARK, escape_formulas, format_results};
@@ -275,6 +276,19 @@ impl Payer {
             let _ = self.mark_reported();
         }
         result.map(|paid_count| (results, paid_count))
+    }
+
+    /// Ends a hold or a quote with `result`, that of [`Sender::track_order`].
+    fn finish_order<T>(&mut self, result: Result<(T, FinishedRun), PayError>) -> Result<T, PayError> {
+        self.chain.end_settlement();
+        self.finished_run = None;
+        let (value, run) = result?;
+        self.finished_run = Some(run);
+        if !self.sender.config.defers_report {
+            // A failure leaves the order unreported, which only makes a later comparison more cautious.
+            let _ = self.mark_reported();
+        }
+        Ok(value)
     }
 
     /// Fails if the light client is frozen, because the journal's results can be those of either fork.

@@ -25,7 +25,7 @@ pub(crate) enum Fields<'a> {
 }
 
 /// The hash of some [`Fields`]. Journals store it, so it never changes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub(crate) struct MatchKey(pub(crate) [u8; 12]);
 
 impl Fields<'_> {

@@ -2,7 +2,7 @@
 //!
 //! No error says that the order is unexecuted before the receipts up to a later block have been read.
 
-use tilbury_types::{ChainId, KeyId, ResultCode, Transaction, TransactionId};
+use tilbury_types::{ChainId, KeyId, ResultCode, Transaction, TransactionBody, TransactionId};
 
 use crate::chain::{Chain, FinalReceipt};
 use crate::history::History;
@@ -35,13 +35,8 @@ pub(crate) trait ReceiptSource {
         Ok(())
     }
 
-    /// Is called before the transaction `id` is sent.
-    fn record_transaction(
-        &mut self,
-        _id: &TransactionId,
-        _valid_until_ms: u64,
-        _history: &History,
-    ) -> Result<(), PayError> {
+    /// Is called before `body` is sent. Its last instruction is the order's.
+    fn record_transaction(&mut self, _body: &TransactionBody, _history: &History) -> Result<(), PayError> {
         Ok(())
     }
 
@@ -111,7 +106,7 @@ impl NamedOrder<'_> {
             }
         };
         let (id, valid_until_ms) = (transaction.body.compute_id(&self.chain_id), transaction.body.valid_until_ms);
-        source.record_transaction(&id, valid_until_ms, &history)?;
+        source.record_transaction(&transaction.body, &history)?;
         let sent =
             send_transaction(chain, &history, (&self.chain_id, self.content.account), transaction, report_progress)
                 .await;

@@ -207,18 +207,27 @@ impl TransactionFile {
         name.to_key_name().into_iter().flat_map(derive_keys).collect()
     }
 
-    /// Returns whether `account` has legs, and the cancellation of its batch `name` revokes all of them.
-    pub fn is_revocable(&self, account: &Address, name: &str) -> bool {
-        let (indices, mut has_legs) = (self.derive_key_indices(&BatchName::Explicit(name.into())), false);
-        for compound in self.transactions.iter().filter(|it| !it.is_upgrade()).map(FileTransaction::to_compound) {
-            for instruction in compound.instructions.iter().filter(|it| it.get_owner(&self.account) == *account) {
-                let key_ids =
-                    [instruction.key.map(|key| key.id), compound.unless_key.filter(|_| *account == self.account)];
-                has_legs = key_ids.iter().flatten().any(|id| indices.contains_key(id));
-                if !has_legs {
-                    return false;
-                }
+    /// Returns whether `account` has legs, and the cancellation of its batch `name` revokes all that have not executed. The
+    /// batch's next key has `key_index`. A cancellation uses only that key, so each later one must depend on it.
+    pub fn is_revocable(&self, account: &Address, name: &str, mut key_index: u32) -> bool {
+        let (mut previous_id, mut has_legs) = (None, false);
+        for transaction in self.transactions.iter().filter(|it| !it.is_upgrade()) {
+            let (compound, key_id) = (transaction.to_compound(), Some(KeyId::derive(name.as_bytes(), key_index)));
+            let own_instructions = compound.instructions.iter().filter(|it| it.get_owner(&self.account) == *account);
+            let key_ids = Vec::from_iter(own_instructions.map(|it| it.key.map(|key| key.id)));
+            if key_ids.is_empty() {
+                continue;
             }
+            let uses_key = key_ids.iter().all(|id| *id == key_id);
+            let depends_on_key = uses_key || (*account == self.account && compound.unless_key == key_id);
+            if !depends_on_key || previous_id.is_some_and(|id| compound.previous != Some(id)) {
+                return false;
+            }
+            if uses_key {
+                (previous_id, key_index) =
+                    (Some(transaction.body.compute_id(&self.chain_id)), key_index.saturating_add(1));
+            }
+            has_legs = true;
         }
         has_legs
     }

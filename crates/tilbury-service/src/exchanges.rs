@@ -5,7 +5,7 @@ use axum::extract::State;
 use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tilbury_client::get_unix_time_ms;
-use tilbury_payer::{OrderClient, PayError, Quote, QuoteTerms, QuoteView};
+use tilbury_payer::{OrderClient, OrderError, PayError, Quote, QuoteTerms, QuoteView};
 use tilbury_types::{Address, KeyedReceiptId, ResultCode, TransactionId};
 use utoipa::ToSchema;
 
@@ -131,10 +131,10 @@ pub(crate) async fn put_exchange(
     }
     let deadline_s = parse_time_s("deadline", &deadline)?;
     let (id, code) = match client.accept_quote(&quote, deadline_s).await {
-        Err(PayError::Cancelled(id)) if KeyedReceiptId::from_id(&id).deadline_s >= deadline_s => {
+        Err(OrderError::Payer(PayError::Cancelled(id))) if KeyedReceiptId::from_id(&id).deadline_s >= deadline_s => {
             (id, ResultCode::CANCELLED)
         }
-        Err(PayError::Failed(id, code)) => (id, code),
+        Err(OrderError::Payer(PayError::Failed(id, code))) => (id, code),
         result => (result?.id, ResultCode::SUCCESS),
     };
     Ok(Json(ExchangeOutcome { status: code.into(), result: code.to_string(), id }))

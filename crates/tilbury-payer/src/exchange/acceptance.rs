@@ -134,11 +134,11 @@ async fn report_result(
 
 /// Returns the result of `acceptance`, or fails once `client` proves that the ledger has refused `quote` and left its order
 /// unused. No block executes its transaction again, so the acceptance would wait for its expiry.
-async fn limit_to_unrefused_quote(
+async fn limit_to_unrefused_quote<T>(
     quote: &Quote,
     mut client: QueryClient,
-    acceptance: impl Future<Output = Result<ExchangeResult, PayError>>,
-) -> Result<ExchangeResult, PayError> {
+    acceptance: impl Future<Output = Result<T, PayError>>,
+) -> Result<T, PayError> {
     let find_refusal = async {
         tokio::time::sleep(REFUSAL_SEARCH_DELAY).await;
         let (body, position) = (quote.build_body(), usize::from(quote.get_terms().payout.is_some()));
@@ -215,8 +215,8 @@ impl Payer {
         let client = self.chain.end_settlement().clone_without_store();
         let acceptance =
             Box::pin(self.sender.accept_quote(&mut self.chain, quote, confirm_quote, &mut report_progress));
+        let acceptance = self.sender.track_order(&quote.get_terms().order, acceptance);
         let result = limit_to_unrefused_quote(quote, client, acceptance).await;
-        self.chain.end_settlement();
-        result
+        self.finish_order(result)
     }
 }

@@ -32,15 +32,21 @@ fn read_attempt(row: &rusqlite::Row) -> Result<Attempt, StorageError> {
 impl Journal {
     /// Stores `attempt` of `run`, which then counts as unreported and due. Returns whether the attempt is new.
     pub(crate) fn insert_attempt(&self, run: &RunRecord, attempt: &Attempt) -> Result<bool, StorageError> {
+        let run_id = self.insert_run(run)?;
+        self.mark_due(run, attempt.first_sequence, &[])?;
+        self.database.prepare_cached("UPDATE runs SET has_sent = TRUE WHERE run_id = ?")?.execute([run_id])?;
+        if attempt.part_index.is_some() {
+            let mut statement = self.database.prepare_cached("INSERT OR IGNORE INTO receipt_prefixes VALUES (?, ?)")?;
+            statement.execute(params![KeyedReceiptId::from_id(&attempt.first_receipt_id).prefix.0, run_id])?;
+        }
+        self.insert_order_attempt(run, attempt)
+    }
+
+    /// As [`Self::insert_attempt`], for a hold or a quote. A failure of `attempt` does not become one that a batch may retry.
+    pub(crate) fn insert_order_attempt(&self, run: &RunRecord, attempt: &Attempt) -> Result<bool, StorageError> {
         let Attempt { id, first_receipt_id, part_index, valid_until_ms, first_sequence, .. } = attempt;
         let (run_id, legs, body) = (self.insert_run(run)?, encode(&attempt.legs), attempt.body.as_ref().map(encode));
-        self.mark_due(run, *first_sequence, &[])?;
-        let query = "UPDATE runs SET is_reported = FALSE, has_sent = TRUE WHERE run_id = ?";
-        self.database.prepare_cached(query)?.execute([run_id])?;
-        if part_index.is_some() {
-            let mut statement = self.database.prepare_cached("INSERT OR IGNORE INTO receipt_prefixes VALUES (?, ?)")?;
-            statement.execute(params![KeyedReceiptId::from_id(first_receipt_id).prefix.0, run_id])?;
-        }
+        self.database.prepare_cached("UPDATE runs SET is_reported = FALSE WHERE run_id = ?")?.execute([run_id])?;
         let query = "INSERT OR IGNORE INTO pending_parts VALUES (?, ?, ?, ?, ?, ?, NULL, ?, ?)";
         let values = params![run_id, id.0, first_receipt_id.0, part_index, valid_until_ms, first_sequence, legs, body];
         Ok(self.database.prepare_cached(query)?.execute(values)? > 0)

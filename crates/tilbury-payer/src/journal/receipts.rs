@@ -9,6 +9,7 @@ use tilbury_types::{
     encode,
 };
 
+use super::schema::REFUND_CONDITION;
 use super::{Journal, StoredReceipt};
 use crate::chain::FinalReceipt;
 use crate::error::PayError;
@@ -151,6 +152,14 @@ impl Journal {
     /// Returns the receipts with `key`.
     pub(crate) fn list_matches(&self, key: MatchKey) -> Result<Vec<StoredReceipt>, StorageError> {
         self.select_receipts("match_keys CROSS JOIN history USING (sequence) WHERE match_key = ?", [key.0])
+    }
+
+    /// Returns the successful refunds, except for those that an earlier release has attributed to their batch.
+    pub(crate) fn list_refunds(&self) -> Result<Vec<StoredReceipt>, StorageError> {
+        self.select_receipts(
+            &format!("history INDEXED BY refund_history WHERE {REFUND_CONDITION} AND run_id IS NULL"),
+            [],
+        )
     }
 
     /// Returns the sequence number of the first stored receipt that has a key.

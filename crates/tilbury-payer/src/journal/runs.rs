@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use rusqlite::{OptionalExtension, Params, params};
+use rusqlite::{Params, params};
 use tilbury_client::StorageError;
 use tilbury_types::{AssetId, KeyedReceiptId, TransactionId};
 
@@ -19,6 +19,11 @@ impl Journal {
     pub(crate) fn lock_batch(&self, name: &str) -> Result<Option<BatchLock>, StorageError> {
         // The transaction keeps this call from meeting a lock that `list_unreported_runs` holds for a moment.
         self.run_transaction(|| BatchLock::try_acquire(self.path.as_deref(), name))
+    }
+
+    /// As [`Self::lock_batch`], for a hold or a quote. It does not exclude a run or the cancellation of the batch `name`.
+    pub(crate) fn lock_order(&self, name: &str) -> Result<Option<BatchLock>, StorageError> {
+        self.lock_batch(&format!("tilbury:order:{name}"))
     }
 
     fn select_runs(&self, condition: &str, values: impl Params) -> Result<Vec<RunRecord>, StorageError> {
@@ -51,7 +56,8 @@ impl Journal {
         Ok(is_pending || self.find_receipt_run(id)?.is_some())
     }
 
-    /// Records that the file `name` has a row which refunds `original_id` with the receipt `receipt_id`.
+    /// Records that the file `name` has a row which refunds `original_id` with the receipt `receipt_id`. The `name` of a
+    /// single refund is empty.
     pub(crate) fn insert_file_refund(
         &self,
         name: &str,
@@ -67,6 +73,16 @@ impl Journal {
         let query = "SELECT original_id, receipt_id FROM file_refunds WHERE name = ?";
         let read_row = |row: &rusqlite::Row| Ok((TransactionId(row.get(0)?), TransactionId(row.get(1)?)));
         Ok(self.database.prepare_cached(query)?.query_map([name], read_row)?.collect::<Result<_, _>>()?)
+    }
+
+    /// Returns the `receipt_id` of every [`Self::insert_file_refund`].
+    pub(crate) fn list_attributed_refunds(&self) -> Result<Vec<TransactionId>, StorageError> {
+        // An attached journal of release 0.4.0 lacks the table.
+        if !self.database.table_exists(None, "file_refunds")? {
+            return Ok(Vec::new());
+        }
+        let mut statement = self.database.prepare_cached("SELECT receipt_id FROM file_refunds")?;
+        Ok(statement.query_map([], |row| row.get(0).map(TransactionId))?.collect::<Result<_, _>>()?)
     }
 
     /// Records that the missing receipts up to `last_sequence`, which precede `timestamp_ms`, have not paid the batch `name`.
@@ -92,7 +108,7 @@ impl Journal {
     /// Returns the batches whose results the user has not got, each with whether it is running.
     pub(crate) fn list_unreported_runs(&self) -> Result<Vec<(RunRecord, bool)>, StorageError> {
         let add_state = |run: RunRecord| {
-            let is_running = BatchLock::try_acquire(self.path.as_deref(), &run.name)?.is_none();
+            let is_running = self.lock_batch(&run.name)?.is_none() || self.lock_order(&run.name)?.is_none();
             Ok((run, is_running))
         };
         self.run_transaction(|| self.select_runs("NOT is_reported", [])?.into_iter().map(add_state).collect())
@@ -119,31 +135,6 @@ impl Journal {
         self.database.prepare_cached(query)?.execute(params![sequence, run_id])?;
         let mut statement = self.database.prepare_cached("INSERT OR IGNORE INTO due_rows VALUES (?, ?, ?)")?;
         Ok(row_keys.iter().try_for_each(|key| statement.execute(params![run_id, key.0, sequence]).map(drop))?)
-    }
-
-    /// Records that the next [`Self::mark_due`] of the batch `name` has only a lower bound of the `sequence` at the local time
-    /// `time_ms`, unless the batch is due already.
-    pub(crate) fn insert_outage(&self, name: &str, sequence: u64, time_ms: u64) -> Result<(), StorageError> {
-        let query = "INSERT OR REPLACE INTO outages SELECT ?1, ?2, ?3 \
-                     WHERE NOT EXISTS (SELECT 1 FROM runs WHERE name = ?1 AND due_sequence IS NOT NULL)";
-        Ok(self.database.execute(query, params![name, sequence, time_ms]).map(drop)?)
-    }
-
-    /// Raises the bound of [`Self::insert_outage`] above the stored receipts that precede it by more than `margin_ms`.
-    pub(crate) fn resolve_outage(&self, name: &str, margin_ms: u64) -> Result<(), StorageError> {
-        let query = "SELECT sequence, coalesce((SELECT max(history.sequence) + 1 FROM history \
-                     WHERE timestamp_ms + ?2 < time_ms AND history.sequence >= outages.sequence), sequence) \
-                     FROM outages WHERE name = ?1";
-        let mut statement = self.database.prepare_cached(query)?;
-        let sequences = statement.query_row(params![name, margin_ms], |row| <(u64, u64)>::try_from(row)).optional()?;
-        let Some((old_sequence, new_sequence)) = sequences else { return Ok(()) };
-        for query in [
-            "UPDATE runs SET due_sequence = ?3 WHERE name = ?1 AND due_sequence = ?2",
-            "UPDATE due_rows SET sequence = ?3 WHERE run_id = (SELECT run_id FROM runs WHERE name = ?1) AND sequence = ?2",
-        ] {
-            self.database.execute(query, params![name, old_sequence, new_sequence])?;
-        }
-        Ok(self.database.execute("DELETE FROM outages WHERE name = ?", [name]).map(drop)?)
     }
 
     /// Returns the earliest `sequence` of [`Self::mark_due`] for each row key of the batch `name`.

@@ -7,20 +7,24 @@
 //! - `runs` and `pending_parts` hold the [`super::RunRecord`] and [`super::Attempt`] values.
 //! - `receipt_prefixes` attributes the keys that this journal has sent, so that an error can name a receipt's batch.
 //! - `due_rows` has the rows that a run has left unsent, because they can be removed and restored.
-//! - `outages` has the time of each run that has marked its batch as due since `sequence` without reading the chain.
+//! - `run_starts` has the starts of the runs that have not recorded their due rows.
 //! - `file_refunds` has the receipt IDs of the refund rows that a file has sent, because their keys do not name it.
-//! - `sent_actions` has the transactions of holds and quotes that have no result yet.
+//! - `sent_actions` has the transactions without a key that place or end a hold, and have no result yet.
 //! - `accepted_gaps` has the batches that the user has confirmed as unpaid by the missing receipts up to `last_sequence`,
 //!   all of which precede `timestamp_ms`.
 //!
-//! Release 0.4.0 neither creates nor reads the last three, so opening a journal adds them without a change of its format.
+//! Release 0.4.0 neither creates nor reads the last four, so opening a journal adds them without a change of its format.
 
 use rusqlite::Connection;
 use tilbury_client::StorageError;
 
+/// Selects the successful refunds in `history`, by the tags of the leg and of its reference.
+pub(super) const REFUND_CONDITION: &str =
+    "result_code = 0 AND substr(leg, 1, 1) = x'00' AND substr(leg, 46, 1) = x'03'";
+
 /// Creates the tables that `database` lacks.
 pub(crate) fn create_tables(database: &Connection) -> Result<(), StorageError> {
-    Ok(database.execute_batch(
+    Ok(database.execute_batch(&format!(
         "CREATE TABLE IF NOT EXISTS history (
              sequence INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, height INTEGER NOT NULL,
              timestamp_ms INTEGER NOT NULL, result_code INTEGER NOT NULL, leg BLOB, run_id INTEGER,
@@ -28,6 +32,7 @@ pub(crate) fn create_tables(database: &Connection) -> Result<(), StorageError> {
          ) STRICT;
          CREATE INDEX IF NOT EXISTS history_by_run ON history (run_id);
          CREATE INDEX IF NOT EXISTS keyed_history ON history (sequence) WHERE has_key;
+         CREATE INDEX IF NOT EXISTS refund_history ON history (sequence) WHERE {REFUND_CONDITION};
          CREATE TABLE IF NOT EXISTS pruned_ranges (
              first_sequence INTEGER NOT NULL, last_sequence INTEGER NOT NULL, PRIMARY KEY (first_sequence, last_sequence)
          ) STRICT, WITHOUT ROWID;
@@ -52,9 +57,10 @@ pub(crate) fn create_tables(database: &Connection) -> Result<(), StorageError> {
              run_id INTEGER NOT NULL, match_key BLOB NOT NULL, sequence INTEGER NOT NULL,
              PRIMARY KEY (run_id, match_key)
          ) STRICT, WITHOUT ROWID;
-         CREATE TABLE IF NOT EXISTS outages (
-             name TEXT PRIMARY KEY, sequence INTEGER NOT NULL, time_ms INTEGER NOT NULL
-         ) STRICT, WITHOUT ROWID;
+         CREATE TABLE IF NOT EXISTS run_starts (
+             name TEXT NOT NULL, id INTEGER NOT NULL, sequence INTEGER NOT NULL, clocks BLOB NOT NULL,
+             row_keys BLOB NOT NULL, UNIQUE (name, id)
+         ) STRICT;
          CREATE TABLE IF NOT EXISTS file_refunds (
              name TEXT NOT NULL, original_id BLOB NOT NULL, receipt_id BLOB NOT NULL, PRIMARY KEY (name, receipt_id)
          ) STRICT, WITHOUT ROWID;
@@ -63,6 +69,6 @@ pub(crate) fn create_tables(database: &Connection) -> Result<(), StorageError> {
          ) STRICT, WITHOUT ROWID;
          CREATE TABLE IF NOT EXISTS accepted_gaps (
              name TEXT PRIMARY KEY, last_sequence INTEGER NOT NULL, timestamp_ms INTEGER NOT NULL
-         ) STRICT, WITHOUT ROWID;",
-    )?)
+         ) STRICT, WITHOUT ROWID;"
+    ))?)
 }

@@ -1,5 +1,5 @@
-//! The transactions of holds and quotes that can still execute, or whose receipts were not read. They prevent no rerun,
-//! and only keep its error from looking like a refusal.
+//! The transactions without a key that place or end a hold, and that can still execute or whose receipts were not read. They
+//! prevent no rerun, and only keep its error from looking like a refusal.
 
 use rusqlite::{OptionalExtension, params};
 use tilbury_client::StorageError;

@@ -12,6 +12,7 @@ use tilbury_types::{
 
 use super::network::Network;
 use crate::chain::{Audit, Chain, FinalReceipt, ReceiptPage, Submission, Update};
+use crate::clock::ClockReading;
 
 const PAGE_LENGTH: usize = 3;
 /// Number of updates after which a settlement times out.
@@ -41,6 +42,15 @@ impl Chain for Gateway {
     fn get_time_ms(&self) -> u64 {
         let network = self.network.borrow();
         network.time_ms + network.finality_delay_ms - network.clock_lag_ms
+    }
+
+    fn read_clocks(&self) -> ClockReading {
+        let network = self.network.borrow();
+        ClockReading {
+            unix_time_ms: self.get_time_ms(),
+            monotonic_time_ms: network.time_ms + network.finality_delay_ms,
+            boot_id: Some(network.boot_count.to_string()),
+        }
     }
 
     async fn fetch_audit(&mut self, is_settled: bool) -> Result<Audit, ClientError> {

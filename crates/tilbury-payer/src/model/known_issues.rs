@@ -5,16 +5,6 @@ use super::network::DAY_MS;
 use super::world::{World, build_rows, parse_name};
 
 #[test]
-#[should_panic(expected = "known issue: the edited refund row is paid twice")]
-fn known_issue_cleared_refund_cell_pays_again_without_the_journal() {
-    let (mut world, id) = World::create_issuer();
-    world.assert_rows(parse_name("returns"), build_refund(id, 30), "paid");
-    world.machine_index = 1;
-    let _ = world.pay_batch("returns", &[(1, 30, "")]);
-    assert_eq!(world.list_payments().len(), 1, "known issue: the edited refund row is paid twice");
-}
-
-#[test]
 #[should_panic(expected = "known issue: the payment in flight is repeated")]
 fn known_issue_unnamed_payment_in_flight_is_repeated_without_the_journal() {
     let mut world = World::new(0);
@@ -107,19 +97,6 @@ fn known_issue_first_release_pays_after_the_first_key() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a payment before the outage counts as a repetition")]
-fn known_issue_outage_makes_an_earlier_batch_of_another_machine_a_repetition() {
-    let mut world = World::new(0);
-    world.assert_payment("january", &INVOICES, PAID);
-    world.advance_time(600_000);
-    (world.machine_index, world.network.borrow_mut().is_unreachable) = (1, true);
-    world.assert_payment("february", &INVOICES, "chain_unavailable");
-    world.network.borrow_mut().is_unreachable = false;
-    let result = world.pay_batch("february", &INVOICES);
-    assert!(result.is_ok(), "known issue: a payment before the outage counts as a repetition");
-}
-
-#[test]
 #[should_panic(expected = "known issue: the other machine's receipt counts for this action")]
 fn known_issue_overlapping_actions_with_one_name_and_deadline_share_a_receipt() {
     use tilbury_types::{Leg, Stake, StakingAction};
@@ -139,32 +116,6 @@ fn known_issue_overlapping_actions_with_one_name_and_deadline_share_a_receipt() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: the row that was paid by hand is paid again")]
-fn known_issue_run_that_is_killed_before_reading_the_chain_leaves_no_due_rows() {
-    let mut world = World::new(0);
-    world.start_payer(parse_name("january"), build_rows(&INVOICES), None);
-    world.run_step();
-    world.kill_processes();
-    world.assert_payment("", &INVOICES[..1], "paid");
-    let _ = world.pay_batch("january", &INVOICES);
-    assert!(world.list_payments().len() <= 3, "known issue: the row that was paid by hand is paid again");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a key that no cancellation uses counts as revocable")]
-fn known_issue_later_key_index_passes_the_check_of_a_batch() {
-    let mut world = World::new(0);
-    world.use_first_key();
-    let mut file = world.build_file(parse_name("order"), build_rows(&INVOICES[..1])).unwrap();
-    let tilbury_types::Action::Compound(compound) = &mut file.transactions[0].body.action else { unreachable!() };
-    compound.instructions[0].key.as_mut().unwrap().id = tilbury_types::KeyId::derive(b"order", 40);
-    assert!(
-        !file.is_revocable(&file.account, "order"),
-        "known issue: a key that no cancellation uses counts as revocable"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: the refund row is paid after the cancellation")]
 fn known_issue_cancellation_misses_a_refund_row_of_release_0_4() {
     use tilbury_types::{Action, Leg};
@@ -174,6 +125,7 @@ fn known_issue_cancellation_misses_a_refund_row_of_release_0_4() {
     // That release signs the row without `unless_key`.
     let Action::Compound(compound) = &mut transaction.body.action else { unreachable!() };
     assert!(compound.unless_key.take().is_some());
+    world.machine_index = 1;
     let cancellation = Leg::Cancel { fee_asset: tilbury_ledger::fixture::PAYMENT_ASSET };
     world.execute_rows(parse_name("returns"), vec![cancellation.into()]).unwrap();
     world.network.borrow_mut().append_block(0, vec![transaction]);

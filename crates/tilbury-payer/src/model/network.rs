@@ -42,6 +42,8 @@ pub(crate) struct Network {
     pub(crate) time_ms: u64,
     /// The time by which every local clock is behind `time_ms`.
     pub(super) clock_lag_ms: u64,
+    /// Number of times that the machines have restarted.
+    pub(super) boot_count: u32,
     /// The time that passes between the choice of a transaction's expiry and its submission.
     pub(super) signing_delay_ms: u64,
     /// The time by which every local clock is ahead of `time_ms`, because later blocks are not final.
@@ -76,6 +78,7 @@ impl Network {
             key: derive_account_key(0),
             time_ms: genesis.parameters.genesis_time_ms,
             clock_lag_ms: 0,
+            boot_count: 0,
             finality_delay_ms: 0,
             rate_limit_end_ms: 0,
             unfinalized_transactions: Vec::new(),

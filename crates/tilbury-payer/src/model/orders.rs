@@ -43,7 +43,7 @@ async fn execute_request(
     sender: &Sender,
     gateway: &mut Gateway,
 ) -> Result<&'static str, PayError> {
-    let QuoteTerms { payment: transfer, expiry_ms, .. } = quote.get_terms().clone();
+    let QuoteTerms { payment: transfer, expiry_ms, order: ref name, .. } = quote.get_terms().clone();
     let leg = match kind {
         Kind::Hold => {
             let hold = Hold {
@@ -52,15 +52,18 @@ async fn execute_request(
                 hash_lock: None,
                 request_expiry_s: None,
             };
-            return sender.place_hold(gateway, (NAME, &hold), || Ok(()), &mut drop).await.map(|_| "executed");
+            let (_, run) =
+                sender.track_order(name, sender.place_hold(gateway, (name, &hold), || Ok(()), &mut drop)).await?;
+            return Ok(run.mark_reported(&sender.journal).map(|()| "executed")?);
         }
         Kind::Sponsored | Kind::Exchange => {
-            return sender.accept_quote(gateway, quote, |_| true, &mut drop).await.map(|_| "executed");
+            let (_, run) = sender.track_order(name, sender.accept_quote(gateway, quote, |_| true, &mut drop)).await?;
+            return Ok(run.mark_reported(&sender.journal).map(|()| "executed")?);
         }
         Kind::Transfer => Leg::Transfer(transfer),
         Kind::Cancellation => Leg::Cancel { fee_asset: PAYMENT_ASSET },
     };
-    let mut run = Run::start(sender, &parse_name(NAME), &[leg.into()], None)?;
+    let mut run = Run::start(sender, &parse_name(name), &[leg.into()], None)?;
     run.pay_rows(gateway, &mut drop).await?;
     let result = run.list_results()[0];
     Ok(match result.fate.and_then(Fate::get_code) {
@@ -81,11 +84,15 @@ fn list_executions(network: &Network) -> Vec<StoredReceipt> {
 
 impl World {
     pub(super) fn build_request(&self, kind: Kind, amount: u64) -> Request {
+        self.build_named_request(NAME, kind, amount)
+    }
+
+    fn build_named_request(&self, name: &str, kind: Kind, amount: u64) -> Request {
         let (network, dealer) = (self.network.borrow(), Signer::Key(derive_account_key(1)));
         let expiry_ms = (network.time_ms + 120_000).min(self.config.get_time_limit_ms().unwrap_or(u64::MAX));
         let terms = QuoteTerms {
             customer: get_address(0),
-            order: NAME.into(),
+            order: name.into(),
             payment: build_transfer((2, amount, "")),
             payout: (kind == Kind::Exchange).then(|| build_transfer((3, amount, ""))),
             commission: (kind == Kind::Exchange).then(|| build_transfer((4, 1, ""))),
@@ -422,32 +429,34 @@ fn unsent_run_does_not_permit_the_retry_of_a_failed_exchange() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the transfer is refused while its name's exchange can execute")]
-fn known_issue_transfer_ignores_the_exchange_in_flight_of_its_name() {
-    let mut world = World::new(0);
-    world.set_deadline(DAY_MS);
-    world.start_request(&world.build_request(Kind::Sponsored, 100));
-    world.intercept_transaction();
-    world.network.borrow_mut().is_unreachable = true;
-    let outcome = world.run_request(&world.build_request(Kind::Transfer, 100));
-    assert!(
-        outcome.starts_with("unresolved"),
-        "known issue: the transfer is refused while its name's exchange can execute"
-    );
+fn order_is_unresolved_while_any_kind_of_order_with_its_name_is_in_flight() {
+    for kind in KINDS {
+        check_kinds(&[true], |mut world, request| {
+            world.start_request(&request);
+            world.intercept_transaction();
+            world.network.borrow_mut().is_unreachable = true;
+            world.assert_request(&world.build_request(kind, 100), "unresolved chain_unavailable");
+        });
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the interrupted exchange is paid under a new name")]
-fn known_issue_new_name_repeats_an_interrupted_exchange() {
-    let mut world = World::new(0);
-    world.use_first_key();
-    world.start_request(&world.build_request(Kind::Sponsored, 100));
-    let transaction = world.intercept_transaction();
-    let _ = world.pay_batch("new name", &[(2, 100, "")]);
-    world.network.borrow_mut().append_block(0, vec![transaction]);
-    assert_eq!(
-        list_executions(&world.network.borrow()).len(),
-        1,
-        "known issue: the interrupted exchange is paid under a new name"
-    );
+fn new_name_does_not_repeat_an_interrupted_order() {
+    for (kind, is_executed) in KINDS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+        check_kinds(&[false], |mut world, request| {
+            world.use_first_key();
+            world.start_request(&request);
+            let transaction = world.intercept_transaction();
+            world.network.borrow_mut().append_block(0, Vec::from_iter(is_executed.then_some(transaction)));
+            world.assert_request(&world.build_named_request("new name", kind, 100), "possible_repeat");
+            // A result, or the proof that there is none, ends the refusal.
+            world.advance_time(600_000);
+            if is_executed && request.kind == Kind::Transfer {
+                world.assert_payment(NAME, &[(2, 100, "")], "paid");
+            } else if is_executed {
+                world.assert_request(&request, "executed");
+            }
+            world.assert_request(&world.build_named_request("new name", kind, 100), "executed");
+        });
+    }
 }

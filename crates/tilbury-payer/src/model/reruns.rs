@@ -1,7 +1,7 @@
 //! Reruns that must pay nothing twice, and report nothing false, after an edit, an outage or a change of options.
 
-use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_owner_key};
-use tilbury_types::{GovernanceAction, Leg, Stake, StakingAction, Transaction};
+use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key, derive_owner_key};
+use tilbury_types::{Action, GovernanceAction, Leg, Stake, StakingAction, Transaction, Transfer};
 
 use super::cases::{INVOICES, PAID, build_refund, describe_outcome};
 use super::network::DAY_MS;
@@ -381,4 +381,111 @@ fn pruned_history_does_not_stop_a_file_with_a_deadline() {
     world.machine_index = 1;
     world.set_deadline(DAY_MS);
     world.assert_payment("payroll.csv", &INVOICES, PAID);
+}
+
+#[test]
+fn outage_does_not_make_a_recent_batch_of_another_machine_a_repetition() {
+    let mut world = World::new(0);
+    world.assert_payment("january", &INVOICES, PAID);
+    world.advance_time(5000);
+    (world.machine_index, world.network.borrow_mut().is_unreachable) = (1, true);
+    world.assert_payment("february", &INVOICES, "chain_unavailable");
+    world.network.borrow_mut().is_unreachable = false;
+    world.assert_payment("february", &INVOICES, PAID);
+}
+
+#[test]
+fn clock_that_is_set_back_hides_no_payment_since_an_outage() {
+    for (boot_count, correction_ms) in [(0, 3 * DAY_MS), (1, 1_800_000)] {
+        let mut world = World::new(0);
+        world.network.borrow_mut().is_unreachable = true;
+        world.assert_payment("january", &INVOICES, "chain_unavailable");
+        (world.machine_index, world.network.borrow_mut().is_unreachable) = (1, false);
+        world.assert_payment("", &INVOICES[..1], "paid");
+        world.advance_time(4 * DAY_MS);
+        (world.machine_index, world.network.borrow_mut().boot_count) = (0, boot_count);
+        world.network.borrow_mut().clock_lag_ms = correction_ms;
+        world.assert_payment("january", &INVOICES, "possible_repeat");
+    }
+}
+
+#[test]
+fn row_that_was_paid_by_hand_after_a_kill_at_any_step_is_not_paid_again() {
+    for step_count in 1.. {
+        let mut world = World::new(0);
+        world.start_payer(parse_name("january"), build_rows(&INVOICES), None);
+        (0..step_count).for_each(|_| world.run_step());
+        if !world.list_payments().is_empty() {
+            break;
+        }
+        world.kill_processes();
+        world.network.borrow_mut().in_flight.clear();
+        world.machine_index = 1;
+        world.assert_payment("", &INVOICES[..1], "paid");
+        world.advance_time(DAY_MS);
+        world.machine_index = 0;
+        world.assert_payment("january", &INVOICES, "possible_repeat");
+        world.assert_payment("january", &INVOICES[1..], "paid paid");
+        world.assert_payment("january", &INVOICES, "possible_repeat");
+    }
+}
+
+impl World {
+    /// Removes from the journal what release 0.4.0 does not record of its refunds.
+    fn clear_file_refunds(&mut self) {
+        self.load_machine().journal.database.execute("DELETE FROM file_refunds", []).unwrap();
+    }
+}
+
+#[test]
+fn edit_of_a_refund_cell_that_another_journal_or_release_0_4_has_paid_is_refused() {
+    for (version_index, machine_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let (mut world, id) = World::create_issuer();
+        let other_id = world.network.borrow().other_receipts[0].receipt.id;
+        let edited_rows = [build_rows(&[(1, 30, "")]), build_refund(other_id, 30)][version_index].clone();
+        world.assert_rows(parse_name("returns"), build_refund(id, 30), "paid");
+        world.clear_file_refunds();
+        world.machine_index = machine_index;
+        world.assert_rows(parse_name("returns"), edited_rows.clone(), "possible_repeat");
+        world.assert_rows(parse_name("returns"), [build_refund(id, 30), edited_rows].concat(), "paid paid");
+    }
+}
+
+#[test]
+fn refund_stops_no_row_that_cannot_be_its_edit() {
+    let (mut world, id) = World::create_issuer();
+    world.assert_rows(BatchName::Refund { original_id: id, number: 1 }, build_refund(id, 30), "paid");
+    world.assert_payment("bonus", &[(1, 30, "")], "paid");
+    let transfer = Transfer { recipient: world.network.borrow().key.get_address(), ..build_transfer((0, 30, "")) };
+    let later_id = world.network.borrow_mut().execute_action(&derive_account_key(1), Action::Transfer(transfer));
+    world.machine_index = 1;
+    world.assert_rows(parse_name("returns"), build_refund(later_id, 30), "paid");
+}
+
+#[test]
+fn cancellation_waits_for_a_refund_row_that_release_0_4_has_in_flight() {
+    let (mut world, id) = World::create_issuer();
+    world.use_first_key();
+    let mut transaction = world.interrupt_run(parse_name("returns"), build_refund(id, 30));
+    let Action::Compound(compound) = &mut transaction.body.action else { unreachable!() };
+    assert!(compound.unless_key.take().is_some());
+    world.clear_file_refunds();
+    world.execute_rows(parse_name("returns"), vec![Leg::Cancel { fee_asset: PAYMENT_ASSET }.into()]).unwrap();
+    world.network.borrow_mut().append_block(0, vec![transaction]);
+    assert_eq!(world.list_payments().len(), 1);
+}
+
+#[test]
+fn file_is_revocable_only_if_it_continues_the_expected_key() {
+    let (mut world, id) = World::create_issuer();
+    world.assert_payment("order", &[(9, 1, "")], "paid");
+    let rows = [build_rows(&[(9, 1, "")]), build_rows(&INVOICES), build_refund(id, 30)].concat();
+    let file = world.build_file(parse_name("order"), rows).unwrap();
+    assert_eq!([0, 1, 2].map(|key_index| file.is_revocable(&file.account, "order", key_index)), [false, true, false]);
+    for index in 1..file.transactions.len() {
+        let mut changed_file = file.clone();
+        let Action::Compound(compound) = &mut changed_file.transactions[index].body.action else { unreachable!() };
+        compound.previous = None;
+        assert!(!changed_file.is_revocable(&file.account, "order", 1), "transaction {index}");
+    }
 }

@@ -21,12 +21,12 @@ pub enum OrderError {
     /// The access token does not permit the order.
     #[error("{0}")]
     Forbidden(String),
-    /// The account's receipts from this sequence number on can include a refund of the payment.
+    /// The account's receipts from this sequence number on can include one of the order, or an earlier refund of its payment.
     #[error(
-        "cannot tell what is already refunded: no gateway has the account's receipt {0}, which can follow the payment. Add a \
-         gateway that retains it, or use `tilbury transfer --refund` with a journal"
+        "cannot tell what is already paid: no gateway has the account's receipt {0}, which can belong to this order. Add a \
+         gateway that retains it, or use `tilbury transfer` with a journal"
     )]
-    PrunedRefunds(u64),
+    HistoryGap(u64),
     /// The refund does not fit its payment.
     #[error("the payment cannot be refunded: {0}")]
     InvalidRefund(RefundProblem),
@@ -49,7 +49,7 @@ impl OrderError {
             Self::DeadlinePassed => "deadline_passed",
             Self::NotSent(_) => "unknown",
             Self::Forbidden(_) => "forbidden",
-            Self::PrunedRefunds(_) => "history_gap",
+            Self::HistoryGap(_) => "history_gap",
             Self::InvalidRefund(_) => "invalid_refund",
             Self::Payer(error) => error.get_code(),
         }

@@ -9,8 +9,10 @@ mod follower;
 mod lookup;
 mod names;
 mod packer;
+mod present;
 mod refunds;
 mod remittances;
+mod stream_search;
 mod tracker;
 
 use std::sync::Arc;
@@ -72,6 +74,7 @@ struct Shared {
     query_permits: Semaphore,
     hold_permits: Semaphore,
     horizon: tokio::sync::Mutex<Option<lookup::Horizon>>,
+    next_poll: parking_lot::Mutex<Option<present::PresentPoll>>,
 }
 
 /// Executes the orders of one account. Clones share everything.
@@ -120,6 +123,7 @@ impl OrderClient {
             query_permits,
             hold_permits: Semaphore::new(MAX_CONCURRENT_HOLD_QUERY_COUNT),
             horizon,
+            next_poll: None.into(),
         };
         let client = Self(shared.into());
         Ok((client.clone(), async move {
@@ -313,7 +317,8 @@ impl OrderClient {
         }
         // An earlier attempt can be in any block up to the deadline.
         drop(self.0.view.subscribe().wait_for(|view| view.audit_time_ms / 1000 > deadline_s).await);
-        self.find_receipt(&order.key.id).await?.ok_or(OrderError::DeadlinePassed)
+        let receipt = if has_key { self.find_key_execution(&order.key).await? } else { None };
+        receipt.ok_or(OrderError::DeadlinePassed)
     }
 
     /// Returns the one of `receipts`, which are not empty, that answers `order`. Any single order answers a cancellation, and

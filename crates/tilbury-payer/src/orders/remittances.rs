@@ -81,6 +81,20 @@ impl OrderClient {
     }
 
     async fn find_hold(&self, id: HoldId) -> Result<Option<HoldState>, ClientError> {
+        let find_recent_hold = async || {
+            let query = |mut client: QueryClient| async move { (client.fetch_recent_hold(id).await, client) };
+            Box::pin(self.run_limited_query(Some(&self.0.hold_permits), query)).await?.into_result()
+        };
+        let is_open = |state: &HoldState| matches!(state.status, HoldStatus::Open { .. });
+        let state = find_recent_hold().await?;
+        if !state.as_ref().is_some_and(is_open) {
+            return Ok(state);
+        }
+        if let Some(height) = self.await_present_height().await
+            && let Some(state) = find_recent_hold().await?.filter(|state| !is_open(state) || state.height >= height)
+        {
+            return Ok(Some(state));
+        }
         let query = |mut client: QueryClient| async move { (client.fetch_hold(id).await, client) };
         Box::pin(self.run_limited_query(Some(&self.0.hold_permits), query)).await?.into_result()
     }
@@ -134,13 +148,19 @@ impl OrderClient {
     /// Calls [`accept_quote`] with this account as the customer, whose order has `deadline_s`.
     ///
     /// # Errors
-    /// As [`accept_quote`].
-    pub async fn accept_quote(&self, quote: &Quote, deadline_s: u32) -> Result<ExchangeResult, PayError> {
+    /// As [`accept_quote`], and [`OrderError::HistoryGap`] instead of an expiry if receipts of the order can be pruned.
+    pub async fn accept_quote(&self, quote: &Quote, deadline_s: u32) -> Result<ExchangeResult, OrderError> {
         let (signer, config) = (&self.0.signer, PayerConfig { deadline_s: Some(deadline_s), ..self.0.config });
         let query = |mut client: QueryClient| async move {
             (Ok(accept_quote(quote, &mut client, signer, config).await), client)
         };
         // It waits for finality, as a payout does.
-        Box::pin(self.run_limited_query(None, query)).await?
+        let result = Box::pin(self.run_limited_query(None, query)).await?;
+        if result.as_ref().is_err_and(PayError::is_expiry)
+            && let Some(receipt) = self.find_key_execution(&quote.derive_key()).await?
+        {
+            return Err(PayError::IncompleteBatch(receipt.receipt.id).into());
+        }
+        Ok(result?)
     }
 }

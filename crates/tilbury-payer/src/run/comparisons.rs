@@ -27,7 +27,7 @@ const RECENT_RECEIPT_COUNT: u64 = 64;
 const RECENT_PAYMENT_AGE_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// Returns whether the ID of `receipt` has the fields of a key. A hash has them with a probability below 10^-4.
-fn has_key_fields(receipt: &StoredReceipt) -> bool {
+pub(super) fn has_key_fields(receipt: &StoredReceipt) -> bool {
     let KeyedReceiptId { deadline_s, leg_count, leg_index, .. } = KeyedReceiptId::from_id(&receipt.id);
     let lifetime_s = u64::from(deadline_s).checked_sub(receipt.timestamp_ms / 1000);
     lifetime_s.is_some_and(|it| it <= MAX_KEY_LIFETIME_S.into())
@@ -66,7 +66,7 @@ impl Run<'_> {
             if let Some(file) =
                 self.file.filter(|_| active.batch.rows.iter().any(|row| row.leg.get_transfer().is_some()))
             {
-                scope.add_build(file.first_sequence);
+                scope.add_due_sequence(file.first_sequence);
             }
             active.scope = Some(scope);
         }

@@ -2,6 +2,7 @@
 
 mod checks;
 mod comparisons;
+mod due_rows;
 mod exchange;
 mod offline;
 mod parts;
@@ -17,13 +18,13 @@ use tilbury_types::{GovernanceAction, Leg, StakingAction, TransactionId, is_smal
 
 use crate::batch::{Batch, BatchState};
 use crate::chain::Chain;
+use crate::clock::ClockReading;
 use crate::comparison::{Scope, iterate_former_journals};
 use crate::decision::Decision;
 use crate::error::PayError;
 use crate::guard::Guard;
 use crate::history::History;
-use crate::journal::{Attempt, BatchLock, Journal, RunRecord};
-use crate::match_key::Fields;
+use crate::journal::{Attempt, BatchLock, Journal, RunRecord, RunStartId};
 use crate::outcome::{Fate, Progress, RowResult};
 use crate::refund::{Original, split_refunds};
 use crate::row::{BatchName, Row, get_governance_action, is_setting};
@@ -69,6 +70,7 @@ pub(crate) struct Run<'a> {
     own_id_prefixes: HashSet<IdPrefix>,
     /// A receipt ID of the latest transaction with rows that this run has submitted. It is known even if the journal fails.
     submitted_id: Option<TransactionId>,
+    start_id: RunStartId,
     lock: BatchLock,
 }
 
@@ -82,8 +84,9 @@ fn get_id_prefix(id: &TransactionId) -> IdPrefix {
 /// The batches of a run in which every transaction has a fate. They count as running until this is dropped, and then as
 /// stopped, unless they were marked as reported.
 pub(crate) struct FinishedRun {
-    names: Vec<String>,
-    _lock: BatchLock,
+    pub(crate) names: Vec<String>,
+    /// It is `None` if another process runs the same hold or quote.
+    pub(crate) _lock: Option<BatchLock>,
 }
 
 impl FinishedRun {
@@ -196,6 +199,7 @@ impl<'a> Run<'a> {
             is_checked: false,
             own_id_prefixes: HashSet::new(),
             submitted_id: None,
+            start_id: config.start_id.unwrap_or_else(RunStartId::generate),
             lock,
         };
         run.reads_history = run.is_named() && !run.is_independent_order();
@@ -213,10 +217,20 @@ impl<'a> Run<'a> {
         chain: &mut impl Chain,
         report_progress: &mut impl FnMut(Progress),
     ) -> Result<(), PayError> {
-        let result = match self.reconcile_batches(chain, true).await {
+        let start_clocks = chain.read_clocks();
+        let start = if self.reads_history { self.record_start(&start_clocks) } else { Ok(()) };
+        let result = match async {
+            start?;
+            self.reconcile_batches(chain, true).await
+        }
+        .await
+        {
             Ok(mut history) => {
                 let result = match self.send_parts(chain, &mut history, report_progress).await {
                     Ok(()) if self.file.is_some() => self.check_exchange_result(chain, &mut history).await,
+                    Ok(()) if self.is_cancellation() => {
+                        self.await_irrevocable_refunds(chain, &mut history, report_progress).await
+                    }
                     result => result,
                 };
                 let updated = if result.is_err() { self.update_decisions(Some(&history)) } else { Ok(()) };
@@ -226,7 +240,7 @@ impl<'a> Run<'a> {
                     (result, Ok(())) => result,
                 }
             }
-            Err(error) => self.end_without_chain(error, chain.get_time_ms(), report_progress),
+            Err(error) => self.end_without_chain(error, &start_clocks, report_progress),
         };
         match (result, self.iterate_pending_attempts().next()) {
             (Err(error @ PayError::Unresolved(..)), _) => Err(error),
@@ -261,7 +275,7 @@ impl<'a> Run<'a> {
     fn end_without_chain(
         &mut self,
         error: PayError,
-        time_ms: u64,
+        start_clocks: &ClockReading,
         report_progress: &mut impl FnMut(Progress),
     ) -> Result<(), PayError> {
         self.decide_without_chain()?;
@@ -273,15 +287,8 @@ impl<'a> Run<'a> {
                 Err(error)
             };
         }
-        if matches!(error, PayError::Client(_) | PayError::WithheldReceipt(_)) {
-            // Any receipt that the journal lacks can follow this run.
-            let journal = &self.sender.journal;
-            let sequence = journal.find_last_receipt()?.map_or(0, |receipt| receipt.sequence) + 1;
-            let records = self.iterate_due_batches().map(|(active, _)| &active.batch.record);
-            let names = Vec::from_iter(records.filter(|record| record.is_named).map(|record| &record.name));
-            journal
-                .run_transaction(|| names.iter().try_for_each(|name| journal.insert_outage(name, sequence, time_ms)))?;
-            self.record_due_rows(sequence)?;
+        if self.is_independent_order() {
+            self.record_start(start_clocks)?;
         }
         Err(error)
     }
@@ -297,25 +304,6 @@ impl<'a> Run<'a> {
             Ok(mut history) => self.check_due_rows(chain, &mut history, true).await.map(drop),
             Err(error) => self.decide_without_chain().map_err(PayError::from).and(Err(error)),
         }
-    }
-
-    /// Records which rows are paid, and which are due since `sequence`, because the user can now pay those otherwise.
-    fn record_due_rows(&self, sequence: u64) -> Result<(), StorageError> {
-        let journal = &self.sender.journal;
-        journal.run_transaction(|| {
-            for active @ ActiveBatch { batch: Batch { record, .. }, .. } in &self.batches {
-                let transfers = active.list_due_rows().into_iter().filter(|row| row.leg.get_transfer().is_some());
-                let row_keys: Vec<_> = transfers.map(|row| Fields::All(&row.leg).compute_key()).collect();
-                if record.is_named && active.is_paid() {
-                    journal.mark_finished(&record.name, sequence)?;
-                    let id = active.decision.results.first().and_then(|result| result.id);
-                    id.map_or(Ok(()), |id| self.record_refund_row(active, &id))?;
-                } else if record.is_named && !row_keys.is_empty() {
-                    journal.mark_due(record, sequence, &row_keys)?;
-                }
-            }
-            Ok(())
-        })
     }
 
     /// Returns whether the run has created a transaction for a row.
@@ -367,7 +355,7 @@ impl<'a> Run<'a> {
     pub(crate) fn finish(self) -> Option<FinishedRun> {
         let names = self.batches.iter().flat_map(|active| active.batch.list_run_names()).collect();
         let is_finished = self.iterate_pending_attempts().next().is_none();
-        is_finished.then_some(FinishedRun { names, _lock: self.lock })
+        is_finished.then_some(FinishedRun { names, _lock: Some(self.lock) })
     }
 }
 

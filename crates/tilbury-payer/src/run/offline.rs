@@ -25,6 +25,7 @@ impl Run<'_> {
         name: BatchName,
         day_count: u64,
     ) -> Result<TransactionFile, PayError> {
+        self.record_start(&chain.read_clocks())?;
         let (Sender { journal, config, .. }, mut history) = (self.sender, self.reconcile_batches(chain, true).await?);
         let fees = self.check_due_rows(chain, &mut history, false).await;
         let first_sequence = history.find_unused_sequence(journal)?;

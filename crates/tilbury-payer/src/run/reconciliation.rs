@@ -14,9 +14,6 @@ use crate::history::History;
 use crate::journal::{Attempt, Journal};
 use crate::sender::Sender;
 
-/// Time by which the local clock can have been set back since a run that has not reached the chain.
-const MAX_CLOCK_CORRECTION_MS: u64 = 60 * 60 * 1000;
-
 impl Run<'_> {
     /// Proves the sender's account, stores the receipts that the run needs, and decides. The first call of a run, which
     /// `is_first` marks, also compares the journal with the chain.
@@ -30,6 +27,7 @@ impl Run<'_> {
             chain.prefetch_receipts(journal.find_last_receipt()?.map_or(0, |receipt| receipt.sequence) + 1);
         }
         let mut history = History::fetch_audit(chain, false).await?;
+        let clocks = (is_first && self.reads_history).then(|| chain.read_clocks());
         if is_first {
             let version = history.audit.protocol_version;
             if version >= PROTOCOL_VERSION_4 {
@@ -48,7 +46,9 @@ impl Run<'_> {
             let receipts = self.batches.iter().flat_map(|active| &active.state.receipts);
             check_stored_receipts(chain, journal, receipts.cloned().collect(), &history.audit).await?;
         }
-        self.read_receipts(chain, &mut history).await.map(|()| history)
+        self.read_receipts(chain, &mut history).await?;
+        clocks.map_or(Ok(()), |clocks| self.resolve_earlier_starts(&history, &clocks))?;
+        Ok(history)
     }
 
     /// Stores the receipts up to the audit of `history` that the run needs, and decides.
@@ -76,11 +76,7 @@ impl Run<'_> {
         } else if let Some(first_sequence) = self.find_first_needed_sequence(&stopped_names)? {
             history.fetch_receipts(chain, journal, first_sequence).await?;
         }
-        let margin_ms = chain.get_time_ms().saturating_sub(history.audit.timestamp_ms) + MAX_CLOCK_CORRECTION_MS;
         journal.run_transaction(|| {
-            for active in self.batches.iter().filter(|_| self.reads_history) {
-                journal.resolve_outage(&active.batch.record.name, margin_ms)?;
-            }
             stopped_names.iter().try_for_each(|name| journal.resolve_attempts(name, history).map(drop))?;
             self.attribute_file_receipts()?;
             self.resolve_attempts(history)

@@ -29,7 +29,7 @@ const SHRINK_DIVISOR: usize = 8;
 
 /// How the wait for a transaction ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum WaitResult {
+pub(super) enum WaitResult {
     Resolved,
     /// It is resolved, and a gateway has claimed that its key is used.
     ResolvedAfterKeyClaim,
@@ -292,7 +292,7 @@ impl Run<'_> {
     }
 
     /// Sends `submission`, and stores the sender's receipts until `is_resolved`.
-    async fn follow_receipts(
+    pub(super) async fn follow_receipts(
         &mut self,
         chain: &mut impl Chain,
         history: &mut History,

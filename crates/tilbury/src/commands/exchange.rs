@@ -14,6 +14,7 @@ use super::client_arguments::{GenesisArguments, create_lane_parser};
 use super::file_arguments::request_approval;
 use super::output_file::write_output_file;
 use super::payer_arguments::print_progress;
+use super::payer_outcome::report_run;
 use super::payment_arguments::PaymentArguments;
 use super::sender_arguments::OnlineSenderArguments;
 use super::time_arguments::format_time;
@@ -197,12 +198,14 @@ fn accept_quote(
     };
     let accept =
         async |payer: &mut Payer| payer.accept_quote(&quote, confirm_quote, |it| print_progress(it, output)).await;
-    let (tilbury_payer::ExchangeResult { id, height, is_from_earlier_run }, _) =
+    let (tilbury_payer::ExchangeResult { id, height, is_from_earlier_run }, payer) =
         sender.run_payer((arguments.build_config(), false), accept)?;
-    output.print_result(
+    report_run(payer, |_| {
+        output.print_result(
         &json!({ "status": "paid", "order": order, "id": id, "height": height, "is_from_earlier_run": is_from_earlier_run }),
         format_args!("Final at height {height}: {id}{}", if is_from_earlier_run { " (sent by an earlier run)" } else { "" }),
     )
+    })
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {

@@ -85,7 +85,7 @@ impl FileArguments {
         Ok(file.confirm_totals(assets, &totals).with_context(|| path.display().to_string())?.rows)
     }
 
-    fn read_file(
+    pub(super) fn read_file(
         &self,
         path: &Path,
         assets: &[AssetRecord],

@@ -19,6 +19,7 @@ use super::cross_check_arguments::CrossCheckArguments;
 use super::governance::{ChainArguments, Demand};
 use super::invoice::print_with_qr_code;
 use super::payer_arguments::print_progress;
+use super::payer_outcome::report_run;
 use super::payment_arguments::PaymentArguments;
 use super::sender_arguments::OnlineSenderArguments;
 use super::time_arguments::format_time;
@@ -244,7 +245,7 @@ fn fetch_state(
 fn create_hold(arguments: &CreateArguments, output: Output) -> anyhow::Result<()> {
     let (mut sender, settings) = (arguments.sender.load_sender(output)?, (arguments.sender.build_config(), false));
     let report_progress = |progress| print_progress(progress, output);
-    let (HoldResult { state, is_from_earlier_run }, _) = if let Some(uri) = &arguments.request {
+    let (HoldResult { state, is_from_earlier_run }, payer) = if let Some(uri) = &arguments.request {
         let request = sender.parse_input(|genesis, assets| {
             HoldRequest::parse_uri(uri, genesis.compute_chain_id(), &assets.records).context("--request is refused")
         })?;
@@ -266,7 +267,7 @@ fn create_hold(arguments: &CreateArguments, output: Output) -> anyhow::Result<()
             payer.place_prepared_hold(name, &hold, prepare_sending, report_progress).await
         })?
     };
-    print_state(&state, Some(is_from_earlier_run), &sender.assets, output)?;
+    report_run(payer, |_| print_state(&state, Some(is_from_earlier_run), &sender.assets, output))?;
     let is_open = matches!(state.status, HoldStatus::Open { .. });
     ensure!(is_open, PayError::from(HoldError::HoldEnded(state.id, state.status.get_name())));
     Ok(())

@@ -97,7 +97,7 @@ impl PayerArguments {
         })
     }
 
-    fn open_journal(&self, setup: &PayerSetup) -> anyhow::Result<Journal> {
+    pub(super) fn open_journal(&self, setup: &PayerSetup) -> anyhow::Result<Journal> {
         let (chain_id, sender) = (setup.genesis.compute_chain_id(), setup.signer.get_address());
         let location = JournalLocation {
             explicit_path: self.journal.clone(),

@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use tilbury_payer::{BatchName, MAX_OFFLINE_DAY_COUNT, PayError, Payer, PayerConfig, PrunedDeposits, Row, Signer};
+use anyhow::{Context, anyhow, bail, ensure};
+use tilbury_payer::{
+    BatchName, MAX_OFFLINE_DAY_COUNT, PayError, Payer, PayerConfig, PrunedDeposits, Row, RunStartId, Signer,
+};
 use tilbury_types::{Address, Genesis, Leg, TransactionId};
 
 use super::account_key::{AccountKey, build_signer, get_token_uri};
@@ -94,7 +96,7 @@ pub(super) struct Sender<'a> {
     pub(super) pruned_deposits: Option<PrunedDeposits>,
     /// The value of [`PayerSetup::former_journal_paths`].
     pub(super) former_journal_paths: &'a [PathBuf],
-    keys: OnceCell<Vec<Arc<AccountKey>>>,
+    keys: OnceCell<anyhow::Result<Vec<Arc<AccountKey>>>>,
 }
 
 fn parse_deadline(text: &str) -> anyhow::Result<u32> {
@@ -197,12 +199,8 @@ impl Sender<'_> {
 
     /// Returns the keys. Each is opened once, because a key or a PIN can come from a pipe.
     fn open_keys(&self) -> anyhow::Result<&[Arc<AccountKey>]> {
-        if let Some(keys) = self.keys.get() {
-            return Ok(keys);
-        }
-        let keys =
-            self.arguments.keys.iter().map(|name| AccountKey::open(name).map(Arc::new)).collect::<Result<_, _>>()?;
-        Ok(self.keys.get_or_init(|| keys))
+        let open_keys = || self.arguments.keys.iter().map(|name| AccountKey::open(name).map(Arc::new)).collect();
+        self.keys.get_or_init(open_keys).as_deref().map_err(|error| anyhow!("{error:#}"))
     }
 
     pub(super) fn get_account(&self) -> anyhow::Result<Address> {
@@ -229,6 +227,26 @@ impl Sender<'_> {
         Ok((build_signer(account, keys), refusal))
     }
 
+    fn build_setup(&self, signer: Signer, config: PayerConfig) -> PayerSetup<'_> {
+        PayerSetup {
+            genesis: &self.genesis,
+            assets: &self.assets,
+            journal_path: self.arguments.get_key_journal_path().filter(|_| matches!(signer, Signer::Key(_))),
+            signer,
+            former_journal_paths: self.former_journal_paths,
+            config: PayerConfig { pruned_deposits: self.pruned_deposits, ..config },
+            is_dry_run: false,
+            refusal: None,
+        }
+    }
+
+    /// Calls [`tilbury_payer::Journal::record_start`], and asks no gateway.
+    pub(super) fn record_start(&self, config: PayerConfig, batch_name: &BatchName) -> anyhow::Result<RunStartId> {
+        let (account, keys) = (self.get_account()?, self.open_keys()?);
+        let signer = if keys.is_empty() { Signer::Offline(account) } else { build_signer(account, keys.to_vec()) };
+        Ok(self.arguments.payer.open_journal(&self.build_setup(signer, config))?.record_start(batch_name)?)
+    }
+
     /// Passes the payer to `use_payer`. With `is_dry_run`, it creates no journal.
     pub(super) fn run_payer<T>(
         &self,
@@ -237,17 +255,7 @@ impl Sender<'_> {
     ) -> anyhow::Result<(T, Payer)> {
         let (signer, refusal) = self.open_signer()?;
         let refusal = refusal.or_else(|| self.refusal.clone());
-        let journal_path = self.arguments.get_key_journal_path().filter(|_| matches!(signer, Signer::Key(_)));
-        let setup = PayerSetup {
-            genesis: &self.genesis,
-            assets: &self.assets,
-            signer,
-            journal_path,
-            former_journal_paths: self.former_journal_paths,
-            config: PayerConfig { pruned_deposits: self.pruned_deposits, ..config },
-            is_dry_run,
-            refusal,
-        };
+        let setup = PayerSetup { is_dry_run, refusal, ..self.build_setup(signer, config) };
         create_runtime()?.block_on(self.arguments.payer.run_payer(setup, self.output, use_payer))
     }
 

@@ -45,12 +45,15 @@ pub(crate) struct Arguments {
 struct FileArguments {
     /// The transaction file.
     file: PathBuf,
-    /// The name of your batch. The file is refused unless each leg of --account has one of its idempotency keys.
+    /// The name of your batch. The file is refused unless the cancellation of that batch revokes each leg of --account.
     #[arg(long, value_name = "NAME", requires = "account")]
     batch: Option<String>,
     /// The account of --batch.
     #[arg(long, value_name = "ADDRESS", requires = "batch")]
     account: Option<Address>,
+    /// The index of the next idempotency key of --batch, which your own --unsigned command has printed.
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "batch")]
+    key_index: u32,
     #[command(flatten)]
     genesis: GenesisArguments,
 }
@@ -246,8 +249,10 @@ impl FileArguments {
     fn check_batch(&self, file: &TransactionFile) -> anyhow::Result<()> {
         if let Some((account, name)) = self.account.zip(self.batch.as_deref()) {
             ensure!(
-                file.is_revocable(&account, name),
-                "account {account} has no leg, or one without a key of the batch {name:?}"
+                file.is_revocable(&account, name, self.key_index),
+                "account {account} has no leg, or one that does not depend on key {} of the batch {name:?}. If that batch has \
+                 executed parts, pass the index that your own --unsigned command has printed as --key-index",
+                self.key_index
             );
         }
         Ok(())

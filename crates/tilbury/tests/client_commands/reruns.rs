@@ -45,3 +45,18 @@ fn cancellation_whose_deadline_passes_during_its_run_still_cancels() {
     assert!(process.0.wait().unwrap().success());
     assert_eq!(sender.workspace.read_output("cancel.out")[0]["paid_non_refund_count"], 0);
 }
+
+#[test]
+fn row_that_was_paid_by_hand_after_a_kill_during_the_first_request_is_not_paid_again() {
+    let sender = Sender::create();
+    sender.write_payroll("payroll.csv", &[("10", "A-1"), ("20", "A-2")]);
+    let (listener, arguments) =
+        (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), "--file payroll.csv --batch january");
+    let command = sender.format_transfer_through(&format!("http://{}", listener.local_addr().unwrap()), arguments);
+    let process = sender.workspace.spawn_command(&command, "killed.out");
+    listener.set_nonblocking(true).unwrap();
+    crate::workspace::wait_until("the command connects", || listener.accept().map(std::mem::forget).is_ok());
+    drop(process);
+    sender.run_transfer("--to TO --amount 10 --reference A-1");
+    sender.assert_refused(arguments, "line 2 may already be paid");
+}

@@ -128,6 +128,10 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             // An asset of the latest final block takes two more blocks to prove. Only a file that is invalid without it
             // waits for them, unless it cannot be read twice.
             let is_rereadable = arguments.file.as_ref().is_some_and(|path| path.is_file());
+            // The user can end the command while it waits for a gateway, and pay a row by hand. The run reports any error.
+            if !arguments.dry_run && (!is_rereadable || arguments.has_valid_file(&sender.assets)) {
+                config.start_id = arguments.get_batch_name().and_then(|name| sender.record_start(config, &name)).ok();
+            }
             sender.refresh_assets(if is_rereadable { Demand::Optional } else { Demand::Settled });
             config.requires_all_assets = true;
             let rows = match is_rereadable {
@@ -198,10 +202,20 @@ fn check_rows(
 }
 
 impl Arguments {
+    fn build_read_options(&self, assets: &AssetList) -> anyhow::Result<ReadOptions> {
+        let default_asset = assets.select_asset(self.asset.as_deref())?;
+        Ok(ReadOptions { default_asset, decimal_separator: self.decimal_separator })
+    }
+
+    /// Returns whether `--file` can be read with `assets`. It prints nothing.
+    fn has_valid_file(&self, assets: &AssetList) -> bool {
+        let input = self.file.as_deref().zip(self.build_read_options(assets).ok());
+        input.is_some_and(|(path, options)| self.layout.read_file(path, &assets.records, options).is_ok())
+    }
+
     fn read_rows(&self, assets: &AssetList, output: Output) -> anyhow::Result<Vec<PaymentRow>> {
         if let Some(path) = &self.file {
-            let default_asset = assets.select_asset(self.asset.as_deref())?;
-            let options = ReadOptions { default_asset, decimal_separator: self.decimal_separator };
+            let options = self.build_read_options(assets)?;
             return self.layout.read_payment_rows(path, (&assets.records, options), self.dry_run, output);
         }
         let (recipient, amount) = self.to.zip(self.amount.as_deref()).context("--to and --amount are required")?;

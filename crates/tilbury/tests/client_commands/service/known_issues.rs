@@ -47,16 +47,3 @@ fn known_issue_repeated_capture_with_a_secret_fails_after_pruning() {
     let summary = send_capture(&proxy.url);
     assert!(summary == "200 captured", "known issue: the repeated capture gets {summary}");
 }
-
-#[test]
-#[should_panic(expected = "known issue: a paid order gets 410 deadline_passed")]
-fn known_issue_passed_deadline_hides_a_pruned_payout() {
-    let sender = Sender::create();
-    let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
-    let (end_time_ms, payout) = (get_unix_time_ms() + 22_000, build_payout(&sender, "1", &format_deadline(20)));
-    assert_eq!(summarize_response(replica.put_json("/v1/payouts/order", &payout)), "200 paid");
-    wait_until("the deadline has passed", || get_unix_time_ms() > end_time_ms);
-    let proxy = sender.start_proxy(ProxyFault::PrunedKeys);
-    let summary = summarize_response(Replica::start(&sender, &proxy.url, "").put_json("/v1/payouts/order", &payout));
-    assert!(summary == "200 paid", "known issue: a paid order gets {summary}");
-}

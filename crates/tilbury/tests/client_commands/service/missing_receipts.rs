@@ -70,3 +70,16 @@ fn command_repeats_no_order_that_only_its_first_gateway_denies() {
     sender.workspace.build_command(&command).output().unwrap();
     assert_eq!(sender.fetch_balance(), "1607.00");
 }
+
+#[test]
+fn passed_deadline_hides_no_payout_that_the_key_search_misses() {
+    let sender = Sender::create();
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
+    let (end_time_ms, payout) = (get_unix_time_ms() + 22_000, build_payout(&sender, "1", &format_deadline(20)));
+    assert_eq!(summarize_response(replica.put_json("/v1/payouts/order", &payout)), "200 paid");
+    wait_until("the deadline has passed", || get_unix_time_ms() > end_time_ms);
+    let proxy = sender.start_proxy(ProxyFault::PrunedKeys);
+    let replica = Replica::start(&sender, &proxy.url, "");
+    assert_eq!(summarize_response(replica.put_json("/v1/payouts/order", &payout)), "200 paid");
+    assert_eq!(summarize_response(replica.put_json("/v1/payouts/other", &payout)), "410 deadline_passed");
+}

@@ -125,7 +125,6 @@ fn frozen_recipient_releases_holds_with_the_command_and_the_service() {
         .cluster
         .workspace
         .run_command(&format!("issuer freeze {chain} --key devnet/keys/authority.key --asset USD --holder {holder}"));
-    sender.cluster.wait_for_gateways();
 
     assert_eq!(run_command(format!("hold release --key recipient.key --hold {}", ids[0]))["status"], "released");
     let replica = Replica::start(&sender, &sender.get_gateway_url(), "--key recipient.key");
