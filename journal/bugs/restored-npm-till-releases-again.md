@@ -8,5 +8,4 @@
 - **Rejected:** A marker callback and a required first sequence number break every existing program, and a browser has no second storage for a marker.
 - **Cost:** One more save and one round trip per page of payments. The first round waits up to 1 s for a silent spare gateway. A new till lists old captures as
   parked.
-- **Limit:** If no gateway answers a position, the till continues, as the Rust terminal does.
 - **Tests:** `till-storage.test.js`: "restored or lost records release no payment again ...".

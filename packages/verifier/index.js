@@ -203,7 +203,7 @@ async function fetchBytes(url, maxSize, { requestBody, timeoutMs = RESPONSE_TIME
   if (response.ok) return new Uint8Array(await body.arrayBuffer());
   const message = `${publicUrl} answered ${response.status}: ${await body.slice(0, 500).text()}`;
   const [{ code: bodyCode, searchedHeights }, delayMs] = [await readRefusal(body), parseBackoffMs(response)];
-  if (delayMs === null) throw Object.assign(buildGatewayError(message, bodyCode), searchedHeights && { searchedHeights });
+  if (delayMs === null) throw Object.assign(buildGatewayError(message, bodyCode), { httpStatus: response.status }, searchedHeights && { searchedHeights });
   // The refusal of a proxy has no code.
   const code = bodyCode ?? (response.status === 429 ? "rate_limited" : "overloaded");
   backoffs.set(gatewayUrl, { endTimeMs: performance.now() + delayMs + BASE_BACKOFF_MS * Math.random(), message, code });

@@ -2,7 +2,7 @@
 // crates/tilbury-terminal/src/position.rs has the protocol.
 import { encodeHex } from "./index.js";
 import { recordRestore } from "./sales.js";
-import { TEMPORARY_CODES, isGatewayError } from "./search.js";
+import { isGatewayError, sleep } from "./search.js";
 
 /**
  * @typedef {object} PublishedPosition
@@ -14,6 +14,15 @@ import { TEMPORARY_CODES, isGatewayError } from "./search.js";
 
 /** Time after the first answer for which a round waits for further gateways. */
 const SPARE_GATEWAY_TIMEOUT_MS = 1_000;
+/** Number of requests that a check sends to a gateway with a transient error. */
+const CHECK_ATTEMPT_COUNT = 3;
+export const CHECK_RETRY_DELAY_MS = 200;
+
+/**
+ * Returns whether `error` shows a gateway without a usable store of positions, or a proxy that does not pass them.
+ * @param {{ httpStatus?: number, code?: string }} error
+ */
+const isPermanentRefusal = ({ httpStatus, code }) => code === "internal" || (httpStatus >= 400 && httpStatus <= 501 && ![408, 429, 500].includes(httpStatus));
 
 const generateNonce = () => crypto.getRandomValues(new Uint32Array(1))[0];
 
@@ -39,6 +48,8 @@ export class PositionPublisher {
   #pendingCheck = null;
   /** Whether any gateway has stored a position of this process. */
   #hasReply = false;
+  /** @type {import("./index.js").VerifierError | undefined} The latest failure of a gateway. */
+  lastError;
 
   /**
    * @param {import("./index.js").LightClient} client
@@ -50,17 +61,21 @@ export class PositionPublisher {
   }
 
   /**
-   * Returns whether the gateway has `replied` or, as one of release 0.4.0 does, `refused`, and `null` after another failure.
+   * Returns whether the gateway has `replied` or, as one of release 0.4.0 does, `refused`, and `null` after a transient error.
    * @param {string | URL} gatewayUrl
+   * @param {number} attemptCount
+   * @returns {Promise<"replied" | "refused" | null>}
    */
-  async #sendPosition(gatewayUrl) {
-    let laterPosition;
+  async #sendPosition(gatewayUrl, attemptCount) {
+    let reply, laterPosition;
     try {
-      const reply = await this.#client.sendPosition(gatewayUrl, this.#getPosition());
+      reply = await this.#client.sendPosition(gatewayUrl, this.#getPosition());
       laterPosition = this.#client.findLaterPosition(this.#getPosition(), reply);
     } catch (error) {
       if (!isGatewayError(error)) throw error;
-      return error.code && !TEMPORARY_CODES.includes(error.code) ? "refused" : null;
+      this.lastError = error;
+      if (reply || isPermanentRefusal(error)) return "refused";
+      return attemptCount > 1 ? sleep(CHECK_RETRY_DELAY_MS).then(() => this.#sendPosition(gatewayUrl, attemptCount - 1)) : null;
     }
     if (laterPosition) {
       await this.#changeState((store) => {
@@ -72,13 +87,14 @@ export class PositionPublisher {
   }
 
   /**
-   * Completes that first round. It must precede `advancePosition`, because a higher counter would hide a later position of lost records.
+   * Runs that first round, and returns `isChecked`. That must precede `advancePosition`, because a higher counter would hide a later position of lost records.
    * @param {(string | URL)[]} gatewayUrls
    */
   async checkPosition(gatewayUrls) {
-    if (this.isChecked) return;
+    if (this.isChecked) return true;
     if (!this.#getPosition().secret) await this.#changeState(() => {});
     await (this.#pendingCheck ??= this.publishPosition(gatewayUrls).finally(() => (this.#pendingCheck = null)));
+    return this.isChecked;
   }
 
   /**
@@ -90,7 +106,7 @@ export class PositionPublisher {
     let [timer, hasAnswer] = [undefined, false];
     return new Promise((resolve, reject) => {
       const requests = gatewayUrls.map(async (gatewayUrl) => {
-        const answer = await this.#sendPosition(gatewayUrl);
+        const answer = await this.#sendPosition(gatewayUrl, this.isChecked ? 1 : CHECK_ATTEMPT_COUNT);
         this.#hasReply ||= answer === "replied";
         if (this.isChecked && answer === (this.#hasReply ? "replied" : "refused")) resolve();
         else if (answer && !hasAnswer) timer = setTimeout(resolve, SPARE_GATEWAY_TIMEOUT_MS);

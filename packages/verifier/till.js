@@ -5,7 +5,7 @@ import { waitForHold } from "./hold.js";
 import { VerifierError, applyRule, loadModule } from "./index.js";
 import { convertBaseUnits } from "./migrations.js";
 import { examinePage, findUnexaminedRange, isRefundable, pruneRefundSearch, removeExaminedRange, sumRefunds } from "./refunds.js";
-import { PositionPublisher, advancePosition, createPublishedPosition } from "./rollback.js";
+import { CHECK_RETRY_DELAY_MS, PositionPublisher, advancePosition, createPublishedPosition } from "./rollback.js";
 import { InvoiceError, applyAudit, applyPayment, compareSequences, findExpiredInvoices, findInvoice, findOpenInvoice, recordFreeze, selectPayments } from "./sales.js";
 import { ReceiptSearch, isGatewayError, mergeShortRanges, sleep, tryGateways } from "./search.js";
 import { TillStore } from "./store.js";
@@ -90,12 +90,16 @@ export class Till {
   }
 
   /**
-   * Tells the gateways that the till processes `payments`, and learns from them whether its records are restored.
+   * Learns from the gateways whether the records are restored, and tells them that the till processes `payments`. It yields their
+   * errors until one has answered.
    * @param {(string | URL)[]} gatewayUrls
    * @param {import("./index.js").Receipt[]} payments
    */
-  async #publishPayments(gatewayUrls, payments) {
-    await this.#publisher.checkPosition(gatewayUrls);
+  async *#publishPayments(gatewayUrls, payments) {
+    while (!(await this.#publisher.checkPosition(gatewayUrls))) {
+      yield { payments: [], error: this.#publisher.lastError };
+      await sleep(CHECK_RETRY_DELAY_MS);
+    }
     await this.#changeState((store) => advancePosition(store, { nextSequence: payments.at(-1).transfer.incoming_sequence + 1 }));
     await this.#publisher.publishPosition(gatewayUrls);
   }
@@ -129,7 +133,7 @@ export class Till {
         [this.#provenCount, updateCount] = [provenCount ?? 0, updateCount + 1];
         // Each update before the first count is the failure of a gateway.
         if (provenCount !== undefined || updateCount === gatewayUrls.length) this.#firstCountDeadline = 0;
-        if (payments.length > 0) await this.#publishPayments(gatewayUrls, payments);
+        if (payments.length > 0) yield* this.#publishPayments(gatewayUrls, payments);
         else if (!error) startPositionCheck();
         const records = await this.#changeState((store) => {
           if (this.#client.getStatus().is_frozen) throw new VerifierError({ message: FROZEN_MESSAGE, recovery: "import_checkpoint" });
@@ -316,10 +320,11 @@ export class Till {
     } finally {
       this.#waitingAcceptanceCount -= 1;
     }
-    await this.#publisher.checkPosition(this.#gatewayUrls ?? []);
+    const isChecked = await this.#publisher.checkPosition(this.#gatewayUrls ?? []);
     await this.#closeInvoice((store) => {
       const refusal = findRefusal(store);
       if (refusal) throw new InvoiceError(`the payments may be refunded: ${refusal}`);
+      if (!isChecked) throw new InvoiceError(`no gateway has answered whether the records are restored: ${this.#publisher.lastError?.message}`);
       const [invoice, payments] = [findOpenInvoice(store, reference), selectPayments(store, reference, sequences)];
       for (const payment of payments) store.payments.putRow({ ...payment, acceptedFor: invoice.reference });
       store.invoices.putRow({ ...invoice, status: "paid", sequence: payments.at(-1).sequence });

@@ -12,6 +12,7 @@ import { Till } from "@tilbury/verifier/till";
  * @property {number} [pageLength]
  * @property {number[]} [missingIncoming]
  * @property {number[]} [missingOutgoing]
+ * @property {{ httpStatus: number, code?: string }} [positionRefusal] Its answer to each position.
  * @property {boolean} [claimsNextReceipt] It claims to retain the receipt after any that it refuses.
  */
 
@@ -40,7 +41,8 @@ function createClient(lane) {
     getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: lane.chainSlotDurationMs, is_frozen: lane.isFrozen }),
     getState: () => new Uint8Array(),
     startFromCheckpoint: async () => {},
-    sendPosition: answer((_, position) => {
+    sendPosition: answer(({ positionRefusal }, position) => {
+      if (positionRefusal) throw Object.assign(new VerifierError({ message: "position is refused", recovery: "change_gateway" }), positionRefusal);
       if (!(lane.positions.get(position.secret)?.counter >= position.counter)) lane.positions.set(position.secret, position);
       return lane.positions.get(position.secret);
     }),
