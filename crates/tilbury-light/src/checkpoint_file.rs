@@ -52,10 +52,12 @@ pub enum CheckpointFileError {
         "the delegations are not signed for this chain by the key before each, or are more than {MAX_DELEGATION_COUNT}"
     )]
     InvalidDelegation,
-    /// The header is newer than a delegation allows.
-    #[error("the delegation has expired: its last slot is {last_slot}, and the checkpoint has slot {slot}")]
+    /// The header or the local clock is later than a delegation allows.
+    #[error(
+        "the delegation has expired: its last slot is {last_slot}, and the checkpoint or the clock has slot {slot}"
+    )]
     DelegationExpired {
-        /// The header's slot.
+        /// The slot of the header, or the present one.
         slot: Slot,
         /// The lowest last slot of the delegations.
         last_slot: Slot,
@@ -190,7 +192,7 @@ impl LightClient {
     ///
     /// # Errors
     /// Returns [`CheckpointFileError`] and leaves the client unchanged if it needs no checkpoint, or `file` is not
-    /// signed by its operator key, is not above its finalized height, or is not current.
+    /// signed by its operator key or an unexpired delegate, is not above its finalized height, or is not current.
     pub fn import_checkpoint(&mut self, file: &CheckpointFile, now_ms: u64) -> Result<(), CheckpointFileError> {
         let finalized_height = if self.has_impossible_height() { Height(0) } else { self.get_finalized_height() };
         if self.check_usable(now_ms).is_ok() && finalized_height > Height(0) {
@@ -207,6 +209,12 @@ impl LightClient {
         (imported.get_rules(now_ms, None))
             .and_then(|rules| rules.check_timestamp(imported.get_finalized().get_header()))
             .map_err(CheckpointFileError::NotCurrent)?;
+        // The signer chooses the header's slot, so only the clock ends a delegation.
+        let (slot, last_slot) =
+            (self.parameters.get_slot(now_ms), file.delegations.as_ref().and_then(DelegationChain::find_last_slot));
+        if let Some(last_slot) = last_slot.filter(|last_slot| *last_slot < slot) {
+            return Err(CheckpointFileError::DelegationExpired { slot, last_slot });
+        }
         *self = imported;
         Ok(())
     }

@@ -127,7 +127,7 @@ fn accepts_the_file_of_a_second_delegate_unless_any_byte_is_changed() {
     let chain = build_short_epoch_chain(Churn::Replace, 6, 5);
     assert_mutations_refused(
         &build_pinned_client(&chain, 0),
-        &export_delegated(&chain, &[(7, 8, 0), (8, 9, 100)], 9).to_bytes(),
+        &export_delegated(&chain, &[(7, 8, 50), (8, 9, 100)], 9).to_bytes(),
         |client, bytes| client.import_checkpoint(&CheckpointFile::from_bytes(bytes)?, chain.get_time_ms()),
     );
 }
@@ -145,6 +145,18 @@ fn refuses_delegations_that_are_foreign_interrupted_expired_or_too_many() {
     assert_eq!(get_file_refusal(&[(7, 8, 0), (9, 9, 0)], 9), InvalidDelegation);
     assert_eq!(get_file_refusal(&[(7, 7, 0); MAX_DELEGATION_COUNT + 1], 7), InvalidDelegation);
     assert!(matches!(get_file_refusal(&[(7, 8, -1), (8, 9, 100)], 9), DelegationExpired { .. }));
+}
+
+#[test]
+fn refuses_a_backdated_file_once_its_delegation_has_expired() {
+    let chain = build_short_epoch_chain(Churn::Replace, 6, 5);
+    let (file, mut client) = (export_delegated(&chain, &[(7, 8, 50)], 8), build_pinned_client(&chain, 0));
+    let last_slot = Slot(file.get_header().slot.0 + 50);
+    let slot = Slot(last_slot.0 + 1);
+    let expiry_ms = client.get_parameters().get_slot_start_ms(slot);
+    let refusal = get_refusal(&client, |client| client.import_checkpoint(&file, expiry_ms));
+    assert_eq!(refusal, CheckpointFileError::DelegationExpired { slot, last_slot });
+    client.import_checkpoint(&file, expiry_ms - 1).unwrap();
 }
 
 /// Returns a chain in which key 7 delegates to key 8 until `last_slot`.

@@ -16,7 +16,7 @@ use tilbury_keys::resolve_secret_argument;
 use tilbury_light::{CheckpointFile, DelegationChain, LightClient, Settings};
 use tilbury_types::{Address, BlockId, Hash, Height};
 
-use super::delegation::read_delegations;
+use super::delegation::{check_expiry, read_delegations};
 use super::report::print_state;
 use crate::commands::account_key::AccountKey;
 use crate::commands::assets::remove_default_list;
@@ -117,6 +117,9 @@ impl CreateArguments {
         let delegations = self.delegation.as_deref().map(|path| read_delegations(path, &key)).transpose()?;
         let operator = delegations.as_ref().map_or(key.get_address(), DelegationChain::get_operator_key);
         let light_client = self.load_trusted_state()?;
+        if let Some(delegations) = &delegations {
+            check_expiry(delegations, &light_client)?;
+        }
         let sign_message = |message: &[u8]| anyhow::Ok(key.sign_message(message)?);
         let file = light_client.export_with_signer(delegations, get_unix_time_ms(), sign_message)?;
         file.verify_signature(light_client.get_chain_id(), &operator)?;

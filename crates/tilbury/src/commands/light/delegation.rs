@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tilbury_client::{get_unix_time_ms, read_small_file};
-use tilbury_light::DelegationChain;
+use tilbury_light::{DelegationChain, LightClient};
 use tilbury_types::{Address, decode, encode};
 
 use crate::commands::account_key::AccountKey;
@@ -33,7 +33,7 @@ pub(super) struct Arguments {
     /// The address of the account key that will sign.
     #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
     to: Address,
-    /// The number of days for which it can sign new blocks. A delegation cannot be revoked.
+    /// The number of days for which clients accept its files. A delegation cannot be revoked.
     #[arg(long, value_name = "N", default_value_t = 90, value_parser = clap::value_parser!(u16).range(1..))]
     valid_days: u16,
     /// The file to write, for `create-checkpoint --delegation`. It is public.
@@ -48,6 +48,18 @@ pub(super) fn read_delegations(path: &Path, key: &AccountKey) -> anyhow::Result<
     let (signer, address) = (delegations.get_signer(), key.get_address());
     ensure!(signer == address, "{} is a delegation to {signer}, but --key has the address {address}", path.display());
     Ok(delegations)
+}
+
+/// Refuses expired `delegations`, and warns if they expire before a file of `light_client` would.
+pub(super) fn check_expiry(delegations: &DelegationChain, light_client: &LightClient) -> anyhow::Result<()> {
+    let (parameters, now_ms) = (light_client.get_parameters(), get_unix_time_ms());
+    delegations.verify_delegations(light_client.get_chain_id(), parameters.get_slot(now_ms))?;
+    let expiry_ms = delegations.find_last_slot().map(|slot| parameters.get_slot_start_ms(slot));
+    if let Some(expiry_ms) = expiry_ms.filter(|expiry_ms| *expiry_ms < light_client.get_expiry_ms()) {
+        let day_count = expiry_ms.saturating_sub(now_ms).div_ceil(DAY_MS);
+        tracing::warn!(day_count, "clients refuse this file once --delegation expires: renew it, and publish again");
+    }
+    Ok(())
 }
 
 impl Arguments {
