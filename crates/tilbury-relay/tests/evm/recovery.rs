@@ -17,12 +17,12 @@ use crate::mock_gateway::{LaneChain, MockGateway};
 use crate::relayer::{create_relayer, run_steps};
 use crate::support::*;
 
-fn get_recipient(index: u64) -> EvmAddress {
+pub(crate) fn get_recipient(index: u64) -> EvmAddress {
     EvmAddress::left_padding_from(&(1000 + index).to_be_bytes())
 }
 
 /// Appends a final payment of `amount` to `recipient`, and returns the call that pays it.
-fn append_payment(lane: &mut LaneChain, amount: u64, recipient: EvmAddress) -> payOutCall {
+pub(crate) fn append_payment(lane: &mut LaneChain, amount: u64, recipient: EvmAddress) -> payOutCall {
     lane.append_receipts(vec![build_payment(lane.positions.len() as u64 + 1, 0, amount, &recipient.to_string())]);
     let height = lane.chain.get_head().height;
     lane.chain.append_block(Vec::new());
@@ -30,7 +30,7 @@ fn append_payment(lane: &mut LaneChain, amount: u64, recipient: EvmAddress) -> p
 }
 
 /// Extends `lane` beyond `min_height`, and returns a client that trusts its finalized block.
-fn create_client_above(lane: &mut LaneChain, min_height: Height) -> LightClient {
+pub(crate) fn create_client_above(lane: &mut LaneChain, min_height: Height) -> LightClient {
     let (genesis, chain) = (lane.chain.get_genesis().clone(), &mut lane.chain);
     let height = min_height.max(chain.get_head().height);
     chain.extend_to(height.next());
@@ -45,7 +45,7 @@ fn create_client_above(lane: &mut LaneChain, min_height: Height) -> LightClient 
 }
 
 /// Replaces the fixture's frozen contract as `relay deploy --previous-contract` does.
-async fn move_lane(fixture: &mut Fixture, client: &LightClient, fork_sequence: Option<u64>) {
+pub(crate) async fn move_lane(fixture: &mut Fixture, client: &LightClient, fork_sequence: Option<u64>) {
     let (previous, admin, chain_id) = (*fixture.bridge.address(), &mut fixture.admin, client.get_chain_id());
     let sequences = fetch_first_sequence(admin, previous, (*chain_id, BRIDGE_ACCOUNT, Lane(1))).await.unwrap();
     let payouts = fetch_earlier_payouts(admin, previous).await.unwrap();
