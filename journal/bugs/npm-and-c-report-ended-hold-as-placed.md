@@ -8,8 +8,5 @@
   `settlePayment` had the same mistake, and now returns `ended`.
 - **Rejected:** Requiring a block strictly above the client's would lose every race against the poll of the terms receipt, which advances the client ten times
   as often.
-- **Cost:** C firmware whose clock is over about 6 s ahead sees no placement. The C call has no start time, so after a restart within 8 s the firmware must
-  compare the block's time itself.
+- **Cost:** C firmware whose clock is over about 6 s ahead sees no placement.
 - **Tests:** `remit-on-cluster.js`: "a till verifies the hold ...".
-- **Still open in C:** `known_issue_restarted_c_terminal_accepts_an_earlier_hold_proof`. Not tried yet: `TilburyClient` can keep the `now_ms` of its
-  first call as a lower bound of `min_time_ms`, which needs no new parameter. A clock that is ahead would delay its first placement.

@@ -9,4 +9,4 @@
 - **Cost:** One finality proof from each other gateway per new block of a result, and 0.5 s once per process for a silent one. It was not timed.
 - **Test:** `each_query_freezes_if_another_gateway_proves_a_fork`, whose first query was an expected failure before, and
   `client_of_the_continuing_chain_returns_no_receipt_of_a_much_shorter_fork`. `query_needs_no_answer_of_a_spare_gateway` is the control.
-- **Other clients:** The npm payer and the C library were not examined.
+- **Other clients:** [npm and C had it too](connectors-missed-forks.md).

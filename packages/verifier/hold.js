@@ -1,4 +1,5 @@
 // Reads a request for a hold, and waits for its outcome. It is internal to the package.
+import { checkBlock, getFinalizedClaim } from "./comparison.js";
 import { createErrorReporter, fetchAssets, sleep } from "./search.js";
 
 /** @typedef {import("./index.js").LightClient} LightClient */
@@ -53,10 +54,12 @@ export async function waitForHold(client, gatewayUrls, request, clock, { signal,
       if (blockTimeMs >= expiresMs + MS_PER_SECOND && denyingUrls.add(gatewayUrl).size === new Set(gatewayUrls).size) return { status: "expired" };
       blockTimeMs = (await client.fetchAccount(gatewayUrl, transfer.recipient)).timestamp_ms;
     };
+    // A placement is in the client's finalized block, or in its parent.
+    const checkOutcome = (outcome) => outcome && checkBlock({ client, gatewayUrls }, gatewayUrl, getFinalizedClaim(client)).then(() => outcome);
     for (let index = 1; performance.now() < deadline; index += 1) {
       signal?.throwIfAborted();
       const options = { isStateProof: index % POLLS_PER_STATE_PROOF === 0, ...buildTimeLimits() };
-      const outcome = await client.fetchHoldOutcome(gatewayUrl, request, options).catch(recordRefusal).catch(reportError);
+      const outcome = await client.fetchHoldOutcome(gatewayUrl, request, options).catch(recordRefusal).then(checkOutcome).catch(reportError);
       if (outcome) return outcome;
       await sleep(POLL_INTERVAL_MS);
     }

@@ -54,6 +54,8 @@ export interface Receipt {
   timestamp_ms?: number;
   /** The height of its block, likewise. */
   height?: number;
+  /** The hash of its block, likewise. */
+  block_hash?: string;
   /** Every value except `success` means "not paid". */
   result: string;
   /** Set for a refund, a capture, or another step of a hold. */

@@ -162,8 +162,9 @@ function parseBackoffMs({ status, headers }) {
 }
 
 /** Sends a `GET` request or, with `requestBody`, a `POST` request. */
-async function fetchBytes(url, maxSize, { requestBody, timeoutMs = RESPONSE_TIMEOUT_MS } = {}) {
+async function fetchBytes(url, maxSize, { requestBody, timeoutMs = RESPONSE_TIMEOUT_MS, extraHeaders } = {}) {
   const { publicUrl, headers } = splitCredentials(url);
+  Object.assign(headers, extraHeaders);
   const gatewayUrl = publicUrl.origin + publicUrl.pathname.replace(/(.*)\/v1\/.*/, "$1");
   const backoff = backoffs.get(gatewayUrl);
   // The refusal is repeated without waiting, so that the caller can use another gateway.
@@ -235,6 +236,9 @@ function hasUnknownAsset(blocks) {
   return [blocks].flat().flatMap(listAmounts).some((amount) => amount?.asset.startsWith("#"));
 }
 
+/** @returns {import("./index.js").Receipt[]} The receipts of a verified block. */
+const listReceipts = ({ receipts, height, hash, timestamp_ms }) => receipts.map((receipt) => ({ ...receipt, height, block_hash: hash, timestamp_ms }));
+
 function buildUrl(gatewayUrl, path, query) {
   return `${String(gatewayUrl).replace(/\/$/, "")}${path}${query ? `?${new URLSearchParams(query)}` : ""}`;
 }
@@ -246,6 +250,8 @@ export class LightClient {
   /** By gateway URL, the number of receipts that the next page asks for. */
   #pageLengths = new Map();
   #catchUpPageTimeoutMs = RESPONSE_TIMEOUT_MS;
+  /** The gateways that have answered `not_caught_up` to a request for a stream. */
+  #incompleteGatewayUrls = new Set();
 
   constructor(instance) {
     this.#exports = instance.exports;
@@ -343,35 +349,46 @@ export class LightClient {
     if (results[0].reason) throw results[0].reason;
     const [highest, ...others] = results.flatMap(({ value }) => value ?? []).sort((first, second) => second.height - first.height);
     for (const { copy } of others.filter(({ hash }) => hash !== highest.hash)) {
-      const block = await Promise.any(urls.map((url) => copy.#fetchBlock(url, highest.height))).catch(() => null);
+      const block = await Promise.any(urls.map((url) => copy.fetchClaim(url, highest.height))).catch(() => null);
       if (block?.hash !== highest.hash) throw buildGatewayError("the gateways' checkpoints are not proven to be on one chain, so the operator key may have leaked");
     }
     return highest.file;
   }
 
   /**
-   * Returns the final block at `height`, by default the gateway's newest, with its `proof`.
+   * Returns the final block at `height`, by default the gateway's newest. It is internal to the package.
    * @param {string | URL} gatewayUrl
    * @param {number} [height]
+   * @returns {Promise<import("./comparison.js").Claim>} If the gateway has sent a proof, an error has `hasProof`.
    */
-  async #fetchBlock(gatewayUrl, height) {
+  async fetchClaim(gatewayUrl, height) {
     const url = buildUrl(gatewayUrl, "/v1/proofs/finality", height && { height });
-    const block = await this.#fetchVerified(gatewayUrl, (proof) => ({ ...this.#callJson("verify_proof", proof), proof }), () => url);
+    let hasProof = false;
+    const verifyBody = (proof) => {
+      hasProof = true;
+      return { ...this.#callJson("verify_proof", proof), proof, state: this.getState() };
+    };
+    const block = await this.#fetchVerified(gatewayUrl, verifyBody, () => url).catch((error) => {
+      throw Object.assign(error, { hasProof });
+    });
     if (height && block.height !== height) throw buildGatewayError(`proof is of height ${block.height}, expected ${height}`);
     return block;
   }
 
   /**
-   * Freezes the client if `otherUrl` proves another chain than its own, which is from `gatewayUrl`. It is internal to the package.
-   * @param {string | URL} gatewayUrl
-   * @param {string | URL} otherUrl
+   * Freezes the client, and throws, if the two claims conflict. It is internal to the package.
+   * @param {...import("./comparison.js").Claim} claims
    */
-  async compareGateways(gatewayUrl, otherUrl) {
-    const [state, { finalized_height: height }] = [this.getState(), this.getStatus()];
-    const block = (await this.#fetchBlock(otherUrl, height).catch(ignoreAbsence)) ?? (await this.#fetchBlock(otherUrl));
-    // A concurrent call can have advanced the client beyond that block.
-    if (block.height >= height) this.#callWithState(state, () => this.#callJson("verify_proof", block.proof));
-    else this.#callJson("compare_proofs", [...block.proof, ...(await this.#fetchBlock(gatewayUrl, block.height)).proof]);
+  compareClaims(...claims) {
+    this.#callWithFields("compare_claims", claims.map(({ state, proof }) => ({ state: [...state], proof: proof && [...proof] })));
+  }
+
+  /**
+   * Returns a client with the same options and operator key, which trusts only the genesis document. It is internal to the package.
+   * @returns {Promise<LightClient>}
+   */
+  createInitialClient() {
+    return LightClient.create({ ...this.#options, operatorKey: this.getStatus().operator_key });
   }
 
   #fetchCheckpointFile(gatewayUrl) {
@@ -393,9 +410,24 @@ export class LightClient {
     return block;
   }
 
-  async fetchFirstRetainedSequence(gatewayUrl, { address, lane, fromSequence = Infinity }) {
+  /**
+   * Downloads a page or the ranges of a stream. For a caller that `refillsGaps`, an edge need not wait for a gateway that is down. That
+   * header costs a browser a second request, so it is sent only after a refusal.
+   * @param {string | URL} gatewayUrl
+   * @param {string} url
+   * @param {boolean} [refillsGaps]
+   */
+  async #fetchStreamBytes(gatewayUrl, url, refillsGaps) {
+    const extraHeaders = refillsGaps && this.#incompleteGatewayUrls.has(String(gatewayUrl)) && { prefer: "reachable" };
+    return fetchBytes(url, MAX_RESPONSE_SIZE, { extraHeaders }).catch((error) => {
+      if (error.code === "not_caught_up") this.#incompleteGatewayUrls.add(String(gatewayUrl));
+      throw error;
+    });
+  }
+
+  async fetchFirstRetainedSequence(gatewayUrl, { address, lane, fromSequence = Infinity, refillsGaps }) {
     const url = buildUrl(gatewayUrl, "/v1/stream-range", lane === undefined ? { address } : { address, lane });
-    const text = new TextDecoder().decode(await fetchBytes(url, MAX_RESPONSE_SIZE));
+    const text = new TextDecoder().decode(await this.#fetchStreamBytes(gatewayUrl, url, refillsGaps));
     let sequence;
     try {
       const range = JSON.parse(text);
@@ -409,29 +441,30 @@ export class LightClient {
     return Math.min(sequence, (counter ?? 0) + 1);
   }
 
-  async #fetchReceipts(gatewayUrl, stream, fromSequence) {
+  async #fetchReceipts(gatewayUrl, stream, fromSequence, refillsGaps) {
     const [length, startTimeMs] = [this.#pageLengths.get(String(gatewayUrl)) ?? MAX_PAGE_LENGTH, performance.now()];
     const scaleLength = (factor) =>
       this.#pageLengths.set(String(gatewayUrl), Math.min(Math.max(length * factor, MIN_PAGE_LENGTH), MAX_PAGE_LENGTH));
     const query = { ...stream, from_sequence: fromSequence, ...(length < MAX_PAGE_LENGTH && { to_sequence: fromSequence + length - 1 }) };
     const getUrl = () => buildUrl(gatewayUrl, "/v1/proofs/receipts", { ...query, anchor_height: this.getStatus().finalized_height });
-    const blocks = await this.#fetchVerified(gatewayUrl, "verify_receipt_page", getUrl).catch((error) => {
+    const fetchBody = (url) => this.#fetchStreamBytes(gatewayUrl, url, refillsGaps);
+    const blocks = await this.#fetchVerified(gatewayUrl, "verify_receipt_page", getUrl, { fetchBody }).catch((error) => {
       if (error.code === "too_slow") scaleLength(1 / 2);
       throw error;
     });
     if (performance.now() - startTimeMs < RESPONSE_TIMEOUT_MS / 4 && blocks.length > 0) scaleLength(2);
-    return blocks.flatMap(({ receipts, height, timestamp_ms }) => receipts.map((receipt) => ({ ...receipt, height, timestamp_ms })));
+    return blocks.flatMap(listReceipts);
   }
 
-  async fetchOutgoingReceipts(gatewayUrl, { address, fromSequence }) {
-    const receipts = await this.#fetchReceipts(gatewayUrl, { address }, fromSequence);
+  async fetchOutgoingReceipts(gatewayUrl, { address, fromSequence, refillsGaps }) {
+    const receipts = await this.#fetchReceipts(gatewayUrl, { address }, fromSequence, refillsGaps);
     const isExpected = (it, index) => it.sender === address.toLowerCase() && it.outgoing_sequence === fromSequence + index;
     if (!receipts.every(isExpected)) throw buildGatewayError(`receipts are not those of ${address} from ${fromSequence}`);
     return receipts;
   }
 
-  async fetchPayments(gatewayUrl, { address, lane, fromSequence }) {
-    const receipts = await this.#fetchReceipts(gatewayUrl, { address, lane }, fromSequence);
+  async fetchPayments(gatewayUrl, { address, lane, fromSequence, refillsGaps }) {
+    const receipts = await this.#fetchReceipts(gatewayUrl, { address, lane }, fromSequence, refillsGaps);
     receipts.forEach(({ result, transfer }, index) => {
       const sequence = fromSequence + index;
       const isForLane = result === "success" && transfer?.recipient === address.toLowerCase() && transfer.lane === lane;
@@ -491,7 +524,7 @@ export class LightClient {
     });
     if (!block) return null;
     if (!block.receipts || !isRequested(block.receipts[0].id)) throw buildGatewayError(`proof is not the receipt of ${id}`);
-    return { ...block.receipts[0], height: block.height, timestamp_ms: block.timestamp_ms };
+    return listReceipts(block)[0];
   }
 
   async submitTransaction(gatewayUrl, transaction) {
@@ -532,7 +565,7 @@ export class LightClient {
    * It is internal to the package.
    * @param {string | URL} gatewayUrl
    * @param {string} holdId
-   * @returns {Promise<{ timestamp_ms: number, holder: string | null }>} The holder, if the hold is open before that block.
+   * @returns {Promise<{ height: number, hash: string, timestamp_ms: number, holder: string | null }>} The holder, if the hold is open before that block.
    */
   fetchHolder(gatewayUrl, holdId) {
     const verifyBody = (body) => this.#callWithFields("verify_holder", { holdId, proof: encodeHex(body) });
@@ -570,20 +603,21 @@ export class LightClient {
    * Sends a till's position, and returns the gateway's reply. It is internal to the package.
    * @param {string | URL} gatewayUrl
    * @param {import("./rollback.js").PublishedPosition & { address: string, lane: number }} position
+   * @param {{ closesConnection?: boolean }} [options] A load balancer can give the next connection to another backend. Browsers ignore it.
    */
-  sendPosition(gatewayUrl, position) {
+  sendPosition(gatewayUrl, position, { closesConnection } = {}) {
     const requestBody = new Uint8Array(this.#callWithFields("describe_position", position).body);
-    return fetchBytes(buildUrl(gatewayUrl, "/v1/positions"), MAX_CATCH_UP_PAGE_SIZE, { requestBody });
+    return fetchBytes(buildUrl(gatewayUrl, "/v1/positions"), MAX_CATCH_UP_PAGE_SIZE, { requestBody, extraHeaders: closesConnection && { connection: "close" } });
   }
 
   /**
-   * Returns the position in `reply` if it proves that another copy of the till has acted, or `null`. It is internal to the package.
+   * Returns what `reply` reveals. `successor` is its position, if that proves that another copy of the till has acted. It is internal to the package.
    * @param {import("./rollback.js").PublishedPosition & { address: string, lane: number }} position
    * @param {Uint8Array} reply
-   * @returns {{ counter: number, nextSequence: number } | null}
+   * @returns {{ successor: { counter: number, nextSequence: number } | null, hasOtherConsumer: boolean }}
    */
-  findLaterPosition(position, reply) {
-    return this.#callWithFields("describe_position", { ...position, reply: [...reply] }).successor;
+  readPositionReply(position, reply) {
+    return this.#callWithFields("describe_position", { ...position, reply: [...reply] });
   }
 
   describeQuote(quote) {
@@ -603,11 +637,11 @@ export class LightClient {
   }
 
   /** Verifies the response at `getUrl()` with `method`, a name in the module or a function. It first learns the sets and the assets that the response needs. */
-  async #fetchVerified(gatewayUrl, method, getUrl, hasCurrentAssets = false) {
+  async #fetchVerified(gatewayUrl, method, getUrl, { fetchBody = (url) => fetchBytes(url, MAX_RESPONSE_SIZE), hasCurrentAssets = false } = {}) {
     const verifyBody = typeof method === "function" ? method : (body) => this.#callJson(method, body);
     const fetchOnce = async () => {
       const [url, state] = [getUrl(), this.getState()];
-      const body = await fetchBytes(url, MAX_RESPONSE_SIZE);
+      const body = await fetchBody(url);
       try {
         return verifyBody(body);
       } catch (error) {
@@ -628,7 +662,7 @@ export class LightClient {
     if (!hasUnknownAsset(result)) return result;
     if (hasCurrentAssets) throw buildGatewayError("the governance proof lacks an asset of the gateway's other proof");
     await this.fetchGovernance(gatewayUrl);
-    return this.#fetchVerified(gatewayUrl, method, getUrl, true);
+    return this.#fetchVerified(gatewayUrl, method, getUrl, { fetchBody, hasCurrentAssets: true });
   }
 
   /** Verifies proofs that lead to the finalized header of an earlier `state`, which a concurrent call has replaced. */

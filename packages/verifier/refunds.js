@@ -43,10 +43,16 @@ export function findUnexaminedRange(store, { timestampMs }) {
 const sumBaseUnits = (refunds) => refunds.reduce((sum, { amount }) => sum + toBaseUnits(amount), 0n);
 
 /**
+ * Returns the base units of the refunds of a payment, without those that can be of an abandoned fork.
+ * @param {Payment} payment
+ */
+export const sumProvenRefunds = ({ refunds }) => sumBaseUnits(refunds.filter((refund) => !refund.precedesFreeze));
+
+/**
  * Returns whether the search can find another refund of a payment.
  * @param {Payment} payment
  */
-export const isRefundable = ({ amount, refunds }) => sumBaseUnits(refunds.filter((refund) => !refund.precedesFreeze)) < toBaseUnits(amount);
+export const isRefundable = (payment) => sumProvenRefunds(payment) < toBaseUnits(payment.amount);
 
 /**
  * Returns the total of the refunds of a payment that has any, under the ID of the first.

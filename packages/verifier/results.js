@@ -1,4 +1,5 @@
 // Decides what a receipt proves of a signed payment. It is internal to the package.
+import { checkBlock, getReceiptBlock } from "./comparison.js";
 import { searchGateways } from "./denials.js";
 import { KEY_PREFIX_LENGTH, VerifierError } from "./index.js";
 
@@ -73,8 +74,9 @@ async function findLaterReceipt(client, gatewayUrl, receipt, lastSequence, isMat
  */
 async function findRetry(settlement, gatewayUrl, receipt, id) {
   const { client, sinceMs } = settlement;
-  const { height, timestamp_ms: timeMs, account } = await client.fetchAccount(gatewayUrl, receipt.sender);
+  const { height, hash, timestamp_ms: timeMs, account } = await client.fetchAccount(gatewayUrl, receipt.sender);
   if (timeMs < sinceMs || height < receipt.height) return (await client.fetchKeyReceipt(gatewayUrl, id)) ?? undefined;
+  await checkBlock(settlement, gatewayUrl, { height, hash });
   if (account.outgoing_sequence - receipt.outgoing_sequence > MAX_SHORT_SCAN_LENGTH) {
     const scope = { firstHeight: receipt.height, lastHeight: height, isConclusion: true };
     const retry = await searchGateways(settlement, (url, onDenial) => client.fetchKeyReceipt(url, id, { onDenial }), scope);
@@ -138,6 +140,7 @@ export async function fetchResult(settlement, gatewayUrl, payment, receipt) {
     // A hold that a retry has placed has another ID than `payment.holdId`, so it is a conflict.
     if (receipt.result !== "held") payment = { ...payment, id };
   }
+  await checkBlock(settlement, gatewayUrl, getReceiptBlock(receipt));
   const status = deriveStatus(payment, receipt);
   if (payment.witness && ["paid", "held"].includes(status)) {
     const isOwn = await matchesWitness(settlement, gatewayUrl, payment, receipt);
@@ -145,8 +148,9 @@ export async function fetchResult(settlement, gatewayUrl, payment, receipt) {
   }
   const isOldHold = status === "held" && receipt.timestamp_ms < sinceMs;
   if (!isOldHold && !(status === "failed" && receipt.result === "hold_exists")) return { status, receipt };
-  const { timestamp_ms: timeMs, holder } = await client.fetchHolder(gatewayUrl, payment.holdId);
+  const { height, hash, timestamp_ms: timeMs, holder } = await client.fetchHolder(gatewayUrl, payment.holdId);
   if (timeMs < sinceMs || timeMs <= receipt.timestamp_ms) return undefined;
+  await checkBlock(settlement, gatewayUrl, { height, hash });
   if (holder === payment.sender) return { status: "held", receipt };
   return { status: isOldHold ? "ended" : status, receipt };
 }

@@ -17,17 +17,27 @@ const SPARE_GATEWAY_TIMEOUT_MS = 1_000;
 /** Number of requests that a check sends to a gateway with a transient error. */
 const CHECK_ATTEMPT_COUNT = 3;
 export const CHECK_RETRY_DELAY_MS = 200;
+/** Number of replies that a check requests from one URL, because a load balancer has passed each position to only one backend. */
+const SAMPLE_COUNT = 32;
+const CONCURRENT_SAMPLE_COUNT = 8;
 
 /**
- * Returns whether `error` shows a gateway without a usable store of positions, or a proxy that does not pass them.
+ * Returns whether `error` shows a gateway without a usable store of positions, or a proxy that does not pass them. A gateway that
+ * refuses the token can have a position, and serves no payments either.
  * @param {{ httpStatus?: number, code?: string }} error
  */
-const isPermanentRefusal = ({ httpStatus, code }) => code === "internal" || (httpStatus >= 400 && httpStatus <= 501 && ![408, 429, 500].includes(httpStatus));
+function isPermanentRefusal({ httpStatus, code }) {
+  if (["unauthorized", "forbidden"].includes(code)) return false;
+  return code === "internal" || (httpStatus >= 400 && httpStatus <= 501 && ![408, 429, 500].includes(httpStatus));
+}
 
 const generateNonce = () => crypto.getRandomValues(new Uint32Array(1))[0];
 
-/** @returns {PublishedPosition} */
-export const createPublishedPosition = () => ({ secret: encodeHex(crypto.getRandomValues(new Uint8Array(32))), counter: 0, nonce: 0, nextSequence: 1 });
+/** @param {import("./store.js").TillStore} store */
+export function createPublishedPosition({ progress, isNew }) {
+  progress.published = { secret: encodeHex(crypto.getRandomValues(new Uint8Array(32))), counter: 0, nonce: 0, nextSequence: 1 };
+  if (!isNew) progress.hasUncheckedSecret = true;
+}
 
 /**
  * @param {import("./store.js").TillStore} store
@@ -35,59 +45,98 @@ export const createPublishedPosition = () => ({ secret: encodeHex(crypto.getRand
  */
 export function advancePosition({ progress }, { counter = 0, nextSequence = 0 } = {}) {
   const { published: old } = progress;
+  delete progress.hasUnpublishedChange;
   progress.published = { ...old, counter: Math.max(old.counter, counter) + 1, nonce: generateNonce(), nextSequence: Math.max(old.nextSequence, nextSequence) };
 }
 
 export class PositionPublisher {
   #client;
-  #getPosition;
+  #lane;
+  #store;
   #changeState;
+  #estimateStartTimeMs;
   /** Whether a round of this process has had an answer. That round has waited for all gateways, because one can have missed positions. */
   isChecked = false;
   /** @type {Promise<void> | null} */
   #pendingCheck = null;
   /** Whether any gateway has stored a position of this process. */
   #hasReply = false;
+  /** The highest counter that a gateway has stored. Without `#hasReply`, a refusal counts too. */
+  #answeredCounter = -1;
+  #pendingRoundCount = 0;
+  #knowsOtherConsumer = false;
   /** @type {import("./index.js").VerifierError | undefined} The latest failure of a gateway. */
   lastError;
 
   /**
    * @param {import("./index.js").LightClient} client
-   * @param {() => PublishedPosition & { address: string, lane: number }} getPosition It returns the latest saved one.
+   * @param {{ address: string, lane: number }} lane
+   * @param {import("./store.js").TillStore} store
    * @param {(change: (store: import("./store.js").TillStore) => void) => Promise<void>} changeState
+   * @param {() => number} estimateStartTimeMs It returns the time of the first block that was not final at the start of this process.
    */
-  constructor(client, getPosition, changeState) {
-    [this.#client, this.#getPosition, this.#changeState] = [client, getPosition, changeState];
+  constructor(client, lane, store, changeState, estimateStartTimeMs) {
+    [this.#client, this.#lane, this.#store, this.#changeState, this.#estimateStartTimeMs] = [client, lane, store, changeState, estimateStartTimeMs];
+  }
+
+  #getPosition() {
+    return { ...this.#lane, ...this.#store.progress.published };
   }
 
   /**
    * Returns whether the gateway has `replied` or, as one of release 0.4.0 does, `refused`, and `null` after a transient error.
    * @param {string | URL} gatewayUrl
-   * @param {number} attemptCount
+   * @param {boolean} isCheck
    * @returns {Promise<"replied" | "refused" | null>}
    */
-  async #sendPosition(gatewayUrl, attemptCount) {
-    let reply, laterPosition;
+  async #sendPosition(gatewayUrl, isCheck) {
+    const { hasUncheckedSecret } = this.#store.progress;
+    let reply, finding;
     try {
-      reply = await this.#client.sendPosition(gatewayUrl, this.#getPosition());
-      laterPosition = this.#client.findLaterPosition(this.#getPosition(), reply);
+      reply = await this.#client.sendPosition(gatewayUrl, this.#getPosition(), { closesConnection: isCheck });
+      finding = this.#client.readPositionReply(this.#getPosition(), reply);
     } catch (error) {
       if (!isGatewayError(error)) throw error;
       this.lastError = error;
-      if (reply || isPermanentRefusal(error)) return "refused";
-      return attemptCount > 1 ? sleep(CHECK_RETRY_DELAY_MS).then(() => this.#sendPosition(gatewayUrl, attemptCount - 1)) : null;
+      return reply || isPermanentRefusal(error) ? "refused" : null;
     }
-    if (laterPosition) {
+    if (finding.successor) {
       await this.#changeState((store) => {
-        advancePosition(store, laterPosition);
-        recordRestore(store, laterPosition.nextSequence);
+        // Another backend can have reported the same position.
+        if (!this.#client.readPositionReply(this.#getPosition(), reply).successor) return;
+        advancePosition(store, finding.successor);
+        recordRestore(store, { nextSequence: finding.successor.nextSequence });
       });
+    } else if (finding.hasOtherConsumer && hasUncheckedSecret && !this.#knowsOtherConsumer) {
+      // These records can be a backup from before the upgrade, whose successors have another secret.
+      await this.#changeState((store) => recordRestore(store, { timeMs: this.#estimateStartTimeMs() }));
+      this.#knowsOtherConsumer = true;
     }
     return "replied";
   }
 
   /**
-   * Runs that first round, and returns `isChecked`. That must precede `advancePosition`, because a higher counter would hide a later position of lost records.
+   * As `#sendPosition`, but it repeats the request after a transient error, and samples the backends of a URL that replies.
+   * @param {string | URL} gatewayUrl
+   */
+  async #checkGateway(gatewayUrl) {
+    let answer = await this.#sendPosition(gatewayUrl, true);
+    for (let attemptCount = 1; !answer && attemptCount < CHECK_ATTEMPT_COUNT; attemptCount += 1) {
+      await sleep(CHECK_RETRY_DELAY_MS);
+      answer = await this.#sendPosition(gatewayUrl, true);
+    }
+    // No other copy has the secret that a new till has just created.
+    let remainingCount = answer === "replied" && !this.#store.isNew ? SAMPLE_COUNT - 1 : 0;
+    const sampleBackends = async () => {
+      while (remainingCount-- > 0 && (await this.#sendPosition(gatewayUrl, true)));
+    };
+    await Promise.all(Array.from({ length: CONCURRENT_SAMPLE_COUNT }, sampleBackends));
+    return answer;
+  }
+
+  /**
+   * Runs that first round, and returns `isChecked`. That must precede `advancePosition`, because a higher counter would hide a later
+   * position of lost records.
    * @param {(string | URL)[]} gatewayUrls
    */
   async checkPosition(gatewayUrls) {
@@ -98,24 +147,39 @@ export class PositionPublisher {
   }
 
   /**
+   * Completes the check, and publishes the changes whose round has failed, or that have preceded the check.
+   * @param {(string | URL)[]} gatewayUrls
+   */
+  async publishChanges(gatewayUrls) {
+    if (!(await this.checkPosition(gatewayUrls))) return;
+    if (this.#store.progress.hasUnpublishedChange) await this.#changeState((store) => advancePosition(store));
+    if (this.#pendingRoundCount === 0 && this.#answeredCounter < this.#getPosition().counter) await this.publishPosition(gatewayUrls);
+  }
+
+  /**
    * Sends the saved position to all gateways, and resolves once enough have answered. A later reply is still applied.
    * @param {(string | URL)[]} gatewayUrls
-   * @returns {Promise<void>}
    */
-  publishPosition(gatewayUrls) {
+  async publishPosition(gatewayUrls) {
+    const [isCheck, { counter }] = [!this.isChecked, this.#getPosition()];
     let [timer, hasAnswer] = [undefined, false];
-    return new Promise((resolve, reject) => {
+    this.#pendingRoundCount += 1;
+    await new Promise((resolve, reject) => {
       const requests = gatewayUrls.map(async (gatewayUrl) => {
-        const answer = await this.#sendPosition(gatewayUrl, this.isChecked ? 1 : CHECK_ATTEMPT_COUNT);
+        const answer = await (isCheck ? this.#checkGateway(gatewayUrl) : this.#sendPosition(gatewayUrl, false));
         this.#hasReply ||= answer === "replied";
-        if (this.isChecked && answer === (this.#hasReply ? "replied" : "refused")) resolve();
+        const isSufficient = answer === (this.#hasReply ? "replied" : "refused");
+        if (isSufficient) this.#answeredCounter = Math.max(this.#answeredCounter, counter);
+        if (isSufficient && !isCheck) resolve();
         else if (answer && !hasAnswer) timer = setTimeout(resolve, SPARE_GATEWAY_TIMEOUT_MS);
         hasAnswer ||= answer !== null;
       });
       Promise.all(requests).then(() => resolve(), reject);
-    }).then(() => {
+    }).finally(() => {
       clearTimeout(timer);
-      this.isChecked ||= hasAnswer;
+      this.#pendingRoundCount -= 1;
     });
+    if (hasAnswer && this.#store.progress.hasUncheckedSecret) await this.#changeState(({ progress }) => delete progress.hasUncheckedSecret);
+    this.isChecked ||= hasAnswer;
   }
 }

@@ -72,11 +72,12 @@ export function recordFreeze(store) {
 }
 
 /**
- * Newer records have processed the payments below `nextSequence`, and can have settled or cancelled any open invoice.
+ * Newer records have processed the payments below `nextSequence`, or can have processed those before `timeMs`. They can have settled or cancelled any open invoice.
  * @param {import("./store.js").TillStore} store
- * @param {number} nextSequence
+ * @param {{ nextSequence?: number, timeMs?: number }} bound
  */
-export function recordRestore({ progress, invoices, payments }, nextSequence) {
+export function recordRestore({ progress, invoices, payments }, { nextSequence = 0, timeMs = 0 }) {
+  progress.restoreEndTimeMs = Math.max(progress.restoreEndTimeMs ?? 0, timeMs);
   progress.restoreEndSequence = Math.max(progress.restoreEndSequence ?? 0, nextSequence);
   for (const invoice of invoices.listRows()) if (invoice.status === "open") invoices.putRow({ ...invoice, firstSequence: 0 });
   for (const payment of payments.listRows().filter(isUnresolved)) payments.putRow({ ...payment, precedesRestore: true });
@@ -107,10 +108,10 @@ export function applyPayment(store, { id, sender, purpose, timestamp_ms: timesta
   const incoming = { value: getAssetAmount(payment), timestampMs, hasInvoiceReference, isCapture: purpose === "capture" };
   const phase = invoice?.status === "paid" ? { paid: invoice.sequence } : invoice?.status;
   payment.parkedReason = applyRule("find_parked_reason", incoming, invoice && { price: getAssetAmount(invoice), phase, lifetime: getLifetime(invoice) });
-  const { restoreEndSequence = 0, creationTimeMs = 0 } = store.progress;
+  const { restoreEndSequence = 0, restoreEndTimeMs = 0, creationTimeMs = 0 } = store.progress;
   // No payment from before the records can have a reference that they have generated.
-  const precedesRecords = timestampMs < creationTimeMs && !invoice?.isGenerated && payment.parkedReason === null;
-  if (payment.sequence < restoreEndSequence || precedesRecords) payment.parkedReason = POSSIBLY_RELEASED_REASON;
+  const precedesRecords = timestampMs < creationTimeMs && !invoice?.isGenerated;
+  if (payment.sequence < restoreEndSequence || timestampMs < restoreEndTimeMs || precedesRecords) payment.parkedReason = POSSIBLY_RELEASED_REASON;
   if (invoice && payment.parkedReason === null) store.invoices.putRow({ ...invoice, status: "paid", sequence: payment.sequence });
   store.payments.putRow(payment);
   matchRefunds(store, id);

@@ -98,21 +98,22 @@ export class ReceiptSearch {
    * @param {{ address: string, lane?: number }} stream
    */
   constructor(client, gatewayUrls, stream) {
-    [this.#client, this.#gatewayUrls, this.#stream] = [client, gatewayUrls, stream];
+    [this.#client, this.#gatewayUrls, this.#stream] = [client, gatewayUrls, { ...stream, refillsGaps: true }];
   }
 
   /**
    * Returns consecutive receipts within one of `ranges`, or `null` if no gateway serves any now.
    * @param {Range[]} ranges
    * @param {(error: VerifierError) => void} [reportError]
+   * @param {(gatewayUrl: string | URL, page: Page) => Promise<void>} [checkPage] Its rejection is a failure of that gateway.
    * @returns {Promise<Page | null>}
    */
-  async findPage(ranges, reportError) {
+  async findPage(ranges, reportError, checkPage) {
     const gatewayCount = this.#gatewayUrls.length;
     const hasFailed = (index) => performance.now() < (this.#retryTimes.get(index) ?? -Infinity);
     const indices = this.#gatewayUrls.map((_, offset) => (this.#gatewayIndex + offset) % gatewayCount);
     for (const index of indices.sort((first, second) => hasFailed(first) - hasFailed(second))) {
-      const page = await this.#searchGateway(this.#gatewayUrls[index], ranges).catch((error) => {
+      const page = await this.#searchGateway(this.#gatewayUrls[index], ranges, checkPage).catch((error) => {
         createErrorReporter(reportError)(error);
         this.#retryTimes.set(index, performance.now() + FAILURE_BACKOFF_MS);
       });
@@ -125,16 +126,19 @@ export class ReceiptSearch {
   /**
    * @param {string | URL} gatewayUrl
    * @param {Range[]} ranges
+   * @param {(gatewayUrl: string | URL, page: Page) => Promise<void>} [checkPage]
    * @returns {Promise<Page | null>}
    */
-  async #searchGateway(gatewayUrl, ranges) {
+  async #searchGateway(gatewayUrl, ranges, checkPage) {
     for (const [first, last] of ranges) {
       let [fromSequence, receipts] = [first, await this.fetchRetained(gatewayUrl, first, last)];
       if (!receipts?.length && first < last) {
         fromSequence = await this.#client.fetchFirstRetainedSequence(gatewayUrl, { ...this.#stream, fromSequence });
         if (fromSequence > first && fromSequence <= last) receipts = await this.fetchRetained(gatewayUrl, fromSequence, last);
       }
-      if (receipts?.length > 0) return { fromSequence, receipts };
+      if (!receipts?.length) continue;
+      await checkPage?.(gatewayUrl, { fromSequence, receipts });
+      return { fromSequence, receipts };
     }
     return null;
   }

@@ -1,4 +1,5 @@
 // Submits signed payments, and finds their receipts. pay.d.ts documents it.
+import { checkBlock, getReceiptBlock } from "./comparison.js";
 import { searchGateways } from "./denials.js";
 import { KEY_PREFIX_LENGTH, VerifierError } from "./index.js";
 import { FINAL_RESULTS, deriveStatus, fetchCountedReceipts, fetchResult } from "./results.js";
@@ -88,14 +89,15 @@ function searchKey(settlement, payment, lookUpOtherKeys) {
 /**
  * Returns the payment's receipt, `null` if it is proven never to execute, or else `undefined`. It moves `fromSequence` past the sender's
  * other receipts, so that the other gateways continue.
- * @param {import("./index.js").LightClient} client
+ * @param {Settlement} settlement
  * @param {string | URL} gatewayUrl
  * @param {Attempt} attempt
  */
-async function auditPayment(client, gatewayUrl, attempt) {
-  const { payment } = attempt;
-  const { timestamp_ms, account } = await client.fetchAccount(gatewayUrl, payment.sender);
+async function auditPayment(settlement, gatewayUrl, attempt) {
+  const [{ client }, { payment }] = [settlement, attempt];
+  const { height, hash, timestamp_ms, account } = await client.fetchAccount(gatewayUrl, payment.sender);
   if (timestamp_ms <= payment.validUntilMs) return undefined;
+  await checkBlock(settlement, gatewayUrl, { height, hash });
   for (let pageCount = 0; payment.fromSequence <= account.outgoing_sequence; pageCount += 1) {
     if (pageCount > 0 && performance.now() > attempt.deadline) return undefined;
     const { fromSequence } = payment;
@@ -149,7 +151,7 @@ async function pollGateway(settlement, gateway, attempt) {
   if (receipt && !isLapsed) return fetchResult(settlement, gateway.url, payment, receipt);
   // A token's permissions do not change.
   if (refusal?.code === "forbidden") return null;
-  const auditedReceipt = Date.now() > payment.validUntilMs ? await auditPayment(client, gateway.url, attempt) : undefined;
+  const auditedReceipt = Date.now() > payment.validUntilMs ? await auditPayment(settlement, gateway.url, attempt) : undefined;
   if (auditedReceipt === undefined) return undefined;
   if (auditedReceipt ?? receipt) return fetchResult(settlement, gateway.url, payment, auditedReceipt ?? receipt);
   // This attempt has not executed, but another gateway can have the receipt of an earlier one.
@@ -258,6 +260,7 @@ async function followPayments({ client, gatewayUrls }, gatewayUrl, batch, turn) 
     }
     const { fromSequence } = batch;
     const page = await client.fetchOutgoingReceipts(gatewayUrl, { address, fromSequence });
+    if (page.some(({ id }) => openPayments.has(id))) await checkBlock({ client, gatewayUrls }, gatewayUrl, getReceiptBlock(page.at(-1)));
     batch.fromSequence = Math.max(batch.fromSequence, fromSequence + page.length);
     for (const receipt of page.filter(({ id }) => openPayments.delete(id))) {
       receipts.set(receipt.id, receipt);

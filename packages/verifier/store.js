@@ -14,6 +14,9 @@ import { Table } from "./table.js";
  * @property {import("./rollback.js").PublishedPosition} [published] The first transaction of a process creates it, if it is absent.
  * @property {number} [creationTimeMs] A payment of an earlier block was final before the first record. Releases up to 0.4.0 stored none.
  * @property {number} [restoreEndSequence] Lost records have processed the payments below it.
+ * @property {number} [restoreEndTimeMs] Lost records can have processed the payments of earlier blocks.
+ * @property {true} [hasUncheckedSecret] The records are older than `published`, and no gateway has answered it yet.
+ * @property {true} [hasUnpublishedChange] An invoice was closed before the rollback check, so `published` does not cover that.
  */
 
 const PROGRESS_KEY = "progress";

@@ -106,8 +106,8 @@ export class Till {
   listPayments(period?: Period): Payment[];
   /** Returns the first and last sequence number of each range that no gateway has served. Lists and totals lack those payments. */
   listGaps(): [number, number][];
-  /** Returns the amounts by asset code. `refunded` counts the refunds that `followLane` has found among the outgoing receipts that gateways serve. */
-  computeTotals(period?: Period): Record<string, { released: string; parked: string; refunded: string }>;
+  /** Returns the amounts by asset code, as of the latest audit. With `refundError`, which names unread receipts, `refunded` is a lower bound. */
+  computeTotals(period?: Period): Record<string, { released: string; parked: string; refunded: string; refundError?: string }>;
   /** Deletes earlier payments, except parked ones that are neither accepted nor fully refunded, and returns their number. Nothing is released again. */
   prunePayments(beforeMs: number): Promise<number>;
 }

@@ -4,7 +4,7 @@ import { ChainClock, readLocalTime } from "./clock.js";
 import { waitForHold } from "./hold.js";
 import { VerifierError, applyRule, loadModule } from "./index.js";
 import { convertBaseUnits } from "./migrations.js";
-import { examinePage, findUnexaminedRange, isRefundable, pruneRefundSearch, removeExaminedRange, sumRefunds } from "./refunds.js";
+import { examinePage, findUnexaminedRange, isRefundable, pruneRefundSearch, removeExaminedRange, sumProvenRefunds, sumRefunds } from "./refunds.js";
 import { CHECK_RETRY_DELAY_MS, PositionPublisher, advancePosition, createPublishedPosition } from "./rollback.js";
 import { InvoiceError, applyAudit, applyPayment, compareSequences, findExpiredInvoices, findInvoice, findOpenInvoice, recordFreeze, selectPayments } from "./sales.js";
 import { ReceiptSearch, isGatewayError, mergeShortRanges, sleep, tryGateways } from "./search.js";
@@ -30,6 +30,9 @@ export { InvoiceError };
 
 /** Returns the public form of the stored `payment`. */
 const copyPayment = (payment) => ({ ...structuredClone(payment), ...(payment.refunds.length > 0 && { refund: sumRefunds(payment) }) });
+
+/** @param {import("./search.js").Range} range */
+const describeUnexaminedRange = ([first, last]) => `no gateway has proven the account's outgoing receipts ${first} to ${last}`;
 
 export class Till {
   #client;
@@ -58,14 +61,14 @@ export class Till {
     [this.#client, this.#lane] = [client, { address: address.toLowerCase(), lane }];
     this.#assets = this.#genesisAssets = JSON.parse(genesis).assets;
     this.#store = new TillStore(`${client.getStatus().chain_id}/${this.#lane.address}/${lane}`, options);
-    this.#publisher = new PositionPublisher(client, () => ({ ...this.#lane, ...this.#store.progress.published }), (change) => this.#changeState(change));
+    this.#publisher = new PositionPublisher(client, this.#lane, this.#store, (change) => this.#changeState(change), () => this.#estimateCreationTimeMs());
     this.#lastChange = loadModule().then(() => (this.#clock = new ChainClock(client.getStatus().slot_duration_ms)));
   }
 
   /** Runs `change` in a transaction of the store. Changes run one at a time. */
   #changeState(change) {
     const applyChange = () => {
-      this.#store.progress.published ??= createPublishedPosition();
+      if (!this.#store.progress.published) createPublishedPosition(this.#store);
       if (this.#store.isNew) this.#store.progress.creationTimeMs = this.#estimateCreationTimeMs();
       const value = change(this.#store);
       if (this.#client.getStatus().is_frozen) {
@@ -112,8 +115,9 @@ export class Till {
     await this.#changeState((store) => {
       change(store);
       if (this.#publisher.isChecked) advancePosition(store);
+      else store.progress.hasUnpublishedChange = true;
     });
-    // The change is saved, and the next position covers it too.
+    // The change is saved, and `followLane` repeats a publication that fails.
     this.#publisher.publishPosition(this.#gatewayUrls ?? []).catch((error) => this.#activeTask.errors.push(error));
   }
 
@@ -123,18 +127,18 @@ export class Till {
     const task = { search, errors: [], isRunning: false, isStopped: false };
     [this.#gatewayUrls, this.#activeTask] = [gatewayUrls, task];
     this.#firstCountDeadline = performance.now() + FIRST_COUNT_TIMEOUT_MS;
-    const startPositionCheck = () => void this.#publisher.checkPosition(gatewayUrls).catch((error) => task.errors.push(error));
+    const startPublication = () => void this.#publisher.publishChanges(gatewayUrls).catch((error) => task.errors.push(error));
     let updateCount = 0;
     try {
       await this.#lastChange;
-      startPositionCheck();
+      startPublication();
       for await (const update of watchPayments(this.#client, gatewayUrls, { ...this.#lane, ...this.#store.progress.position, isAuditDue })) {
         const { payments, position, provenCount, audit, error } = update;
         [this.#provenCount, updateCount] = [provenCount ?? 0, updateCount + 1];
         // Each update before the first count is the failure of a gateway.
         if (provenCount !== undefined || updateCount === gatewayUrls.length) this.#firstCountDeadline = 0;
         if (payments.length > 0) yield* this.#publishPayments(gatewayUrls, payments);
-        else if (!error) startPositionCheck();
+        else if (!error) startPublication();
         const records = await this.#changeState((store) => {
           if (this.#client.getStatus().is_frozen) throw new VerifierError({ message: FROZEN_MESSAGE, recovery: "import_checkpoint" });
           if (this.#activeTask !== task) throw new Error("a later call of followLane has replaced this one");
@@ -299,7 +303,7 @@ export class Till {
     // Later audits count only receipts that follow the call, and a busy account always has some.
     bound.endSequence ??= store.progress.nextOutgoingSequence;
     const range = payments.map((payment) => findUnexaminedRange(store, payment)).find((it) => it?.[0] < bound.endSequence);
-    return range && `no gateway has proven the account's outgoing receipts ${range[0]} to ${range[1]}`;
+    return range && describeUnexaminedRange(range);
   }
 
   async acceptPayments(reference, sequences = [], { timeoutMs = ACCEPTANCE_TIMEOUT_MS } = {}) {
@@ -350,13 +354,19 @@ export class Till {
   }
 
   computeTotals(period) {
-    const totals = {};
-    for (const { asset, amount, parkedReason, acceptedFor, refund } of this.listPayments(period)) {
+    const [totals, refundableTimesMs] = [{}, new Map()];
+    for (const payment of this.listPayments(period)) {
+      const { asset, amount, parkedReason, acceptedFor, timestampMs } = payment;
       const total = (totals[asset] ??= { released: "0", parked: "0", refunded: "0" });
-      const amounts = { [parkedReason === null || acceptedFor ? "released" : "parked"]: amount, refunded: refund?.amount };
+      const amounts = { [parkedReason === null || acceptedFor ? "released" : "parked"]: toBaseUnits(amount), refunded: sumProvenRefunds(payment) };
       for (const name of Object.keys(total)) {
-        total[name] = formatAmount(toBaseUnits(total[name]) + toBaseUnits(amounts[name] ?? "0"), amount.split(".")[1]?.length ?? 0);
+        total[name] = formatAmount(toBaseUnits(total[name]) + (amounts[name] ?? 0n), amount.split(".")[1]?.length ?? 0);
       }
+      if (isRefundable(payment)) refundableTimesMs.set(asset, Math.min(refundableTimesMs.get(asset) ?? Infinity, timestampMs));
+    }
+    for (const [asset, timestampMs] of refundableTimesMs) {
+      const range = findUnexaminedRange(this.#store, { timestampMs });
+      if (range) totals[asset].refundError = describeUnexaminedRange(range);
     }
     return totals;
   }

@@ -1,6 +1,6 @@
 // Follows a lane across gateways. watch.d.ts documents it.
 import { readLocalTime } from "./clock.js";
-import { GatewayComparison } from "./comparison.js";
+import { checkBlock, checkEarlierClaim, getFinalizedClaim, getReceiptBlock } from "./comparison.js";
 import { VerifierError, applyRule, loadModule } from "./index.js";
 import { PositionCheck } from "./position.js";
 import { ReceiptSearch, isGatewayError, sleep } from "./search.js";
@@ -32,7 +32,8 @@ class Watcher {
   #turnIndex = 0;
   #isAuditDue;
   #gapSearch;
-  #comparison;
+  /** @type {import("./comparison.js").Claim | null} The client's block from before this turn, until a gateway is compared with it. */
+  #earlierClaim = null;
   #positionCheck;
   #provenCount;
   /** The search for the payments of gaps that runs in the background. It gets `page` or `error` when it ends. */
@@ -42,10 +43,9 @@ class Watcher {
     const { address, lane, fromSequence = 1, gaps = [], maxAgeMs } = options;
     this.#isAuditDue = options.isAuditDue ?? (() => false);
     if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
-    [this.#client, this.#gatewayUrls, this.#lane] = [client, gatewayUrls, { address, lane }];
+    [this.#client, this.#gatewayUrls, this.#lane] = [client, gatewayUrls, { address, lane, refillsGaps: true }];
     [this.#maxAgeMs, this.#position] = [maxAgeMs, { fromSequence, gaps }];
     this.#gapSearch = new ReceiptSearch(client, gatewayUrls, this.#lane);
-    this.#comparison = new GatewayComparison(client, gatewayUrls);
     this.#start = { finalizedTimeMs: client.getStatus().finalized_timestamp_ms, monotonicMs: readLocalTime().monotonicMs };
   }
 
@@ -79,6 +79,7 @@ class Watcher {
   /** Yields the payments that `gatewayUrl` serves, and an empty update after each audit, until the gateway fails. */
   async *#followGateway(gatewayUrl) {
     await this.#client.startFromCheckpoint(gatewayUrl, this.#gatewayUrls);
+    this.#earlierClaim ??= getFinalizedClaim(this.#client);
     for (let auditTimeMs = 0; ; ) {
       const hasFilledGap = yield* this.#fillGap();
       const fromSequence = this.#position.fromSequence;
@@ -92,11 +93,24 @@ class Watcher {
     }
   }
 
+  /** @param {string | URL} gatewayUrl */
+  async #checkEarlierClaim(gatewayUrl) {
+    if (this.#earlierClaim && (await checkEarlierClaim(this.#client, gatewayUrl, this.#earlierClaim))) this.#earlierClaim = null;
+  }
+
+  /**
+   * @param {string | URL} gatewayUrl
+   * @param {import("./index.js").Receipt[]} payments
+   */
+  #checkPayments(gatewayUrl, payments) {
+    return checkBlock({ client: this.#client, gatewayUrls: this.#gatewayUrls }, gatewayUrl, getReceiptBlock(payments.at(-1)));
+  }
+
   /** Yields the next page of payments, and returns its length. */
   async *#readPage(gatewayUrl) {
     const payments = await this.#fetchPayments(gatewayUrl, this.#position.fromSequence);
     if (payments.length === 0) return 0;
-    await this.#comparison.checkChain(gatewayUrl);
+    await Promise.all([this.#checkEarlierClaim(gatewayUrl), this.#checkPayments(gatewayUrl, payments)]);
     yield this.#recordPayments(this.#position.fromSequence, payments);
     return payments.length;
   }
@@ -106,6 +120,7 @@ class Watcher {
     const { finalized_height: knownHeight, finalized_timestamp_ms: knownTimeMs } = this.#client.getStatus();
     const { account, height, timestamp_ms: timestampMs } = await this.#client.fetchAccount(gatewayUrl, this.#lane.address);
     const { unixMs: localTimeMs, monotonicMs: arrivalTimeMs } = readLocalTime();
+    await this.#checkEarlierClaim(gatewayUrl);
     const [ageMs, isNewBlock] = [Math.max(localTimeMs, knownTimeMs) - timestampMs, knownHeight > 0 && timestampMs > knownTimeMs];
     const counter = account.lanes.find(({ lane }) => lane === this.#lane.lane)?.incoming_sequence ?? 0;
     await this.#positionCheck.checkAudit(gatewayUrl, { blockTimeMs: timestampMs, paymentCount: counter, isNewBlock, turnIndex: this.#turnIndex });
@@ -141,7 +156,8 @@ class Watcher {
   #startGapSearch() {
     if (this.#gapTask || this.#position.gaps.length === 0) return;
     const task = (this.#gapTask = {});
-    this.#gapSearch.findPage(this.#position.gaps).then(
+    const checkPage = (gatewayUrl, { receipts }) => this.#checkPayments(gatewayUrl, receipts);
+    this.#gapSearch.findPage(this.#position.gaps, undefined, checkPage).then(
       (page) => (page ? (task.page = page) : (this.#gapTask = null)),
       (error) => (task.error = error),
     );

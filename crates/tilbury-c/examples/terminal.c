@@ -9,39 +9,44 @@
  * STATE_FILE.secret, and exits if one of them proves that the state file is an older copy.
  */
 #define _DEFAULT_SOURCE
-#include <curl/curl.h>
 #include <err.h>
 #include <fcntl.h>
 #include <inttypes.h>
 #include <libgen.h>
 #include <limits.h>
-#include <stdarg.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
 #include <sys/param.h>
 #include <time.h>
 #include <unistd.h>
 
+#include "request.h"
 #include "tilbury_verifier.h"
 
-enum { PAYMENT_CAPACITY = 16, MAX_STALENESS_MS = 27000, POSITION_TIMEOUT_MS = 5000, COMPARISON_TIMEOUT_MS = 1000 };
-enum { MAX_SEARCH_INTERVAL_MS = 640000, HTTP_STATUS_PRUNED = 410, HTTP_STATUS_RATE_LIMITED = 429 };
+enum { PAYMENT_CAPACITY = 16, MAX_STALENESS_MS = 27000, POSITION_TIMEOUT_MS = 5000 };
+enum { MAX_SEARCH_INTERVAL_MS = 640000, POLL_INTERVAL_MS = 250, POSITION_ATTEMPT_COUNT = 3, SAMPLE_COUNT = 32 };
 /* The time for one response, and after which the next gateway continues a catch-up, a backlog or a search. */
 #ifndef GATEWAY_TIMEOUT_MS
 #define GATEWAY_TIMEOUT_MS 30000
+#endif
+#ifndef COMPARISON_TIMEOUT_MS
+#define COMPARISON_TIMEOUT_MS 1000
 #endif
 #ifndef AUDIT_INTERVAL_MS
 #define AUDIT_INTERVAL_MS 10000
 #endif
 #ifndef GAP_CAPACITY
-#define GAP_CAPACITY 64
+#define GAP_CAPACITY 65536
 #endif
+/* The state file has as many blocks of this length as its gaps need. It divides GAP_CAPACITY. */
+#define GAP_BLOCK_LENGTH MIN(GAP_CAPACITY, 64)
 
-static const struct timespec POLL_INTERVAL = {.tv_nsec = 250000000};
+static const char SECRET_SUFFIX[] = ".secret", UNCHECKED_SECRET_SUFFIX[] = ".unchecked-secret";
 static const char FIRST_SEQUENCE_KEY[] = "\"first_sequence\":";
 
-/* The start of the state file. The array of gaps follows if there is a gap, and then the client's state. */
+/* The start of the state file. The blocks of gaps follow, and then the client's state. */
 typedef struct {
     char address_text[64];
     uint64_t next_sequence;
@@ -49,19 +54,47 @@ typedef struct {
     uint64_t sequence_check;
 } Progress;
 
+typedef struct {
+    const char *url;
+    Request position_request;
+    /* The counters of the position in that request, if its answer is unread, and of the last answered one. */
+    uint64_t sent_counter, answered_counter;
+    uint64_t failure_count, retry_time_ms;
+    /* The number of replies, up to SAMPLE_COUNT. A load balancer has passed each position to only one backend. */
+    uint64_t sample_count;
+} Gateway;
+
+/* The search for the payments of gaps. It asks one gateway after another, and delays no new payment. */
+typedef struct {
+    Request request;
+    bool is_running, is_range_request;
+    int gateway_index;
+    /* The requested payment, and the time at which the next gateway continues. */
+    uint64_t sequence, deadline_ms;
+    uint64_t start_time_ms, interval_ms;
+    /* The client at the time of the request, whose finalized block is the anchor of the response. */
+    TilburyClient *client;
+} Search;
+
 static const char *state_path;
 static Progress progress;
+/* The first gap_count are in use, in ascending order. */
 static TilburyGap gaps[GAP_CAPACITY];
+static size_t gap_count;
 static TilburyLane lane;
 static TilburyClient *client;
 static uint8_t buffer[TILBURY_MAX_INPUT_SIZE];
 static size_t buffer_size;
-static uint64_t search_time_ms, search_interval_ms;
+static Search search;
 static TilburyStartCheck *start_check;
 static bool is_position_proven;
 static TilburySecret secret;
-/* All gateways, and then NULL. */
-static char **gateway_urls;
+/* Whether the state is older than the secret, and no gateway has answered a position yet. */
+static bool has_unchecked_secret;
+static Gateway *gateways;
+static int gateway_count;
+/* The request for which the program waits. */
+static Request response;
 
 static uint64_t read_clock_ms(clockid_t clock_id) {
     struct timespec now;
@@ -93,23 +126,23 @@ static int open_sibling(const char *suffix, int flags, char path[PATH_MAX]) {
     return descriptor;
 }
 
-static uint64_t compute_sequence_check(void) {
-    uint64_t sum = progress.next_sequence;
-    for (size_t index = 0; index < GAP_CAPACITY; index++) sum += gaps[index].first_sequence + gaps[index].last_sequence;
-    return ~sum;
+static void count_gaps(void) {
+    for (gap_count = 0; gap_count < GAP_CAPACITY && gaps[gap_count].first_sequence != 0;) gap_count++;
 }
 
-static bool has_stored_gap(void) { return progress.sequence_check != ~progress.next_sequence; }
-
-/* Returns the offset of the client's state in the state file. */
-static size_t get_client_offset(void) { return sizeof progress + (has_stored_gap() ? sizeof gaps : 0); }
+static uint64_t compute_sequence_check(void) {
+    uint64_t sum = progress.next_sequence;
+    for (size_t index = 0; index < gap_count; index++) sum += gaps[index].first_sequence + gaps[index].last_sequence;
+    return ~sum;
+}
 
 /* Replaces the state file atomically, and returns once the new one survives a power loss. */
 static void save_state(void) {
     char path[PATH_MAX];
     progress.next_sequence = lane.next_sequence;
     progress.sequence_check = compute_sequence_check();
-    size_t offset = get_client_offset(), size = offset + tilbury_get_state_size(client);
+    size_t offset = sizeof progress + howmany(gap_count, GAP_BLOCK_LENGTH) * GAP_BLOCK_LENGTH * sizeof *gaps;
+    size_t size = offset + tilbury_get_state_size(client);
     memcpy(buffer, &progress, sizeof progress);
     memcpy(buffer + sizeof progress, gaps, offset - sizeof progress);
     check_code(tilbury_export_state(client, buffer + offset, sizeof buffer - offset));
@@ -123,12 +156,23 @@ static void save_state(void) {
 /* Reads the secret, or creates it if is_new or there is none. The next save_state makes its directory entry durable. */
 static void load_secret(bool is_new) {
     char path[PATH_MAX];
-    int file = open_sibling(".secret", is_new ? O_TRUNC : 0, path);
+    snprintf(path, sizeof path, "%s%s", state_path, SECRET_SUFFIX);
+    has_unchecked_secret = !is_new && access(path, F_OK) != 0;
+    int file = open_sibling(has_unchecked_secret ? UNCHECKED_SECRET_SUFFIX : SECRET_SUFFIX, is_new ? O_TRUNC : 0, path);
     read_file(path);
     if (buffer_size == sizeof secret) memcpy(&secret, buffer, sizeof secret);
     else if (getentropy(&secret, sizeof secret) || write(file, &secret, sizeof secret) != sizeof secret)
         err(1, "%s", path);
     if (fsync(file) || close(file)) err(1, "%s", path);
+}
+
+/* From now on, other consumers of the lane do not stop the terminal. */
+static void confirm_secret(void) {
+    char old_path[PATH_MAX], path[PATH_MAX];
+    snprintf(old_path, sizeof old_path, "%s%s", state_path, UNCHECKED_SECRET_SUFFIX);
+    snprintf(path, sizeof path, "%s%s", state_path, SECRET_SUFFIX);
+    if (has_unchecked_secret && rename(old_path, path)) err(1, "%s", path);
+    has_unchecked_secret = false;
 }
 
 /* A frozen state holds the evidence. */
@@ -141,8 +185,14 @@ static void exit_if_unusable(TilburyCode code) {
 static void load_state(void) {
     read_file(state_path);
     memcpy(&progress, buffer, sizeof progress);
-    size_t offset = get_client_offset();
-    memcpy(gaps, buffer + sizeof progress, offset - sizeof progress);
+    size_t offset = sizeof progress, length = 0;
+    /* Only the sum of all blocks matches the check. */
+    while (progress.sequence_check != compute_sequence_check() && length < GAP_CAPACITY && offset < buffer_size) {
+        memcpy(gaps + length, buffer + offset, GAP_BLOCK_LENGTH * sizeof *gaps);
+        offset += GAP_BLOCK_LENGTH * sizeof *gaps;
+        length += GAP_BLOCK_LENGTH;
+        count_gaps();
+    }
     if (buffer_size < offset || progress.sequence_check != compute_sequence_check())
         errx(1, "%s is damaged", state_path);
     progress.address_text[sizeof progress.address_text - 1] = '\0';
@@ -166,35 +216,7 @@ static void create_state(const char *genesis_path, const char *address, const ch
     check_code(tilbury_create_client(buffer, buffer_size, &settings, &client));
 }
 
-static size_t append_response(const char *data, size_t item_size, size_t item_count, const void *unused) {
-    size_t size = item_size * item_count;
-    (void)unused;
-    if (size > sizeof buffer - buffer_size) return 0;
-    memcpy(buffer + buffer_size, data, size);
-    buffer_size += size;
-    return size;
-}
-
-/* Downloads the formatted URL to the buffer, and returns the HTTP status. A failure empties the buffer, which the
- * client refuses. */
-__attribute__((format(printf, 2, 3))) static long fetch_url(CURL *curl, const char *format, ...) {
-    long http_status = 0;
-    va_list arguments;
-    va_start(arguments, format);
-    /* An access token makes a URL several kilobytes long. libcurl copies it. */
-    int length = vsnprintf((char *)buffer, sizeof buffer, format, arguments);
-    va_end(arguments);
-    if ((size_t)length >= sizeof buffer) errx(1, "a gateway URL exceeds %zu bytes", sizeof buffer);
-    curl_easy_setopt(curl, CURLOPT_URL, (char *)buffer);
-    buffer_size = 0;
-    CURLcode code = curl_easy_perform(curl);
-    curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &http_status);
-    if (code != CURLE_OK) {
-        if (http_status != HTTP_STATUS_PRUNED) warnx("request failed: %s", curl_easy_strerror(code));
-        buffer_size = 0;
-    }
-    return http_status;
-}
+#define FETCH_URL(...) wait_for_response(start_request(&response, __VA_ARGS__))
 
 static TilburyStatus get_status(void) {
     TilburyStatus status;
@@ -209,16 +231,16 @@ static bool is_block_recent(TilburyBlock block, uint64_t time_ms) {
 }
 
 /* Sets is_current if the gateway proves a recent block in time, and the later set that it has claimed. */
-static TilburyCode catch_up(CURL *curl, const char *gateway, bool *is_current) {
+static TilburyCode catch_up(const char *gateway, bool *is_current) {
     TilburyCode code = TILBURY_CODE_OK;
     uint64_t start_time_ms = get_time_ms(), known_term = get_status().known_term;
     uint64_t deadline_ms = get_uptime_ms() + GATEWAY_TIMEOUT_MS;
     bool is_complete = false;
     while (code == TILBURY_CODE_OK && !is_complete && get_uptime_ms() < deadline_ms) {
         TilburyStatus status = get_status();
-        fetch_url(curl, "%s/v1/proofs/catch-up?term=%" PRIu64 "&height=%" PRIu64, gateway, status.known_term,
+        FETCH_URL("%s/v1/proofs/catch-up?term=%" PRIu64 "&height=%" PRIu64, gateway, status.known_term,
                   status.finalized.height);
-        code = tilbury_verify_catch_up_page(client, buffer, buffer_size, get_time_ms(), &is_complete);
+        code = tilbury_verify_catch_up_page(client, response.body, response.size, get_time_ms(), &is_complete);
     }
     TilburyStatus new_status = get_status();
     *is_current =
@@ -226,72 +248,147 @@ static TilburyCode catch_up(CURL *curl, const char *gateway, bool *is_current) {
     return code;
 }
 
-/* Returns the start of the first range after sequence that the gateway claims to retain, or UINT64_MAX. */
-static uint64_t fetch_retained_sequence(CURL *curl, const char *gateway, uint64_t sequence) {
+/* Returns a number that rises with each processed payment. */
+static uint64_t compute_position_counter(void) {
+    uint64_t counter = lane.next_sequence;
+    for (const TilburyGap *gap = gaps; gap < gaps + gap_count; gap++)
+        counter -= gap->last_sequence - gap->first_sequence + 1;
+    return counter;
+}
+
+static TilburyPosition sign_position(void) {
+    TilburyPosition position;
+    check_code(tilbury_sign_position(client, &secret, &lane, compute_position_counter(), &position));
+    return position;
+}
+
+/* Returns whether request shows a gateway that stores no positions, as one of release 0.4.0, or such a proxy. */
+static bool is_permanent_refusal(const Request *request) {
+    long status = request->http_status;
+    const char *body = (const char *)request->body;
+    /* Such a gateway can have a position, and serves no payments either. */
+    if (strstr(body, "\"code\":\"unauthorized\"") || strstr(body, "\"code\":\"forbidden\"")) return false;
+    if (status == HTTP_STATUS_INTERNAL) return strstr(body, "\"code\":\"internal\"") != NULL;
+    return status >= 400 && status <= HTTP_STATUS_NOT_IMPLEMENTED && status != HTTP_STATUS_TIMEOUT &&
+           status != HTTP_STATUS_RATE_LIMITED;
+}
+
+/* Reads the gateway's answer to a position, and exits if it has a later one. */
+static void read_position_answer(Gateway *gateway) {
+    const Request *request = &gateway->position_request;
+    TilburyPosition position = sign_position();
+    uint64_t later_sequence = 0;
+    bool has_other_consumer = false;
+    bool is_reply = tilbury_check_position(client, request->body, request->size, &position, &later_sequence,
+                                           &has_other_consumer) == TILBURY_CODE_OK;
+    if (has_other_consumer && has_unchecked_secret)
+        errx(1,
+             "%s has no secret, and another terminal has used its lane, so it can be an older copy. Run `init` with a "
+             "new file and the first payment that no terminal has processed, which is at least %" PRIu64,
+             state_path, lane.next_sequence);
+    if (later_sequence != 0)
+        errx(1,
+             "%s is an older copy: a newer one has reached payment %" PRIu64
+             ". Run `init` with a new file and FIRST_SEQUENCE %" PRIu64,
+             state_path, later_sequence - 1, later_sequence);
+    if (request->http_status == HTTP_STATUS_OK || is_permanent_refusal(request)) {
+        gateway->answered_counter = gateway->sent_counter;
+        gateway->failure_count = 0;
+        gateway->sample_count = is_reply ? MIN(gateway->sample_count + 1, SAMPLE_COUNT) : SAMPLE_COUNT;
+    } else {
+        bool is_frequent = ++gateway->failure_count < POSITION_ATTEMPT_COUNT;
+        gateway->retry_time_ms = get_uptime_ms() + (is_frequent ? POLL_INTERVAL_MS : POSITION_TIMEOUT_MS);
+    }
+    gateway->sent_counter = 0;
+}
+
+/* Reads the answers that have arrived, and sends the position to each gateway that lacks it. It waits for none. */
+static void publish_position(void) {
+    uint64_t counter = compute_position_counter();
+    for (Gateway *gateway = gateways; gateway < gateways + gateway_count; gateway++) {
+        if (gateway->position_request.is_pending) continue;
+        if (gateway->sent_counter != 0) read_position_answer(gateway);
+        bool is_sample = gateway->sample_count < SAMPLE_COUNT;
+        if ((gateway->answered_counter == counter && !is_sample) || get_uptime_ms() < gateway->retry_time_ms) continue;
+        curl_easy_setopt(gateway->position_request.curl, CURLOPT_FORBID_REUSE, (long)is_sample);
+        TilburyPosition position = sign_position();
+        curl_easy_setopt(gateway->position_request.curl, CURLOPT_COPYPOSTFIELDS, position.bytes);
+        start_request(&gateway->position_request, "%s/v1/positions", gateway->url);
+        gateway->sent_counter = counter;
+    }
+}
+
+static Request *request_ranges(Request *request, const char *gateway) {
+    return start_request(request, "%s/v1/stream-range?address=%s&lane=0", gateway, progress.address_text);
+}
+
+/* Returns the start of the first range after sequence that the answer to request_ranges names, or UINT64_MAX. */
+static uint64_t find_retained_sequence(const Request *request, uint64_t sequence) {
     uint64_t lowest = UINT64_MAX;
-    fetch_url(curl, "%s/v1/stream-range?address=%s&lane=0", gateway, progress.address_text);
-    buffer[MIN(buffer_size, sizeof buffer - 1)] = '\0';
-    for (const char *text = (const char *)buffer; (text = strstr(text, FIRST_SEQUENCE_KEY)) != NULL; text++) {
+    for (const char *text = (const char *)request->body; (text = strstr(text, FIRST_SEQUENCE_KEY)) != NULL; text++) {
         uint64_t claimed = strtoull(text + strlen(FIRST_SEQUENCE_KEY), NULL, 10);
         if (claimed > sequence) lowest = MIN(lowest, claimed);
     }
     return lowest;
 }
 
-/* Downloads the page of payments that starts at sequence, and returns the HTTP status. */
-static long fetch_page(CURL *curl, const char *gateway, uint64_t sequence) {
-    return fetch_url(curl,
-                     "%s/v1/proofs/receipts?address=%s&lane=0&from_sequence=%" PRIu64 "&to_sequence=%" PRIu64
-                     "&anchor_height=%" PRIu64,
-                     gateway, progress.address_text, sequence, sequence + PAYMENT_CAPACITY - 1,
-                     get_status().finalized.height);
+/* Requests the page of payments that starts at sequence. */
+static Request *request_page(Request *request, const char *gateway, uint64_t sequence) {
+    return start_request(request,
+                         "%s/v1/proofs/receipts?address=%s&lane=0&from_sequence=%" PRIu64 "&to_sequence=%" PRIu64
+                         "&anchor_height=%" PRIu64,
+                         gateway, progress.address_text, sequence, sequence + PAYMENT_CAPACITY - 1,
+                         get_status().finalized.height);
 }
 
-/* Exits if another gateway proves in time another block at the client's finalized height. */
-static void compare_gateways(CURL *curl, const char *gateway) {
-    uint64_t height = get_status().finalized.height;
-    curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, (long)COMPARISON_TIMEOUT_MS);
-    for (char **other = gateway_urls; *other != NULL; other++) {
-        TilburyBlock block;
-        if (*other == gateway) continue;
-        fetch_url(curl, "%s/v1/proofs/finality?height=%" PRIu64, *other, height);
-        exit_if_unusable(tilbury_verify_block(client, buffer, buffer_size, get_time_ms(), &block));
-    }
-    curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, (long)GATEWAY_TIMEOUT_MS);
+/* Writes the gateway's block at height or, if that is 0, its newest one. */
+static TilburyCode fetch_block(const char *gateway, uint64_t height, TilburyBlock *block) {
+    if (height == 0) FETCH_URL("%s/v1/proofs/finality", gateway);
+    else FETCH_URL("%s/v1/proofs/finality?height=%" PRIu64, gateway, height);
+    TilburyCode code = tilbury_verify_block(client, response.body, response.size, get_time_ms(), block);
+    exit_if_unusable(code);
+    return code;
 }
 
-static bool has_unused_gap(void) {
-    for (const TilburyGap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
-        if (gap->first_sequence == 0) return true;
-    return false;
+/* Exits if the gateway proves another block at the height of the verified block. */
+static TilburyCode compare_block(const char *gateway, const TilburyBlock *block) {
+    TilburyBlock other_block;
+    TilburyCode code = fetch_block(gateway, block->height, &other_block);
+    if (code == TILBURY_CODE_OK && other_block.height == block->height &&
+        memcmp(other_block.hash, block->hash, sizeof block->hash) != 0)
+        errx(1, "the chain has forked: two blocks of height %" PRIu64 " are final", block->height);
+    return code;
 }
 
-/* Processes the next payments of gap or, if that is NULL, of the lane. With may_skip, it starts after those that the
- * gateway lacks. They become a new gap only once a later payment is verified, which proves that they exist. */
-static TilburyCode process_payments(CURL *curl, const char *gateway, const TilburyGap *gap, bool may_skip,
-                                    size_t *count) {
+/* Exits if another gateway proves in time that the client's chain, which is from gateway, has a fork. */
+static void compare_gateways(const char *gateway) {
+    TilburyBlock block = get_status().finalized, lower_block;
+    curl_easy_setopt(response.curl, CURLOPT_TIMEOUT_MS, (long)COMPARISON_TIMEOUT_MS);
+    for (const Gateway *other = gateways; other < gateways + gateway_count; other++)
+        if (other->url != gateway && compare_block(other->url, &block) != TILBURY_CODE_OK &&
+            response.http_status == HTTP_STATUS_NOT_FOUND &&
+            fetch_block(other->url, 0, &lower_block) == TILBURY_CODE_OK)
+            compare_block(gateway, &lower_block);
+    curl_easy_setopt(response.curl, CURLOPT_TIMEOUT_MS, (long)GATEWAY_TIMEOUT_MS);
+}
+
+/* Processes the payments of range that verifier finds in page, which starts at range's first. The payments that they
+ * pass become a gap: a later payment proves that they exist. */
+static TilburyCode process_page(TilburyClient *verifier, const char *gateway, const Request *page, TilburyGap range,
+                                size_t *count) {
     TilburyPayment payments[PAYMENT_CAPACITY];
-    TilburyGap range = gap != NULL ? *gap : (TilburyGap){lane.next_sequence, UINT64_MAX - PAYMENT_CAPACITY};
     TilburyLane cursor = lane;
     cursor.next_sequence = range.first_sequence;
     *count = 0;
-    if (fetch_page(curl, gateway, cursor.next_sequence) == HTTP_STATUS_PRUNED) {
-        if (may_skip && has_unused_gap()) {
-            cursor.next_sequence = fetch_retained_sequence(curl, gateway, range.first_sequence);
-            if (cursor.next_sequence > range.last_sequence) return TILBURY_CODE_OK;
-            fetch_page(curl, gateway, cursor.next_sequence);
-        } else {
-            warnx("payment %" PRIu64 " is pruned%s", range.first_sequence, may_skip ? "; GAP_CAPACITY is reached" : "");
-        }
-    }
-    size_t capacity = (size_t)MIN(range.last_sequence - cursor.next_sequence + 1, PAYMENT_CAPACITY);
+    size_t capacity = (size_t)MIN(range.last_sequence - range.first_sequence + 1, PAYMENT_CAPACITY);
     TilburyCode code =
-        tilbury_verify_payments(client, buffer, buffer_size, get_time_ms(), &cursor, payments, capacity, count);
+        tilbury_verify_payments(verifier, page->body, page->size, get_time_ms(), &cursor, payments, capacity, count);
     exit_if_unusable(code);
     if (*count == 0) return code;
-    compare_gateways(curl, gateway);
-    if (cursor.next_sequence > range.first_sequence) search_time_ms = search_interval_ms = 0;
-    check_code(tilbury_record_payments(&lane, gaps, GAP_CAPACITY, cursor.next_sequence, *count));
+    compare_gateways(gateway);
+    if (range.first_sequence > lane.next_sequence) search.start_time_ms = search.interval_ms = 0;
+    check_code(tilbury_record_payments(&lane, gaps, MIN(gap_count + 1, GAP_CAPACITY), range.first_sequence, *count));
+    count_gaps();
     /* A real terminal stores its release of the goods in this same write. */
     save_state();
     for (size_t index = 0; index < *count; index++) {
@@ -300,55 +397,120 @@ static TilburyCode process_payments(CURL *curl, const char *gateway, const Tilbu
                (unsigned)payment->asset);
     }
     if (fflush(stdout) || ferror(stdout))
-        err(1, "cannot print payments %" PRIu64 " to %" PRIu64, cursor.next_sequence, payments[*count - 1].sequence);
+        err(1, "cannot print payments %" PRIu64 " to %" PRIu64, range.first_sequence, payments[*count - 1].sequence);
+    publish_position();
     return code;
 }
 
-/* Processes the payments of gaps that the gateway serves in time, and returns their number. */
-static size_t fill_gaps(CURL *curl, const char *gateway) {
-    uint64_t deadline_ms = get_uptime_ms() + GATEWAY_TIMEOUT_MS;
-    size_t total_count = 0, count;
-    for (const TilburyGap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
-        while (gap->first_sequence != 0 && get_uptime_ms() < deadline_ms &&
-               process_payments(curl, gateway, gap, true, &count) == TILBURY_CODE_OK && count > 0)
-            total_count += count;
-    return total_count;
+/* Processes the next payments of the lane. With may_skip, it starts after those that the gateway lacks. */
+static TilburyCode process_payments(const char *gateway, bool may_skip, size_t *count) {
+    TilburyGap range = {lane.next_sequence, UINT64_MAX - PAYMENT_CAPACITY};
+    *count = 0;
+    if (wait_for_response(request_page(&response, gateway, range.first_sequence)) == HTTP_STATUS_PRUNED) {
+        if (may_skip && gap_count < GAP_CAPACITY) {
+            wait_for_response(request_ranges(&response, gateway));
+            range.first_sequence = find_retained_sequence(&response, range.first_sequence);
+            if (range.first_sequence > range.last_sequence) return TILBURY_CODE_OK;
+            wait_for_response(request_page(&response, gateway, range.first_sequence));
+        } else {
+            warnx("payment %" PRIu64 " is pruned%s", range.first_sequence, may_skip ? "; GAP_CAPACITY is reached" : "");
+        }
+    }
+    return process_page(client, gateway, &response, range, count);
 }
 
-/* Asks every gateway for the gaps, at intervals that double without progress: a hung gateway delays new payments. */
-static void search_gaps(CURL *curl, char **gateways, int gateway_count) {
-    if (!has_stored_gap() || get_uptime_ms() < search_time_ms) return;
-    search_interval_ms = MIN(MAX(2 * search_interval_ms, AUDIT_INTERVAL_MS), MAX_SEARCH_INTERVAL_MS);
-    for (int index = 0; index < gateway_count; index++)
-        if (fill_gaps(curl, gateways[index]) > 0) search_interval_ms = 0;
-    search_time_ms = get_uptime_ms() + search_interval_ms;
-    for (const TilburyGap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
-        if (gap->first_sequence != 0)
+/* Returns the first gap that includes or follows sequence, or NULL. */
+static const TilburyGap *find_gap(uint64_t sequence) {
+    for (const TilburyGap *gap = gaps; gap < gaps + gap_count; gap++)
+        if (gap->last_sequence >= sequence) return gap;
+    return NULL;
+}
+
+/* Returns the sequence number from which the search continues at its gateway, after a response. */
+static uint64_t process_search_response(void) {
+    const char *gateway = gateways[search.gateway_index].url;
+    TilburyGap range = {search.sequence, find_gap(search.sequence)->last_sequence};
+    if (search.request.http_status == 0) return UINT64_MAX;
+    /* A page from the middle of a gap divides it. */
+    if (gap_count == GAP_CAPACITY && search.sequence > find_gap(search.sequence)->first_sequence)
+        return range.last_sequence + 1;
+    if (search.is_range_request)
+        return MIN(find_retained_sequence(&search.request, search.sequence), range.last_sequence + 1);
+    size_t count;
+    if (process_page(client, gateway, &search.request, range, &count) != TILBURY_CODE_OK)
+        process_page(search.client, gateway, &search.request, range, &count);
+    if (count == 0) return range.last_sequence + 1;
+    search.interval_ms = 0;
+    return search.sequence + count;
+}
+
+/* Asks every gateway for the gaps, at intervals that double without progress. It waits for no response. */
+static void advance_search(void) {
+    uint64_t time_ms = get_uptime_ms();
+    if (search.request.is_pending || (!search.is_running && (gap_count == 0 || time_ms < search.start_time_ms))) return;
+    if (!search.is_running) {
+        search.interval_ms = MIN(MAX(2 * search.interval_ms, AUDIT_INTERVAL_MS), MAX_SEARCH_INTERVAL_MS);
+        search.gateway_index = -1;
+        search.deadline_ms = 0;
+    } else if (!search.is_range_request && search.request.http_status == HTTP_STATUS_PRUNED) {
+        search.is_range_request = true;
+        request_ranges(&search.request, gateways[search.gateway_index].url);
+        return;
+    } else {
+        search.sequence = process_search_response();
+    }
+    if (find_gap(search.sequence) == NULL || time_ms >= search.deadline_ms) {
+        search.gateway_index++;
+        search.sequence = 1;
+        search.deadline_ms = time_ms + GATEWAY_TIMEOUT_MS;
+    }
+    search.is_range_request = false;
+    search.is_running = gap_count > 0 && search.gateway_index < gateway_count;
+    if (!search.is_running) {
+        search.start_time_ms = get_uptime_ms() + search.interval_ms;
+        for (const TilburyGap *gap = gaps; gap < gaps + gap_count; gap++)
             warnx("no gateway serves payments %" PRIu64 " to %" PRIu64, gap->first_sequence, gap->last_sequence);
+        return;
+    }
+    search.sequence = MAX(search.sequence, find_gap(search.sequence)->first_sequence);
+    tilbury_destroy_client(search.client);
+    check_code(tilbury_export_state(client, buffer, sizeof buffer));
+    check_code(tilbury_restore_client(buffer, tilbury_get_state_size(client), &search.client));
+    request_page(&search.request, gateways[search.gateway_index].url, search.sequence);
+}
+
+/* Continues the publication of the position and the search for duration_ms. */
+static void run_background_tasks(uint64_t duration_ms) {
+    for (uint64_t time_ms = get_uptime_ms(), end_ms = time_ms + duration_ms; time_ms < end_ms;
+         time_ms = get_uptime_ms()) {
+        publish_position();
+        if (is_position_proven) advance_search();
+        run_requests((int)(end_ms - time_ms));
+    }
 }
 
 /* Renews the trusting period, and counts the lane's payments below block. */
-static TilburyCode fetch_payment_count(CURL *curl, const char *gateway, uint64_t *payment_count, TilburyBlock *block) {
-    fetch_url(curl, "%s/v1/proofs/account/%s", gateway, progress.address_text);
-    TilburyCode code = tilbury_verify_lane(client, buffer, buffer_size, get_time_ms(), &lane, payment_count, block);
+static TilburyCode fetch_payment_count(const char *gateway, uint64_t *payment_count, TilburyBlock *block) {
+    FETCH_URL("%s/v1/proofs/account/%s", gateway, progress.address_text);
+    TilburyCode code =
+        tilbury_verify_lane(client, response.body, response.size, get_time_ms(), &lane, payment_count, block);
     if (code == TILBURY_CODE_OK) save_state();
     return code;
 }
 
 /* Requests the payment before next_sequence, and writes the answer to audit. */
-static TilburyCode fetch_previous_payment(CURL *curl, const char *gateway, uint64_t gateway_count,
-                                          TilburyStartAudit *audit) {
+static TilburyCode fetch_previous_payment(const char *gateway, TilburyStartAudit *audit) {
     TilburyLane cursor = lane;
     TilburyPayment payment;
     size_t count;
     cursor.next_sequence--;
     audit->payment = TILBURY_PREVIOUS_PAYMENT_ABSENT;
-    if (fetch_page(curl, gateway, cursor.next_sequence) == HTTP_STATUS_PRUNED) {
-        if (audit->turn_index + 1 >= gateway_count) audit->payment = TILBURY_PREVIOUS_PAYMENT_PRUNED;
+    if (wait_for_response(request_page(&response, gateway, cursor.next_sequence)) == HTTP_STATUS_PRUNED) {
+        if (audit->turn_index + 1 >= (uint64_t)gateway_count) audit->payment = TILBURY_PREVIOUS_PAYMENT_PRUNED;
         return TILBURY_CODE_OK;
     }
     TilburyCode code =
-        tilbury_verify_payments(client, buffer, buffer_size, get_time_ms(), &cursor, &payment, 1, &count);
+        tilbury_verify_payments(client, response.body, response.size, get_time_ms(), &cursor, &payment, 1, &count);
     if (code != TILBURY_CODE_OK || count == 0) return code;
     audit->payment = TILBURY_PREVIOUS_PAYMENT_VERIFIED;
     audit->payment_time_ms = payment.block.timestamp_ms;
@@ -356,14 +518,14 @@ static TilburyCode fetch_previous_payment(CURL *curl, const char *gateway, uint6
 }
 
 /* Sets is_position_proven if the gateway proves the position, and exits if that is refuted. */
-static TilburyCode check_position(CURL *curl, const char *gateway, uint64_t turn_index, uint64_t gateway_count) {
+static TilburyCode check_position(const char *gateway, uint64_t turn_index) {
     TilburyStartAudit audit = {.turn_index = turn_index, .known_height = get_status().finalized.height};
     TilburyStartVerdict verdict = TILBURY_START_VERDICT_UNCONFIRMED;
-    TilburyCode code = fetch_payment_count(curl, gateway, &audit.payment_count, &audit.block);
+    TilburyCode code = fetch_payment_count(gateway, &audit.payment_count, &audit.block);
     while (code == TILBURY_CODE_OK) {
         check_code(tilbury_check_start(start_check, client, &audit, get_time_ms(), get_uptime_ms(), &verdict));
         if (verdict != TILBURY_START_VERDICT_NEEDS_PAYMENT) break;
-        code = fetch_previous_payment(curl, gateway, gateway_count, &audit);
+        code = fetch_previous_payment(gateway, &audit);
     }
     if (verdict == TILBURY_START_VERDICT_REFUTED)
         errx(1,
@@ -375,10 +537,10 @@ static TilburyCode check_position(CURL *curl, const char *gateway, uint64_t turn
 }
 
 /* Sets is_current if the gateway withholds neither blocks nor payments. */
-static TilburyCode audit_gateway(CURL *curl, const char *gateway, bool may_skip, bool *is_current) {
+static TilburyCode audit_gateway(const char *gateway, bool may_skip, bool *is_current) {
     TilburyBacklog backlog = {0};
     TilburyBlock block;
-    TilburyCode code = fetch_payment_count(curl, gateway, &backlog.payment_count, &block);
+    TilburyCode code = fetch_payment_count(gateway, &backlog.payment_count, &block);
     if (code != TILBURY_CODE_OK) return code;
     *is_current = is_block_recent(block, get_time_ms());
     if (backlog.payment_count < lane.next_sequence) return code;
@@ -386,96 +548,87 @@ static TilburyCode audit_gateway(CURL *curl, const char *gateway, bool may_skip,
     TilburyBacklogStatus status = TILBURY_BACKLOG_STATUS_INCOMPLETE;
     while (code == TILBURY_CODE_OK && status == TILBURY_BACKLOG_STATUS_INCOMPLETE) {
         size_t count;
-        code = process_payments(curl, gateway, NULL, may_skip, &count);
+        code = process_payments(gateway, may_skip, &count);
         check_code(tilbury_record_backlog_page(&backlog, count, lane.next_sequence, get_uptime_ms(), &status));
     }
     if (status != TILBURY_BACKLOG_STATUS_COMPLETE) *is_current = false;
     return code;
 }
 
-/* Returns a number that rises with each processed payment. */
-static uint64_t compute_position_counter(void) {
-    uint64_t counter = lane.next_sequence;
-    for (const TilburyGap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
-        if (gap->first_sequence != 0) counter -= gap->last_sequence - gap->first_sequence + 1;
-    return counter;
+/* Waits for one gateway's answer to the position, and for a while for the others, because one can lack positions. */
+static void check_rollback(void) {
+    uint64_t deadline_ms = get_uptime_ms() + POSITION_TIMEOUT_MS;
+    for (;; run_requests(POLL_INTERVAL_MS)) {
+        bool has_answer = false, is_complete = true;
+        publish_position();
+        for (const Gateway *gateway = gateways; gateway < gateways + gateway_count; gateway++) {
+            if (gateway->sample_count > 0) has_answer = true;
+            if (gateway->sample_count < SAMPLE_COUNT && gateway->failure_count < POSITION_ATTEMPT_COUNT)
+                is_complete = false;
+        }
+        if (has_answer && (is_complete || get_uptime_ms() >= deadline_ms)) return;
+    }
 }
 
-/* Sends the position, and exits if the gateway has a later one. It returns whether the gateway has answered. */
-static bool publish_position(CURL *curl, const char *gateway) {
-    TilburyPosition position;
-    uint64_t later_sequence = 0;
-    check_code(tilbury_sign_position(client, &secret, &lane, compute_position_counter(), &position));
+static void create_gateways(char **urls, int url_count) {
     struct curl_slist *headers = curl_slist_append(NULL, "Content-Type: application/octet-stream");
-    curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers);
-    curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE, (long)sizeof position.bytes);
-    curl_easy_setopt(curl, CURLOPT_COPYPOSTFIELDS, position.bytes);
-    curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, (long)MIN(POSITION_TIMEOUT_MS, GATEWAY_TIMEOUT_MS));
-    long http_status = fetch_url(curl, "%s/v1/positions", gateway);
-    curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, (long)GATEWAY_TIMEOUT_MS);
-    curl_easy_setopt(curl, CURLOPT_HTTPGET, 1L);
-    curl_easy_setopt(curl, CURLOPT_HTTPHEADER, NULL);
-    curl_slist_free_all(headers);
-    TilburyCode code = tilbury_check_position(client, buffer, buffer_size, &position, &later_sequence);
-    if (later_sequence != 0)
-        errx(1,
-             "%s is an older copy: a newer one has reached payment %" PRIu64
-             ". Run `init` with a new file and FIRST_SEQUENCE %" PRIu64,
-             state_path, later_sequence - 1, later_sequence);
-    /* A gateway of release 0.4.0 lacks the path. */
-    return code == TILBURY_CODE_OK || (http_status / 100 == 4 && http_status != HTTP_STATUS_RATE_LIMITED);
+    /* An edge then waits for no gateway that is down, because the search asks for each gap again. */
+    struct curl_slist *read_headers = curl_slist_append(NULL, "Prefer: reachable");
+    gateway_count = url_count;
+    gateways = calloc((size_t)url_count, sizeof *gateways);
+    create_request(&response, GATEWAY_TIMEOUT_MS);
+    create_request(&search.request, GATEWAY_TIMEOUT_MS);
+    curl_easy_setopt(response.curl, CURLOPT_HTTPHEADER, read_headers);
+    curl_easy_setopt(search.request.curl, CURLOPT_HTTPHEADER, read_headers);
+    if (headers == NULL || read_headers == NULL || gateways == NULL) errx(1, "cannot initialize libcurl");
+    for (int index = 0; index < url_count; index++) {
+        Request *request = &gateways[index].position_request;
+        gateways[index].url = urls[index];
+        create_request(request, MIN(POSITION_TIMEOUT_MS, GATEWAY_TIMEOUT_MS));
+        curl_easy_setopt(request->curl, CURLOPT_HTTPHEADER, headers);
+        curl_easy_setopt(request->curl, CURLOPT_POSTFIELDSIZE, (long)TILBURY_POSITION_SIZE);
+    }
 }
 
-static void run_terminal(char **gateways, int gateway_count) {
-    gateway_urls = gateways;
-    CURL *curl = curl_easy_init();
-    if (curl == NULL) errx(1, "cannot initialize libcurl");
-    curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_response);
-    curl_easy_setopt(curl, CURLOPT_FAILONERROR, 1L);
-    curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, 10L);
-    curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, (long)GATEWAY_TIMEOUT_MS);
-    curl_easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, 1000L);
-    curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, 10L);
-    curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 1L);
-    curl_easy_setopt(curl, CURLOPT_MAXREDIRS, 5L);
-    curl_easy_setopt(curl, CURLOPT_POSTREDIR, (long)CURL_REDIR_POST_ALL);
+static void run_terminal(char **urls, int url_count) {
+    create_gateways(urls, url_count);
     check_code(
         tilbury_create_start_check(client, lane.next_sequence, (uint64_t)gateway_count, get_uptime_ms(), &start_check));
     is_position_proven = lane.next_sequence == 1;
+    check_rollback();
+    confirm_secret();
     /* A payment is skipped only after every gateway has failed to serve it. */
-    uint64_t audit_time_ms = 0, failure_count = 0, published_counter = 0;
-    for (int index = 0;; nanosleep(&POLL_INTERVAL, NULL)) {
-        /* Only the gateway that the previous process followed has its last position, so the start asks all. */
-        if (published_counter == 0)
-            for (int other_index = 0; other_index < gateway_count; other_index++)
-                if (publish_position(curl, gateways[other_index])) published_counter = compute_position_counter();
+    uint64_t audit_time_ms = 0, failure_count = 0;
+    /* A new gateway is asked for this block, because the much later headers of a fork would not contradict it. */
+    TilburyBlock earlier_block = get_status().finalized;
+    for (int index = 0;; run_background_tasks(POLL_INTERVAL_MS)) {
+        const char *gateway = gateways[index].url;
         bool is_current = true, may_skip = failure_count >= (uint64_t)gateway_count;
         uint64_t sequence = lane.next_sequence;
-        TilburyCode code;
-        if (!is_position_proven) {
-            code = check_position(curl, gateways[index], failure_count, (uint64_t)gateway_count);
-            is_current = is_position_proven;
-            if (is_position_proven) failure_count = 0;
-        } else {
-            size_t count;
-            code = process_payments(curl, gateways[index], NULL, may_skip, &count);
-            if (code == TILBURY_CODE_OK && get_uptime_ms() >= audit_time_ms) {
-                code = audit_gateway(curl, gateways[index], may_skip, &is_current);
-                if (code == TILBURY_CODE_OK) audit_time_ms = get_uptime_ms() + AUDIT_INTERVAL_MS;
+        TilburyCode code = earlier_block.height > 0 ? compare_block(gateway, &earlier_block) : TILBURY_CODE_OK;
+        if (code != TILBURY_CODE_CATCH_UP) {
+            if (response.http_status != HTTP_STATUS_NOT_FOUND) earlier_block.height = 0;
+            if (!is_position_proven) {
+                code = check_position(gateway, failure_count);
+                is_current = is_position_proven;
+                if (is_position_proven) failure_count = 0;
+            } else {
+                size_t count;
+                code = process_payments(gateway, may_skip, &count);
+                if (code == TILBURY_CODE_OK && get_uptime_ms() >= audit_time_ms) {
+                    code = audit_gateway(gateway, may_skip, &is_current);
+                    if (code == TILBURY_CODE_OK) audit_time_ms = get_uptime_ms() + AUDIT_INTERVAL_MS;
+                }
             }
         }
-        if (code == TILBURY_CODE_CATCH_UP) code = catch_up(curl, gateways[index], &is_current);
+        if (code == TILBURY_CODE_CATCH_UP) code = catch_up(gateway, &is_current);
         exit_if_unusable(code);
-        if (published_counter != 0 && published_counter != compute_position_counter() &&
-            publish_position(curl, gateways[index]))
-            published_counter = compute_position_counter();
         if (code != TILBURY_CODE_OK || !is_current) {
             const char *cause = is_position_proven ? "it withholds blocks or payments" : "the position is unconfirmed";
             warnx("gateway %d: %s", index, code == TILBURY_CODE_OK ? cause : tilbury_get_error_message());
             index = (index + 1) % gateway_count;
             failure_count++;
-        } else {
-            search_gaps(curl, gateways, gateway_count);
+            if (earlier_block.height == 0) earlier_block = get_status().finalized;
         }
         if (lane.next_sequence != sequence) failure_count = 0;
     }

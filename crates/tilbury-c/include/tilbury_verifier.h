@@ -575,7 +575,8 @@ enum TilburyCode tilbury_create_hold_request(const struct TilburyClient *client,
  * `/v1/proofs/payment/RECEIPT_ID`, and writes what it shows of the hold with `terms`.
  *
  * The receipt is final as early as a payment. Only the state shows an older hold, and the request's expiry. A
- * placement is pending if the client has verified a later block, or its block is over 5 s and 4 slots before `now_ms`.
+ * placement is pending if the client has verified a later block, or its block is over 5 s and 4 slots before `now_ms`,
+ * or can have been final at the first verification since the client was created or restored.
  *
  * # Safety
  * `data` must point to `size` bytes.
@@ -601,6 +602,9 @@ enum TilburyCode tilbury_sign_position(const struct TilburyClient *client,
  * Verifies a gateway's answer to `position`, which must be the terminal's latest. If it proves that a newer copy of the state
  * has existed, it writes that copy's next sequence number to `later_sequence`, and otherwise 0.
  *
+ * `has_other_consumer` is the gateway's claim that the lane has a position with another secret. Heed it only if the state is
+ * older than its secret: it can then be a backup from before an upgrade.
+ *
  * # Safety
  * `data` must point to `size` bytes.
  */
@@ -608,7 +612,8 @@ enum TilburyCode tilbury_check_position(const struct TilburyClient *client,
                                         const uint8_t *data,
                                         size_t size,
                                         const struct TilburyPosition *position,
-                                        uint64_t *later_sequence);
+                                        uint64_t *later_sequence,
+                                        bool *has_other_consumer);
 
 /**
  * Records `count` verified payments from `first_sequence` in `lane` and `gaps`. The payments that they pass become a gap.

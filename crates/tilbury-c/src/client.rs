@@ -10,7 +10,27 @@ use crate::boundary::{CallError, TilburyCode, read_input, require_argument, run_
 use crate::values::{TilburyAddress, TilburySettings, TilburyStatus};
 
 /// A verifier of proofs from untrusted gateways.
-pub struct TilburyClient(pub(crate) LightClient);
+pub struct TilburyClient {
+    pub(crate) light_client: LightClient,
+    /// The lowest `now_ms` of a verification since the creation or the restore.
+    pub(crate) start_time_ms: u64,
+    /// The time of the finalized block at the creation or the restore.
+    start_block_time_ms: u64,
+}
+
+impl TilburyClient {
+    fn new(light_client: LightClient) -> Box<Self> {
+        let start_block_time_ms = light_client.get_finalized().get_timestamp_ms();
+        Box::new(Self { light_client, start_time_ms: u64::MAX, start_block_time_ms })
+    }
+
+    /// Returns the earliest time of a block that follows every block that was final at the start, which `now_ms` does
+    /// not precede. A block is final after its child's slot has begun.
+    pub(crate) fn compute_first_new_block_time_ms(&self, now_ms: u64) -> u64 {
+        let slot_duration_ms = self.light_client.get_parameters().slot_duration_ms;
+        self.start_time_ms.min(now_ms).saturating_sub(slot_duration_ms).max(self.start_block_time_ms + 1)
+    }
+}
 
 fn check_operator_key(operator_key: &TilburyAddress) -> Result<(), CallError> {
     if is_small_order_key(&operator_key.bytes) {
@@ -55,7 +75,7 @@ pub unsafe extern "C" fn tilbury_create_client(
         let genesis: Genesis = serde_json::from_slice(unsafe { read_input(data, size) }?)
             .map_err(|error| CallError::from_argument(format_args!("invalid genesis document: {error}")))?;
         let light_client = LightClient::from_genesis(&genesis).map_err(CallError::from_argument)?;
-        client.write(Box::new(TilburyClient(light_client.with_settings((*settings).into()))));
+        client.write(TilburyClient::new(light_client.with_settings((*settings).into())));
         Ok(())
     })
 }
@@ -73,7 +93,7 @@ pub unsafe extern "C" fn tilbury_restore_client(
     run_call(|| {
         let light_client =
             LightClient::from_bytes(unsafe { read_input(data, size) }?).map_err(CallError::from_argument)?;
-        require_argument(client, "client")?.write(Box::new(TilburyClient(light_client)));
+        require_argument(client, "client")?.write(TilburyClient::new(light_client));
         Ok(())
     })
 }
@@ -87,7 +107,7 @@ pub extern "C" fn tilbury_destroy_client(client: Option<Box<TilburyClient>>) {
 /// Returns the size of the state that `tilbury_export_state` would write now, or 0 if `client` is null.
 #[unsafe(no_mangle)]
 pub extern "C" fn tilbury_get_state_size(client: Option<&TilburyClient>) -> usize {
-    client.map_or(0, |client| client.0.to_bytes().len())
+    client.map_or(0, |client| client.light_client.to_bytes().len())
 }
 
 /// Writes the client's state to `output`. Store it durably, together with `next_sequence`, before acting on a payment.
@@ -100,7 +120,10 @@ pub unsafe extern "C" fn tilbury_export_state(
     output: *mut u8,
     capacity: usize,
 ) -> TilburyCode {
-    run_call(|| unsafe { write_output(&require_argument(client, "client")?.0.to_bytes(), output, capacity) }.map(drop))
+    run_call(|| {
+        unsafe { write_output(&require_argument(client, "client")?.light_client.to_bytes(), output, capacity) }
+            .map(drop)
+    })
 }
 
 /// Describes what `client` trusts.
@@ -110,7 +133,7 @@ pub extern "C" fn tilbury_get_status(
     status: Option<&mut MaybeUninit<TilburyStatus>>,
 ) -> TilburyCode {
     run_call(|| {
-        let TilburyClient(client) = require_argument(client, "client")?;
+        let TilburyClient { light_client: client, .. } = require_argument(client, "client")?;
         require_argument(status, "status")?.write(TilburyStatus {
             chain_id: client.get_chain_id().0,
             finalized: client.get_finalized().into(),
@@ -129,7 +152,7 @@ pub extern "C" fn tilbury_set_operator_key(
     operator_key: Option<&TilburyAddress>,
 ) -> TilburyCode {
     run_call(|| {
-        let TilburyClient(client) = require_argument(client, "client")?;
+        let TilburyClient { light_client: client, .. } = require_argument(client, "client")?;
         let operator_key = require_argument(operator_key, "operator_key")?;
         check_operator_key(operator_key)?;
         let settings = Settings { operator_key: Some(Address(operator_key.bytes)), ..*client.get_settings() };
@@ -153,6 +176,9 @@ pub unsafe extern "C" fn tilbury_import_checkpoint(
 ) -> TilburyCode {
     run_call(|| {
         let file = CheckpointFile::from_bytes(unsafe { read_input(data, size) }?).map_err(CallError::from_argument)?;
-        require_argument(client, "client")?.0.import_checkpoint(&file, now_ms).map_err(CallError::from_argument)
+        require_argument(client, "client")?
+            .light_client
+            .import_checkpoint(&file, now_ms)
+            .map_err(CallError::from_argument)
     })
 }

@@ -123,7 +123,8 @@ pub extern "C" fn tilbury_create_hold_request(
         }
         let amount =
             tilbury_api::AmountView { asset: code, value: tilbury_api::format_amount(Amount(terms.amount), decimals) };
-        let uri = hold_request.format_uri_with_amount(*require_argument(client, "client")?.0.get_chain_id(), amount);
+        let uri = hold_request
+            .format_uri_with_amount(*require_argument(client, "client")?.light_client.get_chain_id(), amount);
         let id = hold_request.compute_hold_id();
         require_argument(request, "request")?.write(TilburyHoldRequest {
             uri: write_text(&uri),
@@ -138,7 +139,8 @@ pub extern "C" fn tilbury_create_hold_request(
 /// `/v1/proofs/payment/RECEIPT_ID`, and writes what it shows of the hold with `terms`.
 ///
 /// The receipt is final as early as a payment. Only the state shows an older hold, and the request's expiry. A
-/// placement is pending if the client has verified a later block, or its block is over 5 s and 4 slots before `now_ms`.
+/// placement is pending if the client has verified a later block, or its block is over 5 s and 4 slots before `now_ms`,
+/// or can have been final at the first verification since the client was created or restored.
 ///
 /// # Safety
 /// `data` must point to `size` bytes.
@@ -152,10 +154,12 @@ pub unsafe extern "C" fn tilbury_verify_hold(
     is_state_proof: bool,
     verdict: Option<&mut MaybeUninit<TilburyHoldVerdict>>,
 ) -> TilburyCode {
+    let new_block_time_ms = client.as_ref().map_or(0, |client| client.compute_first_new_block_time_ms(now_ms));
     run_verification(client, now_ms, |client| {
         let (request, verdict) = (build_request(terms)?, require_argument(verdict, "verdict")?);
         let verify_proof = if is_state_proof { verify_state_proof } else { verify_terms_proof };
-        let (proof, min_time_ms) = (unsafe { read_input(data, size) }?, compute_min_time_ms(client, now_ms));
+        let proof = unsafe { read_input(data, size) }?;
+        let min_time_ms = compute_min_time_ms(client, now_ms).max(new_block_time_ms);
         let (status, bytes) = match verify_proof(client, request.get_hold(), proof, now_ms, min_time_ms) {
             Ok(HoldVerdict::Pending) => (TilburyHoldStatus::Pending, [0; 32]),
             Ok(HoldVerdict::Placed(holder)) => (TilburyHoldStatus::Placed, holder.0),

@@ -42,7 +42,10 @@ pub extern "C" fn tilbury_sign_position(
     run_call(|| {
         let TilburyLane { address, lane, next_sequence } = *require_argument(lane, "lane")?;
         let signed = Position { address: Address(address.bytes), lane: Lane(lane), counter, nonce: 0, next_sequence }
-            .sign(require_argument(client, "client")?.0.get_chain_id(), require_argument(secret, "secret")?.bytes);
+            .sign(
+                require_argument(client, "client")?.light_client.get_chain_id(),
+                require_argument(secret, "secret")?.bytes,
+            );
         let bytes = encode(&signed).try_into().expect("a signed position has TILBURY_POSITION_SIZE bytes");
         require_argument(position, "position")?.write(TilburyPosition { bytes });
         Ok(())
@@ -51,6 +54,9 @@ pub extern "C" fn tilbury_sign_position(
 
 /// Verifies a gateway's answer to `position`, which must be the terminal's latest. If it proves that a newer copy of the state
 /// has existed, it writes that copy's next sequence number to `later_sequence`, and otherwise 0.
+///
+/// `has_other_consumer` is the gateway's claim that the lane has a position with another secret. Heed it only if the state is
+/// older than its secret: it can then be a backup from before an upgrade.
 ///
 /// # Safety
 /// `data` must point to `size` bytes.
@@ -61,13 +67,16 @@ pub unsafe extern "C" fn tilbury_check_position(
     size: usize,
     position: Option<&TilburyPosition>,
     later_sequence: Option<&mut MaybeUninit<u64>>,
+    has_other_consumer: Option<&mut MaybeUninit<bool>>,
 ) -> TilburyCode {
     run_call(|| {
         let own: SignedPosition =
             decode(&require_argument(position, "position")?.bytes).map_err(CallError::from_argument)?;
-        let PositionReply { latest, .. } =
-            decode(unsafe { read_input(data, size) }?).map_err(CallError::from_gateway)?;
-        let is_superseded = own.is_superseded_by(&latest, require_argument(client, "client")?.0.get_chain_id());
+        let reply: PositionReply = decode(unsafe { read_input(data, size) }?).map_err(CallError::from_gateway)?;
+        require_argument(has_other_consumer, "has_other_consumer")?.write(reply.has_other_consumer);
+        let latest = reply.latest;
+        let is_superseded =
+            own.is_superseded_by(&latest, require_argument(client, "client")?.light_client.get_chain_id());
         require_argument(later_sequence, "later_sequence")?.write(if is_superseded {
             latest.position.next_sequence
         } else {

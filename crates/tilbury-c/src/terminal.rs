@@ -113,7 +113,7 @@ pub extern "C" fn tilbury_compute_max_block_age(
     max_age_ms: Option<&mut MaybeUninit<u64>>,
 ) -> TilburyCode {
     run_call(|| {
-        let slot_duration_ms = require_argument(client, "client")?.0.get_parameters().slot_duration_ms;
+        let slot_duration_ms = require_argument(client, "client")?.light_client.get_parameters().slot_duration_ms;
         require_argument(max_age_ms, "max_age_ms")?.write(compute_max_block_age_ms(slot_duration_ms, max_staleness_ms));
         Ok(())
     })
@@ -178,7 +178,8 @@ pub extern "C" fn tilbury_create_start_check(
     check: Option<&mut MaybeUninit<Box<TilburyStartCheck>>>,
 ) -> TilburyCode {
     run_call(|| {
-        let (TilburyClient(client), output) = (require_argument(client, "client")?, require_argument(check, "check")?);
+        let (TilburyClient { light_client: client, .. }, output) =
+            (require_argument(client, "client")?, require_argument(check, "check")?);
         let (slot_duration_ms, time_ms) =
             (client.get_parameters().slot_duration_ms, client.get_finalized().get_timestamp_ms());
         let check = StartCheck::new(next_sequence, gateway_count, slot_duration_ms, time_ms, monotonic_ms);
@@ -209,7 +210,7 @@ pub extern "C" fn tilbury_check_start(
             payment_count: audit.payment_count,
             block_time_ms: audit.block.timestamp_ms,
             is_new_block: (1..audit.block.height).contains(&audit.known_height),
-            finalized_time_ms: require_argument(client, "client")?.0.get_finalized().get_timestamp_ms(),
+            finalized_time_ms: require_argument(client, "client")?.light_client.get_finalized().get_timestamp_ms(),
             turn_index: audit.turn_index,
         };
         let now = TimeSample { unix_ms: now_ms, monotonic_ms };

@@ -17,7 +17,8 @@ pub(crate) fn run_verification(
     verify: impl FnOnce(&mut LightClient) -> Result<(), CallError>,
 ) -> TilburyCode {
     run_call(|| {
-        let TilburyClient(client) = require_argument(client, "client")?;
+        let TilburyClient { light_client: client, start_time_ms, .. } = require_argument(client, "client")?;
+        *start_time_ms = now_ms.min(*start_time_ms);
         client.check_usable(now_ms)?;
         let mut copy = client.clone();
         let result = verify(&mut copy);

@@ -9,7 +9,7 @@ use tilbury_light::test_chain::{Churn, TestChain};
 use tilbury_types::*;
 use tilbury_verifier::*;
 
-use calls::{HEIGHT, MERCHANT, build_receipt};
+use calls::{MERCHANT, build_receipt};
 
 #[global_allocator]
 static ALLOCATOR: dhat::Alloc = dhat::Alloc;
@@ -38,7 +38,7 @@ fn check_requested_hold() {
     chain.append_block(Vec::new());
     let proof = encode(&Proof::Payment(chain.prove_payment(HeaderProof::Finality(chain.prove_finality(height)), &[0])));
     assert_eq!(
-        calls::verify_hold(client, &proof, TilburyHoldTerms { amount: 1, ..terms }, 2000),
+        calls::verify_hold(client, &proof, TilburyHoldTerms { amount: 1, ..terms }, 1000),
         Err(TilburyCode::ChangeGateway)
     );
     assert_eq!(calls::verify_hold(client, &proof, terms, 2000), Ok(TilburyHoldStatus::Placed));

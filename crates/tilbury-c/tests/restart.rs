@@ -14,8 +14,7 @@ use calls::{build_hold_terms, build_receipt};
 mod calls;
 
 #[test]
-#[should_panic(expected = "known issue: a block from before the restart proves the hold")]
-fn known_issue_restarted_c_terminal_accepts_an_earlier_hold_proof() {
+fn restarted_terminal_accepts_no_hold_proof_from_before_its_start() {
     let mut chain = TestChain::new(ChainParameters::new(0, 4), Churn::Pool);
     let client = &mut calls::create_client(&serde_json::to_vec(chain.get_genesis()).unwrap(), false).unwrap();
     let terms = build_hold_terms(chain.get_genesis());
@@ -24,6 +23,10 @@ fn known_issue_restarted_c_terminal_accepts_an_earlier_hold_proof() {
     chain.append_block(Vec::new());
     let proof = encode(&Proof::Payment(chain.prove_payment(HeaderProof::Finality(chain.prove_finality(height)), &[0])));
     // This is the client's first verification, and any block since the placement can have ended the hold.
-    let status = calls::verify_hold(client, &proof, terms, 7000).unwrap();
-    assert_ne!(status, TilburyHoldStatus::Placed, "known issue: a block from before the restart proves the hold");
+    assert_eq!(calls::verify_hold(client, &proof, terms, 7000), Ok(TilburyHoldStatus::Pending));
+    // With a clock that is behind, the stored state has that block.
+    let restored_client = &mut calls::restore_client(&calls::export_state(client)).unwrap();
+    assert_eq!(calls::verify_hold(restored_client, &proof, terms, 1000), Ok(TilburyHoldStatus::Pending));
+    // The correction of a clock that was ahead at the start moves the start back.
+    assert_eq!(calls::verify_hold(client, &proof, terms, 1000), Ok(TilburyHoldStatus::Placed));
 }

@@ -2,6 +2,7 @@
 // the fault; any other name selects none. Usage: node withholding-gateway.js GATEWAY_URL MERCHANT_ADDRESS
 import { Buffer } from "node:buffer";
 import { createServer } from "node:http";
+import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
 /** The tags of the proof and of its header proof, the header, and the tag of the certificate precede it. */
@@ -9,6 +10,8 @@ const SIGNER_TERM_OFFSET = 1 + 1 + 348 + 1;
 const EMPTY_PAGE = Buffer.alloc(4 + 8);
 /** Two such responses exceed the `GATEWAY_TIMEOUT_MS` of scripts/check-c-library. */
 const SLOW_RESPONSE_MS = 1_100;
+/** By fault, the requests whose page has only one payment. */
+const SINGLE_PAYMENT_PATTERNS = { gap: /(from_sequence=(3)&to_sequence)=\d+/, sparse: /(from_sequence=(\d+)&to_sequence)=\d+/ };
 const STREAM_RANGE = { first_sequence: 5, last_sequence: 5, earlier_ranges: [{ first_sequence: 3, last_sequence: 3 }] };
 
 /** @param {string} path */
@@ -31,10 +34,25 @@ async function fetchOldAnswers() {
   }
 }
 
+/** @type {Map<string, number>} */
+const positionCounts = new Map();
+/** @type {(name: string) => number} Returns the number of positions for that fault, with the present one. */
+const countPosition = (name) => positionCounts.set(name, (positionCounts.get(name) ?? 0) + 1).get(name);
 const oldAnswers = await fetchOldAnswers();
 
 /** @type {import("node:http").RequestListener} */
-async function answerRequest({ url }, response) {
+async function answerRequest(request, response) {
+  const { url } = request;
+  // The first backends have no position, and reply with the request's.
+  if (url === "/balancer/v1/positions") {
+    if (countPosition("balancer") > 3) return response.writeHead(307, { location: `${process.argv[2]}/v1/positions` }).end();
+    return response.end(Buffer.concat([await buffer(request), Buffer.alloc(1)]));
+  }
+  // It refuses the first positions with the status in its name, and then redirects them.
+  const [, transientStatus] = /^\/transient-(\d+)\/v1\/positions/.exec(url) ?? [];
+  if (transientStatus) {
+    return response.writeHead(countPosition(transientStatus) > 3 ? 307 : Number(transientStatus), { location: `${process.argv[2]}/v1/positions` }).end();
+  }
   // A terminal sends these to all its gateways, so they do not show which one it follows.
   if (/\/v1\/(positions|proofs\/finality)/.test(url)) {
     if (url.startsWith("/spare/")) console.log(url);
@@ -53,6 +71,12 @@ async function answerRequest({ url }, response) {
   if (url.startsWith("/withholding/v1/proofs/receipts")) return response.end(EMPTY_PAGE);
   if (/^\/(slow-)?gap\/.*from_sequence=[124]&/.test(url)) return response.writeHead(410).end('{"code":"pruned","message":""}');
   if (url.startsWith("/gap/v1/stream-range")) return response.end(JSON.stringify(STREAM_RANGE));
+  // It answers no request for a payment of a gap.
+  if (/^\/hung-gap\/.*from_sequence=[124]&/.test(url)) return;
+  // It is an edge whose only reachable gateway has the payments with even sequence numbers.
+  if (name === "sparse" && request.headers.prefer !== "reachable") return response.writeHead(503).end();
+  if (/^\/sparse\/.*from_sequence=\d*[13579]&/.test(url)) return response.writeHead(410).end('{"code":"pruned","message":""}');
+  if (url.startsWith("/sparse/v1/stream-range")) return response.end(JSON.stringify(Array.from({ length: 66 }, (_, index) => ({ first_sequence: 2 * index + 2 }))));
   if (url.startsWith("/trickle/")) {
     for (; !response.destroyed; await sleep(100)) response.write(Buffer.alloc(1_000));
     return;
@@ -64,7 +88,7 @@ async function answerRequest({ url }, response) {
     return response.end(Buffer.from([1, 0, 0, 0, 0, ...body.subarray(1), 0]));
   }
   if (url.startsWith("/slow-receipts/v1/proofs/receipts")) await sleep(SLOW_RESPONSE_MS);
-  const { status, body } = await fetchAnswer(url.startsWith("/gap/") ? path.replace(/(from_sequence=3&to_sequence)=\d+/, "$1=3") : path);
+  const { status, body } = await fetchAnswer(SINGLE_PAYMENT_PATTERNS[name] ? path.replace(SINGLE_PAYMENT_PATTERNS[name], "$1=$2") : path);
   if (status === 200 && url.startsWith("/withholding/v1/proofs/account")) body.writeUInt32LE(1_000_000, SIGNER_TERM_OFFSET);
   response.writeHead(status).end(body);
 }

@@ -17,8 +17,13 @@ pub enum RelayError {
     #[error("the contract cannot pay the parked payment: {0}")]
     Unpayable(&'static str),
     /// A transaction was mined, and has reverted.
-    #[error("transaction {0} has failed")]
-    Failed(TxHash),
+    #[error("transaction {hash} has failed")]
+    Failed {
+        /// Its hash.
+        hash: TxHash,
+        /// The gas for which its sender has paid.
+        used_gas: u64,
+    },
     /// A simulation has failed without a verdict of the contract, for example above the block gas limit.
     #[error("the simulation fails: {0}")]
     SimulationFailed(String),

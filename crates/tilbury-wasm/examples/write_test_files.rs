@@ -12,7 +12,7 @@ use tilbury_light::{CatchUpPage, CatchUpPlanner, CatchUpStep};
 use tilbury_types::{
     AccountRecord, Address, Amount, AssetId, AssetRecord, ChainParameters, Ed25519SecretKey, GovernancePath,
     GovernanceProof, GovernanceState, Hash, HeaderProof, Height, Lane, Proof, Receipt, ReceiptDetail, Reference,
-    ResultCode, ShortBytes, Term, TransactionId, Transfer, encode,
+    ResultCode, ShortBytes, Stake, Term, TransactionId, Transfer, encode,
 };
 
 const MERCHANT: Address = Address([2; 32]);
@@ -61,6 +61,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let defaults = ChainParameters::new(now_ms - PAYMENT_HEIGHT.0 * 750, 45);
     let parameters = ChainParameters { epoch_length: 6, switch_delay: 2, ..defaults };
     let mut chain = TestChain::new(parameters, Churn::Pool);
+    chain.extend_to(Height(PAYMENT_HEIGHT.0 - 12));
+    let mut other_set_fork = chain.clone();
+    other_set_fork.set_next_members((0..45).map(|index| (index, Stake(7))).collect());
+    other_set_fork.extend_to(PAYMENT_HEIGHT.next());
+    let other_set_head = other_set_fork.prove_finality(PAYMENT_HEIGHT);
+    let other_set_page = CatchUpPlanner::new(parameters).plan_page(&other_set_fork, Term(0), &other_set_head)?;
     chain.extend_to(Height(PAYMENT_HEIGHT.0 - 1));
     let mut fork = chain.clone();
     fork.append_edited_block(vec![build_receipt(2, 1)?], |header| header.body_root = Hash::ZERO);
@@ -93,10 +99,15 @@ fn main() -> Result<(), Box<dyn Error>> {
     let rival_proof = later_chain.prove_finality(Height(PAYMENT_HEIGHT.0 + 3));
     later_client.verify_finality(&rival_proof, now_ms)?;
     let (new_asset_page, governance_proof) = prove_new_asset(chain.clone())?;
-    fork.extend_to(Height(PAYMENT_HEIGHT.0 + 5));
+    fork.extend_to(Height(PAYMENT_HEIGHT.0 + 3));
+    fork.append_block(vec![build_receipt(1, 1)?]);
+    fork.append_block(Vec::new());
     let (mut fork_client, fork_head) = (chain.create_client(), fork.prove_finality(Height(PAYMENT_HEIGHT.0 + 4)));
     fork_client.verify_page(&CatchUpPlanner::new(parameters).plan_page(&fork, Term(0), &fork_head)?, now_ms)?;
-    let addresses = serde_json::json!({ "merchant": MERCHANT, "operator": operator_key.get_address() });
+    let proofs = vec![fork.prove_payment(HeaderProof::Finality(fork_head.clone()), &[0])];
+    let fork_page = ReceiptPage { proofs, finalized_height: fork_head.header.height };
+    let addresses =
+        serde_json::json!({ "merchant": MERCHANT, "payer": Address([1; 32]), "operator": operator_key.get_address() });
     for (name, content) in [
         ("genesis.json", serde_json::to_vec(chain.get_genesis())?),
         ("addresses.json", serde_json::to_vec(&addresses)?),
@@ -113,6 +124,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("proof-without-new-asset", encode(&Proof::Finality(rival_proof))),
         ("later-checkpoint-file", later_client.export_checkpoint(&operator_key, now_ms)?.to_bytes()),
         ("fork-checkpoint-file", fork_client.export_checkpoint(&operator_key, now_ms)?.to_bytes()),
+        ("fork-account-proof", encode(&Proof::Account(fork.prove_account(HeaderProof::Finality(fork_head), MERCHANT)))),
+        ("fork-receipt-page", encode(&fork_page)),
+        ("other-set-proof", encode(&Proof::Finality(other_set_head))),
+        ("other-set-page", encode(&other_set_page)),
         ("head-proof", encode(&Proof::Finality(head.clone()))),
         ("later-proof", encode(&Proof::Finality(later_chain.prove_finality(PAYMENT_HEIGHT.next())))),
         ("failure-proof", encode(&Proof::Payment(failure.clone()))),

@@ -6,6 +6,7 @@
 
 #![expect(unsafe_code, reason = "an exported symbol needs the `no_mangle` attribute")]
 
+mod comparison;
 mod error;
 mod offers;
 mod payment;

@@ -99,7 +99,9 @@ pub(crate) fn verify_hold(
 pub(crate) fn describe_holder(client: &mut LightClient, input: &[u8], now_ms: u64) -> Result<Value, CallError> {
     let HolderProof { hold_id, proof } = parse_json(input)?;
     let (block, holder) = verify_holder(client, hold_id, &proof, now_ms)?;
-    Ok(json!({ "timestamp_ms": block.get_timestamp_ms(), "holder": holder }))
+    Ok(
+        json!({ "height": block.get_height(), "hash": block.get_id().hash, "timestamp_ms": block.get_timestamp_ms(), "holder": holder }),
+    )
 }
 
 impl From<HoldProofError> for CallError {

@@ -6,6 +6,7 @@ use tilbury_api::{AmountView, FinalityMode, ReceiptPage, ReceiptView, ServerMess
 use tilbury_light::{CatchUpPage, CheckpointFile, FinalityRule, LightClient, Settings, Verified, VerifyError};
 use tilbury_types::{Address, AssetRecord, Genesis, Proof, decode, encode};
 
+use crate::comparison::compare_claims;
 use crate::error::CallError;
 use crate::offers;
 use crate::payment::{build_payment, format_address};
@@ -62,7 +63,7 @@ pub(crate) fn call_method(
             session.describe_status()
         }
         b"verify_proof" => session.verify_proof(&decode(input).map_err(VerifyError::Decode)?, now_ms)?,
-        b"compare_proofs" => session.compare_proofs(input, now_ms)?,
+        b"compare_claims" => compare_claims(&mut session.client, input, now_ms)?,
         b"verify_catch_up_page" => session.verify_catch_up_page(input, now_ms)?,
         b"verify_receipt_page" => session.verify_receipt_page(input, now_ms)?,
         b"verify_message" => session.verify_message(input, now_ms)?,
@@ -176,16 +177,6 @@ impl Session {
             }
         }
         Ok(output)
-    }
-
-    /// Freezes the client if `input` has two finality proofs that conflict. They can be below the finalized header.
-    fn compare_proofs(&mut self, input: &[u8], now_ms: u64) -> Result<Value, VerifyError> {
-        if let (Proof::Finality(first), Proof::Finality(second)) = decode(input)? {
-            let (first, second) =
-                (self.client.verify_claim(&first, now_ms)?, self.client.verify_claim(&second, now_ms)?);
-            self.client.cross_check_claims(&first, &second)?;
-        }
-        Ok(Value::Null)
     }
 
     fn verify_catch_up_page(&mut self, input: &[u8], now_ms: u64) -> Result<Value, VerifyError> {

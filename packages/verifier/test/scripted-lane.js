@@ -13,6 +13,8 @@ import { Till } from "@tilbury/verifier/till";
  * @property {number[]} [missingIncoming]
  * @property {number[]} [missingOutgoing]
  * @property {{ httpStatus: number, code?: string }} [positionRefusal] Its answer to each position.
+ * @property {Map<string, object>[]} [backends] The positions of each backend of a load balancer, which takes them in turn.
+ * @property {number} [positionCount] The number of positions that it has received.
  * @property {boolean} [claimsNextReceipt] It claims to retain the receipt after any that it refuses.
  */
 
@@ -41,14 +43,19 @@ function createClient(lane) {
     getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: lane.chainSlotDurationMs, is_frozen: lane.isFrozen }),
     getState: () => new Uint8Array(),
     startFromCheckpoint: async () => {},
-    sendPosition: answer(({ positionRefusal }, position) => {
+    sendPosition: answer((gateway, position) => {
+      const { positionRefusal, backends = [lane.positions] } = gateway;
       if (positionRefusal) throw Object.assign(new VerifierError({ message: "position is refused", recovery: "change_gateway" }), positionRefusal);
-      if (!(lane.positions.get(position.secret)?.counter >= position.counter)) lane.positions.set(position.secret, position);
-      return lane.positions.get(position.secret);
+      const positions = backends[(gateway.positionCount = (gateway.positionCount ?? 0) + 1) % backends.length];
+      if (!(positions.get(position.secret)?.counter >= position.counter)) positions.set(position.secret, position);
+      return { latest: positions.get(position.secret), hasOtherConsumer: positions.size > 1 };
     }),
-    findLaterPosition: (own, latest) => (latest.counter > own.counter || (latest.counter === own.counter && latest.nonce !== own.nonce) ? latest : null),
-    compareGateways: async () => {},
     estimateGatewayTimeMs: ({ sendsDate = false }) => (sendsDate ? lane.timeMs - (lane.timeMs % 1_000) : NaN),
+    readPositionReply(own, { latest, hasOtherConsumer }) {
+      const isSuperseded = latest.counter > own.counter || (latest.counter === own.counter && latest.nonce !== own.nonce);
+      return { successor: isSuperseded ? latest : null, hasOtherConsumer };
+    },
+    fetchClaim: async (_, height) => ({ height }),
     confirmsLocalClock: ({ sendsDate = false }) => sendsDate && lane.clockErrorMs === 0,
     fetchGovernance: answer(() => ({ governance: { assets: [...JSON.parse(genesis).assets, { code: "EUR", decimals: 2 }] } })),
     fetchAccount: answer(({ lagMs = 0 }) => {

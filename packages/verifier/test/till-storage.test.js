@@ -145,39 +145,6 @@ test("restored records accept no payment again", async (context) => {
   await assert.rejects(waitForResult(startTill([{}], backup).acceptPayments("A")), /before a restore/);
 });
 
-for (const positionRefusal of [{ httpStatus: 408 }, { httpStatus: 429, code: "rate_limited" }, { httpStatus: 500 }, { httpStatus: 502 }, { code: "no_answer" }]) {
-  test(`restored records wait for the rollback check after the error ${JSON.stringify(positionRefusal)}`, async (context) => {
-    const [{ lane, startTill, payInvoice, advanceTime, waitForResult }, gateways] = [createLane(context), [{}, { positionRefusal }]];
-    const till = startTill([gateways[0]]);
-    await Promise.all([openInvoice(till, "A"), openInvoice(till, "B")]);
-    payInvoice("B", "6.00");
-    await advanceTime(2_000);
-    const backup = lane.savedState;
-    await waitForResult(till.acceptPayments("B"));
-    const restoredTill = startTill([gateways[1]], backup);
-    await assert.rejects(waitForResult(restoredTill.acceptPayments("B")), /position is refused/);
-    payInvoice("A", "5.00");
-    await advanceTime(10_000);
-    gateways[0].isDown = true;
-    assert.deepEqual([till.getInvoice("A").status, restoredTill.listPayments().length], ["paid", 1]);
-    gateways[1].positionRefusal = undefined;
-    await advanceTime(5_000);
-    assert.equal(restoredTill.listPayments()[1].parkedReason, "possibly_released");
-  });
-}
-
-for (const gateways of [[{ positionRefusal: { httpStatus: 404, code: "not_found" } }], [{ positionRefusal: { httpStatus: 405 } }], [{ isDown: true }, {}]]) {
-  test(`a till releases a payment with the gateways ${JSON.stringify(gateways)}`, async (context) => {
-    const { startTill, payInvoice, advanceTime } = createLane(context);
-    const till = startTill(gateways);
-    await openInvoice(till, "A");
-    await advanceTime(1_000);
-    payInvoice("A", "5.00");
-    await advanceTime(3_000);
-    assert.equal(till.getInvoice("A").status, "paid");
-  });
-}
-
 test("known_issue_restored_npm_till_needs_a_gateway_with_its_position", async (context) => {
   const [{ lane, startTill, payInvoice, advanceTime }, gateway] = [createLane(context), {}];
   const till = startTill([gateway]);

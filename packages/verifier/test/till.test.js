@@ -209,7 +209,8 @@ test("parked payments are accepted or refunded, and pruning releases nothing aga
   assert.throws(() => till.listPayments({ sinceMs: 0 }), /pruned/);
   assert.throws(() => till.computeTotals({ untilMs: lane.timeMs }), /pruned/);
 
-  const restartedTill = startTill([gateway], lane.savedState);
+  gateway.isDown = true;
+  const restartedTill = startTill([{}], lane.savedState);
   payInvoice("A", "10.00");
   await advanceTime(1_000);
   assert.deepEqual(restartedTill.listPayments().map((it) => [it.sequence, it.parkedReason]), [[4, "invoice_already_paid"]]);
@@ -282,6 +283,17 @@ test("a frozen till opens and releases nothing, and never accepts the payments t
   await assert.rejects(acceptPayment(2), /abandoned fork/);
 });
 
+test("the totals name the pruned receipts that can be refunds", async (context) => {
+  const gateway = { missingOutgoing: [1] };
+  const { till, refundPayment, advanceTime } = await parkOverpayment(context, [gateway]);
+  refundPayment(2, "100.00");
+  await advanceTime(10_000);
+  assert.match(till.computeTotals().USD.refundError, /outgoing receipts 1 to 1/);
+  gateway.missingOutgoing = [];
+  await advanceTime(10_000);
+  assert.deepEqual(till.computeTotals(), { USD: { released: "0.00", parked: "120.00", refunded: "100.00" } });
+});
+
 for (const [name, isAbandoned, missingOutgoing] of [["forgets an abandoned", true, []], ["keeps a common", false, []], ["keeps a pruned", false, [1]]]) {
   test(`a recovered till ${name} refund, and expires only new invoices`, async (context) => {
     const { lane, till, startTill, refundPayment, advanceTime, waitForResult } = await parkOverpayment(context, [{}], 0, () => {});
@@ -296,7 +308,9 @@ for (const [name, isAbandoned, missingOutgoing] of [["forgets an abandoned", tru
     const recoveredTill = startTill([{ missingOutgoing }], lane.savedState);
     await recoveredTill.openInvoice({ ...terms, reference: "new" });
     await advanceTime(60_000);
-    assert.equal(recoveredTill.computeTotals().USD.refunded, isAbandoned ? "0.00" : "100.00");
+    const [{ refunded, refundError }, isPruned] = [recoveredTill.computeTotals().USD, missingOutgoing.length > 0];
+    assert.deepEqual([refunded, refundError !== undefined], [isAbandoned || isPruned ? "0.00" : "100.00", isPruned]);
+    assert.equal(recoveredTill.listPayments()[1].refund?.amount, isAbandoned ? undefined : "100.00");
     assert.deepEqual(["old", "new"].map((reference) => recoveredTill.getInvoice(reference).status), ["unknown", "expired"]);
     await assert.rejects(waitForResult(recoveredTill.acceptPayments("old", [2])), isAbandoned ? /abandoned fork/ : /is resolved/);
   });

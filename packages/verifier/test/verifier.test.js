@@ -11,7 +11,7 @@ import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { LightClient } from "@tilbury/verifier";
-import { settlePayment } from "@tilbury/verifier/pay";
+import { settlePayment, settlePayments } from "@tilbury/verifier/pay";
 import { watchPayments } from "@tilbury/verifier/watch";
 
 const packageDirectory = fileURLToPath(new URL("..", import.meta.url));
@@ -22,7 +22,7 @@ execFileSync("cargo", cargoArguments, { cwd: packageDirectory, stdio: "inherit" 
 
 const readTestFile = (name) => readFileSync(join(directory, name));
 const genesis = readTestFile("genesis.json").toString();
-const { merchant, operator } = JSON.parse(readTestFile("addresses.json"));
+const { merchant, operator, payer } = JSON.parse(readTestFile("addresses.json"));
 const HEAD_HEIGHT = 6 * 1728 + 3;
 
 async function createCurrentClient() {
@@ -256,6 +256,18 @@ test("continues after a pruned payment, and fills the gap once", { timeout: 60_0
   assert.deepEqual([second.sequences, second.position], [[1], { fromSequence: 3, gaps: [] }]);
 });
 
+test("passes a gap behind an edge of which one gateway is down", { timeout: 60_000 }, async (context) => {
+  const edgeUrl = await startGateway(context, (url, { headers }, response) => {
+    const isRange = url.pathname === "/v1/stream-range";
+    if (headers.prefer === "reachable" || !(isRange || url.searchParams.get("from_sequence") === "1")) {
+      return isRange ? JSON.stringify({ first_sequence: 2 }) : getPrunedBody(url, response);
+    }
+    response.statusCode = 503;
+    return JSON.stringify({ code: "not_caught_up" });
+  });
+  assert.deepEqual((await watchSequences([edgeUrl], 1)).position, { fromSequence: 3, gaps: [[1, 1]] });
+});
+
 test("leaves a gateway that sends a byte per second, and asks it for a smaller page", { timeout: 120_000 }, async (context) => {
   const limits = [];
   const gatewayUrl = await startGateway(context, (url, _request, response) => {
@@ -350,6 +362,57 @@ test("adopts the highest checkpoint only if it follows from that of the other ga
   const client = await LightClient.create({ genesis, operatorKey: operator });
   await assert.rejects(client.fetchCheckpoint(forkUrl, [lowerUrl]), /may have leaked/);
   assert.equal((await client.fetchCheckpoint(lowerUrl, [higherUrl])).finalized_height, HEAD_HEIGHT + 3);
+});
+
+/** Starts a gateway that answers each path whose fourth segment is a key of `fileNames` with that file, and refuses any other. */
+function serveFiles(context, fileNames) {
+  return startGateway(context, ({ pathname }, _, response) => {
+    const fileName = fileNames[pathname.split("/")[3]];
+    response.statusCode = fileName ? 200 : 404;
+    return fileName ? readTestFile(fileName) : JSON.stringify({ code: "not_found" });
+  });
+}
+
+/** Disables the timeout of a comparison. */
+function disableComparisonTimeout(context) {
+  const { setTimeout } = globalThis;
+  context.mock.method(globalThis, "setTimeout", (callback, delayMs, ...values) => setTimeout(callback, delayMs === 500 ? 60_000 : delayMs, ...values));
+}
+
+const PAYER_FILES = { payment: "payment-proof", receipts: "receipt-page", finality: "head-proof", "catch-up": "catch-up-page" };
+const PAID_PAYMENT = { id: "01".repeat(32), sender: payer, fromSequence: 1, validUntilMs: 0 };
+
+for (const [name, forkFiles] of [
+  ["the same validators", { finality: "conflicting-proof" }],
+  ["other validators", { finality: "other-set-proof", "catch-up": "other-set-page" }],
+]) {
+  test(`a payer reports no result if another gateway proves a fork with ${name}`, async (context) => {
+    disableComparisonTimeout(context);
+    const gatewayUrls = await Promise.all([{ ...PAYER_FILES, account: "account-proof" }, forkFiles].map((files) => serveFiles(context, files)));
+    const unpaidUrls = [await serveFiles(context, { account: "account-proof", finality: "head-proof" }), gatewayUrls[1]];
+    const submit = async (_, transactions) => transactions.map(() => null);
+    for (const settle of [
+      (client) => settlePayment(client, gatewayUrls, PAID_PAYMENT),
+      (client) => settlePayments(Object.assign(client, { submitTransactions: submit }), gatewayUrls, [{ ...PAID_PAYMENT, validUntilMs: Infinity }]),
+      (client) => settlePayment(client, unpaidUrls, { ...PAID_PAYMENT, sender: merchant }),
+    ]) {
+      const client = await createCurrentClient();
+      await assert.rejects(settle(client), { recovery: "import_checkpoint" });
+      assert.equal(client.getStatus().is_frozen, true);
+    }
+  });
+}
+
+test("a payer needs no answer of a spare gateway", async (context) => {
+  const [client, gatewayUrl] = [await createCurrentClient(), await serveFiles(context, PAYER_FILES)];
+  for (const getBody of [() => null, () => "garbage", (_url, request) => void request.destroy()]) {
+    assert.equal((await settlePayment(client, [gatewayUrl, await startGateway(context, getBody)], PAID_PAYMENT)).status, "paid");
+  }
+});
+
+test("a watcher freezes if its only gateway is far ahead on another fork than its stored state", async (context) => {
+  const [client, gatewayUrl] = [await createCurrentClient(), await serveFiles(context, { account: "fork-account-proof", finality: "conflicting-proof" })];
+  await assert.rejects(watchPayments(client, [gatewayUrl], { address: merchant, lane: 0 }).next(), /conflicts with/);
 });
 
 test("yields no payment of a chain that another gateway contradicts, also with a shorter one", async (context) => {

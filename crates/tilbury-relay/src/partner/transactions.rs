@@ -167,7 +167,7 @@ impl Partner {
     async fn prepare_request(&self, request: TransactionRequest) -> Result<TransactionRequest, RelayError> {
         let (gas, block_gas_limit) = self.estimate_gas(&request).await?;
         let chain_id = self.provider.get_chain_id().await.map_err(|error| self.convert_error(error))?;
-        let gas_limit = add_gas_margin(gas).min(block_gas_limit.max(gas));
+        let gas_limit = add_gas_margin(gas).min(block_gas_limit.min(request.gas.unwrap_or(u64::MAX)).max(gas));
         Ok(request.from(self.get_sender()).gas_limit(gas_limit).with_chain_id(chain_id))
     }
 
@@ -276,7 +276,7 @@ impl Partner {
             self.clock_sample = Some((header.timestamp, std::time::Instant::now()));
         }
         if !receipt.status() {
-            return Err(RelayError::Failed(receipt.transaction_hash));
+            return Err(RelayError::Failed { hash: receipt.transaction_hash, used_gas: receipt.gas_used });
         }
         Ok(receipt)
     }

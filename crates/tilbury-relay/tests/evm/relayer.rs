@@ -163,10 +163,8 @@ async fn known_issue_evm_released_contract_waits_in_a_halt_after_an_early_checkp
     assert_eq!(kinds, ["payout"], "known issue: the contract of 0.2.0 does not pay in the halt");
 }
 
-#[tokio::test]
-#[ignore = "needs anvil"]
-#[should_panic(expected = "known issue: the relayer has paid for failed retries")]
-async fn known_issue_evm_retry_fails_after_its_simulation() {
+/// Returns the number and the total gas of the retries of a payment that passes only their simulations.
+async fn measure_failed_retries(consumes_all_gas: bool) -> (u64, u64) {
     let Setup { mut fixture, token, mut lane, gateways, mut relayer } = create_setup().await;
     let build_blocking = |is_blocked| token.setBlocked(RECIPIENT, is_blocked).into_transaction_request();
     fixture.admin.send_transaction(build_blocking(true)).await.unwrap();
@@ -176,6 +174,11 @@ async fn known_issue_evm_retry_fails_after_its_simulation() {
     // Every simulation sees the only block in which the recipient accepts tokens.
     let block_number = fixture.admin.send_transaction(build_blocking(false)).await.unwrap().block_number.unwrap();
     fixture.admin.send_transaction(build_blocking(true)).await.unwrap();
+    if consumes_all_gas {
+        fixture.call_node("anvil_setCode", json!([token.address(), "0xfe"])).await;
+    }
+    let provider = fixture.admin.get_provider();
+    let first_number = provider.get_block_number().await.unwrap() + 1;
     let partner = connect_through_proxy(&fixture.node, move |request| {
         if request["method"] == "eth_call" || request["method"] == "eth_estimateGas" {
             request["params"][1] = json!(U256::from(block_number));
@@ -183,10 +186,19 @@ async fn known_issue_evm_retry_fails_after_its_simulation() {
         true
     });
     assert_eq!(run_steps(&mut create_relayer_with_partner(partner.await, &fixture, &gateways), 6).await, [""; 0]);
-    let retry_count =
-        fixture.admin.get_provider().get_transaction_count(fixture.relayer.get_sender()).await.unwrap() - 1;
-    assert!(retry_count <= 3, "{retry_count} retries exceed the limit");
-    assert_eq!(retry_count, 0, "known issue: the relayer has paid for failed retries");
+    let (mut retry_count, mut total_gas) = (0, 0);
+    while let Some(block) = provider.get_block_by_number((first_number + retry_count).into()).await.unwrap() {
+        (retry_count, total_gas) = (retry_count + 1, total_gas + block.header.gas_used);
+    }
+    (retry_count, total_gas)
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_failed_retries_of_a_payment_cost_no_more_than_one_successful_retry_may() {
+    assert_eq!(measure_failed_retries(false).await.0, 3);
+    let (retry_count, total_gas) = measure_failed_retries(true).await;
+    assert!(retry_count > 0 && total_gas <= 1_000_000, "{retry_count} retries have used {total_gas} gas");
 }
 
 #[tokio::test]

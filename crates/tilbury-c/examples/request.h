@@ -1,0 +1,105 @@
+/* The concurrent HTTP requests of terminal.c, in one thread. */
+#pragma once
+#include <curl/curl.h>
+#include <curl/mprintf.h>
+#include <err.h>
+#include <limits.h>
+#include <stdarg.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "tilbury_verifier.h"
+
+/* The time after which a response below 1,000 bytes per second fails. */
+#ifndef SILENCE_TIMEOUT_S
+#define SILENCE_TIMEOUT_S 10L
+#endif
+
+enum { HTTP_STATUS_OK = 200, HTTP_STATUS_NOT_FOUND = 404, HTTP_STATUS_TIMEOUT = 408, HTTP_STATUS_PRUNED = 410 };
+enum { HTTP_STATUS_RATE_LIMITED = 429, HTTP_STATUS_INTERNAL = 500, HTTP_STATUS_NOT_IMPLEMENTED = 501 };
+
+/* An HTTP request. Pending ones progress while the program waits for any. */
+typedef struct {
+    CURL *curl;
+    bool is_pending;
+    long http_status;
+    /* The terminated response. After a failure, size is 0, which the client refuses. */
+    uint8_t *body;
+    size_t size;
+} Request;
+
+static CURLM *transfers;
+
+static size_t append_response(const char *data, size_t item_size, size_t item_count, Request *request) {
+    size_t size = item_size * item_count;
+    uint8_t *body =
+        size <= TILBURY_MAX_INPUT_SIZE - request->size ? realloc(request->body, request->size + size + 1) : NULL;
+    if (body == NULL) return 0;
+    memcpy(body + request->size, data, size);
+    request->body = body;
+    request->size += size;
+    body[request->size] = '\0';
+    return size;
+}
+
+static void create_request(Request *request, long timeout_ms) {
+    CURL *curl = request->curl = curl_easy_init();
+    if (transfers == NULL) transfers = curl_multi_init();
+    if (transfers == NULL || curl == NULL || (request->body = malloc(1)) == NULL) errx(1, "cannot initialize libcurl");
+    curl_easy_setopt(curl, CURLOPT_PRIVATE, request);
+    curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_response);
+    curl_easy_setopt(curl, CURLOPT_WRITEDATA, request);
+    curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, 10L);
+    curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, timeout_ms);
+    curl_easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, 1000L);
+    curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, SILENCE_TIMEOUT_S);
+    curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 1L);
+    curl_easy_setopt(curl, CURLOPT_MAXREDIRS, 5L);
+    curl_easy_setopt(curl, CURLOPT_POSTREDIR, (long)CURL_REDIR_POST_ALL);
+}
+
+/* Starts request with the formatted URL, and returns it. */
+__attribute__((format(printf, 2, 3))) static Request *start_request(Request *request, const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    char *url = curl_mvaprintf(format, arguments);
+    va_end(arguments);
+    if (url == NULL || curl_easy_setopt(request->curl, CURLOPT_URL, url) != CURLE_OK) errx(1, "cannot store a URL");
+    curl_free(url);
+    request->size = request->body[0] = 0;
+    request->is_pending = true;
+    if (curl_multi_add_handle(transfers, request->curl) != CURLM_OK) errx(1, "cannot start a request");
+    return request;
+}
+
+static void finish_request(CURL *curl, CURLcode code) {
+    Request *request;
+    curl_easy_getinfo(curl, CURLINFO_PRIVATE, (char **)&request);
+    curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &request->http_status);
+    curl_multi_remove_handle(transfers, curl);
+    request->is_pending = false;
+    if (code != CURLE_OK) {
+        warnx("request failed: %s", curl_easy_strerror(code));
+        request->http_status = 0;
+    } else if (request->http_status != HTTP_STATUS_OK && request->http_status != HTTP_STATUS_NOT_FOUND &&
+               request->http_status != HTTP_STATUS_PRUNED) {
+        warnx("request failed with status %ld", request->http_status);
+    }
+    if (request->http_status != HTTP_STATUS_OK) request->size = 0;
+}
+
+/* Waits up to timeout_ms for any pending request to progress. */
+static void run_requests(int timeout_ms) {
+    int count;
+    if (curl_multi_poll(transfers, NULL, 0, timeout_ms, NULL) != CURLM_OK ||
+        curl_multi_perform(transfers, &count) != CURLM_OK)
+        errx(1, "cannot run the requests");
+    for (const CURLMsg *message; (message = curl_multi_info_read(transfers, &count)) != NULL;)
+        finish_request(message->easy_handle, message->data.result);
+}
+
+/* Returns the HTTP status of request, or 0 after another failure. */
+static long wait_for_response(const Request *request) {
+    while (request->is_pending) run_requests(INT_MAX);
+    return request->http_status;
+}

@@ -1,0 +1,41 @@
+// Runs the example terminal against gateways of two forks. Usage: node check-forks.js TERMINAL RESPONSE_DIRECTORY
+// The directory has the files of the example write_test_files.
+import assert from "node:assert/strict";
+import { execFile, execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { promisify } from "node:util";
+
+const [terminal, directory] = process.argv.slice(2);
+const { merchant, operator } = JSON.parse(readFileSync(join(directory, "addresses.json")));
+/** The height of the first block that the forks do not share. */
+const FORK_HEIGHT = 6 * 1728 + 3;
+
+/** @type {Record<string, (kind: string, height: number) => string | false>} By the first segment of a path, the name of the answer's file. */
+const GATEWAYS = {
+  chain: (kind, height) => ({ receipts: "receipt-page", finality: height === FORK_HEIGHT ? "head-proof" : "proof-without-new-asset" })[kind],
+  "shorter-fork": (kind, height) => kind === "finality" && height <= FORK_HEIGHT && "conflicting-proof",
+  "longer-fork": (kind) => ({ receipts: "fork-receipt-page", finality: "conflicting-proof" })[kind],
+};
+
+const server = createServer(({ url }, response) => {
+  const { pathname, searchParams } = new URL(url, "http://localhost");
+  const [, name, , , kind] = pathname.split("/");
+  const fileName = GATEWAYS[name](kind, Number(searchParams.get("height")));
+  response.writeHead(fileName ? 200 : 404).end(fileName ? readFileSync(join(directory, fileName)) : "");
+});
+await once(server.listen(0, "127.0.0.1"), "listening");
+
+for (const [checkpointName, gatewayNames, expectedMessage] of [
+  ["later-checkpoint-file", ["chain", "shorter-fork"], /has forked/],
+  ["checkpoint-file", ["longer-fork"], /conflicts with/],
+]) {
+  const statePath = join(directory, `${checkpointName}.state`);
+  execFileSync(terminal, ["init", statePath, join(directory, "genesis.json"), merchant, "1", operator]);
+  execFileSync(terminal, ["import", statePath, join(directory, checkpointName)]);
+  const urls = gatewayNames.map((name) => `http://127.0.0.1:${server.address().port}/${name}`);
+  await assert.rejects(promisify(execFile)(terminal, ["run", statePath, ...urls], { timeout: 60_000 }), { stdout: "", stderr: expectedMessage });
+}
+server.close();

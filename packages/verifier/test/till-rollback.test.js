@@ -1,0 +1,111 @@
+// Tests how a till's gateways reveal its restored records.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createLane } from "./scripted-lane.js";
+
+const openInvoice = (till, reference) => till.openInvoice({ asset: "USD", amount: "5", reference });
+const listReasons = (till) => till.listPayments().map(({ parkedReason }) => parkedReason);
+
+/** Returns the records from before a sale, which a till with `gateway` has then completed. */
+async function createBackup({ lane, startTill, payInvoice, advanceTime }, gateway) {
+  const till = startTill([gateway]);
+  await advanceTime(1_000);
+  const { reference } = await openInvoice(till);
+  const backup = lane.savedState;
+  payInvoice(reference, "5.00");
+  await advanceTime(3_000);
+  assert.deepEqual(listReasons(till), [null]);
+  gateway.isDown = true;
+  return backup;
+}
+
+for (const positionRefusal of [{ httpStatus: 408 }, { httpStatus: 429, code: "rate_limited" }, { httpStatus: 500 }, { httpStatus: 502 }, { code: "no_answer" }]) {
+  test(`restored records wait for the rollback check after the error ${JSON.stringify(positionRefusal)}`, async (context) => {
+    const [{ lane, startTill, payInvoice, advanceTime, waitForResult }, gateways] = [createLane(context), [{}, { positionRefusal }]];
+    const till = startTill([gateways[0]]);
+    await Promise.all([openInvoice(till, "A"), openInvoice(till, "B")]);
+    payInvoice("B", "6.00");
+    await advanceTime(2_000);
+    const backup = lane.savedState;
+    await waitForResult(till.acceptPayments("B"));
+    const restoredTill = startTill([gateways[1]], backup);
+    await assert.rejects(waitForResult(restoredTill.acceptPayments("B")), /position is refused/);
+    payInvoice("A", "5.00");
+    await advanceTime(10_000);
+    gateways[0].isDown = true;
+    assert.deepEqual([till.getInvoice("A").status, restoredTill.listPayments().length], ["paid", 1]);
+    gateways[1].positionRefusal = undefined;
+    await advanceTime(5_000);
+    assert.equal(restoredTill.listPayments()[1].parkedReason, "possibly_released");
+  });
+}
+
+for (const gateways of [[{ positionRefusal: { httpStatus: 404, code: "not_found" } }], [{ positionRefusal: { httpStatus: 405 } }], [{ positionRefusal: { httpStatus: 403 } }], [{ isDown: true }, {}]]) {
+  test(`a till releases a payment with the gateways ${JSON.stringify(gateways)}`, async (context) => {
+    const { startTill, payInvoice, advanceTime } = createLane(context);
+    const till = startTill(gateways);
+    await openInvoice(till, "A");
+    await advanceTime(1_000);
+    payInvoice("A", "5.00");
+    await advanceTime(3_000);
+    assert.equal(till.getInvoice("A").status, "paid");
+  });
+}
+
+test("a revoked token at one gateway does not end the rollback check", async (context) => {
+  const [fixture, gateways] = [createLane(context), [{ positionRefusal: { httpStatus: 503 } }, { positionRefusal: { httpStatus: 401, code: "unauthorized" } }]];
+  const till = fixture.startTill(gateways, await createBackup(fixture, {}));
+  await fixture.advanceTime(10_000);
+  gateways[0].positionRefusal = undefined;
+  await fixture.advanceTime(3_000);
+  assert.deepEqual(listReasons(till), ["possibly_released"]);
+});
+
+test("the rollback check finds the backend of a load balancer that has the position", async (context) => {
+  const [fixture, backends] = [createLane(context), [new Map(), new Map(), new Map(), new Map()]];
+  const till = fixture.startTill([{ backends }], await createBackup(fixture, { backends: [backends[0]] }));
+  await fixture.advanceTime(3_000);
+  assert.deepEqual(listReasons(till), ["possibly_released"]);
+});
+
+for (const [name, hasPosition, expectedReason] of [["after", true, "possibly_released"], ["before", false, null]]) {
+  test(`records without a secret start ${name} the first run of this release`, async (context) => {
+    const fixture = createLane(context);
+    const backup = { ...(await createBackup(fixture, {})), published: undefined };
+    if (!hasPosition) fixture.lane.positions.clear();
+    const till = fixture.startTill([{}], backup);
+    await fixture.advanceTime(3_000);
+    await openInvoice(till, "B");
+    fixture.payInvoice("B", "5.00");
+    await fixture.advanceTime(3_000);
+    assert.deepEqual(listReasons(till), [expectedReason, null]);
+  });
+}
+
+test("a till without records does not report a released payment as one for an unknown invoice", async (context) => {
+  const fixture = createLane(context);
+  await createBackup(fixture, {});
+  const till = fixture.startTill([{}]);
+  await fixture.advanceTime(3_000);
+  assert.deepEqual(listReasons(till), ["possibly_released"]);
+});
+
+for (const [name, isDownAtStart] of [["after", false], ["before", true]]) {
+  test(`a cancellation in an outage ${name} the rollback check is published when a gateway returns`, async (context) => {
+    const [{ lane, startTill, payInvoice, advanceTime }, gateway] = [createLane(context), { isDown: isDownAtStart }];
+    const till = startTill([gateway]);
+    await openInvoice(till, "A");
+    await advanceTime(2_000);
+    const backup = lane.savedState;
+    gateway.isDown = true;
+    await till.cancelInvoice("A");
+    await advanceTime(5_000);
+    gateway.isDown = false;
+    await advanceTime(10_000);
+    gateway.isDown = true;
+    const restoredTill = startTill([{}], backup);
+    payInvoice("A", "5.00");
+    await advanceTime(3_000);
+    assert.notEqual(restoredTill.listPayments()[0].parkedReason, null);
+  });
+}
