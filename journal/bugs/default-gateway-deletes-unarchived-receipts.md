@@ -15,6 +15,4 @@ free space, which equals the 55%), so the log shrinks as a local archive grows. 
 **Test.** `large_directory_keeps_growing_while_its_disk_has_space`, which replaces a test that asserted the bug;
 `read_only_gateway_retains_what_the_archive_lacks`; `shortage_of_space_deletes_only_archived_segments`.
 
-**What remains.** The archive takes only whole segments, so up to 63 blocks beside a gap that nobody can fill are still pruned
-(`known_issue_incomplete_segment_is_pruned_without_an_upload`). The log deletes only its oldest file, so retaining them would stop all pruning. A fix needs
-partial segments in the archive's format.
+The receipts beside a gap were fixed later: `incomplete-segment-was-pruned.md`.

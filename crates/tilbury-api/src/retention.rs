@@ -60,6 +60,18 @@ pub struct SequenceRange {
     pub last_sequence: u64,
 }
 
+/// The header and the value with which a request selects [`RetentionScope::ReachableGateways`] (RFC 7240).
+pub const REACHABLE_PREFERENCE: (&str, &str) = ("prefer", "reachable");
+
+/// The gateways of an edge for which its `pruned` and its [`StreamRange`] hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RetentionScope {
+    /// The edge refuses with `not_caught_up` while one that can have the receipts does not answer.
+    AllGateways,
+    /// Only for a client that skips no receipt on that answer, or requests it again later.
+    ReachableGateways,
+}
+
 /// The parts of a stream that a gateway can serve.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StreamRange {

@@ -28,6 +28,16 @@ impl BlockSegmentWriter {
 }
 
 impl Archive {
+    /// Checks that the archived block has `header`, without reading its batches.
+    pub(crate) async fn check_header(&self, manifest: &Manifest, header: &Header) -> Result<()> {
+        let locations = manifest.get_records(header.height).get(..1).unwrap_or_default();
+        let records = self.read_records(manifest, locations).await?;
+        match records.first().map(|record| decode::<Block>(record)) {
+            Some(Ok(block)) if block.header == *header => Ok(()),
+            _ => Err(manifest.report_corrupt(header.height, "it does not match the trusted header")),
+        }
+    }
+
     /// Returns the block of the trusted `header` with its batches. `manifest` is that of its segment of blocks.
     /// Its `proposer_signature` is unverified, because no header commits to that.
     ///

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tilbury_api::HeightRange;
-use tilbury_types::Height;
+use tilbury_types::{Header, Height};
 
 use crate::error::Result;
 use crate::span::CHILD_COUNT;
@@ -115,6 +115,17 @@ impl Archive {
             }
         }
         Ok(Coverage::from_iter(spans))
+    }
+
+    /// Checks that the complete `span` ends with the trusted `last_header`, with two requests. Of blocks, it must be a segment.
+    ///
+    /// # Errors
+    /// Returns [`crate::ArchiveError`] if a request fails, or the part that it reads is damaged or of another fork.
+    pub async fn check_span(&self, series: Series, span: Span, last_header: &Header) -> Result<()> {
+        match series {
+            Series::Receipts => self.check_index(span, last_header.compute_hash()).await,
+            Series::Blocks => self.check_header(&self.read_manifest(series, span).await?, last_header).await,
+        }
     }
 
     /// Completes `span`, which is one of [`Coverage::list_mergeable_spans`]. It continues the work of other uploaders.

@@ -177,6 +177,11 @@ impl Archive {
         Ok(locations.map(decode_location).collect())
     }
 
+    /// Checks one bucket of `span`, whose checksum covers `last_hash`.
+    pub(crate) async fn check_index(&self, span: Span, last_hash: Hash) -> Result<()> {
+        Shard { span, last_hash, number: 0 }.read_buckets(self, 0..1).await.map(drop)
+    }
+
     /// Writes the missing shards of `span`. Their order is random, so that concurrent uploaders share the work.
     pub(crate) async fn merge_indexes(&self, span: Span, headers: &HeaderSource) -> Result<()> {
         let read_last_hash = |index| Ok(headers(span.get_child(index).get_range().last_height)?.compute_hash());

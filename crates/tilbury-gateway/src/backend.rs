@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
-use tilbury_api::{ReceiptStream, Refusal, Status};
+use tilbury_api::{ReceiptStream, Refusal, RetentionScope, Status};
 use tilbury_light::CatchUpPage;
 use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::state::StatePath;
@@ -72,6 +72,7 @@ pub(crate) trait Backend: Send + Sync {
         stream: ReceiptStream,
         from_sequence: u64,
         anchor_height: Height,
+        scope: RetentionScope,
     ) -> Result<BacklogPage>;
 
     /// Passes `transactions` towards the validators, and returns the refused ones in ascending order of index.

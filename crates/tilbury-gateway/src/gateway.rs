@@ -35,6 +35,7 @@ use crate::receipts::local::LocalReceipts;
 use crate::receipts::migrations::migrate_receipts;
 use crate::receipts::store::ReceiptStore;
 use crate::receipts::store_identity::{check_chain, record_chain};
+use crate::receipts::unarchived_stores::UnarchivedStores;
 use crate::receipts::writer::{WRITER_QUEUE_CAPACITY, run_writer};
 use crate::service::ApiService;
 use crate::terminal_list::TerminalList;
@@ -97,6 +98,7 @@ pub struct Gateway {
     checkpoints: Arc<CheckpointStore>,
     /// The importer takes them when serving starts.
     imported_stores: Option<ImportedStores>,
+    unarchived_stores: Arc<UnarchivedStores>,
     /// Dropping them stops the importer and the uploader.
     thread_guards: Vec<oneshot::Sender<()>>,
     events: mpsc::Sender<ChainEvent>,
@@ -144,7 +146,9 @@ impl Gateway {
             receipts.first_unarchived_height.store(0, Ordering::Relaxed);
         }
         let imported_stores = Some(ImportedStores::open(&receipt_directory, retention, receipts.clone())?);
-        let fork_check = Arc::new(ForkCheck::open(&store, &receipt_directory, &receipts.imported.read())?);
+        let unarchived_stores = Arc::new(UnarchivedStores::open(&receipt_directory, retention, receipts.clone())?);
+        let copies = [&receipts.imported, &receipts.unarchived].map(|sources| sources.read().clone()).concat();
+        let fork_check = Arc::new(ForkCheck::open(&store, &receipt_directory, &copies)?);
         let checkpoints = Arc::new(CheckpointStore::open(
             &data_directory.join("checkpoints"),
             &genesis,
@@ -182,6 +186,7 @@ impl Gateway {
             fork_check,
             checkpoints,
             imported_stores,
+            unarchived_stores,
             thread_guards: Vec::new(),
             events,
             is_listening: Arc::default(),
@@ -205,6 +210,7 @@ impl Gateway {
             events: self.get_event_sender(),
             receipt_retention_ms: self.config.get_retention(&self.genesis.parameters).max_age_ms.unwrap_or(u64::MAX),
             next_receipt_height: self.next_receipt_height,
+            uploads_blocks: self.config.archive_store.as_ref().is_some_and(|store| !store.is_read_only),
             export_receipts: Arc::new(move |from_height, from_index| {
                 receipts.export_page(ExportQuery { from_height, from_index }).map(|page| encode(&page))
             }),
@@ -267,22 +273,43 @@ impl Gateway {
 
     fn start_uploader(&mut self, node: &dyn ChainNode) -> Result<Option<Arc<ArchiveLookups>>, GatewayError> {
         let Some(config) = &self.config.archive_store else { return Ok(None) };
-        let chain =
-            LocalChain { stores: node.get_stores().clone(), receipts: self.receipts.clone(), tips: self.tips.clone() };
-        let uploader = Uploader::open(config, &self.genesis.compute_chain_id(), chain, &self.receipt_directory)?;
+        let chain = LocalChain {
+            stores: node.get_stores().clone(),
+            receipts: self.receipts.clone(),
+            unarchived: self.unarchived_stores.clone(),
+            retention: self.config.get_retention(&self.genesis.parameters),
+            parameters: self.genesis.parameters,
+            tips: self.tips.clone(),
+        };
+        let (uploader, lister) =
+            Uploader::open(config, &self.genesis.compute_chain_id(), chain, &self.receipt_directory)?;
+        let lookups = lister.lookups.clone();
+        self.spawn_archive_thread("archive-list", async move || lister.serve_requests().await)?;
+        self.spawn_archive_thread("archive-upload", async move || {
+            tilbury_node::lower_thread_priority();
+            uploader.run_tasks().await;
+        })?;
+        Ok(Some(lookups))
+    }
+
+    /// Runs `run_task` on a runtime of its own until the gateway stops.
+    fn spawn_archive_thread(
+        &mut self,
+        name: &str,
+        run_task: impl AsyncFnOnce() + Send + 'static,
+    ) -> Result<(), GatewayError> {
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(GatewayError::Thread)?;
-        let ((guard, stop_request), lookups) = (oneshot::channel(), uploader.lookups.clone());
+        let (guard, stop_request) = oneshot::channel();
         self.thread_guards.push(guard);
         // `shut_down` waits until this is dropped.
         let result_sender = self.result_sender.clone();
-        spawn_thread("archive-upload", move || {
-            tilbury_node::lower_thread_priority();
-            runtime.block_on(futures_util::future::select(std::pin::pin!(uploader.run_tasks()), stop_request));
+        spawn_thread(name, move || {
+            runtime.block_on(futures_util::future::select(Box::pin(run_task()), stop_request));
             runtime.shutdown_background();
-            drop((uploader, result_sender));
-        })?;
-        Ok(Some(lookups))
+            drop(result_sender);
+        })
+        .map(drop)
     }
 
     fn start_importer(

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
-use tilbury_api::{ErrorCode, ReceiptStream, Refusal, Status};
+use tilbury_api::{ErrorCode, ReceiptStream, Refusal, RetentionScope, Status};
 use tilbury_light::CatchUpPage;
 use tilbury_node::SubmitError;
 use tilbury_storage::HistoryStore;
@@ -132,6 +132,7 @@ impl Backend for NodeBackend {
         stream: ReceiptStream,
         from_sequence: u64,
         anchor_height: Height,
+        _scope: RetentionScope,
     ) -> Result<BacklogPage> {
         let history = self.prover.get_history();
         let prove_page = move |page| prove_backlog_page(&history, anchor_height, page);

@@ -31,7 +31,7 @@ pub struct ChainStores {
     pub terms: TermArchive,
     /// The ledger snapshots.
     pub snapshots: SnapshotStore,
-    /// No block from this height on is pruned for its age. A gateway lowers it until it has uploaded them.
+    /// Only a configured size limit prunes the blocks from this height on. A gateway lowers it until it has uploaded them.
     pub first_unarchived_height: Arc<AtomicU64>,
     pub(crate) parameters: ChainParameters,
 }

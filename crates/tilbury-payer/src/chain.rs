@@ -52,6 +52,8 @@ pub(super) struct Submission {
 #[derive(Default)]
 pub(super) struct Update {
     pub(super) receipts: Vec<FinalReceipt>,
+    /// Awaited receipts that were found by their IDs, so earlier ones can be missing.
+    pub(super) isolated_receipts: Vec<FinalReceipt>,
     /// An audit that counts no receipt after those of this update and the earlier ones.
     pub(super) audit: Option<Audit>,
     /// Whether the gateways have refused the transaction with the claim that its key is used.

@@ -5,16 +5,18 @@ use std::time::Duration;
 
 use tilbury_api::{ErrorCode, FinalityMode, ReceiptStream};
 use tilbury_client::{
-    ClientError, EventKind, GatewayError, GatewayPool, Refusal, RefusalReason, Submitter, SubmitterConfig,
-    Subscription, SubscriptionConfig, get_unix_time_ms,
+    ClientError, EventKind, GatewayError, GatewayPool, QueryClient, QueryConfig, Refusal, RefusalReason, Submitter,
+    SubmitterConfig, Subscription, SubscriptionConfig, get_unix_time_ms,
 };
 use tilbury_light::{LightClient, VerifiedAccount, VerifiedReceipts};
-use tilbury_types::{Address, KeyedReceiptId, ReceiptPrefix, Transaction, TransactionId, encode};
+use tilbury_types::{Address, GovernanceAction, KeyedReceiptId, ReceiptPrefix, Transaction, TransactionId, encode};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 
 use crate::chain::{Audit, FinalReceipt, Submission, Update};
 use crate::config::PayerConfig;
+use crate::row::get_governance_action;
+use crate::transaction_file::to_compound;
 
 /// Time between audits, and between updates with receipts. A receipt that a crash loses is proven again.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,6 +43,8 @@ pub(crate) fn get_first_receipt(verified: &VerifiedReceipts) -> FinalReceipt {
 pub(crate) struct Settlement {
     pool: GatewayPool,
     subscription: Subscription,
+    /// It gives each gateway one attempt.
+    query_config: QueryConfig,
     submitter: Submitter,
     refusals: mpsc::Receiver<RefusalReason>,
     /// It is `None` once it has a receipt.
@@ -79,6 +83,7 @@ impl Settlement {
         Self {
             pool: pool.clone(),
             subscription: Subscription::new(pool.clone(), light_client, stream, first_sequence, subscription_config),
+            query_config: subscription_config.to_query_config(),
             submitter,
             refusals,
             transaction,
@@ -118,6 +123,12 @@ impl Settlement {
                         }
                         EventKind::Disconnected(error) => {
                             update.warnings.push(format!("{}: {error}", self.pool.get_gateway(event.gateway_index)));
+                            if matches!(error, GatewayError::Refused(error) if error.code == ErrorCode::Forbidden)
+                                && let Some(verified) = self.find_signer_change().await?
+                            {
+                                update.isolated_receipts.extend(iterate_receipts(&verified));
+                                return Ok(Some(update));
+                            }
                         }
                         _ => {}
                     }
@@ -142,6 +153,23 @@ impl Settlement {
                 }
             }
         }
+    }
+
+    /// Returns the receipt of the transaction if that replaces the signers, which ends their token's access to the stream.
+    async fn find_signer_change(&mut self) -> Result<Option<VerifiedReceipts>, ClientError> {
+        let instructions = self.transaction.iter().flat_map(|transaction| to_compound(&transaction.body).instructions);
+        let mut legs = instructions.flat_map(|instruction| instruction.legs);
+        if !legs.any(|leg| matches!(get_governance_action(&leg), Some(GovernanceAction::SetSigners(_)))) {
+            return Ok(None);
+        }
+        let mut client = QueryClient::new(self.pool.clone(), self.get_light_client().clone(), self.query_config);
+        for id in self.awaited_ids.clone() {
+            match client.fetch_receipt(&id).await {
+                Err(ClientError::Unavailable(_)) => {}
+                result => return Ok(Some(result?.0).filter(|verified| self.examine_receipts(verified))),
+            }
+        }
+        Ok(None)
     }
 
     /// Stops sending if `verified` has a receipt of the transaction, and returns whether it has an awaited one.

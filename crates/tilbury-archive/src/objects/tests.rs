@@ -14,7 +14,7 @@ async fn upload_stops_once_the_store_has_another_identity() {
     let directory = tempfile::tempdir().unwrap();
     let archive = open_directory(&directory);
     archive.create_id(ArchiveId::generate()).await.unwrap();
-    let bound_archive = archive.with_expected_id(archive.read_id().await.unwrap());
+    let bound_archive = archive.with_expected_id(archive.list_ids(None).await.unwrap().pop_first());
     bound_archive.create_object("part", vec![1]).await.unwrap();
     std::fs::remove_dir_all(directory.path().join(CHAIN_ID.to_string())).unwrap();
     for _ in 0..2 {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tilbury_api::{ReceiptPage, ReceiptStream, StreamRange, paths};
+use tilbury_api::{ReceiptPage, ReceiptStream, RetentionScope, StreamRange, paths};
 use tilbury_types::Height;
 
 use super::{Gateway, limit_response_time};
@@ -23,7 +23,7 @@ const MAX_CACHED_POSITION_COUNT: usize = 1024;
 
 /// For each stream position that no sampled backend retained, the lowest later one that any did. A consumer requests
 /// its gaps after every audit, and each repetition then samples one backend.
-pub(super) type PrunedPositions = Mutex<HashMap<(ReceiptStream, u64), u64>>;
+pub(super) type PrunedPositions = Mutex<HashMap<(ReceiptStream, u64, RetentionScope), u64>>;
 
 /// The answer of all backends of one URL.
 pub(crate) enum Retained<T> {
@@ -42,14 +42,15 @@ impl Gateway {
         from_sequence: u64,
         to_sequence: Option<u64>,
         anchor_height: Height,
+        scope: RetentionScope,
         timeout: Duration,
     ) -> Result<Retained<ReceiptPage>, GatewayError> {
-        let fetch_page = || self.fetch_receipt_page(stream, from_sequence, to_sequence, anchor_height, timeout);
+        let fetch_page = || self.fetch_receipt_page(stream, from_sequence, to_sequence, anchor_height, scope, timeout);
         let refusal = match fetch_page().await {
             Err(error) if error.is_pruned() => error,
             result => return result.map(Retained::Page),
         };
-        let first_sequence = self.find_retained_sequence(stream, from_sequence, timeout).await?;
+        let first_sequence = self.find_retained_sequence(stream, from_sequence, scope, timeout).await?;
         if first_sequence > from_sequence {
             return Ok(Retained::Pruned { first_sequence });
         }
@@ -71,11 +72,13 @@ impl Gateway {
         &self,
         stream: ReceiptStream,
         from_sequence: u64,
+        scope: RetentionScope,
         timeout: Duration,
     ) -> Result<u64, GatewayError> {
-        let (path, position) = (&format!("{}?{}", paths::STREAM_RANGE, format_stream(stream)), (stream, from_sequence));
+        let (path, position) =
+            (&format!("{}?{}", paths::STREAM_RANGE, format_stream(stream)), (stream, from_sequence, scope));
         let sample_backend = || async move {
-            let range: StreamRange = limit_response_time(timeout, self.probe_json(path)).await?;
+            let range: StreamRange = limit_response_time(timeout, self.probe_json(path, scope)).await?;
             Ok::<_, GatewayError>(range.find_retained_sequence(from_sequence))
         };
         let mut first_sequence = sample_backend().await?;

@@ -12,7 +12,7 @@ use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
     ApiError, BINARY_MEDIA_TYPE, CHAIN_ID_HEADER, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE,
-    ReceiptPage, ReceiptStream, Status, paths,
+    REACHABLE_PREFERENCE, ReceiptPage, ReceiptStream, RetentionScope, Status, paths,
 };
 use tilbury_light::MAX_PAGE_SIZE;
 use tilbury_types::{ChainId, Height, Term, decode, encode};
@@ -175,12 +175,16 @@ impl Gateway {
 
     /// As [`Gateway::fetch_status`], but leaves no idle connection at a gateway that the client does not use.
     pub(crate) async fn probe_status(&self) -> Result<Status, GatewayError> {
-        self.probe_json(paths::STATUS).await
+        self.probe_json(paths::STATUS, RetentionScope::AllGateways).await
     }
 
     /// As [`Gateway::fetch_json`], and closes the connection.
-    pub(super) async fn probe_json<T: DeserializeOwned>(&self, path_and_query: &str) -> Result<T, GatewayError> {
-        let request = self.build_request(Method::GET, path_and_query).header(header::CONNECTION, "close");
+    pub(super) async fn probe_json<T: DeserializeOwned>(
+        &self,
+        path_and_query: &str,
+        scope: RetentionScope,
+    ) -> Result<T, GatewayError> {
+        let request = self.build_scoped_request(path_and_query, scope).header(header::CONNECTION, "close");
         decode_json(&self.send_request(request, MAX_RESPONSE_BODY_SIZE).await?)
     }
 
@@ -280,6 +284,7 @@ impl Gateway {
         from_sequence: u64,
         to_sequence: Option<u64>,
         anchor_height: Height,
+        scope: RetentionScope,
         timeout: Duration,
     ) -> Result<ReceiptPage, GatewayError> {
         let (length, received_size, start_time) =
@@ -287,7 +292,8 @@ impl Gateway {
         let limit = (length < MAX_PAGE_LENGTH).then(|| from_sequence.saturating_add(length - 1));
         let path =
             format_receipts_path(stream, from_sequence, to_sequence.into_iter().chain(limit).min(), anchor_height);
-        let result: Result<ReceiptPage, _> = limit_response_time(timeout, self.fetch_binary(&path)).await;
+        let response = self.send_request(self.build_scoped_request(&path, scope), MAX_RESPONSE_BODY_SIZE);
+        let result = limit_response_time(timeout, response).await.and_then(|body| Ok(decode::<ReceiptPage>(&body)?));
         let is_full = |page: &ReceiptPage| page.proofs.iter().map(|it| it.receipts.len() as u64).sum::<u64>() == length;
         match &result {
             Err(GatewayError::Timeout(_)) if self.get_received_size() > received_size => {
@@ -314,13 +320,14 @@ impl Gateway {
         path_and_query: &str,
         chain_id: ChainId,
         limits: SocketLimits,
+        scope: RetentionScope,
     ) -> Result<Option<WebSocket>, GatewayError> {
         self.throttle.check_request()?;
         let start_time = Instant::now();
         // The TCP handshake takes a round trip, and the upgrade request one more delay.
         self.link.simulate_trips(3).await;
         let key = generate_key();
-        let request = (self.build_request(Method::GET, path_and_query))
+        let request = (self.build_scoped_request(path_and_query, scope))
             .header(header::CONNECTION, "Upgrade")
             .header(header::UPGRADE, "websocket")
             .header(header::SEC_WEBSOCKET_VERSION, "13")
@@ -351,7 +358,7 @@ impl Gateway {
         chain_id: ChainId,
         limits: SocketLimits,
     ) -> Result<WebSocket, GatewayError> {
-        let websocket = self.open_websocket(path_and_query, chain_id, limits).await?;
+        let websocket = self.open_websocket(path_and_query, chain_id, limits, RetentionScope::AllGateways).await?;
         websocket.ok_or_else(|| GatewayError::Transport("the upgrade to a WebSocket was not accepted".into()))
     }
 
@@ -376,6 +383,14 @@ impl Gateway {
     fn build_request(&self, method: Method, path_and_query: &str) -> RequestBuilder {
         let url = format!("{}{path_and_query}", self.base_url.as_str().trim_end_matches('/'));
         self.http_client.lock().request(method, url)
+    }
+
+    fn build_scoped_request(&self, path_and_query: &str, scope: RetentionScope) -> RequestBuilder {
+        let request = self.build_request(Method::GET, path_and_query);
+        match scope {
+            RetentionScope::AllGateways => request,
+            RetentionScope::ReachableGateways => request.header(REACHABLE_PREFERENCE.0, REACHABLE_PREFERENCE.1),
+        }
     }
 
     async fn send_request(&self, request: RequestBuilder, max_response_size: usize) -> Result<Bytes, GatewayError> {

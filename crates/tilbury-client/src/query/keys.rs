@@ -1,6 +1,6 @@
 //! Receipts that may not exist: those of an idempotency key, or the one with an ID.
 
-use tilbury_api::{ApiError, ErrorCode, ReceiptStream, paths};
+use tilbury_api::{ApiError, ErrorCode, ReceiptStream, RetentionScope, paths};
 use tilbury_light::{Verified, VerifiedHeader, VerifiedReceipts};
 use tilbury_types::{
     Address, KeyId, KeyedReceiptId, MAX_KEY_LIFETIME_S, Receipt, TransactionBody, TransactionId, encode,
@@ -125,7 +125,8 @@ impl QueryClient {
         let (stream, mut attempts) = (ReceiptStream::Outgoing { address: *owner }, self.start_attempts().await?);
         loop {
             let gateway = self.selector.start_attempt().await;
-            let result = self.fetch_page(&gateway, stream, from_sequence, Some(to_sequence)).await;
+            let result =
+                self.fetch_page(&gateway, stream, from_sequence, Some(to_sequence), RetentionScope::AllGateways).await;
             let result = result.and_then(|answer| match answer {
                 Retained::Page(page) if !page.is_empty() => Ok(page),
                 _ => {

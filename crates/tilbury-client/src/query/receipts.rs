@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tilbury_api::{ApiError, ErrorCode, ReceiptStream, paths};
+use tilbury_api::{ApiError, ErrorCode, ReceiptStream, RetentionScope, paths};
 use tilbury_light::{Recovery, VerifiedReceipts, VerifyError};
 use tilbury_types::{FinalityProof, Height, Proof};
 use tokio::time::{Instant, sleep};
@@ -93,7 +93,7 @@ impl QueryClient {
         from_sequence: u64,
         to_sequence: Option<u64>,
     ) -> Result<ReceiptsResult, ClientError> {
-        self.search_receipts(stream, from_sequence, to_sequence, self.get_pool().get_gateways().len()).await
+        self.search_receipts(stream, from_sequence, to_sequence, RetentionScope::AllGateways).await
     }
 
     /// As [`Self::fetch_receipts`], but one gateway's claim makes the receipts [`ReceiptsResult::Pruned`] if no other serves
@@ -107,16 +107,16 @@ impl QueryClient {
         from_sequence: u64,
         to_sequence: Option<u64>,
     ) -> Result<ReceiptsResult, ClientError> {
-        self.search_receipts(stream, from_sequence, to_sequence, 1).await
+        self.search_receipts(stream, from_sequence, to_sequence, RetentionScope::ReachableGateways).await
     }
 
-    /// Asks every gateway until one serves the receipts. They are pruned if `min_claim_count` gateways say so.
+    /// Asks every gateway until one serves the receipts. They are pruned if the gateways of `scope` say so.
     async fn search_receipts(
         &mut self,
         stream: ReceiptStream,
         from_sequence: u64,
         to_sequence: Option<u64>,
-        min_claim_count: usize,
+        scope: RetentionScope,
     ) -> Result<ReceiptsResult, ClientError> {
         let (mut attempts, gateway_count) = (self.start_attempts().await?, self.get_pool().get_gateways().len());
         // The first retained receipt of each gateway that has pruned the requested one.
@@ -128,7 +128,7 @@ impl QueryClient {
                 self.select_gateway(index);
                 let gateway = self.selector.start_attempt().await;
                 let start_time = Instant::now();
-                let result = self.fetch_page(&gateway, stream, from_sequence, to_sequence).await;
+                let result = self.fetch_page(&gateway, stream, from_sequence, to_sequence, scope).await;
                 match self.finish_attempt(&mut attempts, &gateway, result).await? {
                     Some(Retained::Page(page)) if !page.is_empty() => {
                         let response_time = start_time.elapsed();
@@ -159,7 +159,7 @@ impl QueryClient {
             if first_retained_sequence <= from_sequence {
                 return Ok(ReceiptsResult::Page(Vec::new()));
             }
-            if claims.len() >= min_claim_count {
+            if claims.len() == gateway_count || scope == RetentionScope::ReachableGateways {
                 return Ok(ReceiptsResult::Pruned { first_retained_sequence });
             }
             if attempts.deadline <= Instant::now() {
@@ -193,7 +193,8 @@ impl QueryClient {
         let mut attempts = self.start_attempts().await?;
         loop {
             let gateway = self.selector.start_attempt().await;
-            let result = self.fetch_page(&gateway, stream, from_sequence, None).await;
+            let result =
+                self.fetch_page(&gateway, stream, from_sequence, None, RetentionScope::ReachableGateways).await;
             match self.finish_attempt(&mut attempts, &gateway, result).await? {
                 Some(Retained::Page(page)) => return self.compare_page(&page).await.map(|()| page),
                 Some(Retained::Pruned { .. }) => return Ok(Vec::new()),
@@ -208,12 +209,13 @@ impl QueryClient {
         stream: ReceiptStream,
         from_sequence: u64,
         to_sequence: Option<u64>,
+        scope: RetentionScope,
     ) -> Result<Retained<Vec<VerifiedReceipts>>, Failure> {
         let (timeout, mut catch_up_count) = (self.get_response_timeout(), 0);
         loop {
             let anchor_height = self.light_client.get_finalized_height();
             let request_page =
-                |height| gateway.fetch_retained_page(stream, from_sequence, to_sequence, height, timeout);
+                |height| gateway.fetch_retained_page(stream, from_sequence, to_sequence, height, scope, timeout);
             let answer = match request_page(anchor_height).await {
                 // A gateway that trails the client proves old receipts with its own finalized block, and cannot deny newer ones.
                 Err(error @ GatewayError::Refused(ApiError { code: ErrorCode::NotFinal, .. })) => {

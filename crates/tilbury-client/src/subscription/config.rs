@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tilbury_api::FinalityMode;
+use tilbury_api::{FinalityMode, RetentionScope};
 use tilbury_light::FinalityRule;
 use tilbury_types::ChainParameters;
 
@@ -80,6 +80,14 @@ impl SubscriptionConfig {
     pub fn for_consumer(finality: FinalityMode) -> Self {
         let audit_interval = Some(CONSUMER_AUDIT_INTERVAL);
         Self { finality, audit_interval, skips_gaps: true, has_standing_connection: true, ..Self::default() }
+    }
+
+    pub(super) fn get_retention_scope(&self) -> RetentionScope {
+        if self.skips_gaps && self.refills_gaps {
+            RetentionScope::ReachableGateways
+        } else {
+            RetentionScope::AllGateways
+        }
     }
 
     /// Returns the settings of the standing connection on a chain with `parameters`.

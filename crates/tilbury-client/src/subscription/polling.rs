@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tilbury_api::{ReceiptPage, ReceiptStream, ServerMessage, paths};
+use tilbury_api::{ReceiptPage, ReceiptStream, RetentionScope, ServerMessage, paths};
 use tilbury_light::LightClient;
 use tilbury_types::{ChainParameters, HeaderProof, Height, Proof, Term, encode};
 use tokio::time::{Instant, Sleep, sleep};
@@ -30,6 +30,7 @@ type Messages = Result<Vec<ServerMessage>, GatewayError>;
 pub(super) struct PollingConnection {
     gateway: Arc<Gateway>,
     stream: ReceiptStream,
+    scope: RetentionScope,
     response_timeout: Duration,
     messages: VecDeque<ServerMessage>,
     request: Option<BoxFuture<'static, Messages>>,
@@ -44,6 +45,7 @@ impl PollingConnection {
     pub(super) fn new(
         gateway: Arc<Gateway>,
         stream: ReceiptStream,
+        scope: RetentionScope,
         response_timeout: Duration,
         heartbeat_interval: Duration,
     ) -> Self {
@@ -52,6 +54,7 @@ impl PollingConnection {
         Self {
             gateway,
             stream,
+            scope,
             response_timeout,
             messages,
             request,
@@ -99,6 +102,7 @@ impl PollingConnection {
                 let request = PollRequest {
                     gateway: self.gateway.clone(),
                     stream: self.stream,
+                    scope: self.scope,
                     parameters: *light_client.get_parameters(),
                     known_term: light_client.get_known_term(),
                     height: light_client.get_finalized_height(),
@@ -117,6 +121,7 @@ impl PollingConnection {
 struct PollRequest {
     gateway: Arc<Gateway>,
     stream: ReceiptStream,
+    scope: RetentionScope,
     parameters: ChainParameters,
     known_term: Term,
     height: Height,
@@ -136,8 +141,10 @@ impl PollRequest {
             };
             account = Some(proof);
         }
-        let ReceiptPage { proofs, finalized_height } =
-            self.gateway.fetch_receipt_page(self.stream, self.next_sequence, None, self.height, timeout).await?;
+        let ReceiptPage { proofs, finalized_height } = self
+            .gateway
+            .fetch_receipt_page(self.stream, self.next_sequence, None, self.height, self.scope, timeout)
+            .await?;
         let receipts_term = proofs.iter().filter_map(|proof| self.get_signer_term(&proof.header)).max();
         let end_sequence = self.next_sequence + proofs.iter().map(|proof| proof.receipts.len() as u64).sum::<u64>();
         // The next request repeats the audit if the page ends before its counter, or makes the client drop its signers.

@@ -79,8 +79,9 @@ impl Session {
         let (attempt, chain_id) = (selector.start_attempt(), *cursor.light_client.get_chain_id());
         let light_client = Box::new(cursor.light_client.clone());
         async move {
-            let (gateway, path) = (attempt.await, query.to_path_and_query());
-            let handshake = open_websocket(&gateway, &path, chain_id, response_timeout > config.response_timeout);
+            let (gateway, path, scope) = (attempt.await, query.to_path_and_query(), config.get_retention_scope());
+            let handshake =
+                open_websocket(&gateway, &path, chain_id, scope, response_timeout > config.response_timeout);
             let handshake = limit_response_time(response_timeout, handshake);
             let (websocket, fork_check) =
                 ForkCheck::start_with(handshake, gateway.clone(), light_client, response_timeout).await?;
@@ -91,7 +92,13 @@ impl Session {
                 None => {
                     gateway.check_chain(chain_id, response_timeout).await?;
                     let interval = Duration::from_millis(heartbeat_ms);
-                    Connection::Polling(PollingConnection::new(gateway, query.get_stream(), response_timeout, interval))
+                    Connection::Polling(PollingConnection::new(
+                        gateway,
+                        query.get_stream(),
+                        scope,
+                        response_timeout,
+                        interval,
+                    ))
                 }
             };
             let mut session = Self {

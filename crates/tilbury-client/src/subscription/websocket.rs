@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use tilbury_api::{ClientMessage, MAX_HEARTBEAT_MS, MAX_SERVER_MESSAGE_SIZE, MIN_HEARTBEAT_MS};
+use tilbury_api::{ClientMessage, MAX_HEARTBEAT_MS, MAX_SERVER_MESSAGE_SIZE, MIN_HEARTBEAT_MS, RetentionScope};
 use tilbury_types::{ChainId, encode};
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::Message;
@@ -34,18 +34,20 @@ pub(super) async fn open_websocket(
     gateway: &Gateway,
     path: &str,
     chain_id: ChainId,
+    scope: RetentionScope,
     is_redialed: bool,
 ) -> Result<Option<WebSocket>, GatewayError> {
+    let connect = || gateway.open_websocket(path, chain_id, SOCKET_LIMITS, scope);
     let redial = async {
         sleep(REDIAL_INTERVAL).await;
         loop {
-            if let Ok(result) = timeout(REDIAL_INTERVAL, gateway.open_websocket(path, chain_id, SOCKET_LIMITS)).await {
+            if let Ok(result) = timeout(REDIAL_INTERVAL, connect()).await {
                 return result;
             }
         }
     };
     tokio::select! {
-        result = gateway.open_websocket(path, chain_id, SOCKET_LIMITS) => result,
+        result = connect() => result,
         result = redial, if is_redialed => result,
     }
 }

@@ -111,7 +111,7 @@ impl Cluster {
             },
             admin: AdminSection { listen_address: (listen_ip, node.admin_port).into(), token_file: None },
             storage: StorageSection {
-                max_block_log_bytes: self.plan.max_block_log_bytes,
+                max_block_log_bytes: Some(self.plan.max_block_log_bytes),
                 segment_bytes: self.plan.max_block_log_bytes / SEGMENTS_PER_BLOCK_LOG,
                 snapshot_interval_blocks: self.plan.options.snapshot_interval,
                 ..StorageSection::default()

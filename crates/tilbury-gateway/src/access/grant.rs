@@ -53,6 +53,11 @@ impl VerifiedGrant {
             || self.find_account(address).is_some_and(|it| !self.consent.read().excluded_accounts.contains(it))
     }
 
+    /// Returns whether the token was issued for the account `address`, even if its signers have changed since.
+    pub(crate) fn names_account(&self, address: &Address) -> bool {
+        self.token.grant.accounts.contains(address)
+    }
+
     pub(crate) fn check_account(&self, address: Address) -> Result<()> {
         if self.covers_account(&address) {
             return Ok(());

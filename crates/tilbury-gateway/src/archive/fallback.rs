@@ -12,6 +12,7 @@ use super::lookups::{ArchiveLookups, LOOKUP_TIMEOUT};
 use crate::failure::{Failure, Result};
 use crate::limits::RateKey;
 use crate::prover::Prover;
+use crate::read_queue::ReadQueue;
 use crate::receipts::store::BlockReceiptProofs;
 
 /// Number of IDs of one look-up that can be searched in the archive. Each takes up to 220 requests.
@@ -35,8 +36,10 @@ impl Prover {
     }
 
     /// Returns the receipt of each of `selectors`, which the stores lack. Blocks below `from_height` may be skipped.
+    /// New blocks are read on `queue`.
     pub(crate) async fn find_unstored_receipts(
         &self,
+        queue: &ReadQueue,
         selectors: &[ReceiptSelector],
         from_height: Height,
         client: &RateKey,
@@ -59,7 +62,8 @@ impl Prover {
             }
             Ok(block)
         };
-        let searches = selectors.iter().map(|&selector| self.race_new_blocks(selector, search_archive(selector)));
+        let searches =
+            selectors.iter().map(|&selector| self.race_new_blocks(queue, selector, search_archive(selector)));
         try_join_all(Vec::from_iter(searches)).await
     }
 
@@ -67,17 +71,17 @@ impl Prover {
     /// a block too, so a client that polls for its payment gets it whatever the state of the archive.
     async fn race_new_blocks(
         &self,
+        queue: &ReadQueue,
         selector: ReceiptSelector,
         search: impl Future<Output = Result<Option<BlockReceiptProofs>>>,
     ) -> Result<Option<BlockReceiptProofs>> {
         let (deadline, mut heights) = (tokio::time::sleep(LOOKUP_TIMEOUT), self.tips.readable_height.subscribe());
-        let read_recent =
-            || self.read_receipts(&self.queues.lookup_reads, move |reader, _| Ok(reader.prove_recent(selector)));
+        let read_recent = || self.read_receipts(queue, move |reader, _| Ok(reader.prove_recent(selector)));
         let delayed_search = async {
             match search.await {
                 Err(failure) if failure.0.code != ErrorCode::RequestTooLarge => {
                     deadline.await;
-                    // The read of the latest block can still be in its queue, whose threads have a low priority.
+                    // The read of the latest block can still be in `queue`.
                     read_recent().await?.map(Some).ok_or(failure)
                 }
                 result => result,

@@ -1,10 +1,12 @@
 //! Searches of the archive for the receipts that the gateway lacks. They have their own threads, limits and timeouts.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tilbury_api::{ErrorCode, HeightRange, ReceiptStream, SequenceRange};
 use tilbury_archive::{
@@ -73,8 +75,10 @@ struct SearchPool {
 pub(crate) struct ArchiveLookups {
     /// It is `None` until the first listing has ended.
     pub(super) catalog: watch::Sender<Option<Arc<Catalog>>>,
-    /// Makes the uploader list the archive before its next round is due.
+    /// Causes a listing before the uploader's next round is due.
     pub(super) listing_request: Notify,
+    /// The unstored heights for which requests await that listing. An import can have stored some of them since.
+    requested_ranges: Mutex<BTreeSet<HeightRange>>,
     /// Separate from `stream_searches`, so that a flood of unknown IDs delays no subscriber's backlog.
     selector_searches: Arc<SearchPool>,
     stream_searches: Arc<SearchPool>,
@@ -115,6 +119,7 @@ impl ArchiveLookups {
         Ok(Self {
             catalog: watch::Sender::default(),
             listing_request: Notify::new(),
+            requested_ranges: Mutex::default(),
             selector_searches: create_pool()?,
             stream_searches: create_pool()?,
             client_queues: Cache::new(MAX_CLIENT_QUEUE_COUNT),
@@ -134,13 +139,20 @@ impl ArchiveLookups {
             let Some(catalog) = catalog else { return false };
             let is_outdated = catalog.checked_ranges.is_some() && catalog.find_unchecked_range(ranges).is_some();
             if is_outdated {
+                self.requested_ranges.lock().extend(ranges);
                 self.listing_request.notify_one();
             }
             !is_outdated
         };
-        let wait =
-            async { self.catalog.subscribe().wait_for(is_usable).await.map(drop).map_err(Failure::new_internal) };
-        limit_duration(LOOKUP_TIMEOUT, wait).await.map(|()| self.get_catalog())
+        let wait = async {
+            let catalog = self.catalog.subscribe().wait_for(is_usable).await.map_err(Failure::new_internal)?.clone();
+            Ok(catalog.unwrap_or_default())
+        };
+        limit_duration(LOOKUP_TIMEOUT, wait).await
+    }
+
+    pub(super) fn take_requested_ranges(&self) -> Vec<HeightRange> {
+        std::mem::take(&mut *self.requested_ranges.lock()).into_iter().collect()
     }
 
     pub(super) fn extend_catalog(
@@ -149,10 +161,11 @@ impl ArchiveLookups {
         readable: &Coverage,
         checked_ranges: Option<Vec<HeightRange>>,
     ) {
-        let old = self.get_catalog();
-        let (listed, readable) = (old.listed.join_spans(listed), old.readable.join_spans(readable));
-        let catalog = Catalog { listed, readable, checked_ranges };
-        self.catalog.send_replace(Some(Arc::new(catalog)));
+        self.catalog.send_modify(|catalog| {
+            let old = catalog.take().unwrap_or_default();
+            let (listed, readable) = (old.listed.join_spans(listed), old.readable.join_spans(readable));
+            *catalog = Some(Arc::new(Catalog { listed, readable, checked_ranges }));
+        });
     }
 
     /// Runs `search` with a permit of `pool`. Dropping the future cancels it.

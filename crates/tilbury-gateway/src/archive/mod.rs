@@ -3,9 +3,12 @@
 mod config;
 mod fallback;
 mod header_import;
+mod incomplete_segments;
+mod lister;
 mod lookups;
 mod seen_spans;
 mod segment_upload;
+mod span_check;
 mod uploader;
 
 pub use config::ArchiveStoreConfig;

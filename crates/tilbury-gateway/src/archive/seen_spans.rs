@@ -1,7 +1,9 @@
 //! Remembers the archive's identity and spans across restarts. An unmounted directory or a mistyped prefix lists as another
 //! archive. Uploads to that one would allow pruning, and the next mount would hide them.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
@@ -19,6 +21,8 @@ pub(super) struct SeenSpans {
     path: PathBuf,
     id_path: PathBuf,
     state: Mutex<(Option<ArchiveId>, Coverage)>,
+    /// The listings of this process create at most one.
+    generated_id: OnceLock<ArchiveId>,
 }
 
 fn read_value<T: BorshDeserialize>(path: &Path, format: FileFormat) -> Result<Option<T>, StorageError> {
@@ -36,11 +40,19 @@ impl SeenSpans {
         let [path, id_path] = ["archived-spans", "archive-id"].map(|name| receipt_directory.join(name));
         let pairs: Vec<(u32, u64)> = read_value(&path, FORMAT)?.unwrap_or_default();
         let coverage = pairs.into_iter().map(|(level, number)| Span { level, number }).collect();
-        Ok(Self { state: Mutex::new((read_value(&id_path, ID_FORMAT)?, coverage)), path, id_path })
+        let state = Mutex::new((read_value(&id_path, ID_FORMAT)?, coverage));
+        Ok(Self { state, path, id_path, generated_id: OnceLock::new() })
     }
 
     pub(super) fn get_id(&self) -> Option<ArchiveId> {
         self.state.lock().0
+    }
+
+    /// Returns the ID for an accepted store that has none.
+    pub(super) fn choose_new_id(&self) -> ArchiveId {
+        let (id, seen) = &*self.state.lock();
+        id.filter(|_| !seen.get_spans().is_empty())
+            .unwrap_or_else(|| *self.generated_id.get_or_init(ArchiveId::generate))
     }
 
     /// Returns all spans that were ever listed.
@@ -48,18 +60,18 @@ impl SeenSpans {
         self.state.lock().1.clone()
     }
 
-    /// Durably adds the spans `listed` of the store with `listed_id`, unless that is another store than the archive.
+    /// Durably adds the spans `listed` of the store with `listed_ids`, unless that is another store than the archive.
     ///
     /// A gateway whose first start finds an empty mount point creates an archive there. So an older archive replaces a newer
-    /// one, once it has all its spans.
-    pub(super) fn add_listing(&self, listed_id: Option<ArchiveId>, listed: &Coverage) -> Result<(), UploadError> {
+    /// one, once it has all its spans. The oldest ID is recorded, so that the mount point's is not accepted again.
+    pub(super) fn add_listing(&self, listed_ids: &BTreeSet<ArchiveId>, listed: &Coverage) -> Result<(), UploadError> {
         let (id, seen) = &mut *self.state.lock();
-        let lost_ranges = list_lost_ranges(seen, listed);
+        let (lost_ranges, listed_id) = (list_lost_ranges(seen, listed), listed_ids.first().copied());
         let is_archive = match *id {
             _ if seen.get_spans().is_empty() => true,
             // Release 0.4.0 recorded only spans.
             None => lost_ranges != seen.list_ranges(),
-            id => listed_id == id || (listed_id < id && lost_ranges.is_empty()),
+            Some(id) => listed_ids.contains(&id) || (listed_id < Some(id) && lost_ranges.is_empty()),
         };
         if !is_archive {
             return Err(UploadError::OtherArchive(self.path.clone()));

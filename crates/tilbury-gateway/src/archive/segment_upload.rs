@@ -8,10 +8,12 @@ use tilbury_api::{ExportQuery, HeightRange};
 use tilbury_archive::{Archive, ArchiveError, BlockSegmentWriter, HeaderSource, ReceiptSegmentWriter, Series, Span};
 use tilbury_node::ChainStores;
 use tilbury_storage::StorageError;
-use tilbury_types::Height;
+use tilbury_types::{ChainParameters, Header, Height, Receipt};
 
 use crate::chain_tips::ChainTips;
 use crate::receipts::local::LocalReceipts;
+use crate::receipts::store::ReceiptRetention;
+use crate::receipts::unarchived_stores::UnarchivedStores;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum UploadError {
@@ -26,14 +28,24 @@ pub(super) enum UploadError {
          its loss, stop the gateway and delete {}", .0.display()
     )]
     OtherArchive(PathBuf),
+    #[error("the archive's copy of heights {0} is unusable, so this gateway keeps its own: {1}")]
+    UnusableSpan(HeightRange, ArchiveError),
     #[error("the archived headers of heights {0} are damaged, or of another fork")]
     ForeignHeaders(HeightRange),
+}
+
+pub(super) fn report_failure(series: Series, error: &dyn std::fmt::Display) {
+    tracing::error!(series = series.get_name(), %error, "cannot update the archive of gateway.archive_store");
+    metrics::counter!("tilbury_gateway_archive_failures_total").increment(1);
 }
 
 /// The final blocks and receipts on the gateway's disk.
 pub(crate) struct LocalChain {
     pub(crate) stores: ChainStores,
     pub(crate) receipts: Arc<LocalReceipts>,
+    pub(crate) unarchived: Arc<UnarchivedStores>,
+    pub(crate) retention: ReceiptRetention,
+    pub(crate) parameters: ChainParameters,
     pub(crate) tips: Arc<ChainTips>,
 }
 
@@ -98,8 +110,19 @@ impl LocalChain {
     }
 
     async fn upload_receipts(&self, archive: &Archive, segment: Span) -> Result<(), UploadError> {
-        let HeightRange { first_height: mut height, last_height } = segment.get_range();
-        let (mut writer, mut receipts) = (ReceiptSegmentWriter::new(archive, segment), Vec::new());
+        let mut writer = ReceiptSegmentWriter::new(archive, segment);
+        let add_block = async |header, receipts: &[Receipt]| Ok(writer.add_block(header, receipts).await?);
+        self.visit_receipts(segment.get_range(), add_block).await?;
+        Ok(writer.finish_segment().await?)
+    }
+
+    /// Calls `visit_block` with the header and the unverified receipts of each block of `range`, in ascending order.
+    pub(super) async fn visit_receipts(
+        &self,
+        range: HeightRange,
+        mut visit_block: impl AsyncFnMut(Header, &[Receipt]) -> Result<(), UploadError>,
+    ) -> Result<(), UploadError> {
+        let (HeightRange { first_height: mut height, last_height }, mut receipts) = (range, Vec::new());
         while height <= last_height {
             let page =
                 self.receipts.export_page(ExportQuery { from_height: height, from_index: receipts.len() as u32 })?;
@@ -113,12 +136,12 @@ impl LocalChain {
                 receipts.extend(part.receipts);
                 if receipts.len() >= part.receipt_count as usize {
                     let header = self.stores.history.read_header(height)?.ok_or(ArchiveError::MissingHeader(height))?;
-                    writer.add_block(header, &receipts).await?;
+                    visit_block(header, &receipts).await?;
                     receipts.clear();
                     height = height.next();
                 }
             }
         }
-        Ok(writer.finish_segment().await?)
+        Ok(())
     }
 }

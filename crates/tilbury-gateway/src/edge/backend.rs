@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
-use tilbury_api::{ControlsView, ErrorCode, ReceiptStream, Refusal, Status, paths};
+use tilbury_api::{ControlsView, ErrorCode, ReceiptStream, Refusal, RetentionScope, Status, paths};
 use tilbury_light::CatchUpPage;
 use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::state::StatePath;
@@ -145,8 +145,9 @@ impl Backend for EdgeBackend {
         stream: ReceiptStream,
         from_sequence: u64,
         anchor_height: Height,
+        scope: RetentionScope,
     ) -> Result<BacklogPage> {
-        BacklogQuery { stream, from_sequence, anchor_height }.read_page(&self.upstream, &self.proofs).await
+        BacklogQuery { stream, from_sequence, anchor_height, scope }.read_page(&self.upstream, &self.proofs).await
     }
 
     async fn submit_transactions(&self, transactions: Vec<Transaction>) -> Result<Vec<Refusal>> {

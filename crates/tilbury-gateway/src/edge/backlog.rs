@@ -1,6 +1,6 @@
 //! The backlog of a stream, on an edge. Most are empty or within the blocks in memory, and need no page from a gateway.
 
-use tilbury_api::{FinalityMode, MAX_PAGE_RECEIPT_COUNT, ReceiptStream};
+use tilbury_api::{FinalityMode, MAX_PAGE_RECEIPT_COUNT, ReceiptStream, RetentionScope};
 use tilbury_client::internal::format_receipts_path;
 use tilbury_types::{HeaderProof, Height, PaymentProof};
 
@@ -17,6 +17,7 @@ pub(super) struct BacklogQuery {
     pub(super) stream: ReceiptStream,
     pub(super) from_sequence: u64,
     pub(super) anchor_height: Height,
+    pub(super) scope: RetentionScope,
 }
 
 fn create_empty_page(finalized_height: Height) -> BacklogPage {
@@ -39,8 +40,8 @@ impl BacklogQuery {
         } else if self.anchor_height > tip_height.next() {
             return Ok(BacklogPage { unproven_height: Some(tip_height), ..page });
         }
-        let request =
-            UpstreamRequest::new_get(format_receipts_path(self.stream, self.from_sequence, None, self.anchor_height));
+        let path = format_receipts_path(self.stream, self.from_sequence, None, self.anchor_height);
+        let request = UpstreamRequest { retention_scope: self.scope, ..UpstreamRequest::new_get(path) };
         let parse_page = |response: UpstreamResponse| async move {
             let (stream, from_sequence, anchor_height) = (self.stream, self.from_sequence, Some(self.anchor_height));
             ExpectedPage { stream, from_sequence, anchor_height, tip_height }.verify_page(proofs, &response.body).await

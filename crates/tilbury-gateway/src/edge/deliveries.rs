@@ -69,11 +69,20 @@ impl Delivery {
         let (upstream, gateway_index) = (self.upstream.clone(), self.gateway_index);
         let is_silent = |index: usize| upstream.links[index].state.read().is_silent();
         let has_failed = || is_silent(gateway_index) && !(0..upstream.links.len()).all(is_silent);
-        self.wait_for_receipts(has_failed).await;
-        let (missing_count, was_silent) = (self.missing.len(), has_failed());
-        if missing_count == 0 || !self.repeat_submission().await || was_silent {
-            return;
-        }
+        let start_time = Instant::now();
+        let missing_count = loop {
+            self.wait_for_receipts(has_failed).await;
+            let (missing_count, was_silent) = (self.missing.len(), has_failed());
+            if missing_count == 0 {
+                return;
+            }
+            match (self.repeat_submission().await, was_silent) {
+                (true, false) => break missing_count,
+                // The gateway that was silent is still the only one that has them.
+                (false, true) if start_time.elapsed() < MAX_WAIT_TIME => tokio::time::sleep(RETRY_INTERVAL).await,
+                _ => return,
+            }
+        };
         // A transaction also has no receipt if it has executed long ago, or if blocks skip it. That is no gateway's fault.
         self.wait_for_receipts(|| false).await;
         if self.missing.len() < missing_count {

@@ -1,7 +1,8 @@
 //! What the refusals of an edge's gateways mean together.
 //!
 //! A client acts on `not_found`, `unknown` and `pruned` for good, and cannot see a failed gateway behind the edge. So the edge
-//! passes a denial on only if it covers all relevant heights, or if every gateway has answered.
+//! passes a denial on only if it covers all relevant heights, or if every gateway has answered. A client that asks again
+//! later can opt out of that for `pruned`, with [`tilbury_api::RetentionScope::ReachableGateways`].
 
 use tilbury_api::{ApiError, ErrorCode, HeightRange};
 use tilbury_client::GatewayError;

@@ -18,7 +18,7 @@ use super::proofs::UpstreamProofs;
 use super::retention::fetch_stream_range;
 use super::upstream::{MAX_BLOCK_SIZE, RequestKind, Upstream};
 use crate::failure::Result;
-use crate::http::{BufferedBody, Path};
+use crate::http::{BufferedBody, Path, parse_retention_scope};
 use crate::limits::Limits;
 use crate::prover::MAX_EVENT_LAG;
 use crate::searched_heights::compute_first_key_height;
@@ -66,6 +66,7 @@ impl Forwarder {
         let mut forwarded =
             UpstreamRequest::new_get(request.uri().path_and_query().map(ToString::to_string).unwrap_or_default());
         forwarded.headers = select_headers(request.headers(), REQUEST_HEADERS);
+        forwarded.retention_scope = parse_retention_scope(&forwarded.headers);
         if route == paths::STREAM_RANGE {
             return Ok(Json(fetch_stream_range(&self.upstream, &forwarded).await?).into_response());
         }

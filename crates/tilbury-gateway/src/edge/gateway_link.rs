@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use axum::http::{HeaderMap, HeaderValue, Method, header};
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tilbury_api::{BINARY_MEDIA_TYPE, BLOCK_FEED_HEARTBEAT_MS, HeightRange, MAX_RESPONSE_BODY_SIZE, Status};
+use tilbury_api::{
+    BINARY_MEDIA_TYPE, BLOCK_FEED_HEARTBEAT_MS, HeightRange, MAX_RESPONSE_BODY_SIZE, RetentionScope, Status,
+};
 use tilbury_client::{Gateway, GatewayError};
 use tilbury_types::Height;
 use tokio::sync::watch;
@@ -80,6 +82,7 @@ pub(super) struct UpstreamRequest {
     pub(super) min_height: Height,
     /// For the search of a receipt, the heights that one gateway's denial must cover to suffice.
     pub(super) required_heights: Option<HeightRange>,
+    pub(super) retention_scope: RetentionScope,
     pub(super) max_response_size: usize,
 }
 
@@ -94,6 +97,7 @@ impl UpstreamRequest {
             excluded_index: None,
             min_height: Height(0),
             required_heights: None,
+            retention_scope: RetentionScope::AllGateways,
             max_response_size: MAX_RESPONSE_BODY_SIZE,
         }
     }

@@ -2,14 +2,21 @@
 //!
 //! A client skips what a stream range omits, so one gateway's range would hide the receipts that only another has.
 
-use tilbury_api::{HeightRange, SequenceRange, StreamRange};
+use std::time::Duration;
+
+use tilbury_api::{HeightRange, RetentionScope, SequenceRange, StreamRange};
 
 use super::gateway_link::{UpstreamRequest, UpstreamResponse};
 use super::upstream::{RequestKind, Upstream, decode_json};
 use crate::failure::Result;
 
-/// Returns the union of the gateways' answers to `request`. Each must answer, unless a current one has the whole stream.
+/// Returns the union of the gateways' answers to `request`. Each one of its scope must answer, unless a current one has the
+/// whole stream.
 pub(super) async fn fetch_stream_range(upstream: &Upstream, request: &UpstreamRequest) -> Result<StreamRange> {
+    if request.retention_scope == RetentionScope::ReachableGateways {
+        let ranges = upstream.ask_reachable_gateways(RequestKind::Forwarded, request, Duration::ZERO, decode_json);
+        return ranges.await.map(merge_stream_ranges);
+    }
     let (tip_height, mut ranges) = (upstream.tips.get_finalized_height(), Vec::new());
     let heights = Vec::from_iter(upstream.links.iter().map(|link| link.get_finalized_height()));
     let add_response = |response: UpstreamResponse| {

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
-use tilbury_api::{ApiError, ErrorCode, Status};
+use tilbury_api::{ApiError, ErrorCode, RetentionScope, Status};
 use tilbury_client::{GatewayConfigError, GatewayError, GatewayPool};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
@@ -66,7 +65,7 @@ pub(super) struct Upstream {
     queues: [RequestQueue; CONCURRENCY_LIMITS.len()],
 }
 
-pub(super) fn decode_json<T: DeserializeOwned>(body: &Bytes) -> std::result::Result<T, GatewayError> {
+pub(super) fn decode_json<T: DeserializeOwned>(body: &[u8]) -> std::result::Result<T, GatewayError> {
     serde_json::from_slice(body).map_err(|error| GatewayError::Malformed(error.to_string()))
 }
 
@@ -321,9 +320,12 @@ impl Upstream {
         if awaited_indices.iter().any(|index| is_needed(&self.links[*index])) {
             return None;
         }
-        let denial = errors.iter().find(|it| matches!(it, GatewayError::Refused(it) if it.code == ErrorCode::NotFound));
-        let error =
-            covered_heights.and(denial.cloned()).unwrap_or_else(|| select_error(errors.to_vec(), self.links.len()));
+        let find_refusal = |code| errors.iter().find(|it| matches!(it, GatewayError::Refused(it) if it.code == code));
+        let is_scope_partial = request.retention_scope == RetentionScope::ReachableGateways;
+        let denial = covered_heights
+            .and(find_refusal(ErrorCode::NotFound))
+            .or(find_refusal(ErrorCode::Pruned).filter(|_| is_scope_partial));
+        let error = denial.cloned().unwrap_or_else(|| select_error(errors.to_vec(), self.links.len()));
         Some(match error {
             GatewayError::Refused(error) if error.code == ErrorCode::NotFound => {
                 GatewayError::Refused(ApiError { searched_heights: searched.get_stated_range(), ..error })

@@ -105,9 +105,13 @@ impl ProofVerifier {
     async fn fetch_header(&self, height: Height) -> Result<Header> {
         let tips = &self.upstream.tips;
         tips.wait_for_tip(FinalityMode::Commit, height).await?;
-        let tip = tips.get_finalized_tip();
         if let Some(header) = tips.find_header(height) {
             return Ok(header);
+        }
+        // The committed tip can have passed `height` before the finalized one has reached it.
+        let tip = tips.wait_for_tip(FinalityMode::DirectChild, height).await?;
+        if tip.id.height == height {
+            return Ok(tip.header.clone());
         }
         let proof = self.fetch_ancestry(height, tip.id.height, |proof| is_ancestor(proof, &tip.header)).await?;
         Ok(proof.header.clone())

@@ -10,8 +10,8 @@ use axum::{Extension, Json, RequestExt};
 use serde::Deserialize;
 use tilbury_api::{ControlsView, PaymentQuery, TransactionStatus, paths};
 use tilbury_types::{
-    Action, Address, ChainId, HoldId, HoldingKey, HoldingProof, HoldingValue, Proof, Receipt, ReceiptDetail,
-    TransactionBody, TransactionId, decode,
+    Action, Address, ChainId, GovernanceAction, HoldId, HoldingKey, HoldingProof, HoldingValue, Proof, Receipt,
+    ReceiptDetail, TransactionBody, TransactionId, decode,
 };
 
 use super::admission::Client;
@@ -152,6 +152,10 @@ fn covers_status(grant: &VerifiedGrant, body: &[u8]) -> bool {
 fn covers_proof(grant: &VerifiedGrant, body: &[u8]) -> bool {
     let covers_receipt = |receipt: &Receipt| match &receipt.detail {
         ReceiptDetail::Transfer { transfer, .. } => covers_payment(grant, receipt.sender, Some(transfer.recipient)),
+        // The replaced key needs the fate of the transaction that has replaced it. Any token can read the signers.
+        ReceiptDetail::Governance(request) if matches!(request.action, GovernanceAction::SetSigners(_)) => {
+            grant.names_account(&receipt.sender)
+        }
         _ => grant.covers_account(&receipt.sender),
     };
     matches!(decode(body), Ok(Proof::Payment(proof)) if proof.receipts.iter().all(|it| covers_receipt(&it.receipt)))

@@ -25,5 +25,5 @@ mod upgrade;
 pub(crate) use self::admission::Client;
 pub(crate) use self::decoded_size::measure_decoded_share;
 pub(crate) use self::listener::start_server;
-pub(crate) use self::request::{BufferedBody, Path, Query};
+pub(crate) use self::request::{BufferedBody, Path, Query, parse_retention_scope};
 pub(crate) use self::submission::compute_keyed_receipt_id;

@@ -57,14 +57,8 @@ pub(super) async fn get_ancestry_proof(
     Path(height): Path<Height>,
     Query(query): Query<AnchorQuery>,
 ) -> Result<Binary> {
-    let finalized_height = service.tips.get_finalized_tip().header.height;
-    let anchor_height = query.anchor_height.unwrap_or(finalized_height);
-    if height > finalized_height {
-        return Err(Failure::new(
-            ErrorCode::NotFinal,
-            format!("height {height} is above finalized_height {finalized_height}"),
-        ));
-    }
+    let tip = service.tips.wait_for_tip(FinalityMode::DirectChild, height).await?;
+    let anchor_height = query.anchor_height.unwrap_or(tip.header.height);
     if height > anchor_height {
         return Err(Failure::new(
             ErrorCode::MalformedRequest,
@@ -145,7 +139,11 @@ async fn prove_receipt(
         ReceiptSelector::Id(_) => Height(0),
         ReceiptSelector::Key(_) => compute_first_key_height(&prover.parameters, last_height),
     };
-    match prover.find_unstored_receipts(&[selector], from_height, &client.get_rate_key()).await?.remove(0) {
+    match prover
+        .find_unstored_receipts(&state.queues.selector_reads, &[selector], from_height, &client.get_rate_key())
+        .await?
+        .remove(0)
+    {
         Some(block) => {
             prover.read_receipts(&state.queues.selector_reads, move |_, tip| encode_proof(&tip, block)).await
         }

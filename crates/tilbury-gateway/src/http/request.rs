@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use futures_util::TryStreamExt;
 use serde::de::DeserializeOwned;
-use tilbury_api::{ErrorCode, MAX_REQUEST_BODY_SIZE};
+use tilbury_api::{ErrorCode, MAX_REQUEST_BODY_SIZE, REACHABLE_PREFERENCE, RetentionScope};
 
 use super::connection::IdleTracker;
 use crate::buffer_pool::Reservation;
@@ -37,6 +38,19 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
         Ok(Self(axum::extract::Query::try_from_uri(&parts.uri)?.0))
+    }
+}
+
+/// Returns whether a header `name` of `headers` lists `preference`.
+pub(super) fn has_preference(headers: &HeaderMap, (name, preference): (&str, &str)) -> bool {
+    let values = headers.get_all(name).into_iter().filter_map(|value| value.to_str().ok());
+    values.flat_map(|value| value.split(',')).any(|item| item.trim().eq_ignore_ascii_case(preference))
+}
+
+pub(crate) fn parse_retention_scope(headers: &HeaderMap) -> RetentionScope {
+    match has_preference(headers, REACHABLE_PREFERENCE) {
+        true => RetentionScope::ReachableGateways,
+        false => RetentionScope::AllGateways,
     }
 }
 

@@ -13,7 +13,7 @@ use tilbury_api::{
 };
 
 use super::admission::Client;
-use super::request::Query;
+use super::request::{Query, parse_retention_scope};
 use super::upgrade::upgrade_connection;
 use crate::failure::{Failure, Result};
 use crate::prover::check_stream_position;
@@ -39,8 +39,9 @@ pub(super) async fn open_subscription(
     if let Some(lane) = query.lane {
         client.register_terminal(&service, query.address, lane);
     }
+    let scope = parse_retention_scope(request.headers());
     open_session(service, client, query.to_multiplexed_query(), request, CONTROL_READ_LIMITS, move |session| {
-        run_subscription(session, query.get_stream(), query.from_sequence)
+        run_subscription(session, query.get_stream(), query.from_sequence, scope)
     })
 }
 

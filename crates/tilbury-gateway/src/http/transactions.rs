@@ -11,7 +11,7 @@ use tilbury_archive::ReceiptSelector;
 use tilbury_types::{Height, Receipt, ReceiptPrefix, TransactionId, decode};
 
 use super::admission::Client;
-use super::request::{BufferedBody, Path};
+use super::request::{BufferedBody, Path, has_preference};
 use super::response::{Binary, BinaryBody};
 use crate::failure::{Failure, Result};
 use crate::limits::check_item_count;
@@ -30,8 +30,7 @@ enum Outcome {
 }
 
 fn prefers_queued(headers: &HeaderMap) -> bool {
-    let values = headers.get_all(QUEUED_PREFERENCE.0).into_iter().filter_map(|value| value.to_str().ok());
-    values.flat_map(|value| value.split(',')).any(|item| item.trim().eq_ignore_ascii_case(QUEUED_PREFERENCE.1))
+    has_preference(headers, QUEUED_PREFERENCE)
 }
 
 /// Replaces each unknown one of `outcomes` whose selector is the ID of a transaction that the node holds.
@@ -94,10 +93,12 @@ async fn find_transactions(
     let unknown =
         outcomes.iter_mut().zip(selectors).filter(|pair| matches!(pair, (Outcome::Unknown, ReceiptSelector::Id(_))));
     let (unknown, selectors): (Vec<_>, Vec<_>) = unknown.unzip();
-    for (outcome, block) in unknown
-        .into_iter()
-        .zip(state.prover.find_unstored_receipts(&selectors, from_height, &client.get_rate_key()).await?)
-    {
+    for (outcome, block) in unknown.into_iter().zip(
+        state
+            .prover
+            .find_unstored_receipts(&state.queues.lookup_reads, &selectors, from_height, &client.get_rate_key())
+            .await?,
+    ) {
         if let Some(mut block) = block {
             *outcome = Outcome::Final(block.height, Box::new(block.receipts.remove(0).receipt));
         }

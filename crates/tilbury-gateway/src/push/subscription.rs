@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tilbury_api::{
-    ClientMessage, FinalityMode, MAX_MESSAGE_RECEIPT_COUNT, MIN_AUDIT_INTERVAL_MS, ReceiptStream, ServerMessage,
+    ClientMessage, FinalityMode, MAX_MESSAGE_RECEIPT_COUNT, MIN_AUDIT_INTERVAL_MS, ReceiptStream, RetentionScope,
+    ServerMessage,
 };
 use tilbury_types::{AccountProof, HeaderProof, Height, ReceiptProof, decode, encode};
 use tokio::time::{Instant, sleep_until};
@@ -20,6 +21,7 @@ struct Subscription {
     session: Session,
     registration: Registration,
     stream: ReceiptStream,
+    scope: RetentionScope,
     next_sequence: u64,
     /// The finalized height that the latest replay covered.
     replayed_height: Height,
@@ -32,11 +34,13 @@ pub(crate) fn run_subscription(
     session: Session,
     stream: ReceiptStream,
     from_sequence: u64,
+    scope: RetentionScope,
 ) -> impl Future<Output = ()> {
     let mut subscription = Subscription {
         registration: session.service.subscribers.register_subscriber(stream, session.mode),
         session,
         stream,
+        scope,
         next_sequence: from_sequence,
         replayed_height: Height(0),
         next_audit_time: Instant::now(),
@@ -149,7 +153,7 @@ impl Subscription {
     async fn replay_backlog(&mut self) -> Result<()> {
         loop {
             let (backend, anchor_height) = (&self.session.service.backend, self.session.get_anchor_height());
-            let page = backend.read_backlog_page(self.stream, self.next_sequence, anchor_height).await?;
+            let page = backend.read_backlog_page(self.stream, self.next_sequence, anchor_height, self.scope).await?;
             self.replayed_height = page.finalized_height;
             if !page.proofs.is_empty() {
                 self.next_sequence += page.proofs.iter().map(|proof| proof.receipts.len() as u64).sum::<u64>();

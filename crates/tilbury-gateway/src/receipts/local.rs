@@ -21,7 +21,9 @@ pub(crate) struct LocalReceipts {
     pub(crate) recent: RecentBlocks,
     pub(crate) executed: ReceiptSource,
     pub(crate) imported: RwLock<Vec<ReceiptSource>>,
-    /// The limit of all stores' logs together.
+    /// No limit counts or deletes these.
+    pub(crate) unarchived: RwLock<Vec<ReceiptSource>>,
+    /// The limit of all other stores' logs together.
     max_size: Option<u64>,
     pub(crate) budget: DiskBudget,
     /// Only `max_size` deletes the blocks from this height on.
@@ -41,6 +43,7 @@ impl LocalReceipts {
             recent,
             executed,
             imported: RwLock::default(),
+            unarchived: RwLock::default(),
             max_size,
             budget,
             first_unarchived_height: u64::MAX.into(),
@@ -52,12 +55,16 @@ impl LocalReceipts {
         Height(self.first_unarchived_height.load(Ordering::Relaxed))
     }
 
-    fn list_sources(&self) -> Vec<ReceiptSource> {
+    fn list_prunable_sources(&self) -> Vec<ReceiptSource> {
         [&self.executed].into_iter().chain(&*self.imported.read()).cloned().collect()
     }
 
+    fn list_sources(&self) -> Vec<ReceiptSource> {
+        [self.list_prunable_sources(), self.unarchived.read().clone()].concat()
+    }
+
     pub(crate) fn sum_log_sizes(&self) -> u64 {
-        self.list_sources().iter().map(ReceiptSource::get_log_size).sum()
+        self.list_prunable_sources().iter().map(ReceiptSource::get_log_size).sum()
     }
 
     /// If the logs exceed their limit, returns the store that must shrink: the one with the oldest deletable block.
@@ -73,7 +80,7 @@ impl LocalReceipts {
 
     /// Returns the lowest height that can be deleted, and its store. The executed store keeps its newest segment.
     pub(crate) fn find_oldest_source(&self) -> Option<(Height, ReceiptSource)> {
-        let sources = self.list_sources().into_iter().skip(usize::from(!self.executed.has_sealed_segment()));
+        let sources = self.list_prunable_sources().into_iter().skip(usize::from(!self.executed.has_sealed_segment()));
         let starts = sources.filter_map(|source| Some((source.list_ranges().first()?.first_height, source)));
         starts.min_by_key(|(height, _)| *height)
     }

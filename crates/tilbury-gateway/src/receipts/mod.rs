@@ -10,4 +10,5 @@ pub(crate) mod migrations;
 pub mod store;
 pub(crate) mod store_identity;
 pub(crate) mod stream_search;
+pub(crate) mod unarchived_stores;
 pub(crate) mod writer;

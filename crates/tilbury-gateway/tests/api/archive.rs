@@ -15,7 +15,7 @@ use tilbury_gateway::{ArchiveStoreConfig, GatewayConfig};
 use tilbury_types::{Height, ResultCode, TransactionId, decode, encode};
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
+use crate::scripted_chain::{ScriptedChain, TIMEOUT, create_directory, get_address, get_lane_stream, send_request};
 use crate::subscriber::{Subscriber, open_socket, receive_bytes};
 
 /// Returns a configuration that retains only the last few blocks.
@@ -24,19 +24,19 @@ fn configure_archive(archive_store: ArchiveStoreConfig) -> GatewayConfig {
     GatewayConfig { archive_store, listen_address, receipt_retention_s: NonZeroU64::new(12), ..Default::default() }
 }
 
-fn configure_directory(directory: &TempDir, is_read_only: bool) -> GatewayConfig {
+pub(crate) fn configure_directory(directory: &TempDir, is_read_only: bool) -> GatewayConfig {
     let url = directory.path().to_str().unwrap().into();
     configure_archive(ArchiveStoreConfig { url, is_read_only, ..Default::default() })
 }
 
-fn list_objects(directory: &Path, name_part: &str) -> Vec<PathBuf> {
+pub(crate) fn list_objects(directory: &Path, name_part: &str) -> Vec<PathBuf> {
     let paths = walkdir::WalkDir::new(directory).into_iter().filter_map(|entry| Some(entry.ok()?.into_path()));
     paths
         .filter(|path| path.is_file() && path.to_str().is_some_and(|it| it.contains(name_part) && !it.contains('#')))
         .collect()
 }
 
-async fn wait_for_objects(directory: &Path, name_part: &str, count: usize) {
+pub(crate) async fn wait_for_objects(directory: &Path, name_part: &str, count: usize) {
     let deadline = Instant::now() + TIMEOUT;
     while list_objects(directory, name_part).len() < count {
         assert!(Instant::now() < deadline, "{:?}", list_objects(directory, ""));
@@ -45,7 +45,7 @@ async fn wait_for_objects(directory: &Path, name_part: &str, count: usize) {
 }
 
 /// Returns the first height whose receipts are on the gateway's own disk.
-async fn fetch_first_stored_height(chain: &ScriptedChain) -> u64 {
+pub(crate) async fn fetch_first_stored_height(chain: &ScriptedChain) -> u64 {
     let path = format!("{}?from_height=1", paths::RECEIPT_EXPORT);
     chain.get_binary::<Vec<tilbury_api::ExportedBlock>>(&path).await[0].height.0
 }
@@ -60,17 +60,40 @@ async fn start_pruned_chain(directory: &TempDir) -> ScriptedChain {
 }
 
 /// Produces empty blocks until the gateway has deleted its receipts of `height`.
-async fn wait_for_pruning(chain: &mut ScriptedChain, height: u64) {
-    let deadline = Instant::now() + TIMEOUT;
-    while fetch_first_stored_height(chain).await <= height {
-        assert!(Instant::now() < deadline, "the archived receipts are not pruned");
+pub(crate) async fn wait_for_pruning(chain: &mut ScriptedChain, height: u64) {
+    let (deadline, path) = (Instant::now() + TIMEOUT, format!("{}?from_height={height}", paths::RECEIPT_EXPORT));
+    // Without the rising delay, the blocks would outrun the uploader, whose thread has a low priority.
+    let mut delay = Duration::ZERO;
+    while height > chain.finalizations.len() as u64
+        || chain.get_binary::<Vec<tilbury_api::ExportedBlock>>(&path).await[0].height.0 == height
+    {
+        assert!(Instant::now() < deadline, "the receipts of height {height} are not pruned");
         chain.produce_blocks(1, 0).await;
+        delay += Duration::from_millis(1);
+        tokio::time::sleep(delay).await;
     }
 }
 
-async fn assert_first_receipt_is_served(chain: &ScriptedChain) {
+pub(crate) async fn assert_first_receipt_is_served(chain: &ScriptedChain) {
     for path in list_first_receipt_paths(chain) {
-        send_request(chain.build_get(&path)).await.expect(&path);
+        complete_request(chain, &path).await.expect(&path);
+    }
+}
+
+async fn assert_archive_is_unreadable(chain: &ScriptedChain) {
+    let paths = list_first_receipt_paths(chain);
+    let results = futures_util::future::join_all(paths.iter().map(|path| complete_request(chain, path))).await;
+    assert_eq!(Vec::from_iter(results.into_iter().map(Result::err)), [Some(ErrorCode::Internal); 4]);
+}
+
+/// Returns the first answer at `path` other than `overloaded`, which reports a search that has exceeded its 3 s.
+async fn complete_request(chain: &ScriptedChain, path: &str) -> Result<Vec<u8>, ErrorCode> {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        match send_request(chain.build_get(path)).await.map_err(|error| error.code) {
+            Err(ErrorCode::Overloaded) if Instant::now() < deadline => {}
+            result => return result,
+        }
     }
 }
 
@@ -96,7 +119,7 @@ async fn fetch_error_codes(chain: &ScriptedChain) -> Vec<ErrorCode> {
 
 #[tokio::test]
 async fn pruned_receipts_are_served_from_the_archive() {
-    let directory = TempDir::new().unwrap();
+    let directory = create_directory();
     let mut chain = start_pruned_chain(&directory).await;
     chain.produce_blocks(2, 3).await;
     chain.produce_blocks(1, 0).await;
@@ -123,7 +146,7 @@ async fn pruned_receipts_are_served_from_the_archive() {
 
 #[tokio::test]
 async fn new_gateway_imports_the_archived_receipts_whose_keys_can_be_in_force() {
-    let directory = TempDir::new().unwrap();
+    let directory = create_directory();
     let mut source =
         ScriptedChain::start_with(GatewayConfig { archive: true, ..configure_directory(&directory, false) });
     source.produce_blocks(70, 1).await;
@@ -141,25 +164,25 @@ async fn new_gateway_imports_the_archived_receipts_whose_keys_can_be_in_force() 
 
 #[tokio::test]
 async fn damaged_or_lost_archive_denies_no_receipt() {
-    let directory = TempDir::new().unwrap();
+    let directory = create_directory();
     let mut chain = start_pruned_chain(&directory).await;
     for path in list_objects(directory.path(), "receipts/index") {
         std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
     }
-    assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
+    assert_archive_is_unreadable(&chain).await;
     std::fs::remove_file(list_objects(directory.path(), "receipts/catalog").iter().min().unwrap()).unwrap();
     // The upload of the next segment follows a listing.
     chain.produce_blocks(64, 0).await;
     wait_for_objects(directory.path(), "receipts/catalog", 2).await;
-    assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
+    assert_archive_is_unreadable(&chain).await;
     chain.restart_gateway().await;
     chain.produce_blocks(1, 0).await;
-    assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
+    assert_archive_is_unreadable(&chain).await;
 }
 
 #[tokio::test]
 async fn unmounted_archive_gets_no_uploads_and_denies_no_receipt() {
-    let (directory, volume) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let (directory, volume) = (create_directory(), create_directory());
     let mut chain = start_pruned_chain(&directory).await;
     wait_for_objects(directory.path(), "blocks/catalog", 2).await;
     let (chain_directory, hidden_directory) =
@@ -167,7 +190,7 @@ async fn unmounted_archive_gets_no_uploads_and_denies_no_receipt() {
     std::fs::rename(&chain_directory, &hidden_directory).unwrap();
     for _ in 0..2 {
         chain.produce_blocks(96, 1).await;
-        assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
+        assert_archive_is_unreadable(&chain).await;
         chain.restart_gateway().await;
     }
     assert_eq!(list_objects(directory.path(), "").len(), 0);
@@ -181,7 +204,7 @@ async fn silent_archive_delays_no_payment_and_loses_no_receipt() {
     let (listener, credentials) =
         (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::NamedTempFile::new().unwrap());
     std::fs::write(&credentials, "id:secret").unwrap();
-    let mut chain = ScriptedChain::start_in_memory(configure_archive(ArchiveStoreConfig {
+    let mut chain = ScriptedChain::start_with(configure_archive(ArchiveStoreConfig {
         url: "s3://records".into(),
         endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
         credentials_file: Some(credentials.path().into()),
@@ -212,7 +235,7 @@ async fn default_archive_is_a_directory_whose_indexes_are_merged() {
 
 #[tokio::test]
 async fn large_directory_keeps_growing_while_its_disk_has_space() {
-    let directory = TempDir::new().unwrap();
+    let directory = create_directory();
     let statistics = rustix::fs::statvfs(directory.path()).unwrap();
     let sparse_file = std::fs::File::create(directory.path().join("earlier-objects")).unwrap();
     sparse_file.set_len(statistics.f_blocks * statistics.f_frsize / 8).unwrap();
@@ -235,7 +258,7 @@ async fn retention_limit_keeps_an_existing_default_archive() {
 
 #[tokio::test]
 async fn uploads_of_a_new_gateway_do_not_turn_a_mount_point_into_the_archive() {
-    let (directory, volume) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let (directory, volume) = (create_directory(), create_directory());
     let mut chain = start_pruned_chain(&directory).await;
     let outage_height = chain.finalizations.len() as u64 + 1;
     chain.stop_gateway().await;
@@ -256,18 +279,49 @@ async fn uploads_of_a_new_gateway_do_not_turn_a_mount_point_into_the_archive() {
     Subscriber::connect(&chain, get_lane_stream(1), 1).await.verify_through(512).await;
     // The new gateway adopts the older archive, and so prunes its second segment.
     new_chain.start_gateway();
+    new_chain.produce_blocks(32, 3).await;
     wait_for_pruning(&mut new_chain, 100).await;
 }
 
 #[tokio::test]
+async fn both_gateways_upload_after_their_default_archives_are_merged() {
+    for order in [[0, 1], [1, 0]] {
+        let (directory, mut chains) = (create_directory(), Vec::new());
+        for _ in order {
+            let mut chain = ScriptedChain::start();
+            chain.produce_blocks(64, 1).await;
+            wait_for_objects(&chain.directory.path().join("archive"), "/catalog/", 2).await;
+            wait_for_objects(&chain.directory.path().join("receipts"), "archived-spans", 1).await;
+            chain.stop_gateway().await;
+            chains.push(chain);
+        }
+        for source in order.map(|index| chains[index].directory.path().join("archive")) {
+            for path in list_objects(&source, "") {
+                let destination = directory.path().join(path.strip_prefix(&source).unwrap());
+                std::fs::create_dir_all(destination.parent().unwrap()).unwrap();
+                std::fs::copy(&path, destination).unwrap();
+            }
+        }
+        for mut chain in chains {
+            let segment_count = list_objects(directory.path(), "receipts/catalog").len();
+            chain.config = configure_directory(&directory, false);
+            chain.start_gateway();
+            chain.produce_blocks(64 * (segment_count as u64 + 1) - chain.finalizations.len() as u64, 0).await;
+            wait_for_objects(directory.path(), "receipts/catalog", segment_count + 1).await;
+            assert_first_receipt_is_served(&chain).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn gateway_starts_without_the_directory_of_a_known_archive() {
-    let (directory, volume) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let (directory, volume) = (create_directory(), create_directory());
     let mut chain = start_pruned_chain(&directory).await;
     chain.stop_gateway().await;
     std::fs::rename(directory.path(), volume.path().join("archive")).unwrap();
     chain.start_gateway();
     chain.produce_blocks(1, 1).await;
-    assert_eq!(fetch_error_codes(&chain).await, [ErrorCode::Internal; 4]);
+    assert_archive_is_unreadable(&chain).await;
     assert!(!directory.path().exists());
     std::fs::rename(volume.path().join("archive"), directory.path()).unwrap();
     assert_first_receipt_is_served(&chain).await;
@@ -275,7 +329,7 @@ async fn gateway_starts_without_the_directory_of_a_known_archive() {
 
 #[tokio::test]
 async fn read_only_gateway_retains_what_the_archive_lacks() {
-    let directory = TempDir::new().unwrap();
+    let directory = create_directory();
     let mut chain = ScriptedChain::start_with(configure_directory(&directory, true));
     chain.produce_blocks(80, 1).await;
     assert_first_receipt_is_served(&chain).await;
@@ -283,7 +337,7 @@ async fn read_only_gateway_retains_what_the_archive_lacks() {
 
 #[tokio::test]
 async fn heights_that_are_lost_during_an_outage_of_the_archive_are_not_denied() {
-    let directory = TempDir::new().unwrap();
+    let directory = create_directory();
     let mut chain = ScriptedChain::start_with(configure_directory(&directory, true));
     chain.skip_blocks(1, 0).await;
     chain.produce_blocks(1, 0).await;
@@ -301,7 +355,7 @@ async fn heights_that_are_lost_during_an_outage_of_the_archive_are_not_denied() 
 
 #[tokio::test]
 async fn unreadable_backlog_stops_no_other_stream() {
-    let directory = TempDir::new().unwrap();
+    let directory = create_directory();
     let mut chain = start_pruned_chain(&directory).await;
     list_objects(directory.path(), "receipts/data").iter().for_each(|path| std::fs::write(path, "").unwrap());
     assert_other_stream_is_delivered(&mut chain).await;
@@ -331,16 +385,40 @@ pub(crate) async fn assert_other_stream_is_delivered(chain: &mut ScriptedChain) 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a receipt of an incomplete segment")]
-async fn known_issue_incomplete_segment_is_pruned_without_an_upload() {
-    let directory = TempDir::new().unwrap();
+async fn receipts_of_incomplete_segments_outlast_the_pruning_of_later_ones() {
+    let directory = create_directory();
     let mut chain = ScriptedChain::start_with(configure_directory(&directory, false));
+    // Only the third segment is complete.
+    chain.skip_blocks(1, 0).await;
+    chain.produce_blocks(69, 1).await;
+    chain.skip_blocks(2, 0).await;
+    chain.produce_blocks(120, 1).await;
+    wait_for_pruning(&mut chain, 160).await;
+    for _ in 0..2 {
+        for height in [2, 70, 73, 128, 129] {
+            let path = paths::fill_path(paths::PAYMENT_PROOF, get_receipt_id(&chain, height));
+            complete_request(&chain, &path).await.unwrap_or_else(|code| panic!("height {height}: {code}"));
+        }
+        Subscriber::connect(&chain, get_lane_stream(1), 1).await.verify_through(189).await;
+        let range: StreamRange = chain.get_json(&format_range_path()).await;
+        assert_eq!((range.first_sequence, range.last_sequence), (1, 189));
+        chain.restart_gateway().await;
+        chain.produce_blocks(1, 0).await;
+    }
+}
+
+#[tokio::test]
+async fn only_a_configured_size_limit_deletes_an_incomplete_segment() {
+    let directory = create_directory();
+    let config = GatewayConfig { max_receipt_bytes: Some(1 << 18), ..configure_directory(&directory, false) };
+    let mut chain = ScriptedChain::start_with(config);
     chain.skip_blocks(1, 0).await;
     chain.produce_blocks(127, 1).await;
-    wait_for_pruning(&mut chain, 100).await;
-    let result =
-        send_request(chain.build_get(&paths::fill_path(paths::PAYMENT_PROOF, get_receipt_id(&chain, 2)))).await;
-    assert!(result.is_ok(), "known issue: a receipt of an incomplete segment is pruned although no archive has it");
+    wait_for_objects(directory.path(), "receipts/catalog", 1).await;
+    chain.produce_blocks(32, 0).await;
+    assert_eq!(fetch_first_stored_height(&chain).await, 2);
+    chain.produce_blocks(32, 100).await;
+    wait_for_pruning(&mut chain, 128).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -366,4 +444,35 @@ async fn listing_that_lags_behind_the_uploads_causes_no_loop_of_requests() {
     chain.produce_blocks(64, 0).await;
     tokio::time::timeout(TIMEOUT, head_count.wait_for(|count| *count > 0)).await.unwrap().unwrap();
     assert!(tokio::time::timeout(Duration::from_secs(2), head_count.wait_for(|count| *count > 20)).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn upload_that_hangs_delays_no_denial() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (credentials, endpoint) =
+        (tempfile::NamedTempFile::new().unwrap(), format!("http://{}", listener.local_addr().unwrap()));
+    std::fs::write(&credentials, "id:secret").unwrap();
+    // The archive is empty, and answers no request for a segment of receipts.
+    let (reporter, mut is_uploading) = tokio::sync::watch::channel(false);
+    let answer_request = async move |uri: axum::http::Uri| {
+        if uri.path().contains("/receipts/") {
+            reporter.send_replace(true);
+            std::future::pending::<()>().await;
+        }
+        let body = if uri.query().is_some() { b"<ListBucketResult/>".to_vec() } else { vec![0; 24] };
+        ([("etag", "1"), ("last-modified", "Fri, 01 Jan 2027 00:00:00 GMT")], body)
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer_request)).into_future());
+    let mut chain = ScriptedChain::start_with(configure_archive(ArchiveStoreConfig {
+        url: "s3://records".into(),
+        endpoint: Some(endpoint),
+        credentials_file: Some(credentials.path().into()),
+        ..Default::default()
+    }));
+    chain.produce_blocks(64, 0).await;
+    tokio::time::timeout(TIMEOUT, is_uploading.wait_for(|it| *it)).await.unwrap().unwrap();
+    chain.skip_blocks(1, 0).await;
+    chain.produce_blocks(1, 0).await;
+    let absent_path = paths::fill_path(paths::PAYMENT_PROOF, TransactionId::ZERO);
+    assert_eq!(chain.get_error_code(&absent_path).await, ErrorCode::NotFound);
 }

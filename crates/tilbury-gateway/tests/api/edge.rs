@@ -1,7 +1,7 @@
 //! An edge whose gateways fail or lie.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -112,7 +112,29 @@ async fn submission_is_repeated_if_its_gateway_dies_after_accepting_it() {
     send_request(second.build_binary_post(paths::TRANSACTIONS, encode(&transactions))).await.unwrap();
     second.node.is_seat_reachable.store(true, Ordering::Relaxed);
     first.gateway.as_mut().unwrap().stop_serving();
-    wait_until(|| *second.node.accepted_transactions.lock() == transactions).await;
+    // A late answer of the first gateway makes the edge send a further copy.
+    wait_until(|| second.node.accepted_transactions.lock().starts_with(&transactions)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submission_is_repeated_if_its_gateway_dies_after_a_pause_during_which_no_other_was_ready() {
+    static IS_FEED_SILENT: AtomicBool = AtomicBool::new(false);
+    let (first, mut second) = (ScriptedChain::start(), ScriptedChain::start());
+    let proxy = LyingProxy::start(&first.address, |path, answer| match (path, decode(&answer)) {
+        (paths::BLOCK_FEED, Ok(BlockFeedMessage::Status(_))) if IS_FEED_SILENT.load(Ordering::Relaxed) => Vec::new(),
+        _ => vec![answer],
+    });
+    second.node.is_seat_reachable.store(false, Ordering::Relaxed);
+    second.start_edge(&[&proxy.address, &second.address.clone()]);
+    let transactions = second.sign_payments(1);
+    send_request(second.build_binary_post(paths::TRANSACTIONS, encode(&transactions))).await.unwrap();
+    IS_FEED_SILENT.store(true, Ordering::Relaxed);
+    wait_until(|| first.node.accepted_transactions.lock().len() > 1).await;
+    // The proxy must pass the answer to that repetition before it closes.
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    drop(proxy);
+    second.node.is_seat_reachable.store(true, Ordering::Relaxed);
+    wait_until(|| second.node.accepted_transactions.lock().starts_with(&transactions)).await;
 }
 
 /// Corrupts each answer at a path that starts with `prefix`, so that it still decodes.

@@ -4,13 +4,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tilbury_api::*;
+use tilbury_client::{
+    ClientError, EventKind, GatewayError, GatewayPool, QueryClient, ReceiptsResult, Subscription, SubscriptionConfig,
+};
 use tilbury_gateway::GatewayConfig;
 use tilbury_types::*;
 
 use crate::checkpoints::{publish_checkpoint, sign_checkpoint};
 use crate::edge::wait_for_height;
 use crate::lying_proxy::LyingProxy;
-use crate::scripted_chain::{ScriptedChain, get_address, send_request};
+use crate::scripted_chain::{EPOCH_LENGTH, ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
 
 /// Makes an edge of `first` and `second_address` the server of `first`, and waits until it follows the latter.
 pub(crate) async fn start_edge_of_pair(first: &mut ScriptedChain, second_address: &str) {
@@ -52,6 +55,50 @@ async fn backlog_whose_only_holder_is_down_stops_no_other_stream() {
     holder.stop_gateway().await;
     chain.wait_for_status(|status| status.first_receipt_height == Height(2)).await;
     crate::archive::assert_other_stream_is_delivered(&mut chain).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_client_that_refills_gaps_passes_one_while_a_gateway_is_down() {
+    let mut chain = ScriptedChain::start_recent();
+    let mut holder = ScriptedChain::start_with_genesis(GatewayConfig::default(), |it| it.clone_from(&chain.genesis));
+    chain.skip_blocks(1, 1).await;
+    chain.produce_blocks(3, 1).await;
+    holder.produce_blocks(4, 1).await;
+    start_edge_of_pair(&mut chain, &holder.address).await;
+    holder.stop_gateway().await;
+    chain.wait_for_status(|status| status.first_receipt_height == Height(2)).await;
+    // The first block leaves the edge's memory.
+    chain.produce_blocks(2 * EPOCH_LENGTH, 0).await;
+    wait_for_height(&chain, 4 + 2 * EPOCH_LENGTH).await;
+
+    let (pool, stream) =
+        (GatewayPool::without_proxy([format!("http://{}", chain.address)]).unwrap(), get_lane_stream(1));
+    let config = SubscriptionConfig {
+        max_staleness: Duration::MAX,
+        silence_timeout: TIMEOUT,
+        response_timeout: TIMEOUT,
+        skips_gaps: true,
+        refills_gaps: true,
+        ..SubscriptionConfig::default()
+    };
+    let mut client = QueryClient::new(pool.clone(), chain.create_light_client(), config.to_query_config());
+    let expected = ReceiptsResult::Pruned { first_retained_sequence: 2 };
+    assert_eq!(client.fetch_reachable_receipts(stream, 1, None).await.unwrap(), expected);
+    assert!(matches!(client.fetch_receipts(stream, 1, None).await, Err(ClientError::Unavailable(_))));
+
+    for refills_gaps in [false, true] {
+        let config = SubscriptionConfig { refills_gaps, ..config };
+        let mut subscription = Subscription::new(pool.clone(), chain.create_light_client(), stream, 1, config);
+        loop {
+            match tokio::time::timeout(TIMEOUT, subscription.receive_event()).await.unwrap().unwrap().kind {
+                EventKind::Gap(range) => break assert_eq!((refills_gaps, range), (true, 1..=1)),
+                EventKind::Disconnected(GatewayError::Refused(error)) if error.code != ErrorCode::Pruned => {
+                    break assert_eq!((refills_gaps, error.code), (false, ErrorCode::NotCaughtUp));
+                }
+                _ => {}
+            }
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,6 +3,7 @@
 
 mod access;
 mod archive;
+mod archive_forks;
 mod bad_input;
 mod checkpoints;
 mod confidentiality;

@@ -3,7 +3,7 @@ use tilbury_light::{CatchUpPage, LightClient};
 use tilbury_types::merkle::{MerkleTree, hash_history_leaf};
 use tilbury_types::{AncestryProof, FinalityProof, HeaderProof, Height, Lane, Proof, Term, TransactionId};
 
-use crate::scripted_chain::{EPOCH_LENGTH, NOW_MS, ScriptedChain, get_address, get_lane_stream};
+use crate::scripted_chain::{EPOCH_LENGTH, NOW_MS, ScriptedChain, get_address, get_lane_stream, send_request};
 
 async fn catch_up(chain: &ScriptedChain) -> LightClient {
     let mut client = chain.create_light_client();
@@ -156,4 +156,17 @@ async fn old_payment_is_provable_while_the_certified_header_is_not_stored() {
     chain.finalize_with_proof(FinalityProof { ancestor, ..chain.sign_direct_child_proof(&certified) }).await;
     let path = paths::fill_path(paths::PAYMENT_PROOF, chain.finalizations[0].0[0].receipts[0].id);
     chain.create_light_client().verify_proof(&chain.get_binary(&path).await, NOW_MS).unwrap();
+}
+
+/// A client can have seen a block through another gateway a moment before this one finalizes it.
+#[tokio::test]
+async fn ancestry_proof_waits_for_its_block() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(3, 0).await;
+    chain.execute_block(&[]).await;
+    let mut request = tokio::spawn(send_request(chain.build_get("/v1/proofs/ancestry/4?anchor_height=4")));
+    assert!(tokio::time::timeout(std::time::Duration::from_millis(100), &mut request).await.is_err());
+    chain.finalize_blocks(1).await;
+    let proof: tilbury_types::AncestryProof = tilbury_types::decode(&request.await.unwrap().unwrap()).unwrap();
+    assert_eq!(proof.header.height, Height(4));
 }

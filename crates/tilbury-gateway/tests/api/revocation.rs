@@ -67,7 +67,9 @@ async fn replaced_signer_loses_its_account_and_no_other() {
         let action = GovernanceAction::SetSigners(SignerSet::new(1, vec![get_address(7)]).unwrap());
         let request = GovernanceRequest { fee_asset: PAYMENT_ASSET, action };
         let transaction = chain.sign_action(derive_account_key(THIRD_PARTY), Action::Governance(request.into()));
-        chain.execute_block(&[transaction]).await;
+        let earlier_payment = chain.sign_transfer(THIRD_PARTY, 9, 1, "");
+        let ids = [&transaction, &earlier_payment].map(|it| chain.get_id(it));
+        chain.execute_block(&[earlier_payment, transaction]).await;
         chain.finalize_blocks(1).await;
         assert_eq!(receive_error(&mut socket).await.code, ErrorCode::Forbidden);
         if !has_edge {
@@ -78,5 +80,10 @@ async fn replaced_signer_loses_its_account_and_no_other() {
         let error = send_request(chain.build_get(&replaced_path).bearer_auth(&token)).await.unwrap_err();
         assert!(error.code == ErrorCode::Forbidden && error.message.contains("signers have changed"), "{error}");
         send_request(chain.build_get(&other_path).bearer_auth(&token)).await.unwrap();
+        // Only the receipt of the change itself stays readable.
+        for (id, expected_code) in ids.into_iter().zip([None, Some(ErrorCode::Forbidden)]) {
+            let request = chain.build_get(&paths::fill_path(paths::PAYMENT_PROOF, id)).bearer_auth(&token);
+            assert_eq!(send_request(request).await.err().map(|error| error.code), expected_code);
+        }
     }
 }

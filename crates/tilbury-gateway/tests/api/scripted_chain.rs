@@ -27,6 +27,12 @@ pub(crate) const NOW_MS: u64 = 3_600_000;
 pub(crate) const DELIVERY_DELAY_MS: u32 = 420;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Creates a directory on tmpfs if that has 1 GiB free, so that the fsyncs of other tests consume no timeout of a gateway.
+pub(crate) fn create_directory() -> TempDir {
+    let has_space = rustix::fs::statvfs("/dev/shm").is_ok_and(|it| it.f_bavail.saturating_mul(it.f_frsize) >= 1 << 30);
+    if has_space { TempDir::new_in("/dev/shm") } else { TempDir::new() }.unwrap()
+}
+
 pub(crate) fn get_address(account_index: usize) -> Address {
     derive_account_key(account_index).get_address()
 }
@@ -169,19 +175,7 @@ impl ScriptedChain {
     }
 
     pub(crate) fn start_with_genesis(config: GatewayConfig, change_genesis: impl FnOnce(&mut Genesis)) -> Self {
-        Self::start_in_directory(TempDir::new().unwrap(), config, change_genesis)
-    }
-
-    /// As [`Self::start_with`], on tmpfs if there is one, so that no fsync takes a part of a timeout.
-    pub(crate) fn start_in_memory(config: GatewayConfig) -> Self {
-        Self::start_in_directory(TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap(), config, |_| {})
-    }
-
-    fn start_in_directory(
-        directory: TempDir,
-        config: GatewayConfig,
-        change_genesis: impl FnOnce(&mut Genesis),
-    ) -> Self {
+        let directory = create_directory();
         let mut builder = GenesisBuilder::new(SEAT_COUNT, CANDIDATE_COUNT - usize::from(SEAT_COUNT), 4);
         (builder.parameters.epoch_length, builder.parameters.switch_delay) = (EPOCH_LENGTH, 2);
         builder.stakes[SEAT_COUNT.into()..].fill(Stake(1_000_001));

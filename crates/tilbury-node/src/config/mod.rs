@@ -97,8 +97,9 @@ pub struct StorageSection {
     pub archive: bool,
     /// Age above which blocks are deleted.
     pub block_retention_s: u64,
-    /// Size of the block log above which the oldest blocks are deleted.
-    pub max_block_log_bytes: u64,
+    /// Size of the block log above which the oldest blocks are deleted, even if a gateway's archive lacks them. Without it,
+    /// the other blocks are deleted above 64 GiB.
+    pub max_block_log_bytes: Option<u64>,
     /// Size of one file of the block log, which is the unit of deletion.
     pub segment_bytes: u64,
     /// Number of blocks between snapshots. A restart executes up to this many blocks.
@@ -150,7 +151,7 @@ impl Default for StorageSection {
         Self {
             archive: false,
             block_retention_s: 24 * 60 * 60,
-            max_block_log_bytes: 64 << 30,
+            max_block_log_bytes: None,
             segment_bytes: 256 << 20,
             snapshot_interval_blocks: 1000,
         }

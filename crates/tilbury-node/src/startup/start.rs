@@ -39,6 +39,8 @@ pub struct GatewayRole {
     pub receipt_retention_ms: u64,
     /// The first height after its stored receipts, unless its store is new. The node repeats the blocks from there.
     pub next_receipt_height: Option<Height>,
+    /// Whether it uploads blocks to an archive. The node then keeps all, until it raises [`crate::ChainStores::first_unarchived_height`].
+    pub uploads_blocks: bool,
     /// Serves its receipts to peer gateways.
     pub export_receipts: ReceiptExport,
     /// A condition of the admin API's `/ready`.
@@ -102,6 +104,9 @@ pub(crate) async fn start_with_recovery(
         if let Err(error) = writer.log.check_complete() {
             tracing::warn!(%error, "the block log starts after a lost file");
         }
+    }
+    if gateway.as_ref().is_some_and(|role| role.uploads_blocks) {
+        writer.stores.first_unarchived_height.store(0, std::sync::atomic::Ordering::Relaxed);
     }
     let export_receipts = gateway.as_ref().map(|role| role.export_receipts.clone());
     let next_receipt_height = gateway.as_ref().and_then(|role| role.next_receipt_height);

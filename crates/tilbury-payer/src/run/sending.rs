@@ -318,6 +318,7 @@ impl Run<'_> {
             }
             is_finished = journal.run_transaction(|| {
                 journal.insert_receipts(&update.receipts)?;
+                journal.insert_receipts(&update.isolated_receipts)?;
                 Ok::<_, PayError>(is_resolved(self, history)?)
             })?;
             if update.is_rate_limited && result == WaitResult::Resolved {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use tilbury_api::{MAX_RESPONSE_BODY_SIZE, MAX_STREAM_CHANGE_COUNT, MultiplexedQuery, MultiplexedRequest, StreamTable};
+use tilbury_api::{
+    MAX_RESPONSE_BODY_SIZE, MAX_STREAM_CHANGE_COUNT, MultiplexedQuery, MultiplexedRequest, RetentionScope, StreamTable,
+};
 use tilbury_light::{LightClient, VerifiedHeader};
 use tilbury_types::{Address, ChainParameters, encode};
 
@@ -56,8 +58,10 @@ impl Connection {
         let light_client = Box::new(light_client.clone());
         async move {
             let (gateway, path) = (attempt.await, query.to_path_and_query());
-            let handshake =
-                limit_response_time(response_timeout, gateway.open_websocket(&path, chain_id, SOCKET_LIMITS));
+            let handshake = limit_response_time(
+                response_timeout,
+                gateway.open_websocket(&path, chain_id, SOCKET_LIMITS, RetentionScope::AllGateways),
+            );
             let (websocket, fork_check) =
                 ForkCheck::start_with(handshake, gateway.clone(), light_client, response_timeout).await?;
             let mut audits = AuditSchedule::new(None);

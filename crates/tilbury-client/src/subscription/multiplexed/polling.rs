@@ -12,7 +12,9 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
-use tilbury_api::{AccountsProof, AccountsRequest, MultiplexedReply, ReceiptStream, ServerMessage, StreamTable, paths};
+use tilbury_api::{
+    AccountsProof, AccountsRequest, MultiplexedReply, ReceiptStream, RetentionScope, ServerMessage, StreamTable, paths,
+};
 use tilbury_light::LightClient;
 use tilbury_types::{Address, HeaderProof, Height, encode};
 
@@ -137,7 +139,14 @@ impl StreamDownload {
             let Self { ref gateway, stream, last_sequence, anchor_height, timeout } = download;
             let Some(sequence) = next_sequence.filter(|it| *it <= last_sequence) else { return Ok(None) };
             let proofs = match gateway
-                .fetch_receipt_page(stream, sequence, Some(last_sequence), anchor_height, timeout)
+                .fetch_receipt_page(
+                    stream,
+                    sequence,
+                    Some(last_sequence),
+                    anchor_height,
+                    RetentionScope::AllGateways,
+                    timeout,
+                )
                 .await
             {
                 Err(error) if error.is_pruned() => {

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 
-use tilbury_api::{ErrorCode, MultiplexedReply, ReceiptStream, StreamStart};
+use tilbury_api::{ErrorCode, MultiplexedReply, ReceiptStream, RetentionScope, StreamStart};
 use tilbury_types::{Height, PaymentProof, decode};
 use tokio::task::JoinSet;
 use tokio::time::{Duration, Instant};
@@ -96,7 +96,8 @@ impl MultiplexedSubscription {
             self.replays.states.insert(stream, ReplayState::Reading);
             let (backend, anchor_height) = (self.session.service.backend.clone(), self.session.get_anchor_height());
             self.replays.reads.spawn(async move {
-                let result = backend.read_backlog_page(stream, from_sequence, anchor_height).await;
+                let result =
+                    backend.read_backlog_page(stream, from_sequence, anchor_height, RetentionScope::AllGateways).await;
                 PageRead { stream, from_sequence, anchor_height, result }
             });
         }

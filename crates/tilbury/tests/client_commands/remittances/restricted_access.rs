@@ -193,6 +193,12 @@ impl RestrictedEdge {
         assert_eq!(result["status"], "paid", "{result}");
     }
 
+    /// The change ends the access of the token with which it is sent.
+    fn check_signer_change(&self) {
+        let signer = self.corridor.cluster.generate_key("signer.key");
+        self.run_as("bob", &format!("account set-signers --key bob.key --threshold 1 --signer {signer}")).unwrap();
+    }
+
     /// The whole balance suffices only for a recipient that has an account.
     fn check_account_price(&self) {
         let Corridor { cluster, alice, bob, .. } = &self.corridor;
@@ -217,4 +223,5 @@ fn customers_pay_sell_exchange_and_hold_with_tokens_for_their_own_accounts() {
         edge.check_account_price();
         edge.check_read_only_token();
     });
+    edge.check_signer_change();
 }

@@ -24,6 +24,7 @@ fn run_without_flush(network: &Network, height: u64) {
         events,
         receipt_retention_ms: 86_400_000,
         next_receipt_height: None,
+        uploads_blocks: false,
         export_receipts: Arc::new(|_, _| Ok(Vec::new())),
         is_serving: Arc::new(|_| false),
         list_terminals: Arc::new(String::new),
