@@ -5,8 +5,10 @@
 - **Cause:** With one URL, "all replies" was one reply, so the consumer always let the edge answer after its nearest gateway.
 - **Fix:** The edge waits for all its gateways until the process's first payment. Every eighth later round is repeated in the background for all of
   them, which stops clones that have started in a partition.
-- **Cost:** One more request in eight, and 1 s for a first payment behind an edge with a silent gateway.
+- **A second case** (`clone_that_starts_in_an_outage_pays_twice`): the first payment waited for as many replies as the check had, so not for a gateway
+  that was restarting then. It now waits for every gateway whose latest request did not time out.
+- **Cost:** One more request in eight, 0.4 s for a first payment while a gateway refuses connections, and 1 s for a first payment behind an edge with a silent gateway.
 - **Still open:** Two clones that each win at one gateway both stop, and their errors name a number that passes over that payment. A tie-break is
   unsafe: the loser may not have heard the winner's gateway, and may have paid. Accepting the lower number is unsafe too, because a supervisor repeats
   the flag. The payment is listed as `skipped`, and the error now says so (`known_issue_copy_announces_a_payment_and_stops`).
-- **Test:** `new_clone_behind_an_edge_waits_for_all_its_gateways`.
+- **Tests:** `new_clone_behind_an_edge_waits_for_all_its_gateways`, `new_clone_waits_for_the_distant_gateway_of_its_original`.

@@ -12,7 +12,13 @@
 - **Cost:** A 0.1.0 database whose lock file was deleted or touched just before the upgrade counts as a copy.
 - **Wrong guess:** The first analysis looked only at the database file, and concluded that every upgrade would need a flag.
 - **Tests:** `format_1_copy_that_overwrote_an_older_backup_repeats_nothing`, and with both released binaries
-  `released_bridge_continues_without_a_flag_and_its_backup_does_not`.
+  `released_bridge_continues_and_its_backup_does_not`.
+
+## The final fix
+
+The sections below show that no rule on file times can tell every backup from its original. So the rule is deleted, and every database in format 1 is a
+copy. An original needs `--first-sequence` once if its lane has a payment that it has not processed, and its open invoices need `--invoices-unpaid`. The
+tests are `format_1_rollback_in_place_repeats_nothing` and `format_1_incremental_backup_repeats_nothing`, which were known issues.
 
 ## The opposite error
 

@@ -285,8 +285,8 @@ pub enum PositionError {
     #[error(
         "this database is new or a copy, and the lane has older payments that another database may have processed. If \
          the path is right, pass --first-sequence with the first payment that no database has processed: \
-         {next_sequence} if this one has all that were. An original of version 0.1.0 or 0.2.0 can look like a copy; \
-         start it once with that number"
+         {next_sequence} if this one has all that were. An original of version 0.1.0 looks like a copy, and one of \
+         0.2.0 can; start it once with that number"
     )]
     Unconfirmed {
         /// The first payment that the database has not processed.

@@ -32,7 +32,7 @@ use futures_util::{FutureExt, StreamExt};
 pub(crate) use payment::list_payments;
 pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund, RepeatRule};
 pub(crate) use position::Progress;
-pub(crate) use position::identity::{bind_to_file, is_bound_to_file};
+pub(crate) use position::identity::is_bound_to_file;
 pub(crate) use position::marker::{MarkerRecord, read_marker_directory};
 pub(crate) use position::publisher::PositionPublisher;
 use position::succession::Succession;

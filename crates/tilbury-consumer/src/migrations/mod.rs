@@ -23,8 +23,6 @@ use rusqlite::Connection;
 use tilbury_client::StorageError;
 use tilbury_client::database::{Database, DatabaseFormat};
 
-use crate::consumer::bind_to_file;
-
 pub(crate) const FORMAT: DatabaseFormat = DatabaseFormat {
     application_id: 0x5449_4c43,
     migrations: &[
@@ -50,12 +48,10 @@ pub(crate) fn upgrade_database(database: &Database, path: &Path) -> Result<(), S
     if !has_old_format(database)? {
         return Ok(());
     }
-    let (has_file_id, is_copy) = (file_times::has_file_id(database)?, is_unbound_copy(database, path)?);
+    let is_copy = is_unbound_copy(database, path)?;
     database.migrate_file_with(path, &FORMAT, |transaction, previous_version| {
         if is_copy {
             transaction.execute("UPDATE consumer SET file_id = NULL", [])?;
-        } else if !has_file_id {
-            bind_to_file(transaction, path)?;
         }
         if previous_version < 4 {
             tables::infer_listed_skip(transaction, previous_version)?;

@@ -16,7 +16,7 @@ fn list_payouts(lines: impl IntoIterator<Item: AsRef<str>>) -> Vec<u64> {
 
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
-fn released_bridge_continues_without_a_flag_and_its_backup_does_not() {
+fn released_bridge_continues_and_its_backup_does_not() {
     let devnet = Devnet::start(Current, DEFAULT_SLOT_DURATION_MS, 1);
     let status = devnet.read_status();
     let (url, address) =
@@ -56,7 +56,13 @@ fn released_bridge_continues_without_a_flag_and_its_backup_does_not() {
     copy_database();
     devnet.run_command(Current, &transfer);
 
-    let command = format!("{bridge} partner.db --until-sequence 3 {current_webhook}");
+    let mut command = format!("{bridge} partner.db --until-sequence 3 {current_webhook}");
+    // Version 0.1.0 has no marker, so its database equals a backup.
+    if !devnet.get_path("partner.db.position").exists() {
+        let error = devnet.run_failing_command(&command);
+        assert!(error.contains("3 if this one has all"), "{error}");
+        command += " --first-sequence 3";
+    }
     let output = devnet.build_command(Current, &command).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_eq!(list_payouts(String::from_utf8(output.stdout).unwrap().lines()), [3]);

@@ -2,8 +2,8 @@
 //!
 //! A *round* sends one position to all gateways. The first round of a process is a *check*, which waits for all replies, because
 //! a gateway can have missed the latest positions. It samples the backends of each URL that replies, because a load balancer has
-//! passed each position to only one. The round before its first payments waits for as many, so that a new clone
-//! notices its original at any gateway. Any other round ends at the first reply. A later reply is still applied, and a
+//! passed each position to only one. The round before its first payments waits for every gateway that is not silent, so that
+//! a new clone notices its original at any of them. Any other round ends at the first reply. A later reply is still applied, and a
 //! gateway that has failed gets the latest position again, at growing intervals.
 
 use std::collections::HashSet;
@@ -54,6 +54,8 @@ struct Round {
     has_answer: bool,
     /// The indices of the gateways that have replied.
     replying_indices: HashSet<usize>,
+    /// The indices of those that have replied or failed.
+    finished_indices: HashSet<usize>,
     last_error: Option<GatewayError>,
 }
 
@@ -80,9 +82,9 @@ pub(crate) struct PositionPublisher {
     is_checked: bool,
     /// [`Round::has_answer`] of the latest finished round.
     has_answer: bool,
-    /// Number of replies that end a round.
-    required_reply_count: usize,
-    /// Whether an edge may answer after the first of its gateways.
+    /// The gateways whose latest request has ended before its timeout.
+    responsive_indices: HashSet<usize>,
+    /// Whether one reply ends a round, also within an edge.
     accepts_first_reply: bool,
     /// Whether no gateway has replied since a round without a reply. A refusal then ends a round too.
     lacks_replies: bool,
@@ -109,7 +111,7 @@ impl PositionPublisher {
             step: Step::Start,
             is_checked: false,
             has_answer: false,
-            required_reply_count: usize::MAX,
+            responsive_indices: HashSet::new(),
             accepts_first_reply: false,
             lacks_replies: false,
             is_consumer: true,
@@ -124,10 +126,8 @@ impl PositionPublisher {
     ) -> Result<Self, StorageError> {
         published::check_first_sequence(database, None)?;
         let is_checked = is_running && published::is_admitted(database)?;
-        let required_reply_count = if is_checked { 1 } else { usize::MAX };
         Ok(Self {
             is_checked,
-            required_reply_count,
             accepts_first_reply: is_checked,
             is_consumer: false,
             ..Self::new(database, pool, Default::default())?
@@ -164,9 +164,7 @@ impl PositionPublisher {
                 self.round = Some(self.start_round(database)?);
             } else {
                 self.step = Step::Start;
-                if next_sequence.is_some() {
-                    (self.required_reply_count, self.accepts_first_reply) = (1, true);
-                }
+                self.accepts_first_reply |= next_sequence.is_some();
                 return Ok(());
             }
         }
@@ -205,8 +203,8 @@ impl PositionPublisher {
         }
         let deadline = Instant::now() + self.config.silence_timeout;
         let max_deadline = deadline.max(Instant::now() + self.config.response_timeout);
-        let (has_answer, replying_indices, last_error) = Default::default();
-        Ok(Round { deadline, max_deadline, pending_count, has_answer, replying_indices, last_error })
+        let (has_answer, replying_indices, finished_indices, last_error) = Default::default();
+        Ok(Round { deadline, max_deadline, pending_count, has_answer, replying_indices, finished_indices, last_error })
     }
 
     fn send_request(&mut self, gateway_index: usize, kind: RequestKind) {
@@ -222,8 +220,9 @@ impl PositionPublisher {
     }
 
     fn is_waiting(&self, round: &Round) -> bool {
+        let awaits_gateway = !self.accepts_first_reply && !self.responsive_indices.is_subset(&round.finished_indices);
         round.pending_count > 0
-            && round.replying_indices.len() < self.required_reply_count
+            && (!self.is_checked || round.replying_indices.is_empty() || awaits_gateway)
             && !(round.has_answer && self.lacks_replies)
     }
 
@@ -242,7 +241,7 @@ impl PositionPublisher {
         let reply_count = round.replying_indices.len();
         self.has_answer = round.has_answer;
         if round.has_answer && !self.is_checked {
-            (self.is_checked, self.required_reply_count) = (true, reply_count.max(1));
+            self.is_checked = true;
             if reply_count > 0 {
                 published::record_check(database)?;
             }
@@ -274,6 +273,11 @@ impl PositionPublisher {
                 self.step = Step::Check;
             }
         }
+        match result {
+            _ if kind == RequestKind::Sample => {}
+            Err(GatewayError::Timeout(_)) => _ = self.responsive_indices.remove(&gateway_index),
+            _ => _ = self.responsive_indices.insert(gateway_index),
+        }
         if round_index != self.round_index {
             return Ok(());
         }
@@ -287,6 +291,7 @@ impl PositionPublisher {
         }
         let Some(round) = &mut self.round else { return Ok(()) };
         round.pending_count -= usize::from(!matches!(kind, RequestKind::Resend(_)));
+        round.finished_indices.insert(gateway_index);
         round.last_error = result.err();
         round.has_answer |= round.last_error.as_ref().is_none_or(is_permanent_refusal);
         if round.last_error.is_some() {

@@ -359,14 +359,25 @@ pub(super) fn start_balancer(
 
 #[tokio::test]
 async fn new_clone_waits_for_the_distant_gateway_of_its_original() {
+    for is_down_at_start in [false, true] {
+        check_clone_with_distant_gateway(is_down_at_start).await;
+    }
+}
+
+async fn check_clone_with_distant_gateway(is_down_at_start: bool) {
     let mut scenario = Scenario::start(|_| {}).await;
     let (copy_path, original_url) = (scenario.directory.path().join("copy.db"), scenario.position_url.clone());
     fs::copy(&scenario.path, &copy_path).unwrap();
     let mut original = scenario.open_till(&scenario.path, None).unwrap();
-    let distant_url = start_redirection(Duration::from_millis(100), move |_| original_url.clone());
+    let (urls, is_down) =
+        ([original_url, start_position_store(usize::MAX, |_| {})], Arc::new(AtomicBool::new(is_down_at_start)));
+    let flag = is_down.clone();
+    let distant_url =
+        start_redirection(Duration::from_millis(100), move |_| urls[usize::from(flag.load(Ordering::SeqCst))].clone());
     scenario.position_url = format!("{distant_url},{}", start_position_store(0, |_| {}));
     let mut copy = scenario.open_till(&copy_path, Some(1)).unwrap();
     process_until_audit(&mut copy).await.unwrap();
+    is_down.store(false, Ordering::SeqCst);
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
     wait_for_records(&mut original).await.unwrap();
     assert_refusal(wait_for_records(&mut copy).await, PositionError::Superseded { next_sequence: 2 });

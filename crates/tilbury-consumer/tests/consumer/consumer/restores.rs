@@ -73,7 +73,7 @@ async fn create_format_1_till(chain: &MockChain, directory: &Path) -> (PathBuf, 
 }
 
 #[tokio::test]
-async fn format_1_continues_in_its_own_file_and_not_in_a_copy() {
+async fn format_1_needs_a_first_sequence_in_its_own_file_and_in_a_copy() {
     for is_original in [true, false] {
         let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
         let (path, mut client, _gateway) = create_format_1_till(&chain, directory.path()).await;
@@ -85,11 +85,11 @@ async fn format_1_continues_in_its_own_file_and_not_in_a_copy() {
         client.catch_up().await.unwrap();
         // As `light import-checkpoint` does for an old backup.
         open_state_store(&path).unwrap().save_light_client(client.get_light_client()).unwrap();
-        match run_consumer(open_database::<Terminal>(&path, &chain, None).unwrap(), &chain, Terminal::default()).await {
-            Ok(sequences) if is_original => assert_eq!(sequences, [3]),
-            Err(ClientError::Storage(StorageError::Position(PositionError::Unconfirmed { .. }))) if !is_original => {}
-            result => panic!("{result:?} with is_original = {is_original}"),
-        }
+        let run_till = async |first| {
+            run_consumer(open_database::<Terminal>(&path, &chain, first)?, &chain, Terminal::default()).await
+        };
+        assert_unconfirmed(run_till(None).await);
+        assert_eq!(run_till(Some(3)).await.unwrap(), [3]);
     }
 }
 
@@ -292,12 +292,12 @@ async fn format_1_copy_that_overwrote_an_older_backup_repeats_nothing() {
         let (path, ..) = create_format_1_till(&chain, directory.path()).await;
         // A change of the permissions or the owner can be part of an upgrade.
         run_script(&format!("{command} && chmod 600 *.db*"));
-        let run_till = async |path| {
-            run_consumer(open_database::<Terminal>(path, &chain, None)?, &chain, Terminal::default()).await
+        let run_till = async |path, first| {
+            run_consumer(open_database::<Terminal>(path, &chain, first)?, &chain, Terminal::default()).await
         };
-        assert_eq!(run_till(&path).await.unwrap(), [3]);
+        assert_eq!(run_till(&path, Some(3)).await.unwrap(), [3]);
         let copy_path = directory.path().join("backup/terminal-v1.db");
-        assert_unconfirmed(run_till(&copy_path).await);
+        assert_unconfirmed(run_till(&copy_path, None).await);
     }
 }
 
@@ -544,8 +544,7 @@ fn assert_unconfirmed<T: std::fmt::Debug>(result: Result<T, ClientError>) {
 
 /// Version 0.1.0 has no marker, so this restores everything that it has stored.
 #[tokio::test]
-#[should_panic(expected = "known issue: the payment is repeated")]
-async fn known_issue_format_1_rollback_in_place_is_undetectable() {
+async fn format_1_rollback_in_place_repeats_nothing() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (path, ..) = create_format_1_till(&chain, directory.path()).await;
     let backup = fs::read(&path).unwrap();
@@ -554,7 +553,7 @@ async fn known_issue_format_1_rollback_in_place_is_undetectable() {
     fs::write(&path, backup).unwrap();
     let result =
         async { run_consumer(open_database::<Terminal>(&path, &chain, None)?, &chain, Terminal::default()).await };
-    assert!(!result.await.is_ok_and(|sequences| sequences == [3]), "known issue: the payment is repeated");
+    assert_unconfirmed(result.await);
 }
 
 /// The clock is 50 s behind the chain, and the first gateway 40 s.
@@ -695,8 +694,7 @@ async fn first_start_waits_one_response_timeout_for_a_failed_gateway() {
 
 /// The lock file never changes, so `cp -u` copies it only with the first backup.
 #[tokio::test]
-#[should_panic(expected = "known issue: the payment is repeated")]
-async fn known_issue_format_1_incremental_backup_passes_as_its_original() {
+async fn format_1_incremental_backup_repeats_nothing() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let backup_path = directory.path().join("backup.db");
     fs::write(backup_path.with_added_extension("lock"), []).and_then(|()| fs::write(&backup_path, [])).unwrap();
@@ -704,13 +702,11 @@ async fn known_issue_format_1_incremental_backup_passes_as_its_original() {
     chain.append_blocks(2);
     let (path, ..) = create_format_1_till(&chain, directory.path()).await;
     fs::copy(&path, &backup_path).unwrap();
-    let run_till =
-        async |path| run_consumer(open_database::<Terminal>(path, &chain, None)?, &chain, Terminal::default()).await;
-    assert_eq!(run_till(&path).await.unwrap(), [3]);
-    assert!(
-        !run_till(&backup_path).await.is_ok_and(|sequences| sequences == [3]),
-        "known issue: the payment is repeated"
-    );
+    let run_till = async |path, first| {
+        run_consumer(open_database::<Terminal>(path, &chain, first)?, &chain, Terminal::default()).await
+    };
+    assert_eq!(run_till(&path, Some(3)).await.unwrap(), [3]);
+    assert_unconfirmed(run_till(&backup_path, None).await);
 }
 
 #[tokio::test]
