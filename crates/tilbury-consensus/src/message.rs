@@ -73,7 +73,8 @@ pub struct PeerStatus {
     pub clock_ms: u64,
     /// The sender's recent time to execute a block.
     pub execution_ms: u32,
-    /// The round watermark on the sender's disk.
+    /// The round watermark on the sender's disk, or its round if its vote key has never signed. A signer whose fence has no
+    /// end yet can have lost its watermark, and reports one only if it is above its round.
     pub stored_round: Option<RoundId>,
     /// The seats of `progress.round.term` that are late for the sender.
     pub late_seats: SignerBitmap,

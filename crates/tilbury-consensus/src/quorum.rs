@@ -175,4 +175,12 @@ impl Progress {
             }
         }
     }
+
+    /// Returns whether `claim` is a certificate that would end the round, but whose block is below the finalized one.
+    /// Only a recovery needs it, because the watermarks can be in the next round.
+    pub(crate) fn lacks_outdated_certificate(&self, claim: &Claim) -> bool {
+        matches!(claim, Claim::Certificate(ack) if ack.term == self.round.term
+            && ack.round >= self.round.round
+            && ack.block.height < self.finalized_height)
+    }
 }

@@ -79,6 +79,13 @@ pub struct Status {
 }
 
 impl Status {
+    /// Returns whether the node is caught up, and signs or has seen its fence nonce in a final block. Before that, a
+    /// validator can be caught up only with the set of an old state.
+    pub fn has_joined_chain(&self) -> bool {
+        let is_blocked = matches!(self.signing, SigningStatus::Fenced | SigningStatus::DuplicateKey);
+        self.is_caught_up && (!is_blocked || self.fence_end_term.is_some())
+    }
+
     /// Returns the number of blocks from the finalized block to the head.
     pub fn get_lag(&self) -> u64 {
         self.head.height.0 - self.finalized.height.0

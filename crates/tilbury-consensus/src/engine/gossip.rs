@@ -5,8 +5,9 @@ use tilbury_types::{NetworkKey, SignerBitmap};
 use super::Consensus;
 use crate::interface::Effect;
 use crate::message::{Message, PeerStatus, Proposal, Retransmission};
-use crate::quorum::{Claim, Quorum};
+use crate::quorum::{Claim, Quorum, RoundId};
 use crate::rounds::predict_proposers;
+use crate::signer::Fence;
 
 impl Consensus {
     pub(super) fn greet_peer(&mut self, to: NetworkKey) {
@@ -66,6 +67,16 @@ impl Consensus {
         self.peers.build_late_list(self.time.monotonic_us, self.terms.get_set(self.rounds.get_id().term))
     }
 
+    /// Returns [`PeerStatus::stored_round`].
+    fn find_reported_round(&self) -> Option<RoundId> {
+        let (stored_round, round) = (self.writer.get_stored_round(), self.rounds.get_id());
+        if self.signer.get_state().fence >= Some(Fence::AwaitingNonce) {
+            stored_round.filter(|stored_round| *stored_round > round)
+        } else {
+            stored_round.or(self.signer.get_vote_key().map(|_| round))
+        }
+    }
+
     fn build_status(&self) -> Message {
         let term = self.rounds.get_id().term;
         Message::Status(Box::new(PeerStatus {
@@ -74,7 +85,7 @@ impl Consensus {
             is_yielding: self.is_yielding(),
             clock_ms: self.time.slot_clock_ms,
             execution_ms: self.execution_timer.get_average_ms(),
-            stored_round: self.writer.get_stored_round(),
+            stored_round: self.find_reported_round(),
             late_seats: self.build_late_list(),
             progress: self.get_progress(),
         }))

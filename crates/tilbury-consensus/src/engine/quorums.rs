@@ -24,7 +24,10 @@ impl Consensus {
     }
 
     pub(super) fn is_quorum_needed(&self, claim: &Claim) -> bool {
-        self.get_progress().lacks(&self.tree.parameters, claim) && self.pending.has_room_for(claim, &self.tree)
+        let progress = self.get_progress();
+        let is_lacking = progress.lacks(&self.tree.parameters, claim)
+            || (progress.lacks_outdated_certificate(claim) && self.is_recovering_from_final_block());
+        is_lacking && self.pending.has_room_for(claim, &self.tree)
     }
 
     /// Gateways serve commit certificates. A validator saves the pairing unless one would raise its source.
@@ -118,8 +121,8 @@ impl Consensus {
                 self.aggregate_quorum(Claim::Commit(CommitVote { term: self.tree.get_open_term(), block }));
             }
             self.aggregate_deferred_certificates();
-            let progress = self.get_progress();
-            let Some(quorum) = self.pending.take_ready(&progress, &self.tree) else { return };
+            let (progress, is_recovering) = (self.get_progress(), self.is_recovering_from_final_block());
+            let Some(quorum) = self.pending.take_ready(&progress, &self.tree, is_recovering) else { return };
             self.retransmitter.record_quorum(self.time.monotonic_us, quorum.claim);
             let (decided, claim) = (self.votes.get_decided(), quorum.claim);
             match claim {

@@ -232,7 +232,8 @@ impl Consensus {
     fn receive_status(&mut self, peer: NetworkKey, status: PeerStatus) -> bool {
         self.signer.observe_status(peer, status.is_signing);
         let is_due = |claim: &Claim| {
-            status.progress.lacks(&self.tree.parameters, claim)
+            (status.progress.lacks(&self.tree.parameters, claim)
+                || (!status.is_signing && status.progress.lacks_outdated_certificate(claim)))
                 && self.retransmitter.is_quorum_due(self.time.monotonic_us, claim)
         };
         // A node that recovers its signer must learn of decided blocks, even if this node has lost them.

@@ -97,17 +97,26 @@ impl Consensus {
         if can_run_round { Ok(completed) } else { Err(RecoveryObstacle::MissingCertificate(progress.round)) }
     }
 
-    /// Returns whether the node has final blocks of its round's term, but no certificate of that term. A sync supplies none.
+    /// Returns whether the node has no certificate for its final block or a later one. A sync supplies none.
     fn lacks_certificates(&self) -> bool {
-        self.rounds.get_certificate().is_none() && self.rounds.get_parent().height < self.tree.get_finalized().height
+        self.rounds.get_parent().height < self.tree.get_finalized().height
     }
 
-    /// On a signer that was recovered without a certificate, acks the final block in the term's first round. A quorum of
-    /// these acks opens the second round with that block as its parent. Any other signer's watermark is above that round.
+    /// Returns whether a recovery with a `final_block` is running, or no block has become final since a recovery.
+    pub(super) fn is_recovering_from_final_block(&self) -> bool {
+        match &self.recovery {
+            Some(recovery) => recovery.request.final_block.is_some(),
+            None => self.signer.get_state().recovered_height == self.tree.get_finalized().height.next(),
+        }
+    }
+
+    /// On a signer that was recovered without a current certificate, acks the final block in the round after the latest
+    /// certificate, or in the term's first one. A quorum of these acks opens the next round with that block as its parent.
+    /// Any other signer's watermark is above that round.
     pub(super) fn ack_recovered_block(&mut self) {
         let (round, block) = (self.rounds.get_id(), self.tree.get_finalized());
         if self.lacks_certificates()
-            && self.signer.get_state().recovered_height == block.height.next()
+            && self.is_recovering_from_final_block()
             && self.terms.get_set(round.term).own_seat.is_some()
             && self.sign_statement(Statement::RoundAck(round.with_block(block)))
         {

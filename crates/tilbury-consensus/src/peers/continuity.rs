@@ -4,11 +4,12 @@
 //! slots. To its members, both look like an outage of the whole network. So unless the block is recent, a validator needs
 //! seats that would reveal a later block or the true time, or its operator's confirmation.
 
-use tilbury_types::{SeatIndex, Time};
+use tilbury_types::{Height, MAX_FINALITY_LAG, Time};
 
 use super::table::Peers;
 use crate::blocks::BlockTree;
 use crate::interface::RestartEvidence;
+use crate::message::PeerStatus;
 use crate::terms::TermSet;
 
 /// The age of the last final block up to which a restart of all machines explains it. It is below the smallest offset
@@ -20,33 +21,47 @@ const CONFIRMATION_LIFETIME_MS: u64 = 60 * 60 * 1000;
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
 
 /// Returns whether the finalized block of `tree` can be taken as the chain's last one, at the time `time`.
+/// `voted_height` is the source height of the signer's vote watermark.
 pub(crate) fn is_continuation_safe(
     time: Time,
     evidence: RestartEvidence,
+    voted_height: Height,
     tree: &BlockTree,
     set: &TermSet,
     peers: &Peers,
 ) -> bool {
     let header = tree.find_header(tree.get_finalized()).expect("the finalized header is held");
     let block_time_ms = tree.parameters.get_slot_start_ms(header.slot);
-    // A new chain can start at any time after its genesis time.
-    let is_recent = header.height.0 == 0 || time.slot_clock_ms <= block_time_ms + MAX_RESTART_DURATION_MS;
+    let is_recent = time.slot_clock_ms <= block_time_ms + MAX_RESTART_DURATION_MS;
+    let is_copy = Some(block_time_ms) < evidence.copy_time_ms;
     let confirmation_time_ms =
         evidence.confirmation_time_ms.filter(|time_ms| time.slot_clock_ms <= time_ms + CONFIRMATION_LIFETIME_MS);
-    if (is_recent && Some(block_time_ms) >= evidence.copy_time_ms)
-        || confirmation_time_ms >= evidence.copy_time_ms.max(Some(block_time_ms))
-    {
+    if (is_recent && !is_copy) || confirmation_time_ms >= evidence.copy_time_ms.max(Some(block_time_ms)) {
         return true;
     }
-    let agreeing_seats: Vec<(SeatIndex, bool)> = (peers.iterate_recent_statuses(time.monotonic_us, set))
-        .filter(|(_, status)| {
-            status.progress.finalized_height <= header.height
-                && status.clock_ms.abs_diff(time.slot_clock_ms) <= MAX_CLOCK_DIFFERENCE_MS
+    let select_seats = |predicate: fn(&PeerStatus) -> bool| {
+        peers.iterate_recent_statuses(time.monotonic_us, set).filter_map(move |(seat, status)| {
+            let is_agreeing = status.progress.finalized_height <= header.height
+                && status.clock_ms.abs_diff(time.slot_clock_ms) <= MAX_CLOCK_DIFFERENCE_MS;
+            (is_agreeing && predicate(status)).then_some(seat)
         })
-        .map(|(seat, status)| (seat, status.is_signing))
-        .collect();
+    };
     // A seat that signs has passed this check. A third of the stake includes a signer of every final block.
-    let signing_seats = agreeing_seats.iter().filter(|(_, is_signing)| *is_signing).map(|(seat, _)| *seat);
-    let all_seats = agreeing_seats.iter().map(|(seat, _)| *seat).chain(set.own_seat);
-    set.is_third(set.sum_stake(signing_seats)) || set.sum_stake(all_seats) == set.set.get_total_stake()
+    if set.is_third(set.sum_stake(select_seats(|status| status.is_signing))) {
+        return true;
+    }
+    // The original can have signed for the later blocks, and seats that have restarted no longer hold those statements.
+    let is_outdated = voted_height.0 + MAX_FINALITY_LAG < header.height.0;
+    let has_agreeing_peer = (peers.iter())
+        .any(|(_, peer)| peers.find_claimed_height(time.monotonic_us, peer).is_some_and(|it| it <= header.height));
+    if is_copy && (is_outdated || !has_agreeing_peer) {
+        return false;
+    }
+    set.sum_stake(select_seats(has_intact_disk).chain(set.own_seat)) == set.set.get_total_stake()
+}
+
+/// Returns whether the sender of `status` has its watermarks and the certificate of their round. A seat that has lost
+/// either can also have lost a later final block.
+fn has_intact_disk(status: &PeerStatus) -> bool {
+    status.stored_round.is_some_and(|round| round <= status.progress.round)
 }

@@ -24,7 +24,10 @@ enum Readiness {
 
 impl Readiness {
     /// Returns the readiness of a quorum for `claim` at a node with `progress` and `tree`.
-    fn new(claim: &Claim, progress: &Progress, tree: &BlockTree) -> Self {
+    fn new(claim: &Claim, progress: &Progress, tree: &BlockTree, is_recovering: bool) -> Self {
+        if is_recovering && progress.lacks_outdated_certificate(claim) {
+            return Self::Ready;
+        }
         if !progress.lacks(&tree.parameters, claim) {
             return Self::Obsolete;
         }
@@ -91,11 +94,18 @@ impl PendingQuorums {
 
     /// Drops the obsolete quorums, and takes the first that is ready: a certificate before its round's decision, and
     /// lower attestations before higher ones. If none is ready, it applies the limit.
-    pub(crate) fn take_ready(&mut self, progress: &Progress, tree: &BlockTree) -> Option<Verified<Quorum>> {
+    ///
+    /// With `is_recovering`, a certificate for a block below the finalized one is ready too.
+    pub(crate) fn take_ready(
+        &mut self,
+        progress: &Progress,
+        tree: &BlockTree,
+        is_recovering: bool,
+    ) -> Option<Verified<Quorum>> {
         let mut ready_claim = None;
         self.0.retain(|claim, pending| {
             pending.is_rejected = tree.get_branch(claim.get_block()) == Branch::Rejected;
-            let readiness = Readiness::new(claim, progress, tree);
+            let readiness = Readiness::new(claim, progress, tree, is_recovering);
             ready_claim = ready_claim.or((readiness == Readiness::Ready).then_some(*claim));
             readiness != Readiness::Obsolete
         });

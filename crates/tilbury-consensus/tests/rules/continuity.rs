@@ -91,27 +91,76 @@ fn known_issue_recent_volume_snapshots_fork_the_chain() {
     assert!(!has_started, "known issue: a quorum continues from recent volume snapshots");
 }
 
-/// A status does not show that its sender has lost its disk, and so cannot know of a later block.
 #[test]
-#[should_panic(expected = "known issue: an empty seat confirms an old state")]
-fn known_issue_empty_seat_confirms_a_restored_quorum() {
-    let mut node = restart_seats(7, HOUR_MS);
-    node.edit_status = Box::new(|seat, status| {
-        status.is_signing = false;
-        if seat == 6 {
-            (status.stored_round, status.progress.finalized_height) = (None, Height(0));
-        }
-    });
-    assert!(!starts_signing(&mut node), "known issue: an empty seat confirms an old state");
+fn seat_that_has_lost_its_signer_file_or_its_log_confirms_no_old_block() {
+    let edits: [fn(&mut PeerStatus); 2] =
+        [|it| it.stored_round = None, |it| it.stored_round = Some(it.progress.round.next())];
+    for edit_status in edits {
+        let mut node = restart_seats(7, HOUR_MS);
+        node.edit_status = Box::new(move |seat, status| {
+            status.is_signing = false;
+            if seat == 6 {
+                edit_status(status);
+            }
+        });
+        assert!(!starts_signing(&mut node));
+    }
 }
 
-/// A restored image of height 0, and clocks that are ahead at the launch, look like a late launch.
 #[test]
-#[should_panic(expected = "known issue: a quorum continues from an old genesis block")]
-fn known_issue_genesis_block_needs_no_confirmation() {
+fn status_has_a_stored_round_only_with_an_intact_signer_file() {
     let disk = TestNode::build_disk(LagState::NEW_CHAIN);
-    let mut node = TestNode::load_with_evidence(Some(0), disk, GENESIS_TIME_MS + HOUR_MS, RestartEvidence::default());
-    node.submit_input(Input::PeerDisconnected(get_peer(6)));
-    node.edit_status = Box::new(|_, status| status.is_signing = false);
-    assert!(!starts_signing(&mut node), "known issue: a quorum continues from an old genesis block");
+    assert!(TestNode::load(Some(0), disk.clone(), GENESIS_TIME_MS).get_last_status().stored_round.is_some());
+    let mut node = TestNode::start(Some(0), RestoredState { signer_state: None, ..disk }, 0);
+    node.follow_chain(&build_chain(3));
+    node.wait_until(node.get_now_ms() + 500);
+    assert_eq!(node.get_last_status().stored_round, None);
+}
+
+#[test]
+fn old_genesis_block_needs_every_seat_or_a_confirmation() {
+    for (seat_count, start_ms, is_confirmed, expected) in [
+        (5, 14 * MINUTE_MS, false, true),
+        (6, HOUR_MS, false, false),
+        (7, HOUR_MS, false, true),
+        (5, HOUR_MS, true, true),
+    ] {
+        let (disk, time_ms) = (TestNode::build_disk(LagState::NEW_CHAIN), GENESIS_TIME_MS + start_ms);
+        let evidence = RestartEvidence { copy_time_ms: None, confirmation_time_ms: is_confirmed.then_some(time_ms) };
+        let mut node = TestNode::load_with_evidence(Some(0), disk, time_ms, evidence);
+        (seat_count..SEAT_COUNT).for_each(|seat| node.submit_input(Input::PeerDisconnected(get_peer(seat))));
+        node.edit_status = Box::new(|_, status| status.is_signing = false);
+        assert_eq!(starts_signing(&mut node), expected, "{seat_count} seats after {start_ms} ms");
+    }
+}
+
+const COPY_EVIDENCE: RestartEvidence =
+    RestartEvidence { copy_time_ms: Some(GENESIS_TIME_MS + MINUTE_MS), confirmation_time_ms: None };
+
+/// The proof of the synced blocks lacks the key's signature, and restarted peers hold none of its statements.
+#[test]
+fn copy_that_is_older_than_the_final_blocks_does_not_start_with_restarted_seats() {
+    let (mut node, chain) = (restart_with_evidence(7, MINUTE_MS, COPY_EVIDENCE), build_chain(8));
+    node.submit_input(Input::Synced(Box::new(build_tip(&chain, 7, build_proof(&chain, 7), LagState::NEW_CHAIN))));
+    let has_started = starts_signing(&mut node);
+    assert!(!node.has_signed(Statement::Vote(chain[7].to_vote())), "the key votes from below the final block");
+    assert!(!has_started);
+    node.edit_status = Box::new(|_, _| ());
+    assert!(starts_signing(&mut node));
+}
+
+fn build_single_seat_disk() -> RestoredState {
+    let mut disk = TestNode::build_disk(LagState::NEW_CHAIN);
+    disk.tip.child_validator_set = ValidatorSet::new(SET.get_seats()[..1].to_vec()).unwrap().into();
+    disk
+}
+
+#[test]
+fn fenced_founder_is_not_on_the_current_chain_although_it_is_caught_up_with_its_own_set() {
+    let disk = RestoredState { signer_state: None, ..build_single_seat_disk() };
+    let mut node = TestNode::load(Some(0), disk, GENESIS_TIME_MS + MINUTE_MS);
+    node.edit_status = Box::new(|_, status| status.progress.finalized_height = Height(20));
+    node.wait_until(2 * MINUTE_MS);
+    assert!(node.get_status().is_caught_up && !node.get_status().has_joined_chain());
+    assert!(TestNode::new(0).get_status().has_joined_chain());
 }

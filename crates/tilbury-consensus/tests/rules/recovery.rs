@@ -134,6 +134,30 @@ fn recovered_seats_certify_the_named_final_block_if_no_node_holds_a_certificate(
     assert_eq!(TestNode::start(Some(0), disk, END_MS).find_ack_time_ms(&chain[3], 1), None);
 }
 
+/// The survivor had followed the chain up to that certificate, and has synced the later blocks.
+#[test]
+fn recovered_seats_certify_the_named_final_block_if_the_only_certificate_is_below_it() {
+    let (mut node, chain) = (recover_without_a_certificate(true), build_chain(3));
+    node.send_quorum(chain[1].to_certificate(1));
+    node.wait_until(END_MS);
+    assert_eq!(node.engine.get_recovery_outcome().unwrap().as_ref().err(), None);
+    node.restart_node(&chain);
+    assert!(node.find_ack_time_ms(&chain[3], 2).is_some());
+    node.send_signatures(&SIGNERS[..4], Statement::RoundAck(chain[3].in_round(2)));
+    assert_eq!(node.get_status().round.round, Round(3));
+}
+
+#[test]
+fn survivor_shows_its_certificate_from_before_a_sync_to_a_seat_that_does_not_sign() {
+    let (mut node, chain) = (TestNode::start(None, build_empty_disk(), 0), build_chain(4));
+    node.decide_block(&chain[1]);
+    node.submit_input(Input::Synced(Box::new(build_tip(&chain, 3, build_proof(&chain, 3), LagState::NEW_CHAIN))));
+    node.edit_status = Box::new(|seat, status| (status.is_signing, status.progress.round.round) = (seat > 0, Round(1)));
+    node.wait_until(node.get_now_ms() + 2000);
+    let message = Message::Quorum(chain[1].to_certificate(1));
+    assert_eq!([0, 1].map(|seat| node.list_messages_to(seat).contains(&message)), [true, false]);
+}
+
 #[test]
 fn recovery_fails_if_it_cannot_help() {
     let first_round = RoundId { term: Term(0), round: Round(1) };

@@ -95,6 +95,8 @@ pub struct AdminSection {
 pub struct StorageSection {
     /// Whether to keep every block. This overrides the retention limits.
     pub archive: bool,
+    /// The height from which an archive must hold every block. The default is the value of its previous start, or 1.
+    pub archive_start_height: Option<tilbury_types::Height>,
     /// Age above which blocks are deleted.
     pub block_retention_s: u64,
     /// Size of the block log above which the oldest blocks are deleted, even if a gateway's archive lacks them. Without it,
@@ -150,6 +152,7 @@ impl Default for StorageSection {
     fn default() -> Self {
         Self {
             archive: false,
+            archive_start_height: None,
             block_retention_s: 24 * 60 * 60,
             max_block_log_bytes: None,
             segment_bytes: 256 << 20,

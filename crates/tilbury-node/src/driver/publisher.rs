@@ -122,7 +122,7 @@ impl Publisher {
                 MAX_RESTART_DURATION_MS / 60_000
             );
         }
-        if status.is_caught_up {
+        if status.has_joined_chain() {
             self.mesh.finish_start(&self.network);
         }
         if previous.is_some_and(|previous| previous.is_yielding != status.is_yielding) {

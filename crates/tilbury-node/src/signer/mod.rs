@@ -207,8 +207,9 @@ pub(crate) fn load_signer(
         SignerContent::Valid(bytes) => decode_state(&bytes, file.get_trailer()),
         SignerContent::Corrupt(reason) => Err(reason),
         // That is normal before an import. A node that starts reports its fence.
-        SignerContent::Missing => return Ok((file, None)),
+        SignerContent::Missing => return origin::record_origin(config, false).map(|_| (file, None)),
     };
+    origin::record_origin(config, state != Ok(SignerState::default()))?;
     if let Err(reason) = &state {
         tracing::warn!(path = %path.display(), reason, "the signer file is unusable, so the validator is fenced");
     }

@@ -98,7 +98,14 @@ pub(crate) async fn start_with_recovery(
     let signer_locked_at_us = crate::clock::get_monotonic_us();
     let (mut writer, recovered) = ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
     if config.storage.archive {
-        writer.log.mark_as_archive()?;
+        config.storage.archive_start_height.into_iter().try_for_each(|height| writer.log.set_archive_start(height))?;
+        writer.log.mark_as_archive().inspect_err(|_| {
+            tracing::error!(
+                retained_range = ?writer.stores.blocks.get_retained_range(),
+                "storage.archive requires every block; restore the missing files, or set storage.archive_start_height to \
+                 the first retained height if the earlier blocks were pruned"
+            );
+        })?;
     } else {
         writer.log.unmark_as_archive()?;
         if let Err(error) = writer.log.check_complete() {

@@ -11,8 +11,8 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TLBYARCH", version: 1 };
 pub(super) const FILE_NAME: &str = "archive-start";
 
 impl BlockLog {
-    /// Makes [`Self::reset`] refuse to delete a final block. The first call records the height from which the archive
-    /// must hold every block: its first one, or 1 if it is empty. See [`super::BlockLogReader::get_missing_range`].
+    /// Makes [`Self::reset`] refuse to delete a final block. The archive must hold every block from the height that
+    /// [`Self::set_archive_start`] has recorded, or else from 1. See [`super::BlockLogReader::get_missing_range`].
     ///
     /// # Errors
     /// As [`Self::check_complete`]. An archive prunes nothing, so an index before the retained range shows a lost file
@@ -26,7 +26,7 @@ impl BlockLog {
         let path = directory.join(FILE_NAME);
         let start_height = match read_atomic_file(&path, FORMAT)? {
             Some(bytes) => decode(&bytes).map_err(|cause| StorageError::new_corrupt(&path, 0, cause))?,
-            None => write_atomic_file(&path, FORMAT, &encode(&first_height)).map(|()| first_height)?,
+            None => self.set_archive_start(Height(1)).map(|()| Height(1))?,
         };
         if start_height < first_height && !first_segment.is_first {
             check_not_lost(Some(&get_segment_path(directory, first_segment.number.saturating_sub(1))))?;
@@ -36,7 +36,15 @@ impl BlockLog {
         check_not_lost(catalog.earlier.lost_path.as_deref().filter(|_| start_height < first_height))
     }
 
-    /// Forgets the height that [`Self::mark_as_archive`] has recorded in an earlier process. It must precede pruning.
+    /// Records that the archive needs no block below `start_height`. It must precede [`Self::mark_as_archive`].
+    ///
+    /// # Errors
+    /// Returns [`StorageError::Io`] if the file cannot be written.
+    pub fn set_archive_start(&self, start_height: Height) -> Result<()> {
+        write_atomic_file(&self.reader.directory.join(FILE_NAME), FORMAT, &encode(&start_height.max(Height(1))))
+    }
+
+    /// Forgets the height that [`Self::set_archive_start`] has recorded in an earlier process. It must precede pruning.
     ///
     /// # Errors
     /// Returns [`StorageError::Io`] if the file cannot be removed.

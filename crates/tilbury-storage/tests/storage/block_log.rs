@@ -310,6 +310,7 @@ fn pruned_log_can_become_an_archive() {
     let (mut log, _) = open_log(directory.path(), 1);
     write_chain(&mut log, &build_chain(9));
     log.prune(RetentionPolicy { max_age_slots: None, max_total_size: Some(0) }, Height(5)).unwrap();
+    log.set_archive_start(Height(5)).unwrap();
     drop(log);
     open_log(directory.path(), 1).0.mark_as_archive().unwrap();
 }
@@ -326,9 +327,8 @@ fn archive_refuses_the_loss_of_both_files_of_its_oldest_segment() {
     }
     let message = open_log(directory.path(), 1).0.mark_as_archive().unwrap_err().to_string();
     assert!(message.contains("000000000000.log"), "{message}");
-    // A node that was no archive meanwhile may have pruned them.
-    open_log(directory.path(), 1).0.unmark_as_archive().unwrap();
     let (mut log, _) = open_log(directory.path(), 1);
+    log.set_archive_start(*log.get_reader().get_retained_range().unwrap().start()).unwrap();
     log.mark_as_archive().unwrap();
     assert_eq!(log.get_reader().get_missing_range(), None);
 }
@@ -487,23 +487,19 @@ fn large_blocks_at_any_alignment_are_read_back_before_and_after_a_restart() {
 
 /// An archive of a release without `archive-start` has the files of a pruned node after this loss.
 #[test]
-#[should_panic(expected = "known issue: the lost blocks are not reported")]
-fn known_issue_archive_takes_a_segment_lost_before_its_marker_for_pruned() {
+fn archive_reports_a_segment_that_was_lost_before_its_marker() {
     let directory = tempdir().unwrap();
     write_chain(&mut open_log(directory.path(), 1).0, &build_chain(6));
     for name in ["000000000000.log", "000000000000.index"] {
         fs::remove_file(directory.path().join(name)).unwrap();
     }
-    assert!(
-        open_log(directory.path(), 1).0.mark_as_archive().is_err(),
-        "known issue: the lost blocks are not reported"
-    );
+    let message = open_log(directory.path(), 1).0.mark_as_archive().unwrap_err().to_string();
+    assert!(message.contains(FIRST_SEGMENT), "{message}");
 }
 
 /// A rollback deletes the directory, and the older release then starts the log at a peer's snapshot.
 #[test]
-#[should_panic(expected = "known issue: no block is reported missing")]
-fn known_issue_archive_forgets_its_start_with_its_directory() {
+fn archive_reports_the_blocks_of_its_deleted_directory_as_missing() {
     let (directory, chain) = (tempdir().unwrap(), build_chain(5));
     let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
     log.mark_as_archive().unwrap();
@@ -513,5 +509,5 @@ fn known_issue_archive_forgets_its_start_with_its_directory() {
     let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
     log.reset(&chain[4].block, &chain[4].batches, &build_tip(&chain[4]).proof).unwrap();
     log.mark_as_archive().unwrap();
-    assert!(log.get_reader().get_missing_range().is_some(), "known issue: no block is reported missing");
+    assert_eq!(log.get_reader().get_missing_range(), Some(Height(1)..=Height(4)));
 }

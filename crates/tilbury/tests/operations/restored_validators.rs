@@ -10,6 +10,10 @@ use crate::workspace::{Workspace, wait_until};
 
 fn back_up_data(node: &mut Node) {
     node.stop_process();
+    copy_data(node);
+}
+
+fn copy_data(node: &Node) {
     let paths = ["data", "backup"].map(|name| node.get_path(name));
     assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
 }
@@ -45,6 +49,24 @@ fn restored_quorum_signs_nothing_until_the_newer_seat_fences_it() {
         let votes = node.read_votes();
         assert!(votes.iter().all(|vote| vote.source.height >= finalized.height), "{finalized:?}: {votes:?}");
     }
+}
+
+/// Releases up to 0.4.0 wrote no `signer/origin`.
+#[test]
+fn quorum_that_is_restored_from_backups_without_an_origin_file_signs_nothing() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    network.validators[3].kill_process();
+    let nodes = &mut network.validators[..3];
+    nodes.iter().for_each(|node| _ = node.wait_for_vote());
+    nodes.iter_mut().for_each(Node::stop_process);
+    for node in nodes.iter_mut() {
+        std::fs::remove_file(node.get_path("data/signer/origin")).unwrap();
+        copy_data(node);
+        node.set_config("data_directory = 'backup'");
+        node.start_process();
+    }
+    nodes.iter().for_each(wait_for_unconfirmed_state);
 }
 
 #[test]
