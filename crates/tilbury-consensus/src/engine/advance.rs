@@ -58,7 +58,9 @@ impl Consensus {
         if may_sign {
             self.signer.enter_round(self.rounds.get_id().term, self.rounds.get_id().round);
         }
-        let voted_height = self.signer.get_state().vote_watermark.map(|it| it.source_height).unwrap_or_default();
+        let state = self.signer.get_state();
+        let version_1_height = state.version_1_watermark.map(|it| it.source_height);
+        let voted_height = state.vote_watermark.map(|it| it.source_height).max(version_1_height).unwrap_or_default();
         let view = ChainView {
             validator_set: &sync_view.set.set,
             finalized_height,
