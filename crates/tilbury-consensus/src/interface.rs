@@ -50,12 +50,12 @@ impl Config {
     }
 }
 
-/// What a validator's files show about the time before its start, as Unix times.
+/// What a validator's files show about the time before its start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RestartEvidence {
-    /// When the node first found that its signer directory is a copy, which can be older than the original.
-    pub copy_time_ms: Option<u64>,
-    /// When the operator confirmed the chain's last final block.
+    /// Whether the signer directory is a copy, which can be older than the original. No confirmation is newer than the copy.
+    pub is_copy: bool,
+    /// The Unix time at which the operator confirmed the chain's last final block.
     pub confirmation_time_ms: Option<u64>,
 }
 

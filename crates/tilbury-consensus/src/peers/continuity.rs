@@ -24,7 +24,7 @@ const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
 /// `voted_height` is the source height of the signer's vote watermark.
 pub(crate) fn is_continuation_safe(
     time: Time,
-    evidence: RestartEvidence,
+    RestartEvidence { is_copy, confirmation_time_ms }: RestartEvidence,
     voted_height: Height,
     tree: &BlockTree,
     set: &TermSet,
@@ -33,10 +33,10 @@ pub(crate) fn is_continuation_safe(
     let header = tree.find_header(tree.get_finalized()).expect("the finalized header is held");
     let block_time_ms = tree.parameters.get_slot_start_ms(header.slot);
     let is_recent = time.slot_clock_ms <= block_time_ms + MAX_RESTART_DURATION_MS;
-    let is_copy = Some(block_time_ms) < evidence.copy_time_ms;
-    let confirmation_time_ms =
-        evidence.confirmation_time_ms.filter(|time_ms| time.slot_clock_ms <= time_ms + CONFIRMATION_LIFETIME_MS);
-    if (is_recent && !is_copy) || confirmation_time_ms >= evidence.copy_time_ms.max(Some(block_time_ms)) {
+    let is_confirmed = confirmation_time_ms.is_some_and(|time_ms| {
+        time_ms >= block_time_ms && time.slot_clock_ms.abs_diff(time_ms) <= CONFIRMATION_LIFETIME_MS
+    });
+    if !is_copy && (is_recent || is_confirmed) {
         return true;
     }
     let select_seats = |predicate: fn(&PeerStatus) -> bool| {

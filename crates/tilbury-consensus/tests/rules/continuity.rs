@@ -64,20 +64,19 @@ fn seat_with_another_clock_or_a_higher_block_prevents_a_start_from_an_old_block(
 }
 
 #[test]
-fn copied_signer_directory_needs_every_seat_and_a_confirmation_counts_only_if_it_is_later() {
-    for (seat_count, start_ms, copy_ms, confirmation_ms, expected) in [
-        (6, MINUTE_MS, Some(MINUTE_MS), None, false),
-        (7, MINUTE_MS, Some(MINUTE_MS), None, true),
-        (5, MINUTE_MS, Some(0), None, true),
-        (5, MINUTE_MS, Some(MINUTE_MS), Some(MINUTE_MS - 1), false),
-        (5, MINUTE_MS, Some(MINUTE_MS), Some(MINUTE_MS), true),
-        (5, HOUR_MS, None, Some(MINUTE_MS), true),
-        (5, HOUR_MS, None, Some(0), false),
-        (5, 2 * HOUR_MS, None, Some(MINUTE_MS), false),
+fn copied_signer_directory_needs_every_seat_and_a_confirmation_counts_only_for_an_original_and_an_hour() {
+    for (seat_count, start_ms, is_copy, confirmation_ms, expected) in [
+        (6, MINUTE_MS, true, None, false),
+        (7, MINUTE_MS, true, None, true),
+        (5, MINUTE_MS, false, None, true),
+        (5, MINUTE_MS, true, Some(MINUTE_MS), false),
+        (5, HOUR_MS, false, Some(MINUTE_MS), true),
+        (5, HOUR_MS, false, Some(0), false),
+        (5, 2 * HOUR_MS, false, Some(MINUTE_MS), false),
+        (5, HOUR_MS, false, Some(8 * HOUR_MS), false),
     ] {
-        let [copy_time_ms, confirmation_time_ms] =
-            [copy_ms, confirmation_ms].map(|time_ms| Some(GENESIS_TIME_MS + time_ms?));
-        let evidence = RestartEvidence { copy_time_ms, confirmation_time_ms };
+        let confirmation_time_ms = confirmation_ms.map(|time_ms| GENESIS_TIME_MS + time_ms);
+        let evidence = RestartEvidence { is_copy, confirmation_time_ms };
         let mut node = restart_with_evidence(seat_count, start_ms, evidence);
         assert_eq!(starts_signing(&mut node), expected, "{seat_count} seats, {evidence:?}");
     }
@@ -126,7 +125,7 @@ fn old_genesis_block_needs_every_seat_or_a_confirmation() {
         (5, HOUR_MS, true, true),
     ] {
         let (disk, time_ms) = (TestNode::build_disk(LagState::NEW_CHAIN), GENESIS_TIME_MS + start_ms);
-        let evidence = RestartEvidence { copy_time_ms: None, confirmation_time_ms: is_confirmed.then_some(time_ms) };
+        let evidence = RestartEvidence { is_copy: false, confirmation_time_ms: is_confirmed.then_some(time_ms) };
         let mut node = TestNode::load_with_evidence(Some(0), disk, time_ms, evidence);
         (seat_count..SEAT_COUNT).for_each(|seat| node.submit_input(Input::PeerDisconnected(get_peer(seat))));
         node.edit_status = Box::new(|_, status| status.is_signing = false);
@@ -134,8 +133,7 @@ fn old_genesis_block_needs_every_seat_or_a_confirmation() {
     }
 }
 
-const COPY_EVIDENCE: RestartEvidence =
-    RestartEvidence { copy_time_ms: Some(GENESIS_TIME_MS + MINUTE_MS), confirmation_time_ms: None };
+const COPY_EVIDENCE: RestartEvidence = RestartEvidence { is_copy: true, confirmation_time_ms: None };
 
 /// The proof of the synced blocks lacks the key's signature, and restarted peers hold none of its statements.
 #[test]

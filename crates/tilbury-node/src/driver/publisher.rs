@@ -13,6 +13,7 @@ use tilbury_types::{FinalityProof, Header, Height, encode};
 use crate::events::EventSender;
 use crate::latency::LatencyMonitor;
 use crate::mesh::Mesh;
+use crate::signer::origin::CopiedOrigin;
 use crate::trace::TraceFile;
 use crate::view::{NodeView, ProvenState, ReplicaSample};
 use crate::{ChainEvent, NodeError, TraceEvent};
@@ -24,6 +25,7 @@ pub(crate) struct Publisher {
     trace: TraceFile,
     network: Network,
     mesh: Mesh,
+    pub(crate) copied_origin: Option<CopiedOrigin>,
     latest_status: Option<Status>,
     needs_trusted_block: bool,
     /// The statuses whose finalized block is not on disk yet, at most one for each height. No head is reported before
@@ -48,6 +50,7 @@ impl Publisher {
             trace,
             network,
             mesh,
+            copied_origin: None,
             latest_status: None,
             needs_trusted_block,
             unstored_statuses: VecDeque::new(),
@@ -122,6 +125,7 @@ impl Publisher {
                 MAX_RESTART_DURATION_MS / 60_000
             );
         }
+        self.copied_origin.take_if(|origin| origin.observe_status(&status));
         if status.has_joined_chain() {
             self.mesh.finish_start(&self.network);
         }

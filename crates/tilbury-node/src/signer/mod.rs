@@ -14,6 +14,7 @@ use tilbury_storage::{BlockLog, SignerContent, SignerFile, SignerIdentity, Stora
 use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode, encode};
 
 use self::migrations::{migrate_state, remove_obsolete_fields, upgrade_state};
+use self::origin::OriginFile;
 use crate::clock::get_max_height;
 use crate::state_record::UnfinalizedChain;
 use crate::{NodeConfig, NodeError, read_genesis_file};
@@ -203,13 +204,18 @@ pub(crate) fn load_signer(
     mut file: SignerFile,
 ) -> Result<(SignerFile, Option<SignerState>), NodeError> {
     let (path, parameters) = (get_signer_path(config), read_genesis_file(&config.genesis_file)?.parameters);
+    let initialize_origin = || -> Result<(), NodeError> {
+        Ok(OriginFile::open(config)?.iter().try_for_each(OriginFile::initialize_origin)?)
+    };
     let state = match file.load(&|bytes| migrate_state(config, bytes, get_max_height(&parameters)))? {
         SignerContent::Valid(bytes) => decode_state(&bytes, file.get_trailer()),
         SignerContent::Corrupt(reason) => Err(reason),
         // That is normal before an import. A node that starts reports its fence.
-        SignerContent::Missing => return origin::record_origin(config, false).map(|_| (file, None)),
+        SignerContent::Missing => return initialize_origin().map(|()| (file, None)),
     };
-    origin::record_origin(config, state != Ok(SignerState::default()))?;
+    if state == Ok(SignerState::default()) {
+        initialize_origin()?;
+    }
     if let Err(reason) = &state {
         tracing::warn!(path = %path.display(), reason, "the signer file is unusable, so the validator is fenced");
     }

@@ -3,51 +3,103 @@
 //! The file `origin` stores the identity of the directory's lock file, which no process replaces. A block-level snapshot of
 //! the volume keeps that identity, so it is not detected. Releases up to 0.4.0 wrote no such file. Their directory is a
 //! copy if the lock file was created after the last final block.
+//!
+//! A copy remains one until the node has continued the chain from it, or its operator has confirmed the chain's last block.
+
+use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_consensus::{SigningStatus, Status};
 use tilbury_storage::{FileFormat, StorageError, read_atomic_file, write_atomic_file};
-use tilbury_types::{decode, encode};
+use tilbury_types::{Height, decode, encode};
 
 use super::{get_signer_directory, get_signer_path};
-use crate::{NodeConfig, NodeError, get_time_ms};
+use crate::{NodeConfig, NodeError};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TLBYORIG", version: 1 };
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Origin {
     file_id: String,
-    copy_time_ms: Option<u64>,
+    is_copy: bool,
 }
 
-/// Returns the Unix time at which the signer directory was first found to be a copy, and stores it if that is now.
-pub(crate) fn detect_copy(config: &NodeConfig) -> Result<Option<u64>, NodeError> {
-    record_origin(config, true)
+/// The file `origin` of a signer directory.
+pub(crate) struct OriginFile {
+    path: PathBuf,
+    lock_path: PathBuf,
+    lock_file_id: String,
 }
 
-/// As [`detect_copy`]. Without `may_have_signed`, a directory that has no `origin` yet is an original.
-pub(super) fn record_origin(config: &NodeConfig, may_have_signed: bool) -> Result<Option<u64>, NodeError> {
-    let (path, lock_path) =
-        (get_signer_directory(config).join("origin"), get_signer_path(config).with_added_extension("lock"));
-    let file_id = match tilbury_files::read_file_id(&lock_path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
-        result => result.map_err(|error| NodeError::from_file(&lock_path, error))?,
-    };
-    // A damaged file matches no identity.
-    let stored: Option<Origin> = match read_atomic_file(&path, FORMAT) {
-        Err(StorageError::Corrupt { .. }) => Some(Origin::default()),
-        result => result?.map(|bytes| decode(&bytes).unwrap_or_default()),
-    };
-    let copy_time_ms = match stored {
-        Some(origin) if origin.file_id == file_id => return Ok(origin.copy_time_ms),
-        Some(_) => {
-            tracing::warn!("the signer directory is a copy, so it can lack signatures of the original");
-            Some(get_time_ms())
+impl OriginFile {
+    /// Returns `None` if the node has no signer directory.
+    pub(crate) fn open(config: &NodeConfig) -> Result<Option<Self>, NodeError> {
+        let (path, lock_path) =
+            (get_signer_directory(config).join("origin"), get_signer_path(config).with_added_extension("lock"));
+        match tilbury_files::read_file_id(&lock_path) {
+            Ok(lock_file_id) => Ok(Some(Self { path, lock_path, lock_file_id })),
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(NodeError::from_file(&lock_path, error)),
         }
-        None => tilbury_files::read_creation_time(&lock_path)
-            .map_err(|error| NodeError::from_file(&lock_path, error))?
-            .filter(|_| may_have_signed)
-            .map(|time| get_time_ms().min(time.as_millis().try_into().unwrap_or(u64::MAX))),
-    };
-    write_atomic_file(&path, FORMAT, &encode(&Origin { file_id, copy_time_ms }))?;
-    Ok(copy_time_ms)
+    }
+
+    /// A damaged file matches no identity.
+    fn read_origin(&self) -> Result<Option<Origin>, StorageError> {
+        match read_atomic_file(&self.path, FORMAT) {
+            Err(StorageError::Corrupt { .. }) => Ok(Some(Origin::default())),
+            result => Ok(result?.map(|bytes| decode(&bytes).unwrap_or_default())),
+        }
+    }
+
+    fn write_origin(&self, is_copy: bool) -> Result<(), StorageError> {
+        write_atomic_file(&self.path, FORMAT, &encode(&Origin { file_id: self.lock_file_id.clone(), is_copy }))
+    }
+
+    /// Records a directory whose key has signed nothing there as an original, unless it has an `origin`.
+    pub(super) fn initialize_origin(&self) -> Result<(), StorageError> {
+        if self.read_origin()?.is_none() { self.mark_as_original() } else { Ok(()) }
+    }
+
+    pub(crate) fn mark_as_original(&self) -> Result<(), StorageError> {
+        self.write_origin(false)
+    }
+
+    /// Returns whether the directory is a copy, and stores that. `block_time_ms` is the time of the last final block.
+    pub(crate) fn detect_copy(&self, block_time_ms: u64) -> Result<bool, NodeError> {
+        let is_copy = match self.read_origin()? {
+            Some(origin) if origin.file_id == self.lock_file_id => return Ok(origin.is_copy),
+            Some(_) => true,
+            None => tilbury_files::read_creation_time(&self.lock_path)
+                .map_err(|error| NodeError::from_file(&self.lock_path, error))?
+                .is_some_and(|time| time.as_millis() > block_time_ms.into()),
+        };
+        if is_copy {
+            tracing::warn!("the signer directory is a copy, so it can lack signatures of the original");
+        }
+        self.write_origin(is_copy)?;
+        Ok(is_copy)
+    }
+}
+
+/// The `origin` of a copy, while its node runs.
+pub(crate) struct CopiedOrigin {
+    file: OriginFile,
+    /// The finalized height at which this process began to sign.
+    start_height: Option<Height>,
+}
+
+impl CopiedOrigin {
+    pub(crate) fn new(file: OriginFile) -> Self {
+        Self { file, start_height: None }
+    }
+
+    /// Marks the copy as an original if a block has become final since the process began to sign. Returns whether one has.
+    pub(crate) fn observe_status(&mut self, status: &Status) -> bool {
+        let has_continued = status.signing == SigningStatus::Active
+            && *self.start_height.get_or_insert(status.finalized.height) < status.finalized.height;
+        if has_continued && let Err(error) = self.file.mark_as_original() {
+            tracing::warn!(%error, "the signer directory counts as a copy at the next start too");
+        }
+        has_continued
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use tilbury_consensus::{Consensus, Fence, RecoveryObstacle, RecoveryRequest, RestoredState};
+use tilbury_consensus::{Consensus, Fence, RecoveryObstacle, RecoveryRequest, RestartEvidence, RestoredState};
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, RestoredLedger, Role};
 use tilbury_storage::{RecoveredLog, SignerFile, StorageError};
 use tilbury_sync::{ChainSync, SyncConfig};
@@ -16,12 +16,13 @@ use crate::mesh::Mesh;
 use crate::peer_attributes::ForkCheck;
 use crate::signer::copies::SignerCopies;
 use crate::signer::key_check;
+use crate::signer::origin::{CopiedOrigin, OriginFile};
 use crate::startup::loading_server::{LoadingServer, announce_decisions};
 use crate::startup::restore::{Restorer, count_replayable_blocks, may_replay_from_genesis};
 use crate::state_record::UnfinalizedChain;
 use crate::submission::{ClientRequest, Submitter};
 use crate::supervisor::Supervisor;
-use crate::sync::{SyncRunner, build_sync_config, read_restart_evidence};
+use crate::sync::{SyncRunner, build_sync_config};
 use crate::trace::TraceFile;
 use crate::transport::{LoadingInbound, start_transport};
 use crate::view::NodeView;
@@ -282,10 +283,18 @@ impl Launcher {
             state: record,
             signer_state: signer_state.flatten(),
         };
+        if let Some(file) = OriginFile::open(&self.config)?
+            && file.detect_copy(genesis.parameters.get_slot_start_ms(self.finalized.slot))?
+        {
+            publisher.copied_origin = Some(CopiedOrigin::new(file));
+        }
         let consensus_config = tilbury_consensus::Config {
             retired_vote_keys: self.retired_vote_keys,
             signer_locked_at_us: Some(self.signer_locked_at_us),
-            restart_evidence: read_restart_evidence(&self.config, &genesis)?,
+            restart_evidence: RestartEvidence {
+                is_copy: publisher.copied_origin.is_some(),
+                confirmation_time_ms: self.sync_config.trust_times.confirmation_time_ms,
+            },
             ..tilbury_consensus::Config::new(&genesis, self.vote_key, rand::random())
         };
         let mut consensus = Consensus::new(consensus_config, restored, time);

@@ -11,6 +11,4 @@ pub(crate) use self::join::{DownloadedSnapshot, download_snapshot};
 pub use self::peer_receipts::PeerReceiptClient;
 pub(crate) use self::runner::SyncRunner;
 pub use self::trusted_block::confirm_block;
-pub(crate) use self::trusted_block::{
-    build_sync_config, read_restart_evidence, read_trusted_height, report_missing_trust,
-};
+pub(crate) use self::trusted_block::{build_sync_config, read_trusted_height, report_missing_trust};

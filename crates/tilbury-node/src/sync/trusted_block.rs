@@ -3,14 +3,13 @@
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_consensus::RestartEvidence;
 use tilbury_light::CheckpointFile;
 use tilbury_storage::{FileFormat, read_atomic_file, write_atomic_file};
 use tilbury_sync::{SyncConfig, TrustTimes};
 use tilbury_types::{BlockId, ChainId, Genesis, Header, Height, decode, encode};
 
 use crate::clock::get_max_height;
-use crate::signer::origin::detect_copy;
+use crate::signer::origin::OriginFile;
 use crate::{ChainStores, ChainWriter, NodeConfig, NodeError, SyncSection, get_time_ms, read_genesis_file};
 
 const CONFIRMATION_FORMAT: FileFormat = FileFormat { magic: *b"TLBYTRST", version: 1 };
@@ -52,15 +51,10 @@ pub fn confirm_block(config: &NodeConfig, block: Option<BlockId>) -> Result<(), 
         );
         return Err(NodeError::from_file(&config.data_directory, reason));
     }
-    // A confirmation counts only if it is not older than the detection of a copy.
-    detect_copy(config)?;
     let confirmation = Confirmation { chain_id: genesis.compute_chain_id(), block, time_ms: get_time_ms() };
-    Ok(write_atomic_file(&get_confirmation_path(config), CONFIRMATION_FORMAT, &encode(&confirmation))?)
-}
-
-pub(crate) fn read_restart_evidence(config: &NodeConfig, genesis: &Genesis) -> Result<RestartEvidence, NodeError> {
-    let confirmation_time_ms = read_confirmation(config, genesis)?.map(|confirmation| confirmation.time_ms);
-    Ok(RestartEvidence { copy_time_ms: detect_copy(config)?, confirmation_time_ms })
+    write_atomic_file(&get_confirmation_path(config), CONFIRMATION_FORMAT, &encode(&confirmation))?;
+    // A confirmation that was copied with the directory does not count for the copy.
+    Ok(OriginFile::open(config)?.iter().try_for_each(OriginFile::mark_as_original)?)
 }
 
 /// Returns the blocks that the operator has named, in ascending order.

@@ -1,6 +1,7 @@
 //! Nodes that start with an old copy of their data, with the data of another fork, or with an exported signer file.
 
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use crate::closed_mesh::start_closed_network;
 use crate::frozen_bridge::start_fork;
@@ -91,6 +92,42 @@ fn quorum_on_copied_disks_resumes_after_a_confirmation() {
     network.gateway.wait_for_blocks(4);
 }
 
+/// Returns a network whose first three validators are stopped and have copied data directories. The chain's time is
+/// `offset_ms` ahead of the wall clock.
+fn copy_quorum_with_clock_offset(workspace: &Workspace, offset_ms: i64) -> Network<'_> {
+    let genesis_time = humantime::format_rfc3339_seconds(SystemTime::now() - Duration::from_secs(60));
+    let config = format!("testing.conditions = {{ clock_offset_ms = {offset_ms} }}");
+    let mut network = Network::start_traced(workspace, &format!("genesis_time = {genesis_time}"), &config);
+    network.validators.iter().for_each(|node| _ = node.wait_for_vote());
+    network.validators.iter().for_each(|node| _ = node.wait_for_blocks(1));
+    network.validators[3].stop_process();
+    for node in &mut network.validators[..3] {
+        back_up_data(node);
+        node.set_config("data_directory = 'backup'");
+    }
+    network
+}
+
+#[test]
+fn copied_quorum_signs_nothing_although_its_wall_clocks_precede_the_last_block() {
+    let workspace = Workspace::create();
+    let mut network = copy_quorum_with_clock_offset(&workspace, 50_000);
+    network.validators[..3].iter_mut().for_each(Node::start_process);
+    network.validators[..3].iter().for_each(wait_for_unconfirmed_state);
+}
+
+#[test]
+fn copied_quorum_that_has_continued_the_chain_restarts_alone_although_its_wall_clocks_were_ahead() {
+    let workspace = Workspace::create();
+    let mut network = copy_quorum_with_clock_offset(&workspace, -50_000);
+    network.validators.iter_mut().for_each(Node::start_process);
+    network.validators.iter().for_each(|node| _ = node.wait_for_vote());
+    network.validators.iter().for_each(|node| _ = node.wait_for_blocks(2));
+    network.validators.iter_mut().for_each(Node::stop_process);
+    network.validators[..3].iter_mut().for_each(Node::start_process);
+    network.validators[0].wait_for_blocks(4);
+}
+
 #[test]
 fn restored_founder_of_a_closed_mesh_catches_up_from_a_peer_that_its_state_does_not_list() {
     let workspace = Workspace::create();
@@ -135,7 +172,7 @@ fn known_issue_gateway_of_a_longer_fork_stops_an_unconfirmed_chain() {
     network.validators[0].wait_for_blocks(1);
     fork_gateway.start_process();
     let is_always_caught_up = (0..300).all(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(100));
+        std::thread::sleep(Duration::from_millis(100));
         network.validators[..3].iter().all(|node| node.fetch_status().is_caught_up)
     });
     assert!(is_always_caught_up, "known issue: the validators stop");
