@@ -129,10 +129,11 @@ impl<'a> Liveness<'a> {
         faulty: &FaultyValidators,
         are_faults_settled: bool,
     ) -> CheckResult {
-        let (now_ms, chain, can_vote) = (cluster.get_now_ms(), &safety.chain, !safety.is_vote_forbidden_by_upgrade());
+        let (now_ms, chain) = (cluster.get_now_ms(), &safety.chain);
         let elapsed_ms = now_ms - std::mem::replace(&mut self.last_check_ms, now_ms);
         (0..self.nodes.len()).for_each(|node| self.update_record(cluster, chain, faulty, node));
         let up = self.select_validators(|record| record.up_since_ms.is_some());
+        let can_vote = safety.can_vote_after_upgrade(up);
         let disturbing = self.select_validators(|record| record.disturbance_ms == now_ms);
         self.honest_clock.advance_time(cluster, chain, up, disturbing);
         if now_ms < GENESIS_TIME_MS || !can_vote || !self.has_quorum(chain, |record| record.up_since_ms.is_some()) {

@@ -131,8 +131,17 @@ impl Safety {
     }
 
     /// Returns whether the watermarks of protocol version 1 can still forbid a vote from the highest decided block.
-    pub(crate) fn is_vote_forbidden_by_upgrade(&self) -> bool {
+    fn is_vote_forbidden_by_upgrade(&self) -> bool {
         Some(self.decided.height) <= self.version_1_target_height
+    }
+
+    /// Returns whether the upgrade from version 1 lets the validators `up` vote. Its decided blocks can exceed the lag, and
+    /// so reach a term whose set the final chain does not know.
+    fn can_vote_after_upgrade(&self, up: ValidatorMask) -> bool {
+        let max_height = self.chain.get_tip().height.0 + bounds::MAX_LAG;
+        let mut blocks =
+            self.chain.store.iterate_chain(&self.decided.hash).take_while(|it| it.id.height.0 > max_height);
+        !self.is_vote_forbidden_by_upgrade() && blocks.all(|stored| stored.child_set.is_quorum(up))
     }
 
     /// Applies what `signers` and the Byzantine keys could prove with `statement`.
