@@ -88,6 +88,11 @@ fn replace_export_fence(state: SignerState) -> SignerState {
     SignerState { fence: state.fence.min(Some(Fence::AwaitingNonce)), ..state }
 }
 
+/// Returns whether no watermark of `state` is above that of `other`.
+fn is_covered(state: SignerState, other: SignerState) -> bool {
+    other.merge(SignerState { fence: None, lease_extension: LeaseExtension::NONE, ..state }) == other
+}
+
 /// Writes `state` to `file`. Release 0.3.0 rejects a `lease_extension` above 1, so the trailer holds the whole value.
 pub(crate) fn write_state(file: &mut SignerFile, state: SignerState) -> Result<(), StorageError> {
     file.set_trailer(state.lease_extension.0);
@@ -134,7 +139,7 @@ fn read_export(config: &NodeConfig, path: &Path) -> Result<(SignerState, Option<
 }
 
 /// Merges the export file `path` into the signer file of a stopped node, and returns the result. A corrupt signer file
-/// or an exported one gets a fence that ends by itself.
+/// gets a fence that ends by itself, and so does an exported one that is newer than the export.
 ///
 /// # Errors
 /// Returns [`NodeError`] if the node is running, or the export is for another format version, chain or key.
@@ -144,10 +149,18 @@ pub fn import_signer(config: &NodeConfig, path: &Path) -> Result<SignerState, No
     if let Some(chain) = imported_chain {
         chain.write_import(config, read_identity(config)?.chain_id)?;
     }
-    // The watermarks of a corrupt file are unknown, and can be above those of `export`.
-    let fence = get_signer_path(config).exists().then_some(Fence::AwaitingNonce);
-    let state =
-        state.map_or(SignerState { fence, ..SignerState::default() }, replace_export_fence).merge(imported_state);
+    let state = match state {
+        Some(state) if state.fence == Some(Fence::Exported) && is_covered(state, imported_state) => {
+            // Another machine can have signed since that export, which the wait at start of a copy reveals.
+            OriginFile::open(config)?.iter().try_for_each(OriginFile::mark_as_copy)?;
+            SignerState { fence: None, ..state }
+        }
+        Some(state) => replace_export_fence(state),
+        // The watermarks of a corrupt file are unknown, and can be above those of the export.
+        None if get_signer_path(config).exists() => SignerState::new_fenced(),
+        None => SignerState::default(),
+    };
+    let state = state.merge(imported_state);
     write_state(&mut file, state)?;
     Ok(state)
 }

@@ -64,6 +64,10 @@ impl OriginFile {
         self.write_origin(false)
     }
 
+    pub(super) fn mark_as_copy(&self) -> Result<(), StorageError> {
+        self.write_origin(true)
+    }
+
     /// Returns whether the directory is a copy, and stores that. `block_time_ms` is the time of the last final block.
     pub(crate) fn detect_copy(&self, block_time_ms: u64) -> Result<bool, NodeError> {
         let is_copy = match self.read_origin()? {

@@ -97,7 +97,7 @@ fn moved_validator_is_not_fenced_and_import_never_lowers_a_watermark() {
     }
     let first_state = node.run_command("signer export --output first.json")["state"].clone();
     assert_eq!(first_state["fence"], Value::Null);
-    assert_eq!(node.run_command("signer import --input first.json")["fence"], "awaiting_nonce");
+    assert_eq!(node.run_command("signer import --input first.json"), first_state);
 
     let node = &mut network.spare;
     let error = node.run_failing_command("signer import --input first.json");

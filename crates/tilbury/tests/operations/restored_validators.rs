@@ -214,3 +214,21 @@ fn exported_signer_votes_again_only_after_an_import() {
     node.start_process();
     node.wait_for_vote();
 }
+
+#[test]
+fn cancelled_move_of_half_of_the_stake_resumes_the_chain_but_an_older_export_fences() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    network.validators.iter().for_each(|node| _ = node.wait_for_vote());
+    network.validators[..2].iter_mut().for_each(Node::stop_process);
+    for node in &mut network.validators[..2] {
+        node.run_command(&format!("signer export --output {}.export", node.name));
+        assert!(node.run_command(&format!("signer import --input {}.export", node.name))["fence"].is_null());
+        node.start_process();
+    }
+    let node = &mut network.validators[0];
+    node.wait_for_blocks(4);
+    node.stop_process();
+    node.run_command("signer export --output later.export");
+    assert_eq!(node.run_command("signer import --input validator-0.export")["fence"], "awaiting_nonce");
+}
