@@ -3,6 +3,8 @@
 //! The network layer keeps one session per network key, and never lets another process replace a responsive one. So
 //! two processes with one vote key are either two peers here, or each peer is connected to only one of them. In that
 //! case at most one of them holds the leases of a quorum.
+//!
+//! Of two connected processes with one key, every node prefers the same one, so that the seat does not stay silent.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +15,7 @@ use super::lease::released_peers::{self, SEND_TIME_OFFSET};
 use super::lease::{HeldLease, LeaseRequest, RoundTrips};
 
 /// A random value that distinguishes the processes with one vote key. It is the first half of their request IDs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ProcessId([u8; 16]);
 
 impl ProcessId {
@@ -34,12 +36,27 @@ pub(crate) fn is_wait_request(request_id: &Hash) -> bool {
     *request_id != ProcessId::from_request_id(request_id).to_request_id(Hash::ZERO)
 }
 
+/// What decides between two processes with one vote key.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Precedence {
+    pub(super) is_signing: bool,
+    /// It is `None` until the process has sent a [`LeaseRequest`], which release 0.3.0 never does.
+    pub(super) id: Option<ProcessId>,
+}
+
+impl Precedence {
+    /// Returns whether this process may end a wait beside `rival`. One that signs precedes, and otherwise the lower ID.
+    pub(super) fn precedes(self, rival: Self) -> bool {
+        !rival.is_signing && self.id.is_some_and(|id| self.is_signing || Some(id) < rival.id)
+    }
+}
+
 /// A peer's answer to the requests of this node's current wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Answer {
-    /// The peer has granted a lease and sees no other process with this node's key, and its statements are verified.
+    /// The peer has granted a lease and sees no rival that precedes this node, and its statements are verified.
     Confirmed,
-    /// The peer sees another process with this node's key.
+    /// The peer sees another process with this node's key, which this node does not precede.
     Duplicate,
 }
 
@@ -55,6 +72,8 @@ pub(crate) struct Process {
     pub(super) round_trips: RoundTrips,
     /// Whether its latest status says that it signs.
     pub(super) is_signing: bool,
+    /// The ID in its latest [`LeaseRequest`].
+    pub(super) id: Option<ProcessId>,
     /// Number of unanswered requests to it, up to 2. At most one response is verified per request.
     pub(super) due_response_count: u8,
     pub(super) answer: Option<Answer>,
@@ -70,9 +89,14 @@ impl Process {
             lease,
             round_trips: RoundTrips::new(lease_us, connection_us),
             is_signing: false,
+            id: None,
             due_response_count: 0,
             answer: None,
         }
+    }
+
+    pub(super) fn get_precedence(&self) -> Precedence {
+        Precedence { is_signing: self.is_signing, id: self.id }
     }
 
     pub(super) fn is_lease_held(&self, now_us: u64) -> bool {

@@ -1,7 +1,7 @@
 //! The wait before a process signs. It detects an old signer file, and a second process with the same vote key.
 //!
 //! The node first waits for a new final block or a timeout, so that its earlier signatures have arrived everywhere.
-//! It then asks its peers for them, until a quorum has answered and sees no other process with its key. Two quorums
+//! It then asks its peers for them, until a quorum has answered and sees no preceding process with its key. Two quorums
 //! share an honest seat, so of two processes that stay connected, at most one ends its wait.
 //!
 //! A process that has lost the leases of a quorum repeats only the requests: another one may have signed meanwhile.

@@ -127,19 +127,3 @@ fn an_ack_that_a_second_process_has_cancelled_is_signed_after_the_next_wait() {
     node.wait_until(node.get_now_ms() + 4000);
     assert!(node.find_ack_time_ms(&genesis, 2).is_some());
 }
-
-/// The other process waits for this one in the same way.
-#[test]
-#[should_panic(expected = "known issue: neither process signs")]
-fn known_issue_two_waiting_processes_block_each_other() {
-    let (mut node, twin, vote_key) = (TestNode::new(0), NetworkKey([99; 32]), Some(SET.get_seats()[0].vote_key));
-    node.submit_input(Input::PeerConnected { peer: twin, vote_key, has_leases: true });
-    for index in 0..30 {
-        let mut status = node.get_last_status().clone();
-        // The first status starts a wait, as a pause does.
-        status.is_signing = index == 0;
-        node.submit_input(Input::Message { from: twin, message: Message::Status(Box::new(status)) });
-        node.wait_until(node.get_now_ms() + 500);
-    }
-    assert_eq!(node.get_status().signing, SigningStatus::Active, "known issue: neither process signs");
-}

@@ -66,6 +66,7 @@ impl Signer {
         match (message, process.vote_key) {
             (SignerMessage::LeaseRequest(_) | SignerMessage::SignatureRequest { .. }, None) => false,
             (SignerMessage::LeaseRequest(request), Some(vote_key)) => {
+                process.id = Some(ProcessId::from_request_id(&request.request_id));
                 let may_extend = self.needs_slow_seats && terms.is_seated(Some(vote_key));
                 let extension =
                     process.round_trips.find_needed_extension(now_us).filter(|_| may_extend).unwrap_or_default();
@@ -92,12 +93,15 @@ impl Signer {
         }
     }
 
-    /// Returns whether this node or another peer has the vote key of `peer`, which has one.
+    /// Returns whether this node or another peer has the vote key of `peer`, which has one, and `peer` does not precede it.
     fn is_duplicated(&self, peer: NetworkKey) -> bool {
-        self.processes.0[&peer].vote_key == self.own_key || self.processes.iterate_duplicates(&peer).next().is_some()
+        let process = &self.processes.0[&peer];
+        let rivals = self.processes.iterate_duplicates(&peer).map(|(_, other)| other.get_precedence());
+        let mut rivals = rivals.chain((process.vote_key == self.own_key).then(|| self.get_precedence()));
+        rivals.any(|rival| !process.get_precedence().precedes(rival))
     }
 
-    /// Returns whether `peer` may have a lease. Of two connected processes with one key, only one that signs may.
+    /// Returns whether `peer` may have a lease. A process that signs may renew one beside any duplicate.
     fn is_eligible(&self, peer: NetworkKey, request_id: &Hash) -> bool {
         (self.processes.0[&peer].is_signing && !is_wait_request(request_id)) || !self.is_duplicated(peer)
     }

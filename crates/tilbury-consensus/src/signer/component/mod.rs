@@ -13,7 +13,7 @@ use tilbury_types::{
 use super::interface::{ChainView, SignerConfig, SignerEffect, SigningStatus};
 use super::lease::grants::{Grantor, Relay, Requester};
 use super::lease::{LeaseExtension, LeaseTable};
-use super::processes::{Answer, ProcessId, Processes};
+use super::processes::{Answer, Precedence, ProcessId, Processes};
 use super::protection::{Fence, Recovery, RoundWatermark, SignerError, SignerRule, SignerState, get_statement_term};
 use super::startup::StartupWait;
 use super::timeouts::{MAX_RENEWAL_CHECK_INTERVAL_US, SignerTimeouts};
@@ -363,10 +363,17 @@ impl Signer {
         self.processes.forget_answers(Answer::Confirmed);
     }
 
-    /// A process that waits is blocked by any duplicate. One that signs stops only for a duplicate that signs too.
+    fn get_precedence(&self) -> Precedence {
+        Precedence { is_signing: self.is_signing(self.open_term), id: Some(self.process_id) }
+    }
+
+    /// A process that waits is blocked by any duplicate that it does not precede. One that has started stops only for a
+    /// duplicate that signs.
     fn detect_duplicate(&mut self, view: &ChainView<'_>, own_key: &BlsPublicKey) {
         let has_duplicate = self.processes.is_duplicate_attested(view.validator_set)
-            || self.processes.iterate_with_key(own_key).any(|other| other.is_signing || !self.has_started());
+            || self.processes.iterate_with_key(own_key).any(|other| {
+                other.is_signing || !(self.has_started() || self.get_precedence().precedes(other.get_precedence()))
+            });
         let had_duplicate = std::mem::replace(&mut self.has_duplicate, has_duplicate);
         if has_duplicate && !had_duplicate {
             tracing::error!(

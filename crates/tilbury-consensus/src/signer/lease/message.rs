@@ -67,6 +67,6 @@ pub struct LeaseResponse {
     /// The latest statement of each kind that the sender holds of the requester's vote key. The renewal of an
     /// ordinary lease omits them.
     pub statements: Vec<StatementSignature>,
-    /// Whether the sender, or another of its peers, has the requester's vote key.
+    /// Whether the sender, or another of its peers, has the requester's vote key, and the requester does not precede it.
     pub has_duplicate: bool,
 }

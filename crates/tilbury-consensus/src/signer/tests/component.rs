@@ -153,17 +153,36 @@ fn own_statement_after_the_wait_cancels_authorized_signatures() {
 }
 
 #[test]
-fn processes_that_start_together_sign_nothing_until_one_stops() {
-    let mut network = Network::new(Some(SignerState::default()));
-    network.set_links(DUPLICATE, 1..4, true);
-    for _ in 0..100 {
-        network.run_for(100);
-        assert!(!network.get_statuses().contains(&Active));
+fn exactly_one_of_two_processes_that_start_together_signs() {
+    for (peers, start_ms) in [1..4, 0..4].into_iter().flat_map(|peers| (1..6).map(move |it| (peers.clone(), 50 * it))) {
+        let mut network = Network::new(Some(SignerState::default()));
+        network.run_for(start_ms);
+        network.restart_process(DUPLICATE, Some(SignerState::default()));
+        network.set_links(DUPLICATE, peers, true);
+        network.assert_during(10_000, |network| network.get_statuses() != [Active; 2]);
+        let statuses = network.get_statuses();
+        assert!(matches!(statuses, [Active, DuplicateKey] | [DuplicateKey, Active]), "{statuses:?}");
+        network.assert_during(10_000, |network| network.get_statuses() == statuses);
+        network.set_links(DUPLICATE, 0..4, false);
+        network.run_for(7000);
+        assert!(network.can_sign(0));
     }
-    assert_eq!(network.get_statuses(), [DuplicateKey; 2]);
-    network.set_links(DUPLICATE, 1..4, false);
-    network.run_for(4000);
-    assert_eq!(network.signers[0].get_status(), Active);
+}
+
+#[test]
+fn paused_process_resumes_beside_a_copy_that_waits() {
+    for start_ms in (3200..3500).step_by(50) {
+        let mut network = Network::new(Some(SignerState::default()));
+        network.run_for(start_ms);
+        network.restart_process(DUPLICATE, Some(SignerState::default()));
+        network.set_links(DUPLICATE, 0..4, true);
+        network.run_for(5000);
+        network.paused_process = Some(0);
+        network.assert_during(8000, |network| !network.can_sign(DUPLICATE));
+        network.paused_process = None;
+        network.run_for(500);
+        network.assert_during(5000, |network| network.can_sign(0) && !network.can_sign(DUPLICATE));
+    }
 }
 
 #[test]
@@ -191,6 +210,8 @@ fn signing_processes_that_meet_after_a_partition_stop() {
     network.set_links(0, 1..4, true);
     network.run_for(100);
     assert_eq!(network.get_statuses(), [DuplicateKey; 2]);
+    network.assert_during(10_000, |network| !network.can_sign(0) || !network.can_sign(DUPLICATE));
+    assert!(network.can_sign(0) || network.can_sign(DUPLICATE));
 }
 
 #[test]
