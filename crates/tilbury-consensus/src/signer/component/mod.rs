@@ -80,7 +80,9 @@ impl Signer {
     pub fn new(config: SignerConfig, state: Option<SignerState>, now_us: u64) -> Self {
         let own_key = config.vote_key.as_ref().map(|key| key.get_public_key());
         let timeouts = SignerTimeouts::new(config.parameters.slot_duration_ms);
-        let state = own_key.map_or_else(SignerState::default, |_| state.unwrap_or_else(SignerState::new_fenced));
+        // A lost file can have recorded any extension.
+        let lost_state = SignerState { lease_extension: LeaseExtension::MAX, ..SignerState::new_fenced() };
+        let state = own_key.map_or_else(SignerState::default, |_| state.unwrap_or(lost_state));
         let leases = match own_key {
             Some(_) => LeaseTable::new_after_restart(timeouts.lease_us, now_us, state.lease_extension),
             None => LeaseTable::new(timeouts.lease_us),
@@ -410,7 +412,12 @@ impl Signer {
     fn submit_nonce(&mut self, view: &ChainView<'_>, vote_key: BlsPublicKey) {
         let is_due = match self.pending_nonce {
             Some(pending) => pending.next_submission_us <= self.now_us,
-            None => view.is_caught_up && self.get_state().fence == Some(Fence::AwaitingNonce),
+            // A seat counts as up after its fence, so it must grant leases by then.
+            None => {
+                view.is_caught_up
+                    && self.leases.can_grant(self.now_us)
+                    && self.get_state().fence == Some(Fence::AwaitingNonce)
+            }
         };
         if is_due {
             let nonce = self.pending_nonce.map(|pending| pending.nonce).unwrap_or_else(|| self.generate_random_hash());

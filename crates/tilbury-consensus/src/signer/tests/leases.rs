@@ -149,14 +149,13 @@ fn released_process_excludes_a_copy_until_3_s_after_its_session() {
 
 /// The earlier lease can belong to a copy of process 0.
 #[test]
-#[should_panic(expected = "known issue: the seat grants a lease while its extended one can be valid")]
-fn known_issue_lost_signer_file_forgets_an_extended_lease() {
+fn seat_that_has_lost_its_signer_file_grants_no_lease_and_stays_fenced_for_12_s() {
     let mut network = start_minimal_quorum();
     network
         .restart_process(2, Some(SignerState { lease_extension: LeaseExtension::MAX, ..network.read_signer_file(2) }));
     network.run_for(1000);
     network.restart_process(2, None);
-    assert!(!network.can_sign(0));
-    network.run_for(6000);
-    assert!(!network.can_sign(0), "known issue: the seat grants a lease while its extended one can be valid");
+    network.assert_during(11_950, |network| !network.can_sign(0) && network.operations.is_empty());
+    network.run_for(350);
+    assert!(network.can_sign(0) && !network.operations.is_empty() && !has_extended_leases(&network));
 }
