@@ -119,7 +119,7 @@ impl Consensus {
             statuses: StatusSchedule::new(timeouts),
             retransmitter: Retransmitter::new(timeouts),
             sync: SyncTracker::new(timeouts, random_seed[0]),
-            restart_evidence,
+            restart_evidence: restart_evidence.drop_expired_confirmation(time),
             recovery: None,
             recovery_outcome: None,
             witness: Witness::new(chain_id, signature_scheme),

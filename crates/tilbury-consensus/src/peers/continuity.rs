@@ -15,10 +15,18 @@ use crate::terms::TermSet;
 /// The age of the last final block up to which a restart of all machines explains it. It is below the smallest offset
 /// between two time zones that are in wide use.
 pub const MAX_RESTART_DURATION_MS: u64 = 15 * 60 * 1000;
-/// The time for which a confirmation counts. A snapshot of the volume can contain it.
+/// The time after a confirmation within which the node must start. A snapshot of the volume can contain it.
 const CONFIRMATION_LIFETIME_MS: u64 = 60 * 60 * 1000;
 /// The difference up to which two clocks agree. It includes the delay of a status.
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
+
+impl RestartEvidence {
+    /// Drops a confirmation that is too old for a start at `time`. A running process is no restored copy, so it keeps one.
+    pub(crate) fn drop_expired_confirmation(self, time: Time) -> Self {
+        let is_current = |time_ms: &u64| time.slot_clock_ms.abs_diff(*time_ms) <= CONFIRMATION_LIFETIME_MS;
+        Self { confirmation_time_ms: self.confirmation_time_ms.filter(is_current), ..self }
+    }
+}
 
 /// Returns whether the finalized block of `tree` can be taken as the chain's last one, at the time `time`.
 /// `voted_height` is the source height of the signer's vote watermark.
@@ -33,9 +41,7 @@ pub(crate) fn is_continuation_safe(
     let header = tree.find_header(tree.get_finalized()).expect("the finalized header is held");
     let block_time_ms = tree.parameters.get_slot_start_ms(header.slot);
     let is_recent = time.slot_clock_ms <= block_time_ms + MAX_RESTART_DURATION_MS;
-    let is_confirmed = confirmation_time_ms.is_some_and(|time_ms| {
-        time_ms >= block_time_ms && time.slot_clock_ms.abs_diff(time_ms) <= CONFIRMATION_LIFETIME_MS
-    });
+    let is_confirmed = confirmation_time_ms >= Some(block_time_ms);
     if !is_copy && (is_recent || is_confirmed) {
         return true;
     }

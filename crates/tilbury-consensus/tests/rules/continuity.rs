@@ -82,6 +82,18 @@ fn copied_signer_directory_needs_every_seat_and_a_confirmation_counts_only_for_a
     }
 }
 
+#[test]
+fn confirmation_does_not_expire_while_the_process_waits_for_a_quorum() {
+    let start_ms = 2 * HOUR_MS - 20_000;
+    let evidence = RestartEvidence { is_copy: false, confirmation_time_ms: Some(GENESIS_TIME_MS + HOUR_MS) };
+    let mut node = restart_with_evidence(4, start_ms, evidence);
+    node.wait_until(start_ms + 30_000);
+    assert_eq!(node.get_status().signing, SigningStatus::Starting);
+    let vote_key = Some(SET.get_seats()[4].vote_key);
+    node.submit_input(Input::PeerConnected { peer: get_peer(4), vote_key, has_leases: true });
+    assert!(starts_signing(&mut node));
+}
+
 /// A block-level snapshot keeps the identity of every file, so its inputs equal those of a crash at that time.
 #[test]
 #[should_panic(expected = "known issue: a quorum continues from recent volume snapshots")]
