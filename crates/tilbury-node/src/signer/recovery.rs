@@ -15,8 +15,8 @@ use crate::startup::start;
 use crate::{GatewayRole, NodeConfig, NodeError, NodeHandle, signer};
 
 /// Number of staleness timeouts, beyond the connection time, for which the node may make no progress. It covers the wait
-/// at start, and the time that a peer has to prove its claim.
-const PROGRESS_TIMEOUT_FACTOR: u64 = 4;
+/// at start, in which a seat without its signer file grants no lease for 4 of them, and the time that a peer has to prove its claim.
+const PROGRESS_TIMEOUT_FACTOR: u64 = 5;
 /// Number of bytes of a proven chain whose download counts as progress. The traffic of an idle sync stays far below it.
 const PROGRESS_BYTE_COUNT: u64 = 256 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

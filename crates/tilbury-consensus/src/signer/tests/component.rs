@@ -113,7 +113,7 @@ fn forged_statement_fences_nobody() {
 #[test]
 fn missing_file_fences_and_a_sync_replaces_the_nonce() {
     let mut network = Network::new(None);
-    network.run_for(3200);
+    network.run_for(15_200);
     network.signers[0].observe_sync();
     network.run_for(50);
     let [first, repeated, replacement] = &network.operations[..] else { panic!("{:?}", network.operations) };

@@ -270,7 +270,7 @@ fn seat_leases_to_a_copy_only_after_its_grant_has_expired_even_if_it_restarts() 
         network.set_links(copy, [2], true);
         network.filter_grant_message =
             Box::new(|sender, message| sender != 0 || !matches!(message, GrantMessage::Request { .. }));
-        network.assert_exclusion(4000, copy);
+        network.assert_exclusion(if has_signer_file { 4000 } else { 13_000 }, copy);
         assert!(network.can_sign(copy));
     }
 }
@@ -341,7 +341,7 @@ fn replayed_grants_neither_delay_nor_end_a_suspension() {
 
 #[test]
 fn session_counts_only_once_the_seat_has_granted_a_lease_in_it() {
-    for (delay_ms, can_sign) in [(1000, false), (3500, true)] {
+    for (delay_ms, can_sign) in [(1000, false), (10_000, false), (12_500, true)] {
         let mut network = Network::start_seats(4, Arc::default());
         network.restart_process(1, None);
         network.run_for(delay_ms);
