@@ -80,8 +80,10 @@ impl Signer {
     pub fn new(config: SignerConfig, state: Option<SignerState>, now_us: u64) -> Self {
         let own_key = config.vote_key.as_ref().map(|key| key.get_public_key());
         let timeouts = SignerTimeouts::new(config.parameters.slot_duration_ms);
-        // A lost file can have recorded any extension.
-        let lost_state = SignerState { lease_extension: LeaseExtension::MAX, ..SignerState::new_fenced() };
+        // A lost file can have recorded any extension. The wait for it prolongs the fence, by at most half a term.
+        let term_us = (1000 * config.parameters.slot_duration_ms).saturating_mul(config.parameters.epoch_length);
+        let lease_extension = LeaseExtension::for_duration(timeouts.lease_us, term_us / 2);
+        let lost_state = SignerState { lease_extension, ..SignerState::new_fenced() };
         let state = own_key.map_or_else(SignerState::default, |_| state.unwrap_or(lost_state));
         let leases = match own_key {
             Some(_) => LeaseTable::new_after_restart(timeouts.lease_us, now_us, state.lease_extension),
@@ -415,7 +417,7 @@ impl Signer {
             // A seat counts as up after its fence, so it must grant leases by then.
             None => {
                 view.is_caught_up
-                    && self.leases.can_grant(self.now_us)
+                    && !self.leases.has_inherited_extension(self.now_us)
                     && self.get_state().fence == Some(Fence::AwaitingNonce)
             }
         };

@@ -42,7 +42,7 @@ impl LeaseExtension {
     pub const MAX: Self = Self(9);
 
     /// Returns the least extension with which a lease of `lease_us` lasts `duration_us`, up to [`Self::MAX`].
-    pub(super) fn for_duration(lease_us: u64, duration_us: u64) -> Self {
+    pub(crate) fn for_duration(lease_us: u64, duration_us: u64) -> Self {
         let third_count = duration_us.saturating_sub(lease_us).div_ceil(lease_us / 3);
         u8::try_from(third_count).map_or(Self::MAX, Self).min(Self::MAX)
     }

@@ -76,15 +76,16 @@ impl LeaseTable {
         if now_us < self.extension_end_us { self.max_extension } else { LeaseExtension::NONE }
     }
 
-    /// Returns whether the leases of this node's previous process have expired.
-    pub(crate) fn can_grant(&self, now_us: u64) -> bool {
-        now_us >= self.inherited_end_us
+    /// Returns whether an extended lease of this node's previous process can be open.
+    pub(crate) fn has_inherited_extension(&self, now_us: u64) -> bool {
+        now_us < self.inherited_end_us && !self.max_extension.is_none()
     }
 
     /// Returns whether no process with `vote_key` other than that of `request_id` can hold a lease of this node.
     pub(crate) fn is_available(&self, now_us: u64, vote_key: &BlsPublicKey, request_id: &Hash) -> bool {
         let open_lease = self.leases.get(vote_key).filter(|lease| lease.is_open(now_us));
-        self.can_grant(now_us) && open_lease.is_none_or(|lease| lease.holder == ProcessId::from_request_id(request_id))
+        now_us >= self.inherited_end_us
+            && open_lease.is_none_or(|lease| lease.holder == ProcessId::from_request_id(request_id))
     }
 
     fn acquire_lease(&mut self, now_us: u64, vote_key: BlsPublicKey, request_id: &Hash) -> Option<&mut GrantedLease> {

@@ -1,5 +1,7 @@
 use std::sync::Arc;
 
+use tilbury_types::ChainParameters;
+
 use super::network::{Network, to_peer};
 use super::*;
 use crate::BlsScheme;
@@ -158,4 +160,19 @@ fn seat_that_has_lost_its_signer_file_grants_no_lease_and_stays_fenced_for_12_s(
     network.assert_during(11_950, |network| !network.can_sign(0) && network.operations.is_empty());
     network.run_for(350);
     assert!(network.can_sign(0) && !network.operations.is_empty() && !has_extended_leases(&network));
+}
+
+/// A wait of 12 s would exceed the number of terms within which a fence must end.
+#[test]
+#[should_panic(expected = "known issue: the seat forgets an extended lease")]
+fn known_issue_lost_signer_file_forgets_an_extended_lease_if_terms_are_short() {
+    let config = SignerConfig {
+        chain_id: CHAIN_ID,
+        parameters: ChainParameters { epoch_length: 16, ..ChainParameters::new(0, 4) },
+        vote_key: Some(derive_vote_key(0)),
+        random_seed: [0; 32],
+        signature_scheme: Arc::new(BlsScheme),
+    };
+    let extension = Signer::new(config, None, 0).get_state().lease_extension;
+    assert_eq!(extension, LeaseExtension::MAX, "known issue: the seat forgets an extended lease");
 }
