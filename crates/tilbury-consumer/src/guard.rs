@@ -60,6 +60,8 @@ pub(crate) enum Guard {
     PublishedPosition,
     /// A recovered database processes the payments that have the sequence numbers of an abandoned fork's.
     Rewind,
+    /// A replaced terminal releases nothing for the invoices that are open at its restart.
+    Succession,
 }
 
 impl Guard {

@@ -1,4 +1,4 @@
-//! The model of a till that continues after restores, rollbacks of its whole disk and forks, with partial payments,
+//! The model of a till that continues after restores, rollbacks of its whole disk, takeovers and forks, with partial payments,
 //! cancellations and captures in between. Each sale ends at most once, and each payment is reported exactly once.
 
 use std::collections::HashSet;
@@ -17,10 +17,11 @@ use tilbury_types::{Amount, AssetId, HoldId, Reference, ShortBytes, TransactionI
 use super::chain::{Chain, LANE};
 use super::process::Process;
 use crate::consumer::position::published;
+use crate::consumer::position::succession::record_replacement;
 use crate::consumer::recovery::rewind_database;
 use crate::consumer::{open_any_database, read_first_unprocessed_sequence, read_lane_id};
 use crate::guard::Guard;
-use crate::{Checkout, Invoice, InvoiceStatus, Payment, Terminal, read_payment_records};
+use crate::{Checkout, Invoice, InvoiceStatus, Payment, PaymentRecord, Terminal, read_payment_records};
 
 const STEP_COUNT: usize = 60;
 const PRICE: u64 = 10;
@@ -48,13 +49,10 @@ impl Shop {
         self.restart_process(Some(1));
         for _ in 0..STEP_COUNT {
             let (checkout, reference) = (Checkout::open(&self.path).unwrap(), self.select_reference());
-            match self.random.random_range(0..22) {
+            match self.random.random_range(0..23) {
                 0..4 => {
                     self.sale_count += 1;
-                    let reference = ShortBytes::new(&self.sale_count.to_le_bytes()).unwrap();
-                    checkout
-                        .open_invoice(&Invoice { reference, asset: AssetId(0), amount: Amount(PRICE) }, None)
-                        .unwrap();
+                    self.open_latest_sale();
                 }
                 4..12 => self.send_payment(),
                 12..14 if checkout.cancel_invoice(&reference).is_ok() => {
@@ -67,12 +65,22 @@ impl Shop {
                 16..19 => self.take_backup(),
                 19..21 if !self.backup.is_empty() => self.restore_backup(),
                 21 => self.follow_fork()?,
+                22 => self.take_over_lane()?,
                 _ => {}
             }
             self.process_payments()?;
         }
         let skipped_index = self.payment_ids.iter().position(|id| !self.reported_ids.contains(id));
         skipped_index.map_or(Ok(()), |index| Err(format!("payment {} was skipped", index + 1)))
+    }
+
+    /// Opens the invoice of the latest sale, unless that has ended.
+    fn open_latest_sale(&self) {
+        let reference = ShortBytes::new(&self.sale_count.to_le_bytes()).unwrap();
+        if !self.ended_references.contains(reference.as_slice()) {
+            let invoice = Invoice { reference, asset: AssetId(0), amount: Amount(PRICE) };
+            Checkout::open(&self.path).unwrap().open_invoice(&invoice, None).unwrap();
+        }
     }
 
     fn select_reference(&mut self) -> ShortBytes {
@@ -119,20 +127,19 @@ impl Shop {
         let database = &process.recorder.database.connection;
         published::advance_position(database, payment_count + 1).unwrap();
         self.position = Some(published::read_position(database, read_lane_id(database).unwrap()).unwrap());
-        let mut records = Vec::new();
-        for sequence in process.cursor.next_sequence..=payment_count {
-            let kind = process.verify_message(self.chain.prove_payment(sequence).unwrap()).unwrap();
-            records.extend(process.commit_event(kind).unwrap());
-        }
-        records.into_iter().try_for_each(|record| self.check_report(record.payment))
+        deliver_payments(process, &self.chain).into_iter().try_for_each(|record| self.check_report(record.payment))
     }
 
-    fn check_report(&mut self, Payment { id, sequence, transfer, .. }: Payment) -> Verdict {
-        if !self.reported_ids.insert(id) {
-            return Err(format!("payment {sequence} is reported twice"));
+    fn check_report(&mut self, payment: Payment) -> Verdict {
+        if !self.reported_ids.insert(payment.id) {
+            return Err(format!("payment {} is reported twice", payment.sequence));
         }
+        self.check_release(&Checkout::open(&self.path).unwrap(), payment)
+    }
+
+    fn check_release(&mut self, checkout: &Checkout, Payment { id, sequence, transfer, .. }: Payment) -> Verdict {
         let Reference::Invoice(reference) = transfer.reference else { unreachable!("every payment names an invoice") };
-        match Checkout::open(&self.path).unwrap().read_invoice(&reference) {
+        match checkout.read_invoice(&reference) {
             Ok(state) if state.status == (InvoiceStatus::Paid { sequence }) => match HoldId::from_receipt_id(&id) {
                 Some(_) => Err(format!("the capture {sequence} has settled an invoice")),
                 None => self.record_release(&reference),
@@ -165,6 +172,25 @@ impl Shop {
         self.restart_process(Some(self.chain.get_payment_count() + 1));
     }
 
+    /// Continues the latest sale with a new database on another machine. After two payments, the previous till restarts once.
+    fn take_over_lane(&mut self) -> Verdict {
+        let path = self.path.with_file_name("successor").join("till.db");
+        fs::create_dir(path.with_file_name("")).unwrap();
+        let previous_path = std::mem::replace(&mut self.path, path);
+        (self.position, self.backup) = (None, Vec::new());
+        self.restart_process(Some(self.chain.get_payment_count() + 1));
+        self.open_latest_sale();
+        (0..2).for_each(|_| self.send_payment());
+        self.process_payments()?;
+        let mut previous_till = Process::start(&self.chain, &previous_path, None).unwrap();
+        record_replacement(&previous_till.recorder.database.connection).unwrap();
+        let checkout = Checkout::open(&previous_path).unwrap();
+        for PaymentRecord { payment, .. } in deliver_payments(&mut previous_till, &self.chain) {
+            self.check_release(&checkout, payment)?;
+        }
+        Ok(())
+    }
+
     /// Processes two payments of a fork. The continuing chain has a new payment, and then the first of those.
     fn follow_fork(&mut self) -> Verdict {
         let (continuing_chain, common_count) = (self.chain.clone(), self.chain.get_payment_count());
@@ -184,6 +210,15 @@ impl Shop {
         self.restart_process(None);
         Ok(())
     }
+}
+
+fn deliver_payments(process: &mut Process, chain: &Chain) -> Vec<PaymentRecord> {
+    let mut records = Vec::new();
+    for sequence in process.cursor.next_sequence..=chain.get_payment_count() {
+        let kind = process.verify_message(chain.prove_payment(sequence).unwrap()).unwrap();
+        records.extend(process.commit_event(kind).unwrap());
+    }
+    records
 }
 
 fn find_violation(seed: u64) -> Option<String> {
@@ -208,12 +243,12 @@ fn find_violation(seed: u64) -> Option<String> {
 }
 
 #[test]
-fn each_sale_ends_once_across_restores_rollbacks_and_forks() {
+fn each_sale_ends_once_across_restores_rollbacks_takeovers_and_forks() {
     assert_eq!((0..super::get_seed_count()).into_par_iter().find_map_first(find_violation), None);
 }
 
 #[test]
 fn disabling_any_guard_causes_a_violation() {
-    let guards = [Guard::RestoredInvoice, Guard::Capture, Guard::PublishedPosition, Guard::Rewind];
+    let guards = [Guard::RestoredInvoice, Guard::Capture, Guard::PublishedPosition, Guard::Rewind, Guard::Succession];
     assert_guards_are_needed(&guards, super::DEFAULT_SEED_COUNT, find_violation);
 }

@@ -25,6 +25,7 @@ use crate::LaneId;
 use crate::consumer::effects::{record_unknown_acceptances, record_unknown_invoices};
 use crate::consumer::schema::{has_invoices, read_role};
 use crate::consumer::{read_first_unprocessed_sequence, read_lane_id};
+use crate::guard::Guard;
 
 /// Gateways store no higher counter.
 const MAX_GENERATION: u64 = i64::MAX.cast_unsigned();
@@ -193,7 +194,7 @@ impl Succession {
 }
 
 /// Stores that a successor can have processed any later payment, and fails unless `database` is a terminal's.
-fn record_replacement(database: &Connection) -> Result<(), StorageError> {
+pub(crate) fn record_replacement(database: &Connection) -> Result<(), StorageError> {
     let transaction = begin_write(database)?;
     let error = PositionError::Replaced { next_sequence: read_first_unprocessed_sequence(database)? };
     if !has_invoices(database)? {
@@ -201,7 +202,9 @@ fn record_replacement(database: &Connection) -> Result<(), StorageError> {
         return Err(error.into());
     }
     record_unknown_acceptances(database)?;
-    record_unknown_invoices(database)?;
+    if Guard::Succession.is_enabled() {
+        record_unknown_invoices(database)?;
+    }
     tracing::warn!("the payments of the invoices that are open now will be parked, because {error}");
     Ok(transaction.commit()?)
 }
