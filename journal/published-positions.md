@@ -47,4 +47,5 @@ These figures precede the tester's fixes.
 |---|---|--:|--:|---|
 | before the tester's fixes | two edges | 39,420 | 0 | no violation |
 | before them | `USES_GAPS` | 44,980 | 6 | Every payment was right. 22 holds lacked events, as documented for notices that all of a terminal's gateways have pruned. The patch now counts such holds if the terminal has warned, and no longer fails on them. |
-| after them | `USES_GAPS` | 36,394 | 0 | No violation, but no gap either. Why was not examined. |
+| after them | `USES_GAPS` | 36,394 | 0 | No violation, but no gap either: a gateway with a read-only archive had begun to keep the receipts that the archive lacks. |
+| with claims and refilled notices | `USES_GAPS`, whose pruning gateways now have no archive | 30,596 | 19 | No violation. The run now fails without a gap, and all 198 holds had their events. |
