@@ -146,17 +146,22 @@ pub struct BalanceView {
     pub held: Vec<AmountView>,
     /// Each balance without its held amount.
     pub available: Vec<AmountView>,
+    /// Present if `held` is empty only by the claim of a restricted gateway.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub is_held_unproven: bool,
 }
 
 impl BalanceView {
-    /// As [`AccountView::new`], for an account with `held_amounts`.
+    /// As [`AccountView::new`], for an account with the proven `held_amounts`, or else with none.
     pub fn new(
         assets: &[AssetRecord],
         address: Address,
         height: Height,
         record: &tilbury_types::AccountRecord,
-        held_amounts: &[(AssetId, Amount)],
+        held_amounts: Option<&[(AssetId, Amount)]>,
     ) -> Self {
+        let (is_held_unproven, held_amounts) = (held_amounts.is_none(), held_amounts.unwrap_or_default());
         let subtract_holds = |&(asset, Amount(units)): &(AssetId, Amount)| {
             let held_units = held_amounts.iter().find(|entry| entry.0 == asset).map_or(0, |entry| entry.1.0);
             AmountView::new(assets, asset, Amount(units.saturating_sub(held_units)))
@@ -165,6 +170,7 @@ impl BalanceView {
             account: AccountView::new(assets, address, height, record),
             held: held_amounts.iter().map(|(asset, amount)| AmountView::new(assets, *asset, *amount)).collect(),
             available: record.balances.iter().map(subtract_holds).collect(),
+            is_held_unproven,
         }
     }
 }

@@ -77,7 +77,7 @@ pub(crate) async fn get_account(
         load_asset(&client, *asset).await?;
     }
     let height = account.get_block().get_height().previous().unwrap_or_default();
-    Ok(Json(BalanceView::new(&client.get_governance().assets, address, height, &record, &held_amounts)))
+    Ok(Json(BalanceView::new(&client.get_governance().assets, address, height, &record, held_amounts.as_deref())))
 }
 
 /// Returns the verified proof of an account's balances, for `tilbury light verify`.

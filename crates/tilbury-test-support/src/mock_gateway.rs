@@ -17,15 +17,15 @@ use axum::{Json, Router};
 use futures_util::SinkExt;
 use parking_lot::{Mutex, MutexGuard};
 use tilbury_api::{
-    ApiError, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery, HeightRange, ReceiptStream, Refusal, ServerMessage,
-    Status, StreamRange, SubscriptionQuery, paths,
+    AmountView, ApiError, CatchUpQuery, ControlsView, ErrorCode, FinalityMode, FinalityQuery, HeightRange,
+    ReceiptStream, Refusal, ServerMessage, Status, StreamRange, SubscriptionQuery, paths,
 };
 use tilbury_client::GatewayPool;
 use tilbury_light::LightClient;
 use tilbury_types::fixtures::derive_authority_key;
 use tilbury_types::{
-    Address, Genesis, Hash, HeaderProof, Height, PaymentProof, Proof, ReceiptDetail, Term, Transaction, TransactionId,
-    decode, encode,
+    Address, Genesis, Hash, HeaderProof, Height, HoldingKey, HoldingValue, PaymentProof, Proof, ReceiptDetail, Term,
+    Transaction, TransactionId, decode, encode,
 };
 use tokio::runtime::Runtime;
 
@@ -196,6 +196,7 @@ impl MockGateway {
             .route(paths::PAYMENT_PROOF, get(serve_payment))
             .route(paths::HOLD_PROOF, get(serve_holding))
             .route(paths::HOLDER_PROOF, get(serve_holding))
+            .route(paths::ACCOUNT_CONTROLS, get(serve_controls))
             .layer(from_fn_with_state(server.clone(), apply_outage))
             .with_state(server.clone());
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -284,6 +285,25 @@ async fn serve_holding(State(server): SharedServer) -> axum::response::Result<Ve
         return Err((axum::http::StatusCode::FORBIDDEN, Json(ApiError::new(ErrorCode::Forbidden, ""))).into());
     }
     Ok(encode(&server.lock_chain().prove_holding().ok_or(axum::http::StatusCode::NOT_FOUND)?))
+}
+
+async fn serve_controls(State(server): SharedServer, Path(address): Path<Address>) -> Json<ControlsView> {
+    let held = match server.lock_chain().prove_holding().and_then(|proof| proof.path.leaf) {
+        Some((HoldingKey::Holder(holder), HoldingValue::HeldAmounts(amounts))) if holder == address => amounts,
+        _ => Vec::new(),
+    };
+    Json(ControlsView {
+        address,
+        threshold: 1,
+        signers: vec![address],
+        frozen_assets: Vec::new(),
+        is_removed: false,
+        unadmitted_assets: Vec::new(),
+        held: held.into_iter().map(|(asset, amount)| AmountView::new(&[], asset, amount)).collect(),
+        available: Vec::new(),
+        hides_amounts: false,
+        is_absent: false,
+    })
 }
 
 async fn serve_status(State(server): SharedServer) -> Json<Status> {

@@ -125,7 +125,18 @@ async fn balance_has_the_held_amounts_of_an_account_without_receipts() {
     chain.execute_holding_change(None, Some(holding));
     let gateway = MockGateway::start(&chain, Fault::None);
     let balances = limit_time(create_client(&chain, create_pool([&gateway])).fetch_balances(&get_address(0))).await;
-    assert_eq!(balances.unwrap().2, amounts);
+    assert_eq!(balances.unwrap().2, Some(amounts));
+}
+
+#[tokio::test]
+async fn balance_accepts_only_the_claim_of_no_holds_in_place_of_a_withheld_proof() {
+    let chain = start_chain().await;
+    let amounts = HoldingValue::HeldAmounts(vec![(AssetId(0), Amount(90))]);
+    chain.execute_holding_change(None, Some((HoldingKey::Holder(get_address(0)), amounts)));
+    let gateway = MockGateway::start(&chain, Fault::RefusedHoldProofs);
+    let mut client = create_client(&chain, create_pool([&gateway]));
+    assert_eq!(limit_time(client.fetch_balances(&get_address(1))).await.unwrap().2, None);
+    assert!(limit_time(client.fetch_balances(&get_address(0))).await.is_err());
 }
 
 #[tokio::test]

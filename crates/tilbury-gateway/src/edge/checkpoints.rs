@@ -11,8 +11,12 @@ use super::verifier::ProofVerifier;
 use crate::failure::Result;
 
 /// Sends the publication `request` to every gateway. It succeeds if one has stored the file.
-pub(super) async fn publish_checkpoint(upstream: &Upstream, request: &UpstreamRequest) -> Result<()> {
-    upstream.ask_reachable_gateways(RequestKind::Forwarded, request, LAG_TIMEOUT, |_| Ok(())).await.map(drop)
+pub(super) async fn publish_checkpoint(upstream: &Upstream, mut request: UpstreamRequest) -> Result<()> {
+    // A gateway refuses a file whose block it has not finalized.
+    if let Ok(file) = CheckpointFile::from_bytes(&request.body) {
+        request.min_height = file.get_header().height.min(upstream.tips.get_finalized_height());
+    }
+    upstream.ask_reachable_gateways(RequestKind::Forwarded, &request, LAG_TIMEOUT, |_| Ok(())).await.map(drop)
 }
 
 /// Returns the highest file with the signature of `operator` that a gateway serves.

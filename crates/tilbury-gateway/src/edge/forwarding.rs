@@ -75,7 +75,7 @@ impl Forwarder {
             (forwarded.method, forwarded.body) = (Method::POST, body.get_bytes().to_vec().into());
             let _reservation = body.into_read_reservation(&self.limits)?;
             if route == paths::CHECKPOINT {
-                return Ok(publish_checkpoint(&self.upstream, &forwarded).await.into_response());
+                return Ok(publish_checkpoint(&self.upstream, forwarded).await.into_response());
             }
             self.send_request(route, forwarded, expected, tip_height).await?
         } else if route == paths::CHECKPOINT {

@@ -81,6 +81,11 @@ async fn apply_rule(
         paths::ACCOUNT_PROOFS | paths::MULTIPLEXED_SUBSCRIPTION | paths::POSITIONS => {}
         paths::ACCOUNT | paths::ACCOUNT_PROOF | paths::HOLDER_PROOF => {
             grant.check_account(request.extract_parts::<Path<Address>>().await?.0)?;
+            // The clients of release 0.4.0 need the proof. Its tokens gain no account, and so cannot choose a neighbour.
+            if path == paths::HOLDER_PROOF && grant.is_bound() {
+                let action = "read the proof that this account has no open hold, which has another's record";
+                return check_response(grant, next.run(request).await, action, covers_holding).await;
+            }
         }
         paths::RECEIPT_PROOFS | paths::STREAM_RANGE | paths::SUBSCRIPTION => {
             grant.check_account(request.extract_parts::<Query<AddressQuery>>().await?.0.address)?;
@@ -169,6 +174,14 @@ fn covers_hold(grant: &VerifiedGrant, id: HoldId, body: &[u8]) -> bool {
         }
         _ => false,
     }
+}
+
+fn covers_holding(grant: &VerifiedGrant, body: &[u8]) -> bool {
+    decode::<HoldingProof>(body).is_ok_and(|proof| match proof.path.leaf {
+        Some((HoldingKey::Hold(id), _)) => covers_hold(grant, id, body),
+        Some((HoldingKey::Holder(address) | HoldingKey::Admission(_, address), _)) => grant.covers_account(&address),
+        Some((HoldingKey::Restriction(_), _)) | None => true,
+    })
 }
 
 /// Returns whether `query` has a compound transaction that yields `receipt_id`, and one of whose parties `grant` covers.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tilbury_storage::{IoContext, StorageError, get_numbered_path, list_file_numbers};
 use tilbury_types::Height;
@@ -75,10 +76,12 @@ impl ImportedStores {
         if let Some((_, number)) = lower_store.filter(|(last_height, _)| last_height.next() == height) {
             return Ok(number);
         }
-        // Pruning stops about one segment below the limit. The margin keeps those blocks from being imported again.
+        // Pruning stops one segment below the limit, which can be one large block. Those are not imported again.
         let required_size = self.local.sum_log_sizes() + 2 * self.retention.segment_size;
         let is_oldest = || self.local.find_oldest_source().is_none_or(|(first_height, _)| height < first_height);
-        if self.retention.max_total_size.is_some_and(|limit| required_size > limit) && is_oldest() {
+        let is_full = self.retention.max_total_size.is_some_and(|limit| required_size > limit)
+            || self.local.has_exceeded_size.load(Ordering::Relaxed);
+        if is_full && is_oldest() {
             return Err(ImportLimit::Size);
         }
         let unused_number = (height.0..).find(|number| !self.stores.contains_key(number));

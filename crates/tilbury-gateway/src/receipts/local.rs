@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use itertools::Itertools;
 use parking_lot::RwLock;
@@ -25,6 +25,8 @@ pub(crate) struct LocalReceipts {
     pub(crate) unarchived: RwLock<Vec<ReceiptSource>>,
     /// The limit of all other stores' logs together.
     max_size: Option<u64>,
+    /// Whether the logs have exceeded `max_size` in this process. Older receipts then do not fit.
+    pub(crate) has_exceeded_size: AtomicBool,
     pub(crate) budget: DiskBudget,
     /// Only `max_size` deletes the blocks from this height on.
     pub(crate) first_unarchived_height: AtomicU64,
@@ -45,6 +47,7 @@ impl LocalReceipts {
             imported: RwLock::default(),
             unarchived: RwLock::default(),
             max_size,
+            has_exceeded_size: false.into(),
             budget,
             first_unarchived_height: u64::MAX.into(),
             last_unavailable_height: 0.into(),
@@ -67,9 +70,10 @@ impl LocalReceipts {
         self.list_prunable_sources().iter().map(ReceiptSource::get_log_size).sum()
     }
 
-    /// If the logs exceed their limit, returns the store that must shrink: the one with the oldest deletable block.
+    /// If the logs exceed their limit, records that, and returns the store that must shrink: the one with the oldest deletable block.
     pub(crate) fn find_excess_source(&self) -> Option<ReceiptSource> {
         self.max_size.filter(|limit| self.sum_log_sizes() > *limit)?;
+        self.has_exceeded_size.store(true, Ordering::Relaxed);
         self.find_oldest_source().map(|(_, source)| source)
     }
 

@@ -1,6 +1,7 @@
 //! The thread that appends finalized blocks to the receipt store.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
@@ -47,6 +48,7 @@ pub(crate) fn run_writer(
                     receipts: block.get_receipts(),
                     tree: block.get_tree(),
                 })?;
+                local.has_exceeded_size.fetch_or(store.has_exceeded_size(), Ordering::Relaxed);
                 indexed.mark_stored();
                 local.recent.prune_blocks();
                 while local.find_excess_source().is_some_and(|source| source.is_source_of(&store)) {

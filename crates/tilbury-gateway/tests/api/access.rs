@@ -44,6 +44,14 @@ pub(crate) fn issue_token(chain: &ScriptedChain, account_index: usize) -> String
     sign_grant(OPERATOR, build_grant(chain, account_index))
 }
 
+/// Returns a token of format 2 for the customer `customer_index`, to which the own keys of `account_indices` have consented.
+pub(crate) fn issue_bound_token(chain: &ScriptedChain, customer_index: usize, account_indices: &[usize]) -> String {
+    let consents = account_indices.iter().map(|index| (get_address(*index), [get_address(*index)].into())).collect();
+    let grant = tilbury_api::BoundGrant::new(build_grant(chain, customer_index), &consents, 1);
+    let sign_message = |message: &[u8]| Ok::<_, Infallible>(derive_account_key(OPERATOR).sign(message));
+    tilbury_api::SignedText::sign(grant, get_address(OPERATOR), sign_message).unwrap().to_string()
+}
+
 fn issue_peer_token(chain: &ScriptedChain) -> String {
     sign_grant(OPERATOR, AccessGrant { is_peer: true, transfers_per_second: 0, ..build_grant(chain, OPERATOR) })
 }

@@ -87,20 +87,44 @@ async fn known_issue_sibling_hash_is_that_of_a_foreign_record() {
     }
 }
 
+async fn place_hold(chain: &mut ScriptedChain) {
+    let expiry_s = (get_unix_time_ms() / 1000) as u32;
+    let hold = Hold { transfer: build_transfer(), expiry_s, hash_lock: None, request_expiry_s: None };
+    let transaction = sign_legs(chain, None, vec![Leg::Hold(hold.into())]);
+    chain.execute_block(&[transaction]).await;
+    chain.finalize_blocks(1).await;
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue: the proof that an account has no hold")]
-async fn known_issue_holder_proof_has_a_foreign_hold() {
-    let chain = start_chain(false, async |chain| {
-        let expiry_s = (get_unix_time_ms() / 1000) as u32;
-        let hold = Hold { transfer: build_transfer(), expiry_s, hash_lock: None, request_expiry_s: None };
-        let transaction = sign_legs(chain, None, vec![Leg::Hold(hold.into())]);
-        chain.execute_block(&[transaction]).await;
-        chain.finalize_blocks(1).await;
-    })
-    .await;
+async fn known_issue_holder_proof_has_a_foreign_hold_for_a_token_of_format_1() {
+    let chain = start_chain(false, place_hold).await;
     for index in 100..132 {
         let is_revealed = reveals_bytes(&chain, index, paths::HOLDER_PROOF, &get_address(SENDER).0).await;
         assert!(!is_revealed, "known issue: the proof that an account has no hold has another account's");
+    }
+}
+
+#[tokio::test]
+async fn proof_that_an_account_has_no_hold_is_withheld_if_it_has_a_foreign_record() {
+    for has_edge in [false, true] {
+        let chain = start_chain(has_edge, place_hold).await;
+        let mut withheld_count = 0;
+        for index in [SENDER].into_iter().chain(100..132) {
+            let (address, token) = (get_address(index), issue_bound_token(&chain, index, &[index]));
+            let request = chain.build_get(&paths::fill_path(paths::HOLDER_PROOF, address)).bearer_auth(token);
+            match send_request(request).await {
+                Ok(body) => {
+                    let key = decode::<HoldingProof>(&body).unwrap().path.leaf.map(|(key, _)| key);
+                    assert_eq!(key, (index == SENDER).then_some(HoldingKey::Holder(address)));
+                }
+                Err(error) => {
+                    assert!(error.code == ErrorCode::Forbidden && index != SENDER, "{error}");
+                    withheld_count += 1;
+                }
+            }
+        }
+        assert!(withheld_count > 0);
     }
 }
 

@@ -175,3 +175,20 @@ async fn edge_publishes_a_checkpoint_on_every_gateway_and_serves_the_newest() {
     publish_checkpoint(&second, 2, &files[1]).await.unwrap();
     assert_eq!(send_request(chain.build_get(&path)).await.as_ref(), Ok(&files[1]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edge_publishes_a_checkpoint_on_a_gateway_that_trails_by_a_block() {
+    let config = GatewayConfig { checkpoint_operators: vec![get_address(2)], ..GatewayConfig::default() };
+    let (mut chain, mut second) = (ScriptedChain::start_with(config.clone()), ScriptedChain::start_with(config));
+    chain.produce_blocks(2, 0).await;
+    second.produce_blocks(1, 0).await;
+    second.execute_block(&[]).await;
+    let (path, file) = (paths::fill_path(paths::CHECKPOINT, get_address(2)), sign_checkpoint(&chain, 2));
+    start_edge_of_pair(&mut chain, &second.address).await;
+    let finalization = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        second.finalize_blocks(1).await;
+    };
+    tokio::join!(publish_checkpoint(&chain, 2, &file), finalization).0.unwrap();
+    assert_eq!(send_request(second.build_get(&path)).await, Ok(file));
+}

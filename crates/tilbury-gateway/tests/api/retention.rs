@@ -1,6 +1,7 @@
 //! Gaps in the receipts: how a gateway reports them, and fills them from another.
 
 use std::num::NonZeroU64;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::routing::{MethodRouter, get};
@@ -340,4 +341,27 @@ async fn size_limit_below_two_default_segments_permits_an_import() {
     chain.skip_blocks(2, 1).await;
     chain.produce_blocks(1, 1).await;
     chain.wait_for_status(|status| status.missing_receipt_ranges.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn receipts_that_the_size_limit_has_deleted_are_not_imported_again() {
+    static EXPORT_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let mut source = ScriptedChain::start();
+    source.produce_blocks(3, 300).await;
+    let proxy = crate::lying_proxy::LyingProxy::start(&source.address, |_, answer| {
+        EXPORT_COUNT.fetch_add(1, Ordering::Relaxed);
+        vec![answer]
+    });
+    // One block fits the limit with two segments to spare, and two do not.
+    let config = GatewayConfig { max_receipt_bytes: Some(72_000), ..configure_sources(&[&proxy.address]) };
+    let mut chain = ScriptedChain::start_with(config);
+    chain.produce_blocks(3, 300).await;
+    let path = format!("{}?address={}&lane=0&from_sequence=1", paths::RECEIPT_PROOFS, get_address(1));
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    while send_request(chain.build_get(&path)).await.err().map(|error| error.code) != Some(ErrorCode::Pruned) {
+        assert!(std::time::Instant::now() < deadline && EXPORT_COUNT.load(Ordering::Relaxed) == 0);
+        chain.produce_blocks(1, 0).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(EXPORT_COUNT.load(Ordering::Relaxed), 0);
 }

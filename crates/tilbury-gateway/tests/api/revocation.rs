@@ -57,9 +57,7 @@ async fn replaced_signer_loses_its_account_and_no_other() {
     for has_edge in [false, true] {
         let mut chain = start_chain(has_edge, async |_| {}).await;
         let addresses = [THIRD_PARTY, SENDER].map(get_address);
-        let grant = BoundGrant::new(build_grant(&chain, SENDER), &addresses.map(|it| (it, [it].into())).into(), 1);
-        let sign_message = |message: &[u8]| Ok::<_, ()>(derive_account_key(OPERATOR).sign(message));
-        let token = SignedText::sign(grant, get_address(OPERATOR), sign_message).unwrap().to_string();
+        let token = issue_bound_token(&chain, SENDER, &[THIRD_PARTY, SENDER]);
         let [replaced_path, other_path] = addresses.map(|address| paths::fill_path(paths::ACCOUNT, address));
         let query = format!("address={}&lane=0&from_sequence=1&term=0&height=0&heartbeat_ms=100", addresses[0]);
         let mut socket = open_socket(&chain, &format!("{}?{query}", paths::SUBSCRIPTION), &token).await;

@@ -37,7 +37,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
     }
     let height = account.get_block().get_height().previous().unwrap_or_default();
-    let view = BalanceView::new(&assets.records, address, height, &record, &held_amounts);
+    let view = BalanceView::new(&assets.records, address, height, &record, held_amounts.as_deref());
     let describe_balance = |(balance, available): (&AmountView, &AmountView)| match view
         .held
         .iter()
@@ -48,5 +48,6 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     };
     let texts = Vec::from_iter(view.account.balances.iter().zip(&view.available).map(describe_balance));
     let amounts = if texts.is_empty() { "no funds".into() } else { texts.join(", ") };
-    output.print_result(&view, format_args!("{amounts} (verified, after height {height})"))
+    let claim = if view.is_held_unproven { "; the gateway states without a proof that none of it is held" } else { "" };
+    output.print_result(&view, format_args!("{amounts} (verified, after height {height}){claim}"))
 }

@@ -52,8 +52,16 @@ fn oldest_receipt_is_proven_by_a_new_edge_and_after_each_repair() {
 
     repair_gateway(&mut network, |gateway| delete_directories(gateway, &["receipts/index", "checkpoints"]));
     repair_gateway(&mut network, |gateway| delete_directories(gateway, &["blocks", "snapshots", "history", "terms"]));
-    // Only the archive is restored after a lost disk.
     repair_gateway(&mut network, |gateway| {
-        delete_directories(gateway, &["blocks", "snapshots", "history", "terms", "receipts", "checkpoints"])
+        gateway.set_config("storage.max_block_log_bytes = 4096");
+        let paths =
+            [gateway.list_data_files("receipts", "log").remove(0), gateway.get_path("data/receipts/archived-spans")];
+        paths.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    });
+    // Only the archive remains after a fork or a lost disk, and it can move.
+    repair_gateway(&mut network, |gateway| {
+        delete_directories(gateway, &["blocks", "snapshots", "history", "terms", "receipts", "checkpoints"]);
+        std::fs::rename(gateway.get_path("data/archive"), gateway.get_path("records")).unwrap();
+        gateway.set_config("gateway.archive_store.url = 'records'");
     });
 }

@@ -51,6 +51,7 @@ pub(super) struct ReceiptLog {
     undeleted_numbers: Vec<u64>,
     /// No block from this height on is deleted for its age.
     pub(super) first_required_height: Height,
+    pub(super) has_exceeded_size: bool,
 }
 
 impl ReceiptLog {
@@ -74,6 +75,7 @@ impl ReceiptLog {
             pruned_count: Arc::default(),
             undeleted_numbers: Vec::new(),
             first_required_height: Height(u64::MAX),
+            has_exceeded_size: false,
         })
     }
 
@@ -201,6 +203,7 @@ impl ReceiptLog {
         let oldest_timestamp_ms = self.retention.max_age_ms.map_or(0, |age_ms| timestamp_ms.saturating_sub(age_ms));
         while !self.sealed_segments.is_empty() {
             let is_too_large = self.retention.max_total_size.is_some_and(|limit| self.get_total_size() > limit);
+            self.has_exceeded_size |= is_too_large;
             let is_too_old = self.load_first_block(1)?.is_some_and(|next| next.timestamp_ms <= oldest_timestamp_ms);
             if !(is_too_large || (is_too_old && self.is_oldest_segment_archived()?)) {
                 break;

@@ -184,6 +184,11 @@ impl ReceiptStore {
         self.finish_pruning()
     }
 
+    /// Returns whether it has deleted a segment because its own log exceeded the size limit.
+    pub(crate) fn has_exceeded_size(&self) -> bool {
+        self.log.has_exceeded_size
+    }
+
     /// Deletes the oldest segment unless it is the only one, and returns whether it has.
     pub(crate) fn remove_oldest_segment(&mut self) -> Result<bool> {
         let is_removed = self.log.remove_oldest_segment()?;

@@ -159,6 +159,8 @@ impl RestrictedEdge {
         let hold = self.run_as("alice", &create).unwrap();
         let id = get_text(&hold, "hold_id");
         assert_eq!(self.run_as("alice", &format!("balance {alice}")).unwrap()["held"][0]["value"], "50.00");
+        // Whether this account's proof of absence has the hold, and so is withheld, depends on the addresses.
+        assert_eq!(self.run_as("bob", &format!("balance {bob}")).unwrap()["held"], json!([]));
         self.assert_error("payer", &format!("hold show --hold {id}"), "forbidden");
         assert_eq!(
             self.run_as("bob", &format!("hold capture --key bob.key --hold {id}")).unwrap()["status"],
