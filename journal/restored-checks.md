@@ -29,3 +29,15 @@ None of these causes was reproduced; they are from reading.
 
 Two upgrade tests failed with 0.4.0 as the release, and both expected what only earlier releases do. Its payer has idempotency keys, so it finds the paid rows instead of failing.
 And from version 4, the ledger counts the signals of the next set, so the switch does not wait for outdated standbys. That test now requires that both stop, and that the chain does not stall.
+
+## Checks that weakened after 0.4.0
+
+- The simulator took a key with a lifetime of 899.001 to 900 s as long, and the ledger as short. Its quota check now has the ledger's boundary.
+- A rebase left conflict markers in `docs/holds.md`. `scripts/check-lints` now refuses them.
+
+## A history of orders
+
+`answers_of_services_and_consumers_match_the_ledger_during_faults` sends 48 orders: refunded, failing and concurrently cancelled payouts, exchanges, and captured
+and released holds. Three services reach the chain through a load balancer, an edge and a list of gateways. A gateway and a validator are killed, a gateway is
+paused, and the edge, a terminal with a webhook and a default bridge restart. The answers must match the proven receipts and balances. It has no sink and no pruning,
+and the independent checker does not read it.

@@ -13,8 +13,8 @@ use super::holds::OpenHolds;
 use super::violation::{CheckResult, Violation};
 use crate::Report;
 
-/// The lifetime from which a key is long.
-const MIN_LONG_LIFETIME_S: u64 = 900;
+/// The lifetime above which a key is long.
+const MAX_SHORT_LIFETIME_S: u64 = 900;
 
 #[derive(Default)]
 pub(super) struct CompoundRules {
@@ -99,7 +99,7 @@ impl CompoundRules {
                 let earlier_deadline_s = self.key_deadlines_s.insert((owner, key.id), key.deadline_s.into());
                 let is_unused = earlier_deadline_s.is_none_or(|deadline_s| deadline_s < time_s);
                 require_condition(is_unused && time_s <= key.deadline_s.into(), Violation::KeyExecutedAgain(id))?;
-                match u64::from(key.deadline_s) >= time_s + MIN_LONG_LIFETIME_S {
+                match u64::from(key.deadline_s) > time_s + MAX_SHORT_LIFETIME_S {
                     true => self.long_keys.insert((owner, key.id)),
                     false => self.long_keys.remove(&(owner, key.id)),
                 };

@@ -12,7 +12,7 @@ use tokio::runtime::Runtime;
 use crate::workspace::{Workspace, wait_until};
 
 /// Each account has 1,000,000.00 USD, and transfers have no fee.
-const CLUSTER_ARGUMENTS: &str = "devnet --validators 4 --standby 1 --gateways 2 --slot-ms 250 --switch-delay 4 \
+const CLUSTER_ARGUMENTS: &str = "devnet --validators 4 --standby 1 --slot-ms 250 --switch-delay 4 \
                                  --accounts 10 --initial-balance 100000000";
 
 #[derive(Parser)]
@@ -24,7 +24,7 @@ struct Arguments {
 pub(crate) struct Cluster {
     /// It is dropped first, which kills the nodes before their directory is deleted.
     _process_group: ProcessGroup,
-    devnet: Devnet,
+    pub(crate) devnet: Devnet,
     runtime: Runtime,
     pub(crate) workspace: Workspace,
 }
@@ -32,8 +32,13 @@ pub(crate) struct Cluster {
 impl Cluster {
     /// Starts a cluster whose genesis document is `genesis.json` and whose account 1 has the key `payer.key`.
     pub(crate) fn start(epoch_length: u64) -> Self {
+        Self::start_with_arguments(&format!("--gateways 2 --epoch-length {epoch_length}"))
+    }
+
+    /// As [`Self::start`], with further `arguments` of `devnet up`.
+    pub(crate) fn start_with_arguments(arguments: &str) -> Self {
         let (workspace, runtime) = (Workspace::create(), Runtime::new().unwrap());
-        let arguments = format!("{CLUSTER_ARGUMENTS} --epoch-length {epoch_length}");
+        let arguments = format!("{CLUSTER_ARGUMENTS} {arguments}");
         let options = Arguments::parse_from(arguments.split_whitespace()).options;
         let executable = Path::new(env!("CARGO_BIN_EXE_tilbury"));
         let mut devnet = Devnet::create(executable, &workspace.get_path("devnet"), options).unwrap();

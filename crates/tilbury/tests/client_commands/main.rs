@@ -13,6 +13,7 @@ mod faulty_proxy;
 mod governance;
 mod hold_webhooks;
 mod http_clients;
+mod load_balancer;
 mod lock_waits;
 mod npm_payer;
 mod offline;

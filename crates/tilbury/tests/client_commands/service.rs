@@ -1,6 +1,7 @@
 //! `tilbury serve`, as a back end uses it.
 
 mod environment;
+mod history;
 mod known_issues;
 mod missing_receipts;
 mod outcomes;
@@ -15,7 +16,7 @@ use tokio::task::JoinHandle;
 
 use crate::faulty_proxy::ProxyFault;
 use crate::sender::Sender;
-use crate::workspace::{Process, wait_until};
+use crate::workspace::{Process, Workspace, wait_until};
 
 const TOKEN: &str = "0123456789abcdef";
 
@@ -32,7 +33,11 @@ impl Replica {
     }
 
     fn start_with_environment(sender: &Sender, gateway_url: &str, options: &str, variables: &[(&str, &str)]) -> Self {
-        let (workspace, name) = (&sender.workspace, format!("replica-{}", rand::random::<u32>()));
+        Self::start_in_workspace(&sender.workspace, gateway_url, options, variables)
+    }
+
+    fn start_in_workspace(workspace: &Workspace, gateway_url: &str, options: &str, variables: &[(&str, &str)]) -> Self {
+        let name = format!("replica-{}", rand::random::<u32>());
         workspace.write_secret_file("token", format!("{TOKEN}\n"));
         let key = if options.contains("--key") { "" } else { "--key payer.key" };
         let chain = format!("--genesis genesis.json --gateway {gateway_url}");
