@@ -78,6 +78,17 @@ fn contains_payments(file: &[Payment], payments: &[Transfer]) -> bool {
     payments.iter().all(|paid| rows.iter().position(|row| row == paid).map(|index| rows.swap_remove(index)).is_some())
 }
 
+/// Returns the paid and failed transfers that equal the one of receipt `id`.
+fn list_equal_transfers(world: &World, id: &tilbury_types::TransactionId) -> Vec<Transfer> {
+    let network = world.network.borrow();
+    let transfers = network.receipts.iter().filter_map(|it| match &it.receipt.detail {
+        tilbury_types::ReceiptDetail::Transfer { transfer, .. } => Some((it.receipt.id, transfer)),
+        _ => None,
+    });
+    let sent_transfer = transfers.clone().find(|it| it.0 == *id).map(|it| it.1);
+    transfers.filter(|it| Some(it.1) == sent_transfer).map(|it| it.1.clone()).collect()
+}
+
 /// Three machines run sorted, edited, extended and restored versions of a file, online and offline.
 fn run_payroll(world: &mut World) -> Verdict {
     let draw_row = |world: &World| (2 + world.draw_index(4), 10 + 10 * world.draw_index(3) as u64, "");
@@ -127,7 +138,8 @@ fn run_payroll(world: &mut World) -> Verdict {
     let is_final_failure = |it: &&RowResult| it.get_status() == "failed" && world.config.deadline_s.is_some();
     let failure_count = outcome.iter().flatten().filter(is_final_failure).count();
     let removes_failure = matches!(&outcome, Err(PayError::EditedRow { sent_id, .. }) if world.config.deadline_s.is_some()
-        && world.network.borrow().find_receipt(sent_id).is_some_and(|it| !it.receipt.code.is_effective()));
+        && world.network.borrow().find_receipt(sent_id).is_some_and(|it| !it.receipt.code.is_effective())
+        && !contains_payments(rows, &list_equal_transfers(world, sent_id)));
     check_condition(
         is_excused || removes_failure || (outcome.is_ok() && world.list_payments().len() + failure_count == rows.len()),
         "a rerun left a row unpaid",
