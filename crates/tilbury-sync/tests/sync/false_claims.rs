@@ -172,9 +172,9 @@ fn catch_up_from_only_holder(bytes_per_second: u64) -> (usize, u64) {
 
 #[test]
 fn only_holder_is_kept_only_while_its_blocks_gain_on_the_chain() {
-    // At the lower rate, a block takes 0.37 s longer than allowed, so the deficit reaches 40 s after about 100 s.
+    // At the lower rate, a block takes 0.93 s, and a slot 0.75 s.
     let results = [1000, 4000].map(catch_up_from_only_holder);
-    assert!(matches!(results, [(1, ..=120_000), (0, 60_000..)]), "{results:?}");
+    assert!(matches!(results, [(1, ..=90_000), (0, 60_000..)]), "{results:?}");
 }
 
 /// A snapshot would meet P4's limit, but skip receipts that no other gateway may hold.
