@@ -87,7 +87,7 @@ impl Sender {
     /// Starts the consumer `arguments`, and waits until it is current.
     pub(crate) fn start_consumer(&self, arguments: &str, output_name: &str) -> Process {
         let process = self.workspace.spawn_command(&self.format_consumer(arguments), output_name);
-        self.workspace.wait_for_consumer(output_name);
+        self.workspace.wait_for_event(output_name, "current");
         process
     }
 

@@ -46,7 +46,7 @@ fn known_issue_suspended_reader_delays_every_payment() {
     let mut command = workspace.build_command(&sender.format_consumer("terminal --state till.db --first-sequence 1"));
     command.stderr(std::fs::File::create(workspace.get_path("till.err")).unwrap());
     let _terminal = workspace.spawn_built_command(command, "till.out");
-    workspace.wait_for_consumer("till.out");
+    workspace.wait_for_event("till.out", "current");
     let reader = Connection::open(workspace.get_path("till.db")).unwrap();
     reader.execute_batch("BEGIN").unwrap();
     assert!(reader.prepare("SELECT 1 FROM consumer").unwrap().exists([]).unwrap());

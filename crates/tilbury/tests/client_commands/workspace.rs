@@ -85,11 +85,14 @@ impl Workspace {
         parse_lines(&self.read_file(output_name))
     }
 
-    /// Waits until the consumer with `output_name` is current. Before that, a payment can enter a block whose timestamp
-    /// precedes the consumer's start, and a new database refuses a lane with such a payment.
+    /// Waits until the consumer with `output_name` has subscribed, after which docs/terminal.md allows payments.
     pub(crate) fn wait_for_consumer(&self, output_name: &str) {
-        let is_current = || self.read_output(output_name).iter().any(|line| line["event"] == "current");
-        wait_until(&format!("the consumer of {output_name} is current"), is_current);
+        self.wait_for_event(output_name, "subscribed");
+    }
+
+    pub(crate) fn wait_for_event(&self, output_name: &str, event: &str) {
+        let has_event = || self.read_output(output_name).iter().any(|line| line["event"] == event);
+        wait_until(&format!("{output_name} has the event {event}"), has_event);
     }
 
     pub(crate) fn build_command(&self, arguments: &str) -> Command {

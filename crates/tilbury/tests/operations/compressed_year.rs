@@ -125,6 +125,11 @@ fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
     wait_until("the new gateway has every header", || {
         send_request(&format!("{url}/v1/blocks/1"), None).unwrap().0 == 200
     });
+    // The metric counts only blocks whose headers are stored, and is updated after each block.
+    gateway.wait_for_blocks(2);
+    wait_until("the new gateway has imported the retained receipts", || {
+        gateway.fetch_metric("tilbury_gateway_missing_receipt_blocks") == 0.0
+    });
     network.gateway.stop_process();
 
     // A payer, the old terminal, a new terminal and a dispute, all through the new gateway.

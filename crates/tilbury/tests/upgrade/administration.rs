@@ -113,9 +113,9 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
     let terminal = format!("terminal --state second.db --address {second_employee} --accept-any-invoice {webhook}");
     let _second_terminal =
         Process::spawn(&mut operator.devnet.build_command(Current, &terminal), &operator.devnet.get_path("second"));
-    let is_current = |line: &String| serde_json::from_str::<Value>(line).unwrap()["event"] == "current";
-    wait_until("the terminal is current", || {
-        read_lines(&operator.devnet.get_path("second.out")).iter().any(is_current)
+    let is_subscribed = |line: &String| serde_json::from_str::<Value>(line).unwrap()["event"] == "subscribed";
+    wait_until("the terminal has subscribed", || {
+        read_lines(&operator.devnet.get_path("second.out")).iter().any(is_subscribed)
     });
     let mut workbook = rust_xlsxwriter::Workbook::new();
     let sheet = workbook.add_worksheet().write_row(0, 0, ["Recipient", "Amount"]).unwrap();

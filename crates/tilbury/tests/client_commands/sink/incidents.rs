@@ -137,7 +137,7 @@ fn postgres_bridge_waits_for_a_missing_database_and_for_its_privileges() {
         &server,
         &server.format_url().replace("bridge", "writer").replace("/postgres?", "/ledger?"),
     );
-    sender.workspace.wait_for_consumer("bridge.out");
+    sender.workspace.wait_for_event("bridge.out", "current");
     drop_ledger();
     sender.run_transfer("--to TO --amount 1 --partner-address A");
     wait_for_warning(&sender, &mut bridge, "does not exist");
