@@ -15,7 +15,9 @@ fork continues. The error names the runbook's step: rename the journal, and reru
 **Cost.** One more request per run. A rerun downloads its batch's receipts, and that of a paid batch waits for an unreachable gateway
 before it answers from the journal, with a warning. If the last receipt is pruned, a hung spare gateway delays that run by 5 s.
 
-**What no fix can cover.** Once every gateway has pruned a receipt, only the account's counter remains to compare.
+**Pruned receipts.** The first fix compared only the account's counter for those, and claimed that nothing else remained. But gateways keep every
+header. So the journal stores the hash of each block with a receipt, and a run proves the block of the last pruned one, at the cost of one request. A receipt that
+only 0.4.0 has stored is compared by its block's time. Test: `journal_of_an_abandoned_fork_is_refused_after_the_receipts_are_pruned`.
 
 **Rejected fixes.** Comparing only the last receipt misses a journal that an earlier version has continued on the other fork. Rolling
 the journal back would follow whichever fork the gateway is on.

@@ -6,6 +6,7 @@ use tilbury_client::StorageError;
 use tilbury_types::{KeyId, KeyedReceiptId, Leg, ResultCode, TransactionId};
 
 use crate::chain::Chain;
+use crate::comparison::iterate_signer_journals;
 use crate::error::PayError;
 use crate::journal::{Attempt, Journal, RunRecord, StoredReceipt};
 use crate::migrations;
@@ -32,7 +33,9 @@ pub(crate) struct BatchState {
     /// The index after the last part that has receipts.
     pub(crate) part_count: u32,
     /// A receipt of each deadline with which rows have executed.
-    pub(crate) deadlines_s: BTreeMap<u32, TransactionId>,
+    pub(crate) deadlines_s: BTreeMap<u32, StoredReceipt>,
+    /// The deadlines that callers have passed to the runs of this machine.
+    pub(crate) caller_deadlines_s: Vec<u32>,
     /// A receipt of a part whose other receipts are not all stored.
     pub(crate) incomplete_part: Option<TransactionId>,
     /// A receipt of the last part whose predecessor is absent.
@@ -78,6 +81,9 @@ impl Batch {
         journal.run_transaction(|| {
             let mut state = BatchState::load(journal, &self.record)?;
             migrations::add_former_records(journal, &self.name, &mut state)?;
+            for journal in iterate_signer_journals(journal) {
+                state.caller_deadlines_s.extend(journal.list_caller_deadlines(&self.record.name)?);
+            }
             let mut ids = HashSet::new();
             state.receipts.retain(|receipt| ids.insert(receipt.id));
             state.receipts.sort_by_key(|receipt| receipt.sequence);
@@ -109,7 +115,9 @@ impl BatchState {
                     state.detached_part = Some(part[0].clone());
                 }
                 state.part_count = part_index;
-                state.deadlines_s.extend((part[0].code != ResultCode::CANCELLED).then_some((deadline_s, part[0].id)));
+                state
+                    .deadlines_s
+                    .extend((part[0].code != ResultCode::CANCELLED).then(|| (deadline_s, part[0].clone())));
                 if part.len() != usize::from(leg_count) {
                     state.incomplete_part = Some(part[0].id);
                 } else if part_index == state.complete_part_count + 1 {

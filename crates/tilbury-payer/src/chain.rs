@@ -1,11 +1,12 @@
 //! What the payer needs from the chain. Everything that an implementation returns is proven.
 
 use tilbury_types::{
-    AccountRecord, Address, GovernanceState, Height, HoldId, KeyId, Receipt, Transaction, TransactionBody,
+    AccountRecord, Address, GovernanceState, Hash, Height, HoldId, KeyId, Receipt, Transaction, TransactionBody,
     TransactionId,
 };
 
 use tilbury_client::{ClientError, HoldState};
+use tilbury_light::VerifiedHeader;
 
 use crate::clock::ClockReading;
 
@@ -16,8 +17,22 @@ pub struct FinalReceipt {
     pub receipt: Receipt,
     /// The block's height.
     pub height: Height,
+    /// The block's hash.
+    pub block_hash: Hash,
     /// The block's Unix time.
     pub timestamp_ms: u64,
+}
+
+impl FinalReceipt {
+    /// Returns `receipt`, which is verified to be in `block`.
+    pub fn new(receipt: Receipt, block: &VerifiedHeader) -> Self {
+        Self {
+            receipt,
+            height: block.get_height(),
+            block_hash: block.get_id().hash,
+            timestamp_ms: block.get_timestamp_ms(),
+        }
+    }
 }
 
 /// The sender's account before a final block.
@@ -95,6 +110,9 @@ pub(super) trait Chain {
         first_sequence: u64,
         last_sequence: Option<u64>,
     ) -> Result<ReceiptPage, ClientError>;
+
+    /// Returns the hash and the Unix time of the final block at `height`, whose receipts can be pruned.
+    async fn fetch_block(&mut self, height: Height) -> Result<(Hash, u64), ClientError>;
 
     /// Returns the receipt of any sender's transaction `id`.
     async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<FinalReceipt, ClientError>;

@@ -86,8 +86,10 @@ impl Assignment {
 
 /// Returns the action of `receipt`. If it omits that, it can be that of the only one of `rows`.
 fn identify_leg<'a>(receipt: &'a StoredReceipt, rows: &'a [Row], policy: &Policy) -> Option<&'a Leg> {
-    let checksum = KeyedReceiptId::from_id(&receipt.id).deadline_s as u16;
-    let has_checksum = |leg| policy.deadline_s.is_none() && compute_deadline_checksum(leg) == checksum;
+    let deadline_s = KeyedReceiptId::from_id(&receipt.id).deadline_s;
+    // Release 0.4.0 uses a caller's deadline unchanged.
+    let has_checksum =
+        |leg| policy.deadline_s != Some(deadline_s) && compute_deadline_checksum(leg) == deadline_s as u16;
     match (rows, receipt.code == ResultCode::CANCELLED) {
         ([Row { leg: leg @ Leg::Cancel { .. }, .. }], true) => Some(leg),
         (_, true) => None,
@@ -106,8 +108,9 @@ fn select_receipts<'a>(name: &BatchName, receipts: &'a [StoredReceipt]) -> &'a [
 
 /// Returns whether nothing may retry or replace `failure`, a receipt in `state` of the batch `name`.
 pub(crate) fn is_final_failure(name: &BatchName, state: &BatchState, policy: &Policy, failure: &StoredReceipt) -> bool {
-    let has_deadline = |deadline_s| policy.deadline_s == Some(deadline_s) || has_caller_deadline(failure);
-    policy.is_failure_final || (name.is_chosen() && state.find_deadline_s(failure).is_some_and(has_deadline))
+    let mut caller_deadlines_s = state.caller_deadlines_s.iter().chain(&policy.deadline_s);
+    let has_deadline = has_caller_deadline(failure) || caller_deadlines_s.any(|it| failure.has_deadline(*it));
+    policy.is_failure_final || (name.is_chosen() && state.find_deadline_s(failure).is_some() && has_deadline)
 }
 
 /// Decides which `rows` the batch `name` sends next, given its `state`.
@@ -128,7 +131,7 @@ pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, po
     // The rows of a pending attempt can be sent again only while its key excludes the new transaction.
     let is_replaceable = |attempt: &&Attempt| {
         attempt.part_index.is_some()
-            && (attempt.is_open(policy.time_ms) || attempt.get_deadline_s() == policy.deadline_s)
+            && (attempt.is_open(policy.time_ms) || policy.deadline_s.is_some_and(|it| attempt.has_deadline(it)))
     };
     let (replaceable_attempts, binding_attempts): (Vec<_>, Vec<_>) =
         state.attempts.iter().filter(|attempt| attempt.is_pending()).partition(is_replaceable);
@@ -179,13 +182,14 @@ pub(crate) fn decide_rows(name: &BatchName, rows: &[Row], state: &BatchState, po
     let due_rows: Vec<_> = (0..rows.len()).filter(|index| is_due[*index]).collect();
     let has_due_payment = due_rows.iter().any(|index| !matches!(rows[*index].leg, Leg::Cancel { .. }));
     let cancellation = state.receipts.iter().find(|receipt| receipt.code == ResultCode::CANCELLED);
-    let other_deadline = state.deadlines_s.iter().find(|(it, _)| policy.deadline_s.is_some_and(|own| own != **it));
+    let other_deadline =
+        state.deadlines_s.values().find(|it| policy.deadline_s.is_some_and(|own| !it.has_deadline(own)));
     // After an earlier deadline, the ledger would execute the order of a client that does not find the cancellation.
     let short_cancellation = cancellation.filter(|it| {
         Some(KeyedReceiptId::from_id(&it.id).deadline_s) < policy.deadline_s
             && matches!(rows, [Row { leg: Leg::Cancel { .. }, .. }])
     });
-    let other_deadline = other_deadline.map(|(_, id)| *id).or(short_cancellation.map(|it| it.id));
+    let other_deadline = other_deadline.or(short_cancellation).map(|it| it.id);
     let outlives_key =
         |attempt: &&Attempt| policy.deadline_s.is_some_and(|it| attempt.valid_until_ms > u64::from(it) * 1000);
     // With a caller's deadline, a run ends at the first absent key, so no part may follow one without a proven fate.

@@ -178,6 +178,14 @@ pub enum PayError {
     )]
     #[strum(serialize = "history_gap")]
     ExportedHistory,
+    /// The chain has started from an export, and the journals of earlier chains end at this outgoing sequence number.
+    #[error(
+        "cannot tell what is already paid: this chain started from an export, and the journal of the earlier chain ends at the \
+         account's receipt {0}. If another machine, journal or service has paid from this account since, use the journal \
+         that has paid last. Otherwise pass --accept-history-gap once, to confirm for every batch that none has"
+    )]
+    #[strum(serialize = "history_gap")]
+    UnconfirmedFormerJournal(u64),
     /// Neither the journal nor a gateway has some of the sender's receipts.
     #[error(
         "cannot tell what is already paid: the journal lacks the sender's receipts {first_sequence} to \
@@ -292,7 +300,7 @@ pub enum PayError {
     #[error("--deadline has passed, and the sender's history shows that a row was not paid")]
     DeadlinePassed,
     /// The caller's deadline is later than the ledger accepts.
-    #[error("--deadline is more than 15 days ahead")]
+    #[error("--deadline is more than 15 days ahead, or more than 14 for a staking action or a setting")]
     DistantDeadline,
     /// The balance does not cover the unpaid rows.
     #[error(

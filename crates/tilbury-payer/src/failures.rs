@@ -44,7 +44,12 @@ pub(crate) async fn is_possibly_final(
         was_due |= journal.find_run(name)?.and_then(|run| run.due_sequence).is_some_and(|it| it <= failure.sequence);
     }
     let KeyedReceiptId { deadline_s, leg_count, .. } = KeyedReceiptId::from_id(&failure.id);
-    if !was_due && deadline_s.is_multiple_of(MINUTE_S) {
+    // The checksum of an action hides whether its caller's deadline was a whole minute.
+    let max_online_ms =
+        failure.timestamp_ms + MAX_OFFLINE_VALIDITY_MS + MAX_VALIDITY_MS + (u64::from(u16::MAX) + 2) * 1000;
+    let is_distant_action =
+        failure.leg.as_ref().is_none_or(has_opaque_receipt) && u64::from(deadline_s) * 1000 > max_online_ms;
+    if !was_due && (deadline_s.is_multiple_of(MINUTE_S) || is_distant_action) {
         return Ok(true);
     }
     Ok(leg_count <= MAX_QUOTE_LEG_COUNT

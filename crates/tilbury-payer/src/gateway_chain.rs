@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use tilbury_api::{ControlsView, ReceiptStream, paths};
 use tilbury_light::LightClient;
 use tilbury_types::{
-    Address, GovernanceState, Height, HoldId, KeyId, PROTOCOL_VERSION_2, TransactionBody, TransactionId,
+    Address, GovernanceState, Hash, Height, HoldId, KeyId, PROTOCOL_VERSION_2, TransactionBody, TransactionId,
 };
 use tokio::task::JoinHandle;
 
@@ -138,6 +138,12 @@ impl Chain for GatewayChain {
             ReceiptsResult::Page(blocks) => ReceiptPage::Receipts(blocks.iter().flat_map(iterate_receipts).collect()),
             ReceiptsResult::Pruned { first_retained_sequence } => ReceiptPage::Pruned { first_retained_sequence },
         })
+    }
+
+    async fn fetch_block(&mut self, height: Height) -> Result<(Hash, u64), ClientError> {
+        let proof = self.end_settlement().fetch_finality_proof(height).await?;
+        let header = proof.get_proven_header();
+        Ok((header.compute_hash(), self.get_light_client().get_parameters().get_slot_start_ms(header.slot)))
     }
 
     async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<FinalReceipt, ClientError> {

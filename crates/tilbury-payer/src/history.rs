@@ -17,6 +17,9 @@ const PAGE_GROWTH_FACTOR: u64 = 8;
 /// Time for which a run waits for a final block after a limit that its local clock has passed.
 const EXPIRY_PROOF_TIMEOUT_MS: u64 = 10_000;
 
+/// The name under which a journal keeps the confirmation that those of the earlier chain are complete.
+const FORMER_JOURNALS_NAME: &str = "tilbury:former-journals";
+
 /// The state of the chain with which a journal is reconciled.
 pub(crate) struct History {
     pub(crate) audit: Audit,
@@ -139,15 +142,21 @@ impl History {
         let Sender { journal, config, .. } = sender;
         let key_start_s = config.deadline_s.map_or(0, |deadline_s| deadline_s.saturating_sub(MAX_KEY_LIFETIME_S));
         let start_time_ms = start_time_ms.max(u64::from(key_start_s) * 1000);
-        let lacks_former_chain = self.is_complete
-            && config.export_time_ms.is_some_and(|time_ms| time_ms > start_time_ms)
-            && !journal.other_journals.iter().any(|it| it.chain_id != journal.chain_id);
-        let (last_sequence, error) = match self.gap.clone().map(RangeInclusive::into_inner) {
+        let follows_export = self.is_complete && config.export_time_ms.is_some_and(|time_ms| time_ms > start_time_ms);
+        let former_journals =
+            Vec::from_iter(journal.other_journals.iter().filter(|it| it.chain_id != journal.chain_id));
+        let (name, last_sequence, error) = match self.gap.clone().map(RangeInclusive::into_inner) {
             Some((first_sequence, last_sequence)) => {
-                (last_sequence, PayError::HistoryGap { first_sequence, last_sequence })
+                (name, last_sequence, PayError::HistoryGap { first_sequence, last_sequence })
             }
-            None if lacks_former_chain => (0, PayError::ExportedHistory),
-            None => return Ok(()),
+            None if !follows_export => return Ok(()),
+            None if former_journals.is_empty() => (name, 0, PayError::ExportedHistory),
+            // An export keeps no sequence numbers, so nothing shows whether these journals have the account's last receipt.
+            None => {
+                let find_sequence = |it: &&Journal| it.find_last_receipt().map(|last| last.map_or(0, |it| it.sequence));
+                let sequences = former_journals.iter().map(find_sequence).collect::<Result<Vec<_>, _>>()?;
+                (FORMER_JOURNALS_NAME, 0, PayError::UnconfirmedFormerJournal(sequences.into_iter().max().unwrap_or(0)))
+            }
         };
         if config.accepts_history_gap {
             return Ok(journal.accept_gap(name, last_sequence, self.audit.timestamp_ms)?);

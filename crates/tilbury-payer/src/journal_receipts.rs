@@ -194,6 +194,7 @@ impl ReceiptSource for JournalReceipts<'_> {
             if self.retries_failures && config.deadline_s.is_none() {
                 journal.mark_due(record, history.next_sequence, &[])?;
             }
+            self.sender.record_deadline(&record.name)?;
             journal.insert_order_attempt(record, &attempt).map(drop)
         })?)
     }

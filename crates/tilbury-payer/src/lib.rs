@@ -64,7 +64,7 @@ pub use journal::{Journal, JournalLocation, RunStartId};
 pub use orders::{Order, OrderClient, OrderError};
 pub use outcome::{Fate, Progress, RowResult};
 pub use result_file::{BYTE_ORDER_MARK, escape_formulas, format_results};
-pub use row::{BatchName, Row, build_deposit_rows};
+pub use row::{BatchName, REVOCATION_NAME_PREFIX, Row, build_deposit_rows};
 pub use run::MAX_OFFLINE_DAY_COUNT;
 use run::{FinishedRun, Run, allow_client_error};
 use sender::Sender;

@@ -53,6 +53,14 @@ pub(crate) fn format_refund_name(original_id: &TransactionId) -> String {
     format!("tilbury:refund:{original_id}")
 }
 
+/// What the results of [`format_revocation_name`] start with.
+pub const REVOCATION_NAME_PREFIX: &str = "tilbury:file:";
+
+/// Returns the name whose cancellation revokes the offline transactions without a batch that have `salt`.
+pub(crate) fn format_revocation_name(salt: u64) -> String {
+    format!("{REVOCATION_NAME_PREFIX}{salt:016x}")
+}
+
 /// One action to execute once. Equal rows are separate actions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

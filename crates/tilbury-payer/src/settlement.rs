@@ -32,8 +32,7 @@ pub(crate) fn to_audit(account: &VerifiedAccount) -> Audit {
 }
 
 pub(crate) fn iterate_receipts(verified: &VerifiedReceipts) -> impl Iterator<Item = FinalReceipt> {
-    let (height, timestamp_ms) = (verified.get_block().get_height(), verified.get_block().get_timestamp_ms());
-    verified.get_receipts().iter().map(move |receipt| FinalReceipt { receipt: receipt.clone(), height, timestamp_ms })
+    verified.get_receipts().iter().map(|receipt| FinalReceipt::new(receipt.clone(), verified.get_block()))
 }
 
 pub(crate) fn get_first_receipt(verified: &VerifiedReceipts) -> FinalReceipt {

@@ -10,7 +10,7 @@ use tilbury_types::{
 };
 
 use crate::migrations::{build_upgrade_instruction, parse_first_format};
-use crate::row::{BatchName, Row};
+use crate::row::{BatchName, Row, format_revocation_name};
 use crate::signer::SignError;
 
 const FORMAT_VERSION: u16 = 2;
@@ -100,6 +100,17 @@ pub(crate) fn to_compound(body: &TransactionBody) -> Compound {
             Compound { is_offline: body.is_offline(), max_fees, ..Compound::new(None, vec![leg]) }
         },
     )
+}
+
+/// Returns the key that revokes an offline transaction without a batch that has `salt`.
+pub(crate) fn derive_revocation_key(salt: u64) -> KeyId {
+    KeyId::derive(format_revocation_name(salt).as_bytes(), 0)
+}
+
+/// Returns the `unless_key` of `body`, if it is that of [`derive_revocation_key`].
+pub(crate) fn find_revocation_key(body: &TransactionBody) -> Option<KeyId> {
+    let Action::Compound(compound) = &body.action else { return None };
+    compound.unless_key.filter(|key_id| *key_id == derive_revocation_key(body.salt))
 }
 
 impl FileTransaction {
@@ -197,6 +208,12 @@ impl TransactionFile {
     /// Returns the accounts whose signers must sign.
     pub fn list_parties(&self) -> BTreeSet<Address> {
         self.transactions.iter().flat_map(|it| it.to_compound().list_parties(&self.account)).collect()
+    }
+
+    /// Returns the name whose cancellation revokes a file without a batch.
+    pub fn find_revocation_name(&self) -> Option<String> {
+        let body = &self.transactions.last()?.body;
+        find_revocation_key(body).map(|_| format_revocation_name(body.salt))
     }
 
     /// Returns the index of each key that `name` can give to a transaction of this file.
@@ -306,7 +323,7 @@ impl TransactionFile {
             (self.find_joinable_transaction()?, &other.transactions[other.find_joinable_transaction()?]);
         let mut transaction = self.transactions[index].clone();
         let (mut compound, other_compound) = (transaction.to_compound(), other_transaction.to_compound());
-        if other_compound.unless_key.is_some() {
+        if other_compound.unless_key != find_revocation_key(&other_transaction.body) {
             return Err(TransactionFileError::JoinedRefunds);
         }
         let set_owner = |it: Instruction| Instruction { owner: Some(it.get_owner(&other.account)), ..it };

@@ -25,7 +25,7 @@ fn get_horizon_ms(name: &BatchName) -> u64 {
     if matches!(name, BatchName::Request(_)) { REQUEST_HORIZON_MS } else { MAX_OFFLINE_VALIDITY_MS }
 }
 
-/// Returns the lower 16 bits of the default deadline of `leg`, whose receipt omits it. The receipt's ID has the
+/// Returns the lower 16 bits of the deadline of `leg`, whose receipt omits it. The receipt's ID has the
 /// deadline, so any machine can tell whether a batch has executed this action or another.
 pub(crate) fn compute_deadline_checksum(leg: &Leg) -> u16 {
     u16::from_le_bytes(*Fields::All(leg).compute_key().0.first_chunk().expect("a key has 12 bytes"))
@@ -56,13 +56,24 @@ pub(crate) fn limit_expiry(
 /// Returns the deadline of a part of the batch `name` that starts with `leg` and expires at `valid_until_ms`.
 pub(crate) fn choose_deadline((name, config): (&BatchName, &PayerConfig), leg: &Leg, valid_until_ms: u64) -> u32 {
     let horizon_ms = if Guard::LongDeadline.is_enabled() { get_horizon_ms(name) } else { 0 };
-    let deadline_s = (valid_until_ms + horizon_ms).div_ceil(1000) as u32;
-    // Callers prefer whole minutes, and `crate::failures` must tell their deadlines from these.
-    let extension_s = match has_opaque_receipt(leg) {
-        true => compute_deadline_checksum(leg).wrapping_sub(deadline_s as u16),
-        false => deadline_s.is_multiple_of(MINUTE_S).into(),
-    };
-    config.deadline_s.unwrap_or(deadline_s + u32::from(extension_s))
+    let default_s = (valid_until_ms + horizon_ms).div_ceil(1000) as u32;
+    match has_opaque_receipt(leg) {
+        true => append_checksum(config.deadline_s.unwrap_or(default_s), leg),
+        // Callers prefer whole minutes, and `crate::failures` must tell their deadlines from these.
+        false => config.deadline_s.unwrap_or(default_s + u32::from(default_s.is_multiple_of(MINUTE_S))),
+    }
+}
+
+/// Returns the first time from `deadline_s` on that has the [checksum](compute_deadline_checksum) of `leg`.
+fn append_checksum(deadline_s: u32, leg: &Leg) -> u32 {
+    deadline_s.saturating_add(compute_deadline_checksum(leg).wrapping_sub(deadline_s as u16).into())
+}
+
+/// Returns whether the key of `leg`, which lasts until `key_deadline_s`, can result from the caller's `deadline_s`. `leg` is
+/// `None` if a receipt omits it.
+pub(crate) fn is_key_of_deadline(key_deadline_s: u32, leg: Option<&Leg>, deadline_s: u32) -> bool {
+    let max_extension_s = if leg.is_none_or(has_opaque_receipt) { u16::MAX.into() } else { 0 };
+    key_deadline_s.checked_sub(deadline_s).is_some_and(|extension_s| extension_s <= max_extension_s)
 }
 
 /// Returns the expiry of the ledger's entry for the request `transfer`, which refuses a second customer who chooses the same. It is

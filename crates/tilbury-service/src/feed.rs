@@ -91,8 +91,7 @@ impl Feed {
             MultiplexedEvent::Receipts(receipts) => {
                 let (block, mut events) = (receipts.get_block(), Vec::new());
                 for (stream, sequence, receipt) in receipts.iterate_receipts() {
-                    let (height, timestamp_ms) = (block.get_height(), block.get_timestamp_ms());
-                    let receipt = FinalReceipt { receipt: receipt.clone(), height, timestamp_ms };
+                    let receipt = FinalReceipt::new(receipt.clone(), block);
                     let outcome = Outcome::describe_receipt(&self.client, &receipt).await?.0.into();
                     events.push(FeedEvent::Receipt { position: Position::new(stream, sequence), outcome });
                 }

@@ -98,7 +98,7 @@ impl Outcome {
     }
 
     pub(crate) async fn describe_receipt(client: &OrderClient, receipt: &FinalReceipt) -> Result<Json<Self>> {
-        let &FinalReceipt { ref receipt, height, timestamp_ms } = receipt;
+        let &FinalReceipt { ref receipt, height, timestamp_ms, .. } = receipt;
         load_asset(client, receipt.get_fee_asset()).await?;
         let is_other_action = receipt.code == ResultCode::SUCCESS && receipt.get_payment().is_none();
         let status = if is_other_action { Status::Recorded } else { receipt.code.into() };

@@ -15,6 +15,7 @@ use crate::guard::Guard;
 use crate::history::History;
 use crate::match_key::find_payee_key;
 use crate::migrations::is_revoked_by_upgrade;
+use crate::transaction_file::find_revocation_key;
 
 fn read_attempt(row: &rusqlite::Row) -> Result<Attempt, StorageError> {
     Ok(Attempt {
@@ -75,8 +76,9 @@ impl Journal {
                 gaps.insert(first_sequence, self.has_missing_receipt(first_sequence..=history.next_sequence - 1)?);
             }
             for attempt in attempts {
-                let has_ended =
-                    !attempt.is_open(history.audit.timestamp_ms) || (is_upgraded && is_revoked_by_upgrade(&attempt));
+                let has_ended = !attempt.is_open(history.audit.timestamp_ms)
+                    || (is_upgraded && is_revoked_by_upgrade(&attempt))
+                    || self.is_revoked(&attempt, history)?;
                 let has_gap = gaps[&attempt.first_sequence] && Guard::CompleteReceipts.is_enabled();
                 if self.claim_receipts(name, &attempt)? {
                     self.delete_attempt(name, &attempt.id)?;
@@ -94,6 +96,15 @@ impl Journal {
             }
             Ok(pending_attempts)
         })
+    }
+
+    /// Returns whether a receipt of `history` has used the revocation key of `attempt` until after its expiry.
+    fn is_revoked(&self, attempt: &Attempt, history: &History) -> Result<bool, StorageError> {
+        let Some(key_id) = attempt.body.as_ref().and_then(find_revocation_key) else { return Ok(false) };
+        Ok(self.find_key_receipt(key_id)?.is_some_and(|receipt| {
+            let deadline_s = KeyedReceiptId::from_id(&receipt.id).deadline_s;
+            receipt.sequence < history.next_sequence && attempt.valid_until_ms / 1000 <= deadline_s.into()
+        }))
     }
 
     /// Returns whether the journal has the last receipt of `attempt`, or of another transaction with its key.

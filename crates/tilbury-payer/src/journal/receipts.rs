@@ -2,11 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use rusqlite::{Connection, Params, params};
+use rusqlite::{Connection, OptionalExtension, Params, params};
 use tilbury_client::StorageError;
 use tilbury_types::{
-    Height, KeyedReceiptId, Leg, MAX_KEY_LIFETIME_S, ReceiptDetail, ReceiptPrefix, ResultCode, TransactionId, decode,
-    encode,
+    Hash, Height, KeyId, KeyedReceiptId, Leg, MAX_KEY_LIFETIME_S, ReceiptDetail, ReceiptPrefix, ResultCode,
+    TransactionId, decode, encode,
 };
 
 use super::schema::REFUND_CONDITION;
@@ -60,8 +60,22 @@ impl Journal {
                     return Err(PayError::OtherFork(receipt.id));
                 }
             }
+            receipts
+                .chunk_by(|first, second| first.height == second.height)
+                .try_for_each(|it| self.insert_block(&it[0]))?;
             Ok(insert_match_keys(&self.database, entries)?)
         })
+    }
+
+    fn insert_block(&self, FinalReceipt { height, block_hash, .. }: &FinalReceipt) -> Result<(), StorageError> {
+        let mut statement = self.database.prepare_cached("INSERT OR IGNORE INTO blocks VALUES (?, ?)")?;
+        Ok(statement.execute(params![height.0, block_hash.0]).map(drop)?)
+    }
+
+    /// Returns the hash of the block at `height`, unless only earlier releases have stored its receipts.
+    pub(crate) fn find_block_hash(&self, height: Height) -> Result<Option<Hash>, StorageError> {
+        let mut statement = self.database.prepare_cached("SELECT hash FROM blocks WHERE height = ?")?;
+        Ok(statement.query_row([height.0], |row| row.get(0).map(Hash)).optional()?)
     }
 
     /// Returns whether `receipt` certainly is the last of an instruction with a key. A hash has the fields of a lone leg
@@ -80,7 +94,7 @@ impl Journal {
     /// Returns whether the receipt is new, or has got its sequence number.
     fn insert_receipt(
         &self,
-        FinalReceipt { receipt, height, timestamp_ms }: &FinalReceipt,
+        FinalReceipt { receipt, height, timestamp_ms, .. }: &FinalReceipt,
         leg: Option<&Leg>,
         has_key: bool,
     ) -> Result<bool, StorageError> {
@@ -125,6 +139,11 @@ impl Journal {
         let last_id = [&prefix.0[..], &[u8::MAX; 8]].concat();
         let source = "history WHERE id BETWEEN ? AND ? ORDER BY id DESC LIMIT ?";
         self.select_receipts(source, params![prefix.0, last_id, max_count])
+    }
+
+    /// Returns the last receipt of the sender's key `key_id`.
+    pub(crate) fn find_key_receipt(&self, key_id: KeyId) -> Result<Option<StoredReceipt>, StorageError> {
+        Ok(self.list_keyed_receipts(&self.compute_receipt_prefix(key_id), 1)?.pop())
     }
 
     /// Returns the receipts without a key that are attributed to the batch `name`.

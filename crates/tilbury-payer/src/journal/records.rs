@@ -5,6 +5,7 @@ use tilbury_types::{Height, KeyedReceiptId, Leg, ResultCode, TransactionBody, Tr
 use super::convert_detail;
 use crate::chain::FinalReceipt;
 use crate::outcome::Fate;
+use crate::validity::is_key_of_deadline;
 
 /// One of the sender's proven receipts.
 #[derive(Clone, Debug)]
@@ -20,7 +21,7 @@ pub(crate) struct StoredReceipt {
 }
 
 impl From<&FinalReceipt> for StoredReceipt {
-    fn from(&FinalReceipt { ref receipt, height, timestamp_ms }: &FinalReceipt) -> Self {
+    fn from(&FinalReceipt { ref receipt, height, timestamp_ms, .. }: &FinalReceipt) -> Self {
         let (sequence, leg) = (receipt.outgoing_sequence, convert_detail(&receipt.detail));
         Self { sequence, id: receipt.id, height, timestamp_ms, code: receipt.code, leg }
     }
@@ -38,6 +39,11 @@ impl StoredReceipt {
     /// Returns whether `other` is a leg of the same execution of a key, or of the same transaction without one.
     pub(crate) fn has_same_instruction(&self, other: &Self) -> bool {
         self.id.0[..28] == other.id.0[..28]
+    }
+
+    /// Returns whether the key of the receipt, which must have one, results from the caller's `deadline_s`.
+    pub(crate) fn has_deadline(&self, deadline_s: u32) -> bool {
+        is_key_of_deadline(KeyedReceiptId::from_id(&self.id).deadline_s, self.leg.as_ref(), deadline_s)
     }
 
     /// Returns whether the receipt has paid a row or placed a hold, so that its name must execute no other order.
@@ -77,6 +83,11 @@ impl Attempt {
 
     pub(crate) fn get_deadline_s(&self) -> Option<u32> {
         self.part_index.map(|_| KeyedReceiptId::from_id(&self.first_receipt_id).deadline_s)
+    }
+
+    /// Returns whether the attempt has a key that results from the caller's `deadline_s`.
+    pub(crate) fn has_deadline(&self, deadline_s: u32) -> bool {
+        self.get_deadline_s().is_some_and(|it| is_key_of_deadline(it, self.legs.first(), deadline_s))
     }
 
     /// Returns whether the transaction is not proven to have expired without executing.

@@ -85,6 +85,21 @@ impl Journal {
         Ok(statement.query_map([], |row| row.get(0).map(TransactionId))?.collect::<Result<_, _>>()?)
     }
 
+    /// Records that a key of the batch `name` has the caller's `deadline_s`, which its receipt may not show.
+    pub(crate) fn insert_caller_deadline(&self, name: &str, deadline_s: u32) -> Result<(), StorageError> {
+        let mut statement = self.database.prepare_cached("INSERT OR IGNORE INTO caller_deadlines VALUES (?, ?)")?;
+        Ok(statement.execute(params![name, deadline_s]).map(drop)?)
+    }
+
+    pub(crate) fn list_caller_deadlines(&self, name: &str) -> Result<Vec<u32>, StorageError> {
+        // An attached journal of release 0.4.0 lacks the table.
+        if !self.database.table_exists(None, "caller_deadlines")? {
+            return Ok(Vec::new());
+        }
+        let mut statement = self.database.prepare_cached("SELECT deadline_s FROM caller_deadlines WHERE name = ?")?;
+        Ok(statement.query_map([name], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    }
+
     /// Records that the missing receipts up to `last_sequence`, which precede `timestamp_ms`, have not paid the batch `name`.
     pub(crate) fn accept_gap(&self, name: &str, last_sequence: u64, timestamp_ms: u64) -> Result<(), StorageError> {
         let query = "INSERT INTO accepted_gaps VALUES (?1, ?2, ?3) \

@@ -10,10 +10,12 @@
 //! - `run_starts` has the starts of the runs that have not recorded their due rows.
 //! - `file_refunds` has the receipt IDs of the refund rows that a file has sent, because their keys do not name it.
 //! - `sent_actions` has the transactions without a key that place or end a hold, and have no result yet.
+//! - `blocks` has the hashes of the blocks of `history`, which identify its fork after the gateways have pruned the receipts.
+//! - `caller_deadlines` has the deadlines that callers have passed for the keys of a name.
 //! - `accepted_gaps` has the batches that the user has confirmed as unpaid by the missing receipts up to `last_sequence`,
 //!   all of which precede `timestamp_ms`.
 //!
-//! Release 0.4.0 neither creates nor reads the last four, so opening a journal adds them without a change of its format.
+//! Release 0.4.0 neither creates nor reads the tables from `run_starts` on, so opening a journal adds them without a change of its format.
 
 use rusqlite::Connection;
 use tilbury_client::StorageError;
@@ -66,6 +68,10 @@ pub(crate) fn create_tables(database: &Connection) -> Result<(), StorageError> {
          ) STRICT, WITHOUT ROWID;
          CREATE TABLE IF NOT EXISTS sent_actions (
              name TEXT NOT NULL, id BLOB NOT NULL, valid_until_ms INTEGER NOT NULL, PRIMARY KEY (name, id)
+         ) STRICT, WITHOUT ROWID;
+         CREATE TABLE IF NOT EXISTS blocks (height INTEGER PRIMARY KEY, hash BLOB NOT NULL) STRICT;
+         CREATE TABLE IF NOT EXISTS caller_deadlines (
+             name TEXT NOT NULL, deadline_s INTEGER NOT NULL, PRIMARY KEY (name, deadline_s)
          ) STRICT, WITHOUT ROWID;
          CREATE TABLE IF NOT EXISTS accepted_gaps (
              name TEXT PRIMARY KEY, last_sequence INTEGER NOT NULL, timestamp_ms INTEGER NOT NULL

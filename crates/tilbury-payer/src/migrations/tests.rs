@@ -116,7 +116,9 @@ fn payment_of_release_0_1_stops_a_copy_and_counts_once_after_its_receipt_is_fetc
 
     let detail = copy.rows[0].leg.to_receipt_detail(&sender, 1);
     let receipt = Receipt { id, sender, outgoing_sequence: 1, fee: Amount(1), code, detail };
-    journal.insert_receipts(&[FinalReceipt { receipt, height, timestamp_ms: 1 }]).unwrap();
+    journal
+        .insert_receipts(&[FinalReceipt { receipt, height, block_hash: tilbury_types::Hash([0; 32]), timestamp_ms: 1 }])
+        .unwrap();
     assert_eq!(Vec::from_iter(list_receipts().iter().map(|receipt| receipt.sequence)), [0, 0, 1]);
 }
 

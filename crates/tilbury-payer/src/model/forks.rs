@@ -61,13 +61,12 @@ fn pruned_receipts_are_not_reported_as_a_fork() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unpaid row is reported as paid")]
-fn known_issue_journal_of_an_abandoned_fork_passes_once_the_receipts_are_pruned() {
+fn journal_of_an_abandoned_fork_is_refused_after_the_receipts_are_pruned() {
     let (mut abandoned_world, mut world) = (World::new(0), World::new(0));
     abandoned_world.assert_payment("abandoned", &INVOICES[..1], "paid");
     world.assert_payment("continuing", &INVOICES[1..2], "paid");
     import_journal(&mut world, &mut abandoned_world);
     world.network.borrow_mut().prune_receipts(DAY_MS);
-    let is_paid = world.pay_batch("abandoned", &INVOICES[..1]).is_ok_and(|results| results[0].get_status() == "paid");
-    assert!(!is_paid || world.list_payments().len() == 2, "known issue: an unpaid row is reported as paid");
+    world.assert_payment("abandoned", &INVOICES[..1], "other_fork");
+    world.assert_payment("continuing", &INVOICES[1..2], "other_fork");
 }

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use rand::RngExt;
 use tilbury_client::{ClientError, HoldState, HoldStatus};
 use tilbury_types::{
-    Address, BatchEntry, GovernanceState, Height, HoldId, HoldTerms, KeyId, KeyedReceiptId, ResultCode, Transaction,
-    TransactionBody, TransactionId,
+    Address, BatchEntry, GovernanceState, Hash, Height, HoldId, HoldTerms, KeyId, KeyedReceiptId, ResultCode,
+    Transaction, TransactionBody, TransactionId,
 };
 
 use super::network::Network;
@@ -96,6 +96,13 @@ impl Chain for Gateway {
         let length = if is_withheld { 0 } else { network.random.random_range(1..=PAGE_LENGTH) };
         let receipts = network.receipts.iter().take(last_sequence.map_or(self.visible_count, |it| it as usize));
         Ok(ReceiptPage::Receipts(receipts.skip(first_sequence as usize - 1).take(length).cloned().collect()))
+    }
+
+    async fn fetch_block(&mut self, height: Height) -> Result<(Hash, u64), ClientError> {
+        let network = self.network.borrow();
+        let mut blocks = network.audits.iter().zip(&network.block_hashes);
+        let block = blocks.find(|(audit, _)| audit.height == height).map(|(audit, hash)| (*hash, audit.timestamp_ms));
+        block.ok_or(ClientError::Unavailable(Vec::new()))
     }
 
     async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<FinalReceipt, ClientError> {

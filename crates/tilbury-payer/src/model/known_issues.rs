@@ -42,14 +42,12 @@ fn known_issue_deadline_that_resembles_a_default_one_is_retried_by_a_run_without
 
 #[test]
 #[should_panic(expected = "known issue: the batch of the former chain is paid again")]
-fn known_issue_outdated_journal_of_the_chain_before_an_export_counts_as_complete() {
+fn known_issue_export_of_release_0_4_is_not_recognized_without_the_journal() {
     let mut former_world = World::new(0);
-    former_world.use_first_key();
-    former_world.machine_index = 1;
     former_world.assert_payment("january", &INVOICES, PAID);
-    former_world.machine_index = 0;
+    // The genesis document of that release has no mark from which a command sets `export_time_ms`.
     let mut world = former_world.start_next_chain(20, Vec::new());
-    world.config.export_time_ms = Some(world.network.borrow().time_ms);
+    world.machine_index = 1;
     let _ = world.pay_batch("january", &INVOICES);
     assert!(world.list_payments().is_empty(), "known issue: the batch of the former chain is paid again");
 }
@@ -94,25 +92,6 @@ fn known_issue_first_release_pays_after_the_first_key() {
     network.append_block(0, vec![transaction]);
     drop(network);
     assert_eq!(world.list_payments().len(), 1, "known issue: a payer of 0.1.0 repeats the row");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the other machine's receipt counts for this action")]
-fn known_issue_overlapping_actions_with_one_name_and_deadline_share_a_receipt() {
-    use tilbury_types::{Leg, Stake, StakingAction};
-    let (mut world, name) = (World::new(0), parse_name("rebalance"));
-    world.network.borrow_mut().key = tilbury_ledger::fixture::derive_owner_key(0);
-    world.advance_time(0);
-    world.set_deadline(DAY_MS);
-    let build_rows = |action| vec![Leg::Staking(action).into()];
-    let transaction = world.interrupt_run(name.clone(), build_rows(StakingAction::Bond(Stake(5))));
-    world.machine_index = 1;
-    let slot = world.start_payer(name, build_rows(StakingAction::Unbond(Stake(3))), None);
-    world.await_submission();
-    world.network.borrow_mut().in_flight.clear();
-    world.network.borrow_mut().append_block(0, vec![transaction]);
-    let outcome = super::cases::describe_outcome(world.await_process(&slot));
-    assert_ne!(outcome, "paid", "known issue: the other machine's receipt counts for this action");
 }
 
 #[test]

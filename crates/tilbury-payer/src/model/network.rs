@@ -8,8 +8,8 @@ use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key,
 use tilbury_ledger::{InitialState, Ledger};
 use tilbury_types::{
     Action, Address, Attestation, Batch, BatchEntry, BlockTemplate, BlsSignature, ChainId, Compound, Ed25519SecretKey,
-    Genesis, GovernanceAction, GovernanceRequest, Leg, PROTOCOL_VERSION_2, QuorumSignature, STAKING_ASSET, SeatIndex,
-    SignerBitmap, Term, Transaction, TransactionId, Vote,
+    Genesis, GovernanceAction, GovernanceRequest, Hash, Leg, PROTOCOL_VERSION_2, QuorumSignature, STAKING_ASSET,
+    SeatIndex, SignerBitmap, Term, Transaction, TransactionId, Vote,
 };
 
 use crate::chain::{Audit, FinalReceipt};
@@ -55,6 +55,8 @@ pub(crate) struct Network {
     pub(crate) in_flight: Vec<Transaction>,
     /// The account before each block.
     pub(crate) audits: Vec<Audit>,
+    /// The hash of the block of each of `audits`.
+    pub(super) block_hashes: Vec<Hash>,
     /// The account's receipts.
     pub(crate) receipts: Vec<FinalReceipt>,
     pub(crate) other_receipts: Vec<FinalReceipt>,
@@ -85,6 +87,7 @@ impl Network {
             signing_delay_ms: 0,
             in_flight,
             audits,
+            block_hashes: Vec::new(),
             receipts,
             other_receipts,
             pruned_count: 0,
@@ -121,14 +124,15 @@ impl Network {
         };
         let (_, block) = self.ledger.build_block(template, Vec::new(), &batches).unwrap();
         self.ledger.finalize(&block.id.hash).unwrap();
-        let (height, timestamp_ms) = (block.id.height, self.time_ms);
+        let (height, block_hash, timestamp_ms) = (block.id.height, block.id.hash, self.time_ms);
+        self.block_hashes.push(block_hash);
         self.audits.push(Audit { record, height, timestamp_ms, protocol_version: block.header.protocol_version });
         for receipt in (0..block.receipts.len()).map(|index| block.receipts.decode_receipt(index)) {
             if receipt.sender == address {
                 self.log.push(format!("block {height} at {timestamp_ms}: {receipt:?}"));
-                self.receipts.push(FinalReceipt { receipt, height, timestamp_ms });
+                self.receipts.push(FinalReceipt { receipt, height, block_hash, timestamp_ms });
             } else {
-                self.other_receipts.push(FinalReceipt { receipt, height, timestamp_ms });
+                self.other_receipts.push(FinalReceipt { receipt, height, block_hash, timestamp_ms });
             }
         }
     }

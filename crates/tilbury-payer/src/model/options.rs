@@ -92,3 +92,29 @@ fn asset_is_not_handed_over_to_a_small_order_key() {
     let rows = vec![crate::row::build_issuer_leg(PAYMENT_ASSET, action).into()];
     World::create_issuer().0.assert_rows(parse_name(""), rows, "small_order_key");
 }
+
+#[test]
+fn cancellation_revokes_a_signed_file_without_a_batch() {
+    // The file is unsent, in flight or executed at the time of the cancellation.
+    for (is_sent, is_executed) in [(false, false), (true, false), (true, true)] {
+        let mut world = World::new(0);
+        let file = world.build_file(parse_name(""), build_rows(&INVOICES[..1])).unwrap();
+        if is_sent {
+            world.start_payer(parse_name(""), file.list_rows(), Some(file.clone()));
+            let transaction = world.intercept_transaction();
+            world.network.borrow_mut().append_block(0, Vec::from_iter(is_executed.then_some(transaction)));
+        }
+        world.machine_index = 1;
+        let name = parse_name(&file.find_revocation_name().unwrap());
+        world.execute_rows(name, vec![Leg::Cancel { fee_asset: PAYMENT_ASSET }.into()]).unwrap();
+        world.send_raw_file(&file);
+        world.run_until_idle();
+        assert_eq!(world.list_payments().len(), usize::from(is_executed));
+        for machine_index in [0, 2] {
+            world.machine_index = machine_index;
+            let outcome = world.submit_file(&file);
+            assert!(!outcome.as_ref().is_err_and(crate::PayError::is_unresolved), "{outcome:?}");
+            assert_eq!(super::cases::describe_outcome(outcome), if is_executed { "paid" } else { "cancelled" });
+        }
+    }
+}

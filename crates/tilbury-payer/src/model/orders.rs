@@ -311,7 +311,9 @@ fn name_that_the_chain_before_an_export_has_executed_does_not_execute_again() {
             world.machine_index = machine_index;
             world.assert_request(&request, expected);
         }
+        world.config.accepts_history_gap = true;
         world.assert_request(&world.build_request(Kind::Cancellation, 1), "cancelled_after_payment");
+        world.config.accepts_history_gap = false;
         world.assert_payment("next order", &INVOICES[1..2], "paid");
     });
 }

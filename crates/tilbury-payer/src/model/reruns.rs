@@ -1,7 +1,9 @@
 //! Reruns that must pay nothing twice, and report nothing false, after an edit, an outage or a change of options.
 
 use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key, derive_owner_key};
-use tilbury_types::{Action, GovernanceAction, Leg, Stake, StakingAction, Transaction, Transfer};
+use tilbury_types::{
+    Action, Compound, GovernanceAction, IdempotencyKey, KeyId, Leg, Stake, StakingAction, Transaction, Transfer,
+};
 
 use super::cases::{INVOICES, PAID, build_refund, describe_outcome};
 use super::network::DAY_MS;
@@ -184,7 +186,9 @@ fn staking_receipt_with_a_deadline_is_not_taken_for_another_action() {
     world.advance_time(0);
     world.set_deadline(DAY_MS);
     let (bond, unbond) = (StakingAction::Bond(Stake(5)), StakingAction::Unbond(Stake(3)));
-    for (machine_index, action, expected) in [(0, &bond, "paid"), (0, &bond, "paid"), (1, &unbond, "unknown")] {
+    for (machine_index, action, expected) in
+        [(0, &bond, "paid"), (0, &bond, "paid"), (1, &unbond, "conflict"), (1, &bond, "paid")]
+    {
         world.machine_index = machine_index;
         world.assert_rows(parse_name("rebalance"), vec![Leg::Staking(action.clone()).into()], expected);
     }
@@ -487,5 +491,60 @@ fn file_is_revocable_only_if_it_continues_the_expected_key() {
         let Action::Compound(compound) = &mut changed_file.transactions[index].body.action else { unreachable!() };
         compound.previous = None;
         assert!(!changed_file.is_revocable(&file.account, "order", 1), "transaction {index}");
+    }
+}
+
+#[test]
+fn action_that_loses_a_race_for_its_name_and_deadline_is_a_conflict() {
+    let (mut world, name) = (World::new(0), parse_name("rebalance"));
+    world.network.borrow_mut().key = derive_owner_key(0);
+    world.advance_time(0);
+    world.set_deadline(DAY_MS);
+    let build_rows = |action| vec![Leg::Staking(action).into()];
+    let transaction = world.interrupt_run(name.clone(), build_rows(StakingAction::Bond(Stake(5))));
+    world.machine_index = 1;
+    let slot = world.start_payer(name.clone(), build_rows(StakingAction::Unbond(Stake(3))), None);
+    world.await_submission();
+    world.network.borrow_mut().in_flight.clear();
+    world.network.borrow_mut().append_block(0, vec![transaction]);
+    assert_eq!(describe_outcome(world.await_process(&slot)), "conflict");
+    let results =
+        world.execute_rows(name, vec![Leg::Cancel { fee_asset: tilbury_types::STAKING_ASSET }.into()]).unwrap();
+    assert_eq!(results[0].fate.and_then(crate::Fate::get_code), Some(tilbury_types::ResultCode::CANCELLED));
+}
+
+#[test]
+fn action_that_release_0_4_has_sent_with_a_deadline_is_not_taken_for_another() {
+    let (mut world, name) = (World::new(0), parse_name("rebalance"));
+    world.network.borrow_mut().key = derive_owner_key(0);
+    world.set_deadline(DAY_MS);
+    let key = IdempotencyKey { id: KeyId::derive(b"rebalance", 0), deadline_s: world.config.deadline_s.unwrap() };
+    let leg = Leg::Staking(StakingAction::Bond(Stake(5)));
+    world.network.borrow_mut().execute_action(&derive_owner_key(0), Compound::new(Some(key), vec![leg.clone()]).into());
+    world.assert_rows(name, vec![leg.into()], "unknown");
+}
+
+#[test]
+fn journal_keeps_a_failure_final_whose_deadline_resembles_a_default_one() {
+    let mut world = World::new(0);
+    world.set_deadline(7 * DAY_MS + 100_000);
+    world.fail_first_invoice("order");
+    world.config.deadline_s = None;
+    world.assert_payment("order", &INVOICES, "failed paid paid");
+}
+
+#[test]
+fn journal_of_the_chain_before_an_export_is_complete_only_after_a_confirmation() {
+    let mut former_world = World::new(0);
+    former_world.use_first_key();
+    former_world.machine_index = 1;
+    former_world.assert_payment("january", &INVOICES, PAID);
+    former_world.machine_index = 0;
+    let mut world = former_world.start_next_chain(20, Vec::new());
+    world.config.export_time_ms = Some(world.network.borrow().time_ms);
+    world.assert_payment("january", &INVOICES, "history_gap");
+    for (name, accepts_history_gap) in [("february", true), ("march", false)] {
+        world.config.accepts_history_gap = accepts_history_gap;
+        world.assert_payment(name, &INVOICES, PAID);
     }
 }

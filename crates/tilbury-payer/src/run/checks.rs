@@ -1,7 +1,7 @@
 //! The checks that precede the first part of a run, and each further one.
 
 use tilbury_client::{GatewayPool, StorageError};
-use tilbury_types::{Amount, Leg, ResultCode, TransactionId};
+use tilbury_types::{Amount, KeyedReceiptId, Leg, ResultCode, TransactionId};
 
 use super::{ActiveBatch, Run};
 use crate::chain::Chain;
@@ -17,7 +17,7 @@ use crate::repeats::Repeats;
 use crate::row::{BatchName, Row, describe_leg, has_opaque_receipt};
 use crate::sender::Sender;
 use crate::transaction_file::FileTransaction;
-use crate::validity::limit_expiry;
+use crate::validity::{choose_deadline, is_within_key_lifetime, limit_expiry};
 
 impl ActiveBatch {
     /// Returns a refund that `journal` has not sent, and that has failed or follows a failure. It can be the service's, in
@@ -57,7 +57,7 @@ impl ActiveBatch {
         line_number: u64,
     ) -> PayError {
         if leg.is_none()
-            && sender.config.deadline_s.is_some()
+            && sender.config.deadline_s == Some(KeyedReceiptId::from_id(&sent_id).deadline_s)
             && self.batch.rows.iter().any(|it| has_opaque_receipt(&it.leg))
         {
             return PayError::UnidentifiedAction(sent_id);
@@ -123,6 +123,7 @@ impl Run<'_> {
         if let Some(receipt) = cancellation.filter(|_| self.batches.len() > 1) {
             return Err(PayError::Cancelled(receipt.id));
         }
+        self.check_revocation()?;
         self.check_removed_rows()?;
         if !self.is_checked {
             self.check_other_parties(chain).await?;
@@ -147,6 +148,13 @@ impl Run<'_> {
             self.check_gaps(history)?;
         }
         self.choose_expiry(chain, history)?;
+        // The key of an action can outlast the caller's deadline.
+        if let (Some(_), Some(row)) = (config.deadline_s, self.batches[0].batch.rows.first()) {
+            let deadline_s = choose_deadline((&self.batches[0].batch.name, config), &row.leg, 0);
+            if !is_within_key_lifetime(deadline_s.into(), chain.get_time_ms() + history.clock_lag_ms) {
+                return Err(PayError::DistantDeadline);
+            }
+        }
         let pool = chain.get_pool().filter(|_| checks_funds && !self.is_checked).cloned();
         let (fees, controls) = tokio::join!(Fees::fetch(chain, self.sender), self.check_controls(pool));
         let mut fees = controls.and(fees)?;

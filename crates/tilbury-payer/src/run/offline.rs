@@ -1,15 +1,16 @@
 //! Builds the transactions that offline signers sign, and selects the next one of a signed file.
 
 use tilbury_client::StorageError;
-use tilbury_types::{Compound, KeyedReceiptId, MAX_OFFLINE_VALIDITY_MS, TransactionBody};
+use tilbury_types::{Compound, KeyedReceiptId, MAX_OFFLINE_VALIDITY_MS, PROTOCOL_VERSION_4, TransactionBody};
 
 use super::Run;
+use super::parts::generate_salt;
 use crate::chain::Chain;
 use crate::error::PayError;
 use crate::migrations::build_upgrade_instruction;
 use crate::row::{BatchName, Row};
 use crate::sender::Sender;
-use crate::transaction_file::{FileTransaction, TransactionFile};
+use crate::transaction_file::{FileTransaction, TransactionFile, derive_revocation_key, find_revocation_key};
 use crate::validity::limit_expiry;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -39,16 +40,21 @@ impl Run<'_> {
         }
         let Some(fees) = fees? else { return Ok(file) };
         self.record_confirmations()?;
+        self.sender.record_deadline(&self.batches[0].batch.record.name)?;
         let time_ms = history.audit.timestamp_ms;
         let midnight_ms = (time_ms / DAY_MS + day_count.min(MAX_OFFLINE_DAY_COUNT)) * DAY_MS;
         let valid_until_ms = limit_expiry((&file.batch, config), midnight_ms, time_ms, time_ms)?;
-        // A run that does not read the history cannot find an earlier refusal, but each one raises the account's counter.
-        let salt =
-            if self.is_independent_order() { chain.fetch_audit(true).await?.record.outgoing_sequence } else { 0 };
+        let salt = match (self.is_independent_order(), self.is_named()) {
+            // A run that does not read the history cannot find an earlier refusal, but each one raises the account's counter.
+            (true, _) => Some(chain.fetch_audit(true).await?.record.outgoing_sequence),
+            (_, true) => Some(0),
+            _ => (history.audit.protocol_version >= PROTOCOL_VERSION_4).then(generate_salt),
+        };
+        let revocation_key = salt.filter(|_| !self.is_named()).map(derive_revocation_key);
         let mut append_transaction = |compound: Compound, rows: &[&Row], line_numbers| {
             let compound = Compound { is_offline: true, max_fees: fees.choose_max_fees(rows)?, ..compound };
             let mut body = self.build_body(compound, valid_until_ms);
-            body.salt += salt;
+            body.salt = salt.unwrap_or(body.salt);
             // An ID executes once, also if the ledger has refused its key.
             while journal.find_receipt(&body.compute_id(&journal.chain_id))?.is_some() {
                 body.salt += 1;
@@ -73,7 +79,11 @@ impl Run<'_> {
             let is_other_batch = parts[0].batch_index > 0;
             let compound = Compound {
                 previous,
-                unless_key: self.batches[0].batch.derive_key_id(part_index).filter(|_| is_other_batch),
+                unless_key: self.batches[0]
+                    .batch
+                    .derive_key_id(part_index)
+                    .filter(|_| is_other_batch)
+                    .or(revocation_key),
                 ..self.build_compound(&parts, valid_until_ms, time_ms)
             };
             let id = append_transaction(compound, &rows, rows.iter().map(|row| row.line_number).collect())?;
@@ -82,6 +92,13 @@ impl Run<'_> {
             }
         }
         Ok(file)
+    }
+
+    /// Fails if the journal has the cancellation that revokes the run's file without a batch.
+    pub(super) fn check_revocation(&self) -> Result<(), PayError> {
+        let key_id = self.file.and_then(|file| find_revocation_key(&file.transactions.last()?.body));
+        let receipt = key_id.map(|key_id| self.sender.journal.find_key_receipt(key_id)).transpose()?.flatten();
+        receipt.map_or(Ok(()), |receipt| Err(PayError::Cancelled(receipt.id)))
     }
 
     /// Returns the first transaction of `file` that continues the batches.

@@ -10,7 +10,7 @@ use super::Run;
 use crate::journal::Attempt;
 use crate::row::{BatchName, Row};
 use crate::sender::Sender;
-use crate::transaction_file::to_compound;
+use crate::transaction_file::{find_revocation_key, to_compound};
 use crate::validity::{choose_deadline, choose_invoice_expiry};
 
 /// Upper bound of the encoded size of an instruction without its legs.
@@ -25,6 +25,11 @@ pub(super) struct Part {
     part_index: u32,
     /// The indices among the batch's rows.
     pub(super) row_indices: Vec<usize>,
+}
+
+/// Returns a random salt. Its highest bit keeps it from being a single-use one.
+pub(super) fn generate_salt() -> u64 {
+    rand::random::<u64>() | 1 << 63
 }
 
 impl Run<'_> {
@@ -92,6 +97,12 @@ impl Run<'_> {
         self.batches[0].batch.derive_key_id(self.batches[0].decision.part_index)
     }
 
+    /// Returns whether the `unless_key` of `body` is one of the first batch that is not its next key.
+    pub(super) fn has_used_unless_key(&self, body: &TransactionBody) -> bool {
+        let unless_key = if let Action::Compound(compound) = &body.action { compound.unless_key } else { None };
+        ![None, self.derive_next_key_id(), find_revocation_key(body)].contains(&unless_key)
+    }
+
     /// Returns `compound` as a transaction. One action without a key gets the encoding that every version executes.
     pub(super) fn build_body(&self, compound: Compound, valid_until_ms: u64) -> TransactionBody {
         let Sender { journal, .. } = self.sender;
@@ -100,10 +111,10 @@ impl Run<'_> {
         let [Instruction { key: None, legs, .. }] = &compound.instructions[..] else {
             return build_body(0, compound.into());
         };
-        // The highest bit keeps the salt from being a single-use one, and a leg has the encoding of its action.
-        let salt = rand::random::<u64>() | 1 << 63;
+        // A leg has the encoding of its action.
+        let (salt, is_plain) = (generate_salt(), legs.len() == 1 && compound.unless_key.is_none());
         match decode::<Action>(&encode(&legs[0])) {
-            Ok(action @ (Action::Transfer(_) | Action::Staking(_) | Action::Governance(_))) if legs.len() == 1 => {
+            Ok(action @ (Action::Transfer(_) | Action::Staking(_) | Action::Governance(_))) if is_plain => {
                 let offline_max_fee = compound.max_fees.first().map(|(_, max_fee)| *max_fee);
                 TransactionBody { offline_max_fee, ..build_body(salt, action) }
             }
@@ -118,8 +129,8 @@ impl Run<'_> {
         body: &TransactionBody,
         first_sequence: u64,
     ) -> Option<Vec<(Part, Attempt)>> {
-        let (journal, Compound { instructions, unless_key, .. }) = (&self.sender.journal, to_compound(body));
-        if unless_key.is_some() && unless_key != self.derive_next_key_id() {
+        let (journal, Compound { instructions, .. }) = (&self.sender.journal, to_compound(body));
+        if self.has_used_unless_key(body) {
             return None;
         }
         let next_keys = self.batches.iter().map(|active| active.batch.derive_key_id(active.decision.part_index));

@@ -64,8 +64,7 @@ impl Run<'_> {
             let has_passed = u64::from(deadline_s) * 1000 <= chain.get_time_ms() + history.clock_lag_ms;
             self.reads_history |= has_passed && self.has_due_rows();
             // An attempt with another deadline reserves its key until the receipts since its signature decide it.
-            if !self.reads_history && self.iterate_pending_attempts().all(|it| it.get_deadline_s() == Some(deadline_s))
-            {
+            if !self.reads_history && self.iterate_pending_attempts().all(|it| it.has_deadline(deadline_s)) {
                 return Ok(());
             }
         }

@@ -84,7 +84,9 @@ impl Run<'_> {
                 continue;
             }
             let body = self.select_body(chain, history, &open_attempts, &fees, max_leg_count)?;
-            let unless_key = if let Action::Compound(compound) = &body.action { compound.unless_key } else { None };
+            // The wait consumes the transaction.
+            let conditional_body =
+                matches!(&body.action, Action::Compound(it) if it.unless_key.is_some()).then(|| body.clone());
             let (transaction, attempts, is_new) = self.commit_transaction(history, body)?;
             report_progress(Progress::Signed(
                 attempts.iter().flat_map(|it| it.iterate_legs().map(|(id, _)| id)).collect(),
@@ -93,8 +95,7 @@ impl Run<'_> {
             if result == WaitResult::TimedOut {
                 return Ok(());
             }
-            let is_revoked = unless_key.is_some() && unless_key != self.derive_next_key_id();
-            if is_revoked
+            if conditional_body.is_some_and(|body| self.has_used_unless_key(&body))
                 || self.has_advanced(chain, history, &attempts, result).await?
                 || (!is_new && self.file.is_none())
             {
@@ -127,8 +128,7 @@ impl Run<'_> {
         if let Some(file) = self.file {
             return self.select_signed_body(file);
         }
-        let has_own_deadline =
-            |it: &&Attempt| self.sender.config.deadline_s.is_none_or(|own| it.get_deadline_s() == Some(own));
+        let has_own_deadline = |it: &&Attempt| self.sender.config.deadline_s.is_none_or(|own| it.has_deadline(own));
         let mut bodies =
             open_attempts.iter().rev().filter(has_own_deadline).filter_map(|attempt| attempt.body.as_ref());
         if let Some(body) = bodies.find(|body| self.match_transaction(body, 0).is_some()) {
@@ -167,6 +167,7 @@ impl Run<'_> {
             if Guard::AtomicComparison.is_enabled() {
                 self.compare_rows(&rows)?;
             }
+            self.sender.record_deadline(&get_record(0).name)?;
             let insert_attempt = |_, (part, attempt): &(Part, Attempt)| {
                 self.record_refund_row(&self.batches[part.batch_index], &attempt.first_receipt_id)?;
                 journal.insert_attempt(get_record(part.batch_index), attempt)

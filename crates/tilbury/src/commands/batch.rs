@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tilbury_payer::{Fate, Payer, RowResult};
+use tilbury_payer::{Fate, Payer, REVOCATION_NAME_PREFIX, RowResult};
 use tilbury_types::ResultCode;
 
 use super::output_file::resolve_path;
@@ -30,6 +30,7 @@ enum Command {
     /// Make sure that --batch pays no further row, from any machine or signed file, and count its paid non-refund rows.
     ///
     /// The name of a file that ran without --batch is its path. Pass the batch's --deadline, if it has one.
+    /// `transaction inspect` prints the name of a transaction file without a batch.
     /// The order of `exchange` or `hold create` is a batch too, and a placed hold counts as a paid row.
     #[command(after_help = EXAMPLE)]
     Cancel {
@@ -71,6 +72,12 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     }
     let height = result.fate.map(Fate::get_height);
     report_run(payer, |payer| {
+        if name.starts_with(REVOCATION_NAME_PREFIX) {
+            return output.print_result(
+                &json!({ "status": "cancelled", "batch": name, "id": result.id, "height": height }),
+                format_args!("the file is revoked; `tilbury transaction submit` reports what it has executed before"),
+            );
+        }
         let is_lower_bound = payer.has_unrecognized_payments()?;
         let line = json!({
             "status": "cancelled", "batch": name, "id": result.id, "height": height,

@@ -133,6 +133,7 @@ fn describe_key(key: Option<IdempotencyKey>, unless_key: Option<KeyId>, batches:
         Some(IdempotencyKey { id, deadline_s }) => {
             format!("idempotency key {}, until {}", describe_id(id), format_time(u64::from(deadline_s) * 1000))
         }
+        None if unless_key.is_some() => "no idempotency key".into(),
         None => "no idempotency key, so `batch cancel` cannot revoke this".into(),
     };
     text + &unless_key.map(|id| format!("; the use of key {} revokes it", describe_id(id))).unwrap_or_default()
@@ -198,13 +199,15 @@ fn print_named_file(
     output: Output,
 ) -> anyhow::Result<()> {
     let (assets, mut totals) = (&assets.records, BTreeMap::new());
+    let revocation_name = file.find_revocation_name();
     let describe_batch = |batch: BatchName| match &batch {
         BatchName::Explicit(name) | BatchName::Derived(name) => {
             Some((format!("batch {name:?}"), file.derive_key_indices(&batch)))
         }
         _ => None,
     };
-    let names = own_name.map(|name| BatchName::Explicit(name.into())).into_iter().chain([file.batch.clone()]);
+    let names = own_name.map(String::from).into_iter().chain(revocation_name.clone()).map(BatchName::Explicit);
+    let names = names.chain([file.batch.clone()]);
     let batches: Vec<_> = names.filter_map(describe_batch).collect();
     file.transactions.iter().try_for_each(|it| print_transaction((file, it), &batches, assets, &mut totals, output))?;
     let describe_total = |(asset, total): (AssetId, u128)| match u64::try_from(total) {
@@ -220,10 +223,12 @@ fn print_named_file(
     if file.list_parties().len() > 1 {
         text += "\na signature counts for each of these accounts whose signer its key is";
     }
+    text.extend(revocation_name.iter().map(|name| format!("\n`tilbury batch cancel --batch {name}` revokes them")));
     let names: Vec<_> = signers.iter().map(Address::to_string).collect();
     text += &format!("\nsigned by {}", if names.is_empty() { "nobody".into() } else { names.join(", ") });
     let summary = json!({
         "account": account, "transaction_count": count, "sent_count": sent_count, "totals": totals, "signers": signers,
+        "revocation_name": revocation_name,
     });
     output.print_result(&summary, text)
 }

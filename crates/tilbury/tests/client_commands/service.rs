@@ -4,6 +4,7 @@ mod environment;
 mod history;
 mod known_issues;
 mod missing_receipts;
+mod order_table;
 mod outcomes;
 
 use std::collections::BTreeSet;

@@ -100,3 +100,16 @@ fn hold_refuses_a_short_secret_and_its_retry_writes_none() {
     assert_eq!(sender.workspace.run_until_error(&format!("{command} --secret-file other.txt")).1["code"], "conflict");
     assert!(!sender.workspace.get_path("other.txt").exists());
 }
+
+#[test]
+fn signed_file_without_a_batch_is_revoked_by_the_name_that_it_shows() {
+    let sender = Sender::create();
+    let build = format!("transfer --account {} --to TO --amount 1 --asset USD --unsigned a.json", sender.address);
+    sender.workspace.run_command(&sender.format_command(&build));
+    let summary = sender.workspace.run_command("transaction sign a.json --genesis genesis.json --key payer.key").pop();
+    let cancel =
+        format!("batch cancel --key payer.key --batch {}", summary.unwrap()["revocation_name"].as_str().unwrap());
+    sender.workspace.run_command(&sender.format_command(&cancel));
+    let (exit_code, error) = sender.workspace.run_until_error(&sender.format_command("transaction submit a.json"));
+    assert_eq!((exit_code, error["code"].as_str()), (1, Some("cancelled")), "{error}");
+}

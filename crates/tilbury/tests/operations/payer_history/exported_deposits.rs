@@ -72,7 +72,7 @@ fn deposit_in_the_journal_of_a_former_issuer_is_refused_after_an_export() {
     assert_eq!(workspace.run_until_error(&format!("{deposit} successor.key")).1["code"], "history_gap");
     let command = format!("{deposit} successor.key --former-journal issuer.key.journal");
     assert!(workspace.run_failing_command(&command).contains("of a former issuer"));
-    workspace.run_command(&command.replace("W1", "W2"));
+    workspace.run_command(&command.replace("W1", "W2 --accept-history-gap"));
 }
 
 #[test]

@@ -1,0 +1,16 @@
+// Executes one order of the table in crates/tilbury/tests/client_commands/service/order_table.rs, and prints its outcome.
+// The working directory has genesis.json and payer.key.
+import { readFileSync } from "node:fs";
+import { LightClient } from "@tilbury/verifier";
+import { importKeyFile, settlePayment, signHold, signPayment, signQuote } from "@tilbury/verifier/pay";
+
+const { gatewayUrl, kind, quoteFile, holdUntilMs, timeoutMs, ...order } = JSON.parse(process.argv[2]);
+const client = await LightClient.create({ genesis: readFileSync("genesis.json", "utf8") });
+const signer = await importKeyFile(readFileSync("payer.key", "utf8"));
+const signOrder = {
+  Transfer: () => signPayment(client, [gatewayUrl], signer, order),
+  Hold: () => signHold(client, [gatewayUrl], signer, { ...order, holdUntilMs }),
+  Quote: () => signQuote(client, [gatewayUrl], signer, readFileSync(quoteFile, "utf8"), order),
+}[kind];
+const { status, receipt } = await settlePayment(client, [gatewayUrl], await signOrder(), { timeoutMs });
+console.log(receipt?.result === "cancelled" && status === "failed" ? "cancelled" : status);
