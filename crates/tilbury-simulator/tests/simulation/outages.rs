@@ -1,5 +1,7 @@
 //! Outages of the whole network at each step of a handoff, and overload. Every run also checks P1 to P4.
 
+use std::collections::HashMap;
+
 use tilbury_simulator::Direction::Both;
 use tilbury_simulator::FaultKind::{Crash, Delay, DelayExecution, DelayFsync, DelayMessages, Partition, Pause};
 use tilbury_simulator::{DiskDamage, Fault, Report, Scenario, Trigger};
@@ -106,14 +108,19 @@ fn rounds_end_while_each_message_is_delayed_by_up_to_7_s() {
 /// The time of an execution, of an fsync and of a message.
 const OVERLOADS_MS: [[u64; 3]; 5] = [[2000, 3, 40], [5, 2000, 40], [5, 3, 1000], [1200, 1200, 1200], [1500, 500, 2500]];
 
-/// Overloads every node for 45 s from height 5. Returns the finalized height then, 8 slots later, and 28 slots later.
-fn run_overload([execution_ms, fsync_ms, delay_ms]: [u64; 3]) -> [u64; 3] {
+/// Overloads every node for 45 s from height 5, and returns the run's events.
+fn record_overload([execution_ms, fsync_ms, delay_ms]: [u64; 3]) -> Vec<(f64, String)> {
     let mut scenario = crate::build_variant(0, |scenario| scenario.handoff_count = 8);
     (scenario.timing.round_trips_ms, scenario.timing.execution_ms) = (vec![vec![80]], 5..=5);
     let kinds = [DelayExecution(execution_ms - 5), DelayFsync(fsync_ms - 3), DelayMessages(delay_ms - 40)];
     scenario.faults =
         kinds.map(|kind| build_fault(build_height_trigger(5), 45_000, scenario.list_nodes(), kind)).into();
-    let events = record_events(&scenario);
+    record_events(&scenario)
+}
+
+/// Returns the finalized height at the end of an overload, 8 slots later, and 28 slots later.
+fn run_overload(overload_ms: [u64; 3]) -> [u64; 3] {
+    let events = record_overload(overload_ms);
     let end_s = events.iter().find(|(_, text)| text.contains(" ends on ")).unwrap().0;
     [0.0, 8.0, 28.0].map(|slot_count| {
         let earlier_events = events.iter().rev().skip_while(|(time_s, _)| *time_s > end_s + 0.75 * slot_count);
@@ -128,6 +135,24 @@ fn overload_leaves_no_lasting_effect() {
         let heights = run_overload(overload_ms);
         assert!(heights[2] >= heights[1] + 20, "{overload_ms:?}: heights {heights:?}");
     }
+}
+
+/// Returns the longest time in s between two final blocks of one node.
+fn measure_longest_stall_s(events: &[(f64, String)]) -> f64 {
+    let mut last_times_s = HashMap::new();
+    let finalizations = events.iter().filter_map(|(time_s, text)| Some((text.split_once(" finalizes ")?.0, *time_s)));
+    let stalls_s = finalizations.filter_map(|(node, time_s)| Some(time_s - last_times_s.insert(node, time_s)?));
+    stalls_s.reduce(f64::max).unwrap()
+}
+
+/// The simulator's own check exempts every slowed node, but P4 holds up to its delay bound of 300 ms. A write has two fsyncs.
+#[test]
+fn stall_limit_holds_while_every_node_is_slowed_within_the_delay_bound() {
+    for overload_ms in [[254, 3, 40], [5, 127, 40], [5, 3, 289], [100, 50, 100]] {
+        let stall_s = measure_longest_stall_s(&record_overload(overload_ms));
+        assert!(stall_s <= 3.0, "{overload_ms:?}: a stall of {stall_s} s");
+    }
+    assert!(measure_longest_stall_s(&record_overload([1500, 500, 2500])) > 3.0);
 }
 
 #[test]
