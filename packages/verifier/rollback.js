@@ -65,6 +65,9 @@ export class PositionPublisher {
   #answeredCounter = -1;
   #pendingRoundCount = 0;
   #knowsOtherConsumer = false;
+  /** The number of times since the check that a gateway has had the position of another copy, which is then running. */
+  #successorCount = 0;
+  #hasPublishedPayments = false;
   /** @type {import("./index.js").VerifierError | undefined} The latest failure of a gateway. */
   lastError;
 
@@ -104,6 +107,7 @@ export class PositionPublisher {
       await this.#changeState((store) => {
         // Another backend can have reported the same position.
         if (!this.#client.readPositionReply(this.#getPosition(), reply).successor) return;
+        if (!isCheck) this.#successorCount += 1;
         advancePosition(store, finding.successor);
         recordRestore(store, { nextSequence: finding.successor.nextSequence });
       });
@@ -157,10 +161,26 @@ export class PositionPublisher {
   }
 
   /**
+   * Publishes that the till processes the payments below `nextSequence`. A running copy can have a nearer gateway, so the first round, and
+   * each after such a copy is known, waits for all. A round is repeated if a gateway has kept that copy's position instead.
+   * @param {(string | URL)[]} gatewayUrls
+   * @param {number} nextSequence
+   */
+  async publishPayments(gatewayUrls, nextSequence) {
+    await this.#changeState((store) => advancePosition(store, { nextSequence }));
+    for (let knownCount; knownCount !== this.#successorCount && nextSequence > (this.#store.progress.restoreEndSequence ?? 0); ) {
+      knownCount = this.#successorCount;
+      await this.publishPosition(gatewayUrls, !this.#hasPublishedPayments || knownCount > 0);
+    }
+    this.#hasPublishedPayments = true;
+  }
+
+  /**
    * Sends the saved position to all gateways, and resolves once enough have answered. A later reply is still applied.
    * @param {(string | URL)[]} gatewayUrls
+   * @param {boolean} [awaitsAllGateways]
    */
-  async publishPosition(gatewayUrls) {
+  async publishPosition(gatewayUrls, awaitsAllGateways = !this.isChecked) {
     const [isCheck, { counter }] = [!this.isChecked, this.#getPosition()];
     let [timer, hasAnswer] = [undefined, false];
     this.#pendingRoundCount += 1;
@@ -170,7 +190,7 @@ export class PositionPublisher {
         this.#hasReply ||= answer === "replied";
         const isSufficient = answer === (this.#hasReply ? "replied" : "refused");
         if (isSufficient) this.#answeredCounter = Math.max(this.#answeredCounter, counter);
-        if (isSufficient && !isCheck) resolve();
+        if (isSufficient && !awaitsAllGateways) resolve();
         else if (answer && !hasAnswer) timer = setTimeout(resolve, SPARE_GATEWAY_TIMEOUT_MS);
         hasAnswer ||= answer !== null;
       });

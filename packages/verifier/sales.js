@@ -1,5 +1,6 @@
 // Applies the rules of invoices to a till's store. It is internal to the package.
 import { toBaseUnits } from "./amounts.js";
+import { finishRewind, reuseRecord, rewindLane } from "./forks.js";
 import { applyRule } from "./index.js";
 import { countOutgoingReceipts, createRefundSearch, deleteAbandonedRefunds, matchRefunds } from "./refunds.js";
 import { isUnresolved } from "./store.js";
@@ -58,8 +59,10 @@ export function selectPayments(store, reference, sequences) {
 /**
  * The chain that continues after a freeze can have other payments below the position, and other outgoing receipts.
  * @param {import("./store.js").TillStore} store
+ * @param {number} sinceMs The earliest time of a block that can be of an abandoned fork.
  */
-export function recordFreeze(store) {
+export function recordFreeze(store, sinceMs) {
+  rewindLane(store, sinceMs);
   const markRow = (row) => ({ ...row, precedesFreeze: true });
   for (const payment of store.payments.listRows()) {
     const isParked = payment.parkedReason !== null && !payment.acceptedFor;
@@ -96,6 +99,7 @@ export function findExpiredInvoices({ invoices, progress }, untilMs) {
 }
 
 /**
+ * Returns the new record, or `null` if the till has processed that payment before a freeze.
  * @param {import("./store.js").TillStore} store
  * @param {import("./index.js").Receipt} receipt
  */
@@ -104,6 +108,7 @@ export function applyPayment(store, { id, sender, purpose, timestamp_ms: timesta
   const reference = hasInvoiceReference ? transfer.reference.text : null;
   const { asset, value: amount } = transfer.amount;
   const payment = { sequence: transfer.incoming_sequence, id, sender, asset, amount, reference, timestampMs, refunds: [] };
+  if (reuseRecord(store, payment)) return null;
   const invoice = store.invoices.getRow(reference);
   const incoming = { value: getAssetAmount(payment), timestampMs, hasInvoiceReference, isCapture: purpose === "capture" };
   const phase = invoice?.status === "paid" ? { paid: invoice.sequence } : invoice?.status;
@@ -120,9 +125,10 @@ export function applyPayment(store, { id, sender, purpose, timestamp_ms: timesta
 
 /**
  * @param {import("./store.js").TillStore} store
- * @param {{ timestampMs: number, outgoingSequence: number }} audit
+ * @param {{ timestampMs: number, outgoingSequence: number, isStale: boolean }} audit
  */
 export function applyAudit(store, audit) {
+  if (!audit.isStale) finishRewind(store);
   for (const invoice of findExpiredInvoices(store, audit.timestampMs)) store.invoices.putRow({ ...invoice, status: "expired" });
   countOutgoingReceipts(store, audit);
   deleteAbandonedRefunds(store);

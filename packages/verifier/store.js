@@ -15,6 +15,8 @@ import { Table } from "./table.js";
  * @property {number} [creationTimeMs] A payment of an earlier block was final before the first record. Releases up to 0.4.0 stored none.
  * @property {number} [restoreEndSequence] Lost records have processed the payments below it.
  * @property {number} [restoreEndTimeMs] Lost records can have processed the payments of earlier blocks.
+ * @property {true} [isRewound] A freeze has moved `position` below stored payments.
+ * @property {import("./till.js").Payment[]} [abandonedPayments] Those that the chain has lacked since a freeze.
  * @property {true} [hasUncheckedSecret] The records are older than `published`, and no gateway has answered it yet.
  * @property {true} [hasUnpublishedChange] An invoice was closed before the rollback check, so `published` does not cover that.
  */

@@ -104,6 +104,8 @@ export class Till {
   skipOutgoingReceipts(firstSequence: number, lastSequence: number): Promise<void>;
   /** Returns the payments in sequence order. */
   listPayments(period?: Period): Payment[];
+  /** Returns the payments from before a freeze that the continuing chain lacks. Lists and totals omit them. */
+  listAbandonedPayments(): Payment[];
   /** Returns the first and last sequence number of each range that no gateway has served. Lists and totals lack those payments. */
   listGaps(): [number, number][];
   /** Returns the amounts by asset code, as of the latest audit. With `refundError`, which names unread receipts, `refunded` is a lower bound. */

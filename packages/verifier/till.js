@@ -71,8 +71,10 @@ export class Till {
       if (!this.#store.progress.published) createPublishedPosition(this.#store);
       if (this.#store.isNew) this.#store.progress.creationTimeMs = this.#estimateCreationTimeMs();
       const value = change(this.#store);
-      if (this.#client.getStatus().is_frozen) {
-        recordFreeze(this.#store);
+      const { is_frozen: isFrozen, finalized_timestamp_ms: timeMs, expiry_ms: expiryMs } = this.#client.getStatus();
+      if (isFrozen) {
+        // It goes back by one trusting period.
+        recordFreeze(this.#store, timeMs - (expiryMs - timeMs));
         this.#assets = this.#genesisAssets;
       }
       return value;
@@ -103,8 +105,7 @@ export class Till {
       yield { payments: [], error: this.#publisher.lastError };
       await sleep(CHECK_RETRY_DELAY_MS);
     }
-    await this.#changeState((store) => advancePosition(store, { nextSequence: payments.at(-1).transfer.incoming_sequence + 1 }));
-    await this.#publisher.publishPosition(gatewayUrls);
+    await this.#publisher.publishPayments(gatewayUrls, payments.at(-1).transfer.incoming_sequence + 1);
   }
 
   /**
@@ -143,7 +144,7 @@ export class Till {
           if (this.#client.getStatus().is_frozen) throw new VerifierError({ message: FROZEN_MESSAGE, recovery: "import_checkpoint" });
           if (this.#activeTask !== task) throw new Error("a later call of followLane has replaced this one");
           store.progress.position = position;
-          const newRecords = payments.map((receipt) => applyPayment(store, receipt));
+          const newRecords = payments.flatMap((receipt) => applyPayment(store, receipt) ?? []);
           if (audit) applyAudit(store, audit);
           pruneRefundSearch(store);
           return newRecords;
@@ -347,6 +348,10 @@ export class Till {
     const [{ listedSinceMs }, payments] = [this.#store.progress, this.#store.payments.listRows()];
     if (sinceMs < listedSinceMs) throw new RangeError(`sinceMs ${sinceMs} is below ${listedSinceMs}, before which payments are pruned`);
     return payments.filter(({ timestampMs }) => timestampMs >= (sinceMs ?? 0) && timestampMs < untilMs).sort(compareSequences).map(copyPayment);
+  }
+
+  listAbandonedPayments() {
+    return (this.#store.progress.abandonedPayments ?? []).map(copyPayment);
   }
 
   listGaps() {

@@ -23,6 +23,7 @@ await loadModule();
 
 const STEP_MS = 25;
 const SLOT_DURATION_MS = 750;
+const TRUSTING_PERIOD_MS = 14 * 24 * 3_600_000;
 const genesis = JSON.stringify({ assets: [{ code: "USD", decimals: 2 }] });
 
 /** @param {object} lane */
@@ -40,7 +41,7 @@ function createClient(lane) {
     return receipts.slice(fromSequence - 1, Math.min(fromSequence + pageLength, ...missing.filter((it) => it > fromSequence)) - 1);
   };
   return {
-    getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: lane.chainSlotDurationMs, is_frozen: lane.isFrozen }),
+    getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: lane.chainSlotDurationMs, is_frozen: lane.isFrozen, expiry_ms: finalizedTimeMs + TRUSTING_PERIOD_MS }),
     getState: () => new Uint8Array(),
     startFromCheckpoint: async () => {},
     sendPosition: answer((gateway, position) => {

@@ -109,3 +109,30 @@ for (const [name, isDownAtStart] of [["after", false], ["before", true]]) {
     assert.notEqual(restoredTill.listPayments()[0].parkedReason, null);
   });
 }
+
+test("only one of two running copies releases each capture, although each has a nearer gateway", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime }, backends] = [createLane(context), [new Map(), new Map()]];
+  const listGateways = (nearIndex) => [nearIndex, 1 - nearIndex].map((index) => ({ backends: [backends[index]], delayMs: index === nearIndex ? 25 : 150 }));
+  const original = startTill(listGateways(0));
+  await advanceTime(2_000);
+  const tills = [original, startTill(listGateways(1), lane.savedState)];
+  await advanceTime(3_000);
+  for (let sequence = 1; sequence <= 6; sequence += 1) {
+    payInvoice("H", "5.00");
+    lane.incoming.at(-1).purpose = "capture";
+    await advanceTime(5_000);
+    const reasons = tills.map((till) => listReasons(till)[sequence - 1]);
+    assert.ok(!reasons.includes(undefined) && reasons.includes("possibly_released"), `payment ${sequence} has the reasons ${reasons}`);
+  }
+});
+
+test("known_issue_two_npm_tills_of_one_lane_release_one_payment", async (context) => {
+  const { startTill, payInvoice, advanceTime } = createLane(context);
+  const tills = [startTill([{}]), startTill([{}])];
+  await Promise.all(tills.map((till) => openInvoice(till, "A")));
+  await advanceTime(2_000);
+  payInvoice("A", "5.00");
+  await advanceTime(3_000);
+  const paidCount = tills.filter((till) => till.getInvoice("A").status === "paid").length;
+  assert.throws(() => assert.equal(paidCount, 1), { actual: 2 }, "the known issue no longer shows");
+});

@@ -205,3 +205,16 @@ async fn known_issue_restricted_gateway_can_deny_an_open_hold() {
     let search = limit_time(client.fetch_hold(request.compute_hold_id())).await.unwrap();
     assert!(!matches!(search, tilbury_client::Search::Absent(_)), "known issue: an open hold is absent");
 }
+
+/// The npm package and the C library call this rule.
+#[tokio::test]
+async fn holder_proof_shows_no_holder_after_the_expiry() {
+    for (request, is_open) in [(build_request(), true), (build_request_until(get_unix_time_ms() / 1000 - 900), false)] {
+        let chain = start_chain().await;
+        place_hold(&chain, &request);
+        let proof = chain.lock().prove_holding().unwrap();
+        let (id, bytes) = (request.compute_hold_id(), tilbury_types::encode(&proof));
+        let result = tilbury_terminal::hold::verify_holder(&mut chain.create_client(), id, &bytes, get_unix_time_ms());
+        assert_eq!(result.unwrap().1.is_some(), is_open);
+    }
+}

@@ -1,0 +1,67 @@
+// Tests a till that is recovered from an abandoned fork.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createLane } from "./scripted-lane.js";
+
+const describePayments = (payments) => payments.map(({ sequence, id, parkedReason }) => [sequence, id, parkedReason]);
+
+/** Releases the payments "common", "moved" and "abandoned", freezes the till, and leaves only the first in the lane. */
+async function freezeTill({ lane, startTill, payInvoice, advanceTime }) {
+  const till = startTill([{}], undefined, () => {});
+  for (const reference of ["common", "moved", "abandoned"]) {
+    await till.openInvoice({ asset: "USD", amount: "5", reference });
+    payInvoice(reference, "5.00");
+    lane.incoming.at(-1).id = reference;
+    await advanceTime(2_000);
+  }
+  lane.isFrozen = true;
+  await advanceTime(6_000);
+  lane.isFrozen = false;
+  return { till, forkPayments: lane.incoming.splice(1) };
+}
+
+test("a recovered till processes the continuing chain's payments with used numbers, and none twice", async (context) => {
+  const fixture = createLane(context);
+  const [{ lane, startTill, payInvoice, advanceTime }, { forkPayments }] = [fixture, await freezeTill(fixture)];
+  payInvoice("other", "1.00");
+  payInvoice("other", "2.00");
+  lane.incoming.push({ ...forkPayments[0], transfer: { ...forkPayments[0].transfer, incoming_sequence: 4 } });
+  await advanceTime(2_000);
+  const till = startTill([{}], lane.savedState);
+  await advanceTime(10_000);
+  const expectedPayments = [[1, "common", null], [2, "id2", "unknown_invoice"], [3, "id3", "unknown_invoice"], [4, "moved", null]];
+  assert.deepEqual(describePayments(till.listPayments()), expectedPayments);
+  assert.deepEqual([describePayments(till.listAbandonedPayments()), till.getInvoice("moved").sequence], [[[3, "abandoned", null]], 4]);
+  assert.deepEqual(till.computeTotals(), { USD: { released: "10.00", parked: "3.00", refunded: "0.00" } });
+});
+
+test("a recovered till whose lane has fewer payments counts none of the fork, and makes a new sale", async (context) => {
+  const fixture = createLane(context);
+  const { lane, startTill, payInvoice, advanceTime } = fixture;
+  await freezeTill(fixture);
+  const till = startTill([{}], lane.savedState);
+  await advanceTime(10_000);
+  assert.deepEqual([till.computeTotals().USD.released, till.listAbandonedPayments().length], ["5.00", 2]);
+  await till.openInvoice({ asset: "USD", amount: "7", reference: "new" });
+  payInvoice("new", "7.00");
+  await advanceTime(2_000);
+  assert.equal(till.getInvoice("new").status, "paid");
+});
+
+test("known_issue_recovered_npm_till_skips_the_numbers_of_pruned_fork_payments", async (context) => {
+  const fixture = createLane(context);
+  const { lane, startTill, payInvoice, advanceTime } = fixture;
+  const till = startTill([{}], undefined, () => {});
+  await till.openInvoice({ asset: "USD", amount: "5", reference: "abandoned" });
+  payInvoice("abandoned", "5.00");
+  await advanceTime(2_000);
+  assert.equal(await till.prunePayments(Infinity), 1);
+  lane.isFrozen = true;
+  await advanceTime(6_000);
+  [lane.isFrozen, lane.incoming] = [false, []];
+  payInvoice("other", "1.00");
+  await advanceTime(2_000);
+  const recoveredTill = startTill([{}], lane.savedState);
+  await advanceTime(10_000);
+  assert.throws(() => assert.equal(recoveredTill.listPayments().length, 1), { actual: 0 }, "the known issue no longer shows");
+});
