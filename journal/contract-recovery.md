@@ -37,3 +37,8 @@ from 2,000 to 800, which gives 24,424 bytes. The limits of `evm_gas_stays_within
 
 A transfer that the contract paid from the fork can execute on the continuing chain under an unused number, and is then paid again. The first payout
 is part of the fork's loss. A fork that keeps running with the same validators after the recovery has valid proofs.
+
+## The property test
+
+`lane_model.rs` makes random payouts, replays, retries and resolutions across six freezes, with forks, recoveries and moves. Its first version read
+`reviewEndSequence` from the contract, and passed a mutant that let anyone retry a payment under review. It now computes that number itself.

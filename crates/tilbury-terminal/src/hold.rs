@@ -112,11 +112,16 @@ pub fn verify_holder(
     now_ms: u64,
 ) -> Result<(VerifiedHeader, Option<Address>), HoldProofError> {
     let proof: HoldingProof = decode(bytes).map_err(VerifyError::Decode)?;
-    let holder = match proof.verify_path(&HoldingKey::Hold(id)).map_err(|_| HoldProofError::OtherSubject)? {
-        Some(HoldingValue::Hold(open)) => Some(open.holder),
+    let value = proof.verify_path(&HoldingKey::Hold(id)).map_err(|_| HoldProofError::OtherSubject)?;
+    let block = client.verify_governance(&proof.governance, now_ms)?.get_block().clone();
+    // No capture succeeds after the expiry, although the ledger can need some blocks to free the hold.
+    let holder = match value {
+        Some(HoldingValue::Hold(open)) if block.get_timestamp_ms() / 1000 <= open.hold.expiry_s.into() => {
+            Some(open.holder)
+        }
         _ => None,
     };
-    Ok((client.verify_governance(&proof.governance, now_ms)?.get_block().clone(), holder))
+    Ok((block, holder))
 }
 
 /// `holder` is `None` if the proof of the placement is not current.

@@ -207,14 +207,17 @@ async fn known_issue_restricted_gateway_can_deny_an_open_hold() {
 }
 
 /// The npm package and the C library call this rule.
-#[tokio::test]
-async fn holder_proof_shows_no_holder_after_the_expiry() {
-    for (request, is_open) in [(build_request(), true), (build_request_until(get_unix_time_ms() / 1000 - 900), false)] {
-        let chain = start_chain().await;
+#[test]
+fn holder_proof_shows_no_holder_after_the_expiry() {
+    for (age_s, is_open) in [(0, true), (900, false)] {
+        let chain = MockChain::with_idempotency_keys();
+        let request = build_request_until(get_unix_time_ms() / 1000 - age_s);
         place_hold(&chain, &request);
-        let proof = chain.lock().prove_holding().unwrap();
-        let (id, bytes) = (request.compute_hold_id(), tilbury_types::encode(&proof));
-        let result = tilbury_terminal::hold::verify_holder(&mut chain.create_client(), id, &bytes, get_unix_time_ms());
+        chain.append_blocks(2);
+        let (mut client, state, now_ms) = (chain.create_client(), chain.lock(), get_unix_time_ms());
+        while !client.verify_page(&state.build_page(client.get_known_term()), now_ms).unwrap().is_complete {}
+        let proof = tilbury_types::encode(&state.prove_holding().unwrap());
+        let result = tilbury_terminal::hold::verify_holder(&mut client, request.compute_hold_id(), &proof, now_ms);
         assert_eq!(result.unwrap().1.is_some(), is_open);
     }
 }

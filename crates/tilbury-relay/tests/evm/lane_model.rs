@@ -57,6 +57,8 @@ struct Model {
     /// The lane's previous contract.
     retired_contract: Option<EvmAddress>,
     recipient_count: u64,
+    /// A contract has passed each lower sequence number before a freeze.
+    review_end_sequence: u64,
     /// The recipients whose payment the administrator has cancelled, or has left in a retired contract for a refund.
     cancelled_recipients: BTreeSet<EvmAddress>,
     /// The payments that only an abandoned fork has, each with what it had got at the freeze.
@@ -110,10 +112,18 @@ impl Model {
                 0..=1 => self.extend_branch(branch, 2),
                 2..=4 => drop(self.process_next_payment(branch).await),
                 5 if !branch.payments.is_empty() => drop(self.fixture.send_call(&branch.build_call(sequence)).await),
-                6 => drop(self.fixture.send_call(&retryPaymentCall { sequence }).await),
+                6 => self.retry_payment(sequence).await,
                 _ => self.resolve_parked_payment().await,
             }
         }
+    }
+
+    async fn retry_payment(&mut self, sequence: u64) {
+        let is_paid = self.fixture.send_call(&retryPaymentCall { sequence }).await.is_ok();
+        assert!(
+            !is_paid || sequence >= self.review_end_sequence,
+            "a retry has paid payment {sequence} without a review"
+        );
     }
 
     /// Acts as the administrator, who pays or cancels a payment only if it has no other outcome.
@@ -159,7 +169,7 @@ impl Model {
             assert_eq!(get_error_name(self.fixture.send_call(call).await), "PrecedesTrustedHeader");
         }
         for sequence in 1..=sequence_count {
-            drop(self.fixture.send_call(&retryPaymentCall { sequence }).await);
+            self.retry_payment(sequence).await;
             if let Some(earlier_contract) = self.retired_contract {
                 self.fixture.bridge.set_address(earlier_contract);
                 assert_eq!(
@@ -174,8 +184,7 @@ impl Model {
     /// Checks the outcome of each payment that the contract has passed. Only one that a recovery has made the contract
     /// pass again can be parked beside its outcome, and only the administrator can pay that.
     async fn check_outcomes(&self, branch: &Branch) {
-        let (parked_payments, bridge) = (self.fetch_parked_payments().await, &self.fixture.bridge);
-        let review_end_sequence = bridge.reviewEndSequence().call().await.unwrap();
+        let parked_payments = self.fetch_parked_payments().await;
         for (sequence, payment) in (1..self.fixture.fetch_state().await.next_sequence).zip(&branch.payments) {
             let is_cancelled = self.cancelled_recipients.contains(&payment.recipient);
             let outcome_count = self.fetch_paid_count(payment.recipient).await + u128::from(is_cancelled);
@@ -183,7 +192,7 @@ impl Model {
             assert!(parked_payment.is_none_or(|parked| parked.recipient == payment.recipient), "payment {sequence}");
             let expected_counts = match parked_payment {
                 None => 1..=1,
-                Some(_) => 0..=u128::from(sequence < review_end_sequence),
+                Some(_) => 0..=u128::from(sequence < self.review_end_sequence),
             };
             assert!(expected_counts.contains(&outcome_count), "payment {sequence} has {outcome_count} outcomes");
         }
@@ -203,6 +212,7 @@ impl Model {
             self.extend_branch(branch, payment_count);
         }
         self.fixture.send_as_admin(&freezeClientCall).await.unwrap();
+        self.review_end_sequence = self.review_end_sequence.max(self.fixture.fetch_state().await.next_sequence);
         for (sequence, payment) in (1..).zip(&fork.payments).skip(shared_count) {
             self.abandoned_payments.push((payment.recipient, self.fetch_paid_count(payment.recipient).await));
             self.abandoned_calls.push(fork.build_call(sequence));
@@ -232,6 +242,7 @@ async fn evm_random_calls_give_each_payment_one_outcome_and_pay_no_abandoned_for
             fixture,
             retired_contract: None,
             recipient_count: 0,
+            review_end_sequence: 0,
             cancelled_recipients: BTreeSet::new(),
             abandoned_payments: Vec::new(),
             abandoned_calls: Vec::new(),

@@ -1,0 +1,12 @@
+# A recovered npm till skipped payments of the continuing chain
+
+- **Found by:** A model, by trying [the Rust bug](recovered-consumer-skips-payments.md) on the package.
+- **Symptom:** After a freeze and a checkpoint, it never listed the payments whose numbers the abandoned fork had used, and still counted that fork's. If the lane
+  had fewer payments than the till, `followLane` threw for good.
+- **Cause:** A freeze kept the position.
+- **Fix:** A freeze moves it back by a trusting period. A transfer that the till has stored keeps its outcome under any number, and the others go to
+  `listAbandonedPayments`. Comparing backwards, as Rust does, would need requests of its own; this uses the watcher's, with its gaps and comparisons.
+- **Cost:** The till downloads those payments again before any new one.
+- **Still open:** It cannot go back into what `prunePayments` has deleted, because it would release those captures again (`known_issue_recovered_npm_till_skips...`).
+  A caller of `watchPayments` and the C example store only a position, which their operator must set.
+- **Tests:** `till-fork.test.js`, which failed before.
