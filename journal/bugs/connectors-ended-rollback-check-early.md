@@ -7,7 +7,7 @@
 | case | cause | fix |
 |---|---|---|
 | Every gateway answers 408, 429 or 5xx, or nothing | Both continued without an answer, and the C example took 408 for a gateway of 0.4.0 | Payments and acceptances wait for a reply or a permanent refusal. Each gateway gets three attempts |
-| One URL refuses its token | That counted as an answer | It does not |
+| One URL refuses its token | That counted as an answer | It does not. After only permanent refusals, the check waits 5 s for the other gateways |
 | A load balancer | Only one backend has the position | A start sends it 32 times to each URL that replies, on new connections |
 | The backup is of 0.4.0, and has no secret | Both created one, and ignored `has_other_consumer` | npm parks what was final before its start, and the example exits. The secret counts as unchecked until a gateway has answered, also across restarts |
 | The followed gateway is down at the next start | The example sent positions only to that one | It sends them to all, in the background |

@@ -14,6 +14,8 @@ import { isGatewayError, sleep } from "./search.js";
 
 /** Time after the first answer for which a round waits for further gateways. */
 const SPARE_GATEWAY_TIMEOUT_MS = 1_000;
+/** The same for a check whose first answer is a refusal, which reveals nothing. */
+const FIRST_REPLY_TIMEOUT_MS = 5_000;
 /** Number of requests that a check sends to a gateway with a transient error. */
 const CHECK_ATTEMPT_COUNT = 3;
 export const CHECK_RETRY_DELAY_MS = 200;
@@ -182,7 +184,8 @@ export class PositionPublisher {
    */
   async publishPosition(gatewayUrls, awaitsAllGateways = !this.isChecked) {
     const [isCheck, { counter }] = [!this.isChecked, this.#getPosition()];
-    let [timer, hasAnswer] = [undefined, false];
+    const timers = [];
+    let hasAnswer = false;
     this.#pendingRoundCount += 1;
     await new Promise((resolve, reject) => {
       const requests = gatewayUrls.map(async (gatewayUrl) => {
@@ -191,12 +194,12 @@ export class PositionPublisher {
         const isSufficient = answer === (this.#hasReply ? "replied" : "refused");
         if (isSufficient) this.#answeredCounter = Math.max(this.#answeredCounter, counter);
         if (isSufficient && !awaitsAllGateways) resolve();
-        else if (answer && !hasAnswer) timer = setTimeout(resolve, SPARE_GATEWAY_TIMEOUT_MS);
+        else if (answer) timers.push(setTimeout(resolve, isCheck && answer === "refused" ? FIRST_REPLY_TIMEOUT_MS : SPARE_GATEWAY_TIMEOUT_MS));
         hasAnswer ||= answer !== null;
       });
       Promise.all(requests).then(() => resolve(), reject);
     }).finally(() => {
-      clearTimeout(timer);
+      for (const timer of timers) clearTimeout(timer);
       this.#pendingRoundCount -= 1;
     });
     if (hasAnswer && this.#store.progress.hasUncheckedSecret) await this.#changeState(({ progress }) => delete progress.hasUncheckedSecret);

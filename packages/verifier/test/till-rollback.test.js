@@ -61,6 +61,13 @@ test("a revoked token at one gateway does not end the rollback check", async (co
   assert.deepEqual(listReasons(till), ["possibly_released"]);
 });
 
+test("the rollback check waits longer for a slow gateway if the other stores no positions", async (context) => {
+  const fixture = createLane(context);
+  const till = fixture.startTill([{ positionRefusal: { httpStatus: 404 } }, { delayMs: 4_000 }], await createBackup(fixture, {}));
+  await fixture.advanceTime(30_000);
+  assert.deepEqual(listReasons(till), ["possibly_released"]);
+});
+
 test("the rollback check finds the backend of a load balancer that has the position", async (context) => {
   const [fixture, backends] = [createLane(context), [new Map(), new Map(), new Map(), new Map()]];
   const till = fixture.startTill([{ backends }], await createBackup(fixture, { backends: [backends[0]] }));
