@@ -42,3 +42,4 @@ is part of the fork's loss. A fork that keeps running with the same validators a
 
 `lane_model.rs` makes random payouts, replays, retries and resolutions across six freezes, with forks, recoveries and moves. Its first version read
 `reviewEndSequence` from the contract, and passed a mutant that let anyone retry a payment under review. It now computes that number itself.
+It passes 20 seeds, and fails for that mutant and for two others of the review and of `trustedSlot`.
