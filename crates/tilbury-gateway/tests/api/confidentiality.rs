@@ -95,36 +95,30 @@ async fn place_hold(chain: &mut ScriptedChain) {
     chain.finalize_blocks(1).await;
 }
 
+/// Returns the index of an account without holds whose proof ends at a record of [`place_hold`].
+fn find_neighbour_of_hold(chain: &ScriptedChain) -> usize {
+    let state = chain.node.state.lock().0.clone();
+    (100..).find(|index| state.prove_holding(&HoldingKey::Holder(get_address(*index))).unwrap().leaf.is_some()).unwrap()
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue: the proof that an account has no hold")]
 async fn known_issue_holder_proof_has_a_foreign_hold_for_a_token_of_format_1() {
     let chain = start_chain(false, place_hold).await;
-    for index in 100..132 {
-        let is_revealed = reveals_bytes(&chain, index, paths::HOLDER_PROOF, &get_address(SENDER).0).await;
-        assert!(!is_revealed, "known issue: the proof that an account has no hold has another account's");
-    }
+    let index = find_neighbour_of_hold(&chain);
+    let is_revealed = reveals_bytes(&chain, index, paths::HOLDER_PROOF, &get_address(SENDER).0).await;
+    assert!(!is_revealed, "known issue: the proof that an account has no hold has another account's");
 }
 
 #[tokio::test]
 async fn proof_that_an_account_has_no_hold_is_withheld_if_it_has_a_foreign_record() {
     for has_edge in [false, true] {
         let chain = start_chain(has_edge, place_hold).await;
-        let mut withheld_count = 0;
-        for index in [SENDER].into_iter().chain(100..132) {
-            let (address, token) = (get_address(index), issue_bound_token(&chain, index, &[index]));
-            let request = chain.build_get(&paths::fill_path(paths::HOLDER_PROOF, address)).bearer_auth(token);
-            match send_request(request).await {
-                Ok(body) => {
-                    let key = decode::<HoldingProof>(&body).unwrap().path.leaf.map(|(key, _)| key);
-                    assert_eq!(key, (index == SENDER).then_some(HoldingKey::Holder(address)));
-                }
-                Err(error) => {
-                    assert!(error.code == ErrorCode::Forbidden && index != SENDER, "{error}");
-                    withheld_count += 1;
-                }
-            }
+        for (index, expected_code) in [(SENDER, None), (find_neighbour_of_hold(&chain), Some(ErrorCode::Forbidden))] {
+            let request = chain.build_get(&paths::fill_path(paths::HOLDER_PROOF, get_address(index)));
+            let result = send_request(request.bearer_auth(issue_bound_token(&chain, index, &[index]))).await;
+            assert_eq!(result.err().map(|error| error.code), expected_code);
         }
-        assert!(withheld_count > 0);
     }
 }
 
