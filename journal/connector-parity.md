@@ -10,7 +10,7 @@ draws no conclusion from a denial, and compares every gateway in each step.
 | `clones-behind-edges-both-paid`, and the clones of the previous row | [had it](bugs/npm-till-copies-both-release.md) | has it | `till-rollback.test.js`; C read |
 | `second-till-releases-same-payment`, `replaced-consumer-restarted` | has them | has them | `known_issue_two_npm_tills...`; C read |
 | `recovered-consumer-skips-payments` | [had it](bugs/recovered-npm-till-skips-payments.md) | has it, unless the operator sets the position | `till-fork.test.js`; C read |
-| `pruned-fork-payment-hid-a-later-one` | has it | as above | `known_issue_recovered_npm_till_skips...` |
+| `pruned-fork-payment-hid-a-later-one` | had it | as above | `till-fork.test.js` |
 | `terminal-compared-no-gateways`, `client-moves-to-a-distant-fork` | [had them](bugs/connectors-missed-forks.md) | had them | `verifier.test.js`, `check-forks.js` |
 | `unfreed-hold-was-reported-open` | [the payer had it](bugs/npm-payer-reports-expired-hold-as-held.md) | no | `holder_proof_shows_no_holder_after_the_expiry` |
 | `suspended-pump-took-ended-hold-as-open`, `ended-hold-is-reported-held` | no: a placement needs a block after the call | [after a restart](bugs/restarted-c-terminal-accepts-earlier-hold-proof.md) | `remit-on-cluster.js`, `restart.rs` |

@@ -6,7 +6,9 @@
 - **Cause:** A freeze kept the position.
 - **Fix:** A freeze moves it back by a trusting period. A transfer that the till has stored keeps its outcome under any number, and the others go to
   `listAbandonedPayments`. Comparing backwards, as Rust does, would need requests of its own; this uses the watcher's, with its gaps and comparisons.
-- **Cost:** The till downloads those payments again before any new one.
-- **Still open:** It cannot go back into what `prunePayments` has deleted, because it would release those captures again (`known_issue_recovered_npm_till_skips...`).
+- **Pruned payments:** The first version stopped at them, because it would have released their captures again. Pruning now keeps the ID and the amount for a
+  trusting period.
+- **Cost:** The till downloads those payments again before any new one, and stores a small row for each recently pruned one.
+- **Limit:** It does not go back into what 0.4.0 has pruned.
   A caller of `watchPayments` and the C example store only a position, which their operator must set.
 - **Tests:** `till-fork.test.js`, which failed before.

@@ -7,15 +7,34 @@
  */
 
 /**
- * Moves the position back to the first payment from `sinceMs` on, after which none is pruned.
+ * Deletes `payments`, and keeps the IDs of those from `sinceMs` on.
+ * @param {TillStore} store
+ * @param {Payment[]} payments
+ * @param {number} sinceMs
+ */
+export function deletePayments(store, payments, sinceMs) {
+  const { progress, prunedPayments } = store;
+  progress.minRewindTimeMs = Math.max(progress.minRewindTimeMs ?? progress.listedSinceMs, sinceMs);
+  for (const row of prunedPayments.listRows()) if (row.timestampMs < sinceMs) prunedPayments.deleteRow(row);
+  for (const payment of payments) {
+    const { id, sequence, timestampMs, amount } = payment;
+    if (timestampMs >= sinceMs) prunedPayments.putRow({ id, sequence, timestampMs, amount });
+    progress.listedSinceMs = Math.max(progress.listedSinceMs, timestampMs + 1);
+    store.payments.deleteRow(payment);
+  }
+}
+
+/**
+ * Moves the position back to the first payment from `sinceMs` on, after which all are known.
  * @param {TillStore} store
  * @param {number} sinceMs
  */
-export function rewindLane({ progress, payments }, sinceMs) {
-  const recentPayments = payments.listRows().filter(({ timestampMs }) => timestampMs >= Math.max(sinceMs, progress.listedSinceMs));
+export function rewindLane({ progress, payments, prunedPayments }, sinceMs) {
+  const minTimeMs = Math.max(sinceMs, progress.minRewindTimeMs ?? progress.listedSinceMs);
+  const recentPayments = [...payments.listRows(), ...prunedPayments.listRows()].filter(({ timestampMs }) => timestampMs >= minTimeMs);
   const fromSequence = recentPayments.reduce((lowest, { sequence }) => Math.min(lowest, sequence), progress.position.fromSequence);
   progress.position = { fromSequence, gaps: progress.position.gaps.filter(([first]) => first < fromSequence) };
-  progress.isRewound = true;
+  progress.isRewound = progress.hasFrozen = true;
 }
 
 /**
@@ -34,12 +53,17 @@ function abandonPayments(store, payments) {
  * @param {Payment} payment
  */
 export function reuseRecord(store, payment) {
-  const { progress, payments, invoices } = store;
+  const { progress, payments, prunedPayments, invoices } = store;
   const laterRecords = progress.isRewound ? payments.findRows("id", payment.id).filter(({ sequence }) => sequence > payment.sequence) : [];
   abandonPayments(store, [payments.getRow(payment.sequence), ...laterRecords].filter(Boolean));
   // The ID of a payment with an idempotency key omits its content.
   const record = progress.abandonedPayments?.find((it) => ["id", "sender", "asset", "amount", "reference"].every((name) => it[name] === payment[name]));
-  if (!record) return false;
+  if (!record) {
+    const prunedRow = prunedPayments.getRow(payment.id);
+    const isPruned = progress.hasFrozen && prunedRow?.amount === payment.amount;
+    if (isPruned) prunedPayments.putRow({ ...prunedRow, sequence: payment.sequence });
+    return Boolean(isPruned);
+  }
   progress.abandonedPayments = progress.abandonedPayments.filter((it) => it !== record);
   payments.putRow({ ...record, sequence: payment.sequence, timestampMs: payment.timestampMs });
   const invoice = invoices.getRow(record.acceptedFor ?? record.reference);

@@ -15,6 +15,8 @@ import { Table } from "./table.js";
  * @property {number} [creationTimeMs] A payment of an earlier block was final before the first record. Releases up to 0.4.0 stored none.
  * @property {number} [restoreEndSequence] Lost records have processed the payments below it.
  * @property {number} [restoreEndTimeMs] Lost records can have processed the payments of earlier blocks.
+ * @property {number} [minRewindTimeMs] Each later payment is in `payments` or `prunedPayments`. Without it, that is `listedSinceMs`.
+ * @property {true} [hasFrozen] The client was frozen once, so a transfer can arrive a second time.
  * @property {true} [isRewound] A freeze has moved `position` below stored payments.
  * @property {import("./till.js").Payment[]} [abandonedPayments] Those that the chain has lacked since a freeze.
  * @property {true} [hasUncheckedSecret] The records are older than `published`, and no gateway has answered it yet.
@@ -22,7 +24,7 @@ import { Table } from "./table.js";
  */
 
 const PROGRESS_KEY = "progress";
-const TABLE_NAMES = ["invoices", "payments", "unmatchedRefunds"];
+const TABLE_NAMES = ["invoices", "payments", "unmatchedRefunds", "prunedPayments"];
 
 export class TillStore {
   /** @type {Progress} A transaction replaces its fields, and never changes their content. */
@@ -38,6 +40,8 @@ export class TillStore {
   });
   /** Refunds whose payment can be in a gap. */
   unmatchedRefunds = new Table("id", { paymentId: ({ paymentId }) => paymentId });
+  /** What identifies each pruned payment that a rewind can meet again. */
+  prunedPayments = new Table("id", {});
   #saveState;
   #saveRecords;
   /**
@@ -71,14 +75,14 @@ export class TillStore {
     for (const name of TABLE_NAMES) {
       for (const [key, row] of records) if (row && key.startsWith(`${name}/`)) this[name].commitRow(row);
       const rowCount = this[name].countRows();
-      if (rowCount !== rowCounts[name]) throw new RangeError(`records have ${rowCount} ${name}, expected ${rowCounts[name]}`);
+      if (rowCount !== (rowCounts[name] ?? 0)) throw new RangeError(`records have ${rowCount} ${name}, expected ${rowCounts[name]}`);
     }
   }
 
   /** @param {object} state */
   #importState(state) {
     this.progress = Object.fromEntries(Object.entries(state).filter(([name]) => !TABLE_NAMES.includes(name)));
-    for (const name of TABLE_NAMES) for (const row of state[name]) this[name].commitRow(row);
+    for (const name of TABLE_NAMES) for (const row of state[name] ?? []) this[name].commitRow(row);
     if (this.#saveRecords) this.#unsavedRecords = formatRecords(this.#mapTables((table) => table.listEntries()));
   }
 

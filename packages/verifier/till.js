@@ -1,6 +1,7 @@
 // Runs the sales of one lane. till.d.ts documents it, and docs/checkout.md has the rules.
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
 import { ChainClock, readLocalTime } from "./clock.js";
+import { deletePayments } from "./forks.js";
 import { waitForHold } from "./hold.js";
 import { VerifierError, applyRule, loadModule } from "./index.js";
 import { convertBaseUnits } from "./migrations.js";
@@ -71,10 +72,8 @@ export class Till {
       if (!this.#store.progress.published) createPublishedPosition(this.#store);
       if (this.#store.isNew) this.#store.progress.creationTimeMs = this.#estimateCreationTimeMs();
       const value = change(this.#store);
-      const { is_frozen: isFrozen, finalized_timestamp_ms: timeMs, expiry_ms: expiryMs } = this.#client.getStatus();
-      if (isFrozen) {
-        // It goes back by one trusting period.
-        recordFreeze(this.#store, timeMs - (expiryMs - timeMs));
+      if (this.#client.getStatus().is_frozen) {
+        recordFreeze(this.#store, this.#computeRewindTimeMs());
         this.#assets = this.#genesisAssets;
       }
       return value;
@@ -82,6 +81,12 @@ export class Till {
     const result = this.#lastChange.then(() => this.#store.runTransaction(applyChange, this.#client.getState()));
     this.#lastChange = result.catch(() => {});
     return result;
+  }
+
+  /** Returns the time to which a freeze would rewind the lane, which is one trusting period before the finalized block. */
+  #computeRewindTimeMs() {
+    const { finalized_timestamp_ms: timeMs, expiry_ms: expiryMs } = this.#client.getStatus();
+    return timeMs - (expiryMs - timeMs);
   }
 
   /** Returns the time of the first block that was not final at the construction. Audits and final blocks correct the local clock. */
@@ -381,8 +386,7 @@ export class Till {
       const isSettled = (payment) => payment.parkedReason === null || payment.acceptedFor || !isRefundable(payment);
       const isPruned = (payment) => payment.timestampMs < beforeMs && isSettled(payment);
       const pruned = store.payments.listRows().filter(isPruned);
-      store.progress.listedSinceMs = pruned.reduce((timeMs, it) => Math.max(timeMs, it.timestampMs + 1), store.progress.listedSinceMs);
-      for (const payment of pruned) store.payments.deleteRow(payment);
+      deletePayments(store, pruned, this.#computeRewindTimeMs());
       return pruned.length;
     });
   }

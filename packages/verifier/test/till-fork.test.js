@@ -48,20 +48,38 @@ test("a recovered till whose lane has fewer payments counts none of the fork, an
   assert.equal(till.getInvoice("new").status, "paid");
 });
 
-test("known_issue_recovered_npm_till_skips_the_numbers_of_pruned_fork_payments", async (context) => {
-  const fixture = createLane(context);
-  const { lane, startTill, payInvoice, advanceTime } = fixture;
+test("a recovered till processes the numbers of pruned fork payments, and no pruned payment again", async (context) => {
+  const { lane, startTill, payInvoice, advanceTime } = createLane(context);
   const till = startTill([{}], undefined, () => {});
-  await till.openInvoice({ asset: "USD", amount: "5", reference: "abandoned" });
-  payInvoice("abandoned", "5.00");
+  for (const id of ["common", "moved", "abandoned"]) {
+    payInvoice("H", "5.00");
+    Object.assign(lane.incoming.at(-1), { id, purpose: "capture" });
+  }
   await advanceTime(2_000);
-  assert.equal(await till.prunePayments(Infinity), 1);
+  assert.equal(await till.prunePayments(Infinity), 3);
   lane.isFrozen = true;
   await advanceTime(6_000);
-  [lane.isFrozen, lane.incoming] = [false, []];
+  const [moved] = lane.incoming.splice(1);
+  lane.isFrozen = false;
   payInvoice("other", "1.00");
+  lane.incoming.push({ ...moved, transfer: { ...moved.transfer, incoming_sequence: 3 } });
   await advanceTime(2_000);
   const recoveredTill = startTill([{}], lane.savedState);
   await advanceTime(10_000);
-  assert.throws(() => assert.equal(recoveredTill.listPayments().length, 1), { actual: 0 }, "the known issue no longer shows");
+  assert.deepEqual(describePayments(recoveredTill.listPayments()), [[2, "id2", "unknown_invoice"]]);
+});
+
+test("pruning forgets the IDs of payments from before the trusting period, and a recovery does not reach them", async (context) => {
+  const { lane, startTill, payInvoice, advanceTime } = createLane(context);
+  const till = startTill([{}], undefined, () => {});
+  for (const delayMs of [15 * 24 * 3_600_000, 0]) {
+    payInvoice("H", "5.00");
+    lane.incoming.at(-1).purpose = "capture";
+    await advanceTime(2_000);
+    assert.equal(await till.prunePayments(Infinity), 1);
+    lane.timeMs += delayMs;
+  }
+  lane.isFrozen = true;
+  await advanceTime(6_000);
+  assert.deepEqual([lane.savedState.prunedPayments.map(({ id }) => id), lane.savedState.position.fromSequence], [["id2"], 2]);
 });
