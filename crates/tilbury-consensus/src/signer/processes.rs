@@ -23,6 +23,12 @@ impl ProcessId {
         Self(std::array::from_fn(|index| request_id.0[index]))
     }
 
+    /// Returns an ID that all random ones precede.
+    pub(super) fn with_lowest_precedence(mut self) -> Self {
+        self.0[..8].fill(u8::MAX);
+        self
+    }
+
     /// Returns the request ID of this process that has 8 bytes of `suffix`.
     pub(super) fn to_request_id(self, mut suffix: Hash) -> Hash {
         suffix.0[..self.0.len()].copy_from_slice(&self.0);

@@ -89,9 +89,13 @@ impl Signer {
             Some(_) => LeaseTable::new_after_restart(timeouts.lease_us, now_us, state.lease_extension),
             None => LeaseTable::new(timeouts.lease_us),
         };
+        let random_id = ProcessId::from_request_id(&hash_value(Domain::Statement, &config.random_seed));
+        // An exported signer never signs, so its successor must precede it.
+        let process_id =
+            if state.fence == Some(Fence::Exported) { random_id.with_lowest_precedence() } else { random_id };
         let mut signer = Self {
             own_key,
-            process_id: ProcessId::from_request_id(&hash_value(Domain::Statement, &config.random_seed)),
+            process_id,
             timeouts,
             config,
             rule: SignerRule::new(state),

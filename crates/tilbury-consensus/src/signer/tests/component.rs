@@ -170,6 +170,20 @@ fn exactly_one_of_two_processes_that_start_together_signs() {
 }
 
 #[test]
+fn exported_signer_never_blocks_its_successor() {
+    for start_ms in (0..8000).step_by(1000) {
+        let mut network = Network::new(Some(SignerState::default()));
+        network.run_for(start_ms);
+        network.restart_process(0, Some(SignerState { fence: Some(Fence::Exported), ..SignerState::default() }));
+        network.run_for(start_ms);
+        network.restart_process(DUPLICATE, Some(SignerState::default()));
+        network.set_links(DUPLICATE, 0..4, true);
+        network.run_for(10_000);
+        assert!(network.can_sign(DUPLICATE), "after {start_ms} ms");
+    }
+}
+
+#[test]
 fn paused_process_resumes_beside_a_copy_that_waits() {
     for start_ms in (3200..3500).step_by(50) {
         let mut network = Network::new(Some(SignerState::default()));
