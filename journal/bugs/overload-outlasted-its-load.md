@@ -18,3 +18,7 @@ blocks count during a recovery too, and a congestion lasts until the queue is em
 **Remainder.** stall_backlog_collapses_finality now drains its backlog, but its longest gap was 3.2 s and 6.1 s in two runs on a
 busy machine, against a limit of 5 s. The probable cause, which no trace has confirmed, is the floor of 4,096 for the first proposals:
 `known_issue_first_proposals_after_an_outage_ignore_slow_links`. The two simulator tests of slow links were not run without the fix.
+
+A later trace of that case, on a busy machine, had gaps of 3.3 to 4.3 s throughout the 50 s of the backlog, and not only at its start. The block limit was 5,000 to 7,000,
+and a block took about 1.5 s. In the first 10 s the recovery's window grew to 22,540, because it follows the ledger's time and ignores a single late block. So the next
+things to try are a window that does not grow after a late block, and a floor below 4,096. Neither was built. Another run had a gap of 7.1 s, at a load average of 320.

@@ -50,9 +50,20 @@ impl DeliveryLimit {
         self.weight * 1_000_000 / (self.base_delay_us + TARGET_DELAY_US) as usize
     }
 
+    /// Returns whether echoes take longer than the target however little is in flight. The limit must then grow again,
+    /// and does not show what the links carry.
+    pub(super) fn has_long_base_delay(&self) -> bool {
+        self.base_delay_us > TARGET_DELAY_US
+    }
+
     /// Describes a batch that leaves behind `undelivered_weight`.
     pub(super) fn describe_departure(&self, undelivered_weight: usize) -> Departure {
         Departure { is_at_minimum: undelivered_weight < MIN_WEIGHT && self.weight == MIN_WEIGHT }
+    }
+
+    /// Records that an echo, which may be overdue, took `delay_us` beyond the round trip.
+    pub(super) fn record_delay(&mut self, departure: Departure, delay_us: u64) {
+        self.base_delay_us = delay_us.min(if departure.is_at_minimum { MAX_BASE_DELAY_US } else { self.base_delay_us });
     }
 
     /// Records that `batch_weight` of `undelivered_weight` took `delay_us` beyond the round trip.
@@ -63,7 +74,7 @@ impl DeliveryLimit {
         undelivered_weight: usize,
         delay_us: u64,
     ) {
-        self.base_delay_us = delay_us.min(if departure.is_at_minimum { MAX_BASE_DELAY_US } else { self.base_delay_us });
+        self.record_delay(departure, delay_us);
         let delay_ratio = delay_us.max(1) as f64 / (self.base_delay_us + TARGET_DELAY_US) as f64;
         if delay_ratio <= 1.0 {
             let gain = 1.0 / delay_ratio - 1.0;

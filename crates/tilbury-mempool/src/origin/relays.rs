@@ -159,6 +159,8 @@ impl Relays {
         let (delay_us, weight) = (now_us.saturating_sub(echo.earliest_us), echo.batch.get_weight());
         if echo.attempt_count.is_some() {
             self.limit.record_echo(echo.departure, weight, weight + self.count_in_flight(), delay_us);
+        } else if echo.is_overdue {
+            self.limit.record_delay(echo.departure, delay_us);
         }
         self.retries.retain(|(batch, _)| batch.get_digest() != *digest);
         // The bound keeps one slow relay from raising the timeout for all.

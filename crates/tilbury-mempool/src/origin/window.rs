@@ -5,7 +5,7 @@
 //! Everything else waits in the gateway's queue.
 
 use super::delivery_limit::DeliveryLimit;
-use crate::capacity::Capacity;
+use crate::capacity::{Capacity, MIN_BLOCK_LIMIT};
 use crate::environment::Environment;
 
 /// Number of blocks in the window. At full capacity, one forms while the previous one is built and is on its way.
@@ -140,7 +140,8 @@ impl SendWindow {
         let mut queue_limit = backlog_limit as isize - occupancy.unproposed_weight as isize;
         if self.is_congested(environment) {
             let slot_weight = delivery_limit.compute_weight_per_second() * slot_ms as usize / 1000;
-            queue_limit = queue_limit.min((slot_weight + self.stall_weight) as isize);
+            let min_weight = if delivery_limit.has_long_base_delay() { MIN_BLOCK_LIMIT } else { 0 };
+            queue_limit = queue_limit.min((slot_weight.max(min_weight) + self.stall_weight) as isize);
         }
         queue_limit - occupancy.queued_weight as isize
     }

@@ -43,9 +43,19 @@ pub(crate) fn get_address(index: usize) -> Address {
 }
 
 pub(crate) fn sign_transfer(sender_index: usize, salt: u64, recipient: Address, amount: u64) -> BatchEntry {
+    sign_chain_transfer(&CHAIN_ID, sender_index, salt, recipient, amount)
+}
+
+pub(crate) fn sign_chain_transfer(
+    chain_id: &ChainId,
+    sender_index: usize,
+    salt: u64,
+    recipient: Address,
+    amount: u64,
+) -> BatchEntry {
     let (lane, asset, amount, reference) = (Lane(0), PAYMENT_ASSET, Amount(amount), Reference::None);
     let action = Action::Transfer(Transfer { recipient, lane, asset, amount, reference });
-    BatchEntry::new(&CHAIN_ID, Transaction::sign(&CHAIN_ID, &derive_account_key(sender_index), salt, 200_000, action))
+    BatchEntry::new(chain_id, Transaction::sign(chain_id, &derive_account_key(sender_index), salt, 200_000, action))
         .unwrap()
 }
 

@@ -1,8 +1,9 @@
 //! The send window of a gateway, and the queue behind it.
 
 use tilbury_fetch::PeerInfo;
+use tilbury_ledger::fixture::GenesisBuilder;
 use tilbury_mempool::{Gossip, MempoolInput, SubmitError};
-use tilbury_types::{Stake, TransactionId};
+use tilbury_types::{Amount, Stake, TransactionId};
 
 use crate::node::*;
 
@@ -126,18 +127,22 @@ fn gateway_holds_a_transaction_from_its_acceptance_until_it_is_settled() {
     assert_eq!(ids.map(|id| node.mempool.holds_transaction(&id)), [false, true, false]);
 }
 
-/// Every echo returns after 500 ms, whatever the load of 1,600 transfers per second, and no ping has shown that yet.
-#[test]
-#[should_panic(expected = "known issue: transfers are refused")]
-fn known_issue_longer_round_trip_counts_as_a_full_link() {
-    let mut node = Node::start_gateway();
+/// Submits `rate` transfers per second for 2 s, to a chain whose blocks could take all of them. Every echo returns after
+/// 500 ms, whatever the load, and no ping has shown that yet. Returns the number of refusals.
+fn count_refusals_after_a_longer_round_trip(rate: u64) -> usize {
+    let mut builder = GenesisBuilder::new(4, 0, FUNDED_COUNT);
+    builder.account_balance = Amount(BALANCE);
+    let genesis = builder.build();
+    let (mut node, chain_id) = (Node::start_with_genesis(&genesis, false), genesis.0.compute_chain_id());
     node.has_timely_relays = false;
     let build_peer = |index| PeerInfo { key: get_peer(index), stake: Stake(1), round_trip_us: Some(0) };
     node.submit_input(MempoolInput::Peers((0..4).map(build_peer).collect()));
     node.advance_time(2 * SLOT_MS);
-    let mut in_flight_messages = vec![Vec::new(); 4];
-    for _ in 0..20 {
-        assert_eq!(submit_from_all(&mut node, 20), 160, "known issue: transfers are refused");
+    let (mut in_flight_messages, mut refusal_count) = (vec![Vec::new(); 4], 0);
+    for step in 0..20 {
+        let sign_entry = |salt| sign_chain_transfer(&chain_id, salt as usize % FUNDED_COUNT, salt, get_address(0), 1);
+        let entries = Vec::from_iter((step * rate / 10..(step + 1) * rate / 10).map(sign_entry));
+        refusal_count += node.submit_entries(&entries).iter().filter(|result| result.is_err()).count();
         node.advance_time(97);
         in_flight_messages.push(std::mem::take(&mut node.sent));
         for (_, message) in in_flight_messages.remove(0) {
@@ -146,4 +151,16 @@ fn known_issue_longer_round_trip_counts_as_a_full_link() {
             }
         }
     }
+    refusal_count
+}
+
+#[test]
+fn longer_round_trip_causes_no_refusal() {
+    assert_eq!(count_refusals_after_a_longer_round_trip(1600), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: transfers are refused")]
+fn known_issue_longer_round_trip_counts_as_a_full_link_under_a_high_load() {
+    assert_eq!(count_refusals_after_a_longer_round_trip(5000), 0, "known issue: transfers are refused");
 }
