@@ -16,6 +16,6 @@ These were examined by reading the code. None of these options was built.
 ## One failure of the upgrade test
 
 `released_chain_continues_after_an_upgrade` once had no block for 6 s after a start, under heavy load, and its traces were not kept. In a rerun at a load average of over 100,
-all eight cases passed, and the seven that were read paused for 3,090 to 3,977 ms. Of those, 3 s are the wait for leases. The check counts from each node's own start, so the
+all eight cases passed, with pauses of 3,090 to 3,977 ms. Of those, 3 s are the wait for leases. The check counts from each node's own start, so the
 remaining 2 s must also cover the delay of the slowest seat's start. That machine's host withheld up to 59% of its CPU time, and stalled other clusters for 4 to 8 s.
 That is the probable cause, and no fault of the product was found.
