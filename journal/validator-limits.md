@@ -10,7 +10,7 @@ These were examined by reading the code. None of these options was built.
 | `mesh_is_open` | Close the mesh when a gateway reports that it is restricted | One gateway's operator could then cut off every unlisted gateway. |
 | | Default to `listed` | A configuration of 0.4.0 without the key would lose its gateways. |
 | `isolated_node_reports` | Clear `is_caught_up` without peers | Gateways and edges serve reads only with that flag, so an outage of all validators would also stop the proofs of final payments. It needs a second field in the API. `is_ready` is false already. |
-| `damaged_segment_destroys_both` | Always copy the block | It [doubles the disk traffic](slot-critical-path.md#writes) of a surge, and could not be measured on the loaded machine. The block is not final, and the chain needs it only if no other node has it. |
+| `damaged_segment_destroys_both` | Always copy the block | It [doubles the disk traffic](slot-critical-path.md#writes) of a surge. Exposed writes once cost 72 to 85 ms, and the surge has a margin of about 60 ms. The loaded machine allowed no measurement. The block is not final, and the chain needs it only if no other node has it. |
 | `skips_the_blocks_of_a_silent_holder` | Wait for the holder | A lost holder is silent too, and the gateway would then serve nothing. |
 
 ## One failure of the upgrade test
