@@ -43,3 +43,9 @@ conversion are never in doubt, so a till that was moved while it was current nee
 It moved from a side file into the database. That deleted the checks that it belongs to this lane and to this database. It is written after each page of 256,
 after a failed request, and when the webhook is dropped. A write per delivery would add a synchronous commit to every request. Deleting the file was the
 documented way to reset it, so `payments --reset-webhook` replaces that.
+
+## Numeric IDs that remain
+
+Stopping before every undelivered payment of an earlier release, to ask for `--webhook-numeric-until`, was considered and not built. It would stop every
+such consumer whose endpoint was down at the upgrade. It would help only a receiver with two lanes that deduplicates by `webhook-id`, and the earlier
+release has already made that receiver drop payments.

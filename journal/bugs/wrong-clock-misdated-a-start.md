@@ -7,7 +7,8 @@
 - **Fix:** If the `Date` headers of all gateways that have answered are on one side of the local clock, the nearest one dates the start, in Rust and npm.
   Only a later date decides whether a payment is old, so gateways with slow clocks cannot make one look new.
 - **Cost:** None measured.
-- **Still open:** A gateway whose clock has the client's error, or no `Date` header, leaves no input that differs from a correct clock. The acceptance of
-  an npm till and the C example do not use the header.
+- **Still open:** A gateway whose clock has the client's error, or no `Date` header, leaves no input that differs from a correct clock. The C example
+  does not use the header.
+- **Acceptances** had the same fault, in Rust and npm: a block from before a refund passed for a later one. They now wait for the gateways' time too.
 - **Tests:** `clocks_of_the_gateways_reveal_a_high_first_sequence_to_a_clock_that_is_ahead`,
   `clocks_of_lagging_gateways_date_a_start_whose_own_clock_is_behind`, and in `till.test.js` "a gateway's clock reveals a position ...".

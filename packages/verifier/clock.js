@@ -3,6 +3,20 @@ import { applyRule } from "./index.js";
 
 export const readLocalTime = () => ({ unixMs: Date.now(), monotonicMs: Math.floor(performance.now()) });
 
+/**
+ * Returns the local time, or that of the nearest gateway's clock if those of all gateways are on one side of it.
+ * @param {import("./index.js").LightClient} client
+ * @param {(string | URL)[]} gatewayUrls
+ * @returns {{ unixMs: number, monotonicMs: number }}
+ */
+export function readCorrectedTime(client, gatewayUrls) {
+  // A `Date` header has whole seconds.
+  const timesMs = gatewayUrls.map((url) => Math.floor(client.estimateGatewayTimeMs(url)) + 1_000).filter((timeMs) => timeMs >= 0);
+  const now = readLocalTime();
+  if (timesMs.length === 0 || gatewayUrls.some((url) => client.confirmsLocalClock(url))) return now;
+  return { ...now, unixMs: Math.min(Math.max(now.unixMs, Math.min(...timesMs)), Math.max(...timesMs)) };
+}
+
 export class ChainClock {
   #clock;
   /** @type {{ blockTimeMs: number }} It has the time of the newest audited block. */

@@ -1,5 +1,5 @@
 // Fetches what the check of a watcher's first position needs. It is internal to the package.
-import { readLocalTime } from "./clock.js";
+import { readCorrectedTime } from "./clock.js";
 import { VerifierError, applyRule } from "./index.js";
 import { ReceiptSearch } from "./search.js";
 
@@ -37,15 +37,6 @@ export class PositionCheck {
     return receipts.length > 0 ? { verified: receipts[0].timestamp_ms } : "absent";
   }
 
-  /** Returns the local time, or that of the nearest gateway's clock if those of all gateways are on one side of it. */
-  #readCorrectedTime() {
-    // A `Date` header has whole seconds.
-    const timesMs = this.#gatewayUrls.map((url) => Math.floor(this.#client.estimateGatewayTimeMs(url)) + 1_000).filter((timeMs) => timeMs >= 0);
-    const now = readLocalTime();
-    if (timesMs.length === 0 || this.#gatewayUrls.some((url) => this.#client.confirmsLocalClock(url))) return now;
-    return { ...now, unixMs: Math.min(Math.max(now.unixMs, Math.min(...timesMs)), Math.max(...timesMs)) };
-  }
-
   /**
    * Throws a gateway error unless the position is proven, and a `RangeError` if it is refuted.
    * @param {string | URL} gatewayUrl
@@ -56,7 +47,7 @@ export class PositionCheck {
     const isCounted = audit.paymentCount >= this.#sequence;
     const updateVerdict = (payment) => {
       const finalizedTimeMs = this.#client.getStatus().finalized_timestamp_ms;
-      [this.#verdict, this.#check] = applyRule("check_start_audit", this.#check, { ...audit, finalizedTimeMs }, payment, this.#readCorrectedTime());
+      [this.#verdict, this.#check] = applyRule("check_start_audit", this.#check, { ...audit, finalizedTimeMs }, payment, readCorrectedTime(this.#client, this.#gatewayUrls));
     };
     updateVerdict("unrequested");
     if (this.#verdict === "needs_payment") updateVerdict(await this.#fetchPreviousPayment(gatewayUrl, isCounted));

@@ -1,6 +1,6 @@
 // Runs the sales of one lane. till.d.ts documents it, and docs/checkout.md has the rules.
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
-import { ChainClock, readLocalTime } from "./clock.js";
+import { ChainClock, readCorrectedTime, readLocalTime } from "./clock.js";
 import { deletePayments } from "./forks.js";
 import { waitForHold } from "./hold.js";
 import { VerifierError, applyRule, loadModule } from "./index.js";
@@ -315,7 +315,8 @@ export class Till {
   async acceptPayments(reference, sequences = [], { timeoutMs = ACCEPTANCE_TIMEOUT_MS } = {}) {
     const startTimeMs = performance.now();
     await this.#lastChange;
-    const bound = { untilMs: this.#clock.computeLaterBlockTimeMs(), minHeight: Infinity };
+    const { unixMs } = readCorrectedTime(this.#client, this.#gatewayUrls ?? []);
+    const bound = { untilMs: Math.max(this.#clock.computeLaterBlockTimeMs(), unixMs), minHeight: Infinity };
     const findRefusal = (store) => {
       this.#checkUnfrozen();
       return this.#findMissingProof(store, selectPayments(store, reference, sequences), bound);

@@ -483,6 +483,12 @@ test("a small step of the clock extends no invoice, and a short suspension short
   }
 });
 
+test("the clock of a lagging gateway keeps a till whose own is behind from accepting a refunded payment", async (context) => {
+  const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs: 25_000, sendsDate: true }], -25_000);
+  refundPayment(2, "100.00");
+  await assert.rejects(acceptPayment(2), /may be refunded/);
+});
+
 testKnownIssue("known_issue_clock_and_gateways_that_all_lag_hide_a_refund_from_an_acceptance", async (context) => {
   const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs: 25_000 }], -25_000);
   refundPayment(2, "100.00");

@@ -2,6 +2,7 @@
 
 use rusqlite::Connection;
 use tilbury_terminal::audit::AuditRecord;
+use tilbury_terminal::clock::MIN_CLOCK_OFFSET_MS;
 
 use tilbury_client::get_unix_time_ms;
 
@@ -28,4 +29,17 @@ pub(crate) fn request_later_audit(database: &Connection) -> rusqlite::Result<u64
 pub(super) fn read_pending_request(database: &Connection) -> rusqlite::Result<Option<u64>> {
     let query = "SELECT max(requested_audit_time_ms) FROM consumer WHERE requested_audit_time_ms > audit_block_time_ms";
     database.prepare_cached(query)?.query_row([], |row| row.get(0))
+}
+
+/// Returns the running consumer's [`tilbury_client::GatewayPool::estimate_clock_error_ms`].
+pub(crate) fn read_clock_error_ms(database: &Connection) -> rusqlite::Result<i64> {
+    database.prepare_cached("SELECT error_ms FROM clock_error")?.query_row([], |row| row.get(0))
+}
+
+/// Stores `error_ms`, unless the stored value is within the precision of a `Date` header.
+pub(super) fn update_clock_error(database: &Connection, error_ms: i64) -> rusqlite::Result<()> {
+    if read_clock_error_ms(database)?.abs_diff(error_ms) > MIN_CLOCK_OFFSET_MS {
+        database.execute("UPDATE clock_error SET error_ms = ?", [error_ms])?;
+    }
+    Ok(())
 }

@@ -23,7 +23,7 @@ mod start;
 
 use std::time::Duration;
 
-pub(crate) use audit_record::{read_audit_record, request_later_audit};
+pub(crate) use audit_record::{read_audit_record, read_clock_error_ms, request_later_audit};
 pub use database::{ConsumerDatabase, ConsumerSetup};
 pub use effects::add_to_checksum;
 pub(crate) use effects::{is_acceptance_unknown, raise_revision};
@@ -538,6 +538,7 @@ impl<H: PaymentHandler> Consumer<H> {
     /// Follows the application's tables, which other processes can change.
     fn update_demand(&mut self) -> Result<(), StorageError> {
         self.next_demand_time = Instant::now() + DEMAND_INTERVAL;
+        audit_record::update_clock_error(&self.recorder.database.connection, self.pool.estimate_clock_error_ms())?;
         if self.recorder.update_clock_offset()? {
             self.subscription.request_audit(Duration::ZERO);
         }

@@ -135,7 +135,7 @@ pub(super) fn migrate_to_version_4(database: &Connection) -> Result<(), StorageE
     Ok(())
 }
 
-/// The modules `position::published`, `recovery` and `notices` describe the tables.
+/// The modules `position::published`, `recovery`, `notices` and `audit_record` describe the tables.
 pub(super) fn migrate_to_version_5(database: &Connection) -> Result<(), StorageError> {
     database.execute_batch(
         "CREATE TABLE published_position (
@@ -151,6 +151,8 @@ pub(super) fn migrate_to_version_5(database: &Connection) -> Result<(), StorageE
             timestamp_ms INTEGER, accepted_reference BLOB
         ) STRICT;
         CREATE INDEX abandoned_payment_ids ON abandoned_payments (id);
+        CREATE TABLE clock_error (error_ms INTEGER NOT NULL) STRICT;
+        INSERT INTO clock_error VALUES (0);
         CREATE TABLE passed_blocks (
             first_sequence INTEGER PRIMARY KEY, height INTEGER NOT NULL, block_hash BLOB NOT NULL, timestamp_ms INTEGER
         ) STRICT;

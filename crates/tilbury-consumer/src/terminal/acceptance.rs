@@ -71,6 +71,12 @@ pub(super) fn check_unrefunded(
     Ok(())
 }
 
+/// Raises `min_time_ms` to the time of the gateways' clocks at the local time `call_time_ms`. If the local clock is behind, the
+/// blocks of lagging gateways would otherwise seem to follow that time.
+pub(super) fn correct_min_time_ms(min_time_ms: u64, call_time_ms: u64, clock_error_ms: i64) -> u64 {
+    min_time_ms.max(call_time_ms.saturating_sub_signed(clock_error_ms))
+}
+
 /// A search for refunds at a terminal's gateways, in place of that terminal.
 pub(super) struct RefundCheck {
     pub(super) client: QueryClient,
@@ -107,7 +113,11 @@ impl RefundCheck {
     ) -> Result<(), InvoiceError> {
         let (Self { client, address, .. }, error) = (&mut *self, InvoiceError::NoCurrentAudit(payments[0].sequence));
         let stream = ReceiptStream::Outgoing { address: *address };
-        let Ok(Some(account)) = client.fetch_later_account(address, chain_time_ms, block_timeout).await else {
+        // Any response shows the gateway's clock.
+        let call_time_ms = get_unix_time_ms();
+        client.fetch_account(address).await.map_err(|_| error.clone())?;
+        let min_time_ms = correct_min_time_ms(chain_time_ms, call_time_ms, client.get_pool().estimate_clock_error_ms());
+        let Ok(Some(account)) = client.fetch_later_account(address, min_time_ms, block_timeout).await else {
             return Err(error);
         };
         let uncounted_range = self.next_sequence..=stream.get_counter(account.get_record());

@@ -10,12 +10,12 @@ use tilbury_types::{Address, Lane, Reference, ShortBytes};
 use tokio::time::Instant;
 
 use super::Terminal;
-use super::acceptance::{RefundCheck, check_unrefunded, select_payments};
+use super::acceptance::{RefundCheck, check_unrefunded, correct_min_time_ms, select_payments};
 use super::invoices::{Invoice, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
 use crate::consumer::{
     PositionPublisher, add_to_checksum, commit_shared_write, create_query_client, open_shared_database, raise_revision,
-    read_audit_record, read_first_complete_sequence, read_first_unprocessed_sequence, read_light_client,
-    read_next_outgoing_sequence, read_unrefunded_payments, request_later_audit, store_conflict,
+    read_audit_record, read_clock_error_ms, read_first_complete_sequence, read_first_unprocessed_sequence,
+    read_light_client, read_next_outgoing_sequence, read_unrefunded_payments, request_later_audit, store_conflict,
 };
 use crate::migrations::DatabaseReader;
 use crate::{Payment, PaymentRecord};
@@ -297,6 +297,7 @@ impl Checkout {
         sequences: &[u64],
         is_blocking: bool,
     ) -> Result<InvoiceState, StorageError> {
+        let call_time_ms = get_unix_time_ms();
         let (payments, chain_time_ms) = self.commit_write(|transaction| {
             let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
             Ok((payments, request_later_audit(transaction)?))
@@ -326,6 +327,7 @@ impl Checkout {
         }
         let (mut deadline, mut error) = (Instant::now() + timeout, InvoiceError::NoCurrentAudit(sequences[0]));
         let mut end_sequence = None;
+        let chain_time_ms = correct_min_time_ms(chain_time_ms, call_time_ms, read_clock_error_ms(&self.reader.stored)?);
         while !is_stopped && Instant::now() < deadline {
             // An account that keeps sending always has unexamined receipts. Those after this audit follow the call.
             if end_sequence.is_none() && read_audit_record(&self.reader.stored)?.block_time_ms >= chain_time_ms {

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tilbury_client::internal::SIMULATED_TIMES_MS;
 use tilbury_client::{InvoiceError, StorageError, SubscriptionConfig};
 use tilbury_consumer::{
     Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceState, PaymentFilter, Terminal, read_light_client,
@@ -108,6 +109,37 @@ async fn stopped_till_accepts_no_proof_of_a_block_that_precedes_the_call() {
     till.refund_payment();
     till.serve_states(0, earlier_states);
     assert_eq!(till.stop_and_accept().await, Some(InvoiceError::NoCurrentAudit(1)));
+}
+
+#[tokio::test]
+async fn clock_of_a_lagging_gateway_shows_a_stopped_till_that_its_own_is_behind() {
+    let mut till = Till::create(1).await;
+    let earlier_states = till.record_states(0);
+    till.refund_payment();
+    till.serve_states(0, earlier_states);
+    SIMULATED_TIMES_MS.set(Some((tilbury_client::get_unix_time_ms() - 30_000, 0)));
+    let error = till.stop_and_accept().await;
+    SIMULATED_TIMES_MS.set(None);
+    assert_eq!(error, Some(InvoiceError::NoCurrentAudit(1)));
+}
+
+#[tokio::test]
+async fn acceptance_at_a_running_till_waits_for_the_time_of_its_gateways() {
+    let mut till = Till::create(1).await;
+    let database = tilbury_consumer::rusqlite::Connection::open(&till.path).unwrap();
+    database.execute_batch("UPDATE clock_error SET error_ms = -30000; DELETE FROM refund_gaps").unwrap();
+    let mut acceptance = std::pin::pin!(till.checkout.audit_and_accept_payments(&till.reference, &[1]));
+    for (lead_ms, is_ready) in [(0, false), (30_000, true)] {
+        let poll_acceptance = |context: &mut std::task::Context| {
+            database
+                .execute("UPDATE consumer SET audit_block_time_ms = requested_audit_time_ms + ?", [lead_ms])
+                .unwrap();
+            acceptance.as_mut().poll(context)
+        };
+        let timeout = if is_ready { TEST_TIMEOUT } else { std::time::Duration::from_millis(500) };
+        let result = tokio::time::timeout(timeout, std::future::poll_fn(poll_acceptance)).await;
+        assert_eq!(result.map(|state| state.unwrap().status.is_outcome()).ok(), is_ready.then_some(true));
+    }
 }
 
 #[tokio::test]

@@ -425,7 +425,7 @@ async fn known_issue_copy_announces_a_payment_and_stops() {
 async fn database_whose_secret_is_from_a_second_conversion_is_refused() {
     let scenario = Scenario::start(|_| {}).await;
     let script = "DROP TABLE published_position; DROP TABLE abandoned_payments; DROP TABLE hold_notices;
-        DROP TABLE passed_blocks; DROP TABLE notice_gaps;
+        DROP TABLE passed_blocks; DROP TABLE notice_gaps; DROP TABLE clock_error;
         ALTER TABLE consumer DROP COLUMN needs_fork_check; ALTER TABLE consumer DROP COLUMN max_uncertain_height;
         ALTER TABLE consumer DROP COLUMN max_uncertain_sequence; PRAGMA user_version = 4";
     Connection::open(&scenario.path).unwrap().execute_batch(script).unwrap();
