@@ -315,8 +315,9 @@ export class Till {
   async acceptPayments(reference, sequences = [], { timeoutMs = ACCEPTANCE_TIMEOUT_MS } = {}) {
     const startTimeMs = performance.now();
     await this.#lastChange;
-    const { unixMs } = readCorrectedTime(this.#client, this.#gatewayUrls ?? []);
-    const bound = { untilMs: Math.max(this.#clock.computeLaterBlockTimeMs(), unixMs), minHeight: Infinity };
+    // A `Date` header can be cached for a second.
+    const gatewayTimeMs = readCorrectedTime(this.#client, this.#gatewayUrls ?? []).unixMs + 1_000;
+    const bound = { untilMs: Math.max(this.#clock.computeLaterBlockTimeMs(), gatewayTimeMs), minHeight: Infinity };
     const findRefusal = (store) => {
       this.#checkUnfrozen();
       return this.#findMissingProof(store, selectPayments(store, reference, sequences), bound);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rusqlite::Connection;
 use tilbury_api::ReceiptStream;
 use tilbury_terminal::audit::MAX_AUDIT_AGE_MS;
+use tilbury_terminal::clock::MIN_CLOCK_OFFSET_MS;
 use tilbury_terminal::invoice::{self, AssetAmount, SelectionError, UnresolvedPayment};
 use tilbury_types::{Address, Height, Reference};
 
@@ -74,7 +75,7 @@ pub(super) fn check_unrefunded(
 /// Raises `min_time_ms` to the time of the gateways' clocks at the local time `call_time_ms`. If the local clock is behind, the
 /// blocks of lagging gateways would otherwise seem to follow that time.
 pub(super) fn correct_min_time_ms(min_time_ms: u64, call_time_ms: u64, clock_error_ms: i64) -> u64 {
-    min_time_ms.max(call_time_ms.saturating_sub_signed(clock_error_ms))
+    min_time_ms.max(call_time_ms.saturating_sub_signed(clock_error_ms) + MIN_CLOCK_OFFSET_MS)
 }
 
 /// A search for refunds at a terminal's gateways, in place of that terminal.

@@ -117,6 +117,8 @@ async fn clock_of_a_lagging_gateway_shows_a_stopped_till_that_its_own_is_behind(
     let earlier_states = till.record_states(0);
     till.refund_payment();
     till.serve_states(0, earlier_states);
+    let database = tilbury_consumer::rusqlite::Connection::open(&till.path).unwrap();
+    database.execute("UPDATE consumer SET audit_block_time_ms = 0, audit_local_time_ms = 0", []).unwrap();
     SIMULATED_TIMES_MS.set(Some((tilbury_client::get_unix_time_ms() - 30_000, 0)));
     let error = till.stop_and_accept().await;
     SIMULATED_TIMES_MS.set(None);
