@@ -16,3 +16,7 @@ so are those that precede the payment which the row refunds.
 **Test.** `edit_of_a_refund_cell_that_another_journal_or_release_0_4_has_paid_is_refused`, `refund_stops_no_row_that_cannot_be_its_edit`.
 
 **npm, C and the relayer.** They pay no files.
+
+**A model tester of the fix found two more.** A refund that another signer's journal had attributed to the file was exempt, but only the run's own journal was
+searched for it. And 0.4.0's offline deadline at midnight passed for one of the service, so now only keys of under seven days are exempt. Tests:
+`edit_of_a_refund_cell_that_another_signer_of_the_machine_has_paid_is_a_conflict`, `offline_refund_row_of_release_0_4_is_not_taken_for_a_refund_of_the_service`.

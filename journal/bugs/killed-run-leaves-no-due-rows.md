@@ -18,3 +18,6 @@ a remaining start into due rows.
 `row_that_was_paid_by_hand_after_a_kill_during_the_first_request_is_not_paid_again`.
 
 **npm, C and the relayer.** They compare no batches.
+
+**A model tester of the fix found** that a file's early start did not cover its refund rows, which are batches of their own. Test:
+`start_of_a_file_without_its_rows_covers_its_refund_rows`.

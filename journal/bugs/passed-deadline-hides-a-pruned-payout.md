@@ -12,3 +12,6 @@ receipt, or 409 `history_gap` if those are pruned.
 **Cost.** An unpaid order whose deadline is older than the retention minus 15 days can get `history_gap` instead of 410.
 
 **Test.** `passed_deadline_hides_no_payout_that_the_key_search_misses`.
+
+**A model tester of the fix found** that an expired quote got `history_gap` before its order's deadline, when the ledger still refuses a second execution. That
+search now needs a passed deadline. Test: only the tester's script, expired_quote_gets_history_gap.

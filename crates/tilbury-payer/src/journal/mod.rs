@@ -103,6 +103,11 @@ impl Journal {
         check_field("sender", &self.sender, sender).map(|()| self)
     }
 
+    /// Returns whether the table `name` exists. An attached journal of release 0.4.0 lacks the later ones.
+    fn has_table(&self, name: &str) -> Result<bool, StorageError> {
+        Ok(self.database.table_exists(None, name)?)
+    }
+
     /// Returns what the IDs of the receipts of the sender's key `key_id` start with.
     pub(crate) fn compute_receipt_prefix(&self, key_id: KeyId) -> ReceiptPrefix {
         key_id.compute_receipt_prefix(&self.chain_id, &self.sender)

@@ -62,8 +62,7 @@ impl Journal {
     }
 
     pub(crate) fn list_run_starts(&self, name: &str) -> Result<Vec<RunStart>, StorageError> {
-        // An attached journal of release 0.4.0 lacks the table.
-        if !self.database.table_exists(None, "run_starts")? {
+        if !self.has_table("run_starts")? {
             return Ok(Vec::new());
         }
         let read_start = |row: &rusqlite::Row| {

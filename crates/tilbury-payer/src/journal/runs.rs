@@ -70,6 +70,9 @@ impl Journal {
 
     /// Returns the `original_id` and `receipt_id` of each [`Self::insert_file_refund`] of `name`.
     pub(crate) fn list_file_refunds(&self, name: &str) -> Result<Vec<(TransactionId, TransactionId)>, StorageError> {
+        if !self.has_table("file_refunds")? {
+            return Ok(Vec::new());
+        }
         let query = "SELECT original_id, receipt_id FROM file_refunds WHERE name = ?";
         let read_row = |row: &rusqlite::Row| Ok((TransactionId(row.get(0)?), TransactionId(row.get(1)?)));
         Ok(self.database.prepare_cached(query)?.query_map([name], read_row)?.collect::<Result<_, _>>()?)
@@ -77,8 +80,7 @@ impl Journal {
 
     /// Returns the `receipt_id` of every [`Self::insert_file_refund`].
     pub(crate) fn list_attributed_refunds(&self) -> Result<Vec<TransactionId>, StorageError> {
-        // An attached journal of release 0.4.0 lacks the table.
-        if !self.database.table_exists(None, "file_refunds")? {
+        if !self.has_table("file_refunds")? {
             return Ok(Vec::new());
         }
         let mut statement = self.database.prepare_cached("SELECT receipt_id FROM file_refunds")?;
@@ -92,8 +94,7 @@ impl Journal {
     }
 
     pub(crate) fn list_caller_deadlines(&self, name: &str) -> Result<Vec<u32>, StorageError> {
-        // An attached journal of release 0.4.0 lacks the table.
-        if !self.database.table_exists(None, "caller_deadlines")? {
+        if !self.has_table("caller_deadlines")? {
             return Ok(Vec::new());
         }
         let mut statement = self.database.prepare_cached("SELECT deadline_s FROM caller_deadlines WHERE name = ?")?;

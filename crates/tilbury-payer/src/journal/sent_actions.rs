@@ -29,8 +29,7 @@ impl Journal {
         // The receipts of a transaction's legs differ from its ID in the last four bytes.
         let query = "SELECT id FROM sent_actions AS sent WHERE name = ? AND NOT EXISTS (SELECT 1 FROM history \
                      WHERE id BETWEEN substr(sent.id, 1, 28) AND unhex(hex(substr(sent.id, 1, 28)) || 'ffffffff'))";
-        // An attached journal of release 0.4.0 lacks the table.
-        let id = match self.database.table_exists(None, "sent_actions")? {
+        let id = match self.has_table("sent_actions")? {
             true => self.database.query_row(query, [name], |row| row.get(0)).optional()?.map(TransactionId),
             false => None,
         };

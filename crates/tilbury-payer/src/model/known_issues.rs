@@ -79,18 +79,30 @@ fn known_issue_unpaid_batch_repeats_its_replacement_without_the_journal() {
     assert_eq!(world.list_payments().len(), INVOICES.len(), "known issue: the rows are paid under both names");
 }
 
+impl World {
+    /// Pays the first of [`INVOICES`] as release 0.1.0 does, whose salts are random and lack the prefix of a single-use one.
+    fn pay_as_first_release(&self) {
+        let mut network = self.network.borrow_mut();
+        let (key, transfer) = (network.key.clone(), super::world::build_transfer(INVOICES[0]));
+        network.execute_action(&key, tilbury_types::Action::Transfer(transfer));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the row of 0.1.0 is repeated")]
+fn known_issue_batch_that_the_first_release_pays_is_repeated_without_its_journal() {
+    let mut world = World::new(0);
+    world.pay_as_first_release();
+    let _ = world.pay_batch("january", &INVOICES[..1]);
+    assert_eq!(world.list_payments().len(), 1, "known issue: the row of 0.1.0 is repeated");
+}
+
 #[test]
 #[should_panic(expected = "known issue: a payer of 0.1.0 repeats the row")]
 fn known_issue_first_release_pays_after_the_first_key() {
     let mut world = World::new(0);
     world.assert_payment("january", &INVOICES[..1], "paid");
-    let mut network = world.network.borrow_mut();
-    // That release has random salts without the prefix of a single-use one.
-    let (salt, action) = (7, tilbury_types::Action::Transfer(super::world::build_transfer(INVOICES[0])));
-    let transaction =
-        tilbury_types::Transaction::sign(&network.chain_id, &network.key, salt, network.time_ms + 60_000, action);
-    network.append_block(0, vec![transaction]);
-    drop(network);
+    world.pay_as_first_release();
     assert_eq!(world.list_payments().len(), 1, "known issue: a payer of 0.1.0 repeats the row");
 }
 

@@ -548,3 +548,36 @@ fn journal_of_the_chain_before_an_export_is_complete_only_after_a_confirmation()
         world.assert_payment(name, &INVOICES, PAID);
     }
 }
+
+#[test]
+fn edit_of_a_refund_cell_that_another_signer_of_the_machine_has_paid_is_a_conflict() {
+    let (mut world, id) = World::create_issuer();
+    world.assert_rows(parse_name("returns"), build_refund(id, 30), "paid");
+    let other_journal = world.copy_journal();
+    world.machine_index = 1;
+    let mut journal = world.copy_journal();
+    journal.other_journals.push(other_journal);
+    world.replace_journal(Some(journal));
+    world.assert_payment("returns", &[(1, 30, "")], "conflict");
+}
+
+#[test]
+fn offline_refund_row_of_release_0_4_is_not_taken_for_a_refund_of_the_service() {
+    for (day_count, expected) in [(10, "possible_repeat"), (1, "paid")] {
+        let (mut world, id) = World::create_issuer();
+        let deadline_s = ((world.network.borrow().time_ms / DAY_MS + day_count) * DAY_MS / 1000) as u32;
+        let key = IdempotencyKey { id: KeyId::derive(crate::row::format_refund_name(&id).as_bytes(), 0), deadline_s };
+        let (signer, legs) = (world.network.borrow().key.clone(), vec![build_refund(id, 30).remove(0).leg]);
+        world.network.borrow_mut().execute_action(&signer, Compound::new(Some(key), legs).into());
+        world.assert_payment("returns", &[(1, 30, "")], expected);
+    }
+}
+
+#[test]
+fn start_of_a_file_without_its_rows_covers_its_refund_rows() {
+    let (mut world, id) = World::create_issuer();
+    let clocks = crate::chain::Chain::read_clocks(&super::gateway::Gateway::new(world.network.clone()));
+    world.load_machine().journal.insert_run_start(("returns", crate::RunStartId::generate()), &clocks, &[]).unwrap();
+    world.assert_payment("", &[(1, 30, "")], "paid");
+    world.assert_rows(parse_name("returns"), build_refund(id, 30), "possible_repeat");
+}

@@ -148,7 +148,8 @@ impl OrderClient {
     /// Calls [`accept_quote`] with this account as the customer, whose order has `deadline_s`.
     ///
     /// # Errors
-    /// As [`accept_quote`], and [`OrderError::HistoryGap`] instead of an expiry if receipts of the order can be pruned.
+    /// As [`accept_quote`], and [`OrderError::HistoryGap`] instead of an expiry if `deadline_s` has passed and
+    /// receipts of the order can be pruned.
     pub async fn accept_quote(&self, quote: &Quote, deadline_s: u32) -> Result<ExchangeResult, OrderError> {
         let (signer, config) = (&self.0.signer, PayerConfig { deadline_s: Some(deadline_s), ..self.0.config });
         let query = |mut client: QueryClient| async move {
@@ -156,7 +157,9 @@ impl OrderClient {
         };
         // It waits for finality, as a payout does.
         let result = Box::pin(self.run_limited_query(None, query)).await?;
+        // Until the deadline, the ledger refuses a new quote of an order that has executed.
         if result.as_ref().is_err_and(PayError::is_expiry)
+            && get_unix_time_ms() / 1000 >= deadline_s.into()
             && let Some(receipt) = self.find_key_execution(&quote.derive_key()).await?
         {
             return Err(PayError::IncompleteBatch(receipt.receipt.id).into());

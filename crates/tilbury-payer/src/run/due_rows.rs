@@ -37,7 +37,7 @@ impl Run<'_> {
     /// which the journal is complete.
     pub(super) fn resolve_earlier_starts(&self, history: &History, clocks: &ClockReading) -> Result<(), StorageError> {
         let journal = &self.sender.journal;
-        for ActiveBatch { batch: Batch { record, .. }, .. } in &self.batches {
+        for (index, ActiveBatch { batch: Batch { record, .. }, .. }) in self.batches.iter().enumerate() {
             for source in iterate_signer_journals(journal) {
                 for start in source.list_run_starts(&record.name)?.iter().filter(|start| start.id != self.start_id) {
                     let time_ms =
@@ -47,6 +47,12 @@ impl Run<'_> {
                         // Another signer's journal keeps its start after this one has finished the batch.
                         if sequence >= record.finished_sequence {
                             journal.mark_due(record, sequence, &start.row_keys)?;
+                            // The start of a file covers its refund rows, which that run may not have read.
+                            for (active, _) in
+                                self.iterate_due_batches().filter(|_| index == 0 && start.row_keys.is_empty())
+                            {
+                                journal.mark_due(&active.batch.record, sequence, &active.list_due_row_keys())?;
+                            }
                         }
                         journal.delete_run_starts(&record.name, Some(start.id))
                     })?;

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use tilbury_client::StorageError;
-use tilbury_types::{Leg, MAX_VALIDITY_MS, TransactionId};
+use tilbury_types::{KeyedReceiptId, Leg, MAX_OFFLINE_VALIDITY_MS, MAX_VALIDITY_MS, TransactionId};
 
 use super::comparisons::has_key_fields;
 use super::sending::WaitResult;
@@ -11,7 +11,6 @@ use super::{ActiveBatch, Run};
 use crate::chain::{Chain, Submission};
 use crate::comparison::iterate_signer_journals;
 use crate::error::PayError;
-use crate::failures::has_caller_deadline;
 use crate::history::History;
 use crate::journal::StoredReceipt;
 use crate::match_key::list_match_keys;
@@ -51,8 +50,11 @@ impl Run<'_> {
         }
         let (mut known_ids, mut refunds) = (self.load_attributed_refunds()?, HashMap::new());
         known_ids.extend(self.batches.iter().flat_map(|active| &active.state.receipts).map(|receipt| receipt.id));
-        // Only the service gives a refund a caller's deadline, and it has no files.
-        let is_of_service = |refund: &StoredReceipt| has_key_fields(refund) && has_caller_deadline(refund);
+        // Only the service, which has no files, gives the key of a refund less than the default lifetime.
+        let is_of_service = |refund: &StoredReceipt| {
+            let deadline_ms = u64::from(KeyedReceiptId::from_id(&refund.id).deadline_s) * 1000;
+            has_key_fields(refund) && deadline_ms < refund.timestamp_ms + MAX_OFFLINE_VALIDITY_MS
+        };
         for refund in journal.list_refunds()?.into_iter().filter(|it| !known_ids.contains(&it.id) && !is_of_service(it))
         {
             refunds
@@ -121,16 +123,21 @@ impl Run<'_> {
     fn find_removed_refund(&self) -> Result<Option<(TransactionId, Option<Leg>)>, StorageError> {
         let journal = &self.sender.journal;
         let names: HashSet<_> = self.batches.iter().map(|active| &active.batch.record.name).collect();
-        for (original_id, id) in journal.list_file_refunds(&self.batches[0].batch.record.name)? {
-            let name = format_refund_name(&original_id);
-            if names.contains(&name) {
-                continue;
-            }
-            let paid_leg = journal.find_receipt(&id)?.filter(|it| it.is_success()).and_then(|it| it.leg);
-            let attempt =
-                journal.load_attempts(&name)?.into_iter().find(|it| it.is_pending() && it.first_receipt_id == id);
-            if let Some(leg) = paid_leg.or(attempt.and_then(|mut attempt| attempt.legs.pop())) {
-                return Ok(Some((id, Some(leg))));
+        for source in iterate_signer_journals(journal) {
+            for (original_id, id) in source.list_file_refunds(&self.batches[0].batch.record.name)? {
+                let name = format_refund_name(&original_id);
+                if names.contains(&name) {
+                    continue;
+                }
+                let leg = match journal.find_receipt(&id)?.or(source.find_receipt(&id)?) {
+                    Some(receipt) => receipt.is_success().then_some(receipt.leg).flatten(),
+                    None => (source.load_attempts(&name)?.into_iter())
+                        .find(|it| it.is_pending() && it.first_receipt_id == id)
+                        .and_then(|mut attempt| attempt.legs.pop()),
+                };
+                if leg.is_some() {
+                    return Ok(Some((id, leg)));
+                }
             }
         }
         Ok(None)

@@ -1,0 +1,28 @@
+# Bugs of payers that stay open
+
+Each has an expected failure and a row in the README. A review of the payer found them, and a model tester the second direction of `first_release_pays`.
+
+## No fix exists
+
+In each, the run that must not pay and a run that must pay have the same input, the same empty journal and the same chain. A refusal would stop both.
+
+| test | the valid run that looks the same |
+|---|---|
+| `unpaid_batch_repeats_its_replacement` | February's payroll after January's, on a new machine. The first name has left no receipt. |
+| `order_with_another_deadline`, after pruning | Any new order of an account that has pruned receipts. The ledger cannot keep keys for ever, because its table is bounded. |
+| `unnamed_payment_in_flight`, after a day or 64 receipts | A deliberate second payment, which the command promises to make. |
+| `first_release_pays` | 0.1.0 has random salts, so its receipt equals that of a payment without `--batch`, and its transaction one of npm. |
+| `never_executed_ignores` | A file that was signed elsewhere leaves no trace. Only using the key excludes it, and that ends the retry which the status invites. |
+| `export_of_release_0_4` | The first batch on a new chain. The two genesis documents have the same form. |
+
+## A fix exists, and was not built
+
+| test | design | why not |
+|---|---|---|
+| `unnamed_payment_in_flight`, in flight | A key that is derived from the payment's content. | Every plain payment would need key quota, and would stop the account's payers of 0.2.0 and 0.3.0. |
+| `order_with_another_deadline`, beyond 15 days or with a false denial | Ask every gateway, and the archive, before each new order. | One slow gateway or archive would delay every payout. |
+| `misstate_the_signers` | A proof of a record of the controls table. | It needs a new proof in the ledger, gateway, edge and npm, and a version from which clients demand it. |
+| `asset_file_is_not_authenticated` | The file has a governance proof, and the checkpoint and handoffs that lead to it. | The client has no interface that records a catch-up, and files of 0.4.0 would be refused. Not attempted. |
+| `release_without_keys` | At its start, the service reads the receipts of 15 days before the account's first key, and tests their salts. | Each start would wait for that download and for the archive. It misses 0.1.0, token keys, look-ups and cancellations. Not attempted. |
+| `repeated_capture_with_a_secret` | A capture's key is derived from its secret, so that its receipt proves the secret. | A full key quota would then block captures. Answering `captured` unchecked would hand out cash twice. |
+| `refund_numbers_differ` | A failure of the service uses up a number for the command too. | 0.4.0's command has reused such numbers, so its paid refund would be reported as failed. Today both tools only refuse. |
