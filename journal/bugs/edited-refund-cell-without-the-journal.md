@@ -20,3 +20,6 @@ so are those that precede the payment which the row refunds.
 **A model tester of the fix found two more.** A refund that another signer's journal had attributed to the file was exempt, but only the run's own journal was
 searched for it. And 0.4.0's offline deadline at midnight passed for one of the service, so now only keys of under seven days are exempt. Tests:
 `edit_of_a_refund_cell_that_another_signer_of_the_machine_has_paid_is_a_conflict`, `offline_refund_row_of_release_0_4_is_not_taken_for_a_refund_of_the_service`.
+
+The tester also found that one old refund refused a monthly row for ever, and that a run under another name exempted a refund which it had only seen. Now only the
+journal that sends a refund, or one `--allow-repeat`, exempts it: `refund_of_another_journal_stops_equal_rows_until_one_is_confirmed`.

@@ -15,3 +15,5 @@ receipt, or 409 `history_gap` if those are pruned.
 
 **A model tester of the fix found** that an expired quote got `history_gap` before its order's deadline, when the ledger still refuses a second execution. That
 search now needs a passed deadline. Test: only the tester's script, expired_quote_gets_history_gap.
+The tester also found the same mistake in the retry of an authorization whose hold has expired, which got 422 `invalid_expiry`:
+`expiry_of_a_hold_hides_no_placement_that_the_key_search_misses`.

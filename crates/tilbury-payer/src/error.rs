@@ -104,7 +104,7 @@ pub enum PayError {
     /// A row matches a refund of which the journal does not know the file.
     #[error(
         "line {line_number} may already be paid: refund {id} has its recipient and amount, and can be this row before an edit \
-         of its refund cell. Restore that cell, or pass --allow-repeat to pay the row in addition"
+         of its refund cell. Restore that cell, or pass --allow-repeat to pay the row in addition. That refund then stops no later batch"
     )]
     #[strum(serialize = "possible_repeat")]
     UnattributedRefund {

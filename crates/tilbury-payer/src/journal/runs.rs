@@ -56,8 +56,7 @@ impl Journal {
         Ok(is_pending || self.find_receipt_run(id)?.is_some())
     }
 
-    /// Records that the file `name` has a row which refunds `original_id` with the receipt `receipt_id`. The `name` of a
-    /// single refund is empty.
+    /// Records that the file `name` has a row which refunds `original_id` with the receipt `receipt_id`.
     pub(crate) fn insert_file_refund(
         &self,
         name: &str,
@@ -78,12 +77,17 @@ impl Journal {
         Ok(self.database.prepare_cached(query)?.query_map([name], read_row)?.collect::<Result<_, _>>()?)
     }
 
-    /// Returns the `receipt_id` of every [`Self::insert_file_refund`].
+    /// Records that the refund `receipt_id` is a row only of files for which this journal has it.
+    pub(crate) fn insert_attributed_refund(&self, receipt_id: &TransactionId) -> Result<(), StorageError> {
+        let mut statement = self.database.prepare_cached("INSERT OR IGNORE INTO attributed_refunds VALUES (?)")?;
+        Ok(statement.execute([receipt_id.0]).map(drop)?)
+    }
+
     pub(crate) fn list_attributed_refunds(&self) -> Result<Vec<TransactionId>, StorageError> {
-        if !self.has_table("file_refunds")? {
+        if !self.has_table("attributed_refunds")? {
             return Ok(Vec::new());
         }
-        let mut statement = self.database.prepare_cached("SELECT receipt_id FROM file_refunds")?;
+        let mut statement = self.database.prepare_cached("SELECT receipt_id FROM attributed_refunds")?;
         Ok(statement.query_map([], |row| row.get(0).map(TransactionId))?.collect::<Result<_, _>>()?)
     }
 

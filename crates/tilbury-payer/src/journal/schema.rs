@@ -9,6 +9,7 @@
 //! - `due_rows` has the rows that a run has left unsent, because they can be removed and restored.
 //! - `run_starts` has the starts of the runs that have not recorded their due rows.
 //! - `file_refunds` has the receipt IDs of the refund rows that a file has sent, because their keys do not name it.
+//! - `attributed_refunds` has the refunds that this journal has sent, or beside which the user has confirmed an equal row.
 //! - `sent_actions` has the transactions without a key that place or end a hold, and have no result yet.
 //! - `blocks` has the hashes of the blocks of `history`, which identify its fork after the gateways have pruned the receipts.
 //! - `caller_deadlines` has the deadlines that callers have passed for the keys of a name.
@@ -66,6 +67,7 @@ pub(crate) fn create_tables(database: &Connection) -> Result<(), StorageError> {
          CREATE TABLE IF NOT EXISTS file_refunds (
              name TEXT NOT NULL, original_id BLOB NOT NULL, receipt_id BLOB NOT NULL, PRIMARY KEY (name, receipt_id)
          ) STRICT, WITHOUT ROWID;
+         CREATE TABLE IF NOT EXISTS attributed_refunds (receipt_id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
          CREATE TABLE IF NOT EXISTS sent_actions (
              name TEXT NOT NULL, id BLOB NOT NULL, valid_until_ms INTEGER NOT NULL, PRIMARY KEY (name, id)
          ) STRICT, WITHOUT ROWID;

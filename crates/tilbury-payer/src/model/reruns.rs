@@ -437,7 +437,11 @@ fn row_that_was_paid_by_hand_after_a_kill_at_any_step_is_not_paid_again() {
 impl World {
     /// Removes from the journal what release 0.4.0 does not record of its refunds.
     fn clear_file_refunds(&mut self) {
-        self.load_machine().journal.database.execute("DELETE FROM file_refunds", []).unwrap();
+        self.load_machine()
+            .journal
+            .database
+            .execute_batch("DELETE FROM file_refunds; DELETE FROM attributed_refunds")
+            .unwrap();
     }
 }
 
@@ -580,4 +584,17 @@ fn start_of_a_file_without_its_rows_covers_its_refund_rows() {
     world.load_machine().journal.insert_run_start(("returns", crate::RunStartId::generate()), &clocks, &[]).unwrap();
     world.assert_payment("", &[(1, 30, "")], "paid");
     world.assert_rows(parse_name("returns"), build_refund(id, 30), "possible_repeat");
+}
+
+#[test]
+fn refund_of_another_journal_stops_equal_rows_until_one_is_confirmed() {
+    let (mut world, id) = World::create_issuer();
+    world.assert_rows(parse_name("returns"), build_refund(id, 30), "paid");
+    world.machine_index = 1;
+    world.assert_rows(parse_name("other name"), build_refund(id, 30), "paid");
+    world.assert_payment("returns", &[(1, 30, "")], "possible_repeat");
+    for (name, allows_repeats) in [("january", true), ("february", false)] {
+        world.config.allows_repeats = allows_repeats;
+        world.assert_payment(name, &[(1, 30, "")], "paid");
+    }
 }

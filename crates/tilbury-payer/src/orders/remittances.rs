@@ -35,7 +35,13 @@ impl OrderClient {
             self.execute_named_order(name, deadline_s, hold.clone().into()).await?
         } else {
             let order = build_order(name, 0, deadline_s, hold.clone().into());
-            self.find_named_order(name, Some(&order)).await?.ok_or(PayError::from(HoldError::InvalidExpiry))?
+            let mut receipt = self.find_named_order(name, Some(&order)).await?;
+            // A hold that has expired can have been placed and captured.
+            if receipt.is_none() && lifetime_s.is_none() {
+                let execution = self.find_key_execution(&order.key).await?;
+                receipt = execution.map(|receipt| self.check_content(Some(&order), &[receipt])).transpose()?;
+            }
+            receipt.ok_or(PayError::from(HoldError::InvalidExpiry))?
         };
         if receipt.receipt.code != ResultCode::HELD {
             return Ok((receipt, None));

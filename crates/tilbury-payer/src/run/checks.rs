@@ -134,7 +134,6 @@ impl Run<'_> {
         if !self.is_checked {
             self.load_scopes()?;
             self.compare_due_rows(&mut repeats)?;
-            self.check_unattributed_refunds(&mut repeats)?;
             self.check_failures(chain, &mut repeats).await?;
         }
         repeats.into_result()?;

@@ -80,6 +80,9 @@ impl Run<'_> {
         if !config.allows_repeats {
             self.batches[0].batch.rows.first().map_or(Ok(()), |row| journal.check_unmigrated_runs(row))?;
             self.check_old_receipts(Some(repeats))?;
+            for (line_number, id) in self.list_unattributed_refunds()? {
+                repeats.add_row(line_number, id, PayError::UnattributedRefund { line_number, id });
+            }
         }
         Ok(())
     }
@@ -137,7 +140,12 @@ impl Run<'_> {
         if config.allows_repeats {
             let others = self.load_other_payments()?;
             self.iterate_due_batches().try_for_each(|(_, rows)| others.confirm_rows(&rows))?;
-            journal.run_transaction(|| self.check_old_receipts(None))?;
+            journal.run_transaction(|| {
+                self.list_unattributed_refunds()?
+                    .iter()
+                    .try_for_each(|(_, id)| journal.insert_attributed_refund(id))?;
+                self.check_old_receipts(None)
+            })?;
         }
         config
             .pruned_deposits

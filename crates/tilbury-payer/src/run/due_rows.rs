@@ -71,12 +71,7 @@ impl Run<'_> {
                 journal.delete_run_starts(&record.name, (!active.is_paid()).then_some(self.start_id))?;
                 if active.is_paid() {
                     journal.mark_finished(&record.name, sequence)?;
-                    let id = active
-                        .decision
-                        .results
-                        .first()
-                        .and_then(|result| result.id)
-                        .filter(|_| self.is_refund_row(active));
+                    let id = active.decision.results.first().and_then(|result| result.id);
                     id.map_or(Ok(()), |id| self.record_refund_row(active, &id))?;
                 } else if !row_keys.is_empty() {
                     journal.mark_due(record, sequence, &row_keys)?;

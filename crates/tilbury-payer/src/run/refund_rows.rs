@@ -15,9 +15,7 @@ use crate::history::History;
 use crate::journal::StoredReceipt;
 use crate::match_key::list_match_keys;
 use crate::outcome::Progress;
-use crate::repeats::Repeats;
 use crate::row::{BatchName, Row, format_refund_name, get_refunded_id};
-use crate::sender::Sender;
 
 impl Run<'_> {
     /// Returns whether `active` is a refund row of a file.
@@ -25,14 +23,24 @@ impl Run<'_> {
         self.batches[0].batch.name.is_chosen() && matches!(active.batch.name, BatchName::Refund { .. })
     }
 
-    /// Records that the row of `active` has the receipt `id`, if it is a refund.
+    /// Records that the row of `active` has the receipt `id`, if it is a refund row of a file.
     pub(super) fn record_refund_row(&self, active: &ActiveBatch, id: &TransactionId) -> Result<(), StorageError> {
-        let BatchName::Refund { original_id, .. } = &active.batch.name else { return Ok(()) };
-        let name = if self.is_refund_row(active) { &self.batches[0].batch.record.name } else { "" };
-        self.sender.journal.insert_file_refund(name, original_id, id)
+        match (&self.batches[0].batch, &active.batch.name) {
+            (file, BatchName::Refund { original_id, .. }) if file.name.is_chosen() => {
+                self.sender.journal.insert_file_refund(&file.record.name, original_id, id)
+            }
+            _ => Ok(()),
+        }
     }
 
-    /// Returns the receipt IDs of the refunds whose file, if any, a journal of the account knows.
+    /// As [`Self::record_refund_row`], for a row that this run sends. No other file can then have sent that refund.
+    pub(super) fn record_sent_refund(&self, active: &ActiveBatch, id: &TransactionId) -> Result<(), StorageError> {
+        if let BatchName::Refund { .. } = active.batch.name {
+            self.sender.journal.insert_attributed_refund(id)?;
+        }
+        self.record_refund_row(active, id)
+    }
+
     fn load_attributed_refunds(&self) -> Result<HashSet<TransactionId>, StorageError> {
         let mut ids = HashSet::new();
         for journal in iterate_signer_journals(&self.sender.journal) {
@@ -41,36 +49,38 @@ impl Run<'_> {
         Ok(ids)
     }
 
-    /// Adds the due rows to `repeats` that can be the edit of a refund row which this file has paid with another journal, or
-    /// with release 0.4.0. Nothing on the chain connects that refund with the file.
-    pub(super) fn check_unattributed_refunds(&self, repeats: &mut Repeats) -> Result<(), StorageError> {
-        let (Sender { journal, config, .. }, name) = (self.sender, &self.batches[0].batch.name);
-        if config.allows_repeats || self.is_independent_order() || !name.is_chosen() {
-            return Ok(());
+    /// Returns the line number of each due row that can be the edit of a refund row, with that refund. This file can have paid
+    /// it with another journal, or with release 0.4.0, and nothing on the chain connects the two.
+    pub(super) fn list_unattributed_refunds(&self) -> Result<Vec<(u64, TransactionId)>, StorageError> {
+        if self.is_independent_order() || !self.batches[0].batch.name.is_chosen() {
+            return Ok(Vec::new());
         }
-        let (mut known_ids, mut refunds) = (self.load_attributed_refunds()?, HashMap::new());
+        let (mut known_ids, mut refunds) = (self.load_attributed_refunds()?, HashMap::<_, Vec<_>>::new());
         known_ids.extend(self.batches.iter().flat_map(|active| &active.state.receipts).map(|receipt| receipt.id));
         // Only the service, which has no files, gives the key of a refund less than the default lifetime.
         let is_of_service = |refund: &StoredReceipt| {
             let deadline_ms = u64::from(KeyedReceiptId::from_id(&refund.id).deadline_s) * 1000;
             has_key_fields(refund) && deadline_ms < refund.timestamp_ms + MAX_OFFLINE_VALIDITY_MS
         };
-        for refund in journal.list_refunds()?.into_iter().filter(|it| !known_ids.contains(&it.id) && !is_of_service(it))
+        for refund in
+            self.sender.journal.list_refunds()?.iter().filter(|it| !known_ids.contains(&it.id) && !is_of_service(it))
         {
-            refunds
-                .extend(refund.leg.iter().flat_map(list_match_keys).map(|key| (key, (refund.id, refund.timestamp_ms))));
+            for key in refund.leg.iter().flat_map(list_match_keys) {
+                refunds.entry(key).or_default().push((refund.id, refund.timestamp_ms));
+            }
         }
+        let mut matches = Vec::new();
         for (active, rows) in self.iterate_due_batches().filter(|_| !refunds.is_empty()) {
             // A corrected cell names a payment that the account had received at the time of the refund.
             let min_time_ms = active.original.as_ref().map_or(0, |original| original.timestamp_ms);
             for &Row { line_number, ref leg } in rows {
-                let mut matches = list_match_keys(leg).into_iter().filter_map(|key| refunds.get(&key));
-                if let Some(&(id, _)) = matches.find(|(_, time_ms)| *time_ms >= min_time_ms) {
-                    repeats.add_row(line_number, id, PayError::UnattributedRefund { line_number, id });
-                }
+                let equal_refunds = list_match_keys(leg).into_iter().filter_map(|key| refunds.get(&key)).flatten();
+                matches.extend(
+                    equal_refunds.filter(|(_, time_ms)| *time_ms >= min_time_ms).map(|(id, _)| (line_number, *id)),
+                );
             }
         }
-        Ok(())
+        Ok(matches)
     }
 
     /// Waits for the online refunds that release 0.4.0 has in flight. Any of them can be a row of the cancelled file, and no

@@ -169,7 +169,7 @@ impl Run<'_> {
             }
             self.sender.record_deadline(&get_record(0).name)?;
             let insert_attempt = |_, (part, attempt): &(Part, Attempt)| {
-                self.record_refund_row(&self.batches[part.batch_index], &attempt.first_receipt_id)?;
+                self.record_sent_refund(&self.batches[part.batch_index], &attempt.first_receipt_id)?;
                 journal.insert_attempt(get_record(part.batch_index), attempt)
             };
             Ok::<_, PayError>(parts.iter().try_fold(false, insert_attempt)?)

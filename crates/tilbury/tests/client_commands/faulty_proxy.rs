@@ -41,6 +41,7 @@ struct Shared {
     fault: ProxyFault,
     submitting_connection_count: AtomicUsize,
     uploaded_size: AtomicUsize,
+    hold_request_count: AtomicUsize,
     /// When the slow link has sent what it has accepted.
     link_idle_time: Mutex<Instant>,
     is_stopped: AtomicBool,
@@ -62,6 +63,7 @@ impl FaultyProxy {
             fault,
             submitting_connection_count,
             uploaded_size,
+            hold_request_count: 0.into(),
             link_idle_time,
             is_stopped,
             is_repaired,
@@ -86,6 +88,10 @@ impl FaultyProxy {
 
     pub(crate) fn get_submitting_connection_count(&self) -> usize {
         self.shared.submitting_connection_count.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn get_hold_request_count(&self) -> usize {
+        self.shared.hold_request_count.load(Ordering::SeqCst)
     }
 
     pub(crate) fn end_fault(&self) {
@@ -130,6 +136,7 @@ impl Shared {
                 is_peerless = Some(self.submitting_connection_count.fetch_add(1, Ordering::SeqCst) < 4);
             }
             self.uploaded_size.fetch_add(size, Ordering::SeqCst);
+            self.hold_request_count.fetch_add(bytes.starts_with(b"GET /v1/proofs/hold/").into(), Ordering::SeqCst);
             match self.fault {
                 _ if size == 0 => return Ok(()),
                 _ if self.is_repaired.load(Ordering::SeqCst) => {}

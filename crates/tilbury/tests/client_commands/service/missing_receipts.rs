@@ -83,3 +83,17 @@ fn passed_deadline_hides_no_payout_that_the_key_search_misses() {
     assert_eq!(summarize_response(replica.put_json("/v1/payouts/order", &payout)), "200 paid");
     assert_eq!(summarize_response(replica.put_json("/v1/payouts/other", &payout)), "410 deadline_passed");
 }
+
+#[test]
+fn expiry_of_a_hold_hides_no_placement_that_the_key_search_misses() {
+    let sender = Sender::create();
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "");
+    let (end_time_ms, mut hold) = (get_unix_time_ms() + 32_000, build_payout(&sender, "1", &format_deadline(600)));
+    hold["expires"] = format_deadline(30).into();
+    assert_eq!(summarize_response(replica.put_json("/v1/authorizations/fuel", &hold)), "200 held");
+    wait_until("the hold has expired", || get_unix_time_ms() > end_time_ms);
+    let proxy = sender.start_proxy(ProxyFault::PrunedKeys);
+    let replica = Replica::start(&sender, &proxy.url, "");
+    assert_eq!(summarize_response(replica.put_json("/v1/authorizations/fuel", &hold)), "200 expired");
+    assert_eq!(summarize_response(replica.put_json("/v1/authorizations/other", &hold)), "422 invalid_expiry");
+}

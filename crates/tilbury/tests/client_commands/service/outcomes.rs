@@ -133,3 +133,24 @@ fn frozen_recipient_releases_holds_with_the_command_and_the_service() {
         assert_eq!(summarize_response(replica.runtime.block_on(request).unwrap()), "200 released");
     }
 }
+
+#[test]
+fn reads_of_an_open_hold_share_the_wait_for_a_block() {
+    const READ_COUNT: usize = 50;
+    let sender = Sender::create();
+    let create = "hold create --key payer.key --to TO --amount 1 --asset USD --expires-in-s 3600 --batch fuel";
+    let hold = sender.workspace.run_command(&sender.format_command(create)).remove(0);
+    // The test submits nothing through it.
+    let proxy = sender.start_proxy(ProxyFault::LostSubmissions);
+    let (replica, path) =
+        (Replica::start(&sender, &proxy.url, ""), format!("/v1/holds/{}", hold["hold_id"].as_str().unwrap()));
+    assert_eq!(summarize_response(replica.fetch_json(&path)), "200 open");
+    let initial_count = proxy.get_hold_request_count();
+    for request in
+        Vec::from_iter((0..READ_COUNT).map(|_| replica.start_request(Method::GET, &path, TOKEN, String::new())))
+    {
+        assert_eq!(summarize_response(replica.runtime.block_on(request).unwrap()), "200 open");
+    }
+    let request_count = proxy.get_hold_request_count() - initial_count;
+    assert!((READ_COUNT..=4 * READ_COUNT).contains(&request_count), "request_count is {request_count}");
+}
