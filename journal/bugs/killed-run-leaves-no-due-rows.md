@@ -21,3 +21,4 @@ a remaining start into due rows.
 
 **A model tester of the fix found** that a file's early start did not cover its refund rows, which are batches of their own. Test:
 `start_of_a_file_without_its_rows_covers_its_refund_rows`.
+And a file in an asset that the machine did not know yet counted as invalid: `outage_records_the_start_of_a_batch_whose_asset_is_not_known_yet`.

@@ -194,7 +194,7 @@ impl Chain for Gateway {
         network.append_block(delay_ms, Vec::new());
         if self.next_sequence > network.pruned_count as u64 {
             update.receipts = network.receipts[self.next_sequence as usize - 1..].to_vec();
-            match network.draw_fault(0.3) {
+            match network.draw_fault(0.3) || update.receipts.len() > network.max_update_length {
                 true => update.receipts.truncate(1),
                 false => update.audit = network.audits.last().cloned(),
             }

@@ -44,6 +44,8 @@ pub(crate) struct Network {
     pub(super) clock_lag_ms: u64,
     /// Number of times that the machines have restarted.
     pub(super) boot_count: u32,
+    /// The highest number of receipts in an update of a settlement.
+    pub(super) max_update_length: usize,
     /// The time that passes between the choice of a transaction's expiry and its submission.
     pub(super) signing_delay_ms: u64,
     /// The time by which every local clock is ahead of `time_ms`, because later blocks are not final.
@@ -81,6 +83,7 @@ impl Network {
             time_ms: genesis.parameters.genesis_time_ms,
             clock_lag_ms: 0,
             boot_count: 0,
+            max_update_length: usize::MAX,
             finality_delay_ms: 0,
             rate_limit_end_ms: 0,
             unfinalized_transactions: Vec::new(),

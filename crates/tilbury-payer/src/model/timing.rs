@@ -70,3 +70,22 @@ fn fee_that_rose_during_a_pause_at_any_step_stops_the_run() {
     }
     assert_eq!(counts_at_refusal, BTreeSet::from([0, 2]), "expected high_fee before each of the two parts");
 }
+
+#[test]
+fn upgrade_succeeds_if_a_concurrent_run_stores_its_receipt_first() {
+    let mut world = World::new(0);
+    let slot = world.start_payer(parse_name("january"), build_rows(&INVOICES[..1]), None);
+    world.await_submission();
+    let mut network = world.network.borrow_mut();
+    let (upgrade, key) = (network.in_flight.remove(0), network.key.clone());
+    // An equal transaction of the concurrent run uses the key, after a payment without one.
+    let mut other_upgrade = upgrade.clone();
+    other_upgrade.body.salt += 1;
+    network.execute_action(&key, Action::Transfer(super::world::build_transfer(INVOICES[1])));
+    network.append_block(0, vec![other_upgrade, upgrade]);
+    network.max_update_length = 1;
+    let receipts = network.receipts.clone();
+    drop(network);
+    world.load_machine().journal.insert_receipts(&receipts).unwrap();
+    assert_eq!(describe_outcome(world.await_process(&slot)), "paid");
+}

@@ -383,7 +383,8 @@ impl Run<'_> {
         let is_resolved = |_: &Self, history: &History| {
             Ok(history.is_upgraded(journal)?
                 || history.audit.timestamp_ms > valid_until_ms
-                || journal.find_receipt(&id)?.is_some())
+                // A concurrent run can have stored receipts that `history` has not reached.
+                || journal.find_receipt(&id)?.is_some_and(|receipt| receipt.sequence < history.next_sequence))
         };
         let submission = Submission {
             transaction: Some(self.sign_body(body)?),

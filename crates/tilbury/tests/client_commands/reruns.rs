@@ -60,3 +60,16 @@ fn row_that_was_paid_by_hand_after_a_kill_during_the_first_request_is_not_paid_a
     sender.run_transfer("--to TO --amount 10 --reference A-1");
     sender.assert_refused(arguments, "line 2 may already be paid");
 }
+
+#[test]
+fn outage_records_the_start_of_a_batch_whose_asset_is_not_known_yet() {
+    let sender = Sender::create();
+    let format_row = |asset| format!("recipient,amount,asset\n{},10,{asset}\n", sender.recipient);
+    sender.workspace.write_file("payroll.csv", format_row("NEW"));
+    let proxy = sender.start_proxy(crate::faulty_proxy::ProxyFault::LostGovernance);
+    let arguments = "--file payroll.csv --batch january";
+    sender.workspace.run_failing_command(&sender.format_transfer_through(&proxy.url, arguments));
+    sender.run_transfer("--to TO --amount 10");
+    sender.workspace.write_file("payroll.csv", format_row("USD"));
+    sender.assert_refused(arguments, "line 2 may already be paid");
+}

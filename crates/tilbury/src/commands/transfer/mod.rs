@@ -11,7 +11,7 @@ use tilbury_api::FinalityMode;
 use tilbury_client::{PaymentRequest, QueryClient, QueryConfig, parse_reference_text, write_file_atomically};
 use tilbury_light::LightClient;
 use tilbury_payer::{BatchName, Fate, Payer, PayerConfig, Row, RowResult};
-use tilbury_payment_file::{DecimalSeparator, PaymentRow, ReadOptions};
+use tilbury_payment_file::{DecimalSeparator, PaymentFileError, PaymentRow, ReadOptions, RowProblem};
 use tilbury_types::{Address, Lane, Reference, ShortBytes, TransactionId, Transfer, encode};
 
 pub(super) use self::report::{ProgressDisplay, report_file, write_partial_results};
@@ -111,6 +111,10 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let mut config =
         PayerConfig { is_balance_checked: !arguments.skip_balance_check, ..arguments.sender.build_config() };
     config.subscription.finality = arguments.finality;
+    // The user can pay a row by hand if that request fails or is interrupted. The run reports any error of the journal.
+    if !arguments.dry_run && arguments.needs_assets_for_valid_rows(&sender.assets) {
+        config.start_id = arguments.get_batch_name().and_then(|name| sender.record_start(config, &name)).ok();
+    }
     let (batch_name, rows) = match &arguments.request {
         Some(uri) => {
             let request = sender.parse_input(|genesis, assets| {
@@ -128,10 +132,6 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             // An asset of the latest final block takes two more blocks to prove. Only a file that is invalid without it
             // waits for them, unless it cannot be read twice.
             let is_rereadable = arguments.file.as_ref().is_some_and(|path| path.is_file());
-            // The user can end the command while it waits for a gateway, and pay a row by hand. The run reports any error.
-            if !arguments.dry_run && (!is_rereadable || arguments.has_valid_file(&sender.assets)) {
-                config.start_id = arguments.get_batch_name().and_then(|name| sender.record_start(config, &name)).ok();
-            }
             sender.refresh_assets(if is_rereadable { Demand::Optional } else { Demand::Settled });
             config.requires_all_assets = true;
             let rows = match is_rereadable {
@@ -207,10 +207,19 @@ impl Arguments {
         Ok(ReadOptions { default_asset, decimal_separator: self.decimal_separator })
     }
 
-    /// Returns whether `--file` can be read with `assets`. It prints nothing.
-    fn has_valid_file(&self, assets: &AssetList) -> bool {
-        let input = self.file.as_deref().zip(self.build_read_options(assets).ok());
-        input.is_some_and(|(path, options)| self.layout.read_file(path, &assets.records, options).is_ok())
+    /// Returns whether the command requests the chain's assets before its run, and its rows can be valid with those. The known
+    /// ones are `assets`. It prints nothing.
+    fn needs_assets_for_valid_rows(&self, assets: &AssetList) -> bool {
+        let Ok(options) = self.build_read_options(assets) else { return true };
+        let Some(path) = self.file.as_deref().filter(|path| path.exists()) else { return false };
+        let is_unknown_asset =
+            |(_, problem): &(u64, RowProblem)| matches!(problem, RowProblem::InvalidCell { column: "asset", .. });
+        // A pipe cannot be read twice.
+        !path.is_file()
+            || match self.layout.read_file(path, &assets.records, options) {
+                Err(PaymentFileError::InvalidRows(problems)) => problems.0.iter().all(is_unknown_asset),
+                result => result.is_ok(),
+            }
     }
 
     fn read_rows(&self, assets: &AssetList, output: Output) -> anyhow::Result<Vec<PaymentRow>> {
