@@ -124,8 +124,9 @@ async fn leaked_idle_connections_exclude_no_client_and_end_no_subscription() {
         assert_eq!(read_status_line(&mut connection).await, "HTTP/1.1 200");
         connections.push(connection);
     }
-    // The idle timeout is twice `TIMEOUT`.
-    let request_status = async { while send_request(chain.build_get(paths::STATUS)).await.is_err() {} };
+    // The idle timeout is twice `TIMEOUT`. A refusal that takes over a second closes its connection without an answer.
+    let is_served = async || chain.build_get(paths::STATUS).send().await.is_ok_and(|it| it.status().is_success());
+    let request_status = async { while !is_served().await {} };
     tokio::time::timeout(TIMEOUT, request_status).await.unwrap();
     connections[0].read_to_end(&mut Vec::new()).await.unwrap();
     chain.produce_blocks(1, 1).await;
