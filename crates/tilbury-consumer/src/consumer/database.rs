@@ -132,6 +132,7 @@ impl ConsumerDatabase {
         database.markers.prepare_directory()?;
         database.markers.check_takeover()?;
         published::check_first_sequence(&transaction, setup.first_sequence)?;
+        published::set_checked(&transaction, false)?;
         let has_history = is_copy
             || ranges::read_next_sequence(&transaction)? > 1
             || read_audit_record(&transaction)?.block_time_ms > 0;

@@ -374,11 +374,17 @@ impl<H: PaymentHandler> Consumer<H> {
             self.start_comparison = None;
             result.map_or(Ok(()), |frozen_client| self.compare_copy(&frozen_client))?;
         }
+        let is_start_valid = match &self.unpublished_input {
+            Some(Input::Group(events, _)) => self.recorder.confirms_first_sequence(events),
+            _ => self.recorder.is_position_proven(),
+        };
         let (database, handler) = (&mut self.recorder.database.connection, &self.recorder.handler);
         // The checks overlap, so that a silent gateway delays a start once. A rollback has the more specific error.
         let check_claim = self.succession.wait_for_check().map(Ok);
         try_join(self.publisher.check_position(database), check_claim).await?;
-        self.succession.prepare_commit(database, |database| Ok(handler.read_demand(database)?.is_expecting)).await?;
+        self.succession
+            .prepare_commit(database, |database| Ok(is_start_valid && handler.read_demand(database)?.is_expecting))
+            .await?;
         self.publisher.prepare_commit(database, next_sequence).await?;
         Ok(self.unpublished_input.take().expect("the input is stored above"))
     }

@@ -232,6 +232,16 @@ impl<H: PaymentHandler> Recorder<H> {
         self.unproven_start.map_or(Ok(()), |start| self.check_start(start, kind).map(drop))
     }
 
+    /// Returns whether the payments before the start exist, by an earlier commit or by `events`, which have passed
+    /// [`Self::check_payments`].
+    pub(super) fn confirms_first_sequence(&self, events: &[Event]) -> bool {
+        let Some(start) = self.unproven_start else { return true };
+        events.iter().any(|event| match event.kind.get_audit() {
+            Some(account) => self.get_payment_count(account) + 1 >= start.next_sequence,
+            None => matches!(event.kind, EventKind::Receipts(_) | EventKind::Gap(_)),
+        })
+    }
+
     /// Records a block that was final after this process had started.
     pub(super) fn record_later_block(&mut self, block: &VerifiedHeader) -> rusqlite::Result<()> {
         self.clock.record_final_block(block);

@@ -9,6 +9,7 @@ use tilbury_client::{
     SubscriptionConfig,
 };
 use tilbury_light::LightClient;
+use tokio::task::JoinSet;
 
 use super::{LaneId, PaymentSink, SinkCursor, SinkError, SinkSetup};
 use crate::consumer::{MAX_GROUP_EVENT_COUNT, has_refusal, is_abandoned, list_payments};
@@ -27,6 +28,7 @@ pub struct SinkConsumer<S> {
     /// The arguments of [`Self::set_takeover`].
     takeover: Option<(SinkMarker, bool)>,
     is_new_sink: bool,
+    claim_tasks: JoinSet<()>,
     lane_id: LaneId,
     store: Box<dyn StateStore>,
     /// The content of `store`.
@@ -65,6 +67,7 @@ impl<S: PaymentSink> SinkConsumer<S> {
             setup,
             takeover: None,
             is_new_sink: false,
+            claim_tasks: JoinSet::new(),
             lane_id,
             store,
             stored_client,
@@ -84,7 +87,8 @@ impl<S: PaymentSink> SinkConsumer<S> {
         self.takeover = Some((marker, is_lost));
     }
 
-    /// States that the sink replaces the lane's earlier one, so that a missing cursor is no [`SinkError::LostCursor`].
+    /// States that the sink replaces the lane's earlier consumer, which rules out [`SinkError::LostCursor`] and
+    /// [`SinkError::Replaced`].
     pub fn set_new_sink(&mut self, is_new_sink: bool) {
         self.is_new_sink = is_new_sink;
     }
@@ -172,7 +176,8 @@ impl<S: PaymentSink> SinkConsumer<S> {
 
     /// Returns the cursor at which this process starts, unless the payment before it is from another fork.
     async fn prepare_cursor(&mut self, client: &mut QueryClient) -> Result<SinkCursor, SinkError> {
-        let cursor = self
+        let cursor;
+        (cursor, self.claim_tasks) = self
             .setup
             .prepare_cursor(&mut self.sink, self.lane_id, client, self.takeover.as_ref(), self.is_new_sink)
             .await?;

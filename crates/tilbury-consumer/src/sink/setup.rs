@@ -3,6 +3,7 @@
 use tilbury_api::ReceiptStream;
 use tilbury_client::{PositionError, QueryClient, ReceiptsResult, StorageError, SubscriptionConfig};
 use tilbury_types::{Address, Height, Lane};
+use tokio::task::JoinSet;
 
 use super::{LaneId, PaymentSink, SinkCursor, SinkError};
 use crate::consumer::{Claim, ClaimRegister};
@@ -27,7 +28,8 @@ impl SinkSetup {
         ReceiptStream::Incoming { address: self.address, lane: self.lane }
     }
 
-    /// Creates or advances the cursor of `lane_id` in `sink` as far as these settings ask, and returns it.
+    /// Creates or advances the cursor of `lane_id` in `sink` as far as these settings ask, and claims the lane. Returns the cursor,
+    /// and the tasks that send the claim to the gateways that have missed it.
     pub(super) async fn prepare_cursor(
         &self,
         sink: &mut impl PaymentSink,
@@ -35,20 +37,20 @@ impl SinkSetup {
         client: &mut QueryClient,
         takeover: Option<&(SinkMarker, bool)>,
         is_new_sink: bool,
-    ) -> Result<SinkCursor, SinkError> {
+    ) -> Result<(SinkCursor, JoinSet<()>), SinkError> {
         // An unusable sink is reported even if no gateway answers.
         sink.read_cursor(lane_id).await?;
         let register =
             ClaimRegister::new(client.get_pool().clone(), SubscriptionConfig::default(), lane_id, Bridge::ROLE);
         // A sink claims its lane after it has a cursor, so the claim must be read first.
         let claims = register.exchange_claim(Claim::default(), false).await?;
-        let (has_sink_claim, mut has_created_cursor) = (claims.has_majority(|claim| claim.is_sink), false);
+        let (latest_claim, mut created_sequence) = (claims.find_majority_claim(), None);
         // Another process can win each write, so the result is always read back.
         loop {
             match (sink.read_cursor(lane_id).await?, self.first_sequence) {
                 (None, _) => {
                     let cursor = self.prove_first_cursor(client).await?;
-                    if has_sink_claim && !is_new_sink {
+                    if latest_claim.sink_start_sequence.is_some() && !is_new_sink {
                         return Err(SinkError::LostCursor);
                     }
                     if claims.has_database_consumer() && self.first_sequence.is_none() {
@@ -66,7 +68,7 @@ impl SinkSetup {
                         std::fs::remove_file(&path).map_err(StorageError::from_io(&path))?;
                     }
                     result?;
-                    has_created_cursor = true;
+                    created_sequence = Some(cursor.next_sequence);
                 }
                 (Some(SinkCursor { next_sequence, .. }), Some(first_sequence)) if first_sequence > next_sequence => {
                     if self.skipped_gap_sequence != Some(next_sequence) {
@@ -78,15 +80,18 @@ impl SinkSetup {
                         tracing::warn!("the sink has skipped payments #{next_sequence} to #{last_sequence}");
                     }
                 }
-                (Some(cursor), _) if has_sink_claim => return Ok(cursor),
-                (Some(cursor @ SinkCursor { next_sequence, .. }), first_sequence) => {
-                    let is_replaced = claims.has_majority(|claim| claim.generation > 0 && !claim.is_sink);
-                    if is_replaced && !has_created_cursor && first_sequence != Some(next_sequence) {
-                        return Err(PositionError::Replaced { next_sequence }.into());
+                (Some(cursor), _) => {
+                    let is_claimant =
+                        created_sequence.is_none() && has_made_claim(sink, lane_id, cursor, latest_claim).await?;
+                    if is_claimant {
+                        return Ok((cursor, register.resend_claim(latest_claim, &claims)));
                     }
-                    let claim = Claim { generation: claims.compute_next_generation(), is_sink: true };
-                    register.exchange_claim(claim, true).await?;
-                    return Ok(cursor);
+                    if latest_claim.generation > 0 && created_sequence.is_none() && !is_new_sink {
+                        return Err(SinkError::Replaced);
+                    }
+                    let sink_start_sequence = created_sequence.or(Some(1));
+                    let claim = Claim { generation: claims.compute_next_generation(), sink_start_sequence };
+                    return Ok((cursor, register.resend_claim(claim, &register.exchange_claim(claim, true).await?)));
                 }
             }
         }
@@ -128,4 +133,15 @@ impl SinkSetup {
             },
         }
     }
+}
+
+/// Returns whether `claim` can be that of `sink`, whose cursor is `cursor`. A sink has no payment before its start.
+async fn has_made_claim(
+    sink: &mut impl PaymentSink,
+    lane_id: LaneId,
+    cursor: SinkCursor,
+    claim: Claim,
+) -> Result<bool, SinkError> {
+    let Some(start_sequence) = claim.sink_start_sequence else { return Ok(false) };
+    Ok(cursor.next_sequence >= start_sequence && sink.read_block(lane_id, start_sequence - 1).await?.is_none())
 }

@@ -31,7 +31,7 @@ pub(crate) struct Arguments {
     /// State that the database of the bridge that has processed the payments below --first-sequence no longer exists.
     #[arg(long, requires_all = ["sink", "first_sequence"])]
     previous_bridge_lost: bool,
-    /// State that the sink replaces an earlier one of this lane, and awaits no restore. Keep it out of restart scripts.
+    /// State that the sink replaces the lane's earlier sink or bridge, and awaits no restore. Keep it out of restart scripts.
     #[arg(long, requires = "sink")]
     new_sink: bool,
     /// Pay out on the first gateway's proof. By default, a bridge with several gateways works as with --cross-check.

@@ -6,6 +6,7 @@
 //! | `revision` | that of `consumer_effects` when the position was stored |
 //! | `is_admitted` | whether the database has passed its first start in this format, so that other consumers of the lane no longer stop it |
 //! | `is_known_copy` | whether local evidence has revealed a restore since that position |
+//! | `is_checked` | whether a gateway has replied to the check of the latest consumer process |
 //! | `generation`, `needs_claim` | see [`super::succession`] |
 //! | `is_superseded` | whether the position is that of another copy, so that a start needs the operator's first sequence number |
 
@@ -41,6 +42,14 @@ pub(super) fn advance_shared_position(database: &Connection) -> rusqlite::Result
     let update = "UPDATE published_position SET counter = counter + 1, nonce = ?, is_known_copy = FALSE, is_admitted = TRUE, \
                   next_sequence = max(next_sequence, (SELECT next_sequence FROM consumer))";
     database.execute(update, [rand::random::<u64>() >> 1]).map(drop)
+}
+
+pub(super) fn is_checked(database: &Connection) -> rusqlite::Result<bool> {
+    database.prepare_cached("SELECT 1 FROM published_position WHERE is_checked")?.exists([])
+}
+
+pub(crate) fn set_checked(database: &Connection, is_checked: bool) -> rusqlite::Result<()> {
+    database.execute("UPDATE published_position SET is_checked = ?", [is_checked]).map(drop)
 }
 
 pub(super) fn is_admitted(database: &Connection) -> rusqlite::Result<bool> {

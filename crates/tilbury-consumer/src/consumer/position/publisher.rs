@@ -118,14 +118,14 @@ impl PositionPublisher {
         })
     }
 
-    /// Creates the publisher of a [`crate::Checkout`]. If its terminal `is_running`, that process makes the check.
+    /// Creates the publisher of a [`crate::Checkout`]. If its terminal `is_running`, and has made the check, it makes none.
     pub(crate) fn for_checkout(
         database: &Connection,
         pool: GatewayPool,
         is_running: bool,
     ) -> Result<Self, StorageError> {
         published::check_first_sequence(database, None)?;
-        let is_checked = is_running && published::is_admitted(database)?;
+        let is_checked = is_running && published::is_checked(database)?;
         Ok(Self {
             is_checked,
             accepts_first_reply: is_checked,
@@ -244,6 +244,9 @@ impl PositionPublisher {
             self.is_checked = true;
             if reply_count > 0 {
                 published::record_check(database)?;
+                if self.is_consumer {
+                    published::set_checked(database, true)?;
+                }
             }
         }
         if let Some(error) = round.last_error.filter(|_| reply_count == 0 && !self.lacks_replies) {

@@ -200,6 +200,27 @@ async fn rolled_back_till_that_is_stopped_cancels_no_paid_invoice() {
 }
 
 #[tokio::test]
+async fn cancellations_before_the_check_of_a_running_till_hide_no_rollback() {
+    let scenario = Scenario::start(|_| {}).await;
+    let invoices = ["B", "C", "D"].map(|reference| build_invoice(reference, 1));
+    Terminal::add_invoices(&scenario.path, &invoices).unwrap();
+    let restore_snapshot = scenario.take_snapshot();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    scenario.run_till(None).await.unwrap();
+    restore_snapshot();
+    let mut till = scenario.open_till(&scenario.path, None).unwrap();
+    let down_url = start_position_store(usize::MAX, |_| {});
+    for invoice in invoices {
+        Checkout::open(&scenario.path)
+            .unwrap()
+            .with_gateways(GatewayPool::new([&down_url]).ok())
+            .cancel_invoice(&invoice.reference)
+            .unwrap();
+    }
+    assert_refusal(wait_for_records(&mut till).await, PositionError::Superseded { next_sequence: 2 });
+}
+
+#[tokio::test]
 async fn cancellation_in_an_outage_is_sent_again() {
     let mut scenario = Scenario::start(|_| {}).await;
     let (store_url, is_down) = (scenario.position_url.clone(), Arc::new(AtomicBool::new(false)));

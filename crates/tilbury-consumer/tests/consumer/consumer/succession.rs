@@ -1,19 +1,21 @@
 //! A consumer that restarts after the operator has given its lane to a database on another machine.
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tilbury_client::{ClientError, GatewayPool, PositionError, SubscriptionConfig};
 use tilbury_consumer::{Bridge, Consumer, ConsumerDatabase, ConsumerSetup, PaymentHandler, PaymentRecord, Terminal};
-use tilbury_test_support::TEST_TIMEOUT;
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
+use tilbury_test_support::{TEST_TIMEOUT, limit_time};
 
 use super::published_positions::{assert_refusal, start_balancer, start_position_store, wait_for_records};
 use super::{build_invoice, build_payout, build_setup, list_outcomes, process_until_audit};
 
 struct Scenario {
     chain: MockChain,
-    _gateway: MockGateway,
+    gateway: MockGateway,
     /// Each has a store of positions of its own.
     urls: [String; 2],
     directory: tempfile::TempDir,
@@ -25,7 +27,7 @@ impl Scenario {
         let gateway = MockGateway::start(&chain, Fault::None);
         let urls =
             [(); 2].map(|()| start_position_store(0, |_| {})).map(|url| start_balancer(&gateway, move || url.clone()));
-        Self { chain, _gateway: gateway, urls, directory: tempfile::tempdir().unwrap() }
+        Self { chain, gateway, urls, directory: tempfile::tempdir().unwrap() }
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -97,6 +99,29 @@ async fn replaced_till_parks_the_payments_of_its_open_invoices() {
             [(1, expected_outcome)]
         );
     }
+}
+
+#[tokio::test]
+async fn refused_start_replaces_no_bridge() {
+    let scenario = Scenario::start();
+    scenario.run_consumer::<Bridge>("bridge.db", Some(1)).await.unwrap();
+    scenario.run_consumer::<Bridge>("mistyped.db", Some(500)).await.unwrap_err();
+    assert!(scenario.is_paid_after_restart("bridge.db").await);
+}
+
+#[tokio::test]
+async fn claim_reaches_a_gateway_that_was_down_at_the_takeover() {
+    let scenario = Scenario::start();
+    scenario.run_consumer::<Bridge>("first.db", Some(1)).await.unwrap();
+    let (urls, is_down) =
+        ([scenario.urls[1].clone(), start_position_store(usize::MAX, |_| {})], Arc::new(AtomicBool::new(true)));
+    let flag = is_down.clone();
+    let url = start_balancer(&scenario.gateway, move || urls[usize::from(flag.load(Ordering::SeqCst))].clone());
+    let mut successor = scenario.open_consumer::<Bridge>("second.db", Some(1), &[scenario.urls[0].clone(), url]);
+    process_until_audit(&mut successor).await.unwrap();
+    is_down.store(false, Ordering::SeqCst);
+    let wait_for_refusal = async { while scenario.run_consumer::<Bridge>("first.db", None).await.is_ok() {} };
+    limit_time(wait_for_refusal).await;
 }
 
 #[tokio::test]

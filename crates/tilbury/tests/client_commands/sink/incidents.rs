@@ -115,7 +115,23 @@ fn postgres_sink_and_a_bridge_on_another_machine_refuse_to_restart_once_replaced
     assert_refused(run_remote_bridge(""), "has taken over this lane");
     run_bridge(&sender, &server, "").unwrap();
     run_remote_bridge("--first-sequence 1").unwrap();
-    assert_refused(run_bridge(&sender, &server, ""), "has taken over this lane");
+    assert_refused(run_bridge(&sender, &server, "--first-sequence 1"), "has taken over this lane");
+    for arguments in ["--new-sink", ""] {
+        run_bridge(&sender, &server, arguments).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_sink_refuses_to_restart_once_a_new_sink_has_continued_its_lane() {
+    let (sender, [previous, successor]) = (Sender::create(), [(); 2].map(|()| PostgresServer::start()));
+    sender.run_transfer("--to TO --amount 1 --partner-address A");
+    run_bridge(&sender, &previous, "--first-sequence 1").unwrap();
+    wait_for_payouts(&previous, 1);
+    for arguments in ["--first-sequence 2 --new-sink --previous-bridge-lost", ""] {
+        run_bridge(&sender, &successor, arguments).unwrap();
+    }
+    assert_refused(run_bridge(&sender, &previous, ""), "has taken over this lane");
 }
 
 #[test]
