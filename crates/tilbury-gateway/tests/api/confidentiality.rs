@@ -114,10 +114,18 @@ async fn known_issue_holder_proof_has_a_foreign_hold_for_a_token_of_format_1() {
 async fn proof_that_an_account_has_no_hold_is_withheld_if_it_has_a_foreign_record() {
     for has_edge in [false, true] {
         let chain = start_chain(has_edge, place_hold).await;
-        for (index, expected_code) in [(SENDER, None), (find_neighbour_of_hold(&chain), Some(ErrorCode::Forbidden))] {
+        let state = chain.node.state.lock().0.clone();
+        for index in [SENDER, find_neighbour_of_hold(&chain)].into_iter().chain(100..132) {
+            let key = HoldingKey::Holder(get_address(index));
+            let expected = match state.prove_holding(&key).unwrap().leaf {
+                _ if index == SENDER => Ok(Some(key)),
+                Some(_) => Err(ErrorCode::Forbidden),
+                None => Ok(None),
+            };
             let request = chain.build_get(&paths::fill_path(paths::HOLDER_PROOF, get_address(index)));
             let result = send_request(request.bearer_auth(issue_bound_token(&chain, index, &[index]))).await;
-            assert_eq!(result.err().map(|error| error.code), expected_code);
+            let decode_key = |body: Vec<u8>| decode::<HoldingProof>(&body).unwrap().path.leaf.map(|(key, _)| key);
+            assert_eq!(result.map(decode_key).map_err(|error| error.code), expected);
         }
     }
 }
