@@ -86,7 +86,7 @@ def create_pickup(database: Database, holder: Service, key: str, transfer: Json)
 
 def disburse_cash(database: Database, agent: Service, hold_id: str, secret: str) -> None:
     """Records one disbursement per captured hold, even if the first response was lost."""
-    # A repeated capture cannot check `secret` once the placement is pruned, and an ended hold has no `hash_lock`.
+    # A repeated capture is refused once its placement is pruned, and an ended hold has no lock.
     hold = agent.send_request("GET", f"/v1/holds/{hold_id}")
     database.execute(
         "INSERT INTO pickup_locks VALUES (%s, %s) ON CONFLICT DO NOTHING",

@@ -22,3 +22,5 @@ while the gateway lacks that height, because a restored chain first trails the c
 **Open.** The verifier alone cannot see it (`distant_headers_of_two_forks`), so a gateway that withholds the block still leads a client to its fork.
 
 **Tests.** `fork_changes.rs` of `tilbury-client`.
+
+A model tester noted that one transient error of that request skips the check too. A retry is left to try.
