@@ -23,4 +23,4 @@ while the gateway lacks that height, because a restored chain first trails the c
 
 **Tests.** `fork_changes.rs` of `tilbury-client`.
 
-A model tester noted that one transient error of that request skips the check too. A retry is left to try.
+A model tester noted that one transient error of that request skipped the check too. It is now repeated three times (`transient_error_does_not_skip_the_comparison`).

@@ -44,6 +44,8 @@ pub enum Fault {
     Paused,
     /// Refuses each request for a finality or ancestry proof.
     RefusedFinalityProofs,
+    /// Refuses the next request for a finality proof, and then has no fault.
+    RefusedNextFinalityProof,
     /// Answers no request for a finality proof.
     UnansweredFinalityProofs,
     /// Refuses a catch-up from the genesis block, so that only its checkpoint file starts a client.
@@ -443,6 +445,10 @@ fn forge_amount(proof: &mut PaymentProof, fault: Fault) {
 async fn serve_finality(State(server): SharedServer, Query(query): Query<FinalityQuery>) -> Response {
     match server.get_fault() {
         Fault::RefusedFinalityProofs => return axum::http::StatusCode::BAD_GATEWAY.into_response(),
+        Fault::RefusedNextFinalityProof => {
+            *server.fault.lock() = Fault::None;
+            return axum::http::StatusCode::BAD_GATEWAY.into_response();
+        }
         Fault::UnansweredFinalityProofs => std::future::pending().await,
         _ => {}
     }

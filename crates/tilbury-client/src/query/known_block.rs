@@ -5,12 +5,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use backon::{ExponentialBuilder, Retryable};
 use tilbury_api::{ApiError, ErrorCode, paths};
 use tilbury_light::LightClient;
 use tilbury_types::{Height, Proof};
 
-use super::{QueryClient, QueryConfig};
+use super::{POLL_INTERVAL, QueryClient, QueryConfig};
 use crate::{ClientError, Gateway, GatewayError, GatewayPool, limit_response_time};
+
+/// Number of repetitions of a request that has failed transiently.
+const MAX_RETRY_COUNT: usize = 3;
 
 /// What a gateway answers about the finalized block of a client.
 pub(crate) enum KnownBlock {
@@ -33,7 +37,17 @@ pub(crate) async fn compare_known_block(
         return KnownBlock::Undisputed;
     }
     let path = format!("{}?height={}", paths::FINALITY_PROOF, header.height);
-    match limit_response_time(timeout, gateway.fetch_binary(&path)).await {
+    let is_transient = |error: &GatewayError| match error {
+        GatewayError::Refused(error) => error.code != ErrorCode::NotFinal && error.code.is_retryable(),
+        _ => true,
+    };
+    let delays = ExponentialBuilder::new().with_min_delay(POLL_INTERVAL).with_max_times(MAX_RETRY_COUNT);
+    match limit_response_time(
+        timeout,
+        (|| gateway.fetch_binary(&path)).retry(delays).sleep(tokio::time::sleep).when(is_transient),
+    )
+    .await
+    {
         Err(GatewayError::Refused(ApiError { code: ErrorCode::NotFinal, .. })) => KnownBlock::NotFinal,
         Ok(Proof::Finality(proof)) if proof.get_proven_header() != header => {
             let config = QueryConfig { response_timeout: timeout, ..QueryConfig::default() };

@@ -80,3 +80,13 @@ async fn multiplexed_subscription_freezes_instead_of_moving_to_a_longer_fork() {
     }
     assert!(subscription.get_light_client().get_conflict().is_some());
 }
+
+#[tokio::test]
+async fn transient_error_does_not_skip_the_comparison() {
+    let (light_client, chain) = follow_abandoned_fork().await;
+    overtake_fork(&chain);
+    let gateway = MockGateway::start(&chain, Fault::RefusedNextFinalityProof);
+    let config = QueryConfig { response_timeout: TEST_TIMEOUT, max_staleness: TEST_TIMEOUT, ..Default::default() };
+    let result = QueryClient::new(create_pool([&gateway]), light_client, config).catch_up().await;
+    assert!(matches!(result, Err(ClientError::Unusable(_))), "{result:?}");
+}
