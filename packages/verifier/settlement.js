@@ -272,20 +272,23 @@ async function followPayments({ client, gatewayUrls }, gatewayUrl, batch, turn) 
 }
 
 /**
- * Gives each gateway a turn, until a round settles no payment. A turn that stalls continues beside the next one.
+ * Gives each gateway a turn, until a round settles no payment. A turn that stalls continues beside the next one, and beside the
+ * single settlements.
  * @param {Settlement} settlement
  * @param {Batch} batch
  */
 async function settleBatch(settlement, batch) {
-  const [{ client, gatewayUrls, reportError }, turns] = [settlement, []];
+  const [{ gatewayUrls, reportError }, errors] = [settlement, []];
   for (let index = 0, idleTurnCount = 0; batch.openPayments.size > 0 && idleTurnCount < gatewayUrls.length; index += 1) {
     const [turn, settledCount] = [{ deadline: performance.now() + PROGRESS_TIMEOUT_MS }, batch.receipts.size];
-    turns.push(followPayments(settlement, gatewayUrls[index % gatewayUrls.length], batch, turn).catch(reportError));
-    const completion = Promise.allSettled([turns.at(-1)]).then(() => (turn.deadline = -Infinity));
+    const completion = followPayments(settlement, gatewayUrls[index % gatewayUrls.length], batch, turn)
+      .catch(reportError)
+      .catch((error) => errors.push(error))
+      .then(() => (turn.deadline = -Infinity));
     while (performance.now() < turn.deadline) await Promise.race([completion, sleep(POLL_INTERVAL_MS)]);
     idleTurnCount = batch.receipts.size > settledCount ? 0 : idleTurnCount + 1;
   }
-  if (batch.openPayments.size > 0 || client.getStatus().is_frozen) await Promise.all(turns);
+  if (errors.length > 0) throw errors[0];
 }
 
 export async function settlePayments(client, gatewayUrls, payments, { timeoutMs, onError } = {}) {

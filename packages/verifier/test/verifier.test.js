@@ -403,6 +403,13 @@ for (const [name, forkFiles] of [
   });
 }
 
+test("a batch that makes no progress does not wait for a stalled gateway", { timeout: 120_000 }, async (context) => {
+  const [client, gatewayUrl] = [await createCurrentClient(), await serveFiles(context, { ...PAYER_FILES, receipts: undefined })];
+  client.submitTransactions = async (url) => (url === gatewayUrl ? [null] : new Promise(() => {}));
+  const results = await settlePayments(client, [`${gatewayUrl}/hung`, gatewayUrl], [{ ...PAID_PAYMENT, validUntilMs: Infinity }]);
+  assert.equal(results[0].status, "paid");
+});
+
 test("a payer needs no answer of a spare gateway", async (context) => {
   const [client, gatewayUrl] = [await createCurrentClient(), await serveFiles(context, PAYER_FILES)];
   for (const getBody of [() => null, () => "garbage", (_url, request) => void request.destroy()]) {
