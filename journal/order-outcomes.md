@@ -9,7 +9,8 @@ error which suggests "unpaid" is returned only after a present block has been re
 
 Batches keep `decide_rows`, which subtracts a multiset of rows, and which a file of 50,000 rows needs. The two share the loading of a name's receipts,
 the rule for final failures, the check for gaps and the proof of an expiry. The table in `model/orders.rs` runs against both. It does not drive the
-service's `OrderClient` or npm, which have end-to-end tests.
+service's `OrderClient` or npm. For those, `service/order_table.rs` runs one table against all three tools on a cluster: other content, another deadline, a failure,
+a cancellation, several legs, a retry after the expiry, and pruned keys. A refusal, a lagging gateway, an earlier release and an export are only in the model's table.
 
 ## Which failures are final
 
@@ -44,3 +45,14 @@ Throughput and deposits were not compared.
 | with `--batch` and `--deadline` | 1,317 | 1,327 |
 | `hold create` | 1,320 | 1,327 |
 | the service's payout | 1,311 | 1,308 |
+
+After runs began to store their start and their blocks: the median and the worst of 24 alternating runs in ms, at random phases of the slot. They are test builds of
+e2c6d4bc and of these fixes, which also has other changes, on a loaded machine. A plain `transfer` stores no start. An earlier series of six runs at fixed phases had
+medians that were 42 to 163 ms higher in all four rows.
+
+| | before | after |
+|---|---|---|
+| `transfer` | 402; 958 | 372; 766 |
+| with `--batch` | 441; 665 | 474; 872 |
+| a file of 100 rows | 466; 844 | 529; 1,048 |
+| `hold create` | 418; 701 | 452; 955 |

@@ -26,3 +26,5 @@ In each, the run that must not pay and a run that must pay have the same input, 
 | `release_without_keys` | At its start, the service reads the receipts of 15 days before the account's first key, and tests their salts. | Each start would wait for that download and for the archive. It misses 0.1.0, token keys, look-ups and cancellations. Not attempted. |
 | `repeated_capture_with_a_secret` | A capture's key is derived from its secret, so that its receipt proves the secret. | A full key quota would then block captures. Answering `captured` unchecked would hand out cash twice. |
 | `refund_numbers_differ` | A failure of the service uses up a number for the command too. | 0.4.0's command has reused such numbers, so its paid refund would be reported as failed. Today both tools only refuse. |
+
+A model tester also noted a variant of `resembles_a_default_one`: the service's `GET` answers 409 for its own failed order with such a deadline. The repeated `PUT` reports the failure.
