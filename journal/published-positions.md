@@ -37,7 +37,13 @@ Debug builds of 0.4.0 and of this change, on loopback, on three cores of an over
 | Delay of the `paid` line behind 0.4.0 for the same 30 payments: minimum, median, maximum | | -1, 12, 37 ms |
 | A backlog of 20,000 payments, in alternating runs | 1.48, 1.44, 1.67 s | 2.18, 2.62, 2.23 s |
 
-These figures precede the tester's fixes.
+These figures precede the tester's fixes. [Sampled checks](bugs/load-balancer-hid-rollback.md) and [claims](bugs/replaced-consumer-restarted.md) were
+measured later, as a debug build against a release build without them, with two gateways on loopback and four cores of a loaded machine:
+
+| | before | after |
+|---|--:|--:|
+| A bridge's restart until `current`, in alternating runs | 121, 141, 104, 95, 189 ms | 257, 251, 235, 209, 252 ms |
+| Delay of the `paid` line for 20 payments in the same blocks: minimum, median, maximum | | -37, 3, 138 ms |
 
 ## Runs under faults
 
@@ -49,3 +55,4 @@ These figures precede the tester's fixes.
 | before them | `USES_GAPS` | 44,980 | 6 | Every payment was right. 22 holds lacked events, as documented for notices that all of a terminal's gateways have pruned. The patch now counts such holds if the terminal has warned, and no longer fails on them. |
 | after them | `USES_GAPS` | 36,394 | 0 | No violation, but no gap either: a gateway with a read-only archive had begun to keep the receipts that the archive lacks. |
 | with claims and refilled notices | `USES_GAPS`, whose pruning gateways now have no archive | 30,596 | 19 | No violation. The run now fails without a gap, and all 198 holds had their events. |
+| with [their fixes](bugs/holes-in-claims.md) | the same, with another seed | 24,662 | 14 | No violation. |
