@@ -6,7 +6,8 @@
 - **Cause:** The start was dated by the local clock and the final blocks, which give only a lower bound.
 - **Fix:** If the `Date` headers of all gateways that have answered are on one side of the local clock, the nearest one dates the start, in Rust and npm.
   Only a later date decides whether a payment is old, so gateways with slow clocks cannot make one look new.
-- **Cost:** None measured.
+- **Cost:** A model tester showed that one proxy whose clock is ahead now stops a new consumer, which asks for `--first-sequence`. Its inputs equal those
+  of a slow clock behind lagging gateways, and a repeated payout is worse (`known_issue_proxy_with_a_fast_clock_stops_a_new_consumer`).
 - **Still open:** A gateway whose clock has the client's error, or no `Date` header, leaves no input that differs from a correct clock. The C example
   does not use the header.
 - **Acceptances** had the same fault, in Rust and npm: a block from before a refund passed for a later one. They now wait for the gateways' time too.

@@ -209,6 +209,20 @@ fn clocks_of_the_gateways_reveal_a_high_first_sequence_to_a_clock_that_is_ahead(
     assert!(matches!(result, Err(StorageError::Position(PositionError::LaterPayment { .. }))), "{result:?}");
 }
 
+/// The process has the inputs of one whose clock is behind, and whose gateways lag by as much.
+#[test]
+#[should_panic(expected = "known issue: the first payment is refused")]
+fn known_issue_proxy_with_a_fast_clock_stops_a_new_consumer() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    set_clock(&chain, 0);
+    let mut process = Process::start(&chain, &directory.path().join("till.db"), None).unwrap();
+    process.recorder.clock_error_ms = -300_000;
+    (0..3).for_each(|_| audit_later_block(&mut process, &mut chain, 0));
+    append_payment(&mut chain);
+    set_clock(&chain, 0);
+    assert!(deliver_first_payment(&mut process, &chain).is_ok(), "known issue: the first payment is refused");
+}
+
 /// Parks a payment, stops the terminal, refunds that payment, and accepts it `delay_ms` later.
 fn accept_refunded_payment(delay_ms: i64) -> Result<(), StorageError> {
     let (mut chain, directory) = (Chain::new(), super::create_directory());

@@ -49,6 +49,11 @@ fn start_server(router: axum::Router) -> String {
     url
 }
 
+/// Returns the URL of a proxy whose gateway is down. Unlike an overloaded one, it does not make the client back off.
+pub(super) fn start_failing_proxy() -> String {
+    start_server(axum::Router::new().fallback(async || StatusCode::BAD_GATEWAY))
+}
+
 /// Returns the URL of a gateway that serves only positions, after it has refused `overloaded_count` requests.
 pub(super) fn start_position_store(overloaded_count: usize, edit_reply: fn(&mut PositionReply)) -> String {
     let request_count = Arc::new(AtomicUsize::new(0));
@@ -209,7 +214,7 @@ async fn cancellations_before_the_check_of_a_running_till_hide_no_rollback() {
     scenario.run_till(None).await.unwrap();
     restore_snapshot();
     let mut till = scenario.open_till(&scenario.path, None).unwrap();
-    let down_url = start_position_store(usize::MAX, |_| {});
+    let down_url = start_failing_proxy();
     for invoice in invoices {
         Checkout::open(&scenario.path)
             .unwrap()
@@ -224,7 +229,7 @@ async fn cancellations_before_the_check_of_a_running_till_hide_no_rollback() {
 async fn cancellation_in_an_outage_is_sent_again() {
     let mut scenario = Scenario::start(|_| {}).await;
     let (store_url, is_down) = (scenario.position_url.clone(), Arc::new(AtomicBool::new(false)));
-    let (down_url, request_count) = (start_position_store(usize::MAX, |_| {}), Arc::new(AtomicUsize::new(0)));
+    let (down_url, request_count) = (start_failing_proxy(), Arc::new(AtomicUsize::new(0)));
     let (flag, count) = (is_down.clone(), request_count.clone());
     scenario.position_url = start_balancer(&scenario.gateway, move || {
         count.fetch_add(1, Ordering::SeqCst);
@@ -265,8 +270,7 @@ async fn refused_token_does_not_end_the_check() {
     scenario.run_till(None).await.unwrap();
     restore_snapshot();
     let refuse_token = async || (StatusCode::UNAUTHORIZED, axum::Json(ApiError::new(ErrorCode::Unauthorized, "")));
-    let (urls, request_count) =
-        ([start_position_store(usize::MAX, |_| {}), scenario.position_url], Arc::new(AtomicUsize::new(0)));
+    let (urls, request_count) = ([start_failing_proxy(), scenario.position_url], Arc::new(AtomicUsize::new(0)));
     let select_url = move || urls[usize::from(request_count.fetch_add(1, Ordering::SeqCst) >= 24)].clone();
     let urls =
         [start_balancer(&scenario.gateway, select_url), start_server(axum::Router::new().fallback(refuse_token))];
@@ -390,8 +394,7 @@ async fn check_clone_with_distant_gateway(is_down_at_start: bool) {
     let (copy_path, original_url) = (scenario.directory.path().join("copy.db"), scenario.position_url.clone());
     fs::copy(&scenario.path, &copy_path).unwrap();
     let mut original = scenario.open_till(&scenario.path, None).unwrap();
-    let (urls, is_down) =
-        ([original_url, start_position_store(usize::MAX, |_| {})], Arc::new(AtomicBool::new(is_down_at_start)));
+    let (urls, is_down) = ([original_url, start_failing_proxy()], Arc::new(AtomicBool::new(is_down_at_start)));
     let flag = is_down.clone();
     let distant_url =
         start_redirection(Duration::from_millis(100), move |_| urls[usize::from(flag.load(Ordering::SeqCst))].clone());

@@ -10,7 +10,9 @@ use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
 
-use super::published_positions::{assert_refusal, start_balancer, start_position_store, wait_for_records};
+use super::published_positions::{
+    assert_refusal, start_balancer, start_failing_proxy, start_position_store, wait_for_records,
+};
 use super::{build_invoice, build_payout, build_setup, list_outcomes, process_until_audit};
 
 struct Scenario {
@@ -113,8 +115,7 @@ async fn refused_start_replaces_no_bridge() {
 async fn claim_reaches_a_gateway_that_was_down_at_the_takeover() {
     let scenario = Scenario::start();
     scenario.run_consumer::<Bridge>("first.db", Some(1)).await.unwrap();
-    let (urls, is_down) =
-        ([scenario.urls[1].clone(), start_position_store(usize::MAX, |_| {})], Arc::new(AtomicBool::new(true)));
+    let (urls, is_down) = ([scenario.urls[1].clone(), start_failing_proxy()], Arc::new(AtomicBool::new(true)));
     let flag = is_down.clone();
     let url = start_balancer(&scenario.gateway, move || urls[usize::from(flag.load(Ordering::SeqCst))].clone());
     let mut successor = scenario.open_consumer::<Bridge>("second.db", Some(1), &[scenario.urls[0].clone(), url]);
