@@ -53,7 +53,7 @@ pub(crate) fn format_refund_name(original_id: &TransactionId) -> String {
     format!("tilbury:refund:{original_id}")
 }
 
-/// What the results of [`format_revocation_name`] start with.
+/// What the results of `format_revocation_name` start with.
 pub const REVOCATION_NAME_PREFIX: &str = "tilbury:file:";
 
 /// Returns the name whose cancellation revokes the offline transactions without a batch that have `salt`.
