@@ -15,13 +15,14 @@ mod remittances;
 mod stream_search;
 mod tracker;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use error::OrderError;
 use tilbury_client::{ClientError, GatewayPool, QueryClient, Search, get_unix_time_ms};
 use tilbury_light::LightClient;
 use tilbury_types::{
-    Address, ChainId, Compound, GovernanceState, Height, IdempotencyKey, KeyId, KeyedReceiptId, Leg,
+    Address, ChainId, Compound, GovernanceState, Height, HoldId, IdempotencyKey, KeyId, KeyedReceiptId, Leg,
     PROTOCOL_VERSION_4, ReceiptPrefix, ResultCode, TransactionBody,
 };
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -73,6 +74,8 @@ struct Shared {
     order_permits: Semaphore,
     query_permits: Semaphore,
     hold_permits: Semaphore,
+    /// The holds that this client has most recently captured or released.
+    ended_holds: parking_lot::Mutex<VecDeque<HoldId>>,
     horizon: tokio::sync::Mutex<Option<lookup::Horizon>>,
     next_poll: parking_lot::Mutex<Option<present::PresentPoll>>,
 }
@@ -122,6 +125,7 @@ impl OrderClient {
             order_permits,
             query_permits,
             hold_permits: Semaphore::new(MAX_CONCURRENT_HOLD_QUERY_COUNT),
+            ended_holds: parking_lot::Mutex::default(),
             horizon,
             next_poll: None.into(),
         };

@@ -17,6 +17,9 @@ use crate::{
 /// Time for which a capture or release is sent. The ledger ends a hold once, so it gets no key, and needs no quota.
 const END_KEY_LIFETIME_S: u64 = 120;
 
+/// Number of ended holds that a client remembers. They must cover the seconds by which a state proof can be old.
+const MAX_ENDED_HOLD_COUNT: usize = 4096;
+
 impl OrderClient {
     /// Places `hold` as the order `name`, and returns the key's receipt. If its code is `held`, it also returns
     /// the hold's present status.
@@ -74,6 +77,10 @@ impl OrderClient {
     /// # Errors
     /// As [`Self::fetch_hold`].
     pub async fn fetch_recent_hold(&self, id: HoldId) -> Result<HoldState, PayError> {
+        // The state proof of the block with a hold's end still shows it as open, and a second attempt would cost a fee.
+        if self.0.ended_holds.lock().contains(&id) {
+            return self.fetch_hold(id).await;
+        }
         let query = |mut client: QueryClient| async move { (client.fetch_recent_hold(id).await, client) };
         Ok(self.run_order_query(query).await?.into_result()?.ok_or(HoldError::UnknownHold(id))?)
     }
@@ -130,6 +137,9 @@ impl OrderClient {
         })?;
         let FinalReceipt { receipt, height, .. } = &*receipt;
         if receipt.code.is_effective() {
+            let mut ended_holds = self.0.ended_holds.lock();
+            ended_holds.truncate(MAX_ENDED_HOLD_COUNT - 1);
+            ended_holds.push_front(state.id);
             return Ok(HoldResult::from_own_end(state, &order.leg, *height));
         }
         Ok(end.explain_failure(

@@ -43,6 +43,22 @@ fn capture_uses_no_idempotency_key() {
 }
 
 #[test]
+fn immediate_repetition_of_a_capture_sends_no_transaction() {
+    let sender = Sender::create();
+    let command = "hold create --key payer.key --to TO --amount 90 --asset USD --expires-in-s 3600 --batch pump";
+    let hold = sender.workspace.run_command(&sender.format_command(command)).remove(0);
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "--key recipient.key");
+    let path = format!("/v1/holds/{}/capture", hold["hold_id"].as_str().unwrap());
+    for _ in 0..2 {
+        assert_eq!(summarize_response(replica.put_json(&path, &json!({}))), "200 captured");
+    }
+    let body = json!({ "accounts": [sender.recipient], "until_current": true });
+    let request = replica.client.post(format!("{}/v1/feed", replica.url)).bearer_auth(TOKEN).json(&body);
+    let text = replica.runtime.block_on(async { request.send().await?.text().await }).unwrap();
+    assert!(text.contains("captured") && !text.contains("unknown_hold"), "{text}");
+}
+
+#[test]
 fn batch_with_different_results_has_no_single_status() {
     let sender = Sender::create();
     sender.write_payroll("payroll.csv", &[("10001", "A"), ("10", "B")]);
