@@ -39,14 +39,19 @@ impl Replica {
 
     fn start_in_workspace(workspace: &Workspace, gateway_url: &str, options: &str, variables: &[(&str, &str)]) -> Self {
         let name = format!("replica-{}", rand::random::<u32>());
-        workspace.write_secret_file("token", format!("{TOKEN}\n"));
+        // Threads start replicas concurrently, and a write truncates the file that another replica can be reading.
+        let token_file = format!("{name}.token");
+        workspace.write_secret_file(&token_file, format!("{TOKEN}\n"));
         let key = if options.contains("--key") { "" } else { "--key payer.key" };
         let chain = format!("--genesis genesis.json --gateway {gateway_url}");
-        let mut command =
-            workspace.build_command(&format!("serve {chain} {key} --token-file token --listen 127.0.0.1:0 {options}"));
+        let mut command = workspace
+            .build_command(&format!("serve {chain} {key} --token-file {token_file} --listen 127.0.0.1:0 {options}"));
         command.envs(variables.iter().copied());
-        let process = workspace.spawn_built_command(command, &name);
-        wait_until("the service listens", || !workspace.read_output(&name).is_empty());
+        let mut process = workspace.spawn_built_command(command, &name);
+        wait_until("the service listens", || {
+            assert_eq!(process.poll_success(), None, "`serve {options}` has exited before it listened");
+            !workspace.read_output(&name).is_empty()
+        });
         let url = workspace.read_output(&name)[0]["url"].as_str().unwrap().to_owned();
         let client = tilbury_client::create_http_client_builder(&url.parse().unwrap()).build().unwrap();
         Self { process, url, client, runtime: Runtime::new().unwrap() }
