@@ -1,17 +1,20 @@
 //! Gateways behind a load balancer or a rate-limiting proxy, and a URL that leads to another chain.
 
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::http::{StatusCode, header};
 use parking_lot::Mutex;
 use tilbury_api::ReceiptStream;
+use tilbury_client::internal::CONCURRENT_SAMPLE_COUNT;
 use tilbury_client::{EventKind, GatewayError, GatewayPool, QueryClient, QueryConfig, ReceiptsResult};
 use tilbury_light::LightClient;
 use tilbury_types::{Genesis, Lane};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::denials::create_client;
 use crate::submitter::{start_submitter, submit_amount};
 use crate::subscription::subscribe_lane;
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
@@ -98,4 +101,56 @@ async fn timeout_at_a_paused_backend_leaves_time_for_a_retry() {
     tokio::spawn(run_balancer(listener, gateways.iter().map(|gateway| gateway.address).collect()));
     let mut client = QueryClient::new(pool, chain.create_client(), QueryConfig::default());
     client.fetch_json::<tilbury_api::Status>(tilbury_api::paths::STATUS).await.unwrap();
+}
+
+/// Returns a chain with nine payments, a gateway that has pruned seven of them, and one that retains all.
+fn start_unequal_backends() -> (MockChain, [MockGateway; 2]) {
+    let chain = MockChain::start();
+    chain.execute_transfers((1..=9).map(|amount| build_transfer(amount, "")));
+    let gateways = [Fault::PrunedBelow(8), Fault::None].map(|fault| MockGateway::start(&chain, fault));
+    (chain, gateways)
+}
+
+async fn assert_first_receipt_is_found(chain: &MockChain, pool: GatewayPool) {
+    let stream = ReceiptStream::Incoming { address: get_address(1), lane: Lane(0) };
+    let result = create_client(chain, pool).fetch_receipts(stream, 1, None).await.unwrap();
+    assert!(matches!(result, ReceiptsResult::Page(_)), "a retained receipt is reported as {result:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a retained receipt is reported as Pruned")]
+async fn known_issue_balancer_with_affinity_hides_a_backend() {
+    let ((chain, gateways), (listener, pool)) = (start_unequal_backends(), bind_listener().await);
+    // With affinity by address, every connection of one client has the same backend.
+    tokio::spawn(run_balancer(listener, vec![gateways[0].address]));
+    assert_first_receipt_is_found(&chain, pool).await;
+}
+
+/// After the restart of a gateway, the other one has all long-lived connections.
+#[tokio::test]
+#[ignore = "needs HAProxy"]
+async fn haproxy_example_reaches_the_backend_that_has_most_connections() {
+    let ((chain, gateways), (listener, pool)) = (start_unequal_backends(), bind_listener().await);
+    let example = include_str!("../../../../deploy/haproxy.cfg");
+    let mut lines = Vec::from_iter(example.lines().map(str::trim).filter_map(|line| match line.split(' ').next() {
+        Some("bind") => Some("bind fd@0".to_owned()),
+        Some("maxconn") => Some("maxconn 200".to_owned()),
+        // The mock gateways have no health check.
+        Some("server" | "default-server") => None,
+        _ => Some(line.to_owned()),
+    }));
+    lines.extend(gateways.iter().enumerate().map(|(index, gateway)| format!("server s{index} {}", gateway.address)));
+    lines.push(format!("use-server s1 if {{ path {} }}\n", tilbury_api::paths::SUBSCRIPTION));
+    let config_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&config_file, lines.join("\n")).unwrap();
+    let mut command = tokio::process::Command::new("haproxy");
+    command.args(["-db", "-f"]).arg(config_file.path()).stdin(OwnedFd::from(listener.into_std().unwrap()));
+    let _process = command.kill_on_drop(true).spawn().unwrap();
+    let mut subscriptions = Vec::new();
+    for _ in 0..2 * CONCURRENT_SAMPLE_COUNT {
+        let mut subscription = subscribe_lane(pool.clone(), chain.create_client(), 1, Default::default());
+        while !matches!(limit_time(subscription.receive_event()).await.unwrap().kind, EventKind::Receipts(_)) {}
+        subscriptions.push(subscription);
+    }
+    assert_first_receipt_is_found(&chain, pool).await;
 }
