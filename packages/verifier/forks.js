@@ -7,7 +7,7 @@
  */
 
 /**
- * Deletes `payments`, and keeps the IDs of those from `sinceMs` on.
+ * Deletes `payments`, and keeps those from `sinceMs` on as pruned ones.
  * @param {TillStore} store
  * @param {Payment[]} payments
  * @param {number} sinceMs
@@ -17,9 +17,8 @@ export function deletePayments(store, payments, sinceMs) {
   progress.minRewindTimeMs = Math.max(progress.minRewindTimeMs ?? progress.listedSinceMs, sinceMs);
   for (const row of prunedPayments.listRows()) if (row.timestampMs < sinceMs) prunedPayments.deleteRow(row);
   for (const payment of payments) {
-    const { id, sequence, timestampMs, amount } = payment;
-    if (timestampMs >= sinceMs) prunedPayments.putRow({ id, sequence, timestampMs, amount });
-    progress.listedSinceMs = Math.max(progress.listedSinceMs, timestampMs + 1);
+    if (payment.timestampMs >= sinceMs) prunedPayments.putRow(payment);
+    progress.listedSinceMs = Math.max(progress.listedSinceMs, payment.timestampMs + 1);
     store.payments.deleteRow(payment);
   }
 }
@@ -38,35 +37,50 @@ export function rewindLane({ progress, payments, prunedPayments }, sinceMs) {
 }
 
 /**
+ * Moves the stored and the pruned payments that `selectRows` returns to the abandoned ones.
  * @param {TillStore} store
- * @param {Payment[]} payments
+ * @param {(table: TillStore["payments"]) => (Payment | undefined)[]} selectRows
  */
-function abandonPayments(store, payments) {
-  for (const payment of payments) store.payments.deleteRow(payment);
-  if (payments.length > 0) store.progress.abandonedPayments = [...(store.progress.abandonedPayments ?? []), ...payments];
+function abandonPayments({ progress, payments, prunedPayments }, selectRows) {
+  for (const table of [payments, prunedPayments]) {
+    const rows = selectRows(table).filter(Boolean);
+    for (const row of rows) table.deleteRow(row);
+    const records = rows.map((row) => (table === prunedPayments ? { ...row, isPruned: true } : row));
+    if (records.length > 0) progress.abandonedPayments = [...(progress.abandonedPayments ?? []), ...records];
+  }
 }
 
 /**
- * Frees the sequence number of `payment`. If the till has processed the same transfer before a freeze, that record takes the number, and
- * the function returns `true`.
+ * Returns the reference of the invoice that `payment` has settled, if any.
+ * @param {Payment} payment
+ */
+const getSettledReference = ({ acceptedFor, parkedReason, reference }) => acceptedFor ?? (parkedReason === null ? reference : null);
+
+/**
+ * Returns whether the chain lacks a payment that has settled the invoice `reference`.
+ * @param {TillStore} store
+ * @param {string} reference
+ */
+export const hasAbandonedPayment = ({ progress }, reference) => progress.abandonedPayments?.some((payment) => getSettledReference(payment) === reference);
+
+/**
+ * Frees the sequence number and the ID of `payment`. If the till has processed the same transfer before a freeze, that record takes the
+ * number, and the function returns `true`.
  * @param {TillStore} store
  * @param {Payment} payment
  */
 export function reuseRecord(store, payment) {
   const { progress, payments, prunedPayments, invoices } = store;
-  const laterRecords = progress.isRewound ? payments.findRows("id", payment.id).filter(({ sequence }) => sequence > payment.sequence) : [];
-  abandonPayments(store, [payments.getRow(payment.sequence), ...laterRecords].filter(Boolean));
+  if (!progress.hasFrozen) return false;
+  abandonPayments(store, (table) => [table.getRow(payment.sequence)]);
+  abandonPayments(store, (table) => table.findRows("id", payment.id));
   // The ID of a payment with an idempotency key omits its content.
-  const record = progress.abandonedPayments?.find((it) => ["id", "sender", "asset", "amount", "reference"].every((name) => it[name] === payment[name]));
-  if (!record) {
-    const prunedRow = prunedPayments.getRow(payment.id);
-    const isPruned = progress.hasFrozen && prunedRow?.amount === payment.amount;
-    if (isPruned) prunedPayments.putRow({ ...prunedRow, sequence: payment.sequence });
-    return Boolean(isPruned);
-  }
-  progress.abandonedPayments = progress.abandonedPayments.filter((it) => it !== record);
-  payments.putRow({ ...record, sequence: payment.sequence, timestampMs: payment.timestampMs });
-  const invoice = invoices.getRow(record.acceptedFor ?? record.reference);
+  const match = progress.abandonedPayments?.find((it) => ["id", "sender", "asset", "amount", "reference"].every((name) => it[name] === payment[name]));
+  if (!match) return false;
+  progress.abandonedPayments = progress.abandonedPayments.filter((it) => it !== match);
+  const { isPruned, ...record } = match;
+  (isPruned ? prunedPayments : payments).putRow({ ...record, sequence: payment.sequence, timestampMs: payment.timestampMs });
+  const invoice = invoices.getRow(getSettledReference(record));
   if (invoice?.sequence === record.sequence) invoices.putRow({ ...invoice, sequence: payment.sequence });
   return true;
 }
@@ -76,8 +90,8 @@ export function reuseRecord(store, payment) {
  * @param {TillStore} store
  */
 export function finishRewind(store) {
-  const { progress, payments } = store;
+  const { progress } = store;
   if (!progress.isRewound) return;
-  abandonPayments(store, payments.listRows().filter(({ sequence }) => sequence >= progress.position.fromSequence));
+  abandonPayments(store, (table) => table.listRows().filter(({ sequence }) => sequence >= progress.position.fromSequence));
   delete progress.isRewound;
 }

@@ -10,13 +10,18 @@ import { isGatewayError, sleep } from "./search.js";
  * @property {number} counter
  * @property {number} nonce
  * @property {number} nextSequence The till has processed no payment from this one on.
+ *
+ * @typedef {object} Round The requests that send one position to all gateways.
+ * @property {number} unfailedCount The number of gateways that have not failed `CHECK_ATTEMPT_COUNT` times.
+ * @property {boolean} hasAnswer
+ * @property {boolean} hasEnded
  */
 
 /** Time after the first answer for which a round waits for further gateways. */
 const SPARE_GATEWAY_TIMEOUT_MS = 1_000;
 /** The same for a check whose first answer is a refusal, which reveals nothing. */
 const FIRST_REPLY_TIMEOUT_MS = 5_000;
-/** Number of requests that a check sends to a gateway with a transient error. */
+/** Number of transient errors of every gateway after which a check fails. */
 const CHECK_ATTEMPT_COUNT = 3;
 export const CHECK_RETRY_DELAY_MS = 200;
 /** Number of replies that a check requests from one URL, because a load balancer has passed each position to only one backend. */
@@ -63,8 +68,10 @@ export class PositionPublisher {
   #pendingCheck = null;
   /** Whether any gateway has stored a position of this process. */
   #hasReply = false;
-  /** The highest counter that a gateway has stored. Without `#hasReply`, a refusal counts too. */
-  #answeredCounter = -1;
+  /** @type {Map<string | URL, number>} By gateway, the highest counter that it has stored or permanently refused. */
+  #answeredCounters = new Map();
+  /** @type {Set<string | URL>} The gateways to which `publishChanges` is sending the position again. */
+  #pendingResendUrls = new Set();
   #pendingRoundCount = 0;
   #knowsOtherConsumer = false;
   /** The number of times since the check that a gateway has had the position of another copy, which is then running. */
@@ -95,7 +102,12 @@ export class PositionPublisher {
    * @returns {Promise<"replied" | "refused" | null>}
    */
   async #sendPosition(gatewayUrl, isCheck) {
-    const { hasUncheckedSecret } = this.#store.progress;
+    const [{ hasUncheckedSecret }, { counter }] = [this.#store.progress, this.#getPosition()];
+    const recordAnswer = (answer) => {
+      this.#answeredCounters.set(gatewayUrl, Math.max(this.#answeredCounters.get(gatewayUrl) ?? -1, counter));
+      this.#hasReply ||= answer === "replied";
+      return answer;
+    };
     let reply, finding;
     try {
       reply = await this.#client.sendPosition(gatewayUrl, this.#getPosition(), { closesConnection: isCheck });
@@ -103,7 +115,7 @@ export class PositionPublisher {
     } catch (error) {
       if (!isGatewayError(error)) throw error;
       this.lastError = error;
-      return reply || isPermanentRefusal(error) ? "refused" : null;
+      return reply || isPermanentRefusal(error) ? recordAnswer("refused") : null;
     }
     if (finding.successor) {
       await this.#changeState((store) => {
@@ -118,16 +130,20 @@ export class PositionPublisher {
       await this.#changeState((store) => recordRestore(store, { timeMs: this.#estimateStartTimeMs() }));
       this.#knowsOtherConsumer = true;
     }
-    return "replied";
+    return recordAnswer("replied");
   }
 
   /**
    * As `#sendPosition`, but it repeats the request after a transient error, and samples the backends of a URL that replies.
    * @param {string | URL} gatewayUrl
+   * @param {Round} round
    */
-  async #checkGateway(gatewayUrl) {
+  async #checkGateway(gatewayUrl, round) {
     let answer = await this.#sendPosition(gatewayUrl, true);
-    for (let attemptCount = 1; !answer && attemptCount < CHECK_ATTEMPT_COUNT; attemptCount += 1) {
+    for (let attemptCount = 1; !answer; attemptCount += 1) {
+      if (attemptCount === CHECK_ATTEMPT_COUNT) round.unfailedCount -= 1;
+      // After another gateway's answer, a failing one has as much time as a silent one.
+      if (round.hasEnded || (round.unfailedCount === 0 && !round.hasAnswer)) break;
       await sleep(CHECK_RETRY_DELAY_MS);
       answer = await this.#sendPosition(gatewayUrl, true);
     }
@@ -153,13 +169,19 @@ export class PositionPublisher {
   }
 
   /**
-   * Completes the check, and publishes the changes whose round has failed, or that have preceded the check.
+   * Completes the check, publishes the changes that have preceded it, and sends the position to each gateway that has missed it.
    * @param {(string | URL)[]} gatewayUrls
    */
   async publishChanges(gatewayUrls) {
     if (!(await this.checkPosition(gatewayUrls))) return;
     if (this.#store.progress.hasUnpublishedChange) await this.#changeState((store) => advancePosition(store));
-    if (this.#pendingRoundCount === 0 && this.#answeredCounter < this.#getPosition().counter) await this.publishPosition(gatewayUrls);
+    if (this.#pendingRoundCount > 0) return;
+    const isDue = (url) => !this.#pendingResendUrls.has(url) && (this.#answeredCounters.get(url) ?? -1) < this.#getPosition().counter;
+    const resendPosition = (url) => {
+      this.#pendingResendUrls.add(url);
+      return this.#sendPosition(url, false).finally(() => this.#pendingResendUrls.delete(url));
+    };
+    await Promise.all(gatewayUrls.filter(isDue).map(resendPosition));
   }
 
   /**
@@ -183,25 +205,25 @@ export class PositionPublisher {
    * @param {boolean} [awaitsAllGateways]
    */
   async publishPosition(gatewayUrls, awaitsAllGateways = !this.isChecked) {
-    const [isCheck, { counter }] = [!this.isChecked, this.#getPosition()];
-    const timers = [];
-    let hasAnswer = false;
+    const [isCheck, timers] = [!this.isChecked, []];
+    /** @type {Round} */
+    const round = { unfailedCount: gatewayUrls.length, hasAnswer: false, hasEnded: false };
     this.#pendingRoundCount += 1;
     await new Promise((resolve, reject) => {
       const requests = gatewayUrls.map(async (gatewayUrl) => {
-        const answer = await (isCheck ? this.#checkGateway(gatewayUrl) : this.#sendPosition(gatewayUrl, false));
-        this.#hasReply ||= answer === "replied";
+        const answer = await (isCheck ? this.#checkGateway(gatewayUrl, round) : this.#sendPosition(gatewayUrl, false));
         const isSufficient = answer === (this.#hasReply ? "replied" : "refused");
-        if (isSufficient) this.#answeredCounter = Math.max(this.#answeredCounter, counter);
         if (isSufficient && !awaitsAllGateways) resolve();
         else if (answer) timers.push(setTimeout(resolve, isCheck && answer === "refused" ? FIRST_REPLY_TIMEOUT_MS : SPARE_GATEWAY_TIMEOUT_MS));
-        hasAnswer ||= answer !== null;
+        round.hasAnswer ||= answer !== null;
       });
       Promise.all(requests).then(() => resolve(), reject);
     }).finally(() => {
       for (const timer of timers) clearTimeout(timer);
       this.#pendingRoundCount -= 1;
+      round.hasEnded = true;
     });
+    const { hasAnswer } = round;
     if (hasAnswer && this.#store.progress.hasUncheckedSecret) await this.#changeState(({ progress }) => delete progress.hasUncheckedSecret);
     this.isChecked ||= hasAnswer;
   }

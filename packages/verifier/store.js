@@ -18,7 +18,7 @@ import { Table } from "./table.js";
  * @property {number} [minRewindTimeMs] Each later payment is in `payments` or `prunedPayments`. Without it, that is `listedSinceMs`.
  * @property {true} [hasFrozen] The client was frozen once, so a transfer can arrive a second time.
  * @property {true} [isRewound] A freeze has moved `position` below stored payments.
- * @property {import("./till.js").Payment[]} [abandonedPayments] Those that the chain has lacked since a freeze.
+ * @property {(import("./till.js").Payment & { isPruned?: true })[]} [abandonedPayments] Those that the chain has lacked since a freeze.
  * @property {true} [hasUncheckedSecret] The records are older than `published`, and no gateway has answered it yet.
  * @property {true} [hasUnpublishedChange] An invoice was closed before the rollback check, so `published` does not cover that.
  */
@@ -40,8 +40,8 @@ export class TillStore {
   });
   /** Refunds whose payment can be in a gap. */
   unmatchedRefunds = new Table("id", { paymentId: ({ paymentId }) => paymentId });
-  /** What identifies each pruned payment that a rewind can meet again. */
-  prunedPayments = new Table("id", {});
+  /** @type {Table<import("./till.js").Payment>} The pruned payments that a rewind can meet again. */
+  prunedPayments = new Table("sequence", { id: ({ id }) => id });
   #saveState;
   #saveRecords;
   /**

@@ -91,7 +91,7 @@ export class Till {
    */
   waitForHold(request: string, options?: { signal?: AbortSignal; onError?: (error: VerifierError) => void }): Promise<HoldOutcome | { status: "unknown" }>;
   getInvoice(reference: string): Invoice;
-  /** Resolves once the invoice is paid, cancelled or expired. */
+  /** Resolves once the invoice is paid, cancelled or expired. It is `unknown` if `listAbandonedPayments` has its payment. */
   waitForOutcome(reference: string, options?: { signal?: AbortSignal }): Promise<Invoice>;
   /** Rejects if a payment came first. */
   cancelInvoice(reference: string): Promise<Invoice>;

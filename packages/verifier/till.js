@@ -1,7 +1,7 @@
 // Runs the sales of one lane. till.d.ts documents it, and docs/checkout.md has the rules.
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
 import { ChainClock, readCorrectedTime, readLocalTime } from "./clock.js";
-import { deletePayments } from "./forks.js";
+import { deletePayments, hasAbandonedPayment } from "./forks.js";
 import { waitForHold } from "./hold.js";
 import { VerifierError, applyRule, loadModule } from "./index.js";
 import { convertBaseUnits } from "./migrations.js";
@@ -251,6 +251,10 @@ export class Till {
     const entries = Object.entries(expiresMs === null ? fields : { ...fields, expires_ms: expiresMs });
     invoice.request = `tilbury:${this.#lane.address}?${entries.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
     invoice.parkedPayments = this.#store.payments.findRows("unresolvedReference", reference).sort(compareSequences).map(copyPayment);
+    if (invoice.status === "paid" && hasAbandonedPayment(this.#store, reference)) {
+      delete invoice.sequence;
+      invoice.status = "unknown";
+    }
     if (invoice.status !== "open") return invoice;
     const [lifetime, { position }] = [{ firstSequence, expiresMs }, this.#store.progress];
     const unpaidUntilMs = this.#clock && applyRule("find_unpaid_time", lifetime, position, this.#clock.auditRecord, Date.now());
@@ -304,7 +308,7 @@ export class Till {
   /** Returns why a refund of one of `payments` in a block up to `bound.untilMs`, or below `bound.minHeight`, could be unknown. */
   #findMissingProof(store, payments, bound) {
     if (this.#clock.auditRecord.blockTimeMs < bound.untilMs || this.#auditedHeight < bound.minHeight) {
-      return "followLane has no proof of a block after this call: its gateways fail or lag, or the local clock is ahead";
+      return "followLane has no proof of a block after this call: its gateways fail or lag, or the local clock is ahead, or the clocks of all gateways are";
     }
     // Later audits count only receipts that follow the call, and a busy account always has some.
     bound.endSequence ??= store.progress.nextOutgoingSequence;
@@ -358,7 +362,9 @@ export class Till {
   }
 
   listAbandonedPayments() {
-    return (this.#store.progress.abandonedPayments ?? []).map(copyPayment);
+    const payments = (this.#store.progress.abandonedPayments ?? []).map(copyPayment);
+    for (const payment of payments) delete payment.isPruned;
+    return payments;
   }
 
   listGaps() {

@@ -9,6 +9,7 @@ import { Till } from "@tilbury/verifier/till";
  * @property {number} [delayMs] The time of each answer.
  * @property {number} [lagMs] The age of its finalized block, beyond the usual.
  * @property {boolean} [sendsDate] The client sees its `Date` header.
+ * @property {number} [clockErrorMs] The error of that header.
  * @property {number} [pageLength]
  * @property {number[]} [missingIncoming]
  * @property {number[]} [missingOutgoing]
@@ -51,13 +52,13 @@ function createClient(lane) {
       if (!(positions.get(position.secret)?.counter >= position.counter)) positions.set(position.secret, position);
       return { latest: positions.get(position.secret), hasOtherConsumer: positions.size > 1 };
     }),
-    estimateGatewayTimeMs: ({ sendsDate = false }) => (sendsDate ? lane.timeMs - (lane.timeMs % 1_000) : NaN),
+    estimateGatewayTimeMs: ({ sendsDate = false, clockErrorMs = 0 }) => (sendsDate ? lane.timeMs - (lane.timeMs % 1_000) + clockErrorMs : NaN),
     readPositionReply(own, { latest, hasOtherConsumer }) {
       const isSuperseded = latest.counter > own.counter || (latest.counter === own.counter && latest.nonce !== own.nonce);
       return { successor: isSuperseded ? latest : null, hasOtherConsumer };
     },
     fetchClaim: async (_, height) => ({ height }),
-    confirmsLocalClock: ({ sendsDate = false }) => sendsDate && lane.clockErrorMs === 0,
+    confirmsLocalClock: ({ sendsDate = false, clockErrorMs = 0 }) => sendsDate && lane.clockErrorMs === clockErrorMs,
     fetchGovernance: answer(() => ({ governance: { assets: [...JSON.parse(genesis).assets, { code: "EUR", decimals: 2 }] } })),
     fetchAccount: answer(({ lagMs = 0 }) => {
       const slotStartMs = lane.timeMs - (lane.timeMs % (lane.slotDurationMs ?? 1));

@@ -69,6 +69,57 @@ test("a recovered till processes the numbers of pruned fork payments, and no pru
   assert.deepEqual(describePayments(recoveredTill.listPayments()), [[2, "id2", "unknown_invoice"]]);
 });
 
+for (const isPruned of [false, true]) {
+  const kind = isPruned ? "pruned" : "stored";
+
+  test(`a ${kind} payment that the continuing chain lacks is listed as abandoned, and its invoice is not paid`, async (context) => {
+    const fixture = createLane(context);
+    const [{ lane, startTill, payInvoice, advanceTime }, { till, forkPayments }] = [fixture, await freezeTill(fixture)];
+    if (isPruned) assert.equal(await till.prunePayments(Infinity), 3);
+    lane.incoming.push({ ...forkPayments[0] });
+    const recoveredTill = startTill([{}], lane.savedState);
+    await advanceTime(10_000);
+    assert.deepEqual(recoveredTill.listAbandonedPayments().map(({ id, reference, amount }) => [id, reference, amount]), [["abandoned", "abandoned", "5.00"]]);
+    payInvoice("other", "1.00");
+    await advanceTime(2_000);
+    const describeInvoice = (reference) => [recoveredTill.getInvoice(reference).status, recoveredTill.getInvoice(reference).sequence];
+    assert.deepEqual(["moved", "abandoned"].map(describeInvoice), [["paid", 2], ["unknown", undefined]]);
+    lane.incoming.push({ ...forkPayments[1], transfer: { ...forkPayments[1].transfer, incoming_sequence: 4 } });
+    await advanceTime(2_000);
+    assert.deepEqual([describeInvoice("abandoned"), recoveredTill.listAbandonedPayments()], [["paid", 4], []]);
+  });
+
+  test(`a ${kind} payment of a fork hides none with the same ID and amount for another invoice`, async (context) => {
+    const fixture = createLane(context);
+    const [{ lane, startTill, payInvoice, advanceTime }, { till }] = [fixture, await freezeTill(fixture)];
+    if (isPruned) await till.prunePayments(Infinity);
+    const recoveredTill = startTill([{}], lane.savedState);
+    await advanceTime(10_000);
+    await recoveredTill.openInvoice({ asset: "USD", amount: "5", reference: "new" });
+    payInvoice("new", "5.00");
+    lane.incoming.at(-1).id = "moved";
+    await advanceTime(2_000);
+    assert.equal(recoveredTill.getInvoice("new").status, "paid");
+  });
+
+  test(`a ${kind} capture whose number is in a gap of the continuing chain is not released again`, async (context) => {
+    const { lane, startTill, payInvoice, advanceTime } = createLane(context);
+    const appendCapture = (id) => (payInvoice("H", "5.00"), Object.assign(lane.incoming.at(-1), { id, purpose: "capture" }));
+    const till = startTill([{}], undefined, () => {});
+    appendCapture("moved");
+    await advanceTime(2_000);
+    if (isPruned) await till.prunePayments(Infinity);
+    lane.isFrozen = true;
+    await advanceTime(6_000);
+    [lane.isFrozen, lane.incoming] = [false, []];
+    ["other", "moved"].forEach(appendCapture);
+    await advanceTime(2_000);
+    const recoveredTill = startTill([{ missingIncoming: [1] }], lane.savedState);
+    await advanceTime(10_000);
+    assert.deepEqual(describePayments(recoveredTill.listPayments()), isPruned ? [] : [[2, "moved", null]]);
+  });
+}
+
 test("pruning forgets the IDs of payments from before the trusting period, and a recovery does not reach them", async (context) => {
   const { lane, startTill, payInvoice, advanceTime } = createLane(context);
   const till = startTill([{}], undefined, () => {});

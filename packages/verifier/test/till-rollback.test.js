@@ -68,6 +68,46 @@ test("the rollback check waits longer for a slow gateway if the other stores no 
   assert.deepEqual(listReasons(till), ["possibly_released"]);
 });
 
+for (const delayMs of [25, 1_000]) {
+  test(`a refusal after ${delayMs} ms does not end the rollback check while the other gateway is overloaded for 3 s`, async (context) => {
+    const [fixture, gateway] = [createLane(context), { positionRefusal: { httpStatus: 503 } }];
+    const till = fixture.startTill([gateway, { positionRefusal: { httpStatus: 404 }, delayMs }], await createBackup(fixture, {}));
+    await fixture.advanceTime(3_000);
+    gateway.positionRefusal = undefined;
+    await fixture.advanceTime(5_000);
+    assert.deepEqual(listReasons(till), ["possibly_released"]);
+  });
+}
+
+test("a gateway that has missed the rollback check reveals a lost cancellation when it returns", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime }, gateways] = [createLane(context), [{}, { isDown: true, delayMs: 100 }]];
+  const till = startTill([gateways[0]]);
+  for (const reference of ["A", "B", "C"]) await openInvoice(till, reference);
+  await advanceTime(2_000);
+  const backup = lane.savedState;
+  for (const reference of ["A", "B", "C"]) await till.cancelInvoice(reference);
+  await advanceTime(2_000);
+  gateways[0].isDown = true;
+  payInvoice("other", "1.00");
+  const restoredTill = startTill([{ positionRefusal: { httpStatus: 404 } }, gateways[1]], backup);
+  await advanceTime(20_000);
+  gateways[1].isDown = false;
+  await advanceTime(10_000);
+  payInvoice("A", "5.00");
+  await advanceTime(3_000);
+  assert.deepEqual(listReasons(restoredTill), ["unknown_invoice", "invoice_possibly_paid"]);
+});
+
+test("a stopped gateway beside one that stores no positions delays only the start", async (context) => {
+  const { startTill, payInvoice, advanceTime } = createLane(context);
+  const till = startTill([{ positionRefusal: { httpStatus: 404 } }, { isDown: true }]);
+  await openInvoice(till, "A");
+  await advanceTime(5_500);
+  payInvoice("A", "5.00");
+  await advanceTime(1_000);
+  assert.equal(till.getInvoice("A").status, "paid");
+});
+
 test("the rollback check finds the backend of a load balancer that has the position", async (context) => {
   const [fixture, backends] = [createLane(context), [new Map(), new Map(), new Map(), new Map()]];
   const till = fixture.startTill([{ backends }], await createBackup(fixture, { backends: [backends[0]] }));
