@@ -22,7 +22,7 @@ const unresponsiveUrls = new Set();
  * Returns the receipt, or the first height from which the gateway denies it up to `lastHeight`, or else `undefined`.
  * @param {string | URL} gatewayUrl
  * @param {ReceiptRequest} request
- * @param {{ firstHeight: number, lastHeight: number, deadline: number }} search
+ * @param {{ firstHeight: number, lastHeight: number, blockCount: number, deadline: number }} search
  */
 async function askGateway(gatewayUrl, request, search) {
   for (let sampleCount = 0; ; ) {
@@ -30,6 +30,7 @@ async function askGateway(gatewayUrl, request, search) {
     const receipt = await request(gatewayUrl, (searchedHeights = []) => (heights = searchedHeights));
     if (receipt) return receipt;
     sampleCount = heights[1] >= search.lastHeight ? sampleCount + 1 : 0;
+    if (sampleCount > 0 && heights[1] - heights[0] >= search.blockCount) return search.firstHeight;
     if (sampleCount === SAMPLE_COUNT || (sampleCount > 0 && heights[0] <= search.firstHeight)) return heights[0];
     if (sampleCount > 0) continue;
     await sleep(POLL_INTERVAL_MS);
@@ -44,11 +45,12 @@ async function askGateway(gatewayUrl, request, search) {
  * suffices, once the other responsive gateways have had the time to contradict it.
  * @param {import("./results.js").Settlement} settlement
  * @param {ReceiptRequest} request
- * @param {{ firstHeight: number, lastHeight: number, isConclusion: boolean }} scope
+ * @param {{ firstHeight: number, lastHeight: number, blockCount?: number, isConclusion: boolean }} scope A denial of `blockCount` blocks
+ *   is complete too, because a gateway counts a key's lifetime from its own finalized block.
  * @returns {Promise<Receipt | null | undefined>}
  */
-export function searchGateways({ gatewayUrls, reportError }, request, { firstHeight, lastHeight, isConclusion }) {
-  const search = { firstHeight: Math.max(firstHeight, 1), lastHeight, deadline: performance.now() + RETRY_TIMEOUT_MS };
+export function searchGateways({ gatewayUrls, reportError }, request, { firstHeight, lastHeight, blockCount = Infinity, isConclusion }) {
+  const search = { firstHeight: Math.max(firstHeight, 1), lastHeight, blockCount, deadline: performance.now() + RETRY_TIMEOUT_MS };
   const isCompleteDenial = (answer) => typeof answer === "number" && answer <= search.firstHeight;
   const awaitedUrls = new Set(gatewayUrls.map(String).filter((url) => !unresponsiveUrls.has(url)));
   let timer;

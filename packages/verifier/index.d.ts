@@ -4,7 +4,7 @@ export type Bytes = Uint8Array | ArrayBuffer;
 export class VerifierError extends Error {
   /** What to do next. `null` if the caller's own input is invalid. */
   recovery: "catch_up" | "request_ancestry" | "import_checkpoint" | "change_gateway" | null;
-  /** `unpaid` for a valid proof of a receipt that is no payment, `no_answer` after 5 s, `too_slow` after 15 s, `high_fee`, or the code of a gateway's refusal. */
+  /** `unpaid` for a valid proof of a receipt that is no payment, `no_answer` after 5 s, `too_slow` after 15 s, `high_fee`, `history_gap`, or the code of a gateway's refusal. */
   code: string | null;
 }
 
@@ -32,6 +32,8 @@ export interface Status {
   expiry_ms: number;
   operator_key: string | null;
   is_frozen: boolean;
+  /** The genesis time of a chain that starts from an exported state. */
+  export_time_ms: number | null;
 }
 
 export interface VerifyOptions {

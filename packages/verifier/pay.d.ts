@@ -19,6 +19,11 @@ export interface PaymentOptions extends Pick<PaymentFields, "recipient" | "asset
    * By default that is refused as `high_fee`.
    */
   acceptsHighFee?: boolean;
+  /**
+   * Confirms that the chain from which this one was exported has not paid `idempotencyKey`. By default, a `deadlineMs` within 15 days of that
+   * export is refused as `history_gap`.
+   */
+  acceptsHistoryGap?: boolean;
 }
 
 /** A signed payment, which executes at most once. It can be stored as JSON. */
@@ -139,5 +144,5 @@ export function signQuote(
   gatewayUrls: (string | URL)[],
   signer: Signer,
   quote: string,
-  order: { idempotencyKey: string; deadlineMs: number },
+  order: { idempotencyKey: string; deadlineMs: number; acceptsHistoryGap?: boolean },
 ): Promise<SignedPayment>;

@@ -8,7 +8,7 @@ import { MAX_KEY_LIFETIME_MS } from "./settlement.js";
 export { settlePayment, settlePayments } from "./settlement.js";
 export { reviewHoldRequest };
 
-const OPTION_NAMES = ["recipient", "asset", "amount", "reference", "lane", "idempotencyKey", "deadlineMs", "validityMs", "acceptsHighFee"];
+const OPTION_NAMES = ["recipient", "asset", "amount", "reference", "lane", "idempotencyKey", "deadlineMs", "validityMs", "acceptsHighFee", "acceptsHistoryGap"];
 const DEFAULT_VALIDITY_MS = 30_000;
 const MAX_VALIDITY_MS = 240_000;
 /** Time from the block that publishes a higher fee to the first that charges it. */
@@ -70,17 +70,21 @@ function checkFee(assets, { asset, amount }) {
  * @param {import("./pay.js").PaymentOptions} options
  * @param {number} validUntilMs
  */
-function buildKeyFields(client, { idempotencyKey, deadlineMs }, validUntilMs) {
+function buildKeyFields(client, { idempotencyKey, deadlineMs, acceptsHistoryGap }, validUntilMs) {
   if (idempotencyKey === undefined && deadlineMs === undefined) return {};
   if (!idempotencyKey || typeof idempotencyKey !== "string" || !Number.isSafeInteger(deadlineMs)) {
     throw new TypeError("idempotencyKey, a non-empty string, and deadlineMs, a Unix time in ms, must be passed together");
   }
-  const { protocol_version: version, finalized_timestamp_ms: timeMs } = client.getStatus();
+  const { protocol_version: version, finalized_timestamp_ms: timeMs, export_time_ms: exportTimeMs } = client.getStatus();
   if (version < 4) {
     const message = `idempotencyKey needs protocol version 4, but the chain has version ${version}`;
     throw new VerifierError({ message, recovery: null, code: "unsupported_version" });
   }
   if (deadlineMs > timeMs + MAX_KEY_LIFETIME_MS) throw new RangeError(`deadlineMs ${deadlineMs} is over 15 days after the latest block`);
+  if (exportTimeMs > deadlineMs - MAX_KEY_LIFETIME_MS && !acceptsHistoryGap) {
+    const message = `the chain from which this one was exported at Unix time ${exportTimeMs} ms can have paid this idempotencyKey`;
+    throw new VerifierError({ message: `${message}; acceptsHistoryGap confirms that it has not`, recovery: null, code: "history_gap" });
+  }
   const deadlineS = Math.floor(deadlineMs / 1000);
   return { key: { name: idempotencyKey, deadlineS }, validUntilMs: Math.min(validUntilMs, deadlineS * 1000) };
 }
@@ -188,11 +192,11 @@ async function checkDealer(client, gatewayUrls, dealer, fields) {
   throw errors.find((error) => !isGatewayError(error)) ?? errors[0];
 }
 
-export async function signQuote(client, gatewayUrls, signer, quote, { idempotencyKey, deadlineMs }) {
+export async function signQuote(client, gatewayUrls, signer, quote, { idempotencyKey, deadlineMs, acceptsHistoryGap }) {
   const { account } = await requestTerms(client, gatewayUrls, signer, 0);
   const { order, dealer, expires_ms: validUntilMs } = client.describeQuote(quote);
   if (order !== idempotencyKey) throw new VerifierError({ message: "the quote's order is not idempotencyKey", recovery: null });
-  const { deadlineS } = buildKeyFields(client, { idempotencyKey, deadlineMs }, validUntilMs).key;
+  const { deadlineS } = buildKeyFields(client, { idempotencyKey, deadlineMs, acceptsHistoryGap }, validUntilMs).key;
   const fields = { quote, customer: account.address, deadlineS };
   fields.controls = await checkDealer(client, gatewayUrls, dealer, fields);
   const signature = encodeHex(await signer.sign(new Uint8Array(client.buildExchange(fields).message)));

@@ -43,7 +43,7 @@ const generateNonce = () => crypto.getRandomValues(new Uint32Array(1))[0];
 /** @param {import("./store.js").TillStore} store */
 export function createPublishedPosition({ progress, isNew }) {
   progress.published = { secret: encodeHex(crypto.getRandomValues(new Uint8Array(32))), counter: 0, nonce: 0, nextSequence: 1 };
-  if (!isNew) progress.hasUncheckedSecret = true;
+  progress[isNew ? "hasUncheckedLane" : "hasUncheckedSecret"] = true;
 }
 
 /**
@@ -102,7 +102,7 @@ export class PositionPublisher {
    * @returns {Promise<"replied" | "refused" | null>}
    */
   async #sendPosition(gatewayUrl, isCheck) {
-    const [{ hasUncheckedSecret }, { counter }] = [this.#store.progress, this.#getPosition()];
+    const [{ hasUncheckedSecret, hasUncheckedLane }, { counter }] = [this.#store.progress, this.#getPosition()];
     const recordAnswer = (answer) => {
       this.#answeredCounters.set(gatewayUrl, Math.max(this.#answeredCounters.get(gatewayUrl) ?? -1, counter));
       this.#hasReply ||= answer === "replied";
@@ -129,6 +129,9 @@ export class PositionPublisher {
       // These records can be a backup from before the upgrade, whose successors have another secret.
       await this.#changeState((store) => recordRestore(store, { timeMs: this.#estimateStartTimeMs() }));
       this.#knowsOtherConsumer = true;
+    } else if (finding.hasOtherConsumer && hasUncheckedLane && !this.#knowsOtherConsumer) {
+      await this.#changeState(({ progress }) => (progress.sharesLane = true));
+      this.#knowsOtherConsumer = true;
     }
     return recordAnswer("replied");
   }
@@ -148,7 +151,8 @@ export class PositionPublisher {
       answer = await this.#sendPosition(gatewayUrl, true);
     }
     // No other copy has the secret that a new till has just created.
-    let remainingCount = answer === "replied" && !this.#store.isNew ? SAMPLE_COUNT - 1 : 0;
+    const needsSamples = !this.#store.isNew || this.#store.progress.hasUncheckedLane;
+    let remainingCount = answer === "replied" && needsSamples ? SAMPLE_COUNT - 1 : 0;
     const sampleBackends = async () => {
       while (remainingCount-- > 0 && (await this.#sendPosition(gatewayUrl, true)));
     };
@@ -223,8 +227,9 @@ export class PositionPublisher {
       this.#pendingRoundCount -= 1;
       round.hasEnded = true;
     });
-    const { hasAnswer } = round;
-    if (hasAnswer && this.#store.progress.hasUncheckedSecret) await this.#changeState(({ progress }) => delete progress.hasUncheckedSecret);
-    this.isChecked ||= hasAnswer;
+    if (!round.hasAnswer) return;
+    const flagName = ["hasUncheckedSecret", "hasUncheckedLane"].find((name) => this.#store.progress[name]);
+    if (flagName) await this.#changeState(({ progress }) => delete progress[flagName]);
+    this.isChecked = true;
   }
 }

@@ -5,7 +5,7 @@ import { applyRule } from "./index.js";
 import { countOutgoingReceipts, createRefundSearch, deleteAbandonedRefunds, matchRefunds } from "./refunds.js";
 import { isUnresolved } from "./store.js";
 
-/** The reason for parking a payment on which lost records may have acted. */
+/** The reason for parking a payment on which lost records or another till may have acted. */
 const POSSIBLY_RELEASED_REASON = "possibly_released";
 
 export class InvoiceError extends Error {
@@ -113,10 +113,10 @@ export function applyPayment(store, { id, sender, purpose, timestamp_ms: timesta
   const incoming = { value: getAssetAmount(payment), timestampMs, hasInvoiceReference, isCapture: purpose === "capture" };
   const phase = invoice?.status === "paid" ? { paid: invoice.sequence } : invoice?.status;
   payment.parkedReason = applyRule("find_parked_reason", incoming, invoice && { price: getAssetAmount(invoice), phase, lifetime: getLifetime(invoice) });
-  const { restoreEndSequence = 0, restoreEndTimeMs = 0, creationTimeMs = 0 } = store.progress;
-  // No payment from before the records can have a reference that they have generated.
-  const precedesRecords = timestampMs < creationTimeMs && !invoice?.isGenerated;
-  if (payment.sequence < restoreEndSequence || timestampMs < restoreEndTimeMs || precedesRecords) payment.parkedReason = POSSIBLY_RELEASED_REASON;
+  const { restoreEndSequence = 0, restoreEndTimeMs = 0, creationTimeMs = 0, sharesLane } = store.progress;
+  // Earlier records and other tills have no invoice with a reference that these records have generated.
+  const hasOtherReader = (timestampMs < creationTimeMs || sharesLane) && !invoice?.isGenerated;
+  if (payment.sequence < restoreEndSequence || timestampMs < restoreEndTimeMs || hasOtherReader) payment.parkedReason = POSSIBLY_RELEASED_REASON;
   if (invoice && payment.parkedReason === null) store.invoices.putRow({ ...invoice, status: "paid", sequence: payment.sequence });
   store.payments.putRow(payment);
   matchRefunds(store, id);

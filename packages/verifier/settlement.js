@@ -83,7 +83,7 @@ function searchKey(settlement, payment, lookUpOtherKeys) {
   };
   const firstHeight = height + Math.ceil((Math.max(Date.now() - timeMs, 0) - MAX_KEY_LIFETIME_MS) / slotDurationMs);
   // With commit certificates, the client's block can be one above every finalized one.
-  return searchGateways(settlement, request, { firstHeight, lastHeight: height - 1, isConclusion: false });
+  return searchGateways(settlement, request, { firstHeight, lastHeight: height - 1, blockCount: MAX_KEY_LIFETIME_MS / slotDurationMs, isConclusion: false });
 }
 
 /**

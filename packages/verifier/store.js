@@ -20,6 +20,8 @@ import { Table } from "./table.js";
  * @property {true} [isRewound] A freeze has moved `position` below stored payments.
  * @property {(import("./till.js").Payment & { isPruned?: true })[]} [abandonedPayments] Those that the chain has lacked since a freeze.
  * @property {true} [hasUncheckedSecret] The records are older than `published`, and no gateway has answered it yet.
+ * @property {true} [hasUncheckedLane] The records were created with `published`, and no gateway has answered it yet.
+ * @property {true} [sharesLane] The lane had another consumer at the first start, and no caller has passed `replacesOtherTill`.
  * @property {true} [hasUnpublishedChange] An invoice was closed before the rollback check, so `published` does not cover that.
  */
 

@@ -11,6 +11,11 @@ export interface TillOptions {
   genesis: string;
   address: string;
   lane: number;
+  /**
+   * Confirms that the lane's earlier tills and terminals have stopped for good. Without it, a new till on a lane that has had one releases
+   * only invoices whose reference it has generated. The records store it, so pass it once.
+   */
+  replacesOtherTill?: boolean;
   /** Every record that `saveRecords` has stored, in any order. The gateways reveal older ones; see "Storage" in the README. */
   records?: Iterable<StoredRecord>;
   /** Stores the changed records and the client's state, atomically and durably. It must not modify the values. It requires `records`. */
@@ -37,7 +42,7 @@ export interface Payment {
   reference: string | null;
   /** The Unix time of its block. */
   timestampMs: number;
-  /** `null` if it released the goods. `possibly_released` means that lost records can have acted on it. */
+  /** `null` if it released the goods. `possibly_released` means that lost records or another till can have acted on it. */
   parkedReason: string | null;
   /** The invoice for which it was accepted. */
   acceptedFor?: string;

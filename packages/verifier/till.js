@@ -26,6 +26,7 @@ const FINALITY_SLOT_COUNT = 2;
 const DEFAULT_HOLD_REQUEST_LIFETIME_S = 120;
 const POLL_INTERVAL_MS = 25;
 const FROZEN_MESSAGE = "two conflicting proofs have frozen the client";
+const SHARED_LANE_MESSAGE = "another till has used this lane: omit reference, use another lane, or stop that till and pass replacesOtherTill";
 
 export { InvoiceError };
 
@@ -54,11 +55,13 @@ export class Till {
   /** The monotonic time until which `#provenCount` is awaited. */
   #firstCountDeadline = 0;
   #publisher;
+  #replacesOtherTill;
   #minCreationTimeMs = 0;
   #constructionTime = readLocalTime();
 
   constructor(client, options) {
-    const { genesis, address, lane } = options;
+    const { genesis, address, lane, replacesOtherTill } = options;
+    this.#replacesOtherTill = replacesOtherTill === true;
     [this.#client, this.#lane] = [client, { address: address.toLowerCase(), lane }];
     this.#assets = this.#genesisAssets = JSON.parse(genesis).assets;
     this.#store = new TillStore(`${client.getStatus().chain_id}/${this.#lane.address}/${lane}`, options);
@@ -71,6 +74,7 @@ export class Till {
     const applyChange = () => {
       if (!this.#store.progress.published) createPublishedPosition(this.#store);
       if (this.#store.isNew) this.#store.progress.creationTimeMs = this.#estimateCreationTimeMs();
+      if (this.#replacesOtherTill) for (const name of ["hasUncheckedLane", "sharesLane"]) delete this.#store.progress[name];
       const value = change(this.#store);
       if (this.#client.getStatus().is_frozen) {
         recordFreeze(this.#store, this.#computeRewindTimeMs());
@@ -232,6 +236,7 @@ export class Till {
       this.#checkUnfrozen();
       const expiresMs = expiresInS ? applyRule("compute_expiry", this.#clock.estimateTimeMs(), expiresInS * 1000) : null;
       if (!store.invoices.getRow(terms.reference)) {
+        if (store.progress.sharesLane && !isGenerated) throw new InvoiceError(SHARED_LANE_MESSAGE);
         const firstSequence = Math.max(store.progress.position.fromSequence, isGenerated ? this.#provenCount + 1 : 1);
         store.invoices.putRow({ ...terms, expiresMs, status: "open", firstSequence, isGenerated });
       }

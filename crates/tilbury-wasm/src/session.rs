@@ -23,6 +23,8 @@ pub(crate) struct Session {
     operator_key: Option<Address>,
     /// The keys that were replaced. An outdated program that passes one does not pin it again.
     replaced_keys: Vec<Address>,
+    /// The genesis time of a chain that starts from an exported state, and so lacks the earlier receipts.
+    export_time_ms: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -99,6 +101,7 @@ impl Session {
         let client = LightClient::from_genesis(&genesis).map_err(CallError::from_input)?.with_settings(settings);
         Ok(Self {
             client,
+            export_time_ms: genesis.is_exported().then_some(genesis.parameters.genesis_time_ms),
             genesis_asset_count: genesis.assets.len(),
             assets: genesis.assets,
             operator_key: options.operator_key,
@@ -143,6 +146,7 @@ impl Session {
             "expiry_ms": self.client.get_expiry_ms(),
             "operator_key": self.client.get_settings().operator_key,
             "is_frozen": self.client.get_conflict().is_some(),
+            "export_time_ms": self.export_time_ms,
         })
     }
 

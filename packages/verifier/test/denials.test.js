@@ -9,6 +9,7 @@ const RECEIPT = { id: "01" };
 const ANSWERS = {
   denying: async (onDenial) => void onDenial([1, 20]),
   pruned: async (onDenial) => void onDenial([15, 20]),
+  later: async (onDenial) => void onDenial([12, 22]),
   proving: () => setImmediate(RECEIPT),
   failing: () => Promise.reject(new Error("connection refused")),
   hung: () => new Promise(() => {}),
@@ -21,9 +22,11 @@ for (const [gatewayUrls, isConclusion, expectedResult] of [
   [["denying", "pruned"], true, null],
   [["pruned"], true, undefined],
   [["pruned"], false, null],
+  [["later", "failing"], false, null],
+  [["later"], true, undefined],
 ]) {
   test(`a ${isConclusion ? "conclusion" : "check"} at the gateways ${gatewayUrls} is ${JSON.stringify(expectedResult)}`, async () => {
-    const [settlement, scope] = [{ gatewayUrls, reportError() {} }, { firstHeight: 10, lastHeight: 20, isConclusion }];
+    const [settlement, scope] = [{ gatewayUrls, reportError() {} }, { firstHeight: 10, lastHeight: 20, isConclusion, ...(!isConclusion && { blockCount: 10 }) }];
     assert.equal(await searchGateways(settlement, (url, onDenial) => ANSWERS[url](onDenial), scope), expectedResult);
   });
 }

@@ -173,13 +173,74 @@ test("only one of two running copies releases each capture, although each has a 
   }
 });
 
-test("known_issue_two_npm_tills_of_one_lane_release_one_payment", async (context) => {
-  const { startTill, payInvoice, advanceTime } = createLane(context);
-  const tills = [startTill([{}]), startTill([{}])];
-  await Promise.all(tills.map((till) => openInvoice(till, "A")));
-  await advanceTime(2_000);
-  payInvoice("A", "5.00");
+/** Starts a till for each of `options` on one lane, pays the invoice "A" of each and a capture, and returns the tills. */
+async function payAllTills({ lane, startTill, payInvoice, advanceTime }, options, gateway) {
+  const tills = [];
+  for (const tillOptions of options) {
+    tills.push(startTill([gateway], undefined, undefined, tillOptions));
+    await openInvoice(tills.at(-1), "A");
+    await advanceTime(2_000);
+  }
+  for (const reference of ["A", "H"]) payInvoice(reference, "5.00");
+  lane.incoming.at(-1).purpose = "capture";
   await advanceTime(3_000);
-  const paidCount = tills.filter((till) => till.getInvoice("A").status === "paid").length;
-  assert.throws(() => assert.equal(paidCount, 1), { actual: 2 }, "the known issue no longer shows");
+  return tills;
+}
+
+test("the second till of a lane releases only the references that it has generated, also after a restart", async (context) => {
+  const fixture = createLane(context);
+  const [{ startTill, payInvoice, advanceTime, waitForResult }, storage] = [fixture, { saveState: (state) => void (storage.state = state) }];
+  const gateway = {};
+  const tills = await payAllTills(fixture, [{}, storage], gateway);
+  gateway.isDown = true;
+  assert.deepEqual(tills.map(listReasons), [[null, null], ["possibly_released", "possibly_released"]]);
+  const restartedTill = startTill([{}], undefined, undefined, storage);
+  await assert.rejects(openInvoice(restartedTill, "B"), /replacesOtherTill/);
+  const { reference } = await waitForResult(openInvoice(restartedTill));
+  payInvoice(reference, "5.00");
+  await advanceTime(3_000);
+  assert.equal(restartedTill.getInvoice(reference).status, "paid");
 });
+
+test("a second till finds the backend of a load balancer that has the first one's position", async (context) => {
+  const [{ startTill, advanceTime }, backends] = [createLane(context), [new Map(), new Map(), new Map(), new Map()]];
+  startTill([{ backends: [backends[0]] }]);
+  await advanceTime(2_000);
+  const till = startTill([{ backends }]);
+  await advanceTime(2_000);
+  await assert.rejects(openInvoice(till, "A"), /replacesOtherTill/);
+});
+
+test("a second till that stops before its first check makes that check at its next start", async (context) => {
+  const [{ startTill, advanceTime }, storage] = [createLane(context), { saveState: (state) => void (storage.state = state) }];
+  startTill([{}]);
+  await openInvoice(startTill([{ isDown: true }], undefined, undefined, storage), "A");
+  await advanceTime(2_000);
+  const restartedTill = startTill([{}], undefined, undefined, storage);
+  await advanceTime(2_000);
+  await assert.rejects(openInvoice(restartedTill, "B"), /replacesOtherTill/);
+});
+
+test("replacesOtherTill is needed once, and a later till does not stop the first", async (context) => {
+  const [{ startTill, advanceTime }, storages] = [createLane(context), [{}, {}]];
+  for (const storage of storages) storage.saveState = (state) => void (storage.state = state);
+  for (const storage of storages) {
+    startTill([{}], undefined, undefined, storage);
+    await advanceTime(2_000);
+  }
+  startTill([{}], undefined, undefined, { ...storages[1], replacesOtherTill: true });
+  await advanceTime(500);
+  const tills = storages.map((storage) => startTill([{}], undefined, undefined, storage));
+  await advanceTime(500);
+  for (const till of tills) assert.equal((await openInvoice(till, "A")).reference, "A");
+});
+
+for (const [name, options, gateway] of [
+  ["of which one is replaced and keeps running", [{}, { replacesOtherTill: true }], {}],
+  ["behind gateways without positions", [{}, {}], { positionRefusal: { httpStatus: 404 } }],
+]) {
+  test("known_issue_two_npm_tills_release_one_payment " + name, async (context) => {
+    const paidCount = (await payAllTills(createLane(context), options, gateway)).filter((till) => till.getInvoice("A").status === "paid").length;
+    assert.throws(() => assert.equal(paidCount, 1), { actual: 2 }, "the known issue no longer shows");
+  });
+}
