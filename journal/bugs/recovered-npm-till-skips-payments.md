@@ -10,5 +10,5 @@
   trusting period.
 - **Cost:** The till downloads those payments again before any new one, and stores a small row for each recently pruned one.
 - **Limit:** It does not go back into what 0.4.0 has pruned.
-  A caller of `watchPayments` and the C example store only a position, which their operator must set.
+  A caller of `watchPayments` and [the C example](recovered-c-terminal-skips-payments.md) store only a position, which their operator must set.
 - **Tests:** `till-fork.test.js`, which failed before.

@@ -10,4 +10,4 @@
   `restored_npm_till_needs_a_gateway`.
 - **Cost:** With a stopped gateway, the check takes 1 s, or 5 s if the others are of 0.4.0. That gateway gets one request per audit.
 - **Tests:** `till-rollback.test.js`: "a refusal after ..." and "a gateway that has missed the rollback check ...", which failed before.
-- **Elsewhere:** The C example had the first half. The relayer stores nothing.
+- **Elsewhere:** The C example had the first half (`check-c-library`: "beside a gateway that stores no positions"). The relayer stores nothing.

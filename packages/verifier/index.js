@@ -146,8 +146,20 @@ async function postBody(url, body, { headers, signal }) {
 /** @type {Map<string, { endTimeMs: number, message: string, code: string }>} By gateway URL, for all clients of this process. */
 const backoffs = new Map();
 
-/** @type {Map<string, number>} By origin, the latest `Date` header minus the monotonic time of its arrival. */
-const remoteClockOffsetsMs = new Map();
+/** @type {Map<string, { offsetMs: number, isGatewayTime: boolean }>} By origin, the latest time in a header minus the monotonic time of its arrival. */
+const remoteClocks = new Map();
+
+/**
+ * A proxy can replace `Date` with its own time, so that header counts only until `origin` has sent `tilbury-time`.
+ * @param {string} origin
+ * @param {Headers} headers
+ */
+function recordRemoteClock(origin, headers) {
+  const isGatewayTime = /^\d+$/.test(headers.get("tilbury-time"));
+  if (!isGatewayTime && remoteClocks.get(origin)?.isGatewayTime) return;
+  const timeMs = isGatewayTime ? 1000 * Number(headers.get("tilbury-time")) : Date.parse(headers.get("date"));
+  remoteClocks.set(origin, { offsetMs: timeMs - performance.now(), isGatewayTime });
+}
 
 /**
  * Returns the delay that `response` requests, or `null`. `Retry-After` is a number of seconds or a date (RFC 9110, section 10.2.3).
@@ -185,7 +197,7 @@ async function fetchBytes(url, maxSize, { requestBody, timeoutMs = RESPONSE_TIME
     restartTimer();
     const { signal } = controller;
     response = await (requestBody ? postBody(publicUrl, requestBody, { headers, signal }) : fetch(publicUrl, { headers, signal }));
-    remoteClockOffsetsMs.set(publicUrl.origin, Date.parse(response.headers.get("date")) - performance.now());
+    recordRemoteClock(publicUrl.origin, response.headers);
     const reader = response.body.getReader();
     for (let size = 0, chunk; (chunk = (await reader.read()).value); chunks.push(chunk)) {
       restartTimer();
@@ -592,11 +604,11 @@ export class LightClient {
   }
 
   /**
-   * Returns the present time by the gateway's latest `Date` header, or `NaN` without one. It is internal to the package.
+   * Returns the present time by the gateway's latest `tilbury-time` or `Date` header, or `NaN` without one. It is internal to the package.
    * @param {string | URL} gatewayUrl
    */
   estimateGatewayTimeMs(gatewayUrl) {
-    return remoteClockOffsetsMs.get(splitCredentials(gatewayUrl).publicUrl.origin) + performance.now();
+    return remoteClocks.get(splitCredentials(gatewayUrl).publicUrl.origin)?.offsetMs + performance.now();
   }
 
   /**

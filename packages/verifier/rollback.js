@@ -21,7 +21,7 @@ import { isGatewayError, sleep } from "./search.js";
 const SPARE_GATEWAY_TIMEOUT_MS = 1_000;
 /** The same for a check whose first answer is a refusal, which reveals nothing. */
 const FIRST_REPLY_TIMEOUT_MS = 5_000;
-/** Number of transient errors of every gateway after which a check fails. */
+/** Number of transient errors of every gateway after which a check fails, and of rounds that a till loses before it parks payments. */
 const CHECK_ATTEMPT_COUNT = 3;
 export const CHECK_RETRY_DELAY_MS = 200;
 /** Number of replies that a check requests from one URL, because a load balancer has passed each position to only one backend. */
@@ -189,18 +189,39 @@ export class PositionPublisher {
   }
 
   /**
+   * Publishes the present counter if necessary, and returns `false` if a running copy keeps taking it first. The next counter would
+   * replace that copy's position at the gateways without revealing it.
+   * @param {(string | URL)[]} gatewayUrls
+   */
+  async #confirmCounter(gatewayUrls) {
+    if (this.#successorCount === 0 && gatewayUrls.some((url) => this.#answeredCounters.get(url) >= this.#getPosition().counter)) return true;
+    for (let attemptCount = 0; attemptCount < CHECK_ATTEMPT_COUNT; attemptCount += 1) {
+      const knownCount = this.#successorCount;
+      await this.publishPosition(gatewayUrls, knownCount > 0);
+      if (knownCount === this.#successorCount) return true;
+    }
+    return false;
+  }
+
+  /**
    * Publishes that the till processes the payments below `nextSequence`. A running copy can have a nearer gateway, so the first round, and
    * each after such a copy is known, waits for all. A round is repeated if a gateway has kept that copy's position instead.
    * @param {(string | URL)[]} gatewayUrls
    * @param {number} nextSequence
+   * @returns {Promise<number | null>} The counter of the last round.
    */
   async publishPayments(gatewayUrls, nextSequence) {
+    const isParked = () => nextSequence <= (this.#store.progress.restoreEndSequence ?? 0);
+    if (!isParked() && !(await this.#confirmCounter(gatewayUrls))) await this.#changeState((store) => recordRestore(store, { nextSequence }));
+    if (isParked()) return null;
     await this.#changeState((store) => advancePosition(store, { nextSequence }));
-    for (let knownCount; knownCount !== this.#successorCount && nextSequence > (this.#store.progress.restoreEndSequence ?? 0); ) {
-      knownCount = this.#successorCount;
+    let knownCount, counter;
+    while (knownCount !== this.#successorCount && !isParked()) {
+      [knownCount, { counter }] = [this.#successorCount, this.#getPosition()];
       await this.publishPosition(gatewayUrls, !this.#hasPublishedPayments || knownCount > 0);
     }
     this.#hasPublishedPayments = true;
+    return counter;
   }
 
   /**

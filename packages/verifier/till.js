@@ -105,7 +105,7 @@ export class Till {
 
   /**
    * Learns from the gateways whether the records are restored, and tells them that the till processes `payments`. It yields their
-   * errors until one has answered.
+   * errors until one has answered, and returns the published counter.
    * @param {(string | URL)[]} gatewayUrls
    * @param {import("./index.js").Receipt[]} payments
    */
@@ -114,7 +114,7 @@ export class Till {
       yield { payments: [], error: this.#publisher.lastError };
       await sleep(CHECK_RETRY_DELAY_MS);
     }
-    await this.#publisher.publishPayments(gatewayUrls, payments.at(-1).transfer.incoming_sequence + 1);
+    return this.#publisher.publishPayments(gatewayUrls, payments.at(-1).transfer.incoming_sequence + 1);
   }
 
   /**
@@ -127,7 +127,11 @@ export class Till {
       if (this.#publisher.isChecked) advancePosition(store);
       else store.progress.hasUnpublishedChange = true;
     });
-    // The change is saved, and `followLane` repeats a publication that fails.
+    this.#publishSavedPosition();
+  }
+
+  /** It does not wait, because the change is saved, and `followLane` repeats a publication that fails. */
+  #publishSavedPosition() {
     this.#publisher.publishPosition(this.#gatewayUrls ?? []).catch((error) => this.#activeTask.errors.push(error));
   }
 
@@ -147,17 +151,20 @@ export class Till {
         [this.#provenCount, updateCount] = [provenCount ?? 0, updateCount + 1];
         // Each update before the first count is the failure of a gateway.
         if (provenCount !== undefined || updateCount === gatewayUrls.length) this.#firstCountDeadline = 0;
-        if (payments.length > 0) yield* this.#publishPayments(gatewayUrls, payments);
-        else if (!error) startPublication();
+        const counter = payments.length > 0 ? yield* this.#publishPayments(gatewayUrls, payments) : null;
+        if (payments.length === 0 && !error) startPublication();
         const records = await this.#changeState((store) => {
           if (this.#client.getStatus().is_frozen) throw new VerifierError({ message: FROZEN_MESSAGE, recovery: "import_checkpoint" });
           if (this.#activeTask !== task) throw new Error("a later call of followLane has replaced this one");
           store.progress.position = position;
           const newRecords = payments.flatMap((receipt) => applyPayment(store, receipt) ?? []);
+          // Records from between the announcement and this change would otherwise have the latest position.
+          if (store.progress.published.counter === counter) advancePosition(store);
           if (audit) applyAudit(store, audit);
           pruneRefundSearch(store);
           return newRecords;
         });
+        if (payments.length > 0) this.#publishSavedPosition();
         this.#clock.recordUpdate(update, gatewayUrls.length);
         this.#auditedHeight = Math.max(this.#auditedHeight, audit?.height ?? 0);
         if (audit && !task.isRunning) this.#searchRefunds(task);

@@ -7,6 +7,7 @@
 #include <stdarg.h>
 #include <stdlib.h>
 #include <string.h>
+#include <strings.h>
 
 #include "tilbury_verifier.h"
 
@@ -26,6 +27,8 @@ typedef struct {
     /* The terminated response. After a failure, size is 0, which the client refuses. */
     uint8_t *body;
     size_t size;
+    /* The Unix time in the response's headers, or 0. */
+    time_t time_s;
 } Request;
 
 static CURLM *transfers;
@@ -42,6 +45,19 @@ static size_t append_response(const char *data, size_t item_size, size_t item_co
     return size;
 }
 
+/* Reads the time from the header `tilbury-time` or, without it, from `Date`, which a proxy can replace. */
+static size_t read_header(const char *data, size_t item_size, size_t item_count, Request *request) {
+    static const char TIME_PREFIX[] = "tilbury-time:", DATE_PREFIX[] = "date:";
+    char line[64] = {0};
+    size_t size = item_size * item_count;
+    if (size < sizeof line) memcpy(line, data, size);
+    if (strncasecmp(line, TIME_PREFIX, strlen(TIME_PREFIX)) == 0)
+        request->time_s = (time_t)strtoll(line + strlen(TIME_PREFIX), NULL, 10);
+    else if (request->time_s == 0 && strncasecmp(line, DATE_PREFIX, strlen(DATE_PREFIX)) == 0)
+        request->time_s = curl_getdate(line + strlen(DATE_PREFIX), NULL);
+    return size;
+}
+
 static void create_request(Request *request, long timeout_ms) {
     CURL *curl = request->curl = curl_easy_init();
     if (transfers == NULL) transfers = curl_multi_init();
@@ -49,6 +65,8 @@ static void create_request(Request *request, long timeout_ms) {
     curl_easy_setopt(curl, CURLOPT_PRIVATE, request);
     curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_response);
     curl_easy_setopt(curl, CURLOPT_WRITEDATA, request);
+    curl_easy_setopt(curl, CURLOPT_HEADERFUNCTION, read_header);
+    curl_easy_setopt(curl, CURLOPT_HEADERDATA, request);
     curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, 10L);
     curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, timeout_ms);
     curl_easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, 1000L);
@@ -67,6 +85,7 @@ __attribute__((format(printf, 2, 3))) static Request *start_request(Request *req
     if (url == NULL || curl_easy_setopt(request->curl, CURLOPT_URL, url) != CURLE_OK) errx(1, "cannot store a URL");
     curl_free(url);
     request->size = request->body[0] = 0;
+    request->time_s = 0;
     request->is_pending = true;
     if (curl_multi_add_handle(transfers, request->curl) != CURLM_OK) errx(1, "cannot start a request");
     return request;

@@ -2,11 +2,13 @@
  *
  *   terminal init STATE_FILE GENESIS_FILE ADDRESS FIRST_SEQUENCE [OPERATOR_ADDRESS]
  *   terminal import STATE_FILE CHECKPOINT_FILE [NEW_OPERATOR_ADDRESS]
+ *   terminal recover STATE_FILE GENESIS_FILE CHECKPOINT_FILE FIRST_SEQUENCE OPERATOR_ADDRESS
  *   terminal run STATE_FILE GATEWAY_URL...
  *
  * Only `init` creates the state file, so a lost file never makes `run` act on old payments again. Payments that no
  * gateway serves become a gap, and are printed when one does. `run` leaves its position with the gateways, signed with
- * STATE_FILE.secret, and exits if one of them proves that the state file is an older copy.
+ * STATE_FILE.secret, and exits if one of them proves that the state file is an older copy. After a fork, only `recover`
+ * continues, from the lane's first payment after the last block that both chains have.
  */
 #define _DEFAULT_SOURCE
 #include <err.h>
@@ -25,14 +27,21 @@
 #include "request.h"
 #include "tilbury_verifier.h"
 
-enum { PAYMENT_CAPACITY = 16, MAX_STALENESS_MS = 27000, POSITION_TIMEOUT_MS = 5000 };
+enum { PAYMENT_CAPACITY = 16, MAX_STALENESS_MS = 27000 };
 enum { MAX_SEARCH_INTERVAL_MS = 640000, POLL_INTERVAL_MS = 250, POSITION_ATTEMPT_COUNT = 3, SAMPLE_COUNT = 32 };
+/* The bits of a position's counter that count the announcements of one payment. */
+enum { ATTEMPT_BIT_COUNT = 20 };
+/* A Date header has whole seconds, can be cached for one more, and has travelled to the terminal. */
+enum { MAX_CLOCK_DIFFERENCE_MS = 3000 };
 /* The time for one response, and after which the next gateway continues a catch-up, a backlog or a search. */
 #ifndef GATEWAY_TIMEOUT_MS
 #define GATEWAY_TIMEOUT_MS 30000
 #endif
 #ifndef COMPARISON_TIMEOUT_MS
 #define COMPARISON_TIMEOUT_MS 1000
+#endif
+#ifndef POSITION_TIMEOUT_MS
+#define POSITION_TIMEOUT_MS 5000
 #endif
 #ifndef AUDIT_INTERVAL_MS
 #define AUDIT_INTERVAL_MS 10000
@@ -44,9 +53,16 @@ enum { MAX_SEARCH_INTERVAL_MS = 640000, POLL_INTERVAL_MS = 250, POSITION_ATTEMPT
 #define GAP_BLOCK_LENGTH MIN(GAP_CAPACITY, 64)
 
 static const char SECRET_SUFFIX[] = ".secret", UNCHECKED_SECRET_SUFFIX[] = ".unchecked-secret";
+static const char FORK_SUFFIX[] = ".forked", ANNOUNCEMENT_TAG[8] = "pending";
 static const char FIRST_SEQUENCE_KEY[] = "\"first_sequence\":";
 
-/* The start of the state file. The blocks of gaps follow, and then the client's state. */
+/* The position that precedes the processing of a page. Until that ends, the state file starts with it. */
+typedef struct {
+    char tag[sizeof ANNOUNCEMENT_TAG];
+    uint64_t attempt_count, nonce, next_sequence;
+} Announcement;
+
+/* The next part of the state file. The blocks of gaps follow, and then the client's state. */
 typedef struct {
     char address_text[64];
     uint64_t next_sequence;
@@ -62,6 +78,10 @@ typedef struct {
     uint64_t failure_count, retry_time_ms;
     /* The number of replies, up to SAMPLE_COUNT. A load balancer has passed each position to only one backend. */
     uint64_t sample_count;
+    /* Whether it stores positions. */
+    bool has_reply;
+    /* The time of its clock when the uptime was zero, or 0 without a Date header. */
+    uint64_t clock_offset_ms;
 } Gateway;
 
 /* The search for the payments of gaps. It asks one gateway after another, and delays no new payment. */
@@ -77,6 +97,7 @@ typedef struct {
 } Search;
 
 static const char *state_path;
+static Announcement announcement;
 static Progress progress;
 /* The first gap_count are in use, in ascending order. */
 static TilburyGap gaps[GAP_CAPACITY];
@@ -87,7 +108,7 @@ static uint8_t buffer[TILBURY_MAX_INPUT_SIZE];
 static size_t buffer_size;
 static Search search;
 static TilburyStartCheck *start_check;
-static bool is_position_proven;
+static bool is_position_proven, is_rollback_checked;
 static TilburySecret secret;
 /* Whether the state is older than the secret, and no gateway has answered a position yet. */
 static bool has_unchecked_secret;
@@ -147,6 +168,8 @@ static void save_state(void) {
     memcpy(buffer + sizeof progress, gaps, offset - sizeof progress);
     check_code(tilbury_export_state(client, buffer + offset, sizeof buffer - offset));
     int file = open_sibling(".new", O_TRUNC, path);
+    if (announcement.attempt_count > 0 && write(file, &announcement, sizeof announcement) != sizeof announcement)
+        err(1, "%s", path);
     if (write(file, buffer, size) != (ssize_t)size || fsync(file) || close(file) || rename(path, state_path))
         err(1, "%s", path);
     int directory = open(dirname(path), O_RDONLY);
@@ -184,6 +207,11 @@ static void exit_if_unusable(TilburyCode code) {
 
 static void load_state(void) {
     read_file(state_path);
+    if (buffer_size >= sizeof announcement && memcmp(buffer, ANNOUNCEMENT_TAG, sizeof ANNOUNCEMENT_TAG) == 0) {
+        memcpy(&announcement, buffer, sizeof announcement);
+        buffer_size -= sizeof announcement;
+        memmove(buffer, buffer + sizeof announcement, buffer_size);
+    }
     memcpy(&progress, buffer, sizeof progress);
     size_t offset = sizeof progress, length = 0;
     /* Only the sum of all blocks matches the check. */
@@ -201,19 +229,30 @@ static void load_state(void) {
     check_code(tilbury_restore_client(buffer + offset, buffer_size - offset, &client));
 }
 
-static void create_state(const char *genesis_path, const char *address, const char *sequence,
-                         const char *operator_address) {
+static uint64_t parse_sequence(const char *text) {
+    char *end;
+    uint64_t sequence = strtoull(text, &end, 10);
+    if (*end != '\0' || *text == '-' || sequence == 0 || sequence >> (63 - ATTEMPT_BIT_COUNT) != 0)
+        errx(1, "FIRST_SEQUENCE must be a number from 1 to 2^%d - 1", 63 - ATTEMPT_BIT_COUNT);
+    return sequence;
+}
+
+static void create_client(const char *genesis_path, const char *operator_address) {
     TilburySettings settings = {.max_clock_drift_ms = TILBURY_DEFAULT_MAX_CLOCK_DRIFT_MS,
                                 .has_operator_key = operator_address != NULL};
-    char *end;
-    if (access(state_path, F_OK) == 0) errx(1, "%s already exists", state_path);
     if (operator_address != NULL) check_code(tilbury_parse_address(operator_address, &settings.operator_key));
+    read_file(genesis_path);
+    tilbury_destroy_client(client);
+    check_code(tilbury_create_client(buffer, buffer_size, &settings, &client));
+}
+
+static void create_state(const char *genesis_path, const char *address, const char *sequence,
+                         const char *operator_address) {
+    if (access(state_path, F_OK) == 0) errx(1, "%s already exists", state_path);
     check_code(tilbury_parse_address(address, &lane.address));
     snprintf(progress.address_text, sizeof progress.address_text, "%s", address);
-    lane.next_sequence = strtoull(sequence, &end, 10);
-    if (*end != '\0' || *sequence == '-' || lane.next_sequence == 0) errx(1, "FIRST_SEQUENCE must be a number from 1");
-    read_file(genesis_path);
-    check_code(tilbury_create_client(buffer, buffer_size, &settings, &client));
+    lane.next_sequence = parse_sequence(sequence);
+    create_client(genesis_path, operator_address);
 }
 
 #define FETCH_URL(...) wait_for_response(start_request(&response, __VA_ARGS__))
@@ -248,17 +287,20 @@ static TilburyCode catch_up(const char *gateway, bool *is_current) {
     return code;
 }
 
-/* Returns a number that rises with each processed payment. */
+/* Returns a number that rises with each announcement and each processed payment. */
 static uint64_t compute_position_counter(void) {
     uint64_t counter = lane.next_sequence;
     for (const TilburyGap *gap = gaps; gap < gaps + gap_count; gap++)
         counter -= gap->last_sequence - gap->first_sequence + 1;
-    return counter;
+    return (counter << ATTEMPT_BIT_COUNT) + announcement.attempt_count;
 }
 
 static TilburyPosition sign_position(void) {
     TilburyPosition position;
-    check_code(tilbury_sign_position(client, &secret, &lane, compute_position_counter(), &position));
+    TilburyLane cursor = lane;
+    cursor.next_sequence = MAX(lane.next_sequence, announcement.next_sequence);
+    check_code(
+        tilbury_sign_position(client, &secret, &cursor, compute_position_counter(), announcement.nonce, &position));
     return position;
 }
 
@@ -289,14 +331,16 @@ static void read_position_answer(Gateway *gateway) {
     if (later_sequence != 0)
         errx(1,
              "%s is an older copy: a newer one has reached payment %" PRIu64
-             ". Run `init` with a new file and FIRST_SEQUENCE %" PRIu64,
+             ", and can have stopped before it printed its last page. Run `init` with a new file and FIRST_SEQUENCE "
+             "%" PRIu64,
              state_path, later_sequence - 1, later_sequence);
     if (request->http_status == HTTP_STATUS_OK || is_permanent_refusal(request)) {
         gateway->answered_counter = gateway->sent_counter;
         gateway->failure_count = 0;
+        gateway->has_reply = is_reply;
         gateway->sample_count = is_reply ? MIN(gateway->sample_count + 1, SAMPLE_COUNT) : SAMPLE_COUNT;
     } else {
-        bool is_frequent = ++gateway->failure_count < POSITION_ATTEMPT_COUNT;
+        bool is_frequent = ++gateway->failure_count < POSITION_ATTEMPT_COUNT || !is_rollback_checked;
         gateway->retry_time_ms = get_uptime_ms() + (is_frequent ? POLL_INTERVAL_MS : POSITION_TIMEOUT_MS);
     }
     gateway->sent_counter = 0;
@@ -315,6 +359,26 @@ static void publish_position(void) {
         curl_easy_setopt(gateway->position_request.curl, CURLOPT_COPYPOSTFIELDS, position.bytes);
         start_request(&gateway->position_request, "%s/v1/positions", gateway->url);
         gateway->sent_counter = counter;
+    }
+}
+
+/* Tells the gateways that the terminal processes the payments below next_sequence. It exits if a running copy has been
+ * first at any of them, and waits for one answer, and for a while for the gateways that have not failed. */
+static void announce_payments(uint64_t next_sequence) {
+    memcpy(announcement.tag, ANNOUNCEMENT_TAG, sizeof announcement.tag);
+    announcement.attempt_count++;
+    announcement.next_sequence = MAX(announcement.next_sequence, next_sequence);
+    if (getentropy(&announcement.nonce, sizeof announcement.nonce)) err(1, "getentropy");
+    save_state();
+    uint64_t deadline_ms = get_uptime_ms() + COMPARISON_TIMEOUT_MS;
+    for (;; run_requests(POLL_INTERVAL_MS)) {
+        bool has_answer = false, is_complete = true;
+        publish_position();
+        for (const Gateway *gateway = gateways; gateway < gateways + gateway_count; gateway++) {
+            if (gateway->answered_counter == compute_position_counter()) has_answer = true;
+            else if (gateway->failure_count == 0) is_complete = false;
+        }
+        if (has_answer && (is_complete || get_uptime_ms() >= deadline_ms)) return;
     }
 }
 
@@ -355,8 +419,12 @@ static TilburyCode compare_block(const char *gateway, const TilburyBlock *block)
     TilburyBlock other_block;
     TilburyCode code = fetch_block(gateway, block->height, &other_block);
     if (code == TILBURY_CODE_OK && other_block.height == block->height &&
-        memcmp(other_block.hash, block->hash, sizeof block->hash) != 0)
+        memcmp(other_block.hash, block->hash, sizeof block->hash) != 0) {
+        char path[PATH_MAX];
+        close(open_sibling(FORK_SUFFIX, 0, path));
+        save_state();
         errx(1, "the chain has forked: two blocks of height %" PRIu64 " are final", block->height);
+    }
     return code;
 }
 
@@ -386,6 +454,8 @@ static TilburyCode process_page(TilburyClient *verifier, const char *gateway, co
     exit_if_unusable(code);
     if (*count == 0) return code;
     compare_gateways(gateway);
+    announce_payments(range.first_sequence + *count);
+    announcement = (Announcement){0};
     if (range.first_sequence > lane.next_sequence) search.start_time_ms = search.interval_ms = 0;
     check_code(tilbury_record_payments(&lane, gaps, MIN(gap_count + 1, GAP_CAPACITY), range.first_sequence, *count));
     count_gaps();
@@ -517,13 +587,30 @@ static TilburyCode fetch_previous_payment(const char *gateway, TilburyStartAudit
     return code;
 }
 
-/* Sets is_position_proven if the gateway proves the position, and exits if that is refuted. */
-static TilburyCode check_position(const char *gateway, uint64_t turn_index) {
+/* Returns the local time, or that of the nearest gateway's clock if those of all gateways are on one side of it. */
+static uint64_t read_corrected_time_ms(void) {
+    uint64_t time_ms = get_time_ms(), min_ms = UINT64_MAX, max_ms = 0;
+    for (const Gateway *gateway = gateways; gateway < gateways + gateway_count; gateway++) {
+        if (gateway->clock_offset_ms == 0) continue;
+        uint64_t gateway_time_ms = gateway->clock_offset_ms + get_uptime_ms();
+        if (MAX(time_ms, gateway_time_ms) - MIN(time_ms, gateway_time_ms) <= MAX_CLOCK_DIFFERENCE_MS) return time_ms;
+        min_ms = MIN(min_ms, gateway_time_ms);
+        max_ms = MAX(max_ms, gateway_time_ms);
+    }
+    return max_ms == 0 ? time_ms : MIN(MAX(time_ms, min_ms), max_ms);
+}
+
+/* Sets is_position_proven if the gateway at index proves the position, and exits if that is refuted. */
+static TilburyCode check_position(int index, uint64_t turn_index) {
+    const char *gateway = gateways[index].url;
     TilburyStartAudit audit = {.turn_index = turn_index, .known_height = get_status().finalized.height};
     TilburyStartVerdict verdict = TILBURY_START_VERDICT_UNCONFIRMED;
     TilburyCode code = fetch_payment_count(gateway, &audit.payment_count, &audit.block);
+    /* The header omits the fraction of its second. */
+    if (response.time_s > 0) gateways[index].clock_offset_ms = (uint64_t)(response.time_s + 1) * 1000 - get_uptime_ms();
     while (code == TILBURY_CODE_OK) {
-        check_code(tilbury_check_start(start_check, client, &audit, get_time_ms(), get_uptime_ms(), &verdict));
+        check_code(
+            tilbury_check_start(start_check, client, &audit, read_corrected_time_ms(), get_uptime_ms(), &verdict));
         if (verdict != TILBURY_START_VERDICT_NEEDS_PAYMENT) break;
         code = fetch_previous_payment(gateway, &audit);
     }
@@ -559,14 +646,18 @@ static TilburyCode audit_gateway(const char *gateway, bool may_skip, bool *is_cu
 static void check_rollback(void) {
     uint64_t deadline_ms = get_uptime_ms() + POSITION_TIMEOUT_MS;
     for (;; run_requests(POLL_INTERVAL_MS)) {
-        bool has_answer = false, is_complete = true;
+        bool has_answer = false, has_reply = false, has_failure = false, is_pending = false;
         publish_position();
         for (const Gateway *gateway = gateways; gateway < gateways + gateway_count; gateway++) {
-            if (gateway->sample_count > 0) has_answer = true;
-            if (gateway->sample_count < SAMPLE_COUNT && gateway->failure_count < POSITION_ATTEMPT_COUNT)
-                is_complete = false;
+            has_answer |= gateway->sample_count > 0;
+            has_reply |= gateway->has_reply;
+            if (gateway->failure_count >= POSITION_ATTEMPT_COUNT) has_failure = true;
+            else if (gateway->sample_count < SAMPLE_COUNT) is_pending = true;
         }
-        if (has_answer && (is_complete || get_uptime_ms() >= deadline_ms)) return;
+        /* A gateway that stores no positions says nothing about those of a failing one. */
+        is_rollback_checked =
+            has_answer && ((!is_pending && (has_reply || !has_failure)) || get_uptime_ms() >= deadline_ms);
+        if (is_rollback_checked) return;
     }
 }
 
@@ -609,7 +700,7 @@ static void run_terminal(char **urls, int url_count) {
         if (code != TILBURY_CODE_CATCH_UP) {
             if (response.http_status != HTTP_STATUS_NOT_FOUND) earlier_block.height = 0;
             if (!is_position_proven) {
-                code = check_position(gateway, failure_count);
+                code = check_position(index, failure_count);
                 is_current = is_position_proven;
                 if (is_position_proven) failure_count = 0;
             } else {
@@ -634,28 +725,54 @@ static void run_terminal(char **urls, int url_count) {
     }
 }
 
+/* Forgets that the payments from sequence on are processed, because the continuing chain can have others. */
+static void rewind_lane(uint64_t sequence) {
+    if (sequence > lane.next_sequence)
+        errx(1, "FIRST_SEQUENCE is above the next payment, %" PRIu64, lane.next_sequence);
+    lane.next_sequence = sequence;
+    /* A gap ends before a processed payment. */
+    for (; gap_count > 0 && gaps[gap_count - 1].last_sequence + 1 >= lane.next_sequence; gap_count--) {
+        lane.next_sequence = MIN(lane.next_sequence, gaps[gap_count - 1].first_sequence);
+        gaps[gap_count - 1] = (TilburyGap){0};
+    }
+    announcement = (Announcement){0};
+}
+
 int main(int argc, char **argv) {
-    char lock_path[PATH_MAX];
+    char lock_path[PATH_MAX], fork_path[PATH_MAX];
     const char *command = argc >= 4 ? argv[1] : "";
     bool is_init = strcmp(command, "init") == 0 && (argc == 6 || argc == 7),
-         is_import = strcmp(command, "import") == 0 && (argc == 4 || argc == 5);
-    if (!is_init && !is_import && strcmp(command, "run") != 0) errx(2, "usage: see the top of terminal.c");
+         is_import = strcmp(command, "import") == 0 && (argc == 4 || argc == 5),
+         is_recovery = strcmp(command, "recover") == 0 && argc == 7, is_run = strcmp(command, "run") == 0;
+    if (!is_init && !is_import && !is_recovery && !is_run) errx(2, "usage: see the top of terminal.c");
     state_path = argv[2];
     if (flock(open_sibling(".lock", 0, lock_path), LOCK_EX | LOCK_NB)) err(1, "%s is in use", state_path);
     if (is_init) create_state(argv[3], argv[4], argv[5], argv[6]);
     else load_state();
-    load_secret(is_init);
+    snprintf(fork_path, sizeof fork_path, "%s%s", state_path, FORK_SUFFIX);
+    if ((is_import || is_run) && (get_status().is_frozen || access(fork_path, F_OK) == 0))
+        errx(1,
+             "%s has seen a fork, whose payments below %" PRIu64
+             " can differ from those of the continuing chain. Run `recover`",
+             state_path, lane.next_sequence);
+    if (is_recovery) {
+        rewind_lane(parse_sequence(argv[5]));
+        create_client(argv[3], argv[6]);
+    }
     if (is_import && argc == 5) {
         TilburyAddress operator_key;
         check_code(tilbury_parse_address(argv[4], &operator_key));
         check_code(tilbury_set_operator_key(client, &operator_key));
     }
-    if (is_import) {
-        read_file(argv[3]);
+    if (is_import || is_recovery) {
+        read_file(argv[is_import ? 3 : 4]);
         check_code(tilbury_import_checkpoint(client, buffer, buffer_size, get_time_ms()));
     }
+    /* The gateways have higher positions of the secret from before a recovery. */
+    load_secret(is_init || is_recovery);
     save_state();
-    if (!is_init && !is_import) run_terminal(argv + 3, argc - 3);
+    if (is_init || is_recovery) unlink(fork_path);
+    if (is_run) run_terminal(argv + 3, argc - 3);
     tilbury_destroy_client(client);
     return 0;
 }

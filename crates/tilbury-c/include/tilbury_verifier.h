@@ -590,12 +590,16 @@ enum TilburyCode tilbury_verify_hold(struct TilburyClient *client,
                                      struct TilburyHoldVerdict *verdict);
 
 /**
- * Writes the `position` of `lane`, signed with `secret`. `counter` must rise with each payment that the terminal processes.
+ * Writes the `position` of `lane`, signed with `secret`. `counter` must rise with each position that differs from the last.
+ *
+ * Before it processes payments, a terminal stores and sends a position with a random `nonce`. A copy of its state that reaches the
+ * same `counter` then finds that position at the gateways.
  */
 enum TilburyCode tilbury_sign_position(const struct TilburyClient *client,
                                        const struct TilburySecret *secret,
                                        const struct TilburyLane *lane,
                                        uint64_t counter,
+                                       uint64_t nonce,
                                        struct TilburyPosition *position);
 
 /**

@@ -30,18 +30,22 @@ pub struct TilburyPosition {
     pub bytes: [u8; TILBURY_POSITION_SIZE],
 }
 
-/// Writes the `position` of `lane`, signed with `secret`. `counter` must rise with each payment that the terminal processes.
+/// Writes the `position` of `lane`, signed with `secret`. `counter` must rise with each position that differs from the last.
+///
+/// Before it processes payments, a terminal stores and sends a position with a random `nonce`. A copy of its state that reaches the
+/// same `counter` then finds that position at the gateways.
 #[unsafe(no_mangle)]
 pub extern "C" fn tilbury_sign_position(
     client: Option<&TilburyClient>,
     secret: Option<&TilburySecret>,
     lane: Option<&TilburyLane>,
     counter: u64,
+    nonce: u64,
     position: Option<&mut MaybeUninit<TilburyPosition>>,
 ) -> TilburyCode {
     run_call(|| {
         let TilburyLane { address, lane, next_sequence } = *require_argument(lane, "lane")?;
-        let signed = Position { address: Address(address.bytes), lane: Lane(lane), counter, nonce: 0, next_sequence }
+        let signed = Position { address: Address(address.bytes), lane: Lane(lane), counter, nonce, next_sequence }
             .sign(
                 require_argument(client, "client")?.light_client.get_chain_id(),
                 require_argument(secret, "secret")?.bytes,

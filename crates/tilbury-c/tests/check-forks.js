@@ -1,7 +1,7 @@
 // Runs the example terminal against gateways of two forks. Usage: node check-forks.js TERMINAL RESPONSE_DIRECTORY
 // The directory has the files of the example write_test_files.
 import assert from "node:assert/strict";
-import { execFile, execFileSync } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -18,6 +18,7 @@ const GATEWAYS = {
   chain: (kind, height) => ({ receipts: "receipt-page", finality: height === FORK_HEIGHT ? "head-proof" : "proof-without-new-asset" })[kind],
   "shorter-fork": (kind, height) => kind === "finality" && height <= FORK_HEIGHT && "conflicting-proof",
   "longer-fork": (kind) => ({ receipts: "fork-receipt-page", finality: "conflicting-proof" })[kind],
+  "continuing-fork": (kind) => kind === "receipts" && "fork-receipt-page",
 };
 
 const server = createServer(({ url }, response) => {
@@ -37,5 +38,31 @@ for (const [checkpointName, gatewayNames, expectedMessage] of [
   execFileSync(terminal, ["import", statePath, join(directory, checkpointName)]);
   const urls = gatewayNames.map((name) => `http://127.0.0.1:${server.address().port}/${name}`);
   await assert.rejects(promisify(execFile)(terminal, ["run", statePath, ...urls], { timeout: 60_000 }), { stdout: "", stderr: expectedMessage });
+  assert.throws(() => execFileSync(terminal, ["import", statePath, join(directory, "fork-checkpoint-file")], { stdio: "pipe" }), /Run `recover`/);
 }
+
+/**
+ * Runs the terminal until it has printed a page, and returns that.
+ * @param {string} statePath
+ * @param {string} gatewayName
+ */
+async function readPayments(statePath, gatewayName) {
+  const child = spawn(terminal, ["run", statePath, `http://127.0.0.1:${server.address().port}/${gatewayName}`], { timeout: 60_000 });
+  const closure = once(child, "close");
+  const [output] = await Promise.race([once(child.stdout, "data"), closure]);
+  child.kill();
+  await closure;
+  return String(output);
+}
+
+// The continuing chain has another payment 1 than the one that the terminal has printed.
+const [statePath, genesisPath] = [join(directory, "recovered.state"), join(directory, "genesis.json")];
+execFileSync(terminal, ["init", statePath, genesisPath, merchant, "1", operator]);
+execFileSync(terminal, ["import", statePath, join(directory, "checkpoint-file")]);
+assert.match(await readPayments(statePath, "chain"), /^payment 1: 1250 /);
+await assert.rejects(promisify(execFile)(terminal, ["run", statePath, `http://127.0.0.1:${server.address().port}/longer-fork`], { timeout: 60_000 }), /conflicts with/);
+const recoverState = (sequence) => execFileSync(terminal, ["recover", statePath, genesisPath, join(directory, "fork-checkpoint-file"), sequence, operator], { stdio: "pipe" });
+assert.throws(() => recoverState("4"), /above the next payment, 3/);
+recoverState("1");
+assert.match(await readPayments(statePath, "continuing-fork"), /^payment 1: 1 /);
 server.close();

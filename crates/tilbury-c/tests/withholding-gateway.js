@@ -48,6 +48,7 @@ async function answerRequest(request, response) {
     if (countPosition("balancer") > 3) return response.writeHead(307, { location: `${process.argv[2]}/v1/positions` }).end();
     return response.end(Buffer.concat([await buffer(request), Buffer.alloc(1)]));
   }
+  if (/^\/copy-\d\/v1\/positions/.test(url)) return response.writeHead(307, { location: `${process.argv[2]}/v1/positions` }).end();
   // It refuses the first positions with the status in its name, and then redirects them.
   const [, transientStatus] = /^\/transient-(\d+)\/v1\/positions/.exec(url) ?? [];
   if (transientStatus) {

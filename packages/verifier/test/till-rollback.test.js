@@ -173,6 +173,41 @@ test("only one of two running copies releases each capture, although each has a 
   }
 });
 
+for (const [intervalMs, delayMs] of [[250, 25], [500, 150], [750, 300], [1_500, 25]]) {
+  test(`two running copies release no capture twice, with one every ${intervalMs} ms and a round trip of ${delayMs} ms for one copy`, async (context) => {
+    const { lane, startTill, payInvoice, advanceTime } = createLane(context);
+    const original = startTill([{}]);
+    await advanceTime(2_000);
+    const tills = [original, startTill([{ delayMs }], lane.savedState)];
+    await advanceTime(3_000);
+    for (let count = 0; count < 30; count += 1) {
+      payInvoice("H", "5.00");
+      lane.incoming.at(-1).purpose = "capture";
+      await advanceTime(intervalMs);
+    }
+    await advanceTime(10_000);
+    const [reasons, otherReasons] = tills.map(listReasons);
+    assert.deepEqual([reasons.length, otherReasons.length], [30, 30]);
+    assert.deepEqual(reasons.flatMap((reason, index) => (reason === null && otherReasons[index] === null ? [index + 1] : [])), []);
+  });
+}
+
+test("records from between the announcement of a payment and its release count as restored", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime }, gateway] = [createLane(context), { delayMs: 200 }];
+  const till = startTill([gateway]);
+  await openInvoice(till, "A");
+  await advanceTime(2_000);
+  payInvoice("A", "5.00");
+  while (lane.savedState.published.nextSequence === 1) await advanceTime(25);
+  const backup = lane.savedState;
+  await advanceTime(1_000);
+  assert.deepEqual([backup.payments, listReasons(till)], [[], [null]]);
+  gateway.isDown = true;
+  const restoredTill = startTill([{}], backup);
+  await advanceTime(3_000);
+  assert.deepEqual(listReasons(restoredTill), ["possibly_released"]);
+});
+
 /** Starts a till for each of `options` on one lane, pays the invoice "A" of each and a capture, and returns the tills. */
 async function payAllTills({ lane, startTill, payInvoice, advanceTime }, options, gateway) {
   const tills = [];

@@ -437,3 +437,20 @@ test("yields no payment of a chain that another gateway contradicts, also with a
     await assert.rejects(watchPayments(client, [gatewayUrl, forkUrl], { address: merchant, lane: 0 }).next(), /conflicts with/);
   }
 });
+
+// It is the last, because the process remembers the clock of each origin.
+test("a gateway's own time counts instead of the Date header of its proxy, also after a response without it", async (context) => {
+  const [client, nowMs] = [await createCurrentClient(), Date.now()];
+  context.mock.method(Date, "now", () => nowMs);
+  context.mock.method(performance, "now", () => 0);
+  const gatewayTimes = [Math.floor(nowMs / 1000)];
+  const gatewayUrl = await startGateway(context, (url, _, response) => {
+    response.setHeader("date", new Date(nowMs + 60_000).toUTCString());
+    if (gatewayTimes.length > 0) response.setHeader("tilbury-time", gatewayTimes.pop());
+    return getHonestBody(url);
+  });
+  for (let count = 0; count < 2; count += 1) {
+    await client.fetchAccount(gatewayUrl, merchant);
+    assert.ok(client.confirmsLocalClock(gatewayUrl));
+  }
+});
