@@ -1,11 +1,14 @@
 // Runs the example terminal against gateways of two forks. Usage: node check-forks.js TERMINAL RESPONSE_DIRECTORY
 // The directory has the files of the example write_test_files.
 import assert from "node:assert/strict";
+import { Buffer } from "node:buffer";
 import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
+import { test } from "node:test";
 import { promisify } from "node:util";
 
 const [terminal, directory] = process.argv.slice(2);
@@ -19,10 +22,13 @@ const GATEWAYS = {
   "shorter-fork": (kind, height) => kind === "finality" && height <= FORK_HEIGHT && "conflicting-proof",
   "longer-fork": (kind) => ({ receipts: "fork-receipt-page", finality: "conflicting-proof" })[kind],
   "continuing-fork": (kind) => kind === "receipts" && "fork-receipt-page",
+  "shared-lane": (kind) => kind === "receipts" && "receipt-page",
 };
 
-const server = createServer(({ url }, response) => {
-  const { pathname, searchParams } = new URL(url, "http://localhost");
+const server = createServer((request, response) => {
+  const { pathname, searchParams } = new URL(request.url, "http://localhost");
+  // It replies with the request's position, and that the lane has another consumer.
+  if (pathname === "/shared-lane/v1/positions") return buffer(request).then((body) => response.end(Buffer.from([...body, 1])), () => response.destroy());
   const [, name, , , kind] = pathname.split("/");
   const fileName = GATEWAYS[name](kind, Number(searchParams.get("height")));
   response.writeHead(fileName ? 200 : 404).end(fileName ? readFileSync(join(directory, fileName)) : "");
@@ -65,4 +71,11 @@ const recoverState = (sequence) => execFileSync(terminal, ["recover", statePath,
 assert.throws(() => recoverState("4"), /above the next payment, 3/);
 recoverState("1");
 assert.match(await readPayments(statePath, "continuing-fork"), /^payment 1: 1 /);
+
+await test("known_issue_two_c_terminals_of_one_lane_print_one_payment", async () => {
+  const secondPath = join(directory, "second.state");
+  execFileSync(terminal, ["init", secondPath, genesisPath, merchant, "1", operator]);
+  execFileSync(terminal, ["import", secondPath, join(directory, "checkpoint-file")]);
+  assert.match(await readPayments(secondPath, "shared-lane"), /^payment 1:/, "the known issue no longer shows");
+});
 server.close();
