@@ -163,6 +163,17 @@ fn known_issue_one_account_fills_the_key_quota() {
     assert_ne!(codes, [ResultCode::QUOTA_EXCEEDED], "known issue: one account has filled the quota");
 }
 
+#[test]
+#[should_panic(expected = "known issue: one account has filled the hold quota")]
+fn known_issue_one_account_fills_the_hold_quota() {
+    let mut chain = create_chain(5);
+    chain.set_key_quota(PAYMENT_ASSET, Some(64));
+    let legs = [build_hold(3, 1, 91 * DAY_S).into()];
+    assert_eq!(chain.execute_legs(0, None, &legs)[0], ResultCode::HELD);
+    let codes = chain.execute_legs(1, None, &legs);
+    assert_ne!(codes[0], ResultCode::HOLD_QUOTA_EXCEEDED, "known issue: one account has filled the hold quota");
+}
+
 /// The standby crashes after its heartbeat in the first block of the window.
 #[test]
 #[should_panic(expected = "known issue: a crashed standby is elected")]

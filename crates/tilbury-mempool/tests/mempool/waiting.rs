@@ -220,3 +220,20 @@ fn sender_without_an_account_is_refused_until_its_funding_is_final_whatever_othe
         assert_eq!(node.take_sent_entries(), entries);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: other accounts have filled the waiting list")]
+fn known_issue_accounts_without_funds_fill_the_waiting_list() {
+    let (mut node, sender_indices) = (Node::start_gateway(), Vec::from_iter(100..114));
+    let fundings = sender_indices.iter().map(|index| sign_transfer(2, *index as u64, get_address(*index), 1));
+    node.import_block(&[to_batch(&Vec::from_iter(fundings))]);
+    node.spend_balances(&[1]);
+    for index in sender_indices {
+        build_entries(index, 0..2048).chunks(16).for_each(|chunk| _ = node.submit_entries(chunk));
+    }
+    let results = node.submit_entries(&build_entries(1, 0..50));
+    assert!(
+        !results.contains(&Err(SubmitError::Overloaded)),
+        "known issue: other accounts have filled the waiting list"
+    );
+}
