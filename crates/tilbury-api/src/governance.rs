@@ -106,6 +106,10 @@ pub struct ControlsView {
     /// Whether the address has no account, so that a payment to it costs the account price.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_absent: bool,
+    /// The last block that this view includes. Gateways before 0.5.0 omit it.
+    #[serde(default)]
+    #[schema(value_type = Option<u64>)]
+    pub height: Option<Height>,
 }
 
 /// Returns `amount` of `asset` with its code. An asset outside `assets` is shown in base units, and says so.

@@ -72,6 +72,12 @@ pub enum Fault {
     RefusedHoldProofs,
     /// Trails the chain by this many blocks from the first request for a proof of holds on, as after a change of backend.
     LagFromHoldProof(u64),
+    /// Answers about holds trail the chain by `block_count`, as if a balancer sent them to a lagging backend. With
+    /// `is_restricted`, the proof that there is none is `forbidden`.
+    LaggingHolds {
+        block_count: u64,
+        is_restricted: bool,
+    },
     /// Refuses pages that start below this sequence number, as pruned.
     PrunedBelow(u64),
     /// As [`Self::PrunedBelow`], and refuses such subscriptions too.
@@ -150,6 +156,14 @@ impl Server {
         let mut state = self.chain.lock();
         state.lag_block_count = self.lag_block_count.load(Ordering::SeqCst);
         ChainView(state)
+    }
+
+    fn lock_chain_for_holds(&self) -> ChainView<'_> {
+        let mut view = self.lock_chain();
+        if let Fault::LaggingHolds { block_count, .. } = self.get_fault() {
+            view.0.lag_block_count = block_count;
+        }
+        view
     }
 
     fn get_fault(&self) -> Fault {
@@ -283,14 +297,20 @@ async fn serve_holding(State(server): SharedServer) -> axum::response::Result<Ve
     if let Fault::LagFromHoldProof(lag_block_count) = server.get_fault() {
         server.lag_block_count.store(lag_block_count, Ordering::SeqCst);
     }
-    if matches!(server.get_fault(), Fault::WithheldHolds | Fault::RefusedHoldProofs) {
+    let proof = server.lock_chain_for_holds().prove_holding();
+    let is_forbidden = match server.get_fault() {
+        Fault::LaggingHolds { is_restricted, .. } => is_restricted && proof.iter().all(|it| it.path.leaf.is_none()),
+        fault => matches!(fault, Fault::WithheldHolds | Fault::RefusedHoldProofs),
+    };
+    if is_forbidden {
         return Err((axum::http::StatusCode::FORBIDDEN, Json(ApiError::new(ErrorCode::Forbidden, ""))).into());
     }
-    Ok(encode(&server.lock_chain().prove_holding().ok_or(axum::http::StatusCode::NOT_FOUND)?))
+    Ok(encode(&proof.ok_or(axum::http::StatusCode::NOT_FOUND)?))
 }
 
 async fn serve_controls(State(server): SharedServer, Path(address): Path<Address>) -> Json<ControlsView> {
-    let held = match server.lock_chain().prove_holding().and_then(|proof| proof.path.leaf) {
+    let state = server.lock_chain_for_holds();
+    let held = match state.prove_holding().and_then(|proof| proof.path.leaf) {
         Some((HoldingKey::Holder(holder), HoldingValue::HeldAmounts(amounts))) if holder == address => amounts,
         _ => Vec::new(),
     };
@@ -305,6 +325,7 @@ async fn serve_controls(State(server): SharedServer, Path(address): Path<Address
         available: Vec::new(),
         hides_amounts: false,
         is_absent: false,
+        height: state.get_finalized_height().previous(),
     })
 }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::select_ok;
-use tilbury_api::{ControlsView, paths};
-use tilbury_light::{Verified, VerifiedAccount, VerifiedHeader};
+use tilbury_api::paths;
+use tilbury_light::{Verified, VerifiedHeader};
 use tilbury_types::{
     Address, Amount, AssetId, Height, HoldId, HoldTerms, HoldingKey, HoldingProof, HoldingValue, Proof,
 };
@@ -18,11 +18,6 @@ use crate::{ClientError, GatewayError, HoldRequest, HoldState, HoldStatus, get_u
 const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Time between two state proofs, which show a hold whose receipt is withheld, and the request's expiry.
 const STATE_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Number of times that an account and its holds are requested together. A block can become final between the answers.
-const MAX_BALANCE_ATTEMPT_COUNT: usize = 16;
-
-/// The proven sums of open holds, or `None` for the claim that there are none.
-type HeldAmounts = Option<Vec<(AssetId, Amount)>>;
 
 impl QueryClient {
     /// Returns the non-zero sums of the open holds of `address`, and the last block that they include. That is the
@@ -38,57 +33,6 @@ impl QueryClient {
         let (value, block) = self.fetch_holding(&path, HoldingKey::Holder(*address)).await?;
         let amounts = if let Some(HoldingValue::HeldAmounts(amounts)) = value { amounts } else { Vec::new() };
         Ok((amounts, get_parent_height(&block)))
-    }
-
-    /// Returns the results of [`Self::fetch_settled_account`] and [`Self::fetch_held_amounts`] for one block. The amounts are
-    /// `None` if a restricted gateway claims that there are none, and withholds its proof.
-    ///
-    /// # Errors
-    /// As [`QueryClient::catch_up`].
-    pub async fn fetch_balances(
-        &mut self,
-        address: &Address,
-    ) -> Result<(VerifiedAccount, Proof, HeldAmounts), ClientError> {
-        let (mut account, mut proof) = self.fetch_settled_account(address).await?;
-        // Each change of the held amounts has an outgoing receipt.
-        let get_counter = |account: &VerifiedAccount| account.get_record().map_or(0, |record| record.outgoing_sequence);
-        if !account.get_block().get_header().get_rules().has_compound_transactions {
-            return Ok((account, proof, Some(Vec::new())));
-        }
-        for _ in 0..MAX_BALANCE_ATTEMPT_COUNT {
-            let (mut copy, old_counter, old_height) =
-                (self.clone_without_store(), get_counter(&account), get_parent_height(account.get_block()));
-            let held;
-            let fetch_held = copy.fetch_held_amounts(address).map(|result| match result {
-                Err(error) if error.is_forbidden() => Ok(None),
-                result => result.map(Some),
-            });
-            (held, (account, proof)) = tokio::try_join!(fetch_held, self.fetch_account(address))?;
-            let Some((amounts, height)) = held else {
-                // The balances follow the claim, so they include each capture that has preceded it.
-                if self.is_nothing_held(address).await? {
-                    return self.fetch_settled_account(address).await.map(|(account, proof)| (account, proof, None));
-                }
-                continue;
-            };
-            let new_height = get_parent_height(account.get_block());
-            if new_height < old_height {
-                // Another gateway or backend has answered, and its block can precede the call.
-                account = self.fetch_settled_account(address).await?.0;
-            } else if height == new_height
-                || ((old_height..new_height).contains(&height) && get_counter(&account) == old_counter)
-            {
-                return Ok((account, proof, Some(amounts)));
-            }
-        }
-        let error = GatewayError::Malformed("its proofs of an account and of its holds are never of one block".into());
-        Err(ClientError::Unavailable(vec![(self.get_pool().get_gateway(self.get_gateway_index()).to_string(), error)]))
-    }
-
-    /// Returns whether a gateway claims that `address` has no open hold.
-    async fn is_nothing_held(&mut self, address: &Address) -> Result<bool, ClientError> {
-        let view: ControlsView = self.fetch_json(&paths::fill_path(paths::ACCOUNT_CONTROLS, address)).await?;
-        Ok(view.held.is_empty() && !view.hides_amounts)
     }
 
     /// Returns the state of the hold `id` at the time of the call or later. It is absent if it is not open, and the gateways
@@ -287,6 +231,6 @@ impl QueryClient {
     }
 }
 
-fn get_parent_height(block: &VerifiedHeader) -> Height {
+pub(super) fn get_parent_height(block: &VerifiedHeader) -> Height {
     block.get_height().previous().unwrap_or_default()
 }

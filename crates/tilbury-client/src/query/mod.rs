@@ -1,6 +1,7 @@
 //! Verified requests with gateway failover: catch-up, accounts, receipts, checkpoint files and cross-checks.
 
 mod accounts;
+mod balances;
 mod checkpoint;
 mod claim;
 mod cross_check;

@@ -1,9 +1,11 @@
 //! Statements about the present, from gateways that are behind.
 
-use tilbury_client::{HoldRequest, HoldStatus, PaymentRequest, get_unix_time_ms};
+use tilbury_client::{
+    GatewayPool, HoldRequest, HoldStatus, PaymentRequest, QueryClient, QueryConfig, get_unix_time_ms,
+};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
-use tilbury_test_support::{limit_time, wait_until};
+use tilbury_test_support::{TEST_TIMEOUT, limit_time, wait_until};
 use tilbury_types::{
     Amount, AssetId, HoldingKey, HoldingValue, Lane, OpenHold, Receipt, ReceiptDetail, ResultCode, ShortBytes,
     TransactionId, Transfer,
@@ -148,6 +150,28 @@ async fn balance_is_not_older_than_the_question_after_a_change_to_a_lagging_back
     let time_ms = get_unix_time_ms();
     let (account, ..) = limit_time(client.fetch_balances(&address)).await.unwrap();
     assert!(account.get_block().get_timestamp_ms() > time_ms);
+}
+
+async fn assert_balance_has_new_hold(block_count: u64, is_restricted: bool) {
+    let (chain, amounts) = (start_chain().await, vec![(AssetId(0), Amount(90))]);
+    let holding = (HoldingKey::Holder(get_address(0)), HoldingValue::HeldAmounts(amounts.clone()));
+    chain.execute_holding_change(None, Some(holding));
+    let gateway = MockGateway::start(&chain, Fault::LaggingHolds { block_count, is_restricted });
+    let pool = GatewayPool::without_proxy([format!("http://user:token@{}", gateway.address)]).unwrap();
+    let config =
+        QueryConfig { response_timeout: TEST_TIMEOUT, retry_timeout: TEST_TIMEOUT, max_staleness: TEST_TIMEOUT };
+    let mut client = QueryClient::new(pool, chain.create_client(), config);
+    assert_eq!(limit_time(client.fetch_balances(&get_address(0))).await.unwrap().2, Some(amounts));
+}
+
+#[tokio::test]
+async fn balance_waits_for_a_backend_whose_proof_of_holds_lags() {
+    assert_balance_has_new_hold(8, false).await;
+}
+
+#[tokio::test]
+async fn balance_ignores_a_claim_of_no_holds_from_before_the_question() {
+    assert_balance_has_new_hold(LAG_BLOCK_COUNT, true).await;
 }
 
 #[tokio::test]

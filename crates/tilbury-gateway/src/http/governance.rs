@@ -56,6 +56,7 @@ pub(super) async fn get_controls(
         available,
         hides_amounts: false,
         is_absent: ledger.get_account(&address).is_none(),
+        height: Some(ledger.get_header().height),
     }))
 }
 
