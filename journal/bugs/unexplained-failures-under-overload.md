@@ -6,5 +6,4 @@ None has a known cause. Each ran beside builds, with a load average of 100 to 40
 |---|---|---|
 | `edge_completes_the_lookup_of_a_gateway_that_is_behind` | The edge had been ready, and then followed no gateway that was caught up. 96 test threads shared 4 cores | 27 of 29 runs of the suite passed. The other failure's log was lost |
 | `every_refund_of_a_payment_counts_once` | not recorded | 162 passed |
-| `released_chain_continues_after_an_upgrade`, from 0.1.0 | A payer of 0.1.0 gave up while the gateways were restarting | see [the pauses](../validator-limits.md) |
 | four tests of `remittances` | The chain had no final block for 6 s, so `issuer mint` could not look up a new asset. That look-up is not repeated | the same failure passed in a rerun at a lower load |

@@ -115,7 +115,7 @@ fn run_payments(
         let rows: String = (payment_count..payment_count + ROW_COUNT).map(format_row).collect();
         std::fs::write(devnet.get_path(&file_name), format!("recipient,amount,{column}\n{rows}")).unwrap();
         let options = format!("--key net/keys/account-{payer_index}.key --asset USD --file {file_name}");
-        devnet.run_command(Released, &format!("transfer {} {options}", format_chain_options(&urls)));
+        devnet.run_payer(&format!("transfer {} {options}", format_chain_options(&urls)));
         payment_count += ROW_COUNT;
     }
     wait_until(&format!("the consumer {consumer:?} has {payment_count} payments"), || {

@@ -83,7 +83,6 @@ fn resume_released_chain(nodes: &mut [Node]) {
 
 /// Stops the nodes in random order within a slot, and starts the current binary. Returns the last final height before.
 fn upgrade_nodes(nodes: &mut [Node], case: &Case, slot_duration_ms: u64, random: &mut StdRng) -> u64 {
-    wait_until("the stop height is final", || nodes[GATEWAY_INDEX].read_finalized_height(Released) >= case.stop_height);
     std::thread::sleep(Duration::from_millis(random.random_range(0..slot_duration_ms)));
     let mut indices: Vec<usize> = (0..nodes.len()).collect();
     indices.shuffle(random);
@@ -110,7 +109,10 @@ fn run_case(seed: u64, slot_duration_ms: u64) {
     let mut nodes = devnet.take_nodes();
     resume_released_chain(&mut nodes);
     let (released_height, payment_count) = run_under_load(&devnet, || {
-        let released_height = upgrade_nodes(&mut nodes, &case, slot_duration_ms, &mut random);
+        wait_until("the stop height is final", || {
+            nodes[GATEWAY_INDEX].read_finalized_height(Released) >= case.stop_height
+        });
+        let released_height = devnet.run_outage(|| upgrade_nodes(&mut nodes, &case, slot_duration_ms, &mut random));
         wait_for_height(&mut nodes, 0..GATEWAY_INDEX + 2, released_height + MAX_WINDOW_LENGTH + EPOCH_LENGTH);
         released_height
     });
