@@ -13,6 +13,8 @@ These were examined by reading the code. None of these options was built.
 | `damaged_segment_destroys_both` | Always copy the block | It [doubles the disk traffic](slot-critical-path.md#writes) of a surge. Exposed writes once cost 72 to 85 ms, and the surge has a margin of about 60 ms. The loaded machine allowed no measurement. The block is not final, and the chain needs it only if no other node has it. |
 | `skips_the_blocks_of_a_silent_holder` | Wait for the holder | A lost holder is silent too, and the gateway would then serve nothing. |
 
+The backlog of a stall on slow links had [three attempts](bugs/overload-outlasted-its-load.md).
+
 ## One failure of the upgrade test
 
 `released_chain_continues_after_an_upgrade` once had no block for 6 s after a start, under heavy load, and its traces were not kept. In a rerun at a load average of over 100,

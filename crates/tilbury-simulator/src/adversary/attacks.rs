@@ -12,6 +12,7 @@ use tilbury_consensus::{
 use tilbury_types::{Block, BlockId, BlsSignature, Hash, SeatIndex, Slot, compute_attestations_root};
 
 use super::forger::{Base, Delivery, Forger};
+use super::invalid_certificates::{certify_repeat, propose_invalid_blocks};
 use crate::checks::CheckResult;
 use crate::keys::{IndexedSet, ValidatorMask};
 use crate::{Scenario, Strategy};
@@ -20,12 +21,12 @@ use crate::{Scenario, Strategy};
 const FORGED_RANK_COUNT: usize = 3;
 
 /// A round, as the first honest node that entered it sees it.
-struct AttackedRound {
-    id: RoundId,
-    base: Base,
-    set: Rc<IndexedSet>,
+pub(super) struct AttackedRound {
+    pub(super) id: RoundId,
+    pub(super) base: Base,
+    pub(super) set: Rc<IndexedSet>,
     /// The validators and their seats, by rank.
-    order: Vec<(usize, SeatIndex)>,
+    pub(super) order: Vec<(usize, SeatIndex)>,
     first_slot: Slot,
     has_started: bool,
     has_proposed: bool,
@@ -38,11 +39,19 @@ pub(super) struct Attacks<'a> {
     rounds: BTreeMap<RoundId, AttackedRound>,
     /// The decided blocks for whose children a victim has wasted its early vote.
     split_blocks: BTreeSet<BlockId>,
+    /// The blocks whose certificates the adversary broadcasts as soon as it can form them.
+    published_blocks: BTreeSet<BlockId>,
 }
 
 impl<'a> Attacks<'a> {
     pub(super) fn new(scenario: &'a Scenario, strategy: Strategy) -> Self {
-        Self { scenario, strategy, rounds: BTreeMap::new(), split_blocks: BTreeSet::new() }
+        Self {
+            scenario,
+            strategy,
+            rounds: BTreeMap::new(),
+            split_blocks: BTreeSet::new(),
+            published_blocks: BTreeSet::new(),
+        }
     }
 
     /// Handles the entry of the honest `node` into its round.
@@ -94,6 +103,9 @@ impl<'a> Attacks<'a> {
                 proposers.copied().try_for_each(|proposer| forge_proposals(forger, round, proposer, slot))
             }
             _ if !validators.contains(first_proposer.0) => Ok(()),
+            Strategy::CertifyInvalid => {
+                propose_invalid_blocks(forger, round, slot).map(|blocks| self.published_blocks.extend(blocks))
+            }
             Strategy::Equivocate => {
                 let first_group = forger.draw_delivery(50, 100);
                 let mut second_group = forger.draw_delivery(100, 100);
@@ -129,8 +141,16 @@ impl<'a> Attacks<'a> {
     ) -> CheckResult {
         let (slot, validators) = (self.get_slot(forger), forger.validators);
         let round = self.rounds.get_mut(&RoundId::from_statement(&proposal.content));
-        let is_prolonging = matches!(self.strategy, Strategy::Prolong | Strategy::SplitVotes);
-        let Some(round) = round.filter(|round| is_prolonging && !round.has_proposed) else { return Ok(()) };
+        let is_reacting = matches!(self.strategy, Strategy::Prolong | Strategy::SplitVotes | Strategy::CertifyInvalid);
+        let Some(round) = round.filter(|round| is_reacting && !round.has_proposed) else { return Ok(()) };
+        if self.strategy == Strategy::CertifyInvalid {
+            round.has_proposed = true;
+            if !validators.contains(round.order[0].0) || round.order[1].0 != proposer {
+                return Ok(());
+            }
+            self.published_blocks.insert(proposal.content.block);
+            return certify_repeat(forger, round, proposer, slot);
+        }
         let earlier_seats = round.order.iter().take_while(|(validator, _)| *validator != proposer);
         let Some(&attacker) = earlier_seats.filter(|(validator, _)| validators.contains(*validator)).last() else {
             return Ok(());
@@ -170,6 +190,13 @@ impl<'a> Attacks<'a> {
                 let delivery = forger.draw_delivery(100, 150);
                 forger.send_signatures(claim, &delivery)
             }
+            (Strategy::CertifyInvalid, Claim::Certificate(ack)) => {
+                if let Some(quorum) = quorum.filter(|_| self.published_blocks.remove(&ack.block)) {
+                    let delivery = forger.build_broadcast(0);
+                    forger.send_from_any(&Message::Quorum(quorum), &delivery);
+                }
+                Ok(())
+            }
             (Strategy::Forge, _) => {
                 if let Some(quorum) = quorum {
                     let delivery = draw_delivery(forger, &[0, 15, 15, 50], &[0, 0, 800, 4000]);
@@ -204,7 +231,7 @@ fn draw_delivery(forger: &mut Forger<'_, '_>, percentages: &[u32], max_delays_ms
 }
 
 /// Returns a valid child of `base` within the round's term, if there is one.
-fn build_child(
+pub(super) fn build_child(
     forger: &mut Forger<'_, '_>,
     round: &AttackedRound,
     base: &Base,

@@ -87,6 +87,8 @@ impl<'a> Colluders<'a> {
             return false;
         }
         let mut status = match &message.content {
+            // Backups do not wait for a silent seat, so its rounds keep the regular order.
+            Content::Consensus(Message::Status(_)) if self.strategy == Strategy::CertifyInvalid => return true,
             Content::Consensus(Message::Status(status)) => status.clone(),
             Content::Consensus(Message::Signer(_) | Message::BlockRequest(_) | Message::Block(_)) => return false,
             Content::Consensus(_) => return true,

@@ -8,6 +8,7 @@ mod batches;
 mod colluders;
 mod false_sources;
 mod forger;
+mod invalid_certificates;
 
 use std::collections::BTreeMap;
 

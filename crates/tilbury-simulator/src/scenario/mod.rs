@@ -97,12 +97,14 @@ pub enum Strategy {
     Prolong,
     /// Wastes one honest early vote, and then prolongs rounds with repeats, so that finality needs more decisions.
     SplitVotes,
+    /// Has eight invalid blocks certified in one round, whose IDs surround those of the valid ones.
+    CertifyInvalid,
 }
 
 impl Strategy {
     /// Returns whether the adversary forges the validator's messages. All such validators of a run collude.
     pub(crate) fn is_forging(self) -> bool {
-        matches!(self, Self::Equivocate | Self::Forge | Self::Prolong | Self::SplitVotes)
+        matches!(self, Self::Equivocate | Self::Forge | Self::Prolong | Self::SplitVotes | Self::CertifyInvalid)
     }
 }
 

@@ -1,6 +1,8 @@
 //! Colluders that forge messages, and upgrades from protocol version 1.
 
+use tilbury_consensus::rank_seats;
 use tilbury_simulator::{DiskDamage, Fault, FaultKind, NamedScenario, Scenario, Strategy};
+use tilbury_types::Round;
 
 use crate::{build_fault, build_height_trigger, run_passing_scenario, run_variants};
 
@@ -41,6 +43,22 @@ fn fourteen_prolonging_neighbours_delay_finality_within_the_limit() {
     let scenario = Scenario { handoff_count: 1, ..NamedScenario::find("prolonging-neighbours").unwrap().build(15) };
     let report = run_passing_scenario(&scenario);
     assert!(report.fallback_round_count > 0 && report.max_stall_ms > 2000, "{report}");
+}
+
+#[test]
+fn certificates_of_eight_invalid_blocks_do_not_halt_the_chain() {
+    const SEAT_COUNT: usize = 17;
+    let report = run_variants(4, |scenario| {
+        *scenario = Scenario { certificate_sample_interval: 16, ..Scenario::new(scenario.seed, SEAT_COUNT) };
+        let seats = rank_seats(Round(0), SEAT_COUNT).take(1).chain(rank_seats(Round(1), SEAT_COUNT).take(4));
+        scenario.permanent_validators = seats.map(|seat| usize::from(seat.0)).collect();
+        scenario.byzantine_validators =
+            scenario.permanent_validators.iter().map(|validator| (*validator, Strategy::CertifyInvalid)).collect();
+        (scenario.parameters.epoch_length, scenario.handoff_count) = (40, 1);
+        (scenario.timing.round_trips_ms, scenario.timing.execution_ms) = (vec![vec![400]], 1..=2);
+    });
+    // Seats are jailed for their two proposals, and only the attack's second round has those of more than one seat.
+    assert!(report.max_stall_ms <= 8000 && report.jailed_count > 2 * report.run_count, "{report}");
 }
 
 #[test]

@@ -1,10 +1,13 @@
 //! Pacing and admission, in virtual time. A run ends only when every accepted transfer is final.
 
-use tilbury_simulator::{Burst, Fault, FaultKind, Report, Scenario, run_seeds};
+use tilbury_simulator::{Burst, EventLog, Fault, FaultKind, Report, Scenario, run_scenario, run_seeds};
 
 use crate::{assert_p99_within, build_height_trigger, build_small_scenario, run_passing_scenario};
 
 const OVERLOAD_MS: u64 = 15_000;
+const STALL_MS: u64 = 30_000;
+/// The longest time without a new final block on slow links.
+const MAX_GAP_MS: u64 = 5000;
 const USUAL_RATE: u64 = 1875;
 
 /// Offers 15,000 transfers/s to 4 seats, and asserts that they fill every slot and carry 90% of `capacity` per second.
@@ -104,35 +107,78 @@ fn overloaded_links_do_not_delay_the_first_final_block() {
     overload_narrow_links(15);
 }
 
-/// Returns 7 seats whose links of 10 Mbit/s are used to 22%, and gateways with ten times that.
-fn build_slow_links(seed: u64) -> Scenario {
+/// Returns 7 seats with links of `mbit_per_second`, and gateways with 100 Mbit/s. A `rate` of 1,700 needs 2.2 Mbit/s.
+fn build_slow_links(seed: u64, mbit_per_second: u64, rate: u64) -> Scenario {
     let named = build_small_scenario("narrow-links");
     let mut scenario = Scenario { timing: named.timing, clients: named.clients, ..Scenario::new(seed, 7) };
     (scenario.gateway_count, scenario.certificate_sample_interval, scenario.handoff_count) = (2, 16, 5);
     (scenario.timing.link_mbit_per_second, scenario.clients.empty_region_count) = (100, 0);
     let (trigger, nodes) = (build_height_trigger(1), Vec::from_iter(0..scenario.list_nodes().len() - 2));
     let build_limit = |kind| Fault { trigger, delay_ms: 0, duration_ms: Some(75_000), nodes: nodes.clone(), kind };
-    scenario.faults = [FaultKind::LimitUpload(10), FaultKind::LimitDownload(10)].map(build_limit).into();
-    scenario.set_rate(1700);
+    scenario.faults =
+        [FaultKind::LimitUpload(mbit_per_second), FaultKind::LimitDownload(mbit_per_second)].map(build_limit).into();
+    scenario.set_rate(rate);
     Scenario { checks_liveness_bounds: false, ..scenario }
+}
+
+/// Runs `scenario`, and returns the intervals between rises of the highest final height, longest first.
+/// [`Report::max_stall_ms`] omits the time in which the links of a quorum are limited.
+fn measure_finality_gaps_ms(scenario: &Scenario) -> (Report, Vec<u64>) {
+    let parse_status = |line: &str| {
+        let time_s: f64 = line.split_whitespace().next()?.parse().ok()?;
+        let height: u64 = line.split_once(" is in ")?.1.split_once(" final ")?.1.split_once(':')?.0.parse().ok()?;
+        Some((height, (1000.0 * time_s) as u64))
+    };
+    let mut finalizations: Vec<(u64, u64)> = Vec::new();
+    let mut write_line = |line: &str| {
+        let last_height = finalizations.last().map_or(0, |(height, _)| *height);
+        finalizations.extend(parse_status(line).filter(|(height, _)| *height > last_height));
+    };
+    let log = EventLog { traced_node: None, write_line: &mut write_line };
+    let report = run_scenario(scenario, Some(log)).unwrap_or_else(|failure| panic!("{failure}"));
+    let mut gaps_ms = Vec::from_iter(finalizations.windows(2).map(|pair| pair[1].1 - pair[0].1));
+    gaps_ms.sort_unstable_by(|first, second| second.cmp(first));
+    (report, gaps_ms)
 }
 
 #[test]
 fn surge_on_slow_links_does_not_collapse_finality() {
     for seed in 0..2 {
-        let mut scenario = build_slow_links(seed);
+        let mut scenario = build_slow_links(seed, 10, 1700);
         scenario.clients.burst = Some(Burst { start_ms: 8000, ramp_ms: 0, duration_ms: OVERLOAD_MS, factor: 12.0 });
-        let report = run_passing_scenario(&scenario);
-        assert!(report.refused_count > 0 && report.max_stall_ms <= 5000, "{report}");
+        let (report, gaps_ms) = measure_finality_gaps_ms(&scenario);
+        assert!(report.refused_count > 0 && gaps_ms[0] <= MAX_GAP_MS, "{gaps_ms:?}\n{report}");
     }
+}
+
+/// Pauses three seats of `scenario`. Returns the longest time without a new final block, other than that pause.
+fn measure_gap_after_stall_ms(mut scenario: Scenario) -> (Report, u64) {
+    let (trigger, nodes) = (build_height_trigger(8), vec![0, 1, 2]);
+    scenario.faults.push(Fault { trigger, delay_ms: 0, duration_ms: Some(STALL_MS), nodes, kind: FaultKind::Pause });
+    let (report, gaps_ms) = measure_finality_gaps_ms(&scenario);
+    (report, gaps_ms[0].saturating_sub(STALL_MS).max(gaps_ms[1]))
 }
 
 #[test]
 fn backlog_of_a_stall_on_slow_links_does_not_collapse_finality() {
     for seed in 0..2 {
-        let (mut scenario, trigger, nodes) = (build_slow_links(seed), build_height_trigger(8), vec![0, 1, 2]);
-        scenario.faults.push(Fault { trigger, delay_ms: 0, duration_ms: Some(30_000), nodes, kind: FaultKind::Pause });
-        let report = run_passing_scenario(&scenario);
-        assert!(report.max_stall_ms <= 5000, "{report}");
+        let (report, gap_ms) = measure_gap_after_stall_ms(build_slow_links(seed, 10, 1700));
+        assert!(gap_ms <= MAX_GAP_MS, "{gap_ms}\n{report}");
+    }
+}
+
+#[test]
+fn stall_admits_no_backlog_that_full_links_cannot_drain() {
+    let (report, gap_ms) = measure_gap_after_stall_ms(build_slow_links(0, 7, 3500));
+    assert!(gap_ms <= MAX_GAP_MS, "{gap_ms}\n{report}");
+    assert_p99_within(&report, STALL_MS + 2 * MAX_GAP_MS);
+}
+
+#[test]
+#[should_panic(expected = "known issue: finality pauses")]
+fn known_issue_first_proposals_after_an_outage_pause_finality_on_slow_links() {
+    for seed in 0..6 {
+        let (_, gap_ms) = measure_gap_after_stall_ms(build_slow_links(seed, 5, 2500));
+        assert!(gap_ms <= MAX_GAP_MS, "known issue: finality pauses for {gap_ms} ms");
     }
 }
