@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sysinfo::Signal;
 use tilbury_keys::SecretKey;
 use tilbury_ledger::fixture::{derive_account_key, derive_authority_key, derive_owner_key};
-use tilbury_node::{NodeConfig, confirm_block, get_time_ms, read_genesis_file};
+use tilbury_node::{NodeConfig, confirm_block, get_time_ms, is_signer_origin_unproven, read_genesis_file};
 use tilbury_types::{Address, Height, SeatIndex};
 
 use crate::cluster::{
@@ -196,16 +196,23 @@ impl Devnet {
         result
     }
 
-    /// Lets the stopped nodes continue after any downtime. Nobody else holds a devnet's retired keys.
+    /// Lets the stopped nodes continue after any downtime, and from a copy of the whole devnet. Nobody else holds a
+    /// devnet's retired keys.
     fn confirm_old_states(&self) -> Result<()> {
         let parameters = read_genesis_file(&self.get_genesis_file())?.parameters;
-        if get_time_ms().saturating_sub(parameters.genesis_time_ms) < parameters.trusting_period_ms / 2 {
-            return Ok(());
+        let is_old = get_time_ms().saturating_sub(parameters.genesis_time_ms) >= parameters.trusting_period_ms / 2;
+        let (mut stopped_configs, mut is_copy) = (Vec::new(), true);
+        for node in self.cluster.list_nodes() {
+            let config = NodeConfig::read_file(&self.cluster.get_config_file(node.name))?;
+            if self.cluster.get_handle(node.name).is_running() {
+                is_copy = false;
+            } else {
+                is_copy &= config.vote_key_file.is_none() || is_signer_origin_unproven(&config)?;
+                stopped_configs.push(config);
+            }
         }
-        for node in
-            self.cluster.list_nodes().into_iter().filter(|node| !self.cluster.get_handle(node.name).is_running())
-        {
-            confirm_block(&NodeConfig::read_file(&self.cluster.get_config_file(node.name))?, None)?;
+        if is_old || is_copy {
+            stopped_configs.iter().try_for_each(|config| confirm_block(config, None))?;
         }
         Ok(())
     }

@@ -58,9 +58,6 @@ impl Consensus {
         if may_sign {
             self.signer.enter_round(self.rounds.get_id().term, self.rounds.get_id().round);
         }
-        let state = self.signer.get_state();
-        let version_1_height = state.version_1_watermark.map(|it| it.source_height);
-        let voted_height = state.vote_watermark.map(|it| it.source_height).max(version_1_height).unwrap_or_default();
         let view = ChainView {
             validator_set: &sync_view.set.set,
             finalized_height,
@@ -68,14 +65,7 @@ impl Consensus {
             is_trusted: !self.sync.evidence.is_untrusted,
             may_start: self.signer.has_ever_started()
                 || !has_vote_key
-                || is_continuation_safe(
-                    self.time,
-                    self.restart_evidence,
-                    voted_height,
-                    &self.tree,
-                    sync_view.set,
-                    &self.peers,
-                ),
+                || is_continuation_safe(self.time, self.restart_evidence, &self.tree, sync_view.set, &self.peers),
             is_seated: self.terms.is_seated(self.signer.get_vote_key()),
             stored_extension: self.writer.get_stored_extension(),
         };

@@ -4,7 +4,7 @@
 //! slots. To its members, both look like an outage of the whole network. So unless the block is recent, a validator needs
 //! seats that would reveal a later block or the true time, or its operator's confirmation.
 
-use tilbury_types::{Height, MAX_FINALITY_LAG, Time};
+use tilbury_types::Time;
 
 use super::table::Peers;
 use crate::blocks::BlockTree;
@@ -29,11 +29,9 @@ impl RestartEvidence {
 }
 
 /// Returns whether the finalized block of `tree` can be taken as the chain's last one, at the time `time`.
-/// `voted_height` is the source height of the signer's vote watermark.
 pub(crate) fn is_continuation_safe(
     time: Time,
     RestartEvidence { is_copy, confirmation_time_ms }: RestartEvidence,
-    voted_height: Height,
     tree: &BlockTree,
     set: &TermSet,
     peers: &Peers,
@@ -56,14 +54,8 @@ pub(crate) fn is_continuation_safe(
     if set.is_third(set.sum_stake(select_seats(|status| status.is_signing))) {
         return true;
     }
-    // The original can have signed for the later blocks, and seats that have restarted no longer hold those statements.
-    let is_outdated = voted_height.0 + MAX_FINALITY_LAG < header.height.0;
-    let has_agreeing_peer = (peers.iter())
-        .any(|(_, peer)| peers.find_claimed_height(time.monotonic_us, peer).is_some_and(|it| it <= header.height));
-    if is_copy && (is_outdated || !has_agreeing_peer) {
-        return false;
-    }
-    set.sum_stake(select_seats(has_intact_disk).chain(set.own_seat)) == set.set.get_total_stake()
+    // The answers of all seats prove nothing to a copy, because a quorum of copies can have lost the same blocks.
+    !is_copy && set.sum_stake(select_seats(has_intact_disk).chain(set.own_seat)) == set.set.get_total_stake()
 }
 
 /// Returns whether the sender of `status` has its watermarks and the certificate of their round. A seat that has lost

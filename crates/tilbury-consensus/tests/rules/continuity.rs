@@ -64,10 +64,10 @@ fn seat_with_another_clock_or_a_higher_block_prevents_a_start_from_an_old_block(
 }
 
 #[test]
-fn copied_signer_directory_needs_every_seat_and_a_confirmation_counts_only_for_an_original_and_an_hour() {
+fn copied_signer_directory_needs_signing_seats_and_a_confirmation_counts_only_for_an_original_and_an_hour() {
     for (seat_count, start_ms, is_copy, confirmation_ms, expected) in [
         (6, MINUTE_MS, true, None, false),
-        (7, MINUTE_MS, true, None, true),
+        (7, MINUTE_MS, true, None, false),
         (5, MINUTE_MS, false, None, true),
         (5, MINUTE_MS, true, Some(MINUTE_MS), false),
         (5, HOUR_MS, false, Some(MINUTE_MS), true),

@@ -110,7 +110,7 @@ fn check_participation(node: &NodeHandle, gateway_check: Option<GatewayCheck>) -
         }
         _ if consensus.is_some_and(|status| status.needs_confirmation) => (
             StatusCode::SERVICE_UNAVAILABLE,
-            "unconfirmed state; check the clock, and start every seat or run `node --trust-block`\n",
+            "unconfirmed state; check the clock, and start every seat. If that does not help, run `node --trust-block`\n",
         ),
         NodeStatus { is_caught_up: false, is_seat_reachable: false, vote_key: None, .. } if consensus.is_some() => {
             (StatusCode::SERVICE_UNAVAILABLE, "not caught up; no seat is reachable, or none lists this gateway\n")

@@ -120,8 +120,9 @@ impl Publisher {
             tracing::error!(
                 height = %status.finalized.height,
                 "the last final block is over {} minutes old by this clock, or signer/ was restored from a copy, so a later \
-                 block can exist; this validator signs nothing until every seat reports the same height and time, or until \
-                 `node --trust-block` confirms the chain's last final block",
+                 block can exist; this validator signs nothing until signing seats with a third of the stake report the same \
+                 height and time, or every seat if signer/ is no copy, or until `node --trust-block` confirms \
+                 the chain's last final block",
                 MAX_RESTART_DURATION_MS / 60_000
             );
         }

@@ -40,6 +40,11 @@ impl SignerExport {
         let SignerIdentity { chain_id, vote_key } = read_identity(config)?;
         Ok(Self { format_version: EXPORT_FORMAT_VERSION, chain_id, vote_key, state, state_record: Vec::new() })
     }
+
+    /// Returns whether an import of this export is fenced until a nonce is final.
+    pub fn is_fenced(&self) -> bool {
+        self.state.fence >= Some(Fence::AwaitingNonce)
+    }
 }
 
 /// Returns the path of the signer file. Backups must exclude its directory.
@@ -151,8 +156,10 @@ pub fn import_signer(config: &NodeConfig, path: &Path) -> Result<SignerState, No
     }
     let state = match state {
         Some(state) if state.fence == Some(Fence::Exported) && is_covered(state, imported_state) => {
-            // Another machine can have signed since that export, which the wait at start of a copy reveals.
-            OriginFile::open(config)?.iter().try_for_each(OriginFile::mark_as_copy)?;
+            // If this is the directory's own export, another machine can have signed since, as the original of a copy can.
+            if is_covered(imported_state, state) {
+                OriginFile::open(config)?.iter().try_for_each(OriginFile::mark_as_copy)?;
+            }
             SignerState { fence: None, ..state }
         }
         Some(state) => replace_export_fence(state),
@@ -204,6 +211,13 @@ pub(crate) fn check_signer(
 ) -> Result<(), NodeError> {
     file.read_content(&|bytes| migrate_state(config, bytes, get_max_height(parameters)))?;
     Ok(())
+}
+
+/// Returns whether `file` is readable and has the fence of an export.
+pub(crate) fn is_exported(config: &NodeConfig, parameters: &ChainParameters, file: &SignerFile) -> bool {
+    let content = file.read_content(&|bytes| migrate_state(config, bytes, get_max_height(parameters)));
+    matches!(content, Ok(SignerContent::Valid(bytes))
+        if decode_state(&bytes, 0).is_ok_and(|state| state.fence == Some(Fence::Exported)))
 }
 
 /// Locks and reads the signer file.

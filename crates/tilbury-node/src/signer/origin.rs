@@ -43,6 +43,16 @@ impl OriginFile {
         }
     }
 
+    /// As [`Self::open`], but creates the lock file of a signer file that was copied without it.
+    pub(crate) fn open_or_create_lock(config: &NodeConfig) -> Result<Option<Self>, NodeError> {
+        let signer_path = get_signer_path(config);
+        if signer_path.exists() {
+            let path = signer_path.with_added_extension("lock");
+            tilbury_files::FileLock::try_acquire(&path).map_err(|error| NodeError::from_file(&path, error))?;
+        }
+        Self::open(config)
+    }
+
     /// A damaged file matches no identity.
     fn read_origin(&self) -> Result<Option<Origin>, StorageError> {
         match read_atomic_file(&self.path, FORMAT) {
@@ -83,6 +93,18 @@ impl OriginFile {
         self.write_origin(is_copy)?;
         Ok(is_copy)
     }
+}
+
+/// Returns whether the signer directory of a stopped node is a copy, or has stored blocks and no `origin`.
+///
+/// # Errors
+/// Returns [`NodeError`] if the files of that directory cannot be read.
+pub fn is_signer_origin_unproven(config: &NodeConfig) -> Result<bool, NodeError> {
+    let Some(file) = OriginFile::open_or_create_lock(config)? else { return Ok(false) };
+    Ok(match file.read_origin()? {
+        Some(origin) => origin.is_copy || origin.file_id != file.lock_file_id,
+        None => config.data_directory.join("blocks").exists(),
+    })
 }
 
 /// The `origin` of a copy, while its node runs.

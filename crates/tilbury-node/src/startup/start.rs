@@ -85,6 +85,14 @@ pub(crate) async fn start_with_recovery(
         (false, false) => Role::Follower,
     };
     let signer_file = vote_key.as_ref().map(|_| signer::lock_signer(&config)).transpose()?;
+    let is_exported = signer_file.as_ref().is_some_and(|file| signer::is_exported(&config, &genesis.parameters, file));
+    // A peer keeps one session per network key, and a move copies that key.
+    let network_key = if is_exported && recovery.is_none() {
+        tracing::warn!("the signer file has been exported, so this node uses a temporary network key");
+        tilbury_types::Ed25519SecretKey::from_seed(rand::random())
+    } else {
+        network_key
+    };
     LazyLock::force(&telemetry::RECORDER);
     let (supervisor, faults) = (Supervisor::new(), InjectedFaults::default());
     let stop_guard = supervisor.stop_token.clone().drop_guard();

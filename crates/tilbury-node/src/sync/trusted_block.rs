@@ -54,7 +54,7 @@ pub fn confirm_block(config: &NodeConfig, block: Option<BlockId>) -> Result<(), 
     let confirmation = Confirmation { chain_id: genesis.compute_chain_id(), block, time_ms: get_time_ms() };
     write_atomic_file(&get_confirmation_path(config), CONFIRMATION_FORMAT, &encode(&confirmation))?;
     // A confirmation that was copied with the directory does not count for the copy.
-    Ok(OriginFile::open(config)?.iter().try_for_each(OriginFile::mark_as_original)?)
+    Ok(OriginFile::open_or_create_lock(config)?.iter().try_for_each(OriginFile::mark_as_original)?)
 }
 
 /// Returns the blocks that the operator has named, in ascending order.

@@ -60,6 +60,12 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         Action::Export { config, output: path } => {
             let export = tilbury_node::export_signer(&NodeConfig::read_file(&config)?, &path)?;
             let text = format!("Wrote {}. Do not start this node again.", path.display());
+            if export.is_fenced() {
+                output.print_warning(
+                    "the signer was already exported or fenced, so a node that imports this file is fenced too. \
+                     If an earlier export exists and no node has used it, import that one",
+                );
+            }
             output.print_result(&export, text)
         }
         Action::Import { config, input } => {

@@ -33,6 +33,19 @@ fn printed_commands_work_and_payment_survives_down_and_up() {
 }
 
 #[test]
+fn copy_of_a_stopped_devnet_continues_its_chain() {
+    let workspace = Workspace::create();
+    workspace.run_command(&format!("devnet up --dir net {SMALL_CLUSTER} --swaps 0"));
+    workspace.run_command("devnet down --dir net");
+    let [directory, original] = ["net", "original"].map(|name| workspace.get_path().join(name));
+    std::fs::rename(&directory, &original).unwrap();
+    assert!(std::process::Command::new("cp").arg("-a").args([original, directory]).status().unwrap().success());
+    workspace.run_command("devnet up --dir net");
+    // A restart can finalize the blocks that were already justified.
+    (0..4).for_each(|_| wait_for_progress(&workspace, "gateway-0"));
+}
+
+#[test]
 fn printed_commands_work_with_restricted_access() {
     let workspace = Workspace::create();
     let text = workspace.run_command(&format!("devnet up --dir net {SMALL_CLUSTER} --restricted"));

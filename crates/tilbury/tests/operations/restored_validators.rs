@@ -117,9 +117,11 @@ fn copied_quorum_signs_nothing_although_its_wall_clocks_precede_the_last_block()
 }
 
 #[test]
-fn copied_quorum_that_has_continued_the_chain_restarts_alone_although_its_wall_clocks_were_ahead() {
+fn copies_that_have_continued_the_chain_are_originals_although_their_wall_clocks_were_ahead() {
     let workspace = Workspace::create();
     let mut network = copy_quorum_with_clock_offset(&workspace, -50_000);
+    // The two copies need two signing originals. The second start has only one.
+    network.validators[2].set_config("data_directory = 'data'");
     network.validators.iter_mut().for_each(Node::start_process);
     network.validators.iter().for_each(|node| _ = node.wait_for_vote());
     network.validators.iter().for_each(|node| _ = node.wait_for_blocks(2));
@@ -231,4 +233,73 @@ fn cancelled_move_of_half_of_the_stake_resumes_the_chain_but_an_older_export_fen
     node.stop_process();
     node.run_command("signer export --output later.export");
     assert_eq!(node.run_command("signer import --input validator-0.export")["fence"], "awaiting_nonce");
+}
+
+/// Moves the stopped `node` to the data directory `name`, with the export file `NODE.name`.
+fn move_signer(node: &Node, name: &str) {
+    node.run_command(&format!("signer export --output {}.{name}", node.name));
+    node.set_config(&format!("data_directory = '{name}'"));
+    node.run_command(&format!("signer import --input {}.{name}", node.name));
+}
+
+/// Moves the stopped `node` to a directory that has its blocks, and starts it.
+fn start_on_new_directory(node: &mut Node) {
+    copy_data(node);
+    std::fs::remove_dir_all(node.get_path("backup/signer")).unwrap();
+    move_signer(node, "backup");
+    node.start_process();
+}
+
+#[test]
+fn quorum_that_cancels_a_completed_move_signs_nothing_although_every_seat_answers() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    network.gateway.kill_process();
+    network.validators[3].kill_process();
+    let nodes = &mut network.validators[..3];
+    nodes.iter().for_each(|node| _ = node.wait_for_vote());
+    nodes.iter_mut().for_each(Node::stop_process);
+    nodes.iter_mut().for_each(start_on_new_directory);
+    nodes[0].wait_for_blocks(8);
+    nodes.iter_mut().for_each(Node::stop_process);
+    for node in nodes {
+        node.set_config("data_directory = 'data'");
+        node.run_command(&format!("signer import --input {}.backup", node.name));
+    }
+    network.validators.iter_mut().for_each(Node::start_process);
+    network.validators[3].wait_for_status("has ended its wait at start", |status| status.is_caught_up);
+    // The others would end theirs at about the same time.
+    std::thread::sleep(Duration::from_secs(3));
+    network.validators[..3].iter().for_each(wait_for_unconfirmed_state);
+}
+
+#[test]
+fn directory_that_imports_the_export_of_its_successor_is_no_copy() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let node = &mut network.validators[0];
+    node.stop_process();
+    start_on_new_directory(node);
+    node.wait_for_vote();
+    node.stop_process();
+    move_signer(node, "data");
+    let config = tilbury_node::NodeConfig::read_file(&node.get_path("node.toml")).unwrap();
+    assert!(!tilbury_node::is_signer_origin_unproven(&config).unwrap());
+    node.start_process();
+    node.wait_for_vote();
+}
+
+#[test]
+fn exported_node_that_runs_again_leaves_its_network_key_to_its_successor() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let (old_node, successor) = (&mut network.validators[0], &mut network.spare);
+    old_node.stop_process();
+    old_node.run_command("signer export --output signer.json");
+    old_node.start_process();
+    assert_ne!(old_node.wait_for_blocks(2).network_key.to_string(), old_node.show_key("network.key"));
+    successor.set_config("vote_key_file = '../validator-0/vote.key'\nnetwork_key_file = '../validator-0/network.key'");
+    successor.run_command("signer import --input signer.json");
+    successor.start_process();
+    successor.wait_for_vote();
 }

@@ -135,6 +135,9 @@ fn assert_opens_and_continues(fixture_name: &str) {
     for node in [&validator, &gateway] {
         assert_eq!(read_whole_chain(&workspace, node), expected[&node.name]);
     }
+    // The signer directory is a copy, and no other seat exists.
+    let block = &expected[&validator.name]["finalized"];
+    validator.run_command(&format!("node --trust-block {}:{}", block["height"], block["hash"].as_str().unwrap()));
     start_nodes(&mut validator, &mut gateway);
     assert_eq!(validator.find_log_entries("fenced").len(), 0);
 
