@@ -59,6 +59,11 @@ And from version 4, the ledger counts the signals of the next set, so the switch
   compared only that status. [This one](patches/reproductions-checks.patch) also checks the receipt's ID, amount and height, and that the hold had ended by then. A record with 20 such
   answers passes, and fails if one's status, height or ID is changed.
 
+A model that had written none of them read the changes since 0.4.0 to the checker's rules, the checks of `bench` and the simulator, `scripts/check-history` and the adaptations in
+[patches/](patches). Two checks exempt more than before: the simulator's time limits [during the upgrade from version 1](bugs/simulator-missed-a-set-of-the-upgrade.md), where P4 does not apply,
+and its key quota in version 5, whose rule has changed. Each adaptation keeps its trigger and its check. One is narrower: the two cases `*_reports_paid_order_as_failed` now need
+0.4.0 for their retry.
+
 ## A history of orders
 
 `answers_of_services_and_consumers_match_the_ledger_during_faults` sends 48 orders: refunded, failing and concurrently cancelled payouts, exchanges, and captured
