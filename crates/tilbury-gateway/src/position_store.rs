@@ -1,13 +1,14 @@
 //! The latest position of each terminal and bridge (`tilbury_terminal::position`).
 //!
 //! Nothing else depends on this file, and every consumer writes its row again at its next start or payment. So it is opened at
-//! the first request, a failure refuses only that request, and a commit does not wait for the disk.
+//! the first request, a failure refuses only that request, a corrupt file is rebuilt, and a commit does not wait for the disk.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rusqlite::{Connection, params};
+use rusqlite::ErrorCode::{DatabaseBusy, DatabaseCorrupt, NotADatabase};
+use rusqlite::{Connection, OptionalExtension, params};
 use tilbury_api::ErrorCode;
 use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::{ChainId, decode, encode};
@@ -39,31 +40,67 @@ impl PositionTable {
         Ok(Self { connection, row_count, max_row_count })
     }
 
-    /// Stores `signed` unless its consumer has a position with at least that `counter`. Returns the encoding of the consumer's
-    /// position after that, and whether its lane has another consumer.
-    fn store_position(&mut self, chain_id: &ChainId, signed: &SignedPosition) -> rusqlite::Result<(Vec<u8>, bool)> {
+    /// Stores `signed` unless its consumer has a valid position with at least that `counter`, and returns the latest.
+    fn store_position(&mut self, chain_id: &ChainId, signed: &SignedPosition) -> rusqlite::Result<PositionReply> {
         let SignedPosition { position, consumer_key, .. } = signed;
+        // The write follows a read in this transaction, so it does not wait for another process's lock.
         let (transaction, lane_id) =
             (self.connection.transaction()?, encode(&(chain_id, position.address, position.lane)));
         let key = params![lane_id, consumer_key];
-        let select = "SELECT counter, encoding FROM positions WHERE lane_id = ? AND consumer_key = ?";
-        let stored_row: Option<(u64, Vec<u8>)> =
-            transaction.prepare_cached(select)?.query_map(key, |row| row.try_into())?.next().transpose()?;
-        let row_count = self.row_count + u64::from(stored_row.is_none());
-        let (counter, encoding) =
-            stored_row.filter(|row| row.0 >= position.counter).unwrap_or_else(|| (position.counter, encode(signed)));
-        if row_count > self.max_row_count {
-            transaction.execute("DELETE FROM positions WHERE rowid = (SELECT min(rowid) FROM positions)", [])?;
-        }
-        let values = params![lane_id, consumer_key, counter, encoding];
-        transaction.prepare_cached("REPLACE INTO positions VALUES (?, ?, ?, ?)")?.execute(values)?;
+        let select = "SELECT encoding FROM positions WHERE lane_id = ? AND consumer_key = ?";
+        let encoding: Option<Vec<u8>> =
+            transaction.prepare_cached(select)?.query_row(key, |row| row.get(0)).optional()?;
         let has_other_consumer = transaction
             .prepare_cached("SELECT 1 FROM positions WHERE lane_id = ? AND consumer_key != ?")?
             .exists(key)?;
-        transaction.commit()?;
-        self.row_count = row_count.min(self.max_row_count);
-        Ok((encoding, has_other_consumer))
+        let row_count = self.row_count + u64::from(encoding.is_none());
+        let stored = encoding
+            .and_then(|encoding| decode::<SignedPosition>(&encoding).ok())
+            .filter(|stored| stored == signed || signed.is_superseded_by(stored, chain_id));
+        let latest = stored.as_ref().unwrap_or(signed);
+        let write_row = || {
+            if row_count > self.max_row_count {
+                transaction.execute("DELETE FROM positions WHERE rowid = (SELECT min(rowid) FROM positions)", [])?;
+            }
+            let values = params![lane_id, consumer_key, latest.position.counter, encode(latest)];
+            transaction.prepare_cached("REPLACE INTO positions VALUES (?, ?, ?, ?)")?.execute(values)?;
+            transaction.commit()
+        };
+        match write_row() {
+            Ok(()) => self.row_count = row_count.min(self.max_row_count),
+            // The write would only have postponed the row's deletion.
+            Err(_) if stored.is_some() => {}
+            Err(error) => return Err(error),
+        }
+        Ok(PositionReply { latest: latest.clone(), has_other_consumer })
     }
+}
+
+/// Replaces the corrupt database at `path` with one that has its rows before the first damaged page and after the last.
+fn rebuild_database(path: &Path) -> std::result::Result<(), Box<dyn std::error::Error>> {
+    let remove_file = |suffix| match std::fs::remove_file(path.with_extension(suffix)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    };
+    ["new", "new-wal", "new-shm"].into_iter().try_for_each(remove_file)?;
+    let (source, mut table) =
+        (Connection::open(path)?, PositionTable::new(Connection::open(path.with_extension("new"))?, MAX_ROW_COUNT)?);
+    let transaction = table.connection.transaction()?;
+    for order in ["ASC", "DESC"] {
+        let columns = "rowid, lane_id, consumer_key, counter, encoding";
+        let Ok(mut select) = source.prepare(&format!("SELECT {columns} FROM positions ORDER BY rowid {order}")) else {
+            break;
+        };
+        let mut insert =
+            transaction.prepare(&format!("INSERT OR IGNORE INTO positions ({columns}) VALUES (?, ?, ?, ?, ?)"))?;
+        let rows = select.query_map([], |row| <(i64, Vec<u8>, Vec<u8>, i64, Vec<u8>)>::try_from(row))?;
+        rows.flatten().try_for_each(|row| insert.execute(row).map(drop))?;
+    }
+    transaction.commit()?;
+    table.connection.close().map_err(|(_, error)| error)?;
+    drop(source);
+    ["db-wal", "db-shm"].into_iter().try_for_each(remove_file)?;
+    Ok(std::fs::rename(path.with_extension("new"), path)?)
 }
 
 pub(crate) struct PositionStore {
@@ -94,13 +131,29 @@ impl PositionStore {
     }
 
     fn write_position(&self, signed: &SignedPosition) -> Result<PositionReply> {
-        let to_failure = |error| Failure::new_internal(format!("{}: {error}", self.path.display()));
-        let open_table = || PositionTable::new(Connection::open(&self.path)?, MAX_ROW_COUNT);
-        let mut guard = self.table.lock();
-        let table = guard.take().map_or_else(open_table, Ok).map_err(to_failure)?;
-        let (encoding, has_other_consumer) =
-            guard.insert(table).store_position(&self.chain_id, signed).map_err(to_failure)?;
-        Ok(PositionReply { latest: decode(&encoding).map_err(Failure::new_internal)?, has_other_consumer })
+        let (mut guard, path) = (self.table.lock(), self.path.display());
+        let store_position = |table: &mut Option<PositionTable>| {
+            let open_table = || PositionTable::new(Connection::open(&self.path)?, MAX_ROW_COUNT);
+            let opened = table.take().map_or_else(open_table, Ok)?;
+            table.insert(opened).store_position(&self.chain_id, signed)
+        };
+        let mut result = store_position(&mut guard);
+        if let Err(error) = &result
+            && matches!(error.sqlite_error_code(), Some(DatabaseCorrupt | NotADatabase))
+        {
+            tracing::warn!(%path, %error, "rebuilding the positions of consumers; those on damaged pages are lost");
+            *guard = None;
+            rebuild_database(&self.path).map_err(|error| Failure::new_internal(format!("{path}: {error}")))?;
+            result = store_position(&mut guard);
+        }
+        result.map_err(|error| match error.sqlite_error_code() {
+            // A consumer takes `internal` for a gateway without positions, and would act without leaving its own.
+            Some(DatabaseBusy) => {
+                tracing::warn!(%path, "another process has locked the positions of consumers");
+                Failure::new(ErrorCode::Overloaded, "another process has locked this gateway's positions.db")
+            }
+            _ => Failure::new_internal(format!("{path}: {error}")),
+        })
     }
 }
 
@@ -139,8 +192,7 @@ mod tests {
     fn full_table_deletes_the_least_recently_written_position() {
         let mut table = PositionTable::new(Connection::open_in_memory().unwrap(), 2).unwrap();
         let mut store_counter = |secret_byte, counter| {
-            let (encoding, _) = table.store_position(&CHAIN_ID, &sign_position(secret_byte, 0, counter, 0)).unwrap();
-            decode::<SignedPosition>(&encoding).unwrap().position.counter
+            table.store_position(&CHAIN_ID, &sign_position(secret_byte, 0, counter, 0)).unwrap().latest.position.counter
         };
         let counters =
             [(1, 7), (2, 7), (1, 7), (3, 7), (1, 0), (2, 0)].map(|(byte, counter)| store_counter(byte, counter));
