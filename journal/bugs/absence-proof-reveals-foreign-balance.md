@@ -16,7 +16,4 @@
 **Wrong guesses and rejected options.** Sending only the leaf's hash proves nothing: it is one SHA-256 of the address and the record, so a client
 could not tell it from its own leaf. The proofs of holds were fixed later: `holder-proof-reveals-foreign-hold.md`.
 
-**Open: `known_issue_sibling_hash_is_that_of_a_foreign_record`.** A verifier needs every sibling, so no server can omit one. A chosen neighbour shares only a few bits more
-with its target than a random one, so no server can recognize it, and withholding all such proofs would stop the audits of nearly every terminal. Only entropy in the record
-helps. Released terminals would accept it as the counter of a reserved lane, derived from a signature that customers cannot read. That changes every account update
-of a new protocol version, and was not built.
+**Open.** [The hashes of siblings](sibling-hash-reveals-a-guessed-record.md).

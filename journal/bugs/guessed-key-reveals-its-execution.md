@@ -13,3 +13,10 @@
 | refuse each request that does not name the owner and the key | It closes the leak. The ID of a keyed receipt is as guessable, so all five routes need the preimage, from every client. Payers of 0.4.0 would stop. |
 
 The last is the fix, for a release that can break restricted payers.
+
+**No compatible fix exists.** A prefix is a hash, so the owner's and a stranger's requests for an unused key are the same, and payers of 0.4.0 need `not_found` for it. For a used foreign key, a
+server then either answers differently, which is the leak, or denies a receipt that exists. Clients cannot make keys unguessable either: a batch must have the same key on every machine and
+in every release, or it is paid twice.
+
+Hiding only the result code is not compatible either. Once a key is known to be used, a search of deadlines yields its receipt's ID. So `/v1/transaction-lookup` would have to hide it too, and
+that is how a customer follows the transactions that it submits for other accounts.

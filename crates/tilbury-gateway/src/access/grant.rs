@@ -37,11 +37,6 @@ impl VerifiedGrant {
         self.token.grant.is_peer
     }
 
-    /// See [`VerifiedToken::is_bound`].
-    pub(crate) fn is_bound(&self) -> bool {
-        self.token.is_bound()
-    }
-
     pub(crate) fn get_exclusion_count(&self) -> u32 {
         self.consent.read().exclusion_count
     }

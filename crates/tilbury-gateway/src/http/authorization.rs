@@ -81,8 +81,7 @@ async fn apply_rule(
         paths::ACCOUNT_PROOFS | paths::MULTIPLEXED_SUBSCRIPTION | paths::POSITIONS => {}
         paths::ACCOUNT | paths::ACCOUNT_PROOF | paths::HOLDER_PROOF => {
             grant.check_account(request.extract_parts::<Path<Address>>().await?.0)?;
-            // The clients of release 0.4.0 need the proof. Its tokens gain no account, and so cannot choose a neighbour.
-            if path == paths::HOLDER_PROOF && grant.is_bound() {
+            if path == paths::HOLDER_PROOF {
                 let action = "read the proof that this account has no open hold, which has another's record";
                 return check_response(grant, next.run(request).await, action, covers_holding).await;
             }

@@ -102,15 +102,6 @@ fn find_neighbour_of_hold(chain: &ScriptedChain) -> usize {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the proof that an account has no hold")]
-async fn known_issue_holder_proof_has_a_foreign_hold_for_a_token_of_format_1() {
-    let chain = start_chain(false, place_hold).await;
-    let index = find_neighbour_of_hold(&chain);
-    let is_revealed = reveals_bytes(&chain, index, paths::HOLDER_PROOF, &get_address(SENDER).0).await;
-    assert!(!is_revealed, "known issue: the proof that an account has no hold has another account's");
-}
-
-#[tokio::test]
 async fn proof_that_an_account_has_no_hold_is_withheld_if_it_has_a_foreign_record() {
     for has_edge in [false, true] {
         let chain = start_chain(has_edge, place_hold).await;
@@ -122,10 +113,12 @@ async fn proof_that_an_account_has_no_hold_is_withheld_if_it_has_a_foreign_recor
                 Some(_) => Err(ErrorCode::Forbidden),
                 None => Ok(None),
             };
-            let request = chain.build_get(&paths::fill_path(paths::HOLDER_PROOF, get_address(index)));
-            let result = send_request(request.bearer_auth(issue_bound_token(&chain, index, &[index]))).await;
-            let decode_key = |body: Vec<u8>| decode::<HoldingProof>(&body).unwrap().path.leaf.map(|(key, _)| key);
-            assert_eq!(result.map(decode_key).map_err(|error| error.code), expected);
+            for token in [issue_token(&chain, index), issue_bound_token(&chain, index, &[index])] {
+                let request = chain.build_get(&paths::fill_path(paths::HOLDER_PROOF, get_address(index)));
+                let result = send_request(request.bearer_auth(token)).await;
+                let decode_key = |body: Vec<u8>| decode::<HoldingProof>(&body).unwrap().path.leaf.map(|(key, _)| key);
+                assert_eq!(result.map(decode_key).map_err(|error| error.code), expected);
+            }
         }
     }
 }
