@@ -4,6 +4,5 @@ None has a known cause. Each ran beside builds, with a load average of 100 to 40
 
 | test | failure | reruns |
 |---|---|---|
-| `edge_completes_the_lookup_of_a_gateway_that_is_behind` | The edge had been ready, and then followed no gateway that was caught up. 96 test threads shared 4 cores | 27 of 29 runs of the suite passed. The other failure's log was lost |
 | `every_refund_of_a_payment_counts_once` | not recorded | 162 passed |
 | four tests of `remittances` | The chain had no final block for 6 s, so `issuer mint` could not look up a new asset. That look-up is not repeated | the same failure passed in a rerun at a lower load |

@@ -13,20 +13,23 @@ use crate::failure::{Failure, Result};
 
 /// Maximum number of waiting reads.
 const READ_QUEUE_CAPACITY: usize = 32_768;
-/// Time in the queue after which a read is refused.
+/// Time in the queue after which a read is refused in favour of later ones.
 const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Its argument is whether other jobs wait.
+type Job = Box<dyn FnOnce(bool) + Send>;
+
 /// Runs reads in the order of their arrival. Dropping it ends its threads.
-pub(crate) struct ReadQueue(Sender<Box<dyn FnOnce() + Send>>);
+pub(crate) struct ReadQueue(Sender<Job>);
 
 impl ReadQueue {
     /// Starts `thread_count` threads, each of which first calls `initialize_thread`.
     pub(crate) fn start(thread_name: &str, thread_count: usize, initialize_thread: fn()) -> std::io::Result<Self> {
-        let (sender, receiver) = flume::bounded::<Box<dyn FnOnce() + Send>>(READ_QUEUE_CAPACITY);
+        let (sender, receiver) = flume::bounded::<Job>(READ_QUEUE_CAPACITY);
         for jobs in std::iter::repeat_n(receiver, thread_count) {
             std::thread::Builder::new().name(thread_name.into()).spawn(move || {
                 initialize_thread();
-                jobs.iter().for_each(|job| job());
+                jobs.iter().for_each(|job| job(!jobs.is_empty()));
             })?;
         }
         Ok(Self(sender))
@@ -38,8 +41,8 @@ impl ReadQueue {
     ) -> Result<T> {
         let ((reply, result), queue_time) = (oneshot::channel(), Instant::now());
         // A job that is refused or dropped closes its reply channel.
-        let _ = self.0.try_send(Box::new(move || {
-            if !reply.is_closed() && queue_time.elapsed() <= READ_QUEUE_TIMEOUT {
+        let _ = self.0.try_send(Box::new(move |has_backlog| {
+            if !reply.is_closed() && (!has_backlog || queue_time.elapsed() <= READ_QUEUE_TIMEOUT) {
                 let _ = reply.send(read());
             }
         }));

@@ -73,7 +73,7 @@ impl Backend for EdgeBackend {
     }
 
     fn check_ready(&self) -> Result<()> {
-        self.require_gateway("ready", |status| status.is_ready)
+        self.require_gateway("ready", |status| status.is_ready && status.is_caught_up)
     }
 
     fn build_status(&self) -> Status {

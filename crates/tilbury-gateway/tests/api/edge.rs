@@ -306,19 +306,35 @@ async fn edge_has_every_receipt_that_either_gateway_retains() {
     Subscriber::connect(&first, get_lane_stream(1), 5).await.verify_through(10).await;
 }
 
+/// Clears `is_caught_up`, and keeps `is_ready`, if `answer` is a status of the block feed.
+fn clear_caught_up_flag(path: &str, answer: Vec<u8>) -> Vec<Vec<u8>> {
+    let (paths::BLOCK_FEED, Ok(BlockFeedMessage::Status(text))) = (path, decode(&answer)) else { return vec![answer] };
+    let status = Status { is_caught_up: false, ..serde_json::from_str(&text).unwrap() };
+    vec![encode(&BlockFeedMessage::Status(serde_json::to_string(&status).unwrap()))]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edge_is_not_ready_before_it_follows_a_gateway_that_is_caught_up() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(2, 1).await;
+    let honest = LyingProxy::start(&chain.address, |_, answer| vec![answer]);
+    let faulty = LyingProxy::start(&chain.address, clear_caught_up_flag);
+    honest.set_paused(true);
+    chain.spawn_edge(&[&honest.address, &faulty.address]);
+    wait_for_height(&chain, 2).await;
+    let status: Status = chain.get_json(paths::STATUS).await;
+    assert_eq!((status.is_ready, status.is_caught_up), (false, false));
+    honest.set_paused(false);
+    chain.wait_for_status(|status| status.is_ready && status.is_caught_up).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn edge_completes_the_lookup_of_a_gateway_that_is_behind() {
     let (mut behind, mut current) = (ScriptedChain::start(), ScriptedChain::start());
     behind.produce_blocks(1, 1).await;
     current.produce_blocks(2, 1).await;
     // With this status, the current gateway is asked second.
-    let proxy = LyingProxy::start(&current.address, |path, answer| match (path, decode(&answer)) {
-        (paths::BLOCK_FEED, Ok(BlockFeedMessage::Status(text))) => {
-            let status = Status { is_caught_up: false, ..serde_json::from_str(&text).unwrap() };
-            vec![encode(&BlockFeedMessage::Status(serde_json::to_string(&status).unwrap()))]
-        }
-        _ => vec![answer],
-    });
+    let proxy = LyingProxy::start(&current.address, clear_caught_up_flag);
     behind.start_edge(&[&behind.address.clone(), &proxy.address]);
     wait_for_height(&behind, 2).await;
     let path = paths::fill_path(paths::TRANSACTION, current.finalizations[1].0[0].receipts[0].id);

@@ -10,8 +10,8 @@ use tilbury_gateway::GatewayConfig;
 use crate::scripted_chain::{ScriptedChain, get_lane_stream, send_request};
 use crate::subscriber::Subscriber;
 
-#[tokio::test]
-async fn blocked_lookups_delay_no_backlog_and_no_push() {
+/// Starts a chain whose one thread for look-ups blocks on the returned named pipe when it reads the receipts of block 4.
+async fn start_chain_with_pipe() -> (ScriptedChain, std::path::PathBuf) {
     let config = GatewayConfig {
         archive: true,
         segment_bytes: 1,
@@ -24,6 +24,26 @@ async fn blocked_lookups_delay_no_backlog_and_no_push() {
     let path = tilbury_storage::get_numbered_path(&chain.directory.path().join("receipts"), 3, "log");
     std::fs::remove_file(&path).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    (chain, path)
+}
+
+#[tokio::test]
+async fn lookup_that_has_waited_for_its_thread_is_answered_if_no_other_waits() {
+    let (chain, path) = start_chain_with_pipe().await;
+    let mut lookups = Vec::new();
+    for block_index in [3, 10] {
+        let id = chain.finalizations[block_index].0[0].receipts[0].id;
+        lookups.push(tokio::spawn(send_request(chain.build_get(&paths::fill_path(paths::TRANSACTION, id)))));
+        // This exceeds the time limit of the queue.
+        tokio::time::sleep(Duration::from_millis(3500)).await;
+    }
+    let _pipe = std::fs::File::options().read(true).write(true).open(&path).unwrap();
+    lookups.pop().unwrap().await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn blocked_lookups_delay_no_backlog_and_no_push() {
+    let (mut chain, path) = start_chain_with_pipe().await;
     let id = chain.finalizations[3].0[0].receipts[0].id;
     let requests = [paths::TRANSACTION, paths::PAYMENT_PROOF].map(|path| chain.build_get(&paths::fill_path(path, id)));
     let mut lookups = tokio::spawn(join_all(requests.map(send_request)));

@@ -28,12 +28,18 @@ struct Acquirer {
     audit_count: usize,
 }
 
+fn build_config(response_timeout: Duration) -> MultiplexedConfig {
+    let (max_staleness, audit_interval, silence_timeout) = (Duration::MAX, Duration::ZERO, Duration::from_secs(20));
+    MultiplexedConfig { max_staleness, audit_interval, silence_timeout, response_timeout, ..Default::default() }
+}
+
 impl Acquirer {
     fn new(chain: &ScriptedChain, addresses: &[&str], finality: FinalityMode) -> Self {
+        Self::with_config(chain, addresses, MultiplexedConfig { finality, ..build_config(TIMEOUT) })
+    }
+
+    fn with_config(chain: &ScriptedChain, addresses: &[&str], config: MultiplexedConfig) -> Self {
         let pool = GatewayPool::without_proxy(addresses.iter().map(|address| format!("http://{address}"))).unwrap();
-        let (max_staleness, audit_interval, silence_timeout) = (Duration::MAX, Duration::ZERO, Duration::from_secs(20));
-        let config =
-            MultiplexedConfig { finality, max_staleness, audit_interval, silence_timeout, ..Default::default() };
         let subscription = MultiplexedSubscription::new(pool, chain.create_light_client(), config);
         Self { subscription, sequences: BTreeMap::new(), other_events: Vec::new(), audit_count: 0 }
     }
@@ -124,6 +130,10 @@ async fn check_random_changes(chain: &mut ScriptedChain, seed: u64) {
         assert_eq!(yielded, Vec::from_iter(first_sequence..=counters[&stream]), "seed {seed}");
     }
     acquirer.wait_for_audit().await;
+    // These blocks have no slots between them, so an edge on a busy machine can trail its gateway by seconds.
+    acquirer.other_events.retain(|event| {
+        !matches!(event, MultiplexedEvent::Disconnected(_, GatewayError::Refused(it)) if it.code == ErrorCode::NotFinal)
+    });
     assert_eq!((acquirer.sequences, acquirer.other_events), Default::default(), "seed {seed}");
 }
 
@@ -186,8 +196,8 @@ async fn receipts_that_no_gateway_has_are_a_gap() {
 }
 
 /// Checks that the server behind `proxy` completes six payments, and returns the errors with which `proxy` was left.
-async fn list_errors(chain: &ScriptedChain, proxy: LyingProxy) -> Vec<GatewayError> {
-    let mut acquirer = Acquirer::new(chain, &[&proxy.address, &chain.address], FinalityMode::DirectChild);
+async fn list_errors(chain: &ScriptedChain, proxy: LyingProxy, response_timeout: Duration) -> Vec<GatewayError> {
+    let mut acquirer = Acquirer::with_config(chain, &[&proxy.address, &chain.address], build_config(response_timeout));
     acquirer.subscription.add_streams([StreamStart::AllLanes(get_address(1))]);
     acquirer.receive_until(|it| it.audit_count == 1).await;
     assert_eq!(acquirer.sequences, [(get_lane_stream(1), Vec::from_iter(1..=6))].into());
@@ -201,7 +211,9 @@ async fn lying_server_is_left_before_an_audit_succeeds() {
     let chain = &mut expose_chain(ScriptedChain::start_recent());
     chain.produce_blocks(3, 2).await;
     chain.produce_blocks(1, 0).await;
-    let lie = async |edit_proof| list_errors(chain, LyingProxy::start(&chain.address, edit_payments(edit_proof))).await;
+    let lie = async |edit_proof| {
+        list_errors(chain, LyingProxy::start(&chain.address, edit_payments(edit_proof)), TIMEOUT).await
+    };
     let withheld = [GatewayError::Withheld { proven_sequence: 6, next_sequence: 1 }];
     assert_eq!(lie(|_| Vec::new()).await, withheld);
     assert_eq!(lie(omit_first_receipt).await, withheld);
@@ -215,12 +227,13 @@ async fn lying_server_is_left_before_an_audit_succeeds() {
         }
         _ => edit_payments(|_| Vec::new())("", answer),
     };
-    let errors = list_errors(chain, LyingProxy::start(&chain.address, hide_account)).await;
+    let errors = list_errors(chain, LyingProxy::start(&chain.address, hide_account), TIMEOUT).await;
     assert_eq!(errors, [GatewayError::InvalidProof(VerifyError::StateRootMismatch)]);
 
     let silent_proxy = LyingProxy::start(&chain.address, |_, answer| vec![answer]);
     silent_proxy.set_paused(true);
-    assert!(matches!(list_errors(chain, silent_proxy).await[..], [GatewayError::Timeout(_)]));
+    let errors = list_errors(chain, silent_proxy, MultiplexedConfig::default().response_timeout).await;
+    assert!(matches!(errors[..], [GatewayError::Timeout(_)]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

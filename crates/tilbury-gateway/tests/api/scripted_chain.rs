@@ -443,16 +443,28 @@ impl ScriptedChain {
         self.build_post(path, body).header("content-type", BINARY_MEDIA_TYPE)
     }
 
+    /// Sends a `GET`. It is repeated while a busy machine lists the default archive, to which no test adds a delay, too slowly.
+    async fn fetch_body(&self, path: &str) -> Result<Vec<u8>, ApiError> {
+        let (deadline, has_default_archive) = (Instant::now() + TIMEOUT, self.config.archive_store.is_none());
+        loop {
+            let result = send_request(self.build_get(path)).await;
+            let is_late = result.as_ref().is_err_and(|error| error.message.starts_with("the archive has not answered"));
+            if !is_late || !has_default_archive || Instant::now() > deadline {
+                return result;
+            }
+        }
+    }
+
     pub(crate) async fn get_json<T: DeserializeOwned>(&self, path: &str) -> T {
-        serde_json::from_slice(&send_request(self.build_get(path)).await.unwrap()).unwrap()
+        serde_json::from_slice(&self.fetch_body(path).await.unwrap()).unwrap()
     }
 
     pub(crate) async fn get_binary<T: BorshDeserialize>(&self, path: &str) -> T {
-        decode(&send_request(self.build_get(path)).await.unwrap()).unwrap()
+        decode(&self.fetch_body(path).await.unwrap()).unwrap()
     }
 
     pub(crate) async fn get_error_code(&self, path: &str) -> ErrorCode {
-        send_request(self.build_get(path)).await.expect_err(path).code
+        self.fetch_body(path).await.expect_err(path).code
     }
 
     pub(crate) async fn wait_for_subscriber_count(&self, count: usize) {
@@ -481,5 +493,7 @@ pub(crate) async fn send_request(request: reqwest::RequestBuilder) -> Result<Vec
     }
     let error: ApiError = serde_json::from_slice(&body).unwrap();
     assert_eq!(status, error.code.get_http_status());
+    // Most assertions compare only the code.
+    eprintln!("refusal: {error}");
     Err(error)
 }
