@@ -86,10 +86,25 @@ impl Default for GatewayConfig {
     }
 }
 
+fn compute_default_retention_ms(parameters: &ChainParameters) -> u64 {
+    (parameters.trusting_period_ms / 2).saturating_mul(3).max(MIN_DEFAULT_RETENTION_MS)
+}
+
 impl GatewayConfig {
+    pub(crate) fn is_uploader(&self) -> bool {
+        self.archive_store.as_ref().is_some_and(|store| !store.is_read_only)
+    }
+
+    /// Returns the age up to which the gateway fetches missed blocks and receipts. An uploader needs them for its archive,
+    /// however briefly its disk keeps them.
+    pub(crate) fn get_catch_up_window_ms(&self, parameters: &ChainParameters) -> u64 {
+        let age_ms = self.get_retention(parameters).max_age_ms.unwrap_or(u64::MAX);
+        if self.is_uploader() { age_ms.max(compute_default_retention_ms(parameters)) } else { age_ms }
+    }
+
     /// Returns the retention limits of the receipt store on a chain with `parameters`.
     pub fn get_retention(&self, parameters: &ChainParameters) -> ReceiptRetention {
-        let default_age_ms = (parameters.trusting_period_ms / 2).saturating_mul(3).max(MIN_DEFAULT_RETENTION_MS);
+        let default_age_ms = compute_default_retention_ms(parameters);
         let age_ms = self.receipt_retention_s.map_or(default_age_ms, |age_s| age_s.get().saturating_mul(1000));
         let max_total_size = self.max_receipt_bytes.filter(|_| !self.archive);
         let max_segment_size = MAX_SEGMENT_SIZE.min(max_total_size.unwrap_or(u64::MAX) / MIN_SEGMENTS_PER_SIZE_LIMIT);

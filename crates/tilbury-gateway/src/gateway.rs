@@ -208,9 +208,9 @@ impl Gateway {
         let (receipts, terminals) = (self.receipts.clone(), self.terminals.clone());
         GatewayRole {
             events: self.get_event_sender(),
-            receipt_retention_ms: self.config.get_retention(&self.genesis.parameters).max_age_ms.unwrap_or(u64::MAX),
+            receipt_retention_ms: self.config.get_catch_up_window_ms(&self.genesis.parameters),
             next_receipt_height: self.next_receipt_height,
-            uploads_blocks: self.config.archive_store.as_ref().is_some_and(|store| !store.is_read_only),
+            uploads_blocks: self.config.is_uploader(),
             export_receipts: Arc::new(move |from_height, from_index| {
                 receipts.export_page(ExportQuery { from_height, from_index }).map(|page| encode(&page))
             }),
@@ -334,6 +334,7 @@ impl Gateway {
             tips: self.tips.clone(),
             history: node.get_stores().history.clone(),
             parameters: self.genesis.parameters,
+            catch_up_window_ms: self.config.get_catch_up_window_ms(&self.genesis.parameters),
         };
         if importer.sources.is_none() {
             self.receipts.last_unavailable_height.store(u64::MAX, Ordering::Relaxed);

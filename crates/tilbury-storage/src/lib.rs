@@ -24,8 +24,8 @@ mod term_archive;
 
 pub use atomic_file::{Migration, overwrite_file, read_atomic_file, read_migrated_file, write_atomic_file};
 pub use block_log::{
-    BlockLog, BlockLogReader, BlockPosition, EarlierBlockWriter, FinalizedTip, RecoveredLog, RetentionPolicy,
-    StoredBlock,
+    BlockLog, BlockLogCopy, BlockLogReader, BlockPosition, EarlierBlockWriter, FinalizedTip, RecoveredLog,
+    RetentionPolicy, StoredBlock,
 };
 pub use directory::{get_numbered_path, list_file_numbers, lock_directory, remove_file};
 pub use error::{IoContext, StorageError, ignore_not_found};

@@ -1,6 +1,9 @@
 //! Keeps the receipts of the incomplete segments beside a gap, which no upload takes.
 
+use std::sync::atomic::Ordering;
+
 use tilbury_api::HeightRange;
+use tilbury_archive::SEGMENT_BLOCK_COUNT;
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{Header, Height, Receipt};
 
@@ -50,6 +53,10 @@ impl LocalChain {
         let Some(header) = self.stores.history.read_header(height)? else { return Ok(false) };
         let [block_ms, tip_ms] =
             [header.slot, self.tips.get_finalized_tip().header.slot].map(|it| self.parameters.get_slot_start_ms(it));
-        Ok(tip_ms.saturating_sub(block_ms) >= max_age_ms || self.receipts.find_source_above_budget().is_some())
+        // An import of old receipts is in the middle of a segment at most times.
+        let is_importing = !height.0.is_multiple_of(SEGMENT_BLOCK_COUNT)
+            && height.0 >= self.receipts.last_unavailable_height.load(Ordering::Relaxed);
+        let is_expired = tip_ms.saturating_sub(block_ms) >= max_age_ms && !is_importing;
+        Ok(is_expired || self.receipts.find_source_above_budget().is_some())
     }
 }

@@ -45,6 +45,11 @@ pub(crate) struct Catalog {
 }
 
 impl Catalog {
+    /// Returns whether the latest listing has succeeded.
+    pub(crate) fn is_listing_successful(&self) -> bool {
+        self.checked_ranges.is_some()
+    }
+
     /// Returns a part of the unstored `ranges` that the archive may have received since its latest successful listing.
     fn find_unchecked_range(&self, ranges: &[HeightRange]) -> Option<HeightRange> {
         let mut gaps = ranges.iter().flat_map(|range| self.listed.list_gaps(*range));

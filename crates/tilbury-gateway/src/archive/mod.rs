@@ -5,6 +5,7 @@ mod fallback;
 mod header_import;
 mod incomplete_segments;
 mod lister;
+mod log_copies;
 mod lookups;
 mod seen_spans;
 mod segment_upload;

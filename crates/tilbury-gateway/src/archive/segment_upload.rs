@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use tilbury_api::{ExportQuery, HeightRange};
 use tilbury_archive::{Archive, ArchiveError, BlockSegmentWriter, HeaderSource, ReceiptSegmentWriter, Series, Span};
 use tilbury_node::ChainStores;
-use tilbury_storage::StorageError;
+use tilbury_storage::{BlockLogReader, StorageError};
 use tilbury_types::{ChainParameters, Header, Height, Receipt};
 
 use crate::chain_tips::ChainTips;
@@ -37,6 +37,20 @@ pub(super) enum UploadError {
 pub(super) fn report_failure(series: Series, error: &dyn std::fmt::Display) {
     tracing::error!(series = series.get_name(), %error, "cannot update the archive of gateway.archive_store");
     metrics::counter!("tilbury_gateway_archive_failures_total").increment(1);
+}
+
+pub(super) async fn upload_blocks(
+    blocks: &BlockLogReader,
+    archive: &Archive,
+    segment: Span,
+) -> Result<(), UploadError> {
+    let mut writer = BlockSegmentWriter::new(archive, segment);
+    for height in segment.iterate_heights() {
+        let content = blocks.read_block(height)?.zip(blocks.read_batch_bytes(height, 0, usize::MAX)?);
+        let (block, batches) = content.ok_or(UploadError::Pruned(height))?;
+        writer.add_block(&block, batches).await?;
+    }
+    Ok(writer.finish_segment().await?)
 }
 
 /// The final blocks and receipts on the gateway's disk.
@@ -95,18 +109,8 @@ impl LocalChain {
         match series {
             _ if archive.has_span(series, segment).await? => Ok(()),
             Series::Receipts => self.upload_receipts(archive, segment).await,
-            Series::Blocks => self.upload_blocks(archive, segment).await,
+            Series::Blocks => upload_blocks(&self.stores.blocks, archive, segment).await,
         }
-    }
-
-    async fn upload_blocks(&self, archive: &Archive, segment: Span) -> Result<(), UploadError> {
-        let (blocks, mut writer) = (&self.stores.blocks, BlockSegmentWriter::new(archive, segment));
-        for height in segment.iterate_heights() {
-            let content = blocks.read_block(height)?.zip(blocks.read_batch_bytes(height, 0, usize::MAX)?);
-            let (block, batches) = content.ok_or(UploadError::Pruned(height))?;
-            writer.add_block(&block, batches).await?;
-        }
-        Ok(writer.finish_segment().await?)
     }
 
     async fn upload_receipts(&self, archive: &Archive, segment: Span) -> Result<(), UploadError> {

@@ -36,7 +36,7 @@ pub(crate) struct Uploader {
 }
 
 /// Iterates over the segments that lie within `range`.
-fn iterate_segments(range: HeightRange) -> impl Iterator<Item = Span> {
+pub(super) fn iterate_segments(range: HeightRange) -> impl Iterator<Item = Span> {
     let first_number = range.first_height.0.saturating_sub(1).div_ceil(SEGMENT_BLOCK_COUNT);
     (first_number..range.last_height.0 / SEGMENT_BLOCK_COUNT).map(|number| Span { level: 0, number })
 }
@@ -156,6 +156,9 @@ impl Uploader {
         segments.shuffle(&mut rand::rng());
         for segment in segments {
             result = result.and(chain.upload_segment(&archive, series, segment).await);
+        }
+        if series == Series::Blocks {
+            result = result.and(chain.upload_log_copies(&archive).await);
         }
         result
     }

@@ -60,6 +60,8 @@ pub(crate) struct ReceiptImporter {
     pub(crate) tips: Arc<ChainTips>,
     pub(crate) history: HistoryStore,
     pub(crate) parameters: ChainParameters,
+    /// Age up to which it imports the receipts that the archive lacks. It is at least the retention period.
+    pub(crate) catch_up_window_ms: u64,
 }
 
 impl ReceiptImporter {
@@ -143,15 +145,27 @@ impl ReceiptImporter {
         self.stores.prune_stores(self.get_finalized_time_ms())
     }
 
-    /// Returns the missing heights that are within the retention period, newest first. Archived ones count only while
-    /// their idempotency keys can be in force, because no payer may depend on the archive.
-    fn list_required_ranges(&self) -> Result<Vec<HeightRange>, StorageError> {
-        let max_age_ms = self.stores.retention.max_age_ms.unwrap_or(u64::MAX);
+    fn get_retention_ms(&self) -> u64 {
+        self.stores.retention.max_age_ms.unwrap_or(u64::MAX)
+    }
+
+    /// Returns the end of `range` whose blocks have headers and an age of at most `max_age_ms`.
+    fn find_recent_part(&self, range: HeightRange, max_age_ms: u64) -> Result<Option<HeightRange>, StorageError> {
         let oldest_time_ms = self.get_finalized_time_ms().saturating_sub(max_age_ms);
-        let is_retained = |height| -> Result<bool, StorageError> {
+        let is_recent = |height| -> Result<bool, StorageError> {
             let header = self.history.read_header(Height(height))?;
             Ok(header.is_some_and(|header| self.parameters.get_slot_start_ms(header.slot) >= oldest_time_ms))
         };
+        if !is_recent(range.last_height.0)? {
+            return Ok(None);
+        }
+        let first_height = Height(find_first_match(range.first_height.0..range.last_height.0, is_recent)?);
+        Ok(Some(HeightRange { first_height, ..range }))
+    }
+
+    /// Returns the missing heights that are within the retention period, or unarchived and within `catch_up_window_ms`, newest
+    /// first. Archived ones count only while their idempotency keys can be in force, because no payer may depend on the archive.
+    fn list_required_ranges(&self) -> Result<Vec<HeightRange>, StorageError> {
         let (stored_height, mut ranges) = (*self.tips.stored_height.borrow(), Vec::new());
         let catalog = self.archive.as_ref().map(|archive| archive.get_catalog()).unwrap_or_default();
         let missing_ranges = self.local.list_missing_ranges(stored_height);
@@ -162,9 +176,14 @@ impl ReceiptImporter {
         };
         let list_parts = |range| list_required_parts(range, &catalog.listed, first_key_height);
         for range in missing_ranges.into_iter().flat_map(list_parts).rev() {
-            if is_retained(range.last_height.0)? {
-                let first_height = Height(find_first_match(range.first_height.0..range.last_height.0, is_retained)?);
-                ranges.push(HeightRange { first_height, ..range });
+            let retained = self.find_recent_part(range, self.get_retention_ms())?;
+            ranges.extend(retained);
+            // During an outage of the archive, every height would count as unarchived, and fill the disk.
+            if self.catch_up_window_ms > self.get_retention_ms() && catalog.is_listing_successful() {
+                let last_height = retained.map_or(range.last_height, |it| Height(it.first_height.0 - 1));
+                for gap in catalog.listed.list_gaps(HeightRange { last_height, ..range }).into_iter().rev() {
+                    ranges.extend(self.find_recent_part(gap, self.catch_up_window_ms)?);
+                }
             }
         }
         Ok(ranges)
@@ -283,6 +302,11 @@ impl ReceiptImporter {
         let (number, timestamp_ms) =
             (self.stores.choose_store(*height)?, self.parameters.get_slot_start_ms(header.slot));
         self.stores.append_block(number, BlockReceipts { height: *height, timestamp_ms, receipts, tree: &tree })?;
+        let age_ms = self.get_finalized_time_ms().saturating_sub(timestamp_ms);
+        if age_ms > self.get_retention_ms() && self.catch_up_window_ms > self.get_retention_ms() {
+            // The block must outlast the pruning until the uploader's next round.
+            self.local.first_unarchived_height.fetch_min(height.0, Ordering::Relaxed);
+        }
         metrics::counter!("tilbury_gateway_imported_blocks_total").increment(1);
         Ok(())
     }

@@ -163,6 +163,55 @@ async fn new_gateway_imports_the_archived_receipts_whose_keys_can_be_in_force() 
 }
 
 #[tokio::test]
+async fn uploader_with_a_short_retention_imports_and_uploads_what_the_archive_lacks() {
+    let (directory, mut source) = (create_directory(), ScriptedChain::start());
+    source.produce_blocks(128, 1).await;
+    let receipt_sources = vec![format!("http://{}", source.address)];
+    let mut chain =
+        ScriptedChain::start_with(GatewayConfig { receipt_sources, ..configure_directory(&directory, false) });
+    chain.skip_blocks(128, 1).await;
+    chain.produce_blocks(64, 1).await;
+    let deadline = Instant::now() + TIMEOUT;
+    while list_objects(directory.path(), "receipts/catalog/0000/0/0/0/0.complete").is_empty() {
+        assert!(Instant::now() < deadline, "{:?}", list_objects(directory.path(), "receipts/catalog"));
+        chain.produce_blocks(1, 0).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_first_receipt_is_served(&chain).await;
+}
+
+#[test]
+fn uploader_with_a_short_retention_prefers_as_many_blocks_to_a_snapshot_as_by_default() {
+    let (directory, genesis) = (create_directory(), ScriptedChain::start().genesis.clone());
+    let get_window_ms = |config| {
+        let data_directory = create_directory();
+        let gateway = tilbury_gateway::Gateway::open(config, genesis.clone(), data_directory.path()).unwrap();
+        gateway.create_role().receipt_retention_ms
+    };
+    let default_ms = get_window_ms(GatewayConfig { listen_address: ([127, 0, 0, 1], 0).into(), ..Default::default() });
+    assert_eq!([false, true].map(|it| get_window_ms(configure_directory(&directory, it))), [default_ms, 12_000]);
+}
+
+/// Follows the runbook's "Full or failing disk" for each file of `receipts/` that has no receipts.
+#[tokio::test]
+async fn oldest_receipt_is_served_after_the_deletion_of_any_derived_file() {
+    let directory = create_directory();
+    let mut chain = start_pruned_chain(&directory).await;
+    for name in ["chain-id", "block-hashes", "segment-lengths", "archived-spans", "archive-id", "index/secret"] {
+        chain.stop_gateway().await;
+        std::fs::remove_file(chain.directory.path().join("receipts").join(name)).expect(name);
+        chain.start_gateway();
+        chain.produce_blocks(1, 0).await;
+        let path = paths::fill_path(paths::PAYMENT_PROOF, get_receipt_id(&chain, 1));
+        let deadline = Instant::now() + TIMEOUT;
+        // The index is rebuilt in the background.
+        while let Err(code) = complete_request(&chain, &path).await {
+            assert!(code == ErrorCode::NotCaughtUp && Instant::now() < deadline, "{name}: {code}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn damaged_or_lost_archive_denies_no_receipt() {
     let directory = create_directory();
     let mut chain = start_pruned_chain(&directory).await;
@@ -384,16 +433,53 @@ pub(crate) async fn assert_other_stream_is_delivered(chain: &mut ScriptedChain) 
     }
 }
 
-#[tokio::test]
-async fn receipts_of_incomplete_segments_outlast_the_pruning_of_later_ones() {
-    let directory = create_directory();
-    let mut chain = ScriptedChain::start_with(configure_directory(&directory, false));
-    // Only the third segment is complete.
+/// Starts a gateway that has pruned 189 payments, of whose three segments only the last is complete.
+async fn start_chain_with_gaps(directory: &TempDir) -> ScriptedChain {
+    let mut chain = ScriptedChain::start_with(configure_directory(directory, false));
     chain.skip_blocks(1, 0).await;
     chain.produce_blocks(69, 1).await;
     chain.skip_blocks(2, 0).await;
     chain.produce_blocks(120, 1).await;
     wait_for_pruning(&mut chain, 160).await;
+    chain
+}
+
+/// Follows the runbook's "Back up and restore", for a gateway that has lost `receipts/` and has an unarchived store again.
+#[tokio::test]
+async fn unarchived_receipts_are_restored_under_an_unused_number() {
+    let (directory, backup) = (create_directory(), create_directory());
+    let mut chain = start_chain_with_gaps(&directory).await;
+    let receipt_directory = chain.directory.path().join("receipts");
+    let get_store_path = |number| tilbury_storage::get_numbered_path(&receipt_directory, number, "unarchived");
+    chain.stop_gateway().await;
+    std::fs::rename(get_store_path(0), backup.path().join("store")).unwrap();
+    std::fs::remove_dir_all(&receipt_directory).unwrap();
+    chain.start_gateway();
+    // The new payment is the last block of an incomplete segment, and the next segment is archived.
+    let height = (chain.finalizations.len() + 2).next_multiple_of(64);
+    chain.skip_blocks((height - 1 - chain.finalizations.len()) as u64, 0).await;
+    chain.produce_blocks(1, 1).await;
+    chain.produce_blocks(64, 0).await;
+    wait_for_pruning(&mut chain, height as u64 + 32).await;
+    let [first_path, new_path] =
+        [2, height].map(|it| paths::fill_path(paths::PAYMENT_PROOF, get_receipt_id(&chain, it)));
+    assert_eq!(complete_request(&chain, &first_path).await, Err(ErrorCode::NotFound));
+
+    chain.stop_gateway().await;
+    assert!(get_store_path(0).exists());
+    std::fs::rename(backup.path().join("store"), get_store_path(1)).unwrap();
+    chain.start_gateway();
+    chain.produce_blocks(1, 0).await;
+    for path in [first_path, new_path] {
+        complete_request(&chain, &path).await.unwrap();
+    }
+    Subscriber::connect(&chain, get_lane_stream(1), 1).await.verify_through(190).await;
+}
+
+#[tokio::test]
+async fn receipts_of_incomplete_segments_outlast_the_pruning_of_later_ones() {
+    let directory = create_directory();
+    let mut chain = start_chain_with_gaps(&directory).await;
     for _ in 0..2 {
         for height in [2, 70, 73, 128, 129] {
             let path = paths::fill_path(paths::PAYMENT_PROOF, get_receipt_id(&chain, height));

@@ -36,7 +36,7 @@ use crate::{
 pub struct GatewayRole {
     /// The gateway must start to consume these without waiting for the node to catch up.
     pub events: mpsc::Sender<ChainEvent>,
-    /// Age up to which it retains receipts. The node prefers blocks to a snapshot within that age.
+    /// Age up to which it retains or uploads receipts. The node prefers blocks to a snapshot within that age.
     pub receipt_retention_ms: u64,
     /// The first height after its stored receipts, unless its store is new. The node repeats the blocks from there.
     pub next_receipt_height: Option<Height>,

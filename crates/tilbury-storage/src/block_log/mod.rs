@@ -4,6 +4,7 @@
 //! newest. A sealed segment has an index file with one row per height that was finalized while it was active.
 
 mod archive;
+mod copy;
 mod earlier;
 mod link;
 mod outdated;
@@ -19,6 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use tilbury_types::{Batch, Block, BlockId, ChainId, FinalityProof, Height, MAX_FINALITY_LAG};
 
+pub use self::copy::BlockLogCopy;
 pub use self::earlier::EarlierBlockWriter;
 use self::earlier::EarlierSpans;
 pub use self::link::BlockPosition;
@@ -273,10 +275,15 @@ impl BlockLog {
     /// # Errors
     /// Returns the write failure.
     pub fn sync(&mut self) -> Result<()> {
+        self.sync_and_seal(self.segment_size)
+    }
+
+    /// As [`Self::sync`], and seals the active segment if it has at least `min_sealed_size` bytes.
+    fn sync_and_seal(&mut self, min_sealed_size: u64) -> Result<()> {
         self.check_writable()?;
         self.active.file.sync_and_release()?;
         self.reader.catalog.write().active_rows.append(&mut self.active.new_rows);
-        if self.active.file.get_reader().get_length() < self.segment_size {
+        if self.active.file.get_reader().get_length() < min_sealed_size {
             return Ok(());
         }
         let result = self.seal_segment();
