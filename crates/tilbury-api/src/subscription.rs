@@ -19,6 +19,9 @@ use crate::{ApiError, MultiplexedQuery, ReceiptStream};
 /// The header with the chain ID in the answer to a subscription's handshake.
 pub const CHAIN_ID_HEADER: &str = "tilbury-chain-id";
 
+/// The header with the server's Unix time in seconds, in every answer that no cache stores. A proxy keeps it, unlike `Date`.
+pub const TIME_HEADER: &str = "tilbury-time";
+
 /// The certificates that a subscriber accepts as proof of finality.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]

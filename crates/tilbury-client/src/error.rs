@@ -345,10 +345,19 @@ pub enum PositionError {
     #[error(
         "this database was rolled back or cloned: a gateway proves that another copy of it has run, and may have processed \
          the payments up to #{}. Stop that copy if it still exists, and pass --first-sequence {next_sequence} to continue \
-         after them. Settle the last of them by hand if that copy has stopped before it processed them",
-        next_sequence - 1
+         after them{}",
+        next_sequence - 1,
+        match announced_sequence < next_sequence {
+            true => format!(
+                ". It can have stopped before payment #{announced_sequence}. Unless your records rule that out, pass \
+                 {announced_sequence} instead, which parks the remaining ones for review"
+            ),
+            false => String::new(),
+        }
     )]
     Superseded {
+        /// The other copy was about to process the payments from this one on, and can have stopped before it did.
+        announced_sequence: u64,
         /// The first payment that the other copy had not processed.
         next_sequence: u64,
     },
@@ -359,7 +368,7 @@ pub enum PositionError {
          processed, which is 1 if no consumer has processed any"
     )]
     OtherConsumer(tilbury_types::Lane),
-    /// Most gateways claim that another consumer has taken over the lane since this one did.
+    /// An authenticated claim shows that another consumer has taken over the lane since this one did.
     #[error(
         "the gateways report that another database or sink has taken over this lane, and both would act on each payment. If that \
          one has stopped for good, pass --first-sequence with the first payment that neither has processed: {next_sequence} if \

@@ -69,12 +69,22 @@ pub struct ChainClock {
     old_audit: Option<TimeSample>,
     /// The local time of the latest audit.
     audit_time: Option<TimeSample>,
+    /// The time of the gateways' clocks, if the local clock is ahead of all of them.
+    gateway_time: Option<TimeSample>,
 }
 
 impl ChainClock {
     /// Creates a clock. `initial_offset_ms` is the [`Self::compute_offset_ms`] that the previous process stored, or zero.
     pub fn new(settings: ClockSettings, initial_offset_ms: i64) -> Self {
-        Self { settings, initial_offset_ms, lower_bound: None, confirmed_time: None, old_audit: None, audit_time: None }
+        Self {
+            settings,
+            initial_offset_ms,
+            lower_bound: None,
+            confirmed_time: None,
+            old_audit: None,
+            audit_time: None,
+            gateway_time: None,
+        }
     }
 
     /// Returns the difference up to which two clocks have advanced equally.
@@ -109,6 +119,13 @@ impl ChainClock {
         }
     }
 
+    /// Records that the local clock is ahead of the clocks of all gateways by `error_ms`, which is zero if it agrees with one.
+    /// Recent blocks cannot show an error of a few seconds.
+    pub fn set_clock_error(&mut self, error_ms: i64, now: TimeSample) {
+        self.gateway_time =
+            (error_ms > 0).then(|| TimeSample { unix_ms: now.unix_ms.saturating_sub_signed(error_ms), ..now });
+    }
+
     /// Records an audit of a block with the time `block_time_ms`, and returns whether it is current.
     pub fn record_audit(&mut self, block_time_ms: u64, age: AuditAge, now: TimeSample) -> bool {
         let (tolerance_ms, create_sample) = (self.get_tolerance_ms(), |unix_ms| TimeSample { unix_ms, ..now });
@@ -124,7 +141,8 @@ impl ChainClock {
         self.record_final_block(block_time_ms, now);
         if age == AuditAge::Recent {
             // The audit cannot show a small step forward of the local clock.
-            let time_ms = now.unix_ms.min(self.confirmed_time.map_or(u64::MAX, |_| self.estimate_time_ms(now)));
+            let time_ms =
+                now.unix_ms.min(self.confirmed_time.map_or(u64::MAX, |_| self.estimate_time_below_ms(u64::MAX, now)));
             (self.confirmed_time, self.old_audit) = (Some(create_sample(time_ms)), None);
         } else {
             let previous = *self.old_audit.get_or_insert(create_sample(block_time_ms));
@@ -142,8 +160,13 @@ impl ChainClock {
 
     /// Returns the chain's present time.
     pub fn estimate_time_ms(&self, now: TimeSample) -> u64 {
+        self.estimate_time_below_ms(self.gateway_time.map_or(u64::MAX, |sample| sample.extrapolate_time_ms(now)), now)
+    }
+
+    /// Returns the chain's present time. Once audits have confirmed it, only final blocks raise it above `max_time_ms`.
+    fn estimate_time_below_ms(&self, max_time_ms: u64, now: TimeSample) -> u64 {
         let time_ms = match self.confirmed_time {
-            Some(sample) if !self.is_suspension_possible(now) => sample.extrapolate_time_ms(now),
+            Some(sample) if !self.is_suspension_possible(now) => sample.extrapolate_time_ms(now).min(max_time_ms),
             _ => now.unix_ms.saturating_sub_signed(self.initial_offset_ms),
         };
         time_ms.max(self.compute_lower_bound_ms(now) + self.settings.polling_delay_ms)

@@ -106,14 +106,28 @@ fn capture_and_payment_for_a_restored_invoice_are_parked() {
     }
 }
 
+/// Returns the error of the estimate after a minute of audits, on a clock that is ahead by `offset_ms`.
+fn compute_estimate_error_ms(offset_ms: u64, reported_error_ms: i64) -> u64 {
+    let mut clock =
+        ChainClock::new(ClockSettings { slot_duration_ms: 750, polling_delay_ms: 0, stops_in_suspension: false }, 0);
+    let read_local_time =
+        |chain_time_ms| TimeSample { unix_ms: chain_time_ms + offset_ms, monotonic_ms: chain_time_ms };
+    for chain_time_ms in (6000..=60_000).step_by(6000) {
+        clock.set_clock_error(reported_error_ms, read_local_time(chain_time_ms));
+        assert!(clock.record_audit(chain_time_ms - 1500, AuditAge::Recent, read_local_time(chain_time_ms)));
+    }
+    clock.estimate_time_ms(read_local_time(60_000)).abs_diff(60_000)
+}
+
+#[test]
+fn clocks_of_the_gateways_correct_a_clock_that_starts_seconds_ahead_but_not_below_the_final_blocks() {
+    assert_eq!(compute_estimate_error_ms(5000, 5000), 0);
+    assert_eq!(compute_estimate_error_ms(0, 30_000), 750);
+}
+
+/// A driver reports no error of up to 3 s, because a header has whole seconds and an unknown delay.
 #[test]
 #[should_panic(expected = "known issue: invoices last longer")]
 fn known_issue_clock_that_starts_seconds_ahead_extends_invoices() {
-    let mut clock =
-        ChainClock::new(ClockSettings { slot_duration_ms: 750, polling_delay_ms: 0, stops_in_suspension: false }, 0);
-    let read_local_time = |chain_time_ms| TimeSample { unix_ms: chain_time_ms + 5000, monotonic_ms: chain_time_ms };
-    for chain_time_ms in (6000..=60_000).step_by(6000) {
-        clock.record_audit(chain_time_ms - 1500, AuditAge::Recent, read_local_time(chain_time_ms));
-    }
-    assert!(clock.estimate_time_ms(read_local_time(60_000)) <= 62_000, "known issue: invoices last longer");
+    assert!(compute_estimate_error_ms(2900, 0) <= 2000, "known issue: invoices last longer");
 }

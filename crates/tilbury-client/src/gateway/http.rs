@@ -139,7 +139,8 @@ impl Gateway {
     }
 
     /// Returns whether its URL has a password, such as an access token.
-    pub(crate) fn has_credentials(&self) -> bool {
+    #[doc(hidden)]
+    pub fn has_credentials(&self) -> bool {
         self.base_url.password().is_some()
     }
 
@@ -249,6 +250,20 @@ impl Gateway {
         let headers = [(header::CONTENT_TYPE, BINARY_MEDIA_TYPE), (header::CONNECTION, "close")];
         let headers = headers.into_iter().map(|(name, value)| (name, HeaderValue::from_static(value))).collect();
         Ok(decode(&self.relay_request(Method::POST, path, headers, body.into(), MAX_RESPONSE_BODY_SIZE).await?.1)?)
+    }
+
+    /// Returns whether the gateway's URL has credentials, and it refuses a `POST` request with `body` to `path` without them.
+    #[doc(hidden)]
+    pub async fn requires_credentials(&self, path: &str, body: Vec<u8>) -> Result<bool, GatewayError> {
+        if !self.has_credentials() {
+            return Ok(false);
+        }
+        let request = self.http_client.lock().post(format!("{self}{path}"));
+        let mut response = follow_redirects(request.header(header::CONTENT_TYPE, BINARY_MEDIA_TYPE).body(body)).await?;
+        match response.status() {
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(true),
+            _ => read_response(&mut response, MAX_RESPONSE_BODY_SIZE, &self.received_size).await.map(|_| false),
+        }
     }
 
     /// Sends a `GET` request for `path_and_query`, and returns the response body.

@@ -34,6 +34,10 @@ impl ChainClock {
         self.get_guarded_clock().record_final_block(block.get_timestamp_ms(), read_local_time());
     }
 
+    pub(super) fn set_clock_error(&mut self, error_ms: i64) {
+        self.0.set_clock_error(error_ms, read_local_time());
+    }
+
     /// Records an audit of `block`, and returns whether it is current.
     pub(super) fn record_audit(&mut self, block: &VerifiedHeader, age: AuditAge) -> bool {
         self.get_guarded_clock().record_audit(block.get_timestamp_ms(), age, read_local_time())

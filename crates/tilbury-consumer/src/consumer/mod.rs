@@ -36,7 +36,7 @@ pub(crate) use position::identity::is_bound_to_file;
 pub(crate) use position::marker::{MarkerRecord, read_marker_directory};
 pub(crate) use position::publisher::PositionPublisher;
 use position::succession::Succession;
-pub(crate) use position::succession::{Claim, ClaimRegister};
+pub(crate) use position::succession::{Claim, ClaimRegister, report_unauthenticated_claim};
 pub use position::takeover::SinkMarker;
 use ranges::Range;
 pub(crate) use ranges::{

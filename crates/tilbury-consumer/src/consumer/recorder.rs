@@ -260,6 +260,7 @@ impl<H: PaymentHandler> Recorder<H> {
         next_sequence: u64,
     ) -> Result<Vec<PaymentRecord>, StorageError> {
         self.clock.record_final_block(light_client.get_finalized());
+        self.clock.set_clock_error(self.clock_error_ms);
         self.check_first_payment(events)?;
         let (database, mut records) = (&self.database.connection, Vec::new());
         let transaction = begin_write(database)?;

@@ -4,7 +4,7 @@
 //! moves those of the fork to `abandoned_payments`, and continues at the first of them. A payment that both chains have executed
 //! moves back with its outcome, and has no second effect. If the fork had payments without a record, any payment up to
 //! `max_uncertain_height` can be one of them, and is parked. So are those up to `max_uncertain_sequence`, which the operator has
-//! listed with another database, to settle them by hand.
+//! listed with another database, to settle them by hand, or which another copy of the database has announced.
 //!
 //! Pruned and skipped payments have no record, so `passed_blocks` stands in: the payments from a row's `first_sequence` to the next
 //! row or record are in that row's block or its ancestors.

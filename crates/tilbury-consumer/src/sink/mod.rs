@@ -112,7 +112,7 @@ pub enum SinkError {
          restore. To start a new sink instead, pass --new-sink once"
     )]
     LostCursor,
-    /// Most gateways claim that another consumer has taken over the lane since this sink did.
+    /// An authenticated claim shows that another consumer has taken over the lane since this sink did.
     #[error(
         "the gateways report that another database or sink has taken over this lane, and both would pay each payment. If that \
          one has stopped for good, and has paid nothing after this sink's cursor, pass --new-sink once"

@@ -6,7 +6,7 @@ use tilbury_types::{Address, Height, Lane};
 use tokio::task::JoinSet;
 
 use super::{LaneId, PaymentSink, SinkCursor, SinkError};
-use crate::consumer::{Claim, ClaimRegister};
+use crate::consumer::{Claim, ClaimRegister, report_unauthenticated_claim};
 use crate::{Bridge, PaymentHandler, SinkMarker};
 
 /// The lane of a [`crate::SinkConsumer`], and where it starts.
@@ -44,13 +44,13 @@ impl SinkSetup {
             ClaimRegister::new(client.get_pool().clone(), SubscriptionConfig::default(), lane_id, Bridge::ROLE);
         // A sink claims its lane after it has a cursor, so the claim must be read first.
         let claims = register.exchange_claim(Claim::default(), false).await?;
-        let (latest_claim, mut created_sequence) = (claims.find_majority_claim(), None);
+        let (majority_claim, mut created_sequence) = (claims.find_majority_claim(), None);
         // Another process can win each write, so the result is always read back.
         loop {
             match (sink.read_cursor(lane_id).await?, self.first_sequence) {
                 (None, _) => {
                     let cursor = self.prove_first_cursor(client).await?;
-                    if latest_claim.sink_start_sequence.is_some() && !is_new_sink {
+                    if majority_claim.is_sink && !is_new_sink {
                         return Err(SinkError::LostCursor);
                     }
                     if claims.has_database_consumer() && self.first_sequence.is_none() {
@@ -81,16 +81,23 @@ impl SinkSetup {
                     }
                 }
                 (Some(cursor), _) => {
-                    let is_claimant =
-                        created_sequence.is_none() && has_made_claim(sink, lane_id, cursor, latest_claim).await?;
-                    if is_claimant {
+                    // Some gateways can have missed this sink's claim, and still have that of its predecessor.
+                    let (is_restart, latest_claim) = (created_sequence.is_none(), claims.find_latest_claim());
+                    if is_restart && has_made_claim(sink, lane_id, cursor, latest_claim).await? {
                         return Ok((cursor, register.resend_claim(latest_claim, &claims)));
                     }
-                    if latest_claim.generation > 0 && created_sequence.is_none() && !is_new_sink {
-                        return Err(SinkError::Replaced);
+                    if is_restart && majority_claim.generation > 0 && !is_new_sink {
+                        if is_successor(sink, lane_id, cursor, claims.find_authenticated_claim()).await? {
+                            return Err(SinkError::Replaced);
+                        }
+                        if is_successor(sink, lane_id, cursor, majority_claim).await? {
+                            report_unauthenticated_claim();
+                        }
+                        return Ok((cursor, JoinSet::new()));
                     }
-                    let sink_start_sequence = created_sequence.or(Some(1));
-                    let claim = Claim { generation: claims.compute_next_generation(), sink_start_sequence };
+                    let generation = claims.compute_next_generation();
+                    let tag = takeover.and_then(|(marker, _)| marker.compute_claim_tag(generation));
+                    let claim = Claim { generation, is_sink: true, start_sequence: created_sequence.unwrap_or(1), tag };
                     return Ok((cursor, register.resend_claim(claim, &register.exchange_claim(claim, true).await?)));
                 }
             }
@@ -142,6 +149,21 @@ async fn has_made_claim(
     cursor: SinkCursor,
     claim: Claim,
 ) -> Result<bool, SinkError> {
-    let Some(start_sequence) = claim.sink_start_sequence else { return Ok(false) };
-    Ok(cursor.next_sequence >= start_sequence && sink.read_block(lane_id, start_sequence - 1).await?.is_none())
+    Ok(claim.is_sink
+        && cursor.next_sequence >= claim.start_sequence
+        && sink.read_block(lane_id, claim.start_sequence - 1).await?.is_none())
+}
+
+/// Returns whether `claim` can be that of a consumer that has replaced `sink`, whose cursor is `cursor`. One that has started at a
+/// payment before the sink's first is its predecessor.
+async fn is_successor(
+    sink: &mut impl PaymentSink,
+    lane_id: LaneId,
+    cursor: SinkCursor,
+    claim: Claim,
+) -> Result<bool, SinkError> {
+    Ok(claim.generation > 0
+        && !has_made_claim(sink, lane_id, cursor, claim).await?
+        && (cursor.next_sequence <= claim.start_sequence
+            || sink.read_block(lane_id, claim.start_sequence).await?.is_some()))
 }

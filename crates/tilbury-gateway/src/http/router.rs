@@ -9,7 +9,8 @@ use axum::http::{HeaderName, HeaderValue, Method, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
-use tilbury_api::{ErrorCode, paths};
+use tilbury_api::{ErrorCode, TIME_HEADER, paths};
+use tilbury_client::get_unix_time_ms;
 use tower_http::cors::CorsLayer;
 use tower_http::set_header::SetResponseHeaderLayer;
 
@@ -120,7 +121,13 @@ pub(super) fn build_router(service: Arc<ApiService>) -> Router {
         // and a balancer shares its rate limit with its clients.
         .route(paths::READINESS, readiness_route)
         .layer(SetResponseHeaderLayer::if_not_present(header::CACHE_CONTROL, NO_STORE))
+        .layer(SetResponseHeaderLayer::overriding(HeaderName::from_static(TIME_HEADER), format_time_header))
         .with_state(service)
+}
+
+/// Returns the value of [`TIME_HEADER`], unless a cache can serve `response` later.
+fn format_time_header(response: &Response) -> Option<HeaderValue> {
+    (response.headers().get(header::CACHE_CONTROL) == Some(&NO_STORE)).then(|| (get_unix_time_ms() / 1000).into())
 }
 
 async fn refuse_method(method: Method, uri: Uri) -> Failure {

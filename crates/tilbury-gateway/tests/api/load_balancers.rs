@@ -42,6 +42,7 @@ async fn only_answers_that_never_change_may_be_cached() {
     chain.produce_blocks(EPOCH_LENGTH, 1).await;
     let [account, account_proof] =
         [paths::ACCOUNT, paths::ACCOUNT_PROOF].map(|it| paths::fill_path(it, get_address(1)));
+    let start_time_s = tilbury_client::get_unix_time_ms() / 1000;
     let changing = [paths::STATUS, paths::FINALITY_PROOF, &account, &account_proof, "/v1/proofs/catch-up?term=0"];
     for (expected, paths) in [
         ("no-store", &changing[..]),
@@ -56,6 +57,10 @@ async fn only_answers_that_never_change_may_be_cached() {
                 Some(expected),
                 "{path}"
             );
+            let time_s =
+                response.headers().get(tilbury_api::TIME_HEADER).map(|it| it.to_str().unwrap().parse::<u64>().unwrap());
+            let is_present_time = |time_s| (start_time_s..=tilbury_client::get_unix_time_ms() / 1000).contains(&time_s);
+            assert_eq!(time_s.map(is_present_time), (expected == "no-store").then_some(true), "{path}");
         }
     }
 }

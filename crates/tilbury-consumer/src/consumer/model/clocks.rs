@@ -272,6 +272,18 @@ fn small_step_of_the_clock_extends_no_invoice() {
 }
 
 #[test]
+fn clock_that_starts_seconds_ahead_extends_no_invoice() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let path = directory.path().join("till.db");
+    set_clock(&chain, 5000);
+    let mut process = Process::start(&chain, &path, Some(1)).unwrap();
+    process.recorder.clock_error_ms = 5000;
+    audit_later_block(&mut process, &mut chain, 5000);
+    let request = Checkout::open(&path).unwrap().open_invoice(&create_invoice(), Some(Duration::ZERO)).unwrap();
+    assert!(request.expiry_ms.unwrap().abs_diff(chain.get_time_ms()) < 2000);
+}
+
+#[test]
 fn restart_with_a_corrected_clock_makes_no_old_payment_new() {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
     let (mut process, [audit, ..]) = start_behind_lagging_gateways(&mut chain, directory.path(), None);

@@ -114,7 +114,7 @@ impl Shop {
             (read_lane_id(database).unwrap(), read_first_unprocessed_sequence(database).unwrap());
         let reply = PositionReply { latest, has_other_consumer: false };
         match published::apply_reply(database, lane_id, start_sequence, &reply) {
-            Err(StorageError::Position(PositionError::Superseded { next_sequence })) => {
+            Err(StorageError::Position(PositionError::Superseded { next_sequence, .. })) => {
                 self.restart_process(Some(next_sequence))
             }
             result => _ = result.unwrap(),
@@ -172,7 +172,8 @@ impl Shop {
         self.restart_process(Some(self.chain.get_payment_count() + 1));
     }
 
-    /// Continues the latest sale with a new database on another machine. After two payments, the previous till restarts once.
+    /// Continues the latest sale with a new database on another machine. After two payments, the previous till is refused, and
+    /// gets the lane back once.
     fn take_over_lane(&mut self) -> Verdict {
         let path = self.path.with_file_name("successor").join("till.db");
         fs::create_dir(path.with_file_name("")).unwrap();
@@ -182,8 +183,12 @@ impl Shop {
         self.open_latest_sale();
         (0..2).for_each(|_| self.send_payment());
         self.process_payments()?;
-        let mut previous_till = Process::start(&self.chain, &previous_path, None).unwrap();
-        record_replacement(&previous_till.recorder.database.connection).unwrap();
+        let Ok(PositionError::Replaced { next_sequence }) =
+            record_replacement(&open_any_database(&previous_path).unwrap())
+        else {
+            panic!("the previous till is not refused");
+        };
+        let mut previous_till = Process::start(&self.chain, &previous_path, Some(next_sequence)).unwrap();
         let checkout = Checkout::open(&previous_path).unwrap();
         for PaymentRecord { payment, .. } in deliver_payments(&mut previous_till, &self.chain) {
             self.check_release(&checkout, payment)?;

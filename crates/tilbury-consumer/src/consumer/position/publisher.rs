@@ -2,8 +2,9 @@
 //!
 //! A *round* sends one position to all gateways. The first round of a process is a *check*, which waits for all replies, because
 //! a gateway can have missed the latest positions. It samples the backends of each URL that replies, because a load balancer has
-//! passed each position to only one. The round before its first payments waits for every gateway that is not silent, so that
-//! a new clone notices its original at any of them. Any other round ends at the first reply. A later reply is still applied, and a
+//! passed each position to only one. The round before its first payments samples them too, and waits for every gateway that is
+//! not silent, so that a new clone notices its original at any of them.
+//! Any other round ends at the first reply. A later reply is still applied, and a
 //! gateway that has failed gets the latest position again, at growing intervals.
 
 use std::collections::HashSet;
@@ -50,6 +51,8 @@ struct Round {
     /// Each reply to a check postpones `deadline`, at most until this time.
     max_deadline: Instant,
     pending_count: usize,
+    /// The part of `pending_count` that is for other backends.
+    pending_sample_count: usize,
     /// Whether a gateway has replied, or has refused permanently, as one of release 0.4.0 does.
     has_answer: bool,
     /// The indices of the gateways that have replied.
@@ -90,6 +93,9 @@ pub(crate) struct PositionPublisher {
     lacks_replies: bool,
     /// False for a [`crate::Checkout`].
     is_consumer: bool,
+    /// See [`published::read_conversion_position`]. Each gateway that replies gets it once, because a database can be admitted
+    /// before its gateways store positions.
+    conversion_bodies: Vec<Option<Vec<u8>>>,
 }
 
 impl PositionPublisher {
@@ -99,7 +105,9 @@ impl PositionPublisher {
         config: SubscriptionConfig,
     ) -> Result<Self, StorageError> {
         let lane_id = read_lane_id(database)?;
+        let conversion_body = published::read_conversion_position(database, lane_id)?.as_ref().map(encode);
         Ok(Self {
+            conversion_bodies: vec![conversion_body; pool.get_gateways().len()],
             pool,
             config,
             lane_id,
@@ -203,8 +211,18 @@ impl PositionPublisher {
         }
         let deadline = Instant::now() + self.config.silence_timeout;
         let max_deadline = deadline.max(Instant::now() + self.config.response_timeout);
-        let (has_answer, replying_indices, finished_indices, last_error) = Default::default();
-        Ok(Round { deadline, max_deadline, pending_count, has_answer, replying_indices, finished_indices, last_error })
+        let (pending_sample_count, has_answer, replying_indices, finished_indices, last_error) = Default::default();
+        Ok(Round {
+            deadline,
+            max_deadline,
+            pending_count,
+            pending_sample_count,
+
+            has_answer,
+            replying_indices,
+            finished_indices,
+            last_error,
+        })
     }
 
     fn send_request(&mut self, gateway_index: usize, kind: RequestKind) {
@@ -221,9 +239,9 @@ impl PositionPublisher {
 
     fn is_waiting(&self, round: &Round) -> bool {
         let awaits_gateway = !self.accepts_first_reply && !self.responsive_indices.is_subset(&round.finished_indices);
-        round.pending_count > 0
-            && (!self.is_checked || round.replying_indices.is_empty() || awaits_gateway)
-            && !(round.has_answer && self.lacks_replies)
+        let awaits_request =
+            !self.is_checked || round.replying_indices.is_empty() || awaits_gateway || round.pending_sample_count > 0;
+        round.pending_count > 0 && awaits_request && !(round.has_answer && self.lacks_replies)
     }
 
     async fn finish_round(&mut self, database: &mut Database) -> Result<(), StorageError> {
@@ -269,6 +287,22 @@ impl PositionPublisher {
             response.expect("a request neither panics nor is aborted");
         if let Ok(reply) = &result {
             self.lacks_replies = false;
+            if let Some(body) = self.conversion_bodies[gateway_index].take() {
+                let request = send_position(
+                    self.pool.get_gateway(gateway_index).clone(),
+                    false,
+                    body,
+                    self.config.response_timeout,
+                );
+                // No round has the index 0.
+                let kind = RequestKind::Sample;
+                self.requests.spawn(request.map(move |result| Response {
+                    round_index: 0,
+                    gateway_index,
+                    kind,
+                    result,
+                }));
+            }
             // The gateway has kept another copy's position instead, so the publication is repeated.
             if published::apply_reply(database, self.lane_id, self.start_sequence, reply)?
                 && self.step == Step::Publication
@@ -295,16 +329,18 @@ impl PositionPublisher {
         let Some(round) = &mut self.round else { return Ok(()) };
         round.pending_count -= usize::from(!matches!(kind, RequestKind::Resend(_)));
         round.finished_indices.insert(gateway_index);
+        round.pending_sample_count -= usize::from(kind == RequestKind::Sample);
         round.last_error = result.err();
         round.has_answer |= round.last_error.as_ref().is_none_or(is_permanent_refusal);
         if round.last_error.is_some() {
             return Ok(());
         }
-        if round.replying_indices.insert(gateway_index) && !self.is_checked {
+        if round.replying_indices.insert(gateway_index) && !self.accepts_first_reply {
             let (gateway, kind) = (self.pool.get_gateway(gateway_index), RequestKind::Sample);
             for request in sample_backends(gateway, self.body.clone(), self.config.response_timeout) {
                 self.requests.spawn(request.map(move |result| Response { round_index, gateway_index, kind, result }));
                 round.pending_count += 1;
+                round.pending_sample_count += 1;
             }
         }
         if !self.is_checked {

@@ -4,10 +4,13 @@
 //! operator's first sequence number makes a consumer claim the next generation. It does so once it expects a payment and
 //! the chain confirms that number, so neither a terminal that only lists payments nor a refused start claims anything.
 //!
-//! A successor shares no secret with its predecessor, so anyone who can read the lane can claim it. A claim therefore counts only
-//! at a start, only if most gateways that answer have it, and it stops no terminal, but parks the payments of its open invoices.
+//! A successor shares no secret with its predecessor, so anyone who can read the lane can claim it. A claim therefore refuses a
+//! start only if it is authenticated: most gateways that answer have it and require a token for the account, or it has the
+//! [tag](compute_claim_tag) of a takeover on the predecessor's own machine.
 
 use std::collections::HashMap;
+use std::num::NonZeroU32;
+use std::path::Path;
 use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
@@ -16,21 +19,25 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use rusqlite::Connection;
 use sha2::{Digest, Sha256};
+use tilbury_api::paths;
 use tilbury_client::database::{Database, begin_write};
-use tilbury_client::{ClientError, GatewayError, GatewayPool, PositionError, StorageError, SubscriptionConfig};
+use tilbury_client::{
+    ClientError, GatewayError, GatewayPool, PositionError, StorageError, SubscriptionConfig, limit_response_time,
+};
+use tilbury_files::read_file_id;
 use tilbury_terminal::position::{Position, PositionReply};
 use tilbury_types::encode;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::identity::mark_as_copy;
-use super::published::is_admitted;
+use super::published::{is_admitted, is_conversion_unchecked};
 use super::requests::{is_permanent_refusal, sample_backends, send_position};
-use crate::LaneId;
-use crate::consumer::effects::{record_unknown_acceptances, record_unknown_invoices};
-use crate::consumer::schema::{has_invoices, read_role};
-use crate::consumer::{read_first_unprocessed_sequence, read_lane_id};
+use crate::consumer::effects::record_unknown_invoices;
+use crate::consumer::schema::read_role;
+use crate::consumer::{read_first_unprocessed_sequence, read_lane_id, read_marker_directory};
 use crate::guard::Guard;
+use crate::{Bridge, LaneId, PaymentHandler};
 
 /// Gateways store no higher counter.
 const MAX_GENERATION: u64 = i64::MAX.cast_unsigned();
@@ -42,37 +49,65 @@ const RESEND_POLICY: ExponentialBuilder =
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Claim {
     pub(crate) generation: u64,
-    /// For a sink, the first payment of its cursor, or 1 if that is unknown.
-    pub(crate) sink_start_sequence: Option<u64>,
+    pub(crate) is_sink: bool,
+    /// For a sink, the first payment of its cursor, or 1 if that is unknown. For a database, the first payment of a process.
+    pub(crate) start_sequence: u64,
+    /// See [`compute_claim_tag`].
+    pub(crate) tag: Option<NonZeroU32>,
+}
+
+/// Returns the value by which a claim of `generation` shows that its sender could read `marker_directory`. The directory's
+/// identity survives a rollback of the machine. The tag is too short to reveal that identity, and a forger has one guess per start.
+pub(super) fn compute_claim_tag(marker_directory: &Path, lane_id: LaneId, generation: u64) -> Option<NonZeroU32> {
+    let hash = Sha256::digest(encode(&(read_file_id(marker_directory).ok()?, lane_id, generation)));
+    NonZeroU32::new(u32::from_le_bytes(*hash.first_chunk()?))
 }
 
 impl Claim {
-    fn for_database(generation: u64) -> Self {
-        Self { generation, sink_start_sequence: None }
-    }
-
     fn from_reply(reply: &PositionReply) -> Self {
         let Position { counter, nonce, next_sequence, .. } = reply.latest.position;
         Self {
             generation: counter.min(MAX_GENERATION),
-            sink_start_sequence: (nonce == 1).then_some(next_sequence.max(1)),
+            is_sink: nonce & 1 == 1,
+            start_sequence: next_sequence.max(1),
+            tag: NonZeroU32::new((nonce >> 1) as u32),
         }
     }
 }
 
+/// What one gateway has stored.
+struct ClaimReply {
+    claim: Claim,
+    has_other_consumer: bool,
+    /// Whether `claim` is later than the request's, and the gateway accepts none without a token.
+    is_authenticated: bool,
+}
+
 /// The reply of each gateway that has answered, by its index, or `None` for one that stores no positions.
-pub(crate) struct ClaimReplies(HashMap<usize, Option<PositionReply>>);
+pub(crate) struct ClaimReplies(HashMap<usize, Option<ClaimReply>>);
 
 impl ClaimReplies {
-    fn list_claims(&self) -> Vec<Claim> {
-        self.0.values().map(|reply| reply.as_ref().map(Claim::from_reply).unwrap_or_default()).collect()
+    /// Returns the claim of each gateway in ascending order, or generation 0 for a reply that `filter` rejects.
+    fn list_claims(&self, filter: fn(&ClaimReply) -> bool) -> Vec<Claim> {
+        let get_claim = |reply: &Option<ClaimReply>| reply.as_ref().filter(|it| filter(it)).map(|reply| reply.claim);
+        let mut claims = Vec::from_iter(self.0.values().map(|reply| get_claim(reply).unwrap_or_default()));
+        claims.sort_unstable();
+        claims
     }
 
-    /// Returns the latest claim that more than half of the gateways have reached.
+    /// Returns the latest claim that more than half of the gateways have reached. A stranger can have made it.
     pub(crate) fn find_majority_claim(&self) -> Claim {
-        let mut claims = self.list_claims();
-        claims.sort_unstable();
-        claims[(claims.len() - 1) / 2]
+        self.list_claims(|_| true)[(self.0.len() - 1) / 2]
+    }
+
+    /// As [`Self::find_majority_claim`], for claims that only a holder of the account's token can have made.
+    pub(crate) fn find_authenticated_claim(&self) -> Claim {
+        self.list_claims(|reply| reply.is_authenticated)[(self.0.len() - 1) / 2]
+    }
+
+    /// Returns the latest claim of any gateway.
+    pub(crate) fn find_latest_claim(&self) -> Claim {
+        self.list_claims(|_| true)[self.0.len() - 1]
     }
 
     /// Returns whether a gateway knows a consumer of the lane that has no sink.
@@ -81,7 +116,7 @@ impl ClaimReplies {
     }
 
     pub(crate) fn compute_next_generation(&self) -> u64 {
-        self.list_claims().iter().map(|claim| claim.generation + 1).max().unwrap_or(1).min(MAX_GENERATION)
+        (self.find_latest_claim().generation + 1).min(MAX_GENERATION)
     }
 }
 
@@ -92,25 +127,33 @@ pub(crate) struct ClaimRegister {
     config: SubscriptionConfig,
     lane_id: LaneId,
     secret: [u8; 32],
+    /// Only a bridge is replaced by a sink, whose claim can have a tag.
+    has_tags: bool,
 }
 
 impl ClaimRegister {
     pub(crate) fn new(pool: GatewayPool, config: SubscriptionConfig, lane_id: LaneId, role: &str) -> Self {
-        Self { pool, config, lane_id, secret: Sha256::digest(role).into() }
+        Self { pool, config, lane_id, secret: Sha256::digest(role).into(), has_tags: role == Bridge::ROLE }
     }
 
-    /// Sends `claim` to the gateway `index`. If it `is_new`, it goes to every backend of a load balancer, so that a predecessor needs
-    /// one request for each URL.
-    async fn send_claim(&self, index: usize, claim: Claim, is_new: bool) -> Result<PositionReply, GatewayError> {
+    /// Sends `claim` to the gateway `index`. It goes to every backend of a load balancer if it `is_new`, or if a later claim
+    /// can be authenticated, because a backend can have missed that.
+    async fn send_claim(&self, index: usize, claim: Claim, is_new: bool) -> Result<ClaimReply, GatewayError> {
         let (LaneId { chain_id, address, lane }, gateway) = (self.lane_id, self.pool.get_gateway(index));
-        let (nonce, next_sequence) = claim.sink_start_sequence.map_or((0, 1), |sequence| (1, sequence));
-        let position = Position { address, lane, counter: claim.generation, nonce, next_sequence };
+        let nonce = u64::from(claim.tag.map_or(0, NonZeroU32::get)) << 1 | u64::from(claim.is_sink);
+        let position =
+            Position { address, lane, counter: claim.generation, nonce, next_sequence: claim.start_sequence };
         let body = encode(&position.sign(&chain_id, self.secret));
         let reply = send_position(gateway.clone(), false, body.clone(), self.config.response_timeout).await?;
-        if is_new {
-            join_all(sample_backends(gateway, body, self.config.silence_timeout)).await;
+        let mut stored_claim = Claim::from_reply(&reply);
+        if is_new || self.has_tags || gateway.has_credentials() {
+            let samples = join_all(sample_backends(gateway, body.clone(), self.config.silence_timeout)).await;
+            stored_claim = samples.iter().flatten().map(Claim::from_reply).fold(stored_claim, Claim::max);
         }
-        Ok(reply)
+        let check_restriction = gateway.requires_credentials(paths::POSITIONS, body);
+        let is_authenticated = stored_claim.generation > claim.generation
+            && limit_response_time(self.config.response_timeout, check_restriction).await?;
+        Ok(ClaimReply { claim: stored_claim, has_other_consumer: reply.has_other_consumer, is_authenticated })
     }
 
     /// Sends `claim` to all gateways, and waits for one answer, and one silence timeout for the others.
@@ -138,7 +181,7 @@ impl ClaimRegister {
     /// Returns the tasks that send `claim` to each gateway that can lack it after `replies`, until that gateway answers.
     pub(crate) fn resend_claim(&self, claim: Claim, replies: &ClaimReplies) -> JoinSet<()> {
         let lacks_claim = |index: &usize| match replies.0.get(index) {
-            Some(reply) => reply.as_ref().is_some_and(|reply| Claim::from_reply(reply).generation < claim.generation),
+            Some(reply) => reply.as_ref().is_some_and(|reply| reply.claim.generation < claim.generation),
             None => claim.generation > 0,
         };
         let resend_to_gateway = |index| {
@@ -155,12 +198,12 @@ impl ClaimRegister {
         (0..self.pool.get_gateways().len()).filter(lacks_claim).map(resend_to_gateway).collect()
     }
 
-    /// Repeats [`Self::exchange_claim`] for a database's `generation` until it succeeds. Each attempt has delays of its own.
-    fn repeat_exchange(&self, generation: u64, is_new: bool) -> BoxFuture<'static, ClaimReplies> {
+    /// Repeats [`Self::exchange_claim`] until it succeeds. Each attempt has delays of its own.
+    fn repeat_exchange(&self, claim: Claim, is_new: bool) -> BoxFuture<'static, ClaimReplies> {
         let register = self.clone();
         Box::pin(async move {
             loop {
-                if let Ok(replies) = register.exchange_claim(Claim::for_database(generation), is_new).await {
+                if let Ok(replies) = register.exchange_claim(claim, is_new).await {
                     return replies;
                 }
             }
@@ -185,7 +228,7 @@ enum Step {
 /// The check and the claim of one process of a consumer's database.
 pub(crate) struct Succession {
     register: ClaimRegister,
-    generation: u64,
+    claim: Claim,
     needs_claim: bool,
     step: Step,
     resend_tasks: JoinSet<()>,
@@ -200,12 +243,14 @@ impl Succession {
         let register = ClaimRegister::new(pool, config, read_lane_id(database)?, &read_role(database)?);
         let (generation, needs_claim) =
             database.query_row("SELECT generation, needs_claim FROM published_position", [], |row| row.try_into())?;
-        // Any other consumer refuses a database that is not admitted, and so would the claim that this request leaves.
-        let step = match is_admitted(database)? {
-            true => Step::Check(register.repeat_exchange(generation, false)),
+        let claim =
+            Claim { generation, start_sequence: read_first_unprocessed_sequence(database)?, ..Claim::default() };
+        // Any other consumer refuses a new database, and so would the claim that this request leaves.
+        let step = match is_admitted(database)? || is_conversion_unchecked(database)? {
+            true => Step::Check(register.repeat_exchange(claim, false)),
             false => Step::Done,
         };
-        Ok(Self { register, generation, needs_claim, step, resend_tasks: JoinSet::new() })
+        Ok(Self { register, claim, needs_claim, step, resend_tasks: JoinSet::new() })
     }
 
     /// Waits for the replies of the check, and keeps them for [`Self::prepare_commit`]. It is safe to cancel.
@@ -213,6 +258,21 @@ impl Succession {
         if let Step::Check(request) = &mut self.step {
             *request = std::future::ready(request.as_mut().await).boxed();
         }
+    }
+
+    /// Returns whether `replies` have an authenticated claim that is later than that of `database`.
+    fn is_replaced(&self, database: &Connection, replies: &ClaimReplies) -> rusqlite::Result<bool> {
+        let marker_directory = read_marker_directory(database)?;
+        let has_valid_tag = |claim: &Claim| {
+            let compute_tag = |directory| compute_claim_tag(directory, self.register.lane_id, claim.generation);
+            claim.tag.is_some() && claim.tag == marker_directory.as_deref().and_then(compute_tag)
+        };
+        let tagged_claim = replies.list_claims(|_| true).into_iter().rfind(has_valid_tag).unwrap_or_default();
+        let is_replaced = tagged_claim.max(replies.find_authenticated_claim()).generation > self.claim.generation;
+        if !is_replaced && replies.find_majority_claim().generation > self.claim.generation {
+            report_unauthenticated_claim();
+        }
+        Ok(is_replaced)
     }
 
     /// Completes the check, and claims the lane if that is due and `can_claim` returns true. It is safe to cancel.
@@ -224,39 +284,41 @@ impl Succession {
         if let Step::Check(request) = &mut self.step {
             let replies = request.await;
             self.step = if self.needs_claim { Step::Idle(replies.compute_next_generation()) } else { Step::Done };
-            self.resend_tasks = self.register.resend_claim(Claim::for_database(self.generation), &replies);
-            if !self.needs_claim && replies.find_majority_claim().generation > self.generation {
-                record_replacement(database)?;
+            self.resend_tasks = self.register.resend_claim(self.claim, &replies);
+            if !self.needs_claim && self.is_replaced(database, &replies)? {
+                return Err(record_replacement(database)?.into());
             }
         }
         if let Step::Idle(generation) = self.step
             && can_claim(database)?
         {
             database.execute("UPDATE published_position SET generation = ?, needs_claim = FALSE", [generation])?;
-            self.generation = generation;
-            self.step = Step::Claim(self.register.repeat_exchange(generation, true));
+            self.claim.generation = generation;
+            self.step = Step::Claim(self.register.repeat_exchange(self.claim, true));
         }
         if let Step::Claim(request) = &mut self.step {
             let replies = request.await;
-            self.resend_tasks = self.register.resend_claim(Claim::for_database(self.generation), &replies);
+            self.resend_tasks = self.register.resend_claim(self.claim, &replies);
             self.step = Step::Done;
         }
         Ok(())
     }
 }
 
-/// Stores that a successor can have processed any later payment, and fails unless `database` is a terminal's.
-pub(crate) fn record_replacement(database: &Connection) -> Result<(), StorageError> {
+pub(crate) fn report_unauthenticated_claim() {
+    tracing::warn!(
+        "the gateways report that another database or sink has taken over this lane. They require no token, so anyone can have \
+         claimed that, and this consumer continues. Stop it if it was replaced"
+    );
+}
+
+/// Stores that a successor can have processed any later payment and ended any invoice, and returns the refusal of `database`.
+pub(crate) fn record_replacement(database: &Connection) -> rusqlite::Result<PositionError> {
     let transaction = begin_write(database)?;
-    let error = PositionError::Replaced { next_sequence: read_first_unprocessed_sequence(database)? };
-    if !has_invoices(database)? {
-        mark_as_copy(database).and_then(|()| transaction.commit())?;
-        return Err(error.into());
-    }
-    record_unknown_acceptances(database)?;
+    mark_as_copy(database)?;
     if Guard::Succession.is_enabled() {
         record_unknown_invoices(database)?;
     }
-    tracing::warn!("the payments of the invoices that are open now will be parked, because {error}");
-    Ok(transaction.commit()?)
+    let next_sequence = read_first_unprocessed_sequence(database)?;
+    transaction.commit().map(|()| PositionError::Replaced { next_sequence })
 }

@@ -1,6 +1,7 @@
 //! The marker of a sink. While it exists, no bridge of this machine pays the lane into a database of its own.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use tilbury_client::StorageError;
@@ -11,6 +12,7 @@ use super::marker::{
     MarkerRecord, compute_lane_prefix, compute_location, get_sink_marker_path, lock_lane, read_other_markers,
     update_file,
 };
+use super::succession::compute_claim_tag;
 use crate::{Bridge, LaneId, PaymentHandler, SinkError};
 
 /// The marker of one lane's sink, in the [marker directory](crate::ConsumerDatabase::open_with_marker_directory) of a machine.
@@ -30,6 +32,12 @@ impl SinkMarker {
     /// Returns the marker's file, which exists once this machine has used a sink for the lane.
     pub fn get_path(&self) -> PathBuf {
         get_sink_marker_path(&self.directory, &self.lane_prefix)
+    }
+
+    /// Returns the tag that stops a bridge database of this machine after a rollback has deleted the marker, if there is one.
+    pub(crate) fn compute_claim_tag(&self, generation: u64) -> Option<NonZeroU32> {
+        let markers = read_other_markers(&self.get_path(), &self.lane_prefix, self.lane_id);
+        compute_claim_tag(&self.directory, self.lane_id, generation).filter(|_| !markers.is_empty())
     }
 
     /// Stores that the sink has every payment below `next_sequence`.

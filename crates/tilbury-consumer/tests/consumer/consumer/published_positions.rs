@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use tilbury_consumer::{
 use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
+use tilbury_test_support::token_proxy::start_server;
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
 use tilbury_types::{Lane, decode, encode};
 
@@ -37,16 +38,6 @@ struct Scenario {
     position_url: String,
     directory: tempfile::TempDir,
     path: PathBuf,
-}
-
-/// Serves `router` on a thread of its own, because a cancellation blocks that of the test. Returns its URL.
-fn start_server(router: axum::Router) -> String {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    listener.set_nonblocking(true).unwrap();
-    let serve_requests = async { axum::serve(tokio::net::TcpListener::from_std(listener)?, router).await };
-    std::thread::spawn(|| tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve_requests));
-    url
 }
 
 /// Returns the URL of a proxy whose gateway is down. Unlike an overloaded one, it does not make the client back off.
@@ -103,16 +94,35 @@ impl Scenario {
         process_until_audit(&mut self.open_till(&self.path, first_sequence)?).await
     }
 
+    /// Runs the till until it has announced a payment, whose commit fails.
+    async fn crash_after_announcement(&self) {
+        let database = Connection::open(&self.path).unwrap();
+        database
+            .execute_batch("CREATE TRIGGER crash AFTER INSERT ON payments BEGIN SELECT raise(ABORT, 'crash'); END")
+            .unwrap();
+        assert!(matches!(self.run_till(None).await, Err(ClientError::Storage(StorageError::Database(_)))));
+        database.execute_batch("DROP TRIGGER crash").unwrap();
+    }
+
     fn cancel_invoice(&self) -> Result<InvoiceState, StorageError> {
         Checkout::open(&self.path)?.cancel_invoice(&build_invoice("A", 5).reference)
     }
 
     /// Returns a function that rewrites the database and its marker in place, with their present content.
-    fn take_snapshot(&self) -> impl FnOnce() {
+    fn take_snapshot(&self) -> impl FnOnce() + use<> {
         let files = [self.path.clone(), self.path.with_added_extension("position")]
             .map(|path| (fs::read(&path).unwrap(), path));
         || files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap())
     }
+}
+
+#[track_caller]
+fn assert_superseded(result: Result<Vec<PaymentRecord>, ClientError>, expected_sequence: u64) {
+    let Err(ClientError::Storage(StorageError::Position(PositionError::Superseded { next_sequence, .. }))) = result
+    else {
+        panic!("{result:?}");
+    };
+    assert_eq!(next_sequence, expected_sequence);
 }
 
 #[track_caller]
@@ -140,14 +150,16 @@ async fn rolled_back_till_stays_stopped_until_the_operator_passes_its_payments()
     let restore_snapshot = scenario.take_snapshot();
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
     assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "fulfilled")]);
+    scenario.chain.execute_transfers([build_transfer(5, "B")]);
+    scenario.run_till(None).await.unwrap();
     let payment_time_ms = scenario.chain.lock().get_finalized_time_ms();
     restore_snapshot();
     for first_sequence in [Some(1), None, None, Some(1)] {
-        assert_refusal(scenario.run_till(first_sequence).await, PositionError::Superseded { next_sequence: 2 });
+        assert_superseded(scenario.run_till(first_sequence).await, 3);
     }
     tilbury_test_support::wait_until(|| tilbury_client::get_unix_time_ms() > payment_time_ms).await;
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
-    assert_eq!(list_outcomes(&scenario.run_till(Some(2)).await.unwrap()), [(2, "invoice_already_paid")]);
+    assert_eq!(list_outcomes(&scenario.run_till(Some(3)).await.unwrap()), [(3, "invoice_already_paid")]);
 }
 
 #[tokio::test]
@@ -198,7 +210,7 @@ async fn rolled_back_till_that_is_stopped_cancels_no_paid_invoice() {
     for _ in 0..2 {
         let result = scenario.cancel_invoice();
         assert!(
-            matches!(result, Err(StorageError::Position(PositionError::Superseded { next_sequence: 2 }))),
+            matches!(result, Err(StorageError::Position(PositionError::Superseded { next_sequence: 2, .. }))),
             "{result:?}"
         );
     }
@@ -222,7 +234,7 @@ async fn cancellations_before_the_check_of_a_running_till_hide_no_rollback() {
             .cancel_invoice(&invoice.reference)
             .unwrap();
     }
-    assert_refusal(wait_for_records(&mut till).await, PositionError::Superseded { next_sequence: 2 });
+    assert_superseded(wait_for_records(&mut till).await, 2);
 }
 
 #[tokio::test]
@@ -259,7 +271,7 @@ async fn rollback_is_detected_at_any_backend_of_a_load_balancer() {
         ([start_position_store(0, |_| {}), scenario.position_url], Arc::new(AtomicUsize::new(1)));
     let select_url = move || urls[usize::from(request_count.fetch_add(1, Ordering::SeqCst) == 20)].clone();
     scenario.position_url = start_balancer(&scenario.gateway, select_url);
-    assert_refusal(scenario.run_till(None).await, PositionError::Superseded { next_sequence: 2 });
+    assert_superseded(scenario.run_till(None).await, 2);
 }
 
 #[tokio::test]
@@ -278,7 +290,7 @@ async fn refused_token_does_not_end_the_check() {
     let mut till =
         Consumer::new(database.unwrap(), Terminal::default(), GatewayPool::new(urls).unwrap(), Default::default())
             .unwrap();
-    assert_refusal(wait_for_records(&mut till).await, PositionError::Superseded { next_sequence: 2 });
+    assert_superseded(wait_for_records(&mut till).await, 2);
 }
 
 #[tokio::test]
@@ -297,7 +309,7 @@ async fn only_one_of_two_running_copies_releases_a_payment() {
     process_until_audit(&mut original).await.unwrap();
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
     wait_for_records(&mut copy).await.unwrap();
-    assert_refusal(wait_for_records(&mut original).await, PositionError::Superseded { next_sequence: 2 });
+    assert_superseded(wait_for_records(&mut original).await, 2);
 }
 
 #[tokio::test]
@@ -324,13 +336,8 @@ async fn false_replies_stop_no_till() {
 #[tokio::test]
 async fn crash_between_the_publication_and_the_commit_needs_no_operator() {
     let scenario = Scenario::start(|_| {}).await;
-    let database = Connection::open(&scenario.path).unwrap();
-    database
-        .execute_batch("CREATE TRIGGER crash AFTER INSERT ON payments BEGIN SELECT raise(ABORT, 'crash'); END")
-        .unwrap();
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
-    assert!(matches!(scenario.run_till(None).await, Err(ClientError::Storage(StorageError::Database(_)))));
-    database.execute_batch("DROP TRIGGER crash").unwrap();
+    scenario.crash_after_announcement().await;
     assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "fulfilled")]);
 }
 
@@ -404,7 +411,7 @@ async fn check_clone_with_distant_gateway(is_down_at_start: bool) {
     is_down.store(false, Ordering::SeqCst);
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
     wait_for_records(&mut original).await.unwrap();
-    assert_refusal(wait_for_records(&mut copy).await, PositionError::Superseded { next_sequence: 2 });
+    assert_superseded(wait_for_records(&mut copy).await, 2);
 }
 
 /// Returns the URL of an edge. Its first reply is from `near_url`, and only `far_url` knows another copy.
@@ -428,34 +435,123 @@ async fn new_clone_behind_an_edge_waits_for_all_its_gateways() {
     process_until_audit(&mut copy).await.unwrap();
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
     wait_for_records(&mut original).await.unwrap();
-    assert_refusal(wait_for_records(&mut copy).await, PositionError::Superseded { next_sequence: 2 });
+    assert_superseded(wait_for_records(&mut copy).await, 2);
 }
 
 /// The gateway has the same position as if that copy had processed the payment.
 #[tokio::test]
-#[should_panic(expected = "known issue: no copy processes the payment")]
-async fn known_issue_copy_announces_a_payment_and_stops() {
+async fn payment_that_a_stopped_copy_has_announced_is_parked_on_request() {
     let scenario = Scenario::start(|_| {}).await;
     let restore_snapshot = scenario.take_snapshot();
-    let trigger = "CREATE TRIGGER crash AFTER INSERT ON payments BEGIN SELECT raise(ABORT, 'crash'); END";
-    Connection::open(&scenario.path).unwrap().execute_batch(trigger).unwrap();
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
-    scenario.run_till(None).await.unwrap_err();
+    scenario.crash_after_announcement().await;
     restore_snapshot();
-    assert!(scenario.run_till(Some(1)).await.is_ok(), "known issue: no copy processes the payment");
+    assert_refusal(
+        scenario.run_till(None).await,
+        PositionError::Superseded { announced_sequence: 1, next_sequence: 2 },
+    );
+    assert_eq!(list_outcomes(&scenario.run_till(Some(1)).await.unwrap()), [(1, "possibly_processed")]);
+    Terminal::add_unpaid_invoices(&scenario.path, &[build_invoice("B", 5)]).unwrap();
+    scenario.chain.execute_transfers([build_transfer(5, "B")]);
+    assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(2, "fulfilled")]);
 }
 
 #[tokio::test]
-async fn database_whose_secret_is_from_a_second_conversion_is_refused() {
-    let scenario = Scenario::start(|_| {}).await;
+async fn position_at_the_second_gateway_of_two_stopped_clones_refuses_no_restart() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    let [restore_first, restore_second] = [(); 2].map(|()| scenario.take_snapshot());
+    let urls = [scenario.position_url.clone(), start_position_store(0, |_| {})];
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    for (url, restore_snapshot) in urls.iter().zip([restore_first, restore_second]) {
+        scenario.position_url = url.clone();
+        scenario.crash_after_announcement().await;
+        restore_snapshot();
+    }
+    scenario.position_url = urls.join(",");
+    assert_refusal(
+        scenario.run_till(None).await,
+        PositionError::Superseded { announced_sequence: 1, next_sequence: 2 },
+    );
+    assert_eq!(list_outcomes(&scenario.run_till(Some(1)).await.unwrap()), [(1, "possibly_processed")]);
+}
+
+#[tokio::test]
+async fn snapshot_between_an_announcement_and_its_commit_is_a_rollback() {
+    static CONFIRMED_COUNTER: AtomicU64 = AtomicU64::new(0);
+    let scenario =
+        Scenario::start(|reply| _ = CONFIRMED_COUNTER.fetch_max(reply.latest.position.counter, Ordering::SeqCst)).await;
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    scenario.crash_after_announcement().await;
+    let restore_snapshot = scenario.take_snapshot();
+    let mut till = scenario.open_till(&scenario.path, None).unwrap();
+    wait_for_records(&mut till).await.unwrap();
+    let query = "SELECT counter, nonce FROM published_position";
+    let (counter, nonce): (u64, u64) =
+        Connection::open(&scenario.path).unwrap().query_row(query, [], |row| row.try_into()).unwrap();
+    tokio::select! {
+        result = wait_for_records(&mut till) => panic!("{result:?}"),
+        () = tilbury_test_support::wait_until(|| CONFIRMED_COUNTER.load(Ordering::SeqCst) > counter) => {}
+    }
+    drop(till);
+    restore_snapshot();
+    // The snapshot has the announcement that preceded the commit.
+    let update = "UPDATE published_position SET counter = ?, nonce = ?";
+    Connection::open(&scenario.path).unwrap().execute(update, [counter, nonce]).unwrap();
+    assert_refusal(
+        scenario.run_till(Some(1)).await,
+        PositionError::Superseded { announced_sequence: 2, next_sequence: 2 },
+    );
+}
+
+#[tokio::test]
+async fn new_clone_behind_a_load_balancer_asks_all_its_backends_before_its_first_payment() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    let copy_path = scenario.directory.path().join("copy.db");
+    fs::copy(&scenario.path, &copy_path).unwrap();
+    let mut original = scenario.open_till(&scenario.path, None).unwrap();
+    // A round's own request has a query, and stays on the connection to one backend.
+    let (own_url, original_url) = (start_position_store(0, |_| {}), scenario.position_url);
+    scenario.position_url = start_server(axum::Router::new().fallback(async move |uri: Uri| {
+        Redirect::temporary(&format!("{}{uri}", if uri.query().is_some() { &own_url } else { &original_url }))
+    }));
+    let mut copy = scenario.open_till(&copy_path, Some(1)).unwrap();
+    process_until_audit(&mut copy).await.unwrap();
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    wait_for_records(&mut original).await.unwrap();
+    assert_superseded(wait_for_records(&mut copy).await, 2);
+}
+
+/// Turns the till of `scenario` into one that release 0.4.0 has left.
+fn convert_to_format_4(scenario: &Scenario) {
     let script = "DROP TABLE published_position; DROP TABLE abandoned_payments; DROP TABLE hold_notices;
         DROP TABLE passed_blocks; DROP TABLE notice_gaps; DROP TABLE clock_error;
         ALTER TABLE consumer DROP COLUMN needs_fork_check; ALTER TABLE consumer DROP COLUMN max_uncertain_height;
         ALTER TABLE consumer DROP COLUMN max_uncertain_sequence; PRAGMA user_version = 4";
     Connection::open(&scenario.path).unwrap().execute_batch(script).unwrap();
+}
+
+#[tokio::test]
+async fn database_whose_secret_is_from_a_second_conversion_is_refused() {
+    for first_sequence in [None, Some(1)] {
+        let scenario = Scenario::start(|_| {}).await;
+        convert_to_format_4(&scenario);
+        let restore_snapshot = scenario.take_snapshot();
+        scenario.run_till(first_sequence).await.unwrap();
+        restore_snapshot();
+        scenario.chain.execute_transfers([build_transfer(5, "A")]);
+        for _ in 0..2 {
+            assert_refusal(scenario.run_till(None).await, PositionError::OtherConsumer(Lane(0)));
+        }
+        assert_eq!(list_outcomes(&scenario.run_till(Some(1)).await.unwrap()), [(1, "invoice_possibly_paid")]);
+    }
+}
+
+#[tokio::test]
+async fn position_of_a_stranger_refuses_no_converted_database() {
+    let scenario = Scenario::start(|reply| reply.has_other_consumer = true).await;
+    convert_to_format_4(&scenario);
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
-    assert_refusal(scenario.run_till(None).await, PositionError::OtherConsumer(Lane(0)));
-    assert_eq!(list_outcomes(&scenario.run_till(Some(1)).await.unwrap()), [(1, "invoice_possibly_paid")]);
+    assert_eq!(list_outcomes(&scenario.run_till(None).await.unwrap()), [(1, "fulfilled")]);
 }
 
 #[tokio::test]

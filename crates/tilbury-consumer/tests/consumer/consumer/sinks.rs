@@ -4,14 +4,19 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tilbury_client::{ClientError, EventKind, GatewayPool, PositionError, StateFile, SubscriptionConfig};
-use tilbury_consumer::{LaneId, Outcome, Payment, PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup};
+use tilbury_consumer::{
+    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, LaneId, Outcome, Payment, PaymentSink, SinkConsumer, SinkCursor,
+    SinkError, SinkSetup,
+};
 use tilbury_test_support::mock_chain::{MockChain, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::token_proxy::start_token_proxy;
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
 use tilbury_types::{Height, Lane};
 
-use super::build_payout;
 use super::links::{ProxyAction, start_proxy};
+use super::published_positions::{start_balancer, start_position_store};
+use super::{build_payout, process_until_audit};
 
 #[derive(Clone, Default)]
 struct Ledger {
@@ -270,4 +275,27 @@ async fn new_consumer_of_an_old_chain_waits_for_a_gateway() {
         () = tilbury_test_support::wait_until(|| scenario.sink.read_ledger().read_count > 1) => {}
     }
     tilbury_client::internal::SIMULATED_TIMES_MS.set(None);
+}
+
+#[tokio::test]
+async fn claim_of_its_predecessor_at_a_gateway_that_missed_the_takeover_refuses_no_sink() {
+    // Without a payment between their starts, only the other gateway shows which of them is later.
+    for (payment_count, gateway_count) in [(0, 2), (1, 1)] {
+        let mut scenario = Scenario::start(payment_count);
+        let urls = [(); 2].map(|()| {
+            let store_url = start_position_store(0, |_| {});
+            start_token_proxy(start_balancer(&scenario.gateways[0], move || store_url.clone()))
+        });
+        let setup = ConsumerSetup { first_sequence: Some(1), ..super::build_setup(&scenario.chain) };
+        let database = ConsumerDatabase::open_or_create::<Bridge>(&scenario.directory.path().join("bridge.db"), &setup);
+        let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
+        let mut bridge =
+            Consumer::new(database.unwrap(), Bridge::default(), GatewayPool::new(&urls).unwrap(), config).unwrap();
+        process_until_audit(&mut bridge).await.unwrap();
+        for urls in [&urls[1..], &urls[..gateway_count]] {
+            scenario.pool = GatewayPool::new(urls).unwrap();
+            let mut consumer = scenario.create_consumer(Some(payment_count as u64 + 1), None);
+            limit_time(consumer.process_event()).await.unwrap();
+        }
+    }
 }

@@ -4,10 +4,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use axum::http::Uri;
+use axum::response::Redirect;
 use tilbury_client::{ClientError, GatewayPool, PositionError, SubscriptionConfig};
 use tilbury_consumer::{Bridge, Consumer, ConsumerDatabase, ConsumerSetup, PaymentHandler, PaymentRecord, Terminal};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
+use tilbury_test_support::token_proxy::{add_token, start_server, start_token_proxy};
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
 
 use super::published_positions::{
@@ -24,7 +27,13 @@ struct Scenario {
 }
 
 impl Scenario {
+    /// Starts restricted gateways.
     fn start() -> Self {
+        let scenario = Self::start_open();
+        Self { urls: scenario.urls.map(start_token_proxy), ..scenario }
+    }
+
+    fn start_open() -> Self {
         let chain = MockChain::start();
         let gateway = MockGateway::start(&chain, Fault::None);
         let urls =
@@ -87,7 +96,7 @@ async fn replaced_bridge_stays_stopped_until_the_operator_gives_it_the_lane_agai
 }
 
 #[tokio::test]
-async fn replaced_till_parks_the_payments_of_its_open_invoices() {
+async fn replaced_till_stops_and_then_parks_the_payments_of_its_open_invoices() {
     let scenario = Scenario::start();
     for name in ["first.db", "second.db"] {
         let mut till = scenario.open_consumer::<Terminal>(name, Some(1), &scenario.urls);
@@ -95,9 +104,15 @@ async fn replaced_till_parks_the_payments_of_its_open_invoices() {
         process_until_audit(&mut till).await.unwrap();
     }
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
-    for (name, expected_outcome) in [("second.db", "fulfilled"), ("first.db", "invoice_possibly_paid")] {
+    assert_refusal(
+        scenario.run_consumer::<Terminal>("first.db", None).await,
+        PositionError::Replaced { next_sequence: 1 },
+    );
+    for (name, first_sequence, expected_outcome) in
+        [("second.db", None, "fulfilled"), ("first.db", Some(1), "invoice_possibly_paid")]
+    {
         assert_eq!(
-            list_outcomes(&scenario.run_consumer::<Terminal>(name, None).await.unwrap()),
+            list_outcomes(&scenario.run_consumer::<Terminal>(name, first_sequence).await.unwrap()),
             [(1, expected_outcome)]
         );
     }
@@ -113,9 +128,11 @@ async fn refused_start_replaces_no_bridge() {
 
 #[tokio::test]
 async fn claim_reaches_a_gateway_that_was_down_at_the_takeover() {
-    let scenario = Scenario::start();
+    let scenario = Scenario::start_open();
+    let second_url = scenario.urls[1].clone();
+    let scenario = Scenario { urls: scenario.urls.map(start_token_proxy), ..scenario };
     scenario.run_consumer::<Bridge>("first.db", Some(1)).await.unwrap();
-    let (urls, is_down) = ([scenario.urls[1].clone(), start_failing_proxy()], Arc::new(AtomicBool::new(true)));
+    let (urls, is_down) = ([second_url, start_failing_proxy()], Arc::new(AtomicBool::new(true)));
     let flag = is_down.clone();
     let url = start_balancer(&scenario.gateway, move || urls[usize::from(flag.load(Ordering::SeqCst))].clone());
     let mut successor = scenario.open_consumer::<Bridge>("second.db", Some(1), &[scenario.urls[0].clone(), url]);
@@ -123,6 +140,23 @@ async fn claim_reaches_a_gateway_that_was_down_at_the_takeover() {
     is_down.store(false, Ordering::SeqCst);
     let wait_for_refusal = async { while scenario.run_consumer::<Bridge>("first.db", None).await.is_ok() {} };
     limit_time(wait_for_refusal).await;
+}
+
+#[tokio::test]
+async fn claim_is_found_at_any_backend_of_a_load_balancer() {
+    let scenario = Scenario::start_open();
+    let [near_url, far_url] = scenario.urls.clone();
+    for name in ["first.db", "second.db"] {
+        let urls = [start_token_proxy(far_url.clone())];
+        process_until_audit(&mut scenario.open_consumer::<Bridge>(name, Some(1), &urls)).await.unwrap();
+    }
+    // Only samples have no query.
+    let redirect_request = async move |uri: Uri| {
+        Redirect::temporary(&format!("{}{uri}", if uri.query().is_some() { &near_url } else { &far_url }))
+    };
+    let urls = [start_token_proxy(start_server(axum::Router::new().fallback(redirect_request)))];
+    let result = process_until_audit(&mut scenario.open_consumer::<Bridge>("first.db", None, &urls)).await;
+    assert_refusal(result, PositionError::Replaced { next_sequence: 1 });
 }
 
 #[tokio::test]
@@ -162,11 +196,43 @@ async fn known_issue_replaced_consumer_that_keeps_running_keeps_acting() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the bridge needs its operator")]
-async fn known_issue_stranger_claims_a_lane() {
-    let scenario = Scenario::start();
-    for name in ["bridge.db", "stranger.db"] {
+async fn claim_of_a_stranger_at_open_gateways_stops_no_bridge_and_parks_no_payment() {
+    for has_token in [false, true] {
+        let mut scenario = Scenario::start_open();
+        scenario.urls = scenario.urls.map(|url| if has_token { add_token(&url) } else { url });
+        for name in ["own", "stranger"] {
+            scenario.run_consumer::<Bridge>(&format!("{name}-bridge.db"), Some(1)).await.unwrap();
+            let mut till = scenario.open_consumer::<Terminal>(name, Some(1), &scenario.urls);
+            Terminal::add_invoices(&scenario.get_path(name), &[build_invoice("A", 5)]).unwrap();
+            process_until_audit(&mut till).await.unwrap();
+        }
+        assert!(scenario.is_paid_after_restart("own-bridge.db").await);
+        scenario.chain.execute_transfers([build_transfer(5, "A")]);
+        let records = scenario.run_consumer::<Terminal>("own", None).await.unwrap();
+        assert_eq!(list_outcomes(&records)[1..], [(2, "fulfilled")]);
+    }
+}
+
+/// The successor has the inputs of the stranger in the previous test.
+#[tokio::test]
+#[should_panic(expected = "known issue: both bridges pay")]
+async fn known_issue_replaced_consumer_restarts_at_open_gateways() {
+    let scenario = Scenario::start_open();
+    for name in ["first.db", "second.db"] {
         scenario.run_consumer::<Bridge>(name, Some(1)).await.unwrap();
     }
+    assert!(scenario.is_paid_after_restart("second.db").await);
+    assert!(scenario.run_consumer::<Bridge>("first.db", None).await.is_err(), "known issue: both bridges pay");
+}
+
+/// An edge returns the highest claim of its gateways, so one store stands for both.
+#[tokio::test]
+#[should_panic(expected = "known issue: the bridge needs its operator")]
+async fn known_issue_gateway_behind_an_edge_forges_a_claim() {
+    let mut scenario = Scenario::start_open();
+    let gateway_url = scenario.urls[0].clone();
+    scenario.urls = [(); 2].map(|()| start_token_proxy(gateway_url.clone()));
+    scenario.run_consumer::<Bridge>("bridge.db", Some(1)).await.unwrap();
+    process_until_audit(&mut scenario.open_consumer::<Bridge>("forged.db", Some(1), &[gateway_url])).await.unwrap();
     assert!(scenario.is_paid_after_restart("bridge.db").await, "known issue: the bridge needs its operator");
 }

@@ -1,11 +1,22 @@
 //! Takeovers, restores, forks and server settings of a PostgreSQL sink.
 
+use tilbury_test_support::token_proxy::start_token_proxy;
+
 use super::*;
 
 /// Runs a bridge with the sink `server` until it is current, and returns its standard error if it fails.
 fn run_bridge(sender: &Sender, server: &PostgresServer, arguments: &str) -> Result<(), String> {
+    run_bridge_through(&sender.get_gateway_url(), sender, server, arguments)
+}
+
+/// Returns the arguments of a bridge that has the gateway `url`, and ends when it is current.
+fn format_bridge(url: &str, sender: &Sender, arguments: &str) -> String {
+    sender.format_consumer(&format!("bridge --until-current {arguments}")).replace(&sender.get_gateway_url(), url)
+}
+
+fn run_bridge_through(url: &str, sender: &Sender, server: &PostgresServer, arguments: &str) -> Result<(), String> {
     sender.workspace.write_secret_file("sink.url", server.format_url());
-    let arguments = sender.format_consumer(&format!("bridge --state bridge.state --until-current {arguments}"));
+    let arguments = format_bridge(url, sender, &format!("--state bridge.state {arguments}"));
     let output = build_sink_command(&sender.workspace, server, &arguments).output().unwrap();
     if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
 }
@@ -104,20 +115,21 @@ fn postgres_bridge_without_a_marker_starts_an_empty_sink_only_on_request() {
 #[ignore = "needs PostgreSQL"]
 fn postgres_sink_and_a_bridge_on_another_machine_refuse_to_restart_once_replaced() {
     let (sender, server) = (Sender::create(), PostgresServer::start());
+    let url = start_token_proxy(sender.get_gateway_url());
     let run_remote_bridge = |arguments: &str| {
-        let arguments = sender.format_consumer(&format!("bridge --state partner.db --until-current {arguments}"));
+        let arguments = format_bridge(&url, &sender, &format!("--state partner.db {arguments}"));
         let mut command = sender.workspace.build_command(&arguments);
         let output = command.env("XDG_STATE_HOME", sender.workspace.get_path("remote")).output().unwrap();
         if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
     };
     run_remote_bridge("").unwrap();
-    run_bridge(&sender, &server, "--first-sequence 1").unwrap();
+    run_bridge_through(&url, &sender, &server, "--first-sequence 1").unwrap();
     assert_refused(run_remote_bridge(""), "has taken over this lane");
-    run_bridge(&sender, &server, "").unwrap();
+    run_bridge_through(&url, &sender, &server, "").unwrap();
     run_remote_bridge("--first-sequence 1").unwrap();
-    assert_refused(run_bridge(&sender, &server, "--first-sequence 1"), "has taken over this lane");
+    assert_refused(run_bridge_through(&url, &sender, &server, "--first-sequence 1"), "has taken over this lane");
     for arguments in ["--new-sink", ""] {
-        run_bridge(&sender, &server, arguments).unwrap();
+        run_bridge_through(&url, &sender, &server, arguments).unwrap();
     }
 }
 
@@ -125,13 +137,47 @@ fn postgres_sink_and_a_bridge_on_another_machine_refuse_to_restart_once_replaced
 #[ignore = "needs PostgreSQL"]
 fn postgres_sink_refuses_to_restart_once_a_new_sink_has_continued_its_lane() {
     let (sender, [previous, successor]) = (Sender::create(), [(); 2].map(|()| PostgresServer::start()));
+    let url = start_token_proxy(sender.get_gateway_url());
     sender.run_transfer("--to TO --amount 1 --partner-address A");
-    run_bridge(&sender, &previous, "--first-sequence 1").unwrap();
+    run_bridge_through(&url, &sender, &previous, "--first-sequence 1").unwrap();
     wait_for_payouts(&previous, 1);
     for arguments in ["--first-sequence 2 --new-sink --previous-bridge-lost", ""] {
-        run_bridge(&sender, &successor, arguments).unwrap();
+        run_bridge_through(&url, &sender, &successor, arguments).unwrap();
     }
-    assert_refused(run_bridge(&sender, &previous, ""), "has taken over this lane");
+    assert_refused(run_bridge_through(&url, &sender, &previous, ""), "has taken over this lane");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_sink_restarts_after_the_claim_of_a_stranger() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    run_bridge(&sender, &server, "").unwrap();
+    let arguments = format_bridge(&sender.get_gateway_url(), &sender, "--state stranger.db --first-sequence 1");
+    let mut command = sender.workspace.build_command(&arguments);
+    assert!(command.env("XDG_STATE_HOME", sender.workspace.get_path("remote")).output().unwrap().status.success());
+    sender.run_transfer("--to TO --amount 1 --partner-address A");
+    run_bridge(&sender, &server, "").unwrap();
+    wait_for_payouts(&server, 1);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgres_takeover_stops_a_rolled_back_bridge_at_open_gateways() {
+    let (sender, server) = (Sender::create(), PostgresServer::start());
+    let arguments = format_bridge(&sender.get_gateway_url(), &sender, "--state partner.db");
+    sender.workspace.run_command(&arguments);
+    let list_markers = || {
+        let entries = std::fs::read_dir(sender.workspace.get_path("state/tilbury")).unwrap();
+        Vec::from_iter(entries.map(|entry| entry.unwrap().path()))
+    };
+    let snapshot_paths = list_markers();
+    run_bridge(&sender, &server, "--first-sequence 1").unwrap();
+    list_markers()
+        .iter()
+        .filter(|path| !snapshot_paths.contains(path))
+        .for_each(|path| std::fs::remove_file(path).unwrap());
+    let error = sender.workspace.run_failing_command(&arguments);
+    assert!(error.contains("the gateways report that another database or sink"), "{error}");
 }
 
 #[test]
