@@ -10,7 +10,7 @@
 - **Cost:** One more request in eight, 0.4 s for a first payment while a gateway refuses connections, and 1 s for a first payment behind an edge with a silent gateway.
 - **Still open:** Two clones that each win at one gateway both stop, and their errors name a number that passes over that payment. A tie-break is
   unsafe: the loser may not have heard the winner's gateway, and may have paid. Accepting the lower number is unsafe too, because a supervisor repeats
-  the flag. The payment is listed as `skipped`, and the error now says so (`known_issue_copy_announces_a_payment_and_stops`).
+  the flag. [A later fix](announced-payment-was-skipped.md) accepts it, and parks the payment.
   A clone also pays while every gateway with its original's position is unreachable, which includes the client's backoff after status 429. That made the
   second test fail intermittently, when its stopped gateway answered 429 instead of 502. Waiting for such a gateway would let a spare one block payments.
 - **Tests:** `new_clone_behind_an_edge_waits_for_all_its_gateways`, `new_clone_waits_for_the_distant_gateway_of_its_original`.

@@ -10,5 +10,5 @@
 - **Rejected:** Writing no second marker with `--until-sequence`. A bridge pays out in such a run, and a script of such runs would lose that protection.
 - **Limit:** A listing is a real consumer, so one that starts at or before the till's next payment counts as its successor. So does a listing of 0.2.0, for an
   earlier gap, once this version has run on it: its tables equal those of a till that has given up that gap with `--skip-gap`, and whose backup must not
-  fill it. Deleting the marker that the error names ends both. `converted_listing_counts_as_a_till_that_gave_up_the_gap` shows the second.
+  fill it. Deleting the marker that the error names ends both. [The second was fixed later](converted-listing-refused-its-till.md).
 - **Tests:** `listing_of_a_later_payment_forces_no_skip`, `listings_after_a_gap_do_not_make_a_till_a_copy`.

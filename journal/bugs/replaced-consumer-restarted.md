@@ -8,7 +8,7 @@
   edges needed no change. A sink's claim also shows that a missing cursor is a lost one, which `--new-sink` overrides.
 - **Cost:** A successor with a new database has only public inputs, so a stranger can do what it does. That is why earlier attempts rejected this. A
   double payout is worse than a start that asks the operator, so the harm is bounded instead: only at a start, only with a majority of the gateways,
-  and no terminal stops (`known_issue_stranger_claims_a_lane`). Each start has one more request for each URL, and a takeover 32.
+  and no terminal stops. [That was reversed later](stranger-stopped-a-consumer.md). Each start has one more request for each URL, and a takeover 32.
 - **Rejected:** A claim that the account's key signs: a consumer has no such key, and shared accounts have none that suffices. A time in the claim
   instead of a generation: it needs the clocks of two machines. Stopping a running consumer: any stranger could halt any bridge at any time
   (`known_issue_replaced_consumer_that_keeps_running_keeps_acting`). Claiming at every start with the flag: a listing would replace its till.

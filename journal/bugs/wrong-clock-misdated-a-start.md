@@ -7,7 +7,7 @@
 - **Fix:** If the `Date` headers of all gateways that have answered are on one side of the local clock, the nearest one dates the start, in Rust and npm.
   Only a later date decides whether a payment is old, so gateways with slow clocks cannot make one look new.
 - **Cost:** A model tester showed that one proxy whose clock is ahead now stops a new consumer, which asks for `--first-sequence`. Its inputs equal those
-  of a slow clock behind lagging gateways, and a repeated payout is worse (`known_issue_proxy_with_a_fast_clock_stops_a_new_consumer`).
+  of a slow clock behind lagging gateways, and a repeated payout is worse ([narrowed later](proxy-clock-stopped-a-new-consumer.md)).
 - **Still open:** A gateway whose clock has the client's error, or no `Date` header, leaves no input that differs from a correct clock.
 - **Acceptances** had the same fault, in Rust and npm: a block from before a refund passed for a later one. They now wait for the gateways' time too.
 - **Tests:** `clocks_of_the_gateways_reveal_a_high_first_sequence_to_a_clock_that_is_ahead`,

@@ -6,7 +6,6 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use nix::sys::signal::{SigSet, Signal};
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 use serde_json::{Value, json};
@@ -17,6 +16,7 @@ use tilbury_types::{AssetRecord, ChainId, ShortBytes};
 
 use super::client_arguments::{GenesisArguments, RefundGatewayArguments, check_chain, create_runtime};
 use super::record_view::RecordView;
+use super::suspension::{allow_suspension, defer_suspension};
 use super::time_arguments::format_time;
 use super::trust_arguments::find_state_directory;
 use crate::output::{ExitError, Output};
@@ -78,8 +78,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    // A process that Ctrl-Z suspends within a transaction would block the terminal. New threads inherit the mask.
-    SigSet::from(Signal::SIGTSTP).thread_block()?;
+    defer_suspension();
     // Every access to the database blocks while a terminal hangs within a commit, so another thread keeps the time.
     let timeout = match arguments.timeout_s {
         Some(seconds) => Duration::from_secs(seconds.into()) + MAX_OPENING_TIME,
@@ -153,17 +152,11 @@ async fn wait_for_outcome(
         }
         let (name, parked_count) = (state.status.get_name(), state.parked_payments.len());
         let has_changed = |state: &InvoiceState| {
-            deliver_pending_suspension();
+            allow_suspension(|| {});
             (state.status.get_name(), state.parked_payments.len()) != (name, parked_count)
         };
         state = checkout.wait_until(reference, has_changed).await?;
     }
-}
-
-/// Suspends the process if SIGTSTP is pending. The caller must hold no lock of the database.
-fn deliver_pending_suspension() {
-    let signals = SigSet::from(Signal::SIGTSTP);
-    signals.thread_unblock().and_then(|()| signals.thread_block()).expect("SIGTSTP can be masked");
 }
 
 /// Prints `fields` or `text`, with the request `uri` and its QR code.

@@ -50,6 +50,7 @@ mod signer;
 mod simulate;
 mod staking;
 mod statement;
+mod suspension;
 mod terminal;
 mod time_arguments;
 mod token;

@@ -12,6 +12,7 @@ use tilbury_types::{AssetId, AssetRecord};
 
 use super::client_arguments::{GenesisArguments, RefundGatewayArguments, check_chain, create_runtime};
 use super::record_view::{RecordView, print_gap};
+use super::suspension::{allow_suspension, defer_suspension};
 use super::time_arguments::{PeriodArguments, parse_time_ms};
 use crate::output::Output;
 
@@ -51,6 +52,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    defer_suspension();
     let (genesis, assets) = arguments.genesis.read_chain()?;
     check_chain(&arguments.state, &genesis)?;
     let assets = assets.records;
@@ -109,7 +111,8 @@ fn print_records<H: PaymentHandler>(
     }
     filter.visit_records::<H, _>(path, |record| {
         let view = RecordView::new(H::ROLE, assets, &record);
-        output.print_result(&view, &view)
+        // The output can wait for a pager.
+        allow_suspension(|| output.print_result(&view, &view))
     })
 }
 
@@ -141,6 +144,6 @@ fn print_balances(path: &Path, assets: &[AssetRecord], output: Output) -> anyhow
     Bridge::read_balances(path)?.into_iter().try_for_each(|balance| {
         let AmountView { asset, value } = AmountView::new(assets, balance.asset, balance.amount);
         let line = json!({ "partner_address": balance.partner_address, "asset": asset, "amount": value });
-        output.print_result(&line, format_args!("{}: {value} {asset}", balance.partner_address))
+        allow_suspension(|| output.print_result(&line, format_args!("{}: {value} {asset}", balance.partner_address)))
     })
 }

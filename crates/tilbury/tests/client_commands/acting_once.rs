@@ -166,6 +166,49 @@ fn invoice_file_without_a_row_for_the_terminal_is_refused() {
     assert!(sender.workspace.run_failing_command(&terminal).contains("no row is for --address"));
 }
 
+/// Starts the command `arguments`, whose standard error goes to `command.err`.
+fn spawn_suspendable_command(sender: &Sender, arguments: &str) -> (Process, Pid) {
+    let (workspace, mut command) = (&sender.workspace, Command::new("env"));
+    let inner_command = workspace.build_command(arguments);
+    // The test's parent can ignore SIGTSTP, and so does an orphaned process group.
+    command.arg("--default-signal=TSTP").arg(inner_command.get_program()).args(inner_command.get_args());
+    command.current_dir(workspace.get_path("")).env("XDG_STATE_HOME", workspace.get_path("state"));
+    command.stderr(std::fs::File::create(workspace.get_path("command.err")).unwrap());
+    let process = Process(command.process_group(0).stdout(Stdio::null()).spawn().unwrap());
+    let pid = Pid::from_raw(process.0.id().cast_signed());
+    (process, pid)
+}
+
+fn wait_for_suspension(pid: Pid) {
+    let flags = WaitPidFlag::WUNTRACED | WaitPidFlag::WNOHANG;
+    wait_until("the command is suspended", || {
+        waitpid(pid, Some(flags)) == Ok(WaitStatus::Stopped(pid, Signal::SIGTSTP))
+    });
+}
+
+#[test]
+fn ctrl_z_suspends_payments_only_outside_a_transaction() {
+    let sender = Sender::create();
+    sender.run_transfer("--to TO --amount 1");
+    let workspace = &sender.workspace;
+    workspace.run_command(&sender.format_consumer("terminal --state till.db --first-sequence 1 --until-sequence 1"));
+    // A writer keeps the command within its first read.
+    let writer = Connection::open(workspace.get_path("till.db")).unwrap();
+    writer.execute_batch("BEGIN EXCLUSIVE").unwrap();
+    let (_payments, pid) = spawn_suspendable_command(&sender, "payments --genesis genesis.json --state till.db");
+    wait_until("the command waits", || {
+        String::from_utf8_lossy(&workspace.read_file("command.err")).contains("waiting")
+    });
+    kill(pid, Signal::SIGTSTP).unwrap();
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let mask = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigBlk:")?.trim(), 16).ok());
+    assert_ne!(mask.unwrap() & (1 << (Signal::SIGTSTP as u32 - 1)), 0, "SIGTSTP is not blocked");
+    writer.execute_batch("COMMIT").unwrap();
+    wait_for_suspension(pid);
+    writer.busy_timeout(Duration::ZERO).unwrap();
+    writer.execute_batch("BEGIN EXCLUSIVE").unwrap();
+}
+
 #[test]
 fn ctrl_z_suspends_invoice_only_outside_a_transaction() {
     let sender = Sender::create();
@@ -178,20 +221,11 @@ fn ctrl_z_suspends_invoice_only_outside_a_transaction() {
     let reader = Connection::open(workspace.get_path("till.db")).unwrap();
     reader.execute_batch("BEGIN").unwrap();
     assert!(reader.prepare("SELECT 1 FROM consumer").unwrap().exists([]).unwrap());
-    // The test's parent can ignore SIGTSTP, and so does an orphaned process group.
-    let invoice = workspace.build_command(&format!("{command} --wait --timeout-s 600"));
-    let mut command = Command::new("env");
-    command.arg("--default-signal=TSTP").arg(invoice.get_program()).args(invoice.get_args());
-    command.current_dir(workspace.get_path("")).env("XDG_STATE_HOME", workspace.get_path("state"));
-    let invoice = Process(command.process_group(0).stdout(Stdio::null()).spawn().unwrap());
-    let pid = Pid::from_raw(invoice.0.id().cast_signed());
+    let (_invoice, pid) = spawn_suspendable_command(&sender, &format!("{command} --wait --timeout-s 600"));
     wait_until("the command writes", || workspace.get_path("till.db-journal").exists());
     kill(pid, Signal::SIGTSTP).unwrap();
     reader.execute_batch("COMMIT").unwrap();
-    let flags = WaitPidFlag::WUNTRACED | WaitPidFlag::WNOHANG;
-    wait_until("the command is suspended", || {
-        waitpid(pid, Some(flags)) == Ok(WaitStatus::Stopped(pid, Signal::SIGTSTP))
-    });
+    wait_for_suspension(pid);
     reader.busy_timeout(Duration::ZERO).unwrap();
     reader.execute_batch("BEGIN EXCLUSIVE").unwrap();
 }

@@ -209,7 +209,8 @@ fn clocks_of_the_gateways_reveal_a_high_first_sequence_to_a_clock_that_is_ahead(
     assert!(matches!(result, Err(StorageError::Position(PositionError::LaterPayment { .. }))), "{result:?}");
 }
 
-/// The process has the inputs of one whose clock is behind, and whose gateways lag by as much.
+/// Gateways of release 0.4.0 send only `Date`, so the process has the inputs of one whose clock is behind, and whose gateways lag by
+/// as much.
 #[test]
 #[should_panic(expected = "known issue: the first payment is refused")]
 fn known_issue_proxy_with_a_fast_clock_stops_a_new_consumer() {

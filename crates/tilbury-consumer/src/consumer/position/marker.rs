@@ -21,8 +21,8 @@ use tilbury_types::{decode, encode};
 
 use super::decision::{Evidence, Marker};
 use super::{Progress, StoredPosition};
-use crate::consumer::ranges::{self, Range, SKIPPED};
-use crate::consumer::schema::{read_lane_id, read_role};
+use crate::consumer::ranges::{self, PRUNED, Range, SKIPPED};
+use crate::consumer::schema::{has_invoices, read_lane_id, read_role};
 use crate::guard::Guard;
 use crate::{LaneId, PaymentHandler, Terminal, migrations};
 
@@ -125,6 +125,14 @@ fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     // Every user who writes the database reads its marker, which holds no secret. Some file systems have no permissions.
     let _ = std::fs::set_permissions(path, Permissions::from_mode(0o644));
     Ok(())
+}
+
+/// Returns whether `database` is that of a terminal that has never had an invoice or released anything.
+fn is_listing(database: &Connection) -> rusqlite::Result<bool> {
+    let query = "SELECT 1 FROM invoices UNION ALL SELECT 1 FROM payments WHERE parked_reason IS NULL";
+    Ok(has_invoices(database)?
+        && !database.prepare(query)?.exists([])?
+        && ranges::read_ranges(database, PRUNED)?.is_empty())
 }
 
 /// The marker files of one database.
@@ -246,7 +254,13 @@ impl MarkerFiles {
         let marker = self.second_path.as_ref().and_then(|path| read_marker(path, self.lane_id).ok()?);
         let pass_range = |next, range: &Range| if *range.start() == next { range.end() + 1 } else { next };
         let first_unskipped_sequence = ranges::read_ranges(database, SKIPPED)?.iter().fold(1, pass_range);
-        Ok(marker.map_or(1, |marker| marker.start_sequence.min(first_unskipped_sequence)))
+        // Without a marker, skipped payments can be a gap that a till has given up, and that its backup must not fill.
+        let start_sequence = match marker {
+            Some(marker) => marker.start_sequence,
+            None if first_unskipped_sequence > 1 && is_listing(database)? => first_unskipped_sequence,
+            None => 1,
+        };
+        Ok(start_sequence.min(first_unskipped_sequence))
     }
 
     fn write_marker(&self, path: &Path, progress: &Progress, start_sequence: u64) -> io::Result<()> {

@@ -388,20 +388,23 @@ async fn backup_at_a_new_path_is_refused_if_its_original_has_filled_a_gap_or_end
 
 #[tokio::test]
 async fn listing_with_a_new_database_leaves_an_earlier_gap_open() {
-    assert_eq!(fill_gap_after_listing(false).await.unwrap(), [1]);
+    assert_eq!(fill_gap_after_listing(false, false).await.unwrap(), [1]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the original is refused")]
-async fn known_issue_converted_listing_counts_as_a_till_that_gave_up_the_gap() {
-    let result = fill_gap_after_listing(true).await;
-    let is_refused = matches!(result, Err(StorageError::Position(PositionError::Outdated { .. })));
-    assert!(!is_refused, "known issue: the original is refused");
+async fn converted_listing_leaves_an_earlier_gap_open() {
+    assert_eq!(fill_gap_after_listing(true, false).await.unwrap(), [1]);
+}
+
+#[tokio::test]
+async fn converted_till_that_can_have_given_up_a_gap_refuses_its_backup() {
+    let result = fill_gap_after_listing(true, true).await;
+    assert!(matches!(result, Err(StorageError::Position(PositionError::Outdated { .. }))), "{result:?}");
 }
 
 /// Returns the payments that a till with a gap at 1 processes after another database has listed payment 2. If that one
 /// `is_converted`, its first run has no second marker, as with version 0.2.0.
-async fn fill_gap_after_listing(is_converted: bool) -> Result<Vec<u64>, StorageError> {
+async fn fill_gap_after_listing(is_converted: bool, has_invoice: bool) -> Result<Vec<u64>, StorageError> {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let [path, listing_path] = ["till.db", "list.db"].map(|name| directory.path().join(name));
     let open_till = |path, first_sequence| {
@@ -416,6 +419,9 @@ async fn fill_gap_after_listing(is_converted: bool) -> Result<Vec<u64>, StorageE
         true => open_database::<Terminal>(&listing_path, &chain, Some(2)).unwrap(),
         false => open_till(&listing_path, 2),
     };
+    if has_invoice {
+        Checkout::open(&listing_path).unwrap().open_invoice(&build_invoice("D", 5), None).unwrap();
+    }
     assert_eq!(run_consumer(listing, &chain, Terminal::default()).await.unwrap(), [2]);
     drop(is_converted.then(|| open_till(&listing_path, 2)));
     Checkout::open(&path).unwrap().open_invoice(&build_invoice("C", 5), None)?;

@@ -5,9 +5,11 @@ use std::collections::HashSet;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use tilbury_consumer::{Checkout, PaymentRecord, Terminal, Webhook, prune_payment_records};
+use tilbury_consumer::{
+    Checkout, ConsumerDatabase, ConsumerSetup, PaymentRecord, Terminal, Webhook, prune_payment_records,
+};
 
-use super::{build_invoice, open_consumer, process_until_audit};
+use super::{build_invoice, build_setup, open_consumer, process_until_audit};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_test_support::wait_until;
@@ -177,4 +179,21 @@ async fn capture_has_another_id_on_each_exported_chain() {
     let distinct_ids = HashSet::<String>::from_iter(receiver.ids.lock().unwrap().clone());
     assert_eq!(distinct_ids.len(), 4);
     assert!([capture.id, ids[1]].iter().all(|id| distinct_ids.contains(&id.to_string())));
+}
+
+/// The restored database equals one whose original has delivered every payment.
+#[tokio::test]
+#[should_panic(expected = "known issue: the payment is never delivered")]
+async fn known_issue_restore_drops_undelivered_webhooks() {
+    let (chain, directory, receiver) =
+        (MockChain::new(), tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
+    let path = directory.path().join("till.db");
+    let delivered_ids = store_payments(&path, &chain, 1).await;
+    assert_eq!(receiver.deliver_payments(&path).await, delivered_ids);
+    let backup = std::fs::read(&path).unwrap();
+    let ids = store_payments(&path, &chain, 1).await;
+    std::fs::write(&path, backup).unwrap();
+    let setup = ConsumerSetup { first_sequence: Some(3), ..build_setup(&chain) };
+    drop(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap());
+    assert_eq!(receiver.deliver_payments(&path).await, ids[1..], "known issue: the payment is never delivered");
 }
