@@ -15,7 +15,7 @@ use tilbury_consumer::rusqlite::Connection;
 use tilbury_consumer::{
     Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceState, PaymentHandler, PaymentRecord, Terminal,
 };
-use tilbury_terminal::position::{PositionReply, SignedPosition};
+use tilbury_terminal::position::{Position, PositionReply, SignedPosition};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
 use tilbury_test_support::token_proxy::start_server;
@@ -310,6 +310,31 @@ async fn only_one_of_two_running_copies_releases_a_payment() {
     scenario.chain.execute_transfers([build_transfer(5, "A")]);
     wait_for_records(&mut copy).await.unwrap();
     assert_superseded(wait_for_records(&mut original).await, 2);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: both copies release the payment")]
+async fn known_issue_clone_cancels_invoices_in_an_outage() {
+    let scenario = Scenario::start(|_| {}).await;
+    let invoices = ["B", "C", "D"].map(|reference| build_invoice(reference, 1));
+    Terminal::add_invoices(&scenario.path, &invoices).unwrap();
+    let mut clone = scenario.open_till(&scenario.path, None).unwrap();
+    process_until_audit(&mut clone).await.unwrap();
+    // The gateway gets the announcement that another copy of the same database would sign.
+    let (store, database) =
+        (GatewayPool::new([&scenario.position_url]).unwrap(), Connection::open(&scenario.path).unwrap());
+    let secret = database.query_row("SELECT secret FROM published_position", [], |row| row.get(0)).unwrap();
+    let ConsumerSetup { light_client, address, lane, .. } = build_setup(&scenario.chain);
+    let position =
+        Position { address, lane, counter: 1, nonce: 1, next_sequence: 2 }.sign(light_client.get_chain_id(), secret);
+    store.get_gateway(0).post_binary::<PositionReply>(paths::POSITIONS, encode(&position)).await.unwrap();
+    let down_url = start_failing_proxy();
+    for invoice in invoices {
+        let checkout = Checkout::open(&scenario.path).unwrap().with_gateways(GatewayPool::new([&down_url]).ok());
+        checkout.cancel_invoice(&invoice.reference).unwrap();
+    }
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    assert!(wait_for_records(&mut clone).await.is_err(), "known issue: both copies release the payment");
 }
 
 #[tokio::test]
