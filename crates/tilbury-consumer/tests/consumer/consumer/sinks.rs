@@ -289,8 +289,7 @@ async fn claim_of_its_predecessor_at_a_gateway_that_missed_the_takeover_refuses_
         let setup = ConsumerSetup { first_sequence: Some(1), ..super::build_setup(&scenario.chain) };
         let database = ConsumerDatabase::open_or_create::<Bridge>(&scenario.directory.path().join("bridge.db"), &setup);
         let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
-        let mut bridge =
-            Consumer::new(database.unwrap(), Bridge::default(), GatewayPool::new(&urls).unwrap(), config).unwrap();
+        let mut bridge = Consumer::new(database.unwrap(), Bridge, GatewayPool::new(&urls).unwrap(), config).unwrap();
         process_until_audit(&mut bridge).await.unwrap();
         for urls in [&urls[1..], &urls[..gateway_count]] {
             scenario.pool = GatewayPool::new(urls).unwrap();
