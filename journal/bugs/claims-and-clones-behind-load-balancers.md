@@ -3,7 +3,8 @@
 - **Found by:** model testers of the clients and of the operator's tools. The first was in 0.4.0 too, which detected no clone.
 - **Cost:** The first payment of a process waits for 31 more requests per URL, eight at a time. A bridge, and a terminal with a token, send as many more
   at each start. A replaced terminal now stops, which became safe once [claims were authenticated](stranger-stopped-a-consumer.md).
-- **Still open:** A terminal that opens no invoice claims nothing, because it looks like a listing. So a successor that only takes captures does not
+- **Still open:** The scripts of the second and third row use open gateways, so they still show their bugs: no claim counts there.
+  A terminal that opens no invoice claims nothing, because it looks like a listing. So a successor that only takes captures does not
   stop its predecessor.
 - **Rejected:** Waiting 5 s at a start for a failing gateway if the others are of 0.4.0. It was built, and delayed every start beside a spare gateway
   that is down. A later reply is applied anyway.

@@ -344,15 +344,15 @@ pub enum PositionError {
     /// A gateway has a position that another copy of this database has signed.
     #[error(
         "this database was rolled back or cloned: a gateway proves that another copy of it has run, and may have processed \
-         the payments up to #{}. Stop that copy if it still exists, and pass --first-sequence {next_sequence} to continue \
-         after them{}",
+         the payments up to #{}. Stop that copy if it still exists. {}",
         next_sequence - 1,
         match announced_sequence < next_sequence {
             true => format!(
-                ". It can have stopped before payment #{announced_sequence}. Unless your records rule that out, pass \
-                 {announced_sequence} instead, which parks the remaining ones for review"
+                "It can have stopped before payment #{announced_sequence}. If your records show that it has processed all of \
+                 them, pass --first-sequence {next_sequence}. Otherwise pass --first-sequence {announced_sequence}, which parks \
+                 the remaining ones for review"
             ),
-            false => String::new(),
+            false => format!("Then pass --first-sequence {next_sequence} to continue after them"),
         }
     )]
     Superseded {
