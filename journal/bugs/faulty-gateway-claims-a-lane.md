@@ -1,6 +1,6 @@
 # Open: one faulty gateway behind an edge can claim to have replaced a consumer
 
-**Found by.** The README's row `stranger_claims_a_lane`. Its test is `known_issue_stranger_claims_a_lane_through_a_gateway_of_an_edge`.
+**Found by.** The README's row `forges_a_claim`. Its test is `known_issue_one_gateway_of_an_edge_forges_a_claim`.
 
 **Cause.** A [claim](replaced-consumer-restarted.md) has a public secret, and an edge returns the highest valid position of any gateway. The consumer counts the edge as one vote.
 

@@ -122,7 +122,7 @@ async fn damaged_page_loses_only_its_positions() {
 /// Anyone can sign a lane's claim, whose secret is public. The proxy answers as a gateway that alone was up during a takeover.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: one of three gateways")]
-async fn known_issue_stranger_claims_a_lane_through_a_gateway_of_an_edge() {
+async fn known_issue_one_gateway_of_an_edge_forges_a_claim() {
     let mut chain = ScriptedChain::start();
     let reply = encode(&PositionReply { latest: sign_position(&chain, 9), has_other_consumer: false });
     let faulty = LyingProxy::start(&chain.address, |_, answer| vec![answer]);
