@@ -33,12 +33,16 @@ pub struct SignerExport<State = SignerState> {
     /// An encoded [`UnfinalizedChain`].
     #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
     state_record: Vec<u8>,
+    /// Whether the exported directory was a copy, which the importing one then is too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_copy: bool,
 }
 
 impl SignerExport {
     fn new(config: &NodeConfig, state: SignerState) -> Result<Self, NodeError> {
         let SignerIdentity { chain_id, vote_key } = read_identity(config)?;
-        Ok(Self { format_version: EXPORT_FORMAT_VERSION, chain_id, vote_key, state, state_record: Vec::new() })
+        let is_copy = OriginFile::open(config)?.map(|file| file.read_is_copy()).transpose()?.flatten() == Some(true);
+        Ok(Self { format_version: EXPORT_FORMAT_VERSION, chain_id, vote_key, state, state_record: Vec::new(), is_copy })
     }
 
     /// Returns whether an import of this export is fenced until a nonce is final.
@@ -124,8 +128,8 @@ fn read_unfinalized_chain(config: &NodeConfig, chain_id: ChainId) -> Result<Unfi
     Ok(chain)
 }
 
-/// Returns the content of the export file `path`, which may have an earlier format.
-fn read_export(config: &NodeConfig, path: &Path) -> Result<(SignerState, Option<UnfinalizedChain>), NodeError> {
+/// Returns the content of the export file `path`, which may have an earlier format, and its `is_copy`.
+fn read_export(config: &NodeConfig, path: &Path) -> Result<(SignerState, Option<UnfinalizedChain>, bool), NodeError> {
     let SignerIdentity { chain_id, vote_key } = read_identity(config)?;
     let read_state = || -> Result<_, Box<dyn std::error::Error>> {
         let export: SignerExport<serde_json::Value> = serde_json::from_slice(&std::fs::read(path)?)?;
@@ -138,7 +142,7 @@ fn read_export(config: &NodeConfig, path: &Path) -> Result<(SignerState, Option<
             version => return Err(format!("format_version {version} is above {EXPORT_FORMAT_VERSION}").into()),
         };
         let state_record = Some(export.state_record).filter(|bytes| !bytes.is_empty());
-        Ok((state, state_record.map(|bytes| UnfinalizedChain::decode(&chain_id, &bytes)).transpose()?))
+        Ok((state, state_record.map(|bytes| UnfinalizedChain::decode(&chain_id, &bytes)).transpose()?, export.is_copy))
     };
     read_state().map_err(|error| NodeError::from_file(path, error))
 }
@@ -149,19 +153,20 @@ fn read_export(config: &NodeConfig, path: &Path) -> Result<(SignerState, Option<
 /// # Errors
 /// Returns [`NodeError`] if the node is running, or the export is for another format version, chain or key.
 pub fn import_signer(config: &NodeConfig, path: &Path) -> Result<SignerState, NodeError> {
-    let (imported_state, imported_chain) = read_export(config, path)?;
+    let (imported_state, imported_chain, is_copy) = read_export(config, path)?;
     let (mut file, state) = open_signer(config)?;
     if let Some(chain) = imported_chain {
         chain.write_import(config, read_identity(config)?.chain_id)?;
     }
+    let is_superseded = is_covered(state.unwrap_or_default(), imported_state);
+    let ends_export = is_superseded && state.is_some_and(|state| state.fence == Some(Fence::Exported));
+    // Another machine can have signed since the directory's own export, as the original of a copy can.
+    let is_own_export = ends_export && state.is_some_and(|state| is_covered(imported_state, state));
+    if is_own_export || (is_copy && is_superseded) {
+        OriginFile::open(config)?.iter().try_for_each(OriginFile::mark_as_copy)?;
+    }
     let state = match state {
-        Some(state) if state.fence == Some(Fence::Exported) && is_covered(state, imported_state) => {
-            // If this is the directory's own export, another machine can have signed since, as the original of a copy can.
-            if is_covered(imported_state, state) {
-                OriginFile::open(config)?.iter().try_for_each(OriginFile::mark_as_copy)?;
-            }
-            SignerState { fence: None, ..state }
-        }
+        Some(state) if ends_export => SignerState { fence: None, ..state },
         Some(state) => replace_export_fence(state),
         // The watermarks of a corrupt file are unknown, and can be above those of the export.
         None if get_signer_path(config).exists() => SignerState::new_fenced(),

@@ -61,6 +61,11 @@ impl OriginFile {
         }
     }
 
+    /// Returns whether the directory is a copy, or `None` if it has no `origin`.
+    pub(super) fn read_is_copy(&self) -> Result<Option<bool>, StorageError> {
+        Ok(self.read_origin()?.map(|origin| origin.is_copy || origin.file_id != self.lock_file_id))
+    }
+
     fn write_origin(&self, is_copy: bool) -> Result<(), StorageError> {
         write_atomic_file(&self.path, FORMAT, &encode(&Origin { file_id: self.lock_file_id.clone(), is_copy }))
     }
@@ -101,10 +106,7 @@ impl OriginFile {
 /// Returns [`NodeError`] if the files of that directory cannot be read.
 pub fn is_signer_origin_unproven(config: &NodeConfig) -> Result<bool, NodeError> {
     let Some(file) = OriginFile::open_or_create_lock(config)? else { return Ok(false) };
-    Ok(match file.read_origin()? {
-        Some(origin) => origin.is_copy || origin.file_id != file.lock_file_id,
-        None => config.data_directory.join("blocks").exists(),
-    })
+    Ok(file.read_is_copy()?.unwrap_or_else(|| config.data_directory.join("blocks").exists()))
 }
 
 /// The `origin` of a copy, while its node runs.

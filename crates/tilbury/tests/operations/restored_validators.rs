@@ -303,3 +303,25 @@ fn exported_node_that_runs_again_leaves_its_network_key_to_its_successor() {
     successor.start_process();
     successor.wait_for_vote();
 }
+
+#[test]
+fn directory_that_imports_the_export_of_a_copy_is_a_copy() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let node = &mut network.validators[0];
+    node.wait_for_vote();
+    back_up_data(node);
+    let is_copy = || {
+        let config = tilbury_node::NodeConfig::read_file(&node.get_path("node.toml")).unwrap();
+        tilbury_node::is_signer_origin_unproven(&config).unwrap()
+    };
+    move_signer(node, "first");
+    assert!(!is_copy());
+    node.set_config("data_directory = 'data'");
+    node.run_command("signer import --input validator-0.first");
+    move_signer(node, "after-cancellation");
+    assert!(is_copy());
+    node.set_config("data_directory = 'backup'");
+    move_signer(node, "after-restore");
+    assert!(is_copy());
+}
