@@ -1,6 +1,6 @@
 // Compares a block with the chains of gateways before a result of it is used. It is internal to the package.
 import { VerifierError } from "./index.js";
-import { createErrorReporter, isGatewayError } from "./search.js";
+import { TEMPORARY_CODES, createErrorReporter, isGatewayError } from "./search.js";
 
 /**
  * @typedef {object} Block A verified final block.
@@ -136,19 +136,21 @@ export async function checkBlock({ client, gatewayUrls }, gatewayUrl, block) {
 
 /**
  * Freezes `client` if `gatewayUrl` has another block than its earlier `claim`, which a much later header would not reveal. It returns
- * `false` if that gateway has not finalized that height yet.
+ * `not_final` if that gateway lacks that height so far, `failed` after a transient error, and otherwise `undisputed`.
  * @param {import("./index.js").LightClient} client
  * @param {string | URL} gatewayUrl
  * @param {Claim} claim
  */
 export async function checkEarlierClaim(client, gatewayUrl, claim) {
   try {
-    if (claim.height === 0) return true;
+    if (claim.height === 0) return "undisputed";
     const otherClaim = await client.fetchClaim(gatewayUrl, claim.height);
     if (otherClaim.hash !== claim.hash) client.compareClaims(claim, otherClaim);
   } catch (error) {
     createErrorReporter()(error);
-    return error.code !== "not_final";
+    if (error.code === "not_final") return "not_final";
+    const isPermanent = error.hasProof || (error.httpStatus < 500 && error.httpStatus !== 408 && !TEMPORARY_CODES.includes(error.code));
+    if (!isPermanent) return "failed";
   }
-  return true;
+  return "undisputed";
 }

@@ -99,9 +99,10 @@ export class PositionPublisher {
    * Returns whether the gateway has `replied` or, as one of release 0.4.0 does, `refused`, and `null` after a transient error.
    * @param {string | URL} gatewayUrl
    * @param {boolean} isCheck
+   * @param {boolean} [closesConnection]
    * @returns {Promise<"replied" | "refused" | null>}
    */
-  async #sendPosition(gatewayUrl, isCheck) {
+  async #sendPosition(gatewayUrl, isCheck, closesConnection = isCheck) {
     const [{ hasUncheckedSecret, hasUncheckedLane }, { counter }] = [this.#store.progress, this.#getPosition()];
     const recordAnswer = (answer) => {
       this.#answeredCounters.set(gatewayUrl, Math.max(this.#answeredCounters.get(gatewayUrl) ?? -1, counter));
@@ -110,7 +111,7 @@ export class PositionPublisher {
     };
     let reply, finding;
     try {
-      reply = await this.#client.sendPosition(gatewayUrl, this.#getPosition(), { closesConnection: isCheck });
+      reply = await this.#client.sendPosition(gatewayUrl, this.#getPosition(), { closesConnection });
       finding = this.#client.readPositionReply(this.#getPosition(), reply);
     } catch (error) {
       if (!isGatewayError(error)) throw error;
@@ -152,12 +153,21 @@ export class PositionPublisher {
     }
     // No other copy has the secret that a new till has just created.
     const needsSamples = !this.#store.isNew || this.#store.progress.hasUncheckedLane;
-    let remainingCount = answer === "replied" && needsSamples ? SAMPLE_COUNT - 1 : 0;
-    const sampleBackends = async () => {
-      while (remainingCount-- > 0 && (await this.#sendPosition(gatewayUrl, true)));
-    };
-    await Promise.all(Array.from({ length: CONCURRENT_SAMPLE_COUNT }, sampleBackends));
+    if (answer === "replied" && needsSamples) await this.#sampleBackends(gatewayUrl, true);
     return answer;
+  }
+
+  /**
+   * Sends the position to the other backends of a URL that has replied.
+   * @param {string | URL} gatewayUrl
+   * @param {boolean} isCheck
+   */
+  async #sampleBackends(gatewayUrl, isCheck) {
+    let remainingCount = SAMPLE_COUNT - 1;
+    const sendSamples = async () => {
+      while (remainingCount-- > 0 && (await this.#sendPosition(gatewayUrl, isCheck, true)));
+    };
+    await Promise.all(Array.from({ length: CONCURRENT_SAMPLE_COUNT }, sendSamples));
   }
 
   /**
@@ -227,7 +237,7 @@ export class PositionPublisher {
   /**
    * Sends the saved position to all gateways, and resolves once enough have answered. A later reply is still applied.
    * @param {(string | URL)[]} gatewayUrls
-   * @param {boolean} [awaitsAllGateways]
+   * @param {boolean} [awaitsAllGateways] Whether it also samples and awaits the backends of each URL.
    */
   async publishPosition(gatewayUrls, awaitsAllGateways = !this.isChecked) {
     const [isCheck, timers] = [!this.isChecked, []];
@@ -237,6 +247,7 @@ export class PositionPublisher {
     await new Promise((resolve, reject) => {
       const requests = gatewayUrls.map(async (gatewayUrl) => {
         const answer = await (isCheck ? this.#checkGateway(gatewayUrl, round) : this.#sendPosition(gatewayUrl, false));
+        if (answer === "replied" && awaitsAllGateways && !isCheck) await this.#sampleBackends(gatewayUrl, false);
         const isSufficient = answer === (this.#hasReply ? "replied" : "refused");
         if (isSufficient && !awaitsAllGateways) resolve();
         else if (answer) timers.push(setTimeout(resolve, isCheck && answer === "refused" ? FIRST_REPLY_TIMEOUT_MS : SPARE_GATEWAY_TIMEOUT_MS));

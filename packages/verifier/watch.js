@@ -13,6 +13,9 @@ const BACKLOG_TIMEOUT_MS = 30_000;
 const MIN_ROUND_DELAY_MS = 100;
 const MAX_ROUND_DELAY_MS = 1_500;
 
+/** Number of requests for the client's earlier block for which payments wait. Later ones run in the background. */
+const CLAIM_ATTEMPT_COUNT = 3;
+
 const buildError = (message) => new VerifierError({ message, recovery: "change_gateway" });
 
 /** Returns the result of `request`, or `undefined` if its gateway fails. */
@@ -34,6 +37,9 @@ class Watcher {
   #gapSearch;
   /** @type {import("./comparison.js").Claim | null} The client's block from before this turn, until a gateway is compared with it. */
   #earlierClaim = null;
+  #claimFailureCount = 0;
+  /** @type {Promise<void> | null} */
+  #claimTask = null;
   #positionCheck;
   #provenCount;
   /** The search for the payments of gaps that runs in the background. It gets `page` or `error` when it ends. */
@@ -95,7 +101,18 @@ class Watcher {
 
   /** @param {string | URL} gatewayUrl */
   async #checkEarlierClaim(gatewayUrl) {
-    if (this.#earlierClaim && (await checkEarlierClaim(this.#client, gatewayUrl, this.#earlierClaim))) this.#earlierClaim = null;
+    const compareClaim = async () => {
+      const result = await checkEarlierClaim(this.#client, gatewayUrl, this.#earlierClaim);
+      if (result === "undisputed") this.#earlierClaim = null;
+      this.#claimFailureCount = result === "failed" ? this.#claimFailureCount + 1 : 0;
+    };
+    while (this.#earlierClaim && this.#claimFailureCount < CLAIM_ATTEMPT_COUNT) {
+      await compareClaim();
+      if (this.#claimFailureCount === 0) return;
+      await sleep(MIN_ROUND_DELAY_MS * 2 ** this.#claimFailureCount);
+    }
+    // After a conflict, the next request of the frozen client throws.
+    if (this.#earlierClaim) this.#claimTask ??= Promise.allSettled([compareClaim()]).then(() => void (this.#claimTask = null));
   }
 
   /**

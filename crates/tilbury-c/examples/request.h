@@ -117,6 +117,12 @@ static void run_requests(int timeout_ms) {
         finish_request(message->easy_handle, message->data.result);
 }
 
+static bool is_transient_failure(const Request *request) {
+    long status = request->http_status;
+    return status == 0 || status == HTTP_STATUS_TIMEOUT || status == HTTP_STATUS_RATE_LIMITED ||
+           status >= HTTP_STATUS_INTERNAL;
+}
+
 /* Returns the HTTP status of request, or 0 after another failure. */
 static long wait_for_response(const Request *request) {
     while (request->is_pending) run_requests(INT_MAX);

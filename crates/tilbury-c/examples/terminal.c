@@ -29,6 +29,8 @@
 
 enum { PAYMENT_CAPACITY = 16, MAX_STALENESS_MS = 27000 };
 enum { MAX_SEARCH_INTERVAL_MS = 640000, POLL_INTERVAL_MS = 250, POSITION_ATTEMPT_COUNT = 3, SAMPLE_COUNT = 32 };
+/* The requests for the earlier block after whose failure the terminal follows a gateway nevertheless. */
+enum { COMPARISON_ATTEMPT_COUNT = 4 };
 /* The bits of a position's counter that count the announcements of one payment. */
 enum { ATTEMPT_BIT_COUNT = 20 };
 /* A Date header has whole seconds, can be cached for one more, and has travelled to the terminal. */
@@ -108,7 +110,7 @@ static uint8_t buffer[TILBURY_MAX_INPUT_SIZE];
 static size_t buffer_size;
 static Search search;
 static TilburyStartCheck *start_check;
-static bool is_position_proven, is_rollback_checked;
+static bool is_position_proven, is_rollback_checked, has_announced;
 static TilburySecret secret;
 /* Whether the state is older than the secret, and no gateway has answered a position yet. */
 static bool has_unchecked_secret;
@@ -370,13 +372,19 @@ static void announce_payments(uint64_t next_sequence) {
     announcement.next_sequence = MAX(announcement.next_sequence, next_sequence);
     if (getentropy(&announcement.nonce, sizeof announcement.nonce)) err(1, "getentropy");
     save_state();
+    /* A new copy must find the backend of a load balancer to which the other has sent its position. */
+    for (Gateway *gateway = gateways; gateway < gateways + gateway_count && !has_announced; gateway++)
+        if (gateway->has_reply) gateway->sample_count = 0;
+    has_announced = true;
     uint64_t deadline_ms = get_uptime_ms() + COMPARISON_TIMEOUT_MS;
     for (;; run_requests(POLL_INTERVAL_MS)) {
         bool has_answer = false, is_complete = true;
         publish_position();
         for (const Gateway *gateway = gateways; gateway < gateways + gateway_count; gateway++) {
-            if (gateway->answered_counter == compute_position_counter()) has_answer = true;
-            else if (gateway->failure_count == 0) is_complete = false;
+            bool is_answered = gateway->answered_counter == compute_position_counter();
+            has_answer |= is_answered;
+            if (gateway->failure_count == 0 && (!is_answered || gateway->sample_count < SAMPLE_COUNT))
+                is_complete = false;
         }
         if (has_answer && (is_complete || get_uptime_ms() >= deadline_ms)) return;
     }
@@ -689,7 +697,7 @@ static void run_terminal(char **urls, int url_count) {
     check_rollback();
     confirm_secret();
     /* A payment is skipped only after every gateway has failed to serve it. */
-    uint64_t audit_time_ms = 0, failure_count = 0;
+    uint64_t audit_time_ms = 0, failure_count = 0, comparison_failure_count = 0;
     /* A new gateway is asked for this block, because the much later headers of a fork would not contradict it. */
     TilburyBlock earlier_block = get_status().finalized;
     for (int index = 0;; run_background_tasks(POLL_INTERVAL_MS)) {
@@ -697,8 +705,15 @@ static void run_terminal(char **urls, int url_count) {
         bool is_current = true, may_skip = failure_count >= (uint64_t)gateway_count;
         uint64_t sequence = lane.next_sequence;
         TilburyCode code = earlier_block.height > 0 ? compare_block(gateway, &earlier_block) : TILBURY_CODE_OK;
-        if (code != TILBURY_CODE_CATCH_UP) {
-            if (response.http_status != HTTP_STATUS_NOT_FOUND) earlier_block.height = 0;
+        bool has_failed = earlier_block.height > 0 && is_transient_failure(&response);
+        if (has_failed && ++comparison_failure_count < COMPARISON_ATTEMPT_COUNT) {
+            is_current = false;
+        } else if (code != TILBURY_CODE_CATCH_UP) {
+            /* The comparison stays due after an error, unless each repetition could take a timeout. */
+            if (response.http_status != HTTP_STATUS_NOT_FOUND && (!has_failed || response.http_status == 0)) {
+                earlier_block.height = 0;
+                comparison_failure_count = 0;
+            }
             if (!is_position_proven) {
                 code = check_position(index, failure_count);
                 is_current = is_position_proven;

@@ -25,11 +25,15 @@ const GATEWAYS = {
   "shared-lane": (kind) => kind === "receipts" && "receipt-page",
 };
 
+GATEWAYS["failing-fork"] = GATEWAYS["longer-fork"];
+let failureCount = 0;
+
 const server = createServer((request, response) => {
   const { pathname, searchParams } = new URL(request.url, "http://localhost");
   // It replies with the request's position, and that the lane has another consumer.
   if (pathname === "/shared-lane/v1/positions") return buffer(request).then((body) => response.end(Buffer.from([...body, 1])), () => response.destroy());
   const [, name, , , kind] = pathname.split("/");
+  if (name === "failing-fork" && kind === "finality" && (failureCount += 1) === 1) return response.writeHead(502).end();
   const fileName = GATEWAYS[name](kind, Number(searchParams.get("height")));
   response.writeHead(fileName ? 200 : 404).end(fileName ? readFileSync(join(directory, fileName)) : "");
 });
@@ -38,8 +42,9 @@ await once(server.listen(0, "127.0.0.1"), "listening");
 for (const [checkpointName, gatewayNames, expectedMessage] of [
   ["later-checkpoint-file", ["chain", "shorter-fork"], /has forked/],
   ["checkpoint-file", ["longer-fork"], /conflicts with/],
+  ["checkpoint-file", ["failing-fork"], /conflicts with/],
 ]) {
-  const statePath = join(directory, `${checkpointName}.state`);
+  const statePath = join(directory, `${gatewayNames}.state`);
   execFileSync(terminal, ["init", statePath, join(directory, "genesis.json"), merchant, "1", operator]);
   execFileSync(terminal, ["import", statePath, join(directory, checkpointName)]);
   const urls = gatewayNames.map((name) => `http://127.0.0.1:${server.address().port}/${name}`);

@@ -192,6 +192,22 @@ for (const [intervalMs, delayMs] of [[250, 25], [500, 150], [750, 300], [1_500, 
   });
 }
 
+test("two running copies behind a load balancer release no capture twice", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime }, backends] = [createLane(context), [new Map(), new Map(), new Map()]];
+  const gateways = [{ backends }];
+  const original = startTill(gateways);
+  await advanceTime(2_000);
+  const tills = [original, startTill(gateways, lane.savedState)];
+  await advanceTime(3_000);
+  for (let sequence = 1; sequence <= 6; sequence += 1) {
+    payInvoice("H", "5.00");
+    lane.incoming.at(-1).purpose = "capture";
+    await advanceTime(3_000);
+    const reasons = tills.map((till) => listReasons(till)[sequence - 1]);
+    assert.ok(!reasons.includes(undefined) && reasons.includes("possibly_released"), `payment ${sequence} has the reasons ${reasons}`);
+  }
+});
+
 test("records from between the announcement of a payment and its release count as restored", async (context) => {
   const [{ lane, startTill, payInvoice, advanceTime }, gateway] = [createLane(context), { delayMs: 200 }];
   const till = startTill([gateway]);

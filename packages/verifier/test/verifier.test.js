@@ -422,6 +422,22 @@ test("a watcher freezes if its only gateway is far ahead on another fork than it
   await assert.rejects(watchPayments(client, [gatewayUrl], { address: merchant, lane: 0 }).next(), /conflicts with/);
 });
 
+for (const failureCount of [1, 4]) {
+  test(`a watcher freezes on another fork than its stored state after ${failureCount} errors of a proxy`, { timeout: 60_000 }, async (context) => {
+    let requestCount = 0;
+    const gatewayUrl = await startGateway(context, ({ pathname }, _, response) => {
+      if (pathname !== "/v1/proofs/finality") return readTestFile(pathname.includes("account") ? "fork-account-proof" : "empty-receipt-page");
+      if ((requestCount += 1) <= failureCount) response.statusCode = 502;
+      return readTestFile("conflicting-proof");
+    });
+    const updates = watchPayments(await createCurrentClient(), [gatewayUrl], { address: merchant, lane: 0 });
+    const readUpdates = async () => {
+      while (!context.signal.aborted) await updates.next();
+    };
+    await assert.rejects(readUpdates, { recovery: "import_checkpoint" });
+  });
+}
+
 test("yields no payment of a chain that another gateway contradicts, also with a shorter one", async (context) => {
   // No comparison times out.
   context.mock.timers.enable({ apis: ["setTimeout"] });
