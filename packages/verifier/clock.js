@@ -7,12 +7,12 @@ export const readLocalTime = () => ({ unixMs: Date.now(), monotonicMs: Math.floo
  * Returns the local time, or that of the nearest gateway's clock if those of all gateways are on one side of it.
  * @param {import("./index.js").LightClient} client
  * @param {(string | URL)[]} gatewayUrls
+ * @param {{ unixMs: number, monotonicMs: number }} [now]
  * @returns {{ unixMs: number, monotonicMs: number }}
  */
-export function readCorrectedTime(client, gatewayUrls) {
+export function readCorrectedTime(client, gatewayUrls, now = readLocalTime()) {
   // A `Date` header has whole seconds.
   const timesMs = gatewayUrls.map((url) => Math.floor(client.estimateGatewayTimeMs(url)) + 1_000).filter((timeMs) => timeMs >= 0);
-  const now = readLocalTime();
   if (timesMs.length === 0 || gatewayUrls.some((url) => client.confirmsLocalClock(url))) return now;
   return { ...now, unixMs: Math.min(Math.max(now.unixMs, Math.min(...timesMs)), Math.max(...timesMs)) };
 }
@@ -41,6 +41,15 @@ export class ChainClock {
     const staleAge = this.#staleTurnCount >= gatewayCount && !audit.isClockConfirmed ? "old" : "old_at_one_gateway";
     const arrivalTime = { unixMs: audit.localTimeMs, monotonicMs: audit.arrivalTimeMs };
     [this.#clock, this.auditRecord] = applyRule("record_audit", this.#clock, this.auditRecord, audit.timestampMs, audit.isStale ? staleAge : "recent", arrivalTime);
+  }
+
+  /**
+   * @param {import("./index.js").LightClient} client
+   * @param {(string | URL)[]} gatewayUrls
+   */
+  recordGatewayClocks(client, gatewayUrls) {
+    const now = readLocalTime();
+    this.#clock = applyRule("set_clock_error", this.#clock, now.unixMs - readCorrectedTime(client, gatewayUrls, now).unixMs, now);
   }
 
   /** @returns {number} */

@@ -149,7 +149,7 @@ export async function checkEarlierClaim(client, gatewayUrl, claim) {
   } catch (error) {
     createErrorReporter()(error);
     if (error.code === "not_final") return "not_final";
-    const isPermanent = error.hasProof || (error.httpStatus < 500 && error.httpStatus !== 408 && !TEMPORARY_CODES.includes(error.code));
+    const isPermanent = error.hasProof || error.code === "wrong_height" || (error.httpStatus < 500 && error.httpStatus !== 408 && !TEMPORARY_CODES.includes(error.code));
     if (!isPermanent) return "failed";
   }
   return "undisputed";

@@ -383,7 +383,7 @@ export class LightClient {
     const block = await this.#fetchVerified(gatewayUrl, verifyBody, () => url).catch((error) => {
       throw Object.assign(error, { hasProof });
     });
-    if (height && block.height !== height) throw buildGatewayError(`proof is of height ${block.height}, expected ${height}`);
+    if (height && block.height !== height) throw buildGatewayError(`proof is of height ${block.height}, expected ${height}`, "wrong_height");
     return block;
   }
 

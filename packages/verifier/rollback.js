@@ -237,7 +237,7 @@ export class PositionPublisher {
   /**
    * Sends the saved position to all gateways, and resolves once enough have answered. A later reply is still applied.
    * @param {(string | URL)[]} gatewayUrls
-   * @param {boolean} [awaitsAllGateways] Whether it also samples and awaits the backends of each URL.
+   * @param {boolean} [awaitsAllGateways] Whether it also waits for the other gateways and their backends.
    */
   async publishPosition(gatewayUrls, awaitsAllGateways = !this.isChecked) {
     const [isCheck, timers] = [!this.isChecked, []];
@@ -247,11 +247,13 @@ export class PositionPublisher {
     await new Promise((resolve, reject) => {
       const requests = gatewayUrls.map(async (gatewayUrl) => {
         const answer = await (isCheck ? this.#checkGateway(gatewayUrl, round) : this.#sendPosition(gatewayUrl, false));
-        if (answer === "replied" && awaitsAllGateways && !isCheck) await this.#sampleBackends(gatewayUrl, false);
         const isSufficient = answer === (this.#hasReply ? "replied" : "refused");
         if (isSufficient && !awaitsAllGateways) resolve();
         else if (answer) timers.push(setTimeout(resolve, isCheck && answer === "refused" ? FIRST_REPLY_TIMEOUT_MS : SPARE_GATEWAY_TIMEOUT_MS));
         round.hasAnswer ||= answer !== null;
+        // One of two copies must reach every backend: at first the one that has started with records, and then the one that has lost.
+        const needsSamples = awaitsAllGateways && !isCheck && (!this.#store.isNew || this.#successorCount > 0);
+        if (answer === "replied" && needsSamples) await this.#sampleBackends(gatewayUrl, false);
       });
       Promise.all(requests).then(() => resolve(), reject);
     }).finally(() => {

@@ -165,6 +165,7 @@ export class Till {
           return newRecords;
         });
         if (payments.length > 0) this.#publishSavedPosition();
+        if (audit) this.#clock.recordGatewayClocks(this.#client, gatewayUrls);
         this.#clock.recordUpdate(update, gatewayUrls.length);
         this.#auditedHeight = Math.max(this.#auditedHeight, audit?.height ?? 0);
         if (audit && !task.isRunning) this.#searchRefunds(task);

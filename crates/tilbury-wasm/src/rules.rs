@@ -40,6 +40,10 @@ fn apply_clock_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallErr
                 (clock, record)
             },
         ),
+        b"set_clock_error" => call_with_json(input, |(mut clock, error_ms, now): (ChainClock, _, _)| {
+            clock.set_clock_error(error_ms, now);
+            clock
+        }),
         b"compute_later_block_time" => {
             call_with_json(input, |(clock, record, now): (ChainClock, AuditRecord, TimeSample)| {
                 AuditRecord { clock_offset_ms: clock.compute_offset_ms(now), ..record }

@@ -472,6 +472,15 @@ test("a gateway that understates its missing range shortens no gap", async (cont
   assert.deepEqual([till.listPayments().map(({ sequence }) => sequence), till.listGaps()], [[51], [[1, 50]]]);
 });
 
+test("a clock that starts 6 s ahead of the gateway's extends no invoice by more than a second", async (context) => {
+  const { lane, startTill, advanceTime } = createLane(context);
+  lane.clockErrorMs = 6_000;
+  const till = startTill([{ sendsDate: true }]);
+  await advanceTime(2_000);
+  const lifetimeS = await measureLifetime(till, lane);
+  assert.ok(lifetimeS >= 60 && lifetimeS <= 61, `the lifetime is ${lifetimeS} s`);
+});
+
 test("a small step of the clock extends no invoice, and a short suspension shortens none", async (context) => {
   const { lane, startTill, advanceTime } = createLane(context);
   const till = startTill([{}]);
