@@ -7,16 +7,18 @@ reaches all three, because they link that crate.
 | bugs | npm | C | relayer | shown by |
 |---|---|---|---|---|
 | `holes-in-published-positions`, `load-balancer-hid-rollback`, `refused-token-ended-rollback-check`, `rollback-forgot-a-cancellation`, `transient-proxy-error-ended-rollback-check` | [had them](bugs/connectors-ended-rollback-check-early.md), [twice](bugs/refusal-ended-rollback-check-of-connectors.md) | had them | no position | `till-rollback.test.js`, `check-c-library` |
-| `clones-behind-edges-both-paid`, `disk-rollback-repeats-payouts` | [had them](bugs/npm-till-copies-both-release.md), [twice](bugs/npm-till-skipped-a-counter.md) | [had them](bugs/c-terminal-copies-both-print.md) | no: the contract has the only counter | `till-rollback.test.js`, `check-c-library`, `evm_forged_replayed...` |
+| `clones-behind-edges-both-paid`, `claims-and-clones-behind-load-balancers`, `disk-rollback-repeats-payouts`, `announced-payment-was-skipped` | [had them](bugs/npm-till-copies-both-release.md), [twice](bugs/npm-till-skipped-a-counter.md) | [had them](bugs/c-terminal-copies-both-print.md) | no: the contract has the only counter | `till-rollback.test.js`, `check-c-library`, `evm_forged_replayed...` |
 | `second-till-releases-same-payment` | [had it](bugs/second-npm-till-releases-same-payment.md) | **has it**: `init` takes the operator's number as a takeover | as above | `till-rollback.test.js`, `known_issue_two_c_terminals...` |
 | `replaced-consumer-restarted`, `holes-in-claims`, `previous-bridge-on-another-machine` | **has them**: it reads no claims | **has them** | as above | `known_issue_two_npm_tills...`, `known_issue_two_c_terminals...` |
 | `restored-till-releases-cancelled-invoice`, `restored-till-releases-split-invoice`, `refused-backup-stops-its-original` | [had the first two](bugs/restored-npm-till-releases-again.md), and refuses no backup | no invoices | no position | `till-storage.test.js` |
 | `recovered-consumer-skips-payments`, `pruned-fork-payment-hid-a-later-one` | [had them](bugs/recovered-npm-till-skips-payments.md) | [had them](bugs/recovered-c-terminal-skips-payments.md) | [had the first](bugs/recovered-contract-skips-payments.md) | `till-fork.test.js`, `check-forks.js`, `evm_random_calls...` |
 | `holes-in-fork-recovery` | [had two of three](bugs/npm-rewind-mismatched-payments.md) | had the first | no: it compares the contract's block in each step | `till-fork.test.js`, `till-parity.test.js`, `check-forks.js`, `evm_relayer_freezes_a_contract_whose_block_no_gateway_has` |
-| `terminal-compared-no-gateways`, `queries-compared-no-gateways`, `client-moves-to-a-distant-fork` | [had them](bugs/connectors-missed-forks.md) | had them | no | `verifier.test.js`, `check-forks.js`, `evm_relayer_freezes_an_idle_contract...` |
+| `terminal-compared-no-gateways`, `queries-compared-no-gateways`, `client-moves-to-a-distant-fork` | [had them](bugs/connectors-missed-forks.md), [twice](bugs/one-error-hid-a-fork-from-connectors.md) | had them | no | `verifier.test.js`, `check-forks.js`, `evm_relayer_freezes_an_idle_contract...` |
 | `slow-page-bypassed-cross-check`, `slow-gateway-was-never-compared-again`, `hold-webhook-had-its-own-loop` | no: the source is a parameter, and a slow gateway is compared in the background | no: it asks every gateway for each page | no | `evm_relayer_pays_nothing_from_a_gateway_that_evades...`; others read |
 | `wrong-clock-misdated-a-start` | had it | [had it](bugs/c-terminal-ignored-gateway-clocks.md) | no position | `till.test.js`, `check-c-library` |
-| `gateway-lag-was-taken-for-clock-error` | had it, and calls the Rust rule | no invoices | no invoices | "the only gateway's lag is not taken ..." |
+| `stranger-stopped-a-consumer` | **has it** at the first start after an upgrade | **has it** likewise | no position | `known_issue_stranger_parks...`, `check-c-library`: "has no secret" |
+| `proxy-clock-stopped-a-new-consumer` | had it | reads `tilbury-time` too | no position | "a gateway's own time counts ..."; C read |
+| `gateway-lag-was-taken-for-clock-error`, `fast-clock-at-a-start-extended-invoices` | had them, and calls the Rust rule | no invoices | no invoices | "the only gateway's lag is not taken ...", "a clock that starts 6 s ahead ..." |
 | `slow-clock-misleads-feed`, `lagging-gateway-passed-as-present`, `failover-returned-an-outdated-balance` | no for a position or an acceptance. A gateway that lags can make `signPayment` refuse a new asset | no | no: it pays only what is proven | "a lagging gateway does not stop a new client ...", `check-c-library` |
 | `payment-after-subscribed-stops-terminal` | no for a generated reference; another is parked | no: it dates no payment | likewise | `till-parity.test.js` |
 | `stall-delayed-failover` | no | no: it leaves a gateway at each old audit | no: it asks all in each step | `till-parity.test.js`; others read |
@@ -53,5 +55,5 @@ These bugs have no test there, because no code could show them.
 | Actions of issuers, validators and the authority | `concurrent-upgrade-fails`, `corrected-deposit-pays-without-mint`, `deposit-repeats-after-hand-over`, `hand-over-to-small-order-key`, `interrupted-freeze-hides-later-freeze`, `lagging-gateway-hides-superseded-freeze`, `other-opaque-action-is-reported-done`, `overlapping-actions-share-a-receipt`, `signer-change-hides-its-receipt` |
 | Sending captures and refunds, creating secrets, and paying requests for invoices | `archive-outage-blocked-captures`, `full-key-quota-blocks-capture`, `hold-secret-protects-nothing`, `repeated-capture-cost-a-fee`, `service-refunds-payment-twice`, `two-customers-paid-an-invoice-without-expiry` |
 | The service's server and its subscriptions | `feed-needed-websockets`, `hold-reads-starve-service`, `service-behind-nginx-and-http2`, `token-outage-disables-service`, `unknown-receipts-starve-service` |
-| Sinks, markers and webhooks | `asynchronous-commit-loses-payouts`, `bridge-start-during-restore`, `exported-hold-repeats-webhook-id`, `hold-events-lost-in-endpoint-outage`, `low-first-sequence-repeats-payout`, `new-sink-bridge-exits-without-gateway`, `ordinary-postgres-errors-end-bridges`, `partitioned-bridge-keeps-cursor-lock`, `previous-bridge-restarts-beside-sink`, `pruned-hold-notice-was-never-refilled`, `sink-timeouts-leak-connections` |
-| Statements, available balances and renewed proofs | `exported-holds-were-reported-available`, `old-governance-proof-cannot-be-verified`, `unlisted-validator-had-wrong-balances` |
+| Sinks, markers and webhooks | `asynchronous-commit-loses-payouts`, `bridge-start-during-restore`, `converted-listing-refused-its-till`, `exported-hold-repeats-webhook-id`, `hold-events-lost-in-endpoint-outage`, `low-first-sequence-repeats-payout`, `new-sink-bridge-exits-without-gateway`, `ordinary-postgres-errors-end-bridges`, `partitioned-bridge-keeps-cursor-lock`, `previous-bridge-restarts-beside-sink`, `pruned-hold-notice-was-never-refilled`, `sink-timeouts-leak-connections` |
+| Statements, available balances and renewed proofs | `exported-holds-were-reported-available`, `lagging-backend-failed-a-balance`, `lagging-backend-hid-a-hold`, `old-governance-proof-cannot-be-verified`, `unlisted-validator-had-wrong-balances` |

@@ -16,5 +16,6 @@ Each was examined again. Their expected failures remain.
 | `proxy_with_a_fast_clock` | Reproduced for npm's acceptance. The inputs equal those of a slow clock behind a lagging gateway, where an acceptance would release a refunded payment. The till prefers `tilbury-time`, which a proxy does not replace, and its error names the cause. |
 | `silent_gateway_hides_a_fork` | A silent gateway of the other fork equals a stopped spare one, which must stop no payment. |
 | `distant_headers_of_two_forks` | A header names only its parent and its source. A gateway that is required to serve the client's block can repeat the client's own header, so only every header in between would help. That is 345,600 for three days, and the brief requires a catch-up in seconds. It was not built. |
-| `restricted_gateway_can_deny` | A proof of absence [shows a neighbor's hold](holder-proof-reveals-foreign-hold.md). One that does not needs another state tree, for which there was no time. |
+| `restricted_gateway_can_deny` | See [its file](restricted-gateway-can-deny-a-hold.md). |
+| `stranger_parks` | Records of 0.4.0 have no secret, and no file identity from which Rust derives one. So a stranger's position equals that of their own successor, and a second release is worse. It can happen once. |
 | `c_library_of_the_release_profile` | Cargo sets the panic strategy per profile, and not per package. A compile error in the crate would fail `cargo build --release` of the workspace, and unwinding there would let a node continue after a panic. No input is known to cause one. |

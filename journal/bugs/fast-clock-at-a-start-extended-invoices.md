@@ -8,5 +8,5 @@
 - **Rejected:** Following the blocks alone. Gateways that lag by seconds would then shorten every invoice.
 - **Still open:** An error of up to 3 s, which a header with whole seconds and an unknown delay cannot show
   (`known_issue_clock_that_starts_seconds_ahead_extends_invoices`). Measuring each request's round trip would narrow it further, and was not tried.
-- **Elsewhere:** npm and C share `ChainClock`, and need to call `set_clock_error`.
+- **Elsewhere:** The npm till had it too (`till.test.js`: "a clock that starts 6 s ahead ...", which failed before). C has no invoices.
 - **Tests:** `clock_that_starts_seconds_ahead_extends_no_invoice`, `clocks_of_the_gateways_correct_a_clock_that_starts_seconds_ahead_but_not_below_the_final_blocks`.

@@ -7,5 +7,5 @@
 - **Judgement:** Gateways of 0.4.0 send only `Date`, which still counts (`known_issue_proxy_with_a_fast_clock_stops_a_new_consumer`). Ignoring it would
   let a slow clock behind lagging gateways repeat a payout. That is worse than a first start that asks its operator, and an upgrade ends it.
 - **Cost:** 26 bytes per response.
-- **Elsewhere:** The npm package read `Date` too.
+- **Elsewhere:** The npm package read `Date` too. It and the C example now prefer `tilbury-time`.
 - **Tests:** `date_of_a_proxy_does_not_replace_the_time_of_its_gateway`, and the gateway's test of its caching headers.

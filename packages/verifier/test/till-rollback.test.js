@@ -129,6 +129,17 @@ for (const [name, hasPosition, expectedReason] of [["after", true, "possibly_rel
   });
 }
 
+test("known_issue_stranger_parks_the_payments_of_an_upgraded_npm_till", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime }, gateway] = [createLane(context), { isDown: true }];
+  await openInvoice(startTill([gateway]), "A");
+  lane.positions.set("stranger", { counter: 0 });
+  const till = startTill([{}], { ...lane.savedState, published: undefined, hasUncheckedLane: undefined });
+  await advanceTime(3_000);
+  payInvoice("A", "5.00");
+  await advanceTime(3_000);
+  assert.throws(() => assert.deepEqual(listReasons(till), [null]), { actual: ["invoice_possibly_paid"] }, "the known issue no longer shows");
+});
+
 test("a till without records does not report a released payment as one for an unknown invoice", async (context) => {
   const fixture = createLane(context);
   await createBackup(fixture, {});
