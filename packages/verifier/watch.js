@@ -111,8 +111,9 @@ class Watcher {
       if (this.#claimFailureCount === 0) return;
       await sleep(MIN_ROUND_DELAY_MS * 2 ** this.#claimFailureCount);
     }
+    if (!this.#earlierClaim || this.#claimTask) return;
     // After a conflict, the next request of the frozen client throws.
-    if (this.#earlierClaim) this.#claimTask ??= Promise.allSettled([compareClaim()]).then(() => void (this.#claimTask = null));
+    this.#claimTask = Promise.allSettled([compareClaim()]).then(() => void (this.#claimTask = null));
   }
 
   /**
