@@ -8,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <strings.h>
+#include <time.h>
 
 #include "tilbury_verifier.h"
 
@@ -29,9 +30,21 @@ typedef struct {
     size_t size;
     /* The Unix time in the response's headers, or 0. */
     time_t time_s;
+    /* The uptime at which they arrived. */
+    uint64_t header_uptime_ms;
 } Request;
 
 static CURLM *transfers;
+
+static uint64_t read_clock_ms(clockid_t clock_id) {
+    struct timespec now;
+    clock_gettime(clock_id, &now);
+    return (uint64_t)now.tv_sec * 1000 + (uint64_t)now.tv_nsec / 1000000;
+}
+
+static uint64_t get_time_ms(void) { return read_clock_ms(CLOCK_REALTIME); }
+
+static uint64_t get_uptime_ms(void) { return read_clock_ms(CLOCK_MONOTONIC); }
 
 static size_t append_response(const char *data, size_t item_size, size_t item_count, Request *request) {
     size_t size = item_size * item_count;
@@ -49,6 +62,7 @@ static size_t append_response(const char *data, size_t item_size, size_t item_co
 static size_t read_header(const char *data, size_t item_size, size_t item_count, Request *request) {
     static const char TIME_PREFIX[] = "tilbury-time:", DATE_PREFIX[] = "date:";
     char line[64] = {0};
+    request->header_uptime_ms = get_uptime_ms();
     size_t size = item_size * item_count;
     if (size < sizeof line) memcpy(line, data, size);
     if (strncasecmp(line, TIME_PREFIX, strlen(TIME_PREFIX)) == 0)

@@ -119,16 +119,6 @@ static int gateway_count;
 /* The request for which the program waits. */
 static Request response;
 
-static uint64_t read_clock_ms(clockid_t clock_id) {
-    struct timespec now;
-    clock_gettime(clock_id, &now);
-    return (uint64_t)now.tv_sec * 1000 + (uint64_t)now.tv_nsec / 1000000;
-}
-
-static uint64_t get_time_ms(void) { return read_clock_ms(CLOCK_REALTIME); }
-
-static uint64_t get_uptime_ms(void) { return read_clock_ms(CLOCK_MONOTONIC); }
-
 static void check_code(TilburyCode code) {
     if (code != TILBURY_CODE_OK) errx(1, "%s", tilbury_get_error_message());
 }
@@ -615,7 +605,8 @@ static TilburyCode check_position(int index, uint64_t turn_index) {
     TilburyStartVerdict verdict = TILBURY_START_VERDICT_UNCONFIRMED;
     TilburyCode code = fetch_payment_count(gateway, &audit.payment_count, &audit.block);
     /* The header omits the fraction of its second. */
-    if (response.time_s > 0) gateways[index].clock_offset_ms = (uint64_t)(response.time_s + 1) * 1000 - get_uptime_ms();
+    if (response.time_s > 0)
+        gateways[index].clock_offset_ms = (uint64_t)(response.time_s + 1) * 1000 - response.header_uptime_ms;
     while (code == TILBURY_CODE_OK) {
         check_code(
             tilbury_check_start(start_check, client, &audit, read_corrected_time_ms(), get_uptime_ms(), &verdict));
