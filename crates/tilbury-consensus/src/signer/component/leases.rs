@@ -13,6 +13,8 @@ use crate::signer::{ChainView, LeaseRequest};
 
 /// Number of lease durations after which leases are extended although each seat is sometimes timely, but no quorum at once.
 const MAX_JITTER_LEASE_COUNT: u64 = 5;
+/// Factor by which the requests for grants are rarer during an overload.
+const OVERLOAD_INTERVAL_FACTOR: u64 = 16;
 
 impl Signer {
     /// Iterates over the seats that have recently given a grant, each with the final height that it claims.
@@ -123,10 +125,23 @@ impl Signer {
         self.wait.as_mut().is_some_and(|wait| wait.has_stalled(self.now_us, session_count, is_connected))
     }
 
+    /// Returns whether a third of the stake keeps answering after the leases have expired, and grants do not replace them.
+    /// The cause is then probably full queues, to which each request would add three pairings per seat.
+    fn is_overloaded(&self, set: &ValidatorSet) -> bool {
+        let is_late =
+            |peer: &RoundTrips| !peer.is_current(self.now_us) && peer.find_needed_extension(self.now_us).is_some();
+        let late_seats = find_seats(set, self.processes.select_keys(|process| is_late(&process.round_trips)));
+        !set.is_quorum(Stake(set.get_total_stake().0 - set.sum_stake(late_seats).0))
+            && !set.is_quorum(self.sum_leased_stake(set))
+    }
+
     pub(super) fn request_grants(&mut self, time: Time, view: &ChainView<'_>) {
         let set = view.validator_set;
         let may_request = view.is_seated && view.is_trusted && !self.has_duplicate;
-        if !(may_request && self.needs_grants(set) && self.requester.is_request_due(self.now_us)) {
+        if !(may_request && self.needs_grants(set) && self.requester.is_request_due(self.now_us, 1)) {
+            return;
+        }
+        if !self.requester.is_request_due(self.now_us, OVERLOAD_INTERVAL_FACTOR) && self.is_overloaded(set) {
             return;
         }
         let (mut seats, seat_count) = (self.find_direct_seats(set), set.get_seats().len());

@@ -109,6 +109,21 @@ fn failed_link_between_two_regions_costs_few_messages_and_verifications_per_pair
 }
 
 #[test]
+fn seats_with_full_queues_ask_for_grants_every_12_s_and_resume_once_the_queues_are_empty() {
+    let mut network = Network::start_seats(7, Arc::default());
+    network.filter_grant_message = Box::new(|_, _| false);
+    network.inbound_delays_ms = (0..7).map(|index| (index, 8000)).collect();
+    network.run_for(30_000);
+    network.grant_messages.clear();
+    network.assert_during(24_000, |network| !network.can_sign(0));
+    // Each seat sends two requests, through three relays each.
+    assert_eq!(network.grant_messages.len(), 7 * 2 * 3);
+    network.inbound_delays_ms.clear();
+    network.run_for(1000);
+    assert!((0..7).all(|index| network.can_sign(index)));
+}
+
+#[test]
 fn signer_continues_while_one_peer_relays_the_quorum() {
     let mut network = start_with_one_relay();
     network.assert_during(70_000, |network| (0..3).all(|index| network.can_sign(index)));

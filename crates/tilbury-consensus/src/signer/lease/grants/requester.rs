@@ -31,6 +31,7 @@ pub(crate) struct Requester {
     /// The requests whose grants have not expired, the latest last, each with its time.
     requests: VecDeque<(u64, GrantRequest)>,
     request_count: u64,
+    latest_request_us: Option<u64>,
     /// The connected peers that were asked since the requests began, or since the recent grants last gave a quorum.
     asked_relays: BTreeSet<NetworkKey>,
     /// Number of relays that requests have tried in turn.
@@ -47,6 +48,7 @@ impl Requester {
             timeouts,
             requests: VecDeque::new(),
             request_count: 0,
+            latest_request_us: None,
             asked_relays: BTreeSet::new(),
             tried_relay_count: 0,
             grants: BTreeMap::new(),
@@ -77,8 +79,10 @@ impl Requester {
         grants.map(|(grantor, held)| (*grantor, held.finalized_height))
     }
 
-    pub(crate) fn is_request_due(&self, now_us: u64) -> bool {
-        self.requests.back().is_none_or(|(request_us, _)| now_us >= request_us + self.timeouts.grant_interval_us)
+    /// Returns whether `interval_count` intervals have passed since the latest request.
+    pub(crate) fn is_request_due(&self, now_us: u64, interval_count: u64) -> bool {
+        let interval_us = interval_count * self.timeouts.grant_interval_us;
+        self.latest_request_us.is_none_or(|request_us| now_us >= request_us + interval_us)
     }
 
     /// Iterates over the seats that have granted the latest request.
@@ -136,6 +140,7 @@ impl Requester {
         let signature = config.signature_scheme.sign(secret_key, &request.to_message(&config.chain_id));
         self.requests.push_back((time.monotonic_us, request));
         self.request_count += 1;
+        self.latest_request_us = Some(time.monotonic_us);
         let message = GrantMessage::Request { request, signature, term, seats };
         relays.into_iter().map(|relay| message.clone().into_effect(relay)).collect()
     }
