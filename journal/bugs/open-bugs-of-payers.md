@@ -11,6 +11,7 @@ In each, the run that must not pay and a run that must pay have the same input, 
 | `unpaid_batch_repeats_its_replacement` | February's payroll after January's, on a new machine. The first name has left no receipt. |
 | `order_with_another_deadline`, after pruning | Any new order of an account that has pruned receipts. The ledger cannot keep keys for ever, because its table is bounded. |
 | `unnamed_payment_in_flight`, after a day or 64 receipts | A deliberate second payment, which the command promises to make. |
+| `refund_numbers_differ` | The service's refund 1 has failed and its refund 2 is paid. A user of the command, which counts paid refunds, asks for a new refund 2 of the same amount. The command refuses both, so it neither pays twice nor reports a false result. |
 | `first_release_pays` | 0.1.0 has random salts, so its receipt equals that of a payment without `--batch`, and its transaction one of npm. |
 | `never_executed_ignores` | A file that was signed elsewhere leaves no trace. Only using the key excludes it, and that ends the retry which the status invites. |
 | `export_of_release_0_4` | The first batch on a new chain. The two genesis documents have the same form. |
@@ -19,12 +20,20 @@ In each, the run that must not pay and a run that must pay have the same input, 
 
 | test | design | why not |
 |---|---|---|
-| `unnamed_payment_in_flight`, in flight | A key that is derived from the payment's content. | Every plain payment would need key quota, and would stop the account's payers of 0.2.0 and 0.3.0. |
-| `order_with_another_deadline`, beyond 15 days or with a false denial | Ask every gateway, and the archive, before each new order. | One slow gateway or archive would delay every payout. |
-| `misstate_the_signers` | A proof of a record of the controls table. | It needs a new proof in the ledger, gateway, edge and npm, and a version from which clients demand it. |
-| `asset_file_is_not_authenticated` | The file has a governance proof, and the checkpoint and handoffs that lead to it. | The client has no interface that records a catch-up, and files of 0.4.0 would be refused. Not attempted. |
-| `release_without_keys` | At its start, the service reads the receipts of 15 days before the account's first key, and tests their salts. | Each start would wait for that download and for the archive. It misses 0.1.0, token keys, look-ups and cancellations. Not attempted. |
-| `repeated_capture_with_a_secret` | A capture's key is derived from its secret, so that its receipt proves the secret. | A full key quota would then block captures. Answering `captured` unchecked would hand out cash twice. |
-| `refund_numbers_differ` | A failure of the service uses up a number for the command too. | 0.4.0's command has reused such numbers, so its paid refund would be reported as failed. Today both tools only refuse. |
+| `unnamed_payment_in_flight`, in flight | A key that is derived from the payment's content. | Every plain payment would need key quota, and would stop the account's payers of 0.2.0 and 0.3.0. Not attempted. |
+| `order_with_another_deadline`, beyond 15 days or with one false denial and no second answer | Wait for every gateway, and the archive, before each new order. | One stopped gateway or archive would stop every payout. The service [waits 0.5 s for a second one](one-false-denial-made-the-service-pay-again.md). |
+| `misstate_the_signers` | A proof of a record of the controls table. | It needs a new proof in the ledger, gateway, edge and npm, and a version from which clients demand it. There was no time. |
+| `asset_file_is_not_authenticated` | The file has a governance proof, and the checkpoint and handoffs that lead to it. | The client has no interface that records a catch-up, and files of 0.4.0 would be refused. Not attempted. Commands that send [verify the file](false-asset-file-changed-a-sent-amount.md). |
+| `release_without_keys` | At its start, the service reads the receipts of 15 days before the account's first key, and tests their salts. | Each start would wait for that download and for the archive. Nothing bounds it for an account with many plain transfers, and a limit would miss the large payers. It also misses 0.1.0, token keys, look-ups and cancellations. There was no time to build and test it. |
+| `repeated_capture_with_a_secret` | A capture's key is derived from its secret, so that its receipt proves the secret. | A full key quota would then block captures. Answering `captured` unchecked would hand out cash twice. Today's `hold_ended` is true, and says that the hold is captured. Not attempted. |
 
 A model tester also noted a variant of `resembles_a_default_one`: the service's `GET` answers 409 for its own failed order with such a deadline. The repeated `PUT` reports the failure.
+
+## A lead that is no bug
+
+On a full quota of keys, the commands end with `never_executed` or `upgrade_failed`, and not with `refused_by_ledger`. The gateways refuse such a transaction, so it reaches no block and costs
+no fee, and each refusal is printed as a warning. `refused_by_ledger` is for a quota that fills in between. `every_tool_pays_each_kind_of_order_once_after_a_refusal` covers it.
+
+## Missing cells of the table of cases
+
+`order_table.rs` has neither an earlier release nor an export. The payer's model has both for every kind of order, with the code of the commands, and the export only as a fixed case.

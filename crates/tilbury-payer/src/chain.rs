@@ -98,6 +98,9 @@ pub(super) trait Chain {
     /// Returns the sender's account. With `is_settled`, it includes the effects of every block that is final now.
     async fn fetch_audit(&mut self, is_settled: bool) -> Result<Audit, ClientError>;
 
+    /// Returns whether a final block that is `age_ms` old shows that its gateway lags.
+    fn is_lagging(&self, age_ms: u64) -> bool;
+
     /// Returns the published fees, or `None` on a chain of protocol version 1, whose fees are those of genesis.
     async fn fetch_governance(&mut self) -> Result<Option<GovernanceState>, ClientError>;
 

@@ -387,6 +387,7 @@ impl PayError {
                 self,
                 Self::InsufficientBalance { .. }
                     | Self::UnknownFee(_)
+                    | Self::InvalidRefund { problem: RefundProblem::WrongNumber(_), .. }
                     | Self::HighFee { .. }
                     | Self::BrokenExchange(..)
                     | Self::RevokedExchange(_)

@@ -1,5 +1,7 @@
 //! The chain as a pool of untrusted gateways proves it.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use tilbury_api::{ControlsView, ReceiptStream, paths};
 use tilbury_light::LightClient;
@@ -13,7 +15,7 @@ use super::clock::ClockReading;
 use super::config::PayerConfig;
 use super::key_search::{choose_scope, is_key_claimed};
 use super::settlement::{Settlement, get_first_receipt, iterate_receipts, to_audit};
-use tilbury_client::internal::format_receipts_path;
+use tilbury_client::internal::{check_age, format_receipts_path};
 use tilbury_client::{
     ClientError, GatewayPool, HoldState, QueryClient, ReceiptsResult, Search, SearchScope, get_unix_time_ms,
     limit_response_time,
@@ -92,6 +94,10 @@ impl Chain for GatewayChain {
             false => client.fetch_account(&sender).await?,
         };
         Ok(to_audit(&account))
+    }
+
+    fn is_lagging(&self, age_ms: u64) -> bool {
+        check_age(self.get_light_client().get_parameters(), age_ms, Duration::ZERO).is_err()
     }
 
     async fn fetch_governance(&mut self) -> Result<Option<GovernanceState>, ClientError> {

@@ -3,10 +3,11 @@
 //! A named hold has idempotency keys, as a batch does. The ledger itself places a requested hold once, and ends every
 //! hold once, so those actions need no key: a repeated call finds their result under the hold's ID.
 
-use tilbury_client::{ClientError, HoldRequest, HoldState, HoldStatus};
+use tilbury_api::{LookupRequest, TransactionState, paths};
+use tilbury_client::{ClientError, HoldRequest, HoldState, HoldStatus, QueryClient, Search, limit_response_time};
 use tilbury_types::{
     Address, Amount, Capture, Height, Hold, HoldId, KeyId, Leg, MAX_HOLD_LIFETIME_S, MAX_KEY_LIFETIME_S, ResultCode,
-    ShortBytes, Transaction, TransactionId, compute_hash_lock,
+    ShortBytes, Transaction, TransactionId, compute_hash_lock, encode,
 };
 
 use crate::chain::{Chain, FinalReceipt};
@@ -144,6 +145,23 @@ impl HoldResult {
             (state.status, state.transfer.amount) = (HoldStatus::Captured, capture.amount);
         }
         Self { state, is_from_earlier_run: false }
+    }
+}
+
+/// Returns the state of the hold `id` before a capture or release. It is a recent one, unless the gateway claims that a
+/// later block has ended the hold. The ledger would charge a fee for a second attempt.
+///
+/// # Errors
+/// As [`QueryClient::fetch_hold`].
+pub async fn fetch_hold_for_end(client: &mut QueryClient, id: HoldId) -> Result<Search<HoldState>, ClientError> {
+    let search = client.fetch_recent_hold(id).await?;
+    let Search::Found(HoldState { status: HoldStatus::Open { .. }, height, .. }) = search else { return Ok(search) };
+    let gateway = client.get_pool().get_gateway(client.get_gateway_index());
+    let body = encode(&LookupRequest { from_height: height, ids: vec![id.to_end_id()] });
+    let request = gateway.post_binary::<Vec<TransactionState>>(paths::TRANSACTION_LOOKUP, body);
+    match limit_response_time(client.get_response_timeout(), request).await.as_deref() {
+        Ok([TransactionState::Pending | TransactionState::Final { .. }]) => client.fetch_hold(id).await,
+        _ => Ok(search),
     }
 }
 

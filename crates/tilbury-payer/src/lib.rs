@@ -59,7 +59,7 @@ pub use exchange::{
     create_quote,
 };
 use gateway_chain::GatewayChain;
-pub use hold::{HoldEnd, HoldError, HoldResult};
+pub use hold::{HoldEnd, HoldError, HoldResult, fetch_hold_for_end};
 pub use journal::{Journal, JournalLocation, RunStartId};
 pub use orders::{Order, OrderClient, OrderError};
 pub use outcome::{Fate, Progress, RowResult};

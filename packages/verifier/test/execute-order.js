@@ -7,10 +7,11 @@ import { importKeyFile, settlePayment, signHold, signPayment, signQuote } from "
 const { gatewayUrl, kind, quoteFile, holdUntilMs, timeoutMs, ...order } = JSON.parse(process.argv[2]);
 const client = await LightClient.create({ genesis: readFileSync("genesis.json", "utf8") });
 const signer = await importKeyFile(readFileSync("payer.key", "utf8"));
+const gateways = gatewayUrl.split(",");
 const signOrder = {
-  Transfer: () => signPayment(client, [gatewayUrl], signer, order),
-  Hold: () => signHold(client, [gatewayUrl], signer, { ...order, holdUntilMs }),
-  Quote: () => signQuote(client, [gatewayUrl], signer, readFileSync(quoteFile, "utf8"), order),
+  Transfer: () => signPayment(client, gateways, signer, order),
+  Hold: () => signHold(client, gateways, signer, { ...order, holdUntilMs }),
+  Quote: () => signQuote(client, gateways, signer, readFileSync(quoteFile, "utf8"), order),
 }[kind];
-const { status, receipt } = await settlePayment(client, [gatewayUrl], await signOrder(), { timeoutMs });
+const { status, receipt } = await settlePayment(client, gateways, await signOrder(), { timeoutMs });
 console.log(receipt?.result === "cancelled" && status === "failed" ? "cancelled" : status);

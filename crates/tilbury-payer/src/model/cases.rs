@@ -292,6 +292,18 @@ fn request_is_paid_once_also_after_its_renewal_or_an_equal_transfer() {
 }
 
 #[test]
+fn lagging_gateway_hides_no_equal_payment_of_another_machine() {
+    for name in [BatchName::Unnamed, BatchName::Request("request".into())] {
+        let mut world = World::new(0);
+        world.use_first_key();
+        let audit_index = world.network.borrow().audits.len() - 1;
+        world.assert_payment("", &INVOICES[..1], "paid");
+        (world.machine_index, world.network.borrow_mut().lagging_index) = (1, Some(audit_index));
+        world.assert_rows(name, build_rows(&INVOICES[..1]), REPEAT);
+    }
+}
+
+#[test]
 fn staking_batch_does_not_execute_or_report_another_argument_on_any_machine() {
     let mut world = World::new(0);
     world.network.borrow_mut().key = derive_owner_key(0);

@@ -73,6 +73,10 @@ impl Chain for Gateway {
         Ok(audit)
     }
 
+    fn is_lagging(&self, _age_ms: u64) -> bool {
+        self.network.borrow().lagging_index.is_some()
+    }
+
     async fn fetch_governance(&mut self) -> Result<Option<GovernanceState>, ClientError> {
         Ok(Some(GovernanceState::clone(self.await_network().await.ledger.get_finalized_state().get_governance())))
     }

@@ -60,6 +60,11 @@ fn every_reported_outcome_of_an_order_agrees_with_the_ledger() {
 }
 
 #[test]
+fn no_refusal_or_earlier_release_causes_a_false_outcome() {
+    assert_no_violation(orders::find_violation_with_refusals);
+}
+
+#[test]
 fn disabling_any_guard_causes_a_violation() {
     <Guard as strum::VariantArray>::VARIANTS.par_iter().for_each(|guard| {
         // Each search starts near a seed that is known to need the guard.

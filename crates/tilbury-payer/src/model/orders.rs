@@ -380,14 +380,32 @@ fn check_reports(network: &Network, reports: &[Report], has_deadline: bool) -> R
     Ok(())
 }
 
-/// Three machines send versions of one order while faults occur. Returns the first false report, with the events.
+/// Returns the first false report about one order, with the events.
 pub(super) fn find_violation(seed: u64) -> Option<String> {
-    let (mut world, mut reports) = (World::new(seed), Vec::<Report>::new());
+    run_requests(World::new(seed), seed, |_| ())
+}
+
+/// As [`find_violation`], with a quota of keys that is full at times. Release 0.3.0 can have paid an order without a deadline.
+pub(super) fn find_violation_with_refusals(seed: u64) -> Option<String> {
+    let world = World::new(seed);
+    if seed.is_multiple_of(6) {
+        world.execute_old_row(NAME, &Leg::Transfer(build_transfer((2, 100, ""))));
+    }
+    run_requests(world, seed, |world| {
+        let quota = [0, 1000][world.draw_index(2)];
+        world.network.borrow_mut().set_key_quota(quota);
+    })
+}
+
+/// Three machines send versions of one order while faults occur. `change_chain` precedes each step.
+fn run_requests(mut world: World, seed: u64, change_chain: fn(&mut World)) -> Option<String> {
+    let mut reports = Vec::<Report>::new();
     if !seed.is_multiple_of(3) {
         world.set_deadline([30_000, 600_000, 10 * DAY_MS][world.draw_index(3)]);
     }
     world.network.borrow_mut().has_faults = true;
     for _ in 0..20 {
+        change_chain(&mut world);
         world.machine_index = world.draw_index(3);
         let request = match world.draw_index(100) {
             0..35 => Some(world.build_request(KINDS[world.draw_index(4)], 100 + world.draw_index(2) as u64)),

@@ -7,14 +7,17 @@ use futures_util::StreamExt;
 use tilbury_api::HeightRange;
 use tilbury_client::{ClientError, Search, limit_response_time};
 use tilbury_types::{Height, MAX_KEY_LIFETIME_S};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::OrderClient;
 use super::packer::Entry;
+use super::tracker::Outcome;
 use crate::key_search::fetch_key_claims;
 
-/// Number of gateways that get a look-up at the same time, so that one slow gateway delays no order.
+/// Number of gateways that get a look-up at the same time, and whose denials end it, so that no single one hides a receipt.
 const CONCURRENT_LOOKUP_COUNT: usize = 2;
+/// Ratio of the response timeout to the time for which a complete denial waits for another gateway's answer.
+const CONFIRMATION_TIMEOUT_DIVISOR: u32 = 10;
 /// Number of blocks by which a denial can end below the client's finalized block. The tracker has their receipts.
 const MAX_LAG_BLOCK_COUNT: u64 = 4;
 /// Time after which the client asks again how far back the gateways can search.
@@ -29,9 +32,9 @@ pub(super) struct Horizon {
 }
 
 impl OrderClient {
-    /// Returns whether each of `entries` needs a search of its own: because a gateway claims its receipt, or because none
-    /// has denied it for all blocks in which that search can find it.
-    pub(super) async fn look_up_keys(&self, entries: &[&Entry]) -> Result<Vec<bool>, ClientError> {
+    /// Returns an outcome for each of `entries` that needs a search of its own: because a gateway claims its receipt, or
+    /// because none has denied it for all blocks in which that search can find it.
+    pub(super) async fn look_up_keys(&self, entries: &[&Entry]) -> Result<Vec<Option<Outcome>>, ClientError> {
         let (pool, timeout) = (&self.0.pool, self.0.config.query.response_timeout);
         let (finalized_height, slot_duration_ms) = {
             let light_client = &self.0.view.borrow().light_client;
@@ -46,22 +49,34 @@ impl OrderClient {
             (index, limit_response_time(timeout, fetch_key_claims(pool.get_gateway(index), prefixes)).await)
         };
         let mut answers = futures_util::stream::iter(indices).map(ask_index).buffer_unordered(CONCURRENT_LOOKUP_COUNT);
-        let (mut needs_search, mut failures) = (vec![false; entries.len()], Vec::new());
+        let (mut outcomes, mut failures) = (vec![None; entries.len()], Vec::new());
         let (mut lowest_height, mut has_heights) = (Height(u64::MAX), false);
-        while let Some((index, answer)) = answers.next().await {
+        let (mut denial_count, mut end_time) = (0, None);
+        while denial_count < CONCURRENT_LOOKUP_COUNT {
+            let next_answer = match end_time {
+                Some(end_time) => timeout_at(end_time, answers.next()).await.unwrap_or(None),
+                None => answers.next().await,
+            };
+            let Some((index, answer)) = next_answer else { break };
             match answer {
                 Ok((claims, heights)) => {
-                    needs_search.iter_mut().zip(claims).for_each(|(needs_search, is_used)| *needs_search |= is_used);
+                    for (outcome, _) in outcomes.iter_mut().zip(claims).filter(|(_, is_used)| *is_used) {
+                        *outcome = Some(Outcome::Claimed);
+                    }
                     let current_heights =
                         heights.filter(|it| it.last_height.0.saturating_add(MAX_LAG_BLOCK_COUNT) >= finalized_height);
                     lowest_height = current_heights.map_or(lowest_height, |it| lowest_height.min(it.first_height));
                     has_heights |= heights.is_some();
+                    if current_heights.is_some_and(|it| it.first_height <= first_height) {
+                        denial_count += 1;
+                        end_time.get_or_insert(Instant::now() + timeout / CONFIRMATION_TIMEOUT_DIVISOR);
+                    }
                 }
                 Err(error) => failures.push((pool.get_gateway(index).to_string(), error)),
             }
-            if lowest_height <= first_height {
-                return Ok(needs_search);
-            }
+        }
+        if denial_count > 0 {
+            return Ok(outcomes);
         }
         if failures.len() == pool.get_gateways().len() {
             return Err(ClientError::Unavailable(failures));
@@ -70,7 +85,8 @@ impl OrderClient {
         let is_complete = failures.is_empty()
             && (!has_heights
                 || (lowest_height.0 <= finalized_height && self.reaches_horizon(lowest_height, entries[0]).await?));
-        Ok(if is_complete { needs_search } else { vec![true; entries.len()] })
+        let default_outcome = (!is_complete).then_some(Outcome::NeedsSearch);
+        Ok(outcomes.into_iter().map(|outcome| outcome.or_else(|| default_outcome.clone())).collect())
     }
 
     /// Returns whether no search can find a key below `height`. It learns that from the search for the key of `entry`.

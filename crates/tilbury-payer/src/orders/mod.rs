@@ -305,11 +305,19 @@ impl OrderClient {
             match self.0.tracker.await_outcome(prefix, order, enqueue_order).await {
                 Outcome::Executed(receipt) => return Ok(receipt),
                 Outcome::Unfinished => {}
-                Outcome::NeedsSearch => match self.find_legs(&order.key.id, !needs_lookup).await?.into_iter().next() {
-                    Some(receipt) => return Ok(receipt),
-                    None if needs_lookup => needs_lookup = false,
-                    None => return Err(PayError::KeyUsed.into()),
-                },
+                outcome @ (Outcome::Claimed | Outcome::NeedsSearch) => {
+                    // A denial does not end the search for a claimed key. A claim without a proof stops no order.
+                    if matches!(outcome, Outcome::Claimed)
+                        && let Search::Found(mut legs) = self.search_key(&order.key.id, true).await?
+                    {
+                        return Ok(legs.swap_remove(0));
+                    }
+                    match self.find_legs(&order.key.id, !needs_lookup).await?.into_iter().next() {
+                        Some(receipt) => return Ok(receipt),
+                        None if needs_lookup => needs_lookup = false,
+                        None => return Err(PayError::KeyUsed.into()),
+                    }
+                }
                 Outcome::Refused(_, ResultCode::KEY_USED) => {
                     return self.find_receipt(&order.key.id).await?.ok_or(PayError::KeyUsed.into());
                 }

@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-use tilbury_client::QueryClient;
 use tilbury_types::{IdempotencyKey, KeyId, KeyedReceiptId, Leg, ResultCode};
 
 use super::{Order, OrderClient, OrderError};
@@ -90,12 +89,7 @@ impl OrderClient {
     /// Appends the retries that are final now to `receipts`, those of the first key of `name`.
     async fn append_retries(&self, name: &str, receipts: &mut Vec<Arc<FinalReceipt>>) -> Result<(), OrderError> {
         if has_only_failures(receipts) {
-            // A denial must reach the trusted state's block, so this keeps a lagging gateway from hiding a retry.
-            let account = &self.0.account;
-            let query = |mut client: QueryClient| async move {
-                (client.fetch_settled_account(account).await.map(drop), client)
-            };
-            Box::pin(self.run_limited_query(None, query)).await?;
+            self.advance_to_present().await?;
         }
         let mut key_index = 0;
         while has_only_failures(receipts) {

@@ -106,7 +106,7 @@ impl OrderClient {
         let mut results = results.map(Vec::into_iter);
         entries.retain(|entry| {
             let outcome = match entry.needs_lookup.then(|| results.as_mut().map(Iterator::next)) {
-                Some(Ok(Some(true))) => Outcome::NeedsSearch,
+                Some(Ok(Some(Some(outcome)))) => outcome,
                 None | Some(Ok(_)) => return self.0.tracker.find_receipt(&entry.prefix).is_none(),
                 Some(Err(error)) if error.is_forbidden() => Outcome::Forbidden(error.to_string()),
                 Some(Err(error)) => Outcome::NotSent(format!("no gateway has looked up the key: {error}")),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, WeakShared};
-use tilbury_client::QueryClient;
+use tilbury_client::{ClientError, QueryClient};
 use tilbury_types::Height;
 use tokio::time::{Instant, sleep_until};
 
@@ -37,8 +37,14 @@ impl OrderClient {
 
     async fn poll_present_height(self, start_time: Instant) -> Option<Height> {
         sleep_until(start_time).await;
+        self.advance_to_present().await.ok()?.previous()
+    }
+
+    /// Advances the trusted state to a block from after the call, and returns its height. A denial must reach the trusted
+    /// state's block, so a lagging gateway then hides no receipt.
+    pub(super) async fn advance_to_present(&self) -> Result<Height, ClientError> {
         let account = self.0.account;
         let query = |mut client: QueryClient| async move { (client.fetch_settled_account(&account).await, client) };
-        self.run_limited_query(None, query).await.ok()?.0.get_block().get_height().previous()
+        Ok(Box::pin(self.run_limited_query(None, query)).await?.0.get_block().get_height())
     }
 }

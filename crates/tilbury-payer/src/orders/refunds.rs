@@ -33,6 +33,23 @@ impl OrderClient {
         amount: Amount,
         deadline_s: u32,
     ) -> Result<Arc<FinalReceipt>, OrderError> {
+        let attempt_refund = || Box::pin(self.attempt_refund(original, number, amount, deadline_s));
+        match attempt_refund().await {
+            // Another client can have executed that number in a block which this one has not seen.
+            Err(OrderError::InvalidRefund(RefundProblem::MissingNumber(_))) => self.advance_to_present().await?,
+            result => return result,
+        };
+        attempt_refund().await
+    }
+
+    /// As [`Self::refund_payment`], but a lower number counts as missing if the blocks up to the trusted state lack it.
+    async fn attempt_refund(
+        &self,
+        original: &FinalReceipt,
+        number: std::num::NonZeroU32,
+        amount: Amount,
+        deadline_s: u32,
+    ) -> Result<Arc<FinalReceipt>, OrderError> {
         let (original_id, recipient) = (original.receipt.id, original.receipt.sender);
         let payment = original.receipt.get_payment().filter(|(transfer, _)| transfer.recipient == self.0.account);
         let &Transfer { asset, amount: mut remainder, .. } =

@@ -8,7 +8,7 @@ use tilbury_types::{Amount, Hold, HoldId, IdempotencyKey, KeyId, Leg, MAX_HOLD_L
 use super::names::build_order;
 use super::{Order, OrderClient, OrderError, Shared};
 use crate::controls::Requirements;
-use crate::hold::has_terms;
+use crate::hold::{fetch_hold_for_end, has_terms};
 use crate::{
     ExchangeResult, FinalReceipt, HoldEnd, HoldError, HoldResult, PayError, PayerConfig, Quote, QuoteTerms, QuoteView,
     accept_quote, create_quote,
@@ -77,11 +77,11 @@ impl OrderClient {
     /// # Errors
     /// As [`Self::fetch_hold`].
     pub async fn fetch_recent_hold(&self, id: HoldId) -> Result<HoldState, PayError> {
-        // The state proof of the block with a hold's end still shows it as open, and a second attempt would cost a fee.
+        // The gateway that answers can lag behind the one that has proven this client's capture or release.
         if self.0.ended_holds.lock().contains(&id) {
             return self.fetch_hold(id).await;
         }
-        let query = |mut client: QueryClient| async move { (client.fetch_recent_hold(id).await, client) };
+        let query = |mut client: QueryClient| async move { (fetch_hold_for_end(&mut client, id).await, client) };
         Ok(self.run_order_query(query).await?.into_result()?.ok_or(HoldError::UnknownHold(id))?)
     }
 

@@ -19,7 +19,9 @@ const CACHED_RECEIPT_COUNT: usize = 131_072;
 pub(super) enum Outcome {
     /// The key has this receipt, from any attempt.
     Executed(Arc<FinalReceipt>),
-    /// A gateway claims that the key has a receipt, or none has denied that.
+    /// A gateway's look-up has a receipt of the key, whatever the others answer.
+    Claimed,
+    /// A gateway has refused the key as used, or none has denied its receipt.
     NeedsSearch,
     /// The ledger has refused the attempt, with this receipt.
     Refused(TransactionId, ResultCode),

@@ -84,11 +84,15 @@ impl Run<'_> {
         history: &mut History,
         checks_funds: bool,
     ) -> Result<Option<Fees>, PayError> {
-        match self.check_against_history(chain, history, checks_funds).await {
-            // The latest final block can have brought the funds, the asset, a lower fee, or the payment itself.
-            Err(error) if error.depends_on_state() => {}
-            Ok(None) if self.submitted_id.is_none() && self.has_failed_row() => {}
-            result => return result,
+        // Only a comparison finds a payment without the batch's key, and a gateway that lags can lack its receipt.
+        let needs_comparison = !self.is_checked && self.has_due_rows() && !self.is_independent_order();
+        if !(needs_comparison && chain.is_lagging(history.update_time_ms.saturating_sub(history.audit.timestamp_ms))) {
+            match self.check_against_history(chain, history, checks_funds).await {
+                // The latest final block can have brought the funds, the asset, a lower fee, or the payment itself.
+                Err(error) if error.depends_on_state() => {}
+                Ok(None) if self.submitted_id.is_none() && self.has_failed_row() => {}
+                result => return result,
+            }
         }
         let limit_ms = self.sender.config.get_time_limit_ms();
         *history = History::fetch_settled_audit(chain, limit_ms).await?;

@@ -25,6 +25,8 @@ struct AssetFile {
 pub(super) struct AssetList {
     /// The assets by index, with the supply, fee and issuer of the latest proof.
     pub(super) records: Vec<AssetRecord>,
+    /// Whether `records` has definitions from `--assets` that neither the genesis document nor a proof confirms.
+    pub(super) is_unverified: bool,
     /// The only asset of the genesis document. It stays the default, so that adding an asset breaks no script.
     default_asset: Option<AssetId>,
     chain_id: ChainId,
@@ -64,7 +66,14 @@ impl AssetList {
             None => (default_path.as_ref().and_then(|path| read_asset_file(path, chain_id, genesis).ok()))
                 .unwrap_or_else(|| genesis.assets.clone()),
         };
-        Ok(Self { records, default_asset: (genesis.assets.len() == 1).then_some(AssetId(0)), chain_id, default_path })
+        let is_unverified = path.is_some() && records.len() > genesis.assets.len();
+        Ok(Self {
+            records,
+            is_unverified,
+            default_asset: (genesis.assets.len() == 1).then_some(AssetId(0)),
+            chain_id,
+            default_path,
+        })
     }
 
     /// Returns the content of the file that `--assets` reads.
@@ -79,10 +88,10 @@ impl AssetList {
             .iter()
             .zip(&self.records)
             .all(|(it, own)| (&it.code, it.decimals) == (&own.code, own.decimals));
-        if proven_assets.len() < self.records.len() && is_consistent {
+        if proven_assets.len() < self.records.len() && is_consistent && !self.is_unverified {
             return;
         }
-        self.records = proven_assets.into();
+        (self.records, self.is_unverified) = (proven_assets.into(), false);
         let Some(path) = &self.default_path else { return };
         let write_list = || {
             tilbury_files::create_directory(path.parent().context("the path has no directory")?)?;
@@ -136,8 +145,13 @@ mod tests {
         let genesis = TestChain::new(ChainParameters::new(0, 4), Churn::Pool).get_genesis().clone();
         let build_record = |code: &str| AssetRecord { code: code.into(), ..genesis.assets[0].clone() };
         let records = ["USD", "GOLD", "TIN"].map(build_record).into();
-        let mut list =
-            AssetList { records, default_asset: None, chain_id: genesis.compute_chain_id(), default_path: None };
+        let mut list = AssetList {
+            records,
+            is_unverified: false,
+            default_asset: None,
+            chain_id: genesis.compute_chain_id(),
+            default_path: None,
+        };
         for (code, expected_codes) in [("GOLD", "USD, GOLD, TIN"), ("TIN", "USD, TIN")] {
             list.update_records(&["USD", code].map(build_record), Output { is_json: true });
             assert_eq!(list.list_codes(), expected_codes);

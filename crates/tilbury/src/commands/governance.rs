@@ -44,10 +44,8 @@ pub(crate) struct Arguments {
 /// How much a command depends on a proof of the governance state.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Demand {
-    /// It fails without the effects of every final block.
+    /// It needs the effects of every final block.
     Required,
-    /// It needs those effects, but has another error to report if no gateway answers at once.
-    Settled,
     /// It continues without a proof.
     Optional,
 }
@@ -63,11 +61,11 @@ impl ChainArguments {
     ) -> anyhow::Result<(VerifiedGovernance, Proof)> {
         let pool = self.gateways.create_pool()?;
         let (state, mut config) = (self.trust.load_state(genesis, &pool)?, QueryConfig::default());
-        if demand != Demand::Required {
+        if demand == Demand::Optional {
             config.retry_timeout = Duration::ZERO;
         }
         let mut client = QueryClient::new(pool, state.light_client.clone(), config);
-        let result = create_runtime()?.block_on(client.fetch_governance(demand != Demand::Optional));
+        let result = create_runtime()?.block_on(client.fetch_governance(demand == Demand::Required));
         state.save_state(client.get_light_client(), output);
         let result = result.inspect_err(|error| report_stall(error, &client, output));
         let (governance, proof) = result.map_err(|error| state.explain_error(error))?;
@@ -99,7 +97,7 @@ impl ChainArguments {
     ) -> anyhow::Result<T> {
         parse_input(assets).or_else(|error| {
             let known_count = assets.records.len();
-            if let Err(cause) = self.fetch_governance(genesis, assets, Demand::Settled, output) {
+            if let Err(cause) = self.fetch_governance(genesis, assets, Demand::Required, output) {
                 output.print_warning(format_args!(
                     "the chain can have assets that this machine does not know: {cause:#}"
                 ));

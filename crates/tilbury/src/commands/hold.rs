@@ -8,7 +8,7 @@ use tilbury_api::describe_amount;
 use tilbury_client::{HoldRequest, HoldState, HoldStatus, PaymentRequest, get_unix_time_ms};
 use tilbury_consumer::generate_reference;
 use tilbury_keys::{read_secret_file, resolve_secret_argument};
-use tilbury_payer::{HoldEnd, HoldError, HoldResult, PayError, Payer};
+use tilbury_payer::{HoldEnd, HoldError, HoldResult, PayError, Payer, fetch_hold_for_end};
 use tilbury_terminal::hold::{MAX_CAPTURE_PERIOD_S, MAX_REQUEST_LIFETIME_S, compute_hold_times};
 use tilbury_types::{
     Hash, Hold, HoldId, MAX_HOLD_LIFETIME_S, PROTOCOL_VERSION_4, Reference, ShortBytes, Transfer, compute_hash_lock,
@@ -229,14 +229,14 @@ fn fetch_state(
 ) -> anyhow::Result<(HoldState, AssetList)> {
     let (genesis, mut assets) = chain.genesis.read_chain()?;
     let result = chain.run_query(&genesis, output, async |client| {
-        if accepts_recent { client.fetch_recent_hold(id).await } else { client.fetch_hold(id).await }?.into_result()
+        if accepts_recent { fetch_hold_for_end(client, id).await } else { client.fetch_hold(id).await }?.into_result()
     });
     let state = result.map_err(|error| match error.downcast() {
         Ok(error) => PayError::Client(error).into(),
         Err(error) => error,
     })?;
     let state = state.ok_or(PayError::from(HoldError::UnknownHold(id)))?;
-    if usize::from(state.transfer.asset.0) >= assets.records.len() {
+    if assets.is_unverified || usize::from(state.transfer.asset.0) >= assets.records.len() {
         chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
     }
     Ok((state, assets))

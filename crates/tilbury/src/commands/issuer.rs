@@ -193,7 +193,7 @@ impl HolderArguments {
         // Another account would pay the fee of every row.
         if rows.len() > 1 {
             let (account, index) = (sender.get_account()?, usize::from(asset.0));
-            sender.refresh_assets(Demand::Settled);
+            sender.refresh_assets(Demand::Required);
             let issuer = sender.assets.records[index].issuer;
             sender.refusal = (issuer != account).then(|| format!("not_issuer: the issuer of the asset is {issuer}"));
         }

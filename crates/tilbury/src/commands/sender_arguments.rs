@@ -92,6 +92,8 @@ pub(super) struct Sender<'a> {
     pub(super) output: Output,
     /// The reason why nothing may be signed. A rerun still reports what an earlier run has sent.
     pub(super) refusal: Option<String>,
+    /// As `refusal`, if the input was read with definitions of assets that no gateway has proven.
+    asset_refusal: Option<String>,
     /// The value of [`PayerConfig::pruned_deposits`].
     pub(super) pruned_deposits: Option<PrunedDeposits>,
     /// The value of [`PayerSetup::former_journal_paths`].
@@ -116,6 +118,7 @@ impl SenderArguments {
             assets,
             output,
             refusal: None,
+            asset_refusal: None,
             pruned_deposits: None,
             former_journal_paths: &[],
             keys: OnceCell::new(),
@@ -188,12 +191,23 @@ impl Sender<'_> {
         &mut self,
         parse_input: impl Fn(&Genesis, &AssetList) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
+        self.verify_assets();
         let Self { arguments, genesis, assets, output, .. } = self;
         arguments.payer.chain.parse_with_assets(genesis, assets, *output, |assets| parse_input(genesis, assets))
     }
 
+    /// Replaces the list of `--assets` with the proven one, because its precisions give the amounts their value.
+    fn verify_assets(&mut self) {
+        if self.assets.is_unverified && self.asset_refusal.is_none() {
+            let chain = &self.arguments.payer.chain;
+            let result = chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Required, self.output);
+            self.asset_refusal = result.err().map(|error| format!("--assets cannot be verified: {error:#}"));
+        }
+    }
+
     /// Updates the assets if a gateway answers.
     pub(super) fn refresh_assets(&mut self, demand: Demand) {
+        self.verify_assets();
         let _ = self.arguments.payer.chain.fetch_governance(&self.genesis, &mut self.assets, demand, self.output);
     }
 
@@ -254,7 +268,7 @@ impl Sender<'_> {
         use_payer: impl AsyncFnOnce(&mut Payer) -> Result<T, PayError>,
     ) -> anyhow::Result<(T, Payer)> {
         let (signer, refusal) = self.open_signer()?;
-        let refusal = refusal.or_else(|| self.refusal.clone());
+        let refusal = refusal.or_else(|| self.asset_refusal.clone()).or_else(|| self.refusal.clone());
         let setup = PayerSetup { is_dry_run, refusal, ..self.build_setup(signer, config) };
         create_runtime()?.block_on(self.arguments.payer.run_payer(setup, self.output, use_payer))
     }

@@ -19,6 +19,8 @@ pub(crate) enum ProxyFault {
     LostReceipts,
     /// Passes no request for the governance proof on.
     LostGovernance,
+    /// Closes the connection of the first request for the governance proof, and then ends its fault.
+    InterruptedGovernance,
     /// Denies the terms receipt of each hold, as a gateway that has pruned it does.
     PrunedTerms,
     /// Knows no key in its look-up of one, and only later blocks, as a gateway whose receipts are in the archive.
@@ -27,6 +29,10 @@ pub(crate) enum ProxyFault {
     PrunedKeys,
     /// Denies every key in all blocks.
     DeniedKeys,
+    /// As [`Self::DeniedKeys`], until a client asks for the present state after a denial.
+    DelayedKeys,
+    /// Denies every key in the first block only, as a gateway that lags does.
+    LaggingKeys,
     /// Claims that every account needs only the signature of this key.
     FalseSigner(tilbury_types::Address),
     /// Removes the `Upgrade` header.
@@ -44,6 +50,7 @@ struct Shared {
     hold_request_count: AtomicUsize,
     /// When the slow link has sent what it has accepted.
     link_idle_time: Mutex<Instant>,
+    has_denied_key: AtomicBool,
     is_stopped: AtomicBool,
     is_repaired: AtomicBool,
 }
@@ -65,6 +72,7 @@ impl FaultyProxy {
             uploaded_size,
             hold_request_count: 0.into(),
             link_idle_time,
+            has_denied_key: false.into(),
             is_stopped,
             is_repaired,
         });
@@ -127,6 +135,12 @@ impl Shared {
     /// A client writes a request's head at once and waits for the answer, so a request starts at the start of a read.
     fn forward_requests(&self, mut client: &TcpStream, mut gateway: &TcpStream) -> io::Result<()> {
         let (mut buffer, mut is_peerless) = ([0; 4096], None);
+        // The heights that a denial of a key claims to have searched.
+        let (first_height, last_height) = match self.fault {
+            ProxyFault::DeniedKeys | ProxyFault::DelayedKeys => (1, LATER_HEIGHT),
+            ProxyFault::LaggingKeys => (1, 1),
+            _ => (LATER_HEIGHT, LATER_HEIGHT),
+        };
         loop {
             let size = client.read(&mut buffer)?;
             let bytes = &mut buffer[..size];
@@ -147,14 +161,23 @@ impl Shared {
                 ProxyFault::LostGovernance if bytes.starts_with(b"GET /v1/proofs/governance") => {
                     return Ok(());
                 }
+                ProxyFault::InterruptedGovernance if bytes.starts_with(b"GET /v1/proofs/governance") => {
+                    self.is_repaired.store(true, Ordering::SeqCst);
+                    return Ok(());
+                }
                 ProxyFault::PrunedTerms
                     if String::from_utf8_lossy(bytes).contains(&hex::encode("terms of a hold.")) =>
                 {
                     client.write_all(format_refusal(404, "not_found").as_bytes())?;
                     continue;
                 }
-                ProxyFault::ArchivedKeys | ProxyFault::PrunedKeys if bytes.starts_with(b"POST /v1/key-lookup") => {
-                    let header = format!("{}: {LATER_HEIGHT}-{LATER_HEIGHT}\r\n", tilbury_api::SEARCHED_HEIGHTS_HEADER);
+                ProxyFault::ArchivedKeys
+                | ProxyFault::PrunedKeys
+                | ProxyFault::DeniedKeys
+                | ProxyFault::LaggingKeys
+                    if bytes.starts_with(b"POST /v1/key-lookup") =>
+                {
+                    let header = format!("{}: {first_height}-{last_height}\r\n", tilbury_api::SEARCHED_HEIGHTS_HEADER);
                     return send_last_response(
                         client,
                         200,
@@ -162,11 +185,14 @@ impl Shared {
                         &tilbury_types::encode(&vec![tilbury_api::TransactionState::Unknown]),
                     );
                 }
-                fault @ (ProxyFault::PrunedKeys | ProxyFault::DeniedKeys)
+                ProxyFault::DelayedKeys if bytes.starts_with(b"GET /v1/proofs/account/") => {
+                    self.is_repaired.fetch_or(self.has_denied_key.load(Ordering::SeqCst), Ordering::SeqCst);
+                }
+                ProxyFault::PrunedKeys | ProxyFault::DeniedKeys | ProxyFault::DelayedKeys | ProxyFault::LaggingKeys
                     if bytes.starts_with(b"GET /v1/proofs/key") =>
                 {
-                    let first_height = if matches!(fault, ProxyFault::DeniedKeys) { 1 } else { LATER_HEIGHT };
-                    let heights = json!({ "first_height": first_height, "last_height": LATER_HEIGHT });
+                    self.has_denied_key.store(true, Ordering::SeqCst);
+                    let heights = json!({ "first_height": first_height, "last_height": last_height });
                     let body = json!({ "code": "not_found", "message": "pruned", "searched_heights": heights });
                     return send_last_response(client, 404, "", body.to_string().as_bytes());
                 }

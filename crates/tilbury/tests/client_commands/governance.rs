@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
+use crate::faulty_proxy::{FaultyProxy, ProxyFault};
 
 const EPOCH_LENGTH: u64 = 100_000;
 
@@ -63,6 +64,41 @@ fn deposit_and_redemption_happen_once_across_a_crash_and_a_lost_journal() {
         account[0]["balances"].as_array().unwrap().last().unwrap(),
         &json!({ "asset": "EUR", "value": "29.99" })
     );
+}
+
+#[test]
+fn lookup_of_a_new_asset_is_retried() {
+    let cluster = Cluster::start(EPOCH_LENGTH);
+    add_euro(&cluster);
+    std::fs::remove_dir_all(cluster.workspace.get_path("state")).unwrap();
+    let proxy = FaultyProxy::start(&cluster.devnet.list_gateway_urls()[0], ProxyFault::InterruptedGovernance);
+    let chain = format!("--genesis genesis.json --gateway {}", proxy.url);
+    cluster.workspace.run_command(&format!("issuer mint {chain} --key issuer.key --asset EUR --amount 2"));
+    assert_eq!(fetch_governance(&cluster)["assets"][2]["supply"], "3.00");
+}
+
+#[test]
+fn false_asset_file_changes_no_amount_that_is_sent() {
+    let cluster = Cluster::start(EPOCH_LENGTH);
+    let (workspace, chain, _) = (&cluster.workspace, cluster.format_chain_arguments(), add_euro(&cluster));
+    workspace.run_command(&format!("governance {chain} --export-assets false.assets"));
+    let mut file: Value = serde_json::from_slice(&workspace.read_file("false.assets")).unwrap();
+    file["assets"][2]["decimals"] = 4.into();
+    workspace.write_file("false.assets", file.to_string());
+    let options = "--key issuer.key --assets false.assets";
+    let mint = format!("issuer mint {options} --asset EUR --amount 2");
+    workspace.run_command(&format!("{mint} {chain}"));
+    assert_eq!(fetch_governance(&cluster)["assets"][2]["supply"], "3.00");
+
+    let proxy = FaultyProxy::start(&cluster.devnet.list_gateway_urls()[0], ProxyFault::LostGovernance);
+    let error = workspace.run_failing_command(&format!("{mint} --genesis genesis.json --gateway {}", proxy.url));
+    assert!(error.contains("--assets"), "{error}");
+
+    let issuer = file["assets"][2]["issuer"].as_str().unwrap();
+    let terms = format!("--to {issuer} --asset EUR --amount 1 --expires-in-s 3600 --batch pump");
+    let hold = workspace.run_command(&format!("hold create {chain} {options} {terms}")).remove(0);
+    let capture = format!("hold capture --hold {} {chain} {options} --amount 0.01", hold["hold_id"].as_str().unwrap());
+    assert_eq!(workspace.run_command(&capture)[0]["amount"], "0.01");
 }
 
 #[test]

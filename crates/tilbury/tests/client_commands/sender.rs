@@ -30,6 +30,11 @@ impl Sender {
         let cluster = shared_cluster.upgrade().unwrap_or_else(|| Arc::new(Cluster::start(EPOCH_LENGTH)));
         *shared_cluster = Arc::downgrade(&cluster);
         drop(shared_cluster);
+        Self::create_on_cluster(cluster)
+    }
+
+    /// As [`Self::create`], on `cluster`.
+    pub(crate) fn create_on_cluster(cluster: Arc<Cluster>) -> Self {
         let workspace = Workspace::create();
         workspace.write_file("genesis.json", cluster.workspace.read_file("genesis.json"));
         let [address, recipient] = ["payer.key", "recipient.key"].map(|name| {

@@ -24,7 +24,9 @@ async fn run_till_with_fault(path: &Path, chain: &MockChain, fault: Fault) -> Ve
     let (gateway, setup) =
         (MockGateway::start(chain, fault), ConsumerSetup { address: get_address(0), ..build_setup(chain) });
     let database = ConsumerDatabase::open_or_create::<Terminal>(path, &setup).unwrap();
-    let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
+    // A search that times out ends without its refunds, and the next audit repeats it.
+    let config =
+        SubscriptionConfig { max_staleness: TEST_TIMEOUT, response_timeout: TEST_TIMEOUT, ..Default::default() };
     let mut terminal = Consumer::new(database, Terminal::default(), create_pool([&gateway]), config).unwrap();
     process_until_audit(&mut terminal).await.unwrap();
     while terminal.is_searching() {
@@ -113,8 +115,18 @@ async fn every_refund_of_a_payment_counts_once() {
     send_refund(5);
     let gateway = MockGateway::start(&chain, Fault::None);
     Connection::open(&path).unwrap().execute("UPDATE consumer SET gateway_urls = ?", [gateway.get_url()]).unwrap();
-    let (totals, failure_cause) = limit_time(PaymentFilter::default().fetch_totals::<Terminal>(&path)).await.unwrap();
-    assert_eq!((totals[&AssetId(0)].refunded, failure_cause), (Total { count: 1, amount: Amount(25) }, None));
+    let fetch_complete_total = async {
+        loop {
+            let (totals, failure_cause) = PaymentFilter::default().fetch_totals::<Terminal>(&path).await.unwrap();
+            let total = totals[&AssetId(0)].refunded;
+            // The call has fixed timeouts, after which it reports a lower bound.
+            match failure_cause {
+                Some(cause) => assert!([20, 25].contains(&total.amount.0), "{total:?}: {cause}"),
+                None => return total,
+            }
+        }
+    };
+    assert_eq!(limit_time(fetch_complete_total).await, Total { count: 1, amount: Amount(25) });
 }
 
 #[tokio::test]

@@ -132,7 +132,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             // An asset of the latest final block takes two more blocks to prove. Only a file that is invalid without it
             // waits for them, unless it cannot be read twice.
             let is_rereadable = arguments.file.as_ref().is_some_and(|path| path.is_file());
-            sender.refresh_assets(if is_rereadable { Demand::Optional } else { Demand::Settled });
+            sender.refresh_assets(if is_rereadable { Demand::Optional } else { Demand::Required });
             config.requires_all_assets = true;
             let rows = match is_rereadable {
                 true => sender.parse_input(|_, assets| arguments.read_rows(assets, output))?,

@@ -1,6 +1,33 @@
 //! Orders that return with another deadline after the ledger has forgotten their keys.
 
+use std::time::Duration;
+
+use tilbury_client::{GatewayPool, find_asset};
+use tilbury_light::LightClient;
+use tilbury_payer::{OrderClient, PayerConfig};
+use tilbury_types::{Amount, Lane, Leg, Reference, Transfer};
+
 use super::*;
+
+/// Sends the payout `order` of 1.00 USD from the recipient as the service does, and returns its result or its error's code.
+/// The client's timeouts are so long that every running gateway of `gateway_urls` answers within them.
+async fn send_payout(sender: &Sender, gateway_urls: [&str; 2]) -> String {
+    let genesis = serde_json::from_slice(&sender.workspace.read_file("genesis.json")).unwrap();
+    let (pool, light_client) = (GatewayPool::new(gateway_urls).unwrap(), LightClient::from_genesis(&genesis).unwrap());
+    let signer = tilbury_keys::read_account_key(&sender.workspace.get_path("recipient.key")).unwrap().into();
+    let mut config = PayerConfig::default();
+    config.query.response_timeout = Duration::from_secs(600);
+    let (client, driver) = OrderClient::connect(pool, light_client, signer, config).await.unwrap();
+    let (recipient, asset) = (sender.address.parse().unwrap(), find_asset(&genesis.assets, "USD").unwrap());
+    let transfer = Transfer { recipient, lane: Lane(0), asset, amount: Amount(100), reference: Reference::None };
+    let deadline_s = (get_unix_time_ms() / 1000 + 600) as u32;
+    tokio::select! {
+        result = client.execute_named_order("order", deadline_s, Leg::Transfer(transfer)) => {
+            result.map_or_else(|error| error.get_code().into(), |it| it.receipt.code.to_string())
+        }
+        error = driver => panic!("{error}"),
+    }
+}
 
 #[test]
 fn order_and_refund_are_not_repeated_if_only_a_slower_search_finds_their_receipts() {
@@ -49,6 +76,7 @@ fn order_and_refund_are_not_repeated_if_only_a_slower_search_finds_their_receipt
     let urls = format!("{},{}", proxy.url, sender.get_gateway_url());
     let replica = Replica::start(&sender, &urls, "--key recipient.key");
     assert_eq!(summarize_response(replica.fetch_json("/v1/payouts/order")), "200 paid");
+    assert_eq!(replica.runtime.block_on(send_payout(&sender, [&proxy.url, &sender.get_gateway_url()])), "conflict");
     assert_eq!(sender.fetch_balance(), "999.00");
 }
 

@@ -1,17 +1,28 @@
 //! One table of cases for every kind of order, in the commands, the service and the npm payer. No step has a journal.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use super::*;
+use crate::cluster::Cluster;
 
 const KINDS: [Kind; 3] = [Kind::Transfer, Kind::Hold, Kind::Quote];
 /// Time from the start of the case of an expiry to its deadline.
 const SHORT_LIFETIME_S: i64 = 60;
 /// An amount above the payer's balance.
 const EXCESSIVE_AMOUNT: u32 = 20_000;
+/// The outcomes after which a caller repeats its order.
+const RETRYABLE_OUTCOMES: [&str; 3] = ["unknown", "chain_unavailable", "refused_by_ledger"];
 /// The cases, each of which returns the amount that it has paid or held.
-const CASES: [fn(&Fixture, Order) -> u32; 6] =
-    [check_other_content, check_other_deadline, check_failure, check_cancellation, check_several_legs, check_expiry];
+const CASES: [fn(&Fixture, Order) -> u32; 7] = [
+    check_other_content,
+    check_other_deadline,
+    check_failure,
+    check_cancellation,
+    check_several_legs,
+    check_lagging_gateway,
+    check_expiry,
+];
 
 #[derive(Clone, Copy, Debug)]
 enum Tool {
@@ -33,6 +44,8 @@ struct Order {
     name: String,
     amount: u32,
     deadline: String,
+    /// The time after which a tool reports the order as unknown.
+    timeout_s: u32,
 }
 
 struct Fixture {
@@ -47,12 +60,38 @@ fn parse_time_ms(time: &str) -> i64 {
     time.parse::<jiff::Timestamp>().unwrap().as_millisecond()
 }
 
+fn build_order(kind: Kind, case: impl std::fmt::Display) -> Order {
+    Order { kind, name: format!("{kind:?}-{case}"), amount: 1, deadline: format_deadline(1800), timeout_s: 120 }
+}
+
+/// Calls `check_kind` for each kind of order concurrently.
+fn check_kinds<T: Send>(check_kind: impl Fn(Kind) -> T + Sync) -> [T; 3] {
+    let check_kind = &check_kind;
+    std::thread::scope(|scope| KINDS.map(|kind| scope.spawn(move || check_kind(kind))).map(|it| it.join().unwrap()))
+}
+
 impl Fixture {
+    fn new(tool: Tool, create_sender: impl Fn() -> Sender) -> Self {
+        let (sender, dealer, hold_expiry) = (create_sender(), create_sender(), format_deadline(7200));
+        Self { tool, sender, dealer, hold_expiry, journal_count: 0.into() }
+    }
+
+    /// Checks the USD that the recipient has received, and that the sender holds.
+    #[track_caller]
+    fn assert_amounts(&self, paid_amount: u32, held_amount: u32) {
+        assert_eq!(self.sender.fetch_balance(), format!("{paid_amount}.00"));
+        let replica = Replica::start(&self.sender, &self.sender.get_gateway_url(), "");
+        let account = replica.fetch_json(&format!("/v1/accounts/{}", self.sender.address)).1;
+        assert_eq!(account["held"][0]["value"], format!("{held_amount}.00"));
+    }
+
     /// Runs the command `arguments` for `order`, and returns its status or its error's code.
-    fn run_command(&self, gateway_url: &str, arguments: &str, Order { name, deadline, .. }: &Order) -> String {
+    fn run_command(&self, gateway_url: &str, arguments: &str, order: &Order) -> String {
+        let Order { name, deadline, timeout_s, .. } = order;
         let index = self.journal_count.fetch_add(1, Ordering::Relaxed);
         let options = format!("--journal {index}.journal --batch {name} --deadline {deadline} --gateway {gateway_url}");
-        let command = self.sender.format_command(&format!("{arguments} --key payer.key {options}"));
+        let command =
+            self.sender.format_command(&format!("{arguments} --key payer.key --timeout-s {timeout_s} {options}"));
         let output = self.sender.workspace.build_command(&command).output().unwrap();
         let (text, field) = if output.status.success() { (output.stdout, "status") } else { (output.stderr, "code") };
         let line: Value = serde_json::from_str(str::from_utf8(&text).unwrap().lines().last().unwrap()).unwrap();
@@ -77,7 +116,7 @@ impl Fixture {
 
     /// Returns the status or the error's code with which `tool` answers `order`. Every kind of success is `paid`.
     fn execute_order(&self, tool: Tool, gateway_url: &str, order: &Order) -> String {
-        let (Order { kind, name, amount, deadline }, sender) = (order, &self.sender);
+        let (Order { kind, name, amount, deadline, timeout_s }, sender) = (order, &self.sender);
         let quote_file = if *kind == Kind::Quote { self.write_quote(order) } else { String::new() };
         let outcome = match tool {
             Tool::Command => {
@@ -103,14 +142,14 @@ impl Fixture {
                         "exchanges"
                     }
                 };
-                let replica = Replica::start(sender, gateway_url, "--timeout-s 120");
+                let replica = Replica::start(sender, gateway_url, &format!("--timeout-s {timeout_s}"));
                 summarize_response(replica.put_json(&format!("/v1/{collection}/{name}"), &body))[4..].into()
             }
             Tool::Npm => {
-                let is_faulty = gateway_url != sender.get_gateway_url();
+                let is_faulty = !gateway_url.contains(&sender.get_gateway_url());
                 let options = json!({
                     "gatewayUrl": gateway_url, "kind": format!("{kind:?}"), "quoteFile": quote_file, "asset": "USD",
-                    "holdUntilMs": parse_time_ms(&self.hold_expiry), "timeoutMs": if is_faulty { 10_000 } else { 120_000 },
+                    "holdUntilMs": parse_time_ms(&self.hold_expiry), "timeoutMs": if is_faulty { 10_000 } else { timeout_s * 1000 },
                     "recipient": sender.recipient, "amount": amount.to_string(), "idempotencyKey": name,
                     "deadlineMs": parse_time_ms(deadline),
                 });
@@ -171,6 +210,14 @@ fn check_several_legs(fixture: &Fixture, order: Order) -> u32 {
     if order.kind == Kind::Hold { 0 } else { 5 }
 }
 
+fn check_lagging_gateway(fixture: &Fixture, order: Order) -> u32 {
+    fixture.assert_outcome(&order, "paid");
+    let proxy = fixture.sender.start_proxy(ProxyFault::LaggingKeys);
+    let gateway_urls = format!("{},{}", proxy.url, fixture.sender.get_gateway_url());
+    assert_eq!(fixture.execute_order(fixture.tool, &gateway_urls, &order), "paid", "{order:?}");
+    order.amount
+}
+
 fn check_expiry(fixture: &Fixture, order: Order) -> u32 {
     let order = Order { deadline: format_deadline(SHORT_LIFETIME_S), ..order };
     fixture.assert_outcome(&order, "paid");
@@ -184,21 +231,40 @@ fn check_expiry(fixture: &Fixture, order: Order) -> u32 {
 }
 
 fn check_cases(tool: Tool) {
-    let (sender, dealer, hold_expiry) = (Sender::create(), Sender::create(), format_deadline(7200));
-    let fixture = &Fixture { tool, sender, dealer, hold_expiry, journal_count: 0.into() };
-    let check_kind = |kind| {
-        let build_order =
-            |index| Order { kind, name: format!("{kind:?}-{index}"), amount: 1, deadline: format_deadline(1800) };
-        CASES.iter().enumerate().map(|(index, check_case)| check_case(fixture, build_order(index))).sum::<u32>()
-    };
-    let [transferred, held, exchanged] = std::thread::scope(|scope| {
-        KINDS.map(|kind| scope.spawn(move || check_kind(kind))).map(|it| it.join().unwrap())
+    let fixture = &Fixture::new(tool, Sender::create);
+    let [transferred, held, exchanged] = check_kinds(|kind| {
+        CASES.iter().enumerate().map(|(index, check_case)| check_case(fixture, build_order(kind, index))).sum::<u32>()
     });
     // The file of the hold's case has paid 5.
-    assert_eq!(fixture.sender.fetch_balance(), format!("{}.00", transferred + exchanged + 5));
-    let replica = Replica::start(&fixture.sender, &fixture.sender.get_gateway_url(), "");
-    let account = replica.fetch_json(&format!("/v1/accounts/{}", fixture.sender.address)).1;
-    assert_eq!(account["held"][0]["value"], format!("{held}.00"));
+    fixture.assert_amounts(transferred + exchanged + 5, held);
+}
+
+/// A full quota of keys refuses each order, which is no final result.
+fn check_refusal(fixture: &Fixture) {
+    let (cluster, orders) = (&fixture.sender.cluster, KINDS.map(|kind| build_order(kind, "refusal")));
+    let set_quota = |quota: u32| {
+        let options = format!("{} --key devnet/keys/authority.key --asset USD", cluster.format_chain_arguments());
+        cluster.workspace.run_command(&format!("authority set-key-quota {options} --quota {quota}"));
+        cluster.wait_for_gateways();
+    };
+    set_quota(0);
+    check_kinds(|kind| {
+        let order = Order { timeout_s: 5, ..orders[kind as usize].clone() };
+        let outcome = fixture.execute_order(fixture.tool, &fixture.sender.get_gateway_url(), &order);
+        assert!(RETRYABLE_OUTCOMES.contains(&&outcome[..]), "{:?}: {order:?} is {outcome}", fixture.tool);
+    });
+    set_quota(1_000_000);
+    check_kinds(|kind| fixture.assert_outcome(&orders[kind as usize], "paid"));
+    fixture.assert_amounts(2, 1);
+}
+
+#[test]
+fn every_tool_pays_each_kind_of_order_once_after_a_refusal() {
+    // The quota applies to every account of a cluster.
+    let cluster = Arc::new(Cluster::start(200));
+    for tool in [Tool::Command, Tool::Service, Tool::Npm] {
+        check_refusal(&Fixture::new(tool, || Sender::create_on_cluster(cluster.clone())));
+    }
 }
 
 #[test]

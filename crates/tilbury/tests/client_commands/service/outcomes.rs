@@ -43,15 +43,43 @@ fn capture_uses_no_idempotency_key() {
 }
 
 #[test]
+fn replica_that_lags_refuses_no_valid_refund_number() {
+    let (sender, refund) = (Sender::create(), json!({ "amount": "2", "deadline": format_deadline(600) }));
+    let id = sender.run_transfer("--to TO --amount 10")["id"].as_str().unwrap().to_owned();
+    let send_refund = |gateway_url: &str, number: u32| {
+        let replica = Replica::start(&sender, gateway_url, "--key recipient.key");
+        summarize_response(replica.put_json(&format!("/v1/receipts/{id}/refunds/{number}"), &refund))
+    };
+    assert_eq!(send_refund(&sender.get_gateway_url(), 1), "200 paid");
+    // The second request repeats the first.
+    for expected_balance in ["8.00", "6.00"] {
+        // This waits for a later block, so the replica's subscription starts after the last refund.
+        assert_eq!(sender.fetch_balance(), expected_balance);
+        assert_eq!(send_refund(&sender.start_proxy(ProxyFault::DelayedKeys).url, 2), "200 paid");
+    }
+    assert_eq!(sender.fetch_balance(), "6.00");
+}
+
+#[test]
 fn immediate_repetition_of_a_capture_sends_no_transaction() {
     let sender = Sender::create();
     let command = "hold create --key payer.key --to TO --amount 90 --asset USD --expires-in-s 3600 --batch pump";
     let hold = sender.workspace.run_command(&sender.format_command(command)).remove(0);
-    let replica = Replica::start(&sender, &sender.get_gateway_url(), "--key recipient.key");
-    let path = format!("/v1/holds/{}/capture", hold["hold_id"].as_str().unwrap());
-    for _ in 0..2 {
-        assert_eq!(summarize_response(replica.put_json(&path, &json!({}))), "200 captured");
-    }
+    let [replica, other_replica] =
+        [(); 2].map(|()| Replica::start(&sender, &sender.get_gateway_url(), "--key recipient.key"));
+    let hold_id = hold["hold_id"].as_str().unwrap();
+    let send_capture = |replica: &Replica| {
+        let response = replica.put_json(&format!("/v1/holds/{hold_id}/capture"), &json!({}));
+        assert_eq!(summarize_response(response), "200 captured");
+    };
+    send_capture(&replica);
+    std::thread::scope(|scope| {
+        scope.spawn(|| send_capture(&replica));
+        scope.spawn(|| send_capture(&other_replica));
+        sender
+            .workspace
+            .run_command(&sender.format_command(&format!("hold capture --hold {hold_id} --key recipient.key")));
+    });
     let body = json!({ "accounts": [sender.recipient], "until_current": true });
     let request = replica.client.post(format!("{}/v1/feed", replica.url)).bearer_auth(TOKEN).json(&body);
     let text = replica.runtime.block_on(async { request.send().await?.text().await }).unwrap();
