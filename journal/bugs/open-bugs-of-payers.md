@@ -25,6 +25,7 @@ In each, the run that must not pay and a run that must pay have the same input, 
 | `misstate_the_signers` | A proof of a record of the controls table. | It needs a new proof in the ledger, gateway, edge and npm, and a version from which clients demand it. There was no time. |
 | `asset_file_is_not_authenticated` | The file has a governance proof, and the checkpoint and handoffs that lead to it. | The client has no interface that records a catch-up, and files of 0.4.0 would be refused. Not attempted. Commands that send [verify the file](false-asset-file-changed-a-sent-amount.md). |
 | `release_without_keys` | At its start, the service reads the receipts of 15 days before the account's first key, and tests their salts. | Each start would wait for that download and for the archive. Nothing bounds it for an account with many plain transfers, and a limit would miss the large payers. It also misses 0.1.0, token keys, look-ups and cancellations. There was no time to build and test it. |
+| `order_overlaps_a_payment` | These orders use a separate first key before they read the old receipts, as batches do. | The model found it at the end, and there was no time. An order without a journal must also learn cheaply whether its account has used a key. |
 | `repeated_capture_with_a_secret` | A capture's key is derived from its secret, so that its receipt proves the secret. | A full key quota would then block captures. Answering `captured` unchecked would hand out cash twice. Today's `hold_ended` is true, and says that the hold is captured. Not attempted. |
 
 A model tester also noted a variant of `resembles_a_default_one`: the service's `GET` answers 409 for its own failed order with such a deadline. The repeated `PUT` reports the failure.

@@ -104,7 +104,7 @@ impl ReceiptSource for JournalReceipts<'_> {
             }
         }
         journal.resolve_attempts(&batch.record.name, history)?;
-        if is_first && is_unused()? {
+        if is_first && !batch.load_state(journal)?.receipts.iter().any(StoredReceipt::is_executed_order) {
             if config.deadline_s.is_some() {
                 history.fetch_old_receipts(chain, journal).await?;
             }
@@ -121,6 +121,12 @@ impl ReceiptSource for JournalReceipts<'_> {
             return Err(PayError::IncompleteBatch(id));
         }
         let mut receipts = state.receipts.clone();
+        // An earlier release can have paid the name before its cancellation, and no key shows that.
+        if receipts.iter().any(|it| it.code == ResultCode::CANCELLED)
+            && !receipts.iter().any(StoredReceipt::is_executed_order)
+        {
+            history.check_gap(self.sender, &batch.record.name, 0)?;
+        }
         // The failure of an earlier release has used no key.
         receipts.retain(|it| state.find_deadline_s(it).is_some() || !is_retryable([it.code].into_iter()));
         let policy = Policy {

@@ -63,7 +63,8 @@ impl Chain for Gateway {
             network.lagging_index = None;
         }
         let (is_stale, count) = (network.draw_fault(0.15), network.audits.len());
-        let index = if is_stale { network.random.random_range(0..count) } else { count - 1 };
+        let stale_indices = network.min_stale_index..count;
+        let index = if is_stale { network.random.random_range(stale_indices) } else { count - 1 };
         let (audit, is_stale) = (
             network.audits[network.lagging_index.unwrap_or(index)].clone(),
             is_stale || network.lagging_index.is_some(),

@@ -107,6 +107,18 @@ fn known_issue_first_release_pays_after_the_first_key() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the name is paid by both releases")]
+fn known_issue_order_overlaps_a_payment_of_release_0_3() {
+    use super::orders::{Kind, NAME};
+    let mut world = World::new(0);
+    let audit_index = world.network.borrow().audits.len() - 1;
+    world.execute_old_row(NAME, &tilbury_types::Leg::Transfer(super::world::build_transfer((2, 100, ""))));
+    world.network.borrow_mut().lagging_index = Some(audit_index);
+    world.run_request(&world.build_request(Kind::Sponsored, 100));
+    assert_eq!(world.list_payments().len(), 1, "known issue: the name is paid by both releases");
+}
+
+#[test]
 #[should_panic(expected = "known issue: the refund row is paid after the cancellation")]
 fn known_issue_cancellation_misses_a_refund_row_of_release_0_4() {
     use tilbury_types::{Action, Leg};

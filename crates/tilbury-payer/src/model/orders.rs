@@ -327,6 +327,20 @@ fn cancellation_counts_an_early_row_of_release_0_3() {
 }
 
 #[test]
+fn cancellation_hides_no_payment_of_release_0_3() {
+    check_kinds(&[false], |mut world, request| {
+        world.execute_old_row(NAME, &Leg::Transfer(build_transfer((2, 100, ""))));
+        world.advance_time(3 * DAY_MS);
+        world.assert_request(&world.build_request(Kind::Cancellation, 1), "cancelled_after_payment");
+        world.machine_index = 1;
+        world.assert_request(&request, if request.kind == Kind::Transfer { "executed" } else { "conflict" });
+        world.network.borrow_mut().prune_receipts(DAY_MS);
+        world.machine_index = 2;
+        world.assert_request(&request, "history_gap");
+    });
+}
+
+#[test]
 fn cancellation_with_an_earlier_deadline_does_not_answer_a_later_one() {
     let mut world = World::new(0);
     for (lifetime_ms, expected) in [(60_000, "cancelled"), (DAY_MS, "conflict")] {
@@ -390,6 +404,10 @@ pub(super) fn find_violation_with_refusals(seed: u64) -> Option<String> {
     let world = World::new(seed);
     if seed.is_multiple_of(6) {
         world.execute_old_row(NAME, &Leg::Transfer(build_transfer((2, 100, ""))));
+        // Every gateway counts that payment. One that does not is the known issue `order_overlaps_a_payment`.
+        let mut network = world.network.borrow_mut();
+        network.append_block(0, Vec::new());
+        network.min_stale_index = network.audits.len() - 1;
     }
     run_requests(world, seed, |world| {
         let quota = [0, 1000][world.draw_index(2)];

@@ -72,6 +72,10 @@ impl Run<'_> {
         self.batches.iter().map(|active| (active, active.list_due_rows())).filter(|(_, rows)| !rows.is_empty())
     }
 
+    fn check_conflicts(&self) -> Result<(), PayError> {
+        self.batches.iter().try_for_each(|active| active.check_conflict(self.sender))
+    }
+
     fn has_failed_row(&self) -> bool {
         !self.is_cancellation() && self.list_results().iter().any(|result| result.get_status() == "failed")
     }
@@ -107,7 +111,11 @@ impl Run<'_> {
         history: &mut History,
         checks_funds: bool,
     ) -> Result<Option<Fees>, PayError> {
-        self.batches.iter().try_for_each(|active| active.check_conflict(self.sender))?;
+        // An earlier release can have paid rows before the cancellation, and no key shows that.
+        let is_cancelled = matches!(self.batches[0].decision.conflict, Some(Conflict::Cancelled(_)));
+        if !is_cancelled {
+            self.check_conflicts()?;
+        }
         if self.has_due_rows() && !self.is_checked {
             self.fetch_originals(chain).await?;
             if self.sender.config.deadline_s.is_some() {
@@ -115,9 +123,12 @@ impl Run<'_> {
             }
             if self.attribute_old_receipts()? {
                 self.update_decisions(Some(history))?;
-                self.batches.iter().try_for_each(|active| active.check_conflict(self.sender))?;
             }
         }
+        if is_cancelled {
+            self.check_gaps(history)?;
+        }
+        self.check_conflicts()?;
         if !self.has_due_rows() {
             return Ok(None);
         }

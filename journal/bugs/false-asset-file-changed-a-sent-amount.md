@@ -1,0 +1,15 @@
+# A false asset file changed an amount that was sent
+
+**Found by.** A review of the payer. It was a part of the known issue `asset_file_is_not_authenticated`.
+
+**Symptom.** With four decimals for EUR in `--assets FILE`, `issuer mint --amount 2` minted 200.00 EUR, although the command had a proof of the assets.
+
+**Cause.** A command asked for the assets only if its input was invalid with the known ones.
+
+**Fix.** A sender replaces a file that defines assets beyond genesis with the proven list before it reads an amount. Without a proof it signs nothing, and still reports earlier runs.
+
+**Cost.** About two slots for such a command. The service, npm and C have no such file.
+
+**Open.** Commands that send nothing still trust the file.
+
+**Test.** `false_asset_file_changes_no_amount_that_is_sent`.
