@@ -466,6 +466,26 @@ fn unsent_run_does_not_permit_the_retry_of_a_failed_exchange() {
     assert!(list_executions(&world.network.borrow()).is_empty());
 }
 
+/// Returns a world in which the ledger has refused the returned transfer, and a quote with its name has then failed.
+pub(super) fn fail_quote_after_refusal() -> (World, Request) {
+    let mut world = World::new(0);
+    world.use_first_key();
+    let transfer = world.build_request(Kind::Transfer, 100);
+    world.network.borrow_mut().set_key_quota(0);
+    world.assert_request(&transfer, "refused_by_ledger");
+    world.network.borrow_mut().set_key_quota(1000);
+    world.network.borrow_mut().set_frozen(get_address(2), true);
+    world.assert_request(&world.build_request(Kind::Sponsored, 100), "failed");
+    world.network.borrow_mut().set_frozen(get_address(2), false);
+    (world, transfer)
+}
+
+#[test]
+fn refused_transfer_does_not_permit_the_retry_of_a_failed_exchange() {
+    let (mut world, transfer) = fail_quote_after_refusal();
+    world.assert_request(&transfer, "possible_repeat");
+}
+
 #[test]
 fn order_is_unresolved_while_any_kind_of_order_with_its_name_is_in_flight() {
     for kind in KINDS {
