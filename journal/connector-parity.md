@@ -27,7 +27,7 @@ reaches all three, because they link that crate.
 | `silent-gateway-held-queries`, `one-timeout-used-up-the-retries` | a silent first gateway delays each signing by 5 s; it retries for 60 s | waits 10 s for a silent gateway, and never gives up | never gives up | "gateways that never answer keep no payment ..."; others read |
 | `unfreed-hold-was-reported-open` | [the payer had it](bugs/npm-payer-reports-expired-hold-as-held.md) | no | no holds | `holder_proof_shows_no_holder_after_the_expiry` |
 | `suspended-pump-took-ended-hold-as-open`, `ended-hold-is-reported-held`, `hold-rerun-reports-never-executed` | no: a placement needs a block after the call | [after a restart](bugs/restarted-c-terminal-accepts-earlier-hold-proof.md) | no holds | `remit-on-cluster.js`, `restart.rs` |
-| `placed-hold-was-reported-as-absent`, `open-spare-gateway-made-holds-forbidden`, `restricted-gateway-causes-wrong-codes` | no: a refusal counts only from every gateway | no such result | no holds | read |
+| `placed-hold-was-reported-as-absent`, `open-spare-gateway-made-holds-forbidden`, `restricted-gateway-causes-wrong-codes` | [had it behind a load balancer](bugs/lagging-backend-expired-npm-hold-request.md) | no such result | no holds | `restricted-hold.test.js` |
 | `one-denial-counted-as-absence`, `false-denial-repeats-order`, `one-false-denial-hid-a-capture`, `service-trusts-fastest-key-lookup`, `lagging-gateway-hides-retry` | [had them](bugs/npm-takes-denial-for-absence.md) | concludes nothing from a denial | likewise | `denials.test.js`, `pay-on-cluster.js` |
 | `old-chain-had-no-complete-key-denial` | [had it with a slow clock](bugs/npm-slow-clock-needed-every-gateway.md) | sends nothing | sends nothing | `denials.test.js` |
 | `one-failed-request-made-a-gap`, `early-empty-page-confirmed-a-gap`, `absent-gateway-blocks-gaps-behind-edge` | only the last: it asks for each gap again | likewise | passes no gap | "continues after a pruned payment", "passes a gap behind an edge ...", `check-c-library` |

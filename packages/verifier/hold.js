@@ -27,6 +27,20 @@ export async function reviewHoldRequest(client, gatewayUrls, request) {
 }
 
 /**
+ * Returns whether the gateway denies that the hold was placed below `height`, or proves its end. A refusal of its state names no
+ * block, so it can be from a backend that lags.
+ * @param {LightClient} client
+ * @param {string | URL} gatewayUrl
+ * @param {import("./index.js").HoldRequest} request
+ * @param {number} height
+ */
+async function deniesOpenHold(client, gatewayUrl, { receiptId, endReceiptId }, height) {
+  let lastHeight;
+  const terms = await client.fetchReceipt(gatewayUrl, receiptId, { onDenial: (searchedHeights) => (lastHeight = searchedHeights?.[1]) });
+  return terms ? (await client.fetchReceipt(gatewayUrl, endReceiptId)) !== null : lastHeight >= height - 1;
+}
+
+/**
  * Polls all gateways at once, so that a slow one delays no sale.
  * @param {LightClient} client
  * @param {(string | URL)[]} gatewayUrls
@@ -42,17 +56,19 @@ export async function waitForHold(client, gatewayUrls, request, clock, { signal,
     const chainTimeMs = clock.estimateTimeMs();
     return { chainTimeMs, sinceMs: Math.max(finalizedTimeMs + 1, chainTimeMs - Math.ceil(performance.now() - startTimeMs) - slotDurationMs) };
   };
-  const { expiresMs, transfer } = await reviewHoldRequest(client, gatewayUrls, request);
+  const content = await reviewHoldRequest(client, gatewayUrls, request);
+  const { expiresMs, transfer } = content;
   let deadline = performance.now() + Math.max(expiresMs - Date.now(), 0) + PROOF_TIMEOUT_MS;
   const reportError = createErrorReporter(onError);
   const denyingUrls = new Set();
   const pollGateway = async (gatewayUrl) => {
-    let blockTimeMs = 0;
+    let block;
     // A restricted gateway does not prove that a hold is not open. Its refusal counts once it has proven a block after the request's expiry.
     const recordRefusal = async (error) => {
       if (error.code !== "forbidden") throw error;
-      if (blockTimeMs >= expiresMs + MS_PER_SECOND && denyingUrls.add(gatewayUrl).size === new Set(gatewayUrls).size) return { status: "expired" };
-      blockTimeMs = (await client.fetchAccount(gatewayUrl, transfer.recipient)).timestamp_ms;
+      if (!(block?.timestamp_ms >= expiresMs + MS_PER_SECOND)) block = await client.fetchAccount(gatewayUrl, transfer.recipient);
+      else if (await deniesOpenHold(client, gatewayUrl, content, block.height)) denyingUrls.add(gatewayUrl);
+      return denyingUrls.size === new Set(gatewayUrls).size ? { status: "expired" } : null;
     };
     // A placement is in the client's finalized block, or in its parent.
     const checkOutcome = (outcome) => outcome && checkBlock({ client, gatewayUrls }, gatewayUrl, getFinalizedClaim(client)).then(() => outcome);

@@ -186,6 +186,8 @@ export interface HoldRequest {
   holdId: string;
   /** The ID of the receipt that proves its placement. */
   receiptId: string;
+  /** The ID of the receipt that ends the hold. */
+  endReceiptId: string;
   /** The payment that a capture of the whole amount makes. */
   transfer: PaymentContent;
   /** The Unix time until which a customer can place it. */

@@ -77,6 +77,7 @@ pub(crate) fn parse_hold_request(chain_id: ChainId, assets: &[AssetRecord], inpu
     Ok(json!({
         "holdId": id,
         "receiptId": id.to_terms_id(),
+        "endReceiptId": id.to_end_id(),
         "transfer": describe_transfer(assets, &hold.transfer),
         "expiresMs": hold.request_expiry_s.map(|time_s| u64::from(time_s) * 1000),
         "holdUntilMs": u64::from(hold.expiry_s) * 1000,

@@ -41,6 +41,7 @@ async function checkRequestedHold(context) {
   let answerStateRequest = () => Response.json({ code: "forbidden" }, { status: 403 });
   context.mock.method(globalThis, "fetch", (url, options) => (url.pathname.includes("/proofs/hold/") ? answerStateRequest() : fetchResponse(url, options)));
   assert.deepEqual(await till.waitForHold(unanswered.request), { status: "expired" });
+  assert.notEqual(await client.fetchReceipt(gatewayUrl, client.parseHoldRequest(request).endReceiptId), null);
   await updates.return();
 
   // A gateway that is cut off from the chain still proves the open hold, to a client with a later block and to one with a later time.
