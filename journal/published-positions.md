@@ -56,3 +56,11 @@ measured later, as a debug build against a release build without them, with two 
 | after them | `USES_GAPS` | 36,394 | 0 | No violation, but no gap either: a gateway with a read-only archive had begun to keep the receipts that the archive lacks. |
 | with claims and refilled notices | `USES_GAPS`, whose pruning gateways now have no archive | 30,596 | 19 | No violation. The run now fails without a gap, and all 198 holds had their events. |
 | with [their fixes](bugs/holes-in-claims.md) | the same, with another seed | 24,662 | 14 | No violation. |
+| with [authenticated claims](bugs/stranger-stopped-a-consumer.md) and confirmed positions | the same, with `SEED=7 DURATION_S=300` | 42,952 | 12 | No violation. |
+
+`terminal_resumes_after_three_days.py`, in the same patch, kills a till and a bridge, and restarts the cluster with clocks that are 72 h later. Both
+resumed without a flag in 0.4 s, and processed each payment once. They missed 939 blocks, or 58 short epochs, not the 1,728 of three real days. Those
+are covered only for the verifier, by `crosses_three_days_of_pool_churn_in_one_step`.
+
+The model of transitions cannot be compiled against 0.4.0, which has no published position. It fails at seed 0 or 1 when any of the five rules that 0.4.0
+lacks is disabled (`transitions::disabling_any_guard_causes_a_violation`).

@@ -3,6 +3,8 @@
 - **Found by:** model testers of the clients and of the operator's tools. The first was in 0.4.0 too, which detected no clone.
 - **Cost:** The first payment of a process waits for 31 more requests per URL, eight at a time. A bridge, and a terminal with a token, send as many more
   at each start. A replaced terminal now stops, which became safe once [claims were authenticated](stranger-stopped-a-consumer.md).
+- **Measured** with `compare_payment_delay.py`, as a debug build against a release build without this fix, on loopback on an overloaded machine: in four
+  runs, the first payment was reported 17, 33, 23 and 214 ms later, and the next two between -4 and 51 ms later. A real link adds four round trips to the first.
 - **Still open:** The scripts of the second and third row use open gateways, so they still show their bugs: no claim counts there.
   A terminal that opens no invoice claims nothing, because it looks like a listing. So a successor that only takes captures does not
   stop its predecessor.
