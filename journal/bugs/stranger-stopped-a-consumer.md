@@ -12,12 +12,16 @@
   - A sink's takeover on the bridge's own machine adds a 32-bit tag, from the creation time of the marker directory. That survives a rollback of the
     machine, so `rolled_back_bridge_pays_beside_its_sink` stays fixed on open gateways.
 
-  A converted database signs its first check with a secret from its old file identity, so only a second conversion of the same file refuses it.
+  A converted database signs its first check with a secret from its old file identity, so only a second conversion of the same file refuses it,
+  or another consumer at a restricted gateway.
+- **Wrong turns:** A model tester found two regressions of the first version. A database that was moved at its upgrade took its own conversion's
+  position for another consumer (`database_that_is_moved_at_its_upgrade_does_not_refuse_itself`). And a bridge that had been replaced under 0.4.0 was
+  not refused at restricted gateways either (`other_consumer_at_a_restricted_gateway_refuses_a_converted_database`).
 - **Rejected:** Letting the successor stop when its predecessor returns: by then the predecessor has repeated every payment since the takeover. A
   secret that the operator passes to both: a default installation would have none. A majority within an edge: one gateway that was down at the
   takeover would hide the claim for good.
 - **Cost:** A consumer that was replaced from another machine restarts on open gateways, as in 0.4.0
-  (`known_issue_replaced_consumer_restarts_at_open_gateways`). Two tills of 0.4.0 on one lane are not refused at their upgrade. A converted database
+  (`known_issue_replaced_consumer_restarts_at_open_gateways`). Nor are two consumers of 0.4.0 on one lane refused at their upgrade there. A converted database
   has one more row at each gateway. A faulty gateway behind a restricted URL can still forge a claim (`known_issue_gateway_behind_an_edge_forges_a_claim`).
   A stranger can still make the attended first start of a new database or sink ask for `--first-sequence` or `--new-sink`, as a payment of one cent can.
 - **Elsewhere:** The npm till and the C example read no claims.

@@ -158,7 +158,7 @@ pub(crate) fn apply_reply(
     // An acceptance in another process can have advanced it.
     let own = read_position(database, lane_id)?;
     let has_other_consumer = match is_conversion_unchecked(database)? {
-        true => own.is_superseded_by(&reply.latest, &lane_id.chain_id),
+        true => reply.has_other_consumer || own.is_superseded_by(&reply.latest, &lane_id.chain_id),
         false => reply.has_other_consumer && !is_admitted(database)?,
     };
     if has_other_consumer {

@@ -20,7 +20,7 @@ use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
 use super::published;
-use super::requests::{is_permanent_refusal, sample_backends, send_position};
+use super::requests::{is_permanent_refusal, is_restricted, sample_backends, send_position};
 use crate::LaneId;
 use crate::consumer::{read_first_unprocessed_sequence, read_lane_id};
 
@@ -96,6 +96,8 @@ pub(crate) struct PositionPublisher {
     /// See [`published::read_conversion_position`]. Each gateway that replies gets it once, because a database can be admitted
     /// before its gateways store positions.
     conversion_bodies: Vec<Option<Vec<u8>>>,
+    /// Whether `body` is the conversion's position. Another consumer then counts only at a gateway that requires a token.
+    is_conversion_check: bool,
 }
 
 impl PositionPublisher {
@@ -108,6 +110,7 @@ impl PositionPublisher {
         let conversion_body = published::read_conversion_position(database, lane_id)?.as_ref().map(encode);
         Ok(Self {
             conversion_bodies: vec![conversion_body; pool.get_gateways().len()],
+            is_conversion_check: false,
             pool,
             config,
             lane_id,
@@ -203,6 +206,7 @@ impl PositionPublisher {
 
     fn start_round(&mut self, database: &Connection) -> rusqlite::Result<Round> {
         self.body = encode(&published::read_position(database, self.lane_id)?);
+        self.is_conversion_check = published::is_conversion_unchecked(database)?;
         self.round_index += 1;
         let pending_count = self.pool.get_gateways().len();
         (0..pending_count).for_each(|index| self.send_request(index, RequestKind::First));
@@ -228,7 +232,15 @@ impl PositionPublisher {
     fn send_request(&mut self, gateway_index: usize, kind: RequestKind) {
         let (gateway, round_index) = (self.pool.get_gateway(gateway_index).clone(), self.round_index);
         let first_reply = self.accepts_first_reply && kind == RequestKind::First;
-        let request = send_position(gateway, first_reply, self.body.clone(), self.config.response_timeout);
+        let (body, timeout, is_conversion_check) =
+            (self.body.clone(), self.config.response_timeout, self.is_conversion_check);
+        let request = async move {
+            let mut reply = send_position(gateway.clone(), first_reply, body.clone(), timeout).await?;
+            if is_conversion_check && reply.has_other_consumer {
+                reply.has_other_consumer = is_restricted(&gateway, body, timeout).await?;
+            }
+            Ok(reply)
+        };
         self.requests.spawn(async move {
             if let RequestKind::Resend(delay) = kind {
                 tokio::time::sleep(delay).await;
@@ -283,11 +295,16 @@ impl PositionPublisher {
         database: &Connection,
         response: Result<Response, JoinError>,
     ) -> Result<(), StorageError> {
-        let Response { round_index, gateway_index, kind, result } =
+        let Response { round_index, gateway_index, kind, mut result } =
             response.expect("a request neither panics nor is aborted");
-        if let Ok(reply) = &result {
+        if let Ok(reply) = &mut result {
+            reply.has_other_consumer &= !(self.is_conversion_check && kind == RequestKind::Sample);
             self.lacks_replies = false;
-            if let Some(body) = self.conversion_bodies[gateway_index].take() {
+            // Before the admission, the check would take this position for that of another consumer.
+            if self.conversion_bodies[gateway_index].is_some()
+                && published::is_admitted(database)?
+                && let Some(body) = self.conversion_bodies[gateway_index].take()
+            {
                 let request = send_position(
                     self.pool.get_gateway(gateway_index).clone(),
                     false,

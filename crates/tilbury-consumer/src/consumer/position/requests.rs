@@ -41,6 +41,11 @@ pub(super) async fn send_position(
     .await
 }
 
+/// Returns whether `gateway` refuses the signed position `body` without a token, so that no stranger can have left one there.
+pub(super) async fn is_restricted(gateway: &Gateway, body: Vec<u8>, timeout: Duration) -> Result<bool, GatewayError> {
+    limit_response_time(timeout, gateway.requires_credentials(paths::POSITIONS, body)).await
+}
+
 /// Returns the requests that send the signed position `body` to the other backends of a load balancer, all within `timeout`.
 pub(super) fn sample_backends(
     gateway: &Arc<Gateway>,

@@ -19,11 +19,8 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use rusqlite::Connection;
 use sha2::{Digest, Sha256};
-use tilbury_api::paths;
 use tilbury_client::database::{Database, begin_write};
-use tilbury_client::{
-    ClientError, GatewayError, GatewayPool, PositionError, StorageError, SubscriptionConfig, limit_response_time,
-};
+use tilbury_client::{ClientError, GatewayError, GatewayPool, PositionError, StorageError, SubscriptionConfig};
 use tilbury_files::read_file_id;
 use tilbury_terminal::position::{Position, PositionReply};
 use tilbury_types::encode;
@@ -32,7 +29,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::identity::mark_as_copy;
 use super::published::{is_admitted, is_conversion_unchecked};
-use super::requests::{is_permanent_refusal, sample_backends, send_position};
+use super::requests::{is_permanent_refusal, is_restricted, sample_backends, send_position};
 use crate::consumer::effects::record_unknown_invoices;
 use crate::consumer::schema::read_role;
 use crate::consumer::{read_first_unprocessed_sequence, read_lane_id, read_marker_directory};
@@ -150,9 +147,8 @@ impl ClaimRegister {
             let samples = join_all(sample_backends(gateway, body.clone(), self.config.silence_timeout)).await;
             stored_claim = samples.iter().flatten().map(Claim::from_reply).fold(stored_claim, Claim::max);
         }
-        let check_restriction = gateway.requires_credentials(paths::POSITIONS, body);
         let is_authenticated = stored_claim.generation > claim.generation
-            && limit_response_time(self.config.response_timeout, check_restriction).await?;
+            && is_restricted(gateway, body, self.config.response_timeout).await?;
         Ok(ClaimReply { claim: stored_claim, has_other_consumer: reply.has_other_consumer, is_authenticated })
     }
 
@@ -218,6 +214,8 @@ pub(crate) fn request_claim(database: &Connection) -> rusqlite::Result<()> {
 
 /// The step at which a cancelled [`Succession::prepare_commit`] continues.
 enum Step {
+    /// A converted database makes the check once it is admitted.
+    Admission,
     Check(BoxFuture<'static, ClaimReplies>),
     /// The database claims this generation once it expects a payment.
     Idle(u64),
@@ -245,9 +243,10 @@ impl Succession {
             database.query_row("SELECT generation, needs_claim FROM published_position", [], |row| row.try_into())?;
         let claim =
             Claim { generation, start_sequence: read_first_unprocessed_sequence(database)?, ..Claim::default() };
-        // Any other consumer refuses a new database, and so would the claim that this request leaves.
-        let step = match is_admitted(database)? || is_conversion_unchecked(database)? {
+        // Any other consumer refuses a database that is not admitted, and so would the claim that this request leaves.
+        let step = match is_admitted(database)? {
             true => Step::Check(register.repeat_exchange(claim, false)),
+            false if is_conversion_unchecked(database)? => Step::Admission,
             false => Step::Done,
         };
         Ok(Self { register, claim, needs_claim, step, resend_tasks: JoinSet::new() })
@@ -281,6 +280,9 @@ impl Succession {
         database: &mut Database,
         can_claim: impl FnOnce(&Connection) -> rusqlite::Result<bool>,
     ) -> Result<(), StorageError> {
+        if matches!(self.step, Step::Admission) && is_admitted(database)? {
+            self.step = Step::Check(self.register.repeat_exchange(self.claim, false));
+        }
         if let Step::Check(request) = &mut self.step {
             let replies = request.await;
             self.step = if self.needs_claim { Step::Idle(replies.compute_next_generation()) } else { Step::Done };

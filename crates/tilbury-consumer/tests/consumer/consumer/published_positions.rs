@@ -18,7 +18,7 @@ use tilbury_consumer::{
 use tilbury_terminal::position::{Position, PositionReply, SignedPosition};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
-use tilbury_test_support::token_proxy::start_server;
+use tilbury_test_support::token_proxy::{start_server, start_token_proxy};
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
 use tilbury_types::{Lane, decode, encode};
 
@@ -568,6 +568,34 @@ async fn database_whose_secret_is_from_a_second_conversion_is_refused() {
             assert_refusal(scenario.run_till(None).await, PositionError::OtherConsumer(Lane(0)));
         }
         assert_eq!(list_outcomes(&scenario.run_till(Some(1)).await.unwrap()), [(1, "invoice_possibly_paid")]);
+    }
+}
+
+#[tokio::test]
+async fn database_that_is_moved_at_its_upgrade_does_not_refuse_itself() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    convert_to_format_4(&scenario);
+    let copy_path = scenario.directory.path().join("copy.db");
+    fs::copy(&scenario.path, &copy_path).unwrap();
+    let store_url = start_position_store(0, |_| {});
+    // The delay lets any other request of the till arrive before the last samples.
+    scenario.position_url = start_redirection(Duration::from_millis(20), move |_| store_url.clone());
+    process_until_audit(&mut scenario.open_till(&copy_path, None).unwrap()).await.unwrap();
+}
+
+#[tokio::test]
+async fn other_consumer_at_a_restricted_gateway_refuses_a_converted_database() {
+    for has_other_consumer in [false, true] {
+        let mut scenario = Scenario::start(|_| {}).await;
+        convert_to_format_4(&scenario);
+        let store_url = if has_other_consumer { scenario.position_url } else { start_position_store(0, |_| {}) };
+        scenario.position_url =
+            start_token_proxy(start_redirection(Duration::from_millis(20), move |_| store_url.clone()));
+        let result = scenario.run_till(None).await;
+        match has_other_consumer {
+            true => assert_refusal(result, PositionError::OtherConsumer(Lane(0))),
+            false => assert_eq!(result.unwrap(), []),
+        }
     }
 }
 
