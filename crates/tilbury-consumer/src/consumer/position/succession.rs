@@ -152,12 +152,11 @@ impl ClaimRegister {
         Ok(ClaimReply { claim: stored_claim, has_other_consumer: reply.has_other_consumer, is_authenticated })
     }
 
-    /// Sends `claim` to all gateways, and waits for one answer, and one silence timeout for the others.
+    /// Sends `claim` to all gateways, and waits for one answer, and then one silence timeout for the others.
     pub(crate) async fn exchange_claim(&self, claim: Claim, is_new: bool) -> Result<ClaimReplies, ClientError> {
         let send_claim = |index| self.send_claim(index, claim, is_new).map(move |result| (index, result));
         let mut requests: FuturesUnordered<_> = (0..self.pool.get_gateways().len()).map(send_claim).collect();
-        let (deadline, mut replies, mut failures) =
-            (Instant::now() + self.config.silence_timeout, HashMap::new(), Vec::new());
+        let (mut deadline, mut replies, mut failures) = (Instant::now(), HashMap::new(), Vec::new());
         loop {
             tokio::select! {
                 biased;
@@ -165,7 +164,13 @@ impl ClaimRegister {
                     Some((index, Err(error))) if !is_permanent_refusal(&error) => {
                         failures.push((self.pool.get_gateway(index).to_string(), error))
                     }
-                    Some((index, result)) => _ = replies.insert(index, result.ok()),
+                    Some((index, result)) => {
+                        // On a slow link, the samples delay every answer by a silence timeout.
+                        if replies.is_empty() {
+                            deadline = Instant::now() + self.config.silence_timeout;
+                        }
+                        replies.insert(index, result.ok());
+                    }
                     None => break,
                 },
                 () = sleep_until(deadline), if !replies.is_empty() => break,

@@ -563,10 +563,10 @@ async fn database_whose_secret_is_from_a_second_conversion_is_refused() {
         let restore_snapshot = scenario.take_snapshot();
         scenario.run_till(first_sequence).await.unwrap();
         restore_snapshot();
-        scenario.chain.execute_transfers([build_transfer(5, "A")]);
         for _ in 0..2 {
             assert_refusal(scenario.run_till(None).await, PositionError::OtherConsumer(Lane(0)));
         }
+        scenario.chain.execute_transfers([build_transfer(5, "A")]);
         assert_eq!(list_outcomes(&scenario.run_till(Some(1)).await.unwrap()), [(1, "invoice_possibly_paid")]);
     }
 }
