@@ -10,5 +10,7 @@
   the same. A first start sends 31 more requests per URL, in four round trips. Two tills that start at the same moment can both need the option.
 - **Still open:** Nothing reports the first till if the gateways are of 0.4.0. A till that has run before ignores the report, which anyone can cause
   (`known_issue_two_npm_tills_release_one_payment`).
-- **Tests:** `till-rollback.test.js`: "the second till of a lane ..." and "a second till that stops ...", which failed before. Four tests that start several new
-  tills on a lane, or time a first start, now pass the option.
+- **Tests:** `till-rollback.test.js`: "the second till of a lane ..." and "a second till that stops ...", which failed before. The scripted lane passes the option unless a
+  test overrides it, because the other tests open invoices before any time has passed.
+- **A regression:** A model tester opened an invoice before the check had answered, whose payment was then parked. The caller's reference now waits up to 5 s
+  for that check ("a new till refuses the caller's reference at once ...", which failed before). With no gateway at the first start, that payment is still parked.

@@ -17,7 +17,7 @@ const MAX_REFERENCE_SIZE = 64;
 const ACCEPTANCE_TIMEOUT_MS = 15_000;
 /** Time for which an acceptance waits for each gateway's newest block. */
 const NEWEST_BLOCK_TIMEOUT_MS = 3_000;
-/** Time after the start of `followLane` for which a new invoice waits for a count of the lane's payments. */
+/** Time after the start of `followLane` for which a new invoice waits for a count of the lane's payments, or for the check of the lane. */
 const FIRST_COUNT_TIMEOUT_MS = 5_000;
 /** Two blocks after a final one can have commit certificates, and an audit omits its own block. */
 const SETTLEMENT_BLOCK_COUNT = 3;
@@ -226,10 +226,21 @@ export class Till {
     return { asset: record.code, amount: formatAmount(baseUnits, record.decimals) };
   }
 
+  /** Waits until a new till's gateways have answered whether its lane has another till, or have failed. */
+  async #waitForLaneCheck() {
+    const { published, hasUncheckedLane } = this.#store.progress;
+    if (this.#replacesOtherTill || !this.#gatewayUrls || !(published ? hasUncheckedLane : this.#store.isNew)) return;
+    let deadline = performance.now() + FIRST_COUNT_TIMEOUT_MS;
+    // `followLane` reports the errors.
+    Promise.allSettled([this.#publisher.checkPosition(this.#gatewayUrls)]).then(() => (deadline = 0));
+    while (performance.now() < deadline) await sleep(POLL_INTERVAL_MS);
+  }
+
   async openInvoice({ asset, amount, reference, expiresInS }) {
     // No earlier payment can have a generated reference, so those that a proof counts do not keep it from expiring.
     const isGenerated = reference === undefined;
     if (isGenerated) reference = `INV-${crypto.randomUUID()}`;
+    else await this.#waitForLaneCheck();
     while (isGenerated && performance.now() < this.#firstCountDeadline) await sleep(POLL_INTERVAL_MS);
     if (!this.#findAsset(asset) && this.#gatewayUrls) await this.#fetchAssets().catch(() => {});
     const terms = { reference: reference.normalize("NFC"), ...this.#parseAmount(asset, amount) };

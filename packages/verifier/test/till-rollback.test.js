@@ -235,13 +235,18 @@ test("records from between the announcement of a payment and its release count a
   assert.deepEqual(listReasons(restoredTill), ["possibly_released"]);
 });
 
+const DEFAULT_OPTIONS = { replacesOtherTill: false };
+
 /** Starts a till for each of `options` on one lane, pays the invoice "A" of each and a capture, and returns the tills. */
-async function payAllTills({ lane, startTill, payInvoice, advanceTime }, options, gateway) {
+async function payAllTills({ lane, startTill, payInvoice, advanceTime, waitForResult }, options, gateway) {
   const tills = [];
   for (const tillOptions of options) {
-    tills.push(startTill([gateway], undefined, undefined, tillOptions));
-    await openInvoice(tills.at(-1), "A");
-    await advanceTime(2_000);
+    // The invoice is opened while the gateway is down, so that no check refuses it.
+    const ownGateway = Object.create(gateway, { isDown: { value: true, configurable: true } });
+    tills.push(startTill([ownGateway], undefined, undefined, { ...DEFAULT_OPTIONS, ...tillOptions }));
+    await waitForResult(openInvoice(tills.at(-1), "A"));
+    delete ownGateway.isDown;
+    await advanceTime(8_000);
   }
   for (const reference of ["A", "H"]) payInvoice(reference, "5.00");
   lane.incoming.at(-1).purpose = "capture";
@@ -251,7 +256,7 @@ async function payAllTills({ lane, startTill, payInvoice, advanceTime }, options
 
 test("the second till of a lane releases only the references that it has generated, also after a restart", async (context) => {
   const fixture = createLane(context);
-  const [{ startTill, payInvoice, advanceTime, waitForResult }, storage] = [fixture, { saveState: (state) => void (storage.state = state) }];
+  const [{ startTill, payInvoice, advanceTime, waitForResult }, storage] = [fixture, { ...DEFAULT_OPTIONS, saveState: (state) => void (storage.state = state) }];
   const gateway = {};
   const tills = await payAllTills(fixture, [{}, storage], gateway);
   gateway.isDown = true;
@@ -268,15 +273,29 @@ test("a second till finds the backend of a load balancer that has the first one'
   const [{ startTill, advanceTime }, backends] = [createLane(context), [new Map(), new Map(), new Map(), new Map()]];
   startTill([{ backends: [backends[0]] }]);
   await advanceTime(2_000);
-  const till = startTill([{ backends }]);
+  const till = startTill([{ backends }], undefined, undefined, DEFAULT_OPTIONS);
   await advanceTime(2_000);
   await assert.rejects(openInvoice(till, "A"), /replacesOtherTill/);
 });
 
+test("a new till refuses the caller's reference at once on a used lane, and opens it on an unused one", async (context) => {
+  const { startTill, waitForResult } = createLane(context);
+  const openFirstInvoice = () => waitForResult(openInvoice(startTill([{}], undefined, undefined, DEFAULT_OPTIONS), "A"));
+  assert.equal((await openFirstInvoice()).reference, "A");
+  await assert.rejects(openFirstInvoice(), /replacesOtherTill/);
+});
+
+test("a new till opens the caller's reference after 5 s if its gateway hangs", async (context) => {
+  const { lane, startTill, waitForResult } = createLane(context);
+  const startTimeMs = lane.timeMs;
+  await waitForResult(openInvoice(startTill([{ delayMs: 60_000 }], undefined, undefined, DEFAULT_OPTIONS), "A"));
+  assert.ok(lane.timeMs - startTimeMs <= 5_100);
+});
+
 test("a second till that stops before its first check makes that check at its next start", async (context) => {
-  const [{ startTill, advanceTime }, storage] = [createLane(context), { saveState: (state) => void (storage.state = state) }];
+  const [{ startTill, advanceTime, waitForResult }, storage] = [createLane(context), { ...DEFAULT_OPTIONS, saveState: (state) => void (storage.state = state) }];
   startTill([{}]);
-  await openInvoice(startTill([{ isDown: true }], undefined, undefined, storage), "A");
+  await waitForResult(openInvoice(startTill([{ isDown: true }], undefined, undefined, storage), "A"));
   await advanceTime(2_000);
   const restartedTill = startTill([{}], undefined, undefined, storage);
   await advanceTime(2_000);
@@ -284,7 +303,7 @@ test("a second till that stops before its first check makes that check at its ne
 });
 
 test("replacesOtherTill is needed once, and a later till does not stop the first", async (context) => {
-  const [{ startTill, advanceTime }, storages] = [createLane(context), [{}, {}]];
+  const [{ startTill, advanceTime }, storages] = [createLane(context), [{ ...DEFAULT_OPTIONS }, { ...DEFAULT_OPTIONS }]];
   for (const storage of storages) storage.saveState = (state) => void (storage.state = state);
   for (const storage of storages) {
     startTill([{}], undefined, undefined, storage);

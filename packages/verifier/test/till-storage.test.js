@@ -113,7 +113,7 @@ test("restored or lost records release no payment again, and none for a cancelle
   assert.equal(till.getInvoice("A").status, "paid");
   gateway.isDown = true;
 
-  const tills = [backup, undefined].map((state) => startTill([{}], state, undefined, { replacesOtherTill: true }));
+  const tills = [startTill([{}], backup), startTill([{}])];
   await openInvoice(tills[1], "A");
   await advanceTime(2_000);
   for (const restartedTill of tills) await openInvoice(restartedTill, "C");

@@ -116,7 +116,7 @@ test("the first invoice of a new till expires although earlier payments are prun
 test("a first invoice with the caller's reference expires, unless a missing payment can have paid it", async (context) => {
   const { startTill, payInvoice, advanceTime, waitForResult } = createLane(context);
   payInvoice("old", "1.00");
-  const tills = [[], [1], [1, 2]].map((missingIncoming) => startTill([{ isDown: true }, { missingIncoming }], undefined, undefined, { replacesOtherTill: true }));
+  const tills = [[], [1], [1, 2]].map((missingIncoming) => startTill([{ isDown: true }, { missingIncoming }]));
   const openInvoice = (till) => waitForResult(till.openInvoice({ asset: "USD", amount: "5", reference: "A", expiresInS: 10 }));
   await openInvoice(tills[0]);
   await openInvoice(tills[2]);
@@ -373,7 +373,7 @@ test("a till stops on a chain that has fewer payments than its state", async (co
 async function payBelowPosition(context, delayMs, { gateways = [{}, {}, {}], clockErrorMs = 0 } = {}) {
   const [{ lane, startTill, payInvoice, advanceTime }, errors, oldGateway] = [createLane(context), [], {}];
   payInvoice("A", "1.00");
-  startTill([oldGateway], undefined, undefined, { replacesOtherTill: true });
+  startTill([oldGateway]);
   await advanceTime(6_000);
   [oldGateway.isDown, lane.incoming, lane.slotDurationMs, lane.clockErrorMs] = [true, [], 750, clockErrorMs];
   const till = startTill(gateways, lane.savedState, (error) => errors.push(error));
@@ -439,7 +439,7 @@ for (const [name, gateways, clockErrorMs, isHalted] of [
     const [{ lane, startTill, payInvoice, advanceTime }, oldGateway] = [createLane(context), {}];
     payInvoice("A", "1.00");
     if (isHalted) lane.stallTimeMs = lane.timeMs;
-    startTill([oldGateway], undefined, undefined, { replacesOtherTill: true });
+    startTill([oldGateway]);
     await advanceTime(100);
     for (const gateway of [oldGateway, ...gateways]) gateway.isDown = true;
     [lane.clockErrorMs, lane.slotDurationMs] = [clockErrorMs, 750];
