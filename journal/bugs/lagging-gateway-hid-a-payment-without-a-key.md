@@ -1,6 +1,6 @@
 # A lagging gateway hid a payment without a key
 
-**Found by.** A model tester: `lagging_gateway_hides_a_final_unnamed_payment.py` and `lagging_gateway_hides_a_payment_by_hand.py`. Release 0.4.0 has it too.
+**Found by.** A model tester: `lagging_gateway_hides_a_final_unnamed_payment.py` and `lagging_gateway_hides_a_payment_by_hand.py`. Another found the same for a renamed file: `lagging_gateway_repays_renamed_file.py`. Release 0.4.0 has it too.
 
 **Symptom.** The retry of a final payment on another machine, and a request that was paid by hand, were paid again if the first gateway lagged by 4 s.
 

@@ -30,10 +30,13 @@ In each, the run that must not pay and a run that must pay have the same input, 
 
 A model tester also noted a variant of `resembles_a_default_one`: the service's `GET` answers 409 for its own failed order with such a deadline. The repeated `PUT` reports the failure.
 
-## A lead that is no bug
+## Leads that are no bugs
 
 On a full quota of keys, the commands end with `never_executed` or `upgrade_failed`, and not with `refused_by_ledger`. The gateways refuse such a transaction, so it reaches no block and costs
 no fee, and each refusal is printed as a warning. `refused_by_ledger` is for a quota that fills in between. `every_tool_pays_each_kind_of_order_once_after_a_refusal` covers it.
+
+The service answers `quote_expired` for a second quote of an executed order whose receipts are pruned. That is true of the quote. By the code, the ledger refuses a further one until
+the order's deadline, and after it the answer is `history_gap`. Only another deadline pays again, which is `order_with_another_deadline`. This was not run.
 
 ## Missing cells of the table of cases
 

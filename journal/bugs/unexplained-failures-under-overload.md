@@ -4,4 +4,4 @@ Each ran beside builds, with a load average of 100 to 400 on 32 cores, of which 
 
 | test | failure | reruns |
 |---|---|---|
-| `payroll_completes_over_a_link_that_is_too_slow_for_one_validity_period` | One of its transactions, which are valid for 5 s, expired. The payer said so, and asked for a rerun. 12 test threads and the payer's model shared 3 cores | not counted |
+| `payroll_completes_over_a_link_that_is_too_slow_for_one_validity_period` | One of its transactions, which are valid for 5 s, expired. The payer said so, and asked for a rerun. It failed in both runs in which 12 or 14 test threads shared 3 cores | 3 of 3 passed without the other tests |

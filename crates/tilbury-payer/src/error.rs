@@ -349,6 +349,10 @@ pub enum PayError {
     #[error("transaction {0} has no proven fate, and may have executed; run the same command again")]
     #[strum(serialize = "unknown")]
     UnknownFate(TransactionId),
+    /// The transaction of a cancellation has expired without a receipt, which says nothing about its batch.
+    #[error("cancellation {0} has expired, so the batch is not cancelled, and may be paid; run the same command again")]
+    #[strum(serialize = "unknown")]
+    CancellationExpired(TransactionId),
     /// The run stopped with this error while this transaction of its batch had no proven fate.
     #[error("{0}. Transaction {1} has no proven fate, and may be paid")]
     Unresolved(Box<Self>, TransactionId),
@@ -412,6 +416,7 @@ impl PayError {
             self,
             Self::Unresolved(..)
                 | Self::UnknownFate(_)
+                | Self::CancellationExpired(_)
                 | Self::IncompleteBatch(_)
                 | Self::UnidentifiedAction(_)
                 | Self::UnprovenExpiry(_)

@@ -226,7 +226,7 @@ impl Payer {
     /// The default `fee_asset` is the one of which the account has most base units.
     ///
     /// # Errors
-    /// As [`Self::pay_rows`].
+    /// As [`Self::pay_rows`], and [`PayError::CancellationExpired`].
     pub async fn cancel_batch(
         &mut self,
         name: &str,
@@ -244,7 +244,12 @@ impl Payer {
             self.set_deadline(deadline_s);
         }
         let (results, paid_count) = result?;
-        Ok((results[0], paid_count))
+        match results[0] {
+            RowResult { id: Some(id), fate: Some(Fate::NeverExecuted { .. }), .. } => {
+                Err(PayError::CancellationExpired(id))
+            }
+            result => Ok((result, paid_count)),
+        }
     }
 
     /// Returns the result of each of `rows`, and the number of payments of their batch.

@@ -73,3 +73,15 @@ fn outage_records_the_start_of_a_batch_whose_asset_is_not_known_yet() {
     sender.workspace.write_file("payroll.csv", format_row("USD"));
     sender.assert_refused(arguments, "line 2 may already be paid");
 }
+
+#[test]
+fn expired_cancellation_does_not_report_a_paid_batch_as_never_executed() {
+    let sender = Sender::create();
+    sender.run_transfer("--to TO --amount 5 --batch order");
+    let (command, proxy) =
+        ("batch cancel --key payer.key --batch order", sender.start_proxy(ProxyFault::LostSubmissions));
+    let lost_command = sender.format_command(&format!("{command} --validity-s 2 --gateway {}", proxy.url));
+    let (exit_code, error) = sender.workspace.run_until_error(&lost_command);
+    assert_eq!((exit_code, error["code"].as_str()), (4, Some("unknown")), "{error}");
+    assert_eq!(sender.workspace.run_command(&sender.format_command(command))[0]["paid_non_refund_count"], 1);
+}
