@@ -160,9 +160,8 @@ pub fn import_signer(config: &NodeConfig, path: &Path) -> Result<SignerState, No
     }
     let is_superseded = is_covered(state.unwrap_or_default(), imported_state);
     let ends_export = is_superseded && state.is_some_and(|state| state.fence == Some(Fence::Exported));
-    // Another machine can have signed since the directory's own export, as the original of a copy can.
-    let is_own_export = ends_export && state.is_some_and(|state| is_covered(imported_state, state));
-    if is_own_export || (is_copy && is_superseded) {
+    // An import that ends an export undoes a move, so another machine can have signed since the imported export.
+    if ends_export || (is_copy && is_superseded) {
         OriginFile::open(config)?.iter().try_for_each(OriginFile::mark_as_copy)?;
     }
     let state = match state {

@@ -274,7 +274,7 @@ fn quorum_that_cancels_a_completed_move_signs_nothing_although_every_seat_answer
 }
 
 #[test]
-fn directory_that_imports_the_export_of_its_successor_is_no_copy() {
+fn directory_that_imports_the_export_of_its_successor_is_a_copy_and_follows_the_signing_seats() {
     let workspace = Workspace::create();
     let mut network = Network::start_traced(&workspace, "", "");
     let node = &mut network.validators[0];
@@ -284,7 +284,7 @@ fn directory_that_imports_the_export_of_its_successor_is_no_copy() {
     node.stop_process();
     move_signer(node, "data");
     let config = tilbury_node::NodeConfig::read_file(&node.get_path("node.toml")).unwrap();
-    assert!(!tilbury_node::is_signer_origin_unproven(&config).unwrap());
+    assert!(tilbury_node::is_signer_origin_unproven(&config).unwrap());
     node.start_process();
     node.wait_for_vote();
 }
