@@ -9,14 +9,17 @@
   repeated after each recovery, and breaks the rule that an ordinary restart needs no operator. So an unauthenticated claim now only warns.
 - **Fix:** A claim refuses a start if something authenticates it:
   - The gateway refuses the same request without the consumer's token. A token in the URL alone proves nothing, because an open gateway ignores it.
-  - A sink's takeover on the bridge's own machine adds a 32-bit tag, from the creation time of the marker directory. That survives a rollback of the
+  - A takeover on the predecessor's own machine adds a 32-bit tag, from the creation time of the marker directory. That survives a rollback of the
     machine, so `rolled_back_bridge_pays_beside_its_sink` stays fixed on open gateways.
 
   A converted database signs its first check with a secret from its old file identity, so only a second conversion of the same file refuses it,
   or another consumer at a restricted gateway.
-- **Wrong turns:** A model tester found two regressions of the first version. A database that was moved at its upgrade took its own conversion's
+- **Wrong turns:** A model tester found four regressions of the first version. A database that was moved at its upgrade took its own conversion's
   position for another consumer (`database_that_is_moved_at_its_upgrade_does_not_refuse_itself`). And a bridge that had been replaced under 0.4.0 was
-  not refused at restricted gateways either (`other_consumer_at_a_restricted_gateway_refuses_a_converted_database`).
+  not refused at restricted gateways either (`other_consumer_at_a_restricted_gateway_refuses_a_converted_database`). Only a sink's claim had a
+  tag (`new_database_on_the_same_machine_stops_a_rolled_back_bridge_at_open_gateways`). And the conversion's position was sent once per process
+  (`gateway_that_has_lost_its_positions_gets_that_of_the_conversion_again`). It is now repeated every eighth round, so a gateway that has lost it
+  misses a rollback past the upgrade for up to eight payments.
 - **Rejected:** Letting the successor stop when its predecessor returns: by then the predecessor has repeated every payment since the takeover. A
   secret that the operator passes to both: a default installation would have none. A majority within an edge: one gateway that was down at the
   takeover would hide the claim for good.

@@ -147,7 +147,9 @@ impl ConsumerDatabase {
         record_successors(&transaction, &evidence)?;
         let previous_start = ranges::read_first_unprocessed_sequence(&transaction)?;
         if decision.action != StartAction::Continue {
-            succession::request_claim(&transaction)?;
+            let replaces_own_path =
+                decision.adopted_progress.is_some() || !(has_history || evidence.own_markers.is_empty());
+            succession::request_claim(&transaction, replaces_own_path || !evidence.other_markers.is_empty())?;
         }
         database.pending_skip = database.apply_decision(decision)?;
         if setup.first_sequence.is_some() {

@@ -142,7 +142,7 @@ pub(super) fn migrate_to_version_5(database: &Connection) -> Result<(), StorageE
             secret BLOB NOT NULL, counter INTEGER NOT NULL, nonce INTEGER NOT NULL, next_sequence INTEGER NOT NULL,
             revision INTEGER NOT NULL, is_admitted INTEGER NOT NULL, is_known_copy INTEGER NOT NULL,
             is_superseded INTEGER NOT NULL, generation INTEGER NOT NULL, needs_claim INTEGER NOT NULL,
-            is_checked INTEGER NOT NULL, converted_file_id TEXT
+            is_checked INTEGER NOT NULL, converted_file_id TEXT, has_local_predecessor INTEGER NOT NULL
         ) STRICT;
         ALTER TABLE consumer ADD COLUMN needs_fork_check INTEGER NOT NULL DEFAULT FALSE;
         ALTER TABLE consumer ADD COLUMN max_uncertain_height INTEGER NOT NULL DEFAULT 0;
@@ -163,7 +163,7 @@ pub(super) fn migrate_to_version_5(database: &Connection) -> Result<(), StorageE
         ) STRICT;",
     )?;
     let insert = "INSERT INTO published_position \
-                  VALUES (?, 0, 0, 1, 0, FALSE, FALSE, FALSE, 0, FALSE, FALSE, (SELECT file_id FROM consumer))";
+                  VALUES (?, 0, 0, 1, 0, FALSE, FALSE, FALSE, 0, FALSE, FALSE, (SELECT file_id FROM consumer), FALSE)";
     Ok(database.execute(insert, [rand::random::<[u8; 32]>()]).map(drop)?)
 }
 

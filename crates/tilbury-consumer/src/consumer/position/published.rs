@@ -7,7 +7,7 @@
 //! | `is_admitted` | whether the database has passed its first start in this format, so that other consumers of the lane no longer stop it |
 //! | `is_known_copy` | whether local evidence has revealed a restore since that position |
 //! | `is_checked` | whether a gateway has replied to the check of the latest consumer process |
-//! | `generation`, `needs_claim` | see [`super::succession`] |
+//! | `generation`, `needs_claim`, `has_local_predecessor` | see [`super::succession`] |
 //! | `is_superseded` | whether the position is that of another copy, so that a start needs the operator's first sequence number |
 //! | `converted_file_id` | the identity of the file that an earlier release has left; see [`read_conversion_position`] |
 //!

@@ -93,9 +93,11 @@ pub(crate) struct PositionPublisher {
     lacks_replies: bool,
     /// False for a [`crate::Checkout`].
     is_consumer: bool,
-    /// See [`published::read_conversion_position`]. Each gateway that replies gets it once, because a database can be admitted
-    /// before its gateways store positions.
-    conversion_bodies: Vec<Option<Vec<u8>>>,
+    /// See [`published::read_conversion_position`]. Each gateway that replies gets it, because a database can be admitted before
+    /// its gateways store positions, and again after [`FULL_REPLY_ROUND_INTERVAL`] rounds, because a gateway can lose them.
+    conversion_body: Option<Vec<u8>>,
+    /// The gateways that have got `conversion_body` in the present interval.
+    conversion_indices: HashSet<usize>,
     /// Whether `body` is the conversion's position. Another consumer then counts only at a gateway that requires a token.
     is_conversion_check: bool,
 }
@@ -109,7 +111,8 @@ impl PositionPublisher {
         let lane_id = read_lane_id(database)?;
         let conversion_body = published::read_conversion_position(database, lane_id)?.as_ref().map(encode);
         Ok(Self {
-            conversion_bodies: vec![conversion_body; pool.get_gateways().len()],
+            conversion_body,
+            conversion_indices: HashSet::new(),
             is_conversion_check: false,
             pool,
             config,
@@ -211,6 +214,7 @@ impl PositionPublisher {
         let pending_count = self.pool.get_gateways().len();
         (0..pending_count).for_each(|index| self.send_request(index, RequestKind::First));
         if self.accepts_first_reply && self.round_index.is_multiple_of(FULL_REPLY_ROUND_INTERVAL) {
+            self.conversion_indices.clear();
             (0..pending_count).for_each(|index| self.send_request(index, RequestKind::Resend(MIN_RESEND_DELAY)));
         }
         let deadline = Instant::now() + self.config.silence_timeout;
@@ -301,9 +305,9 @@ impl PositionPublisher {
             reply.has_other_consumer &= !(self.is_conversion_check && kind == RequestKind::Sample);
             self.lacks_replies = false;
             // Before the admission, the check would take this position for that of another consumer.
-            if self.conversion_bodies[gateway_index].is_some()
+            if let Some(body) = self.conversion_body.clone()
                 && published::is_admitted(database)?
-                && let Some(body) = self.conversion_bodies[gateway_index].take()
+                && self.conversion_indices.insert(gateway_index)
             {
                 let request = send_position(
                     self.pool.get_gateway(gateway_index).clone(),

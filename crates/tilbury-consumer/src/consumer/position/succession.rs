@@ -124,7 +124,7 @@ pub(crate) struct ClaimRegister {
     config: SubscriptionConfig,
     lane_id: LaneId,
     secret: [u8; 32],
-    /// Only a bridge is replaced by a sink, whose claim can have a tag.
+    /// Whether the check samples open gateways for a claim with a tag. Terminals are too many for that.
     has_tags: bool,
 }
 
@@ -212,9 +212,18 @@ impl ClaimRegister {
     }
 }
 
-/// Stores that the operator has made `database` the consumer of its lane.
-pub(crate) fn request_claim(database: &Connection) -> rusqlite::Result<()> {
-    database.execute("UPDATE published_position SET needs_claim = TRUE", []).map(drop)
+/// Stores that the operator has made `database` the consumer of its lane. Its claim gets a tag only if it
+/// `has_local_predecessor`, because a stranger could derive the identity of a directory that was created just now.
+pub(crate) fn request_claim(database: &Connection, has_local_predecessor: bool) -> rusqlite::Result<()> {
+    let update = "UPDATE published_position SET needs_claim = TRUE, has_local_predecessor = ?";
+    database.execute(update, [has_local_predecessor]).map(drop)
+}
+
+/// Returns the tag of the claim of `generation` by `database`.
+fn read_claim_tag(database: &Connection, lane_id: LaneId, generation: u64) -> rusqlite::Result<Option<NonZeroU32>> {
+    let has_tag = database.prepare("SELECT 1 FROM published_position WHERE has_local_predecessor")?.exists([])?;
+    let marker_directory = read_marker_directory(database)?.filter(|_| has_tag);
+    Ok(marker_directory.and_then(|directory| compute_claim_tag(&directory, lane_id, generation)))
 }
 
 /// The step at which a cancelled [`Succession::prepare_commit`] continues.
@@ -246,8 +255,9 @@ impl Succession {
         let register = ClaimRegister::new(pool, config, read_lane_id(database)?, &read_role(database)?);
         let (generation, needs_claim) =
             database.query_row("SELECT generation, needs_claim FROM published_position", [], |row| row.try_into())?;
+        let tag = read_claim_tag(database, register.lane_id, generation)?;
         let claim =
-            Claim { generation, start_sequence: read_first_unprocessed_sequence(database)?, ..Claim::default() };
+            Claim { generation, is_sink: false, start_sequence: read_first_unprocessed_sequence(database)?, tag };
         // Any other consumer refuses a database that is not admitted, and so would the claim that this request leaves.
         let step = match is_admitted(database)? {
             true => Step::Check(register.repeat_exchange(claim, false)),
@@ -300,7 +310,8 @@ impl Succession {
             && can_claim(database)?
         {
             database.execute("UPDATE published_position SET generation = ?, needs_claim = FALSE", [generation])?;
-            self.claim.generation = generation;
+            (self.claim.generation, self.claim.tag) =
+                (generation, read_claim_tag(database, self.register.lane_id, generation)?);
             self.step = Step::Claim(self.register.repeat_exchange(self.claim, true));
         }
         if let Step::Claim(request) = &mut self.step {

@@ -572,6 +572,31 @@ async fn database_whose_secret_is_from_a_second_conversion_is_refused() {
 }
 
 #[tokio::test]
+async fn gateway_that_has_lost_its_positions_gets_that_of_the_conversion_again() {
+    static CONVERSION_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let mut scenario = Scenario::start(|_| {}).await;
+    convert_to_format_4(&scenario);
+    // The till has passed its check by then, so only the conversion's position has this counter.
+    let count_conversion = |reply: &mut PositionReply| {
+        CONVERSION_COUNT.fetch_add(usize::from(reply.latest.position.counter == 0), Ordering::SeqCst);
+    };
+    let urls = [start_position_store(0, |_| {}), start_position_store(0, count_conversion)];
+    let is_replaced = Arc::new(AtomicBool::new(false));
+    let flag = is_replaced.clone();
+    scenario.position_url =
+        start_balancer(&scenario.gateway, move || urls[usize::from(flag.load(Ordering::SeqCst))].clone());
+    let mut till = scenario.open_till(&scenario.path, None).unwrap();
+    let send_payments = async {
+        while CONVERSION_COUNT.load(Ordering::SeqCst) == 0 {
+            scenario.chain.execute_transfers([build_transfer(1, "B")]);
+            let records = wait_for_records(&mut till).await.unwrap();
+            is_replaced.fetch_or(records[0].payment.sequence >= 2, Ordering::SeqCst);
+        }
+    };
+    limit_time(send_payments).await;
+}
+
+#[tokio::test]
 async fn database_that_is_moved_at_its_upgrade_does_not_refuse_itself() {
     let mut scenario = Scenario::start(|_| {}).await;
     convert_to_format_4(&scenario);

@@ -119,6 +119,30 @@ async fn replaced_till_stops_and_then_parks_the_payments_of_its_open_invoices() 
 }
 
 #[tokio::test]
+async fn new_database_on_the_same_machine_stops_a_rolled_back_bridge_at_open_gateways() {
+    let scenario = Scenario::start_open();
+    let marker_directory = scenario.get_path("state");
+    let run_bridge = async |name: &str, first_sequence| {
+        let setup = ConsumerSetup { first_sequence, ..build_setup(&scenario.chain) };
+        let database = ConsumerDatabase::open_with_marker_directory::<Bridge>(
+            &scenario.get_path(name),
+            &setup,
+            Some(&marker_directory),
+        );
+        let config =
+            SubscriptionConfig { max_staleness: TEST_TIMEOUT, silence_timeout: TEST_TIMEOUT, ..Default::default() };
+        let pool = GatewayPool::new(&scenario.urls).unwrap();
+        process_until_audit(&mut Consumer::new(database.unwrap(), Bridge, pool, config).unwrap()).await
+    };
+    // No marker is ahead of another, so the files equal a snapshot from before the second database.
+    for name in ["first.db", "second.db"] {
+        run_bridge(name, Some(1)).await.unwrap();
+    }
+    assert_refusal(run_bridge("first.db", None).await, PositionError::Replaced { next_sequence: 1 });
+    run_bridge("second.db", None).await.unwrap();
+}
+
+#[tokio::test]
 async fn refused_start_replaces_no_bridge() {
     let scenario = Scenario::start();
     scenario.run_consumer::<Bridge>("bridge.db", Some(1)).await.unwrap();
