@@ -260,3 +260,20 @@ async fn known_issue_gateway_behind_an_edge_forges_a_claim() {
     process_until_audit(&mut scenario.open_consumer::<Bridge>("forged.db", Some(1), &[gateway_url])).await.unwrap();
     assert!(scenario.is_paid_after_restart("bridge.db").await, "known issue: the bridge needs its operator");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the error names a payment of the successor")]
+async fn known_issue_rollback_hides_a_successor() {
+    let scenario = Scenario::start();
+    scenario.run_consumer::<Bridge>("first.db", Some(1)).await.unwrap();
+    let paths = ["first.db", "first.db.position"].map(|name| scenario.get_path(name));
+    let snapshot = paths.map(|path| (std::fs::read(&path).unwrap(), path));
+    assert!(scenario.is_paid_after_restart("first.db").await);
+    let payment_time_ms = scenario.chain.lock().get_finalized_time_ms();
+    tilbury_test_support::wait_until(|| tilbury_client::get_unix_time_ms() > payment_time_ms).await;
+    scenario.run_consumer::<Bridge>("second.db", Some(2)).await.unwrap();
+    assert!(scenario.is_paid_after_restart("second.db").await);
+    snapshot.into_iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    let error = scenario.run_consumer::<Bridge>("first.db", None).await.unwrap_err();
+    assert!(error.to_string().contains("has taken over"), "known issue: the error names a payment of the successor");
+}
