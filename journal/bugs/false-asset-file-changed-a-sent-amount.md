@@ -8,6 +8,9 @@
 
 **Fix.** A sender replaces a file that defines assets beyond genesis with the proven list before it reads an amount. Without a proof it signs nothing, and still reports earlier runs.
 
+**Regression.** A model tester found that `transfer` recorded no start before that request, so a payment by hand after an interruption was repeated. It now does:
+`payment_by_hand_after_a_kill_during_the_check_of_an_asset_file_is_not_repeated`.
+
 **Cost.** About two slots for such a command. The service, npm and C have no such file.
 
 **Open.** Commands that send nothing still trust the file.

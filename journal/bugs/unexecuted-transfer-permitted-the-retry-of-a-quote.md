@@ -6,11 +6,11 @@
 
 **Cause.** A journal that has sent any transaction with a key counts every receipt of that key as its own, and may retry its own failures.
 
-**Fix.** Such a failure is a quote's if it has no fee in an asset that has one. Its retry stops with `possible_repeat`.
+**Fix.** The journal's new table `sent_keys` has the deadline of each key that a batch has sent. A failure with another deadline is judged as another machine's. The service and npm retry no failure.
 
-**Cost.** One request before the retry of a single payment. The service and npm retry no failure.
+**Failed attempt.** Counting a failure without a fee as a quote's if its asset has a fee. A model tester showed that it refused a journal's own retry after a rise of the fee
+(`own_failure_before_a_fee_rise_is_not_retried.py`), and it missed pruned receipts and assets without fees.
 
-**Open.** In an asset without fees, or once the receipt is pruned, nothing tells the two apart: the known issue `failure_of_a_quote_is_retried`.
-The journal would have to keep the deadline of each key that it has sent, which changes its format. There was no time.
+**Cost.** One row per transaction in the journal. A key that only 0.4.0 has sent keeps the old rule.
 
 **Test.** That model test, and `refused_transfer_does_not_permit_the_retry_of_a_failed_exchange`.

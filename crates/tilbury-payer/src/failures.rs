@@ -5,7 +5,7 @@
 //! can look the same, only its journal or a confirmation permits the retry.
 
 use tilbury_client::ClientError;
-use tilbury_types::{Amount, KeyedReceiptId, Leg, MAX_OFFLINE_VALIDITY_MS, MAX_VALIDITY_MS};
+use tilbury_types::{KeyedReceiptId, MAX_OFFLINE_VALIDITY_MS, MAX_VALIDITY_MS};
 
 use crate::chain::Chain;
 use crate::comparison::iterate_signer_journals;
@@ -36,20 +36,14 @@ pub(crate) async fn is_possibly_final(
     name: &str,
     failure: &StoredReceipt,
 ) -> Result<bool, PayError> {
-    let KeyedReceiptId { deadline_s, leg_count, .. } = KeyedReceiptId::from_id(&failure.id);
-    let transfer = failure.leg.as_ref().and_then(Leg::get_transfer).filter(|_| leg_count <= MAX_QUOTE_LEG_COUNT);
     let mut was_due = false;
     for journal in iterate_signer_journals(journal) {
-        if journal.has_sent(&failure.id)? {
-            // That is also true if a quote has used the key after a transaction of the journal that did not execute.
-            let Some(transfer) = transfer else { return Ok(false) };
-            return Ok(fetch_fee(chain, failure).await? == Some(Amount(0))
-                && (chain.fetch_governance().await?).is_some_and(|it| {
-                    it.assets.get(usize::from(transfer.asset.0)).is_some_and(|asset| asset.fee.0 > 0)
-                }));
+        if journal.has_sent(&failure.id)? && !journal.has_only_other_deadlines(&failure.id)? {
+            return Ok(false);
         }
         was_due |= journal.find_run(name)?.and_then(|run| run.due_sequence).is_some_and(|it| it <= failure.sequence);
     }
+    let KeyedReceiptId { deadline_s, leg_count, .. } = KeyedReceiptId::from_id(&failure.id);
     // The checksum of an action hides whether its caller's deadline was a whole minute.
     let max_online_ms =
         failure.timestamp_ms + MAX_OFFLINE_VALIDITY_MS + MAX_VALIDITY_MS + (u64::from(u16::MAX) + 2) * 1000;
@@ -58,13 +52,10 @@ pub(crate) async fn is_possibly_final(
     if !was_due && (deadline_s.is_multiple_of(MINUTE_S) || is_distant_action) {
         return Ok(true);
     }
-    Ok(transfer.is_some() && fetch_fee(chain, failure).await?.is_none_or(|fee| fee.0 == 0))
-}
-
-/// Returns the fee of `receipt`, or `None` if no gateway serves it.
-async fn fetch_fee(chain: &mut impl Chain, receipt: &StoredReceipt) -> Result<Option<Amount>, ClientError> {
-    match chain.fetch_receipt(&receipt.id).await {
-        Err(ClientError::Unavailable(_)) => Ok(None),
-        result => Ok(Some(result?.receipt.fee)),
-    }
+    Ok(leg_count <= MAX_QUOTE_LEG_COUNT
+        && failure.leg.as_ref().is_some_and(|leg| leg.get_transfer().is_some())
+        && match chain.fetch_receipt(&failure.id).await {
+            Err(ClientError::Unavailable(_)) => true,
+            result => result?.receipt.fee.0 == 0,
+        })
 }

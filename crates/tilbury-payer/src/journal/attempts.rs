@@ -37,10 +37,21 @@ impl Journal {
         self.mark_due(run, attempt.first_sequence, &[])?;
         self.database.prepare_cached("UPDATE runs SET has_sent = TRUE WHERE run_id = ?")?.execute([run_id])?;
         if attempt.part_index.is_some() {
+            let KeyedReceiptId { prefix, deadline_s, .. } = KeyedReceiptId::from_id(&attempt.first_receipt_id);
             let mut statement = self.database.prepare_cached("INSERT OR IGNORE INTO receipt_prefixes VALUES (?, ?)")?;
-            statement.execute(params![KeyedReceiptId::from_id(&attempt.first_receipt_id).prefix.0, run_id])?;
+            statement.execute(params![prefix.0, run_id])?;
+            let mut statement = self.database.prepare_cached("INSERT OR IGNORE INTO sent_keys VALUES (?, ?)")?;
+            statement.execute(params![prefix.0, deadline_s])?;
         }
         self.insert_order_attempt(run, attempt)
+    }
+
+    /// Returns whether batches have sent the key of the receipt `id`, but none with its deadline. Release 0.4.0 records none.
+    pub(crate) fn has_only_other_deadlines(&self, id: &TransactionId) -> Result<bool, StorageError> {
+        let KeyedReceiptId { prefix, deadline_s, .. } = KeyedReceiptId::from_id(id);
+        let query = "SELECT coalesce(min(deadline_s != ?), FALSE) FROM sent_keys WHERE prefix = ?";
+        Ok(self.has_table("sent_keys")?
+            && self.database.query_row(query, params![deadline_s, prefix.0], |row| row.get(0))?)
     }
 
     /// As [`Self::insert_attempt`], for a hold or a quote. A failure of `attempt` does not become one that a batch may retry.

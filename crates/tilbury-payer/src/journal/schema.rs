@@ -13,6 +13,7 @@
 //! - `sent_actions` has the transactions without a key that place or end a hold, and have no result yet.
 //! - `blocks` has the hashes of the blocks of `history`, which identify its fork after the gateways have pruned the receipts.
 //! - `caller_deadlines` has the deadlines that callers have passed for the keys of a name.
+//! - `sent_keys` has the deadlines with which batches have sent each key, because a quote can use that key with another.
 //! - `accepted_gaps` has the batches that the user has confirmed as unpaid by the missing receipts up to `last_sequence`,
 //!   all of which precede `timestamp_ms`.
 //!
@@ -74,6 +75,9 @@ pub(crate) fn create_tables(database: &Connection) -> Result<(), StorageError> {
          CREATE TABLE IF NOT EXISTS blocks (height INTEGER PRIMARY KEY, hash BLOB NOT NULL) STRICT;
          CREATE TABLE IF NOT EXISTS caller_deadlines (
              name TEXT NOT NULL, deadline_s INTEGER NOT NULL, PRIMARY KEY (name, deadline_s)
+         ) STRICT, WITHOUT ROWID;
+         CREATE TABLE IF NOT EXISTS sent_keys (
+             prefix BLOB NOT NULL, deadline_s INTEGER NOT NULL, PRIMARY KEY (prefix, deadline_s)
          ) STRICT, WITHOUT ROWID;
          CREATE TABLE IF NOT EXISTS accepted_gaps (
              name TEXT PRIMARY KEY, last_sequence INTEGER NOT NULL, timestamp_ms INTEGER NOT NULL

@@ -119,16 +119,6 @@ fn known_issue_order_overlaps_a_payment_of_release_0_3() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the transfer retries the final failure")]
-fn known_issue_failure_of_a_quote_is_retried_after_pruning() {
-    let (mut world, transfer) = super::orders::fail_quote_after_refusal();
-    world.advance_time(3 * DAY_MS);
-    world.network.borrow_mut().prune_receipts(DAY_MS);
-    world.run_request(&transfer);
-    assert!(world.list_payments().is_empty(), "known issue: the transfer retries the final failure");
-}
-
-#[test]
 #[should_panic(expected = "known issue: the refund row is paid after the cancellation")]
 fn known_issue_cancellation_misses_a_refund_row_of_release_0_4() {
     use tilbury_types::{Action, Leg};

@@ -466,8 +466,8 @@ fn unsent_run_does_not_permit_the_retry_of_a_failed_exchange() {
     assert!(list_executions(&world.network.borrow()).is_empty());
 }
 
-/// Returns a world in which the ledger has refused the returned transfer, and a quote with its name has then failed.
-pub(super) fn fail_quote_after_refusal() -> (World, Request) {
+#[test]
+fn refused_transfer_does_not_permit_the_retry_of_a_failed_exchange() {
     let mut world = World::new(0);
     world.use_first_key();
     let transfer = world.build_request(Kind::Transfer, 100);
@@ -477,12 +477,9 @@ pub(super) fn fail_quote_after_refusal() -> (World, Request) {
     world.network.borrow_mut().set_frozen(get_address(2), true);
     world.assert_request(&world.build_request(Kind::Sponsored, 100), "failed");
     world.network.borrow_mut().set_frozen(get_address(2), false);
-    (world, transfer)
-}
-
-#[test]
-fn refused_transfer_does_not_permit_the_retry_of_a_failed_exchange() {
-    let (mut world, transfer) = fail_quote_after_refusal();
+    world.assert_request(&transfer, "possible_repeat");
+    world.advance_time(3 * DAY_MS);
+    world.network.borrow_mut().prune_receipts(DAY_MS);
     world.assert_request(&transfer, "possible_repeat");
 }
 

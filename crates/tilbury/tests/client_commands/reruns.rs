@@ -46,17 +46,20 @@ fn cancellation_whose_deadline_passes_during_its_run_still_cancels() {
     assert_eq!(sender.workspace.read_output("cancel.out")[0]["paid_non_refund_count"], 0);
 }
 
-#[test]
-fn row_that_was_paid_by_hand_after_a_kill_during_the_first_request_is_not_paid_again() {
-    let sender = Sender::create();
-    sender.write_payroll("payroll.csv", &[("10", "A-1"), ("20", "A-2")]);
-    let (listener, arguments) =
-        (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), "--file payroll.csv --batch january");
+fn kill_transfer_at_first_request(sender: &Sender, arguments: &str) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let command = sender.format_transfer_through(&format!("http://{}", listener.local_addr().unwrap()), arguments);
     let process = sender.workspace.spawn_command(&command, "killed.out");
     listener.set_nonblocking(true).unwrap();
     crate::workspace::wait_until("the command connects", || listener.accept().map(std::mem::forget).is_ok());
     drop(process);
+}
+
+#[test]
+fn row_that_was_paid_by_hand_after_a_kill_during_the_first_request_is_not_paid_again() {
+    let (sender, arguments) = (Sender::create(), "--file payroll.csv --batch january");
+    sender.write_payroll("payroll.csv", &[("10", "A-1"), ("20", "A-2")]);
+    kill_transfer_at_first_request(&sender, arguments);
     sender.run_transfer("--to TO --amount 10 --reference A-1");
     sender.assert_refused(arguments, "line 2 may already be paid");
 }
@@ -84,4 +87,19 @@ fn expired_cancellation_does_not_report_a_paid_batch_as_never_executed() {
     let (exit_code, error) = sender.workspace.run_until_error(&lost_command);
     assert_eq!((exit_code, error["code"].as_str()), (4, Some("unknown")), "{error}");
     assert_eq!(sender.workspace.run_command(&sender.format_command(command))[0]["paid_non_refund_count"], 1);
+}
+
+#[test]
+fn payment_by_hand_after_a_kill_during_the_check_of_an_asset_file_is_not_repeated() {
+    let (sender, arguments) =
+        (Sender::create(), "--to TO --amount 10 --reference A-1 --batch order --assets new.assets");
+    sender.workspace.run_command(&sender.format_command("governance --export-assets new.assets"));
+    let mut file: serde_json::Value = serde_json::from_slice(&sender.workspace.read_file("new.assets")).unwrap();
+    let mut new_asset = file["assets"][1].clone();
+    new_asset["code"] = "EUR".into();
+    file["assets"].as_array_mut().unwrap().push(new_asset);
+    sender.workspace.write_file("new.assets", file.to_string());
+    kill_transfer_at_first_request(&sender, arguments);
+    sender.run_transfer("--to TO --amount 10 --reference A-1");
+    sender.assert_refused(arguments, "may already be paid");
 }

@@ -210,7 +210,7 @@ impl Arguments {
     /// Returns whether the command requests the chain's assets before its run, and its rows can be valid with those. The known
     /// ones are `assets`. It prints nothing.
     fn needs_assets_for_valid_rows(&self, assets: &AssetList) -> bool {
-        let Ok(options) = self.build_read_options(assets) else { return true };
+        let (Ok(options), false) = (self.build_read_options(assets), assets.is_unverified) else { return true };
         let Some(path) = self.file.as_deref().filter(|path| path.exists()) else { return false };
         let is_unknown_asset =
             |(_, problem): &(u64, RowProblem)| matches!(problem, RowProblem::InvalidCell { column: "asset", .. });
