@@ -8,7 +8,7 @@
 
 **Fix.** If that proof is older than a current gateway's can be, which is four slots, the run waits for a block from after its start before it compares.
 
-**Rejected.** Always waiting closes the last two blocks too, but adds two slots to every payment at a checkout. A payment in flight is invisible either way, so those blocks stay in `unnamed_payment_in_flight`.
+**Rejected.** Always waiting closes the last two blocks too, but adds two slots to every payment at a checkout. A payment in flight is invisible either way, so those blocks stay in `unnamed_payment_in_flight` and `other_name_is_invisible`.
 
 **Cost.** None at a current gateway. A command that starts after four slots of a stall now waits for its end before it signs, and fails with `chain_unavailable` if it lasts.
 Orders with a deadline, the service and npm make no such comparison.

@@ -16,6 +16,18 @@ fn known_issue_unnamed_payment_in_flight_is_repeated_without_the_journal() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the renamed copy is paid too")]
+fn known_issue_other_name_is_invisible_until_the_gateway_has_its_receipts() {
+    let (mut world, build_name) = (World::new(0), |path: &str| crate::BatchName::Derived(path.into()));
+    world.use_first_key();
+    let transaction = world.interrupt_run(build_name("/payroll.csv"), build_rows(&INVOICES));
+    world.machine_index = 1;
+    let _ = world.execute_rows(build_name("/copy.csv"), build_rows(&INVOICES));
+    world.network.borrow_mut().append_block(0, vec![transaction]);
+    assert_eq!(world.list_payments().len(), INVOICES.len(), "known issue: the renamed copy is paid too");
+}
+
+#[test]
 #[should_panic(expected = "known issue: the order is paid under both deadlines")]
 fn known_issue_order_with_another_deadline_pays_again_after_every_gateway_has_pruned_it() {
     let mut world = World::new(0);
