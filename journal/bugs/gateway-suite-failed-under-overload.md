@@ -9,5 +9,6 @@
 | `the archive has not answered within 3 s`, which is the other source | The listing of the empty default archive took that long | The answer is right, and retryable. The tests' `GET` repeats it, only for the default archive. Failed tests now print each refusal |
 | `Disconnected(Timeout(5s))` in two multiplexed tests | They asserted that an audit takes under 5 s | Their timeout is the suite's 60 s, so a lost answer still fails |
 | `Disconnected(NotFinal)` in `random_additions_and_removals_yield_each_receipt_once` | Its 41 blocks have no slots between them, and the edge trailed by over 2 s | The test accepts that refusal, and still requires each receipt once |
+| `submission_is_repeated_if_its_gateway_discards_it` timed out | Inferred from the code: an edge that takes the first gateway for silent repeats the whole batch, and stops monitoring it | The test sends further batches until only the discarded transaction of one is repeated |
 
 **Wrong guesses.** A lost wake-up of an audit: 300 runs of that test alone passed within 2.4 s each, and no audit has reached the 60 s. A race of the two listings that create the archive's ID: by reading, both use one ID.

@@ -10,6 +10,6 @@
 
 **Cost.** The old log occupies the disk until then. The up to 63 blocks after its last complete segment are still lost, unless another uploader has them; their receipts are kept.
 
-**Test.** `gateway_that_loads_a_snapshot_keeps_the_blocks_that_its_archive_lacks`.
+**Tests.** The two `*_keeps_the_blocks_that_its_archive_lacks`. The first fix missed the reset of a node that starts without a usable snapshot, which a second model tester found.
 
 **Rejected.** Delaying the sync until the upload: payments would wait for the archive.

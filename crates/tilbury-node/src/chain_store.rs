@@ -2,12 +2,12 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tilbury_ledger::ExecutedBlock;
 use tilbury_storage::{
-    BlockLog, BlockLogReader, FileFormat, HistoryStore, RecoveredLog, SnapshotStore, StorageError, TermArchive,
-    TermElection, TermRecord, read_atomic_file, write_atomic_file,
+    BlockLog, BlockLogReader, FileFormat, HistoryStore, RecoveredLog, SnapshotStore, StorageError, StoredBlock,
+    TermArchive, TermElection, TermRecord, read_atomic_file, write_atomic_file,
 };
 use tilbury_sync::{HistoryRetention, derive_term_records};
 use tilbury_types::{ChainParameters, FinalityProof, Genesis, Height, Term};
@@ -78,6 +78,8 @@ pub struct ChainWriter {
     pub log: BlockLog,
     /// The other stores, and a reader of the log.
     pub stores: ChainStores,
+    /// Whether `storage.max_block_log_bytes` is set, which permits the deletion of unarchived blocks.
+    pub(crate) is_size_limit_configured: bool,
 }
 
 impl ChainWriter {
@@ -126,6 +128,16 @@ impl ChainWriter {
             first_unarchived_height: Arc::new(u64::MAX.into()),
             parameters: genesis.parameters,
         };
-        Ok((Self { log, stores }, recovered))
+        Ok((Self { log, stores, is_size_limit_configured: false }, recovered))
+    }
+
+    /// Replaces the log with the final block of a snapshot. Without a configured size limit, unarchived blocks stay in a copy.
+    pub(crate) fn reset_log(&mut self, stored: &StoredBlock, proof: &FinalityProof) -> Result<(), StorageError> {
+        let first_unarchived_height = Height(self.stores.first_unarchived_height.load(Ordering::Relaxed));
+        let range = self.stores.blocks.get_retained_range();
+        if !self.is_size_limit_configured && range.is_some_and(|range| *range.end() >= first_unarchived_height) {
+            self.log.create_copy()?;
+        }
+        self.log.reset(&stored.block, &stored.batches, proof)
     }
 }

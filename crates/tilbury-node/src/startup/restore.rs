@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures_executor::block_on;
 use tilbury_network::Message;
 use tilbury_replica::RestoredLedger;
-use tilbury_storage::{StorageError, StoredBlock};
+use tilbury_storage::StorageError;
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{Genesis, Height};
 use tokio::sync::mpsc;
@@ -96,10 +96,10 @@ impl Restorer<'_> {
             view.publish_trust(is_needed)
         });
         let result = supervisor.runtime.block_on(supervisor.stop_token.run_until_cancelled(download));
-        let DownloadedSnapshot { ledger, block: StoredBlock { block, batches }, proof } =
-            result.ok_or(NodeError::Stopped)??;
+        let DownloadedSnapshot { ledger, block: stored, proof } = result.ok_or(NodeError::Stopped)??;
+        let block = &stored.block;
         if last_height < block.header.height {
-            self.writer.log.reset(&block, &batches, &proof)?;
+            self.writer.reset_log(&stored, &proof)?;
         }
         let size = stores.snapshots.read_served_size(block.header.height)?.unwrap_or(0);
         Ok(RestoredLedger::from_snapshot(ledger, block.header.height, size))

@@ -121,6 +121,7 @@ pub(crate) async fn start_with_recovery(
             tracing::warn!(%error, "the block log starts after a lost file");
         }
     }
+    writer.is_size_limit_configured = config.storage.max_block_log_bytes.is_some();
     if gateway.as_ref().is_some_and(|role| role.uploads_blocks) {
         writer.stores.first_unarchived_height.store(0, std::sync::atomic::Ordering::Relaxed);
     }

@@ -18,11 +18,15 @@ const REMOVED_COPY_NAME: &str = "removed-copy";
 pub struct BlockLogCopy(BlockLog);
 
 impl BlockLog {
-    /// Atomically and durably copies the log to a directory within its own. The sealed segments are hard links.
+    /// Atomically and durably copies the log to a directory within its own. The sealed segments are hard links. An archive node's
+    /// log needs no copy, because it refuses a reset.
     ///
     /// # Errors
     /// Returns the write failure.
     pub fn create_copy(&mut self) -> Result<()> {
+        if self.reader.catalog.read().archive_start_height.is_some() {
+            return Ok(());
+        }
         self.sync_and_seal(0)?;
         let (directory, copy_directory) = (&self.reader.directory, self.reader.directory.join(NEW_COPY_NAME));
         ignore_not_found(fs::remove_dir_all(&copy_directory).add_context("remove", &copy_directory))?;

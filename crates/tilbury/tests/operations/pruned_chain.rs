@@ -115,6 +115,19 @@ fn repairs_keep_the_only_copy_of_old_headers() {
 
 #[test]
 fn gateway_that_loads_a_snapshot_keeps_the_blocks_that_its_archive_lacks() {
+    check_upload_after_snapshot_sync(|_| {});
+}
+
+#[test]
+fn gateway_that_starts_without_a_ledger_keeps_the_blocks_that_its_archive_lacks() {
+    check_upload_after_snapshot_sync(|gateway| {
+        delete_directories(gateway, &["snapshots"]);
+        gateway.remove_config_key("allocations_file");
+    });
+}
+
+/// Applies `change_gateway` while the gateway is stopped.
+fn check_upload_after_snapshot_sync(change_gateway: fn(&Node)) {
     let workspace = create_memory_workspace();
     let storage = "storage = { block_retention_s = 5, snapshot_interval_blocks = 8, segment_bytes = 4096 }";
     let mut network = Network::assemble_traced(&workspace, "", storage);
@@ -127,6 +140,7 @@ fn gateway_that_loads_a_snapshot_keeps_the_blocks_that_its_archive_lacks() {
     std::fs::rename(&directory, &unmounted_directory).unwrap();
     let chain_id = gateway.wait_for_status("has a segment", |status| status.finalized.height.0 > 64).chain_id;
     gateway.stop_process();
+    change_gateway(gateway);
     let height = network.validators[0].wait_for_blocks(1).finalized.height.0 as f64;
     let has_pruned = |node: &Node| node.fetch_metric("tilbury_first_block_height") > height + 1.0;
     wait_until("the validators have pruned the gateway's next block", || network.validators.iter().all(has_pruned));
