@@ -13,6 +13,6 @@
 
 **Cost.** About two slots for such a command. The service, npm and C have no such file.
 
-**Open.** Commands that send nothing still trust the file.
+**Open.** Commands that send nothing still trust the file. After an outage that ends between that request and the run, the code is `refused` instead of `chain_unavailable`. The exit code is the same, and the message has the cause.
 
 **Test.** `false_asset_file_changes_no_amount_that_is_sent`.
