@@ -13,6 +13,8 @@
 
 **Cost.** About two slots for such a command. The service, npm and C have no such file.
 
-**Open.** Commands that send nothing still trust the file. After an outage that ends between that request and the run, the code is `refused` instead of `chain_unavailable`. The exit code is the same, and the message has the cause.
+**Open.** Commands that send nothing still trust the file.
+
+**A regression.** A model tester found that an outage which ended between that request and the run gave `refused`. It gives `chain_unavailable` now, which asks for a rerun.
 
 **Test.** `false_asset_file_changes_no_amount_that_is_sent`.

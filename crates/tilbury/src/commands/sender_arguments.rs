@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use tilbury_client::ClientError;
 use tilbury_payer::{
     BatchName, MAX_OFFLINE_DAY_COUNT, PayError, Payer, PayerConfig, PrunedDeposits, Row, RunStartId, Signer,
 };
@@ -93,7 +94,7 @@ pub(super) struct Sender<'a> {
     /// The reason why nothing may be signed. A rerun still reports what an earlier run has sent.
     pub(super) refusal: Option<String>,
     /// As `refusal`, if the input was read with definitions of assets that no gateway has proven.
-    asset_refusal: Option<String>,
+    asset_error: Option<anyhow::Error>,
     /// The value of [`PayerConfig::pruned_deposits`].
     pub(super) pruned_deposits: Option<PrunedDeposits>,
     /// The value of [`PayerSetup::former_journal_paths`].
@@ -118,7 +119,7 @@ impl SenderArguments {
             assets,
             output,
             refusal: None,
-            asset_refusal: None,
+            asset_error: None,
             pruned_deposits: None,
             former_journal_paths: &[],
             keys: OnceCell::new(),
@@ -198,10 +199,26 @@ impl Sender<'_> {
 
     /// Replaces the list of `--assets` with the proven one, because its precisions give the amounts their value.
     fn verify_assets(&mut self) {
-        if self.assets.is_unverified && self.asset_refusal.is_none() {
+        if self.assets.is_unverified && self.asset_error.is_none() {
             let chain = &self.arguments.payer.chain;
             let result = chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Required, self.output);
-            self.asset_refusal = result.err().map(|error| format!("--assets cannot be verified: {error:#}"));
+            self.asset_error = result.context("--assets cannot be verified").err();
+        }
+    }
+
+    fn get_asset_refusal(&self) -> Option<String> {
+        self.asset_error.as_ref().map(|error| format!("{error:#}"))
+    }
+
+    /// Makes the refusal for unverified assets retryable, if its cause is that no gateway has answered.
+    fn restore_asset_error(&self, error: PayError) -> PayError {
+        match (&error, self.asset_error.as_ref().and_then(|cause| cause.downcast_ref())) {
+            (PayError::Refused(reason), Some(ClientError::Unavailable(failures)))
+                if self.get_asset_refusal().as_ref() == Some(reason) =>
+            {
+                ClientError::Unavailable(failures.clone()).into()
+            }
+            _ => error,
         }
     }
 
@@ -268,8 +285,9 @@ impl Sender<'_> {
         use_payer: impl AsyncFnOnce(&mut Payer) -> Result<T, PayError>,
     ) -> anyhow::Result<(T, Payer)> {
         let (signer, refusal) = self.open_signer()?;
-        let refusal = refusal.or_else(|| self.asset_refusal.clone()).or_else(|| self.refusal.clone());
+        let refusal = refusal.or_else(|| self.get_asset_refusal()).or_else(|| self.refusal.clone());
         let setup = PayerSetup { is_dry_run, refusal, ..self.build_setup(signer, config) };
+        let use_payer = async |payer: &mut Payer| use_payer(payer).await.map_err(|it| self.restore_asset_error(it));
         create_runtime()?.block_on(self.arguments.payer.run_payer(setup, self.output, use_payer))
     }
 

@@ -91,8 +91,9 @@ fn false_asset_file_changes_no_amount_that_is_sent() {
     assert_eq!(fetch_governance(&cluster)["assets"][2]["supply"], "3.00");
 
     let proxy = FaultyProxy::start(&cluster.devnet.list_gateway_urls()[0], ProxyFault::LostGovernance);
-    let error = workspace.run_failing_command(&format!("{mint} --genesis genesis.json --gateway {}", proxy.url));
-    assert!(error.contains("--assets"), "{error}");
+    let (_, error) = workspace.run_until_error(&format!("{mint} --genesis genesis.json --gateway {}", proxy.url));
+    assert_eq!(error["code"], "chain_unavailable", "{error}");
+    assert_eq!(fetch_governance(&cluster)["assets"][2]["supply"], "3.00");
 
     let issuer = file["assets"][2]["issuer"].as_str().unwrap();
     let terms = format!("--to {issuer} --asset EUR --amount 1 --expires-in-s 3600 --batch pump");
