@@ -8,7 +8,8 @@
   is missing, the error also names the first announced payment. With that number they are parked as `possibly_processed`, so a supervisor that repeats
   the flag repeats no effect.
 - **Limit:** A copy that stops just after its commit leaves the same position as one that stops just before it, so only the merchant can decide
-  about a parked payment, and the tester's script, which expects a payout, still fails. A snapshot from the round trip before a commit is undetected if the consumer stops within 200 ms after that commit.
+  about a parked payment, and the tester's script, which expects a payout, still fails. A snapshot from the round trip before a commit is undetected if the consumer stops within 200 ms after that commit
+  (`known_issue_rollback_to_the_round_trip_before_a_commit_repeats_the_payment`).
 - **Rejected:** Confirming before the payment is reported, which adds a commit and a round trip to its latency.
 - **Cost:** One more commit, and one request per gateway, after a payment that no other follows within 200 ms. No payment waits for the request.
 - **Elsewhere:** The npm till had the second fault (`npm_backup_during_publication_releases_again`).

@@ -8,6 +8,7 @@ and sent another, which failed with `unknown_hold`.
 **Fix.** `fetch_hold_for_end` asks the gateway of that proof whether a later block has the hold's end receipt, and then reads the present state. Waiting for a later block before every capture would add a slot to each.
 The service also remembers the last 4,096 holds that it has ended, because its next gateway can lag. That was the first fix, and it missed other replicas and the command.
 
-**Cost.** One more round trip per capture or release, not timed. Two attempts that overlap, or whose second gateway lags, still pay a fee each, as two attempts of a payment do.
+**Cost.** One more round trip per capture or release, not timed. Two attempts that overlap, or whose second gateway lags, still pay a fee each, as two attempts of a payment do
+(`known_issue_overlapping_captures_cost_two_fees`).
 
 **Test.** `immediate_repetition_of_a_capture_sends_no_transaction`. With the first fix alone, its second replica and its command make it fail.

@@ -26,7 +26,8 @@
 - **Cost:** A consumer that was replaced from another machine restarts on open gateways, as in 0.4.0
   (`known_issue_replaced_consumer_restarts_at_open_gateways`). Nor are two consumers of 0.4.0 on one lane refused at their upgrade there. A converted database
   has one more row at each gateway. A faulty gateway behind a restricted URL can still forge a claim (`known_issue_gateway_behind_an_edge_forges_a_claim`).
-  A stranger can still make the attended first start of a new database or sink ask for `--first-sequence` or `--new-sink`, as a payment of one cent can.
+  A stranger can still make the attended first start of a new database or sink ask for `--first-sequence` or `--new-sink`, as a payment of one cent can
+  (`known_issue_stranger_blocks_a_first_start`). A replaced sink restarts too (`known_issue_postgres_replaced_sink_restarts_at_open_gateways`).
 - **Elsewhere:** The npm till and the C example read no claims.
 - **Tests:** `claim_of_a_stranger_at_open_gateways_stops_no_bridge_and_parks_no_payment`, `position_of_a_stranger_refuses_no_converted_database`,
   `postgres_sink_restarts_after_the_claim_of_a_stranger`, `postgres_takeover_stops_a_rolled_back_bridge_at_open_gateways`.

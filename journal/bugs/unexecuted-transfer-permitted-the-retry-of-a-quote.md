@@ -11,6 +11,6 @@
 **Failed attempt.** Counting a failure without a fee as a quote's if its asset has a fee. A model tester showed that it refused a journal's own retry after a rise of the fee
 (`own_failure_before_a_fee_rise_is_not_retried.py`), and it missed pruned receipts and assets without fees.
 
-**Cost.** One row per transaction in the journal. A key that only 0.4.0 has sent keeps the old rule.
+**Cost.** One row per transaction in the journal. A key that only 0.4.0 has sent keeps the old rule (`known_issue_journal_of_release_0_4_retries_a_failed_quote`).
 
 **Test.** That model test, and `refused_transfer_does_not_permit_the_retry_of_a_failed_exchange`.

@@ -202,3 +202,22 @@ impl Chain for GatewayChain {
         self.settlement.as_mut().expect("start_settlement precedes receive_update").receive_update().await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tilbury_test_support::mock_chain::{MockChain, get_address};
+    use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn audit_lags_above_an_age_of_four_slots_regardless_of_max_staleness() {
+        let mock_chain = MockChain::new();
+        let (gateway, light_client) = (MockGateway::start(&mock_chain, Fault::None), mock_chain.create_client());
+        let max_age_ms = 4 * light_client.get_parameters().slot_duration_ms;
+        let mut config = PayerConfig::default();
+        config.query.max_staleness = Duration::from_secs(60);
+        let chain = GatewayChain::new(create_pool([&gateway]), light_client, get_address(0), config);
+        assert_eq!([0, max_age_ms, max_age_ms + 1].map(|age_ms| chain.is_lagging(age_ms)), [false, false, true]);
+    }
+}

@@ -105,11 +105,12 @@ export function createLane(context, jitterSeed = 0) {
   return {
     lane,
     advanceTime,
-    /** @param {Gateway[]} gateways @param {object} [state] @param {(error: Error) => void} [onError] @param {object} [options] Without
-     * `replacesOtherTill: false`, a first invoice needs no time. */
+    /** @param {Gateway[]} gateways @param {object} [state] @param {(error: Error) => void} [onError] @param {object} [options]
+     * `replacesOtherTill` defaults to true only without stored records, so that a new till's first invoice needs no time. */
     startTill(gateways, state, onError, options) {
       const saveState = (value) => void (lane.savedState = JSON.parse(JSON.stringify(value)));
-      const till = new Till(createClient(lane), { genesis, address: "til1shop", lane: 0, state, replacesOtherTill: true, ...(!options?.saveRecords && { saveState }), ...options });
+      const replacesOtherTill = !state && !options?.state && [...(options?.records ?? [])].length === 0;
+      const till = new Till(createClient(lane), { genesis, address: "til1shop", lane: 0, state, replacesOtherTill, ...(!options?.saveRecords && { saveState }), ...options });
       (async (updates) => {
         while (!(await updates.next()).done);
       })(till.followLane(gateways)).catch(onError);

@@ -285,6 +285,13 @@ test("a new till refuses the caller's reference at once on a used lane, and open
   await assert.rejects(openFirstInvoice(), /replacesOtherTill/);
 });
 
+test("known_issue_stranger_blocks_a_first_start of an npm till", async (context) => {
+  const { lane, startTill, waitForResult } = createLane(context);
+  lane.positions.set("secret of a stranger", { counter: 0 });
+  const till = startTill([{}], undefined, undefined, DEFAULT_OPTIONS);
+  await assert.rejects(waitForResult(openInvoice(till, "A")), /replacesOtherTill/, "the known issue no longer shows");
+});
+
 test("a new till opens the caller's reference after 5 s if its gateway hangs", async (context) => {
   const { lane, startTill, waitForResult } = createLane(context);
   const startTimeMs = lane.timeMs;

@@ -146,3 +146,24 @@ fn known_issue_cancellation_misses_a_refund_row_of_release_0_4() {
     world.network.borrow_mut().append_block(0, vec![transaction]);
     assert_eq!(world.list_payments().len(), 1, "known issue: the refund row is paid after the cancellation");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the final failure of the quote is retried")]
+fn known_issue_journal_of_release_0_4_retries_a_failed_quote() {
+    use super::orders::Kind;
+    use super::world::get_address;
+    let mut world = World::new(0);
+    world.use_first_key();
+    let transfer = world.build_request(Kind::Transfer, 100);
+    world.network.borrow_mut().set_key_quota(0);
+    assert_eq!(world.run_request(&transfer), "refused_by_ledger");
+    // That release does not record the deadlines of the keys that it sends.
+    world.load_machine().journal.database.execute("DELETE FROM sent_keys", []).unwrap();
+    world.network.borrow_mut().set_key_quota(1000);
+    world.network.borrow_mut().set_frozen(get_address(2), true);
+    assert_eq!(world.run_request(&world.build_request(Kind::Sponsored, 100)), "failed");
+    world.network.borrow_mut().set_frozen(get_address(2), false);
+    let status = world.run_request(&transfer);
+    assert_ne!(status, "executed", "known issue: the final failure of the quote is retried");
+    assert_eq!(status, "possible_repeat");
+}

@@ -349,6 +349,26 @@ async fn second_till_of_a_lane_is_refused_and_the_first_continues() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the first start needs --first-sequence")]
+async fn known_issue_stranger_blocks_a_first_start() {
+    let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
+    let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("till.db"));
+    let scenario = Scenario { chain, gateway, position_url: start_position_store(0, |_| {}), directory, path };
+    // The position needs only public values and an arbitrary secret.
+    let ConsumerSetup { light_client, address, lane, .. } = build_setup(&scenario.chain);
+    let position =
+        Position { address, lane, counter: 0, nonce: 0, next_sequence: 1 }.sign(light_client.get_chain_id(), [7; 32]);
+    let store = GatewayPool::new([&scenario.position_url]).unwrap();
+    store.get_gateway(0).post_binary::<PositionReply>(paths::POSITIONS, encode(&position)).await.unwrap();
+    let result = scenario.run_till(None).await;
+    assert!(
+        !matches!(result, Err(ClientError::Storage(StorageError::Position(PositionError::OtherConsumer(_))))),
+        "known issue: the first start needs --first-sequence"
+    );
+    assert_eq!(result.unwrap(), []);
+}
+
+#[tokio::test]
 async fn false_replies_stop_no_till() {
     let scenario = Scenario::start(|reply| {
         (reply.latest.position.counter, reply.latest.position.next_sequence, reply.has_other_consumer) = (9, 9, true);
@@ -525,6 +545,31 @@ async fn snapshot_between_an_announcement_and_its_commit_is_a_rollback() {
     assert_refusal(
         scenario.run_till(Some(1)).await,
         PositionError::Superseded { announced_sequence: 2, next_sequence: 2 },
+    );
+}
+
+/// As the previous test, but the till stops before it publishes the position that follows its commit.
+#[tokio::test]
+#[should_panic(expected = "known issue: the payment is released twice")]
+async fn known_issue_rollback_to_the_round_trip_before_a_commit_repeats_the_payment() {
+    let scenario = Scenario::start(|_| {}).await;
+    scenario.chain.execute_transfers([build_transfer(5, "A")]);
+    scenario.crash_after_announcement().await;
+    let restore_snapshot = scenario.take_snapshot();
+    let mut till = scenario.open_till(&scenario.path, None).unwrap();
+    assert_eq!(list_outcomes(&wait_for_records(&mut till).await.unwrap()), [(1, "fulfilled")]);
+    drop(till);
+    // The snapshot has the announcement that preceded the commit, which is the last position with an announced payment.
+    let query = "SELECT counter, nonce FROM published_position WHERE nonce & 0xffff = 1";
+    let (counter, nonce): (u64, u64) =
+        Connection::open(&scenario.path).unwrap().query_row(query, [], |row| row.try_into()).unwrap();
+    restore_snapshot();
+    let update = "UPDATE published_position SET counter = ?, nonce = ?";
+    Connection::open(&scenario.path).unwrap().execute(update, [counter, nonce]).unwrap();
+    let result = scenario.run_till(None).await;
+    assert!(
+        !result.is_ok_and(|records| list_outcomes(&records) == [(1, "fulfilled")]),
+        "known issue: the payment is released twice"
     );
 }
 

@@ -121,7 +121,14 @@ async fn every_refund_of_a_payment_counts_once() {
             let total = totals[&AssetId(0)].refunded;
             // The call has fixed timeouts, after which it reports a lower bound.
             match failure_cause {
-                Some(cause) => assert!([20, 25].contains(&total.amount.0), "{total:?}: {cause}"),
+                // A missing receipt has the same message as the timeout for a later block, but a lower total.
+                Some(cause) if cause.starts_with("the gateways prove no new block") => {
+                    assert_eq!(total.amount, Amount(25), "{cause}");
+                }
+                Some(cause) => {
+                    assert!(cause.contains("no answer within"), "failure_cause is not a timeout: {cause}");
+                    assert!([20, 25].contains(&total.amount.0), "{total:?}: {cause}");
+                }
                 None => return total,
             }
         }

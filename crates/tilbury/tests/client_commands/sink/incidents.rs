@@ -147,6 +147,32 @@ fn postgres_sink_refuses_to_restart_once_a_new_sink_has_continued_its_lane() {
     assert_refused(run_bridge_through(&url, &sender, &previous, ""), "has taken over this lane");
 }
 
+/// The previous test without a token. The successor is on another machine, so it has the inputs of the next test's stranger.
+#[test]
+#[ignore = "needs PostgreSQL"]
+#[should_panic(expected = "known issue: both sinks have the payout")]
+fn known_issue_postgres_replaced_sink_restarts_at_open_gateways() {
+    let (sender, [previous, successor]) = (Sender::create(), [(); 2].map(|()| PostgresServer::start()));
+    let run_successor = |arguments: &str| {
+        sender.workspace.write_secret_file("sink.url", successor.format_url());
+        let arguments = format_bridge(&sender.get_gateway_url(), &sender, &format!("--state remote.state {arguments}"));
+        let mut command = build_sink_command(&sender.workspace, &successor, &arguments);
+        let output = command.env("XDG_STATE_HOME", sender.workspace.get_path("remote")).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    };
+    run_bridge(&sender, &previous, "--first-sequence 1").unwrap();
+    run_successor("--first-sequence 1 --new-sink --previous-bridge-lost");
+    sender.run_transfer("--to TO --amount 1 --partner-address A");
+    run_successor("");
+    wait_for_payouts(&successor, 1);
+    let result = run_bridge(&sender, &previous, "");
+    if result.is_ok() {
+        wait_for_payouts(&previous, 1);
+        panic!("known issue: both sinks have the payout");
+    }
+    assert_refused(result, "has taken over this lane");
+}
+
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn postgres_sink_restarts_after_the_claim_of_a_stranger() {
