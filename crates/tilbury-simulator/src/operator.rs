@@ -100,9 +100,9 @@ impl Operator {
         let (mut fenced_nodes, other_nodes): (Vec<usize>, Vec<usize>) = honest_validators.partition(is_fenced);
         let available_validators = other_nodes.into_iter().collect();
         let is_any_node_stopped = cluster.get_machines().iter().any(|machine| machine.process.is_none());
-        if (is_any_node_stopped && !is_after_faults)
-            || safety.chain.list_nearby_sets(HANDOFF_DISTANCE).iter().all(|set| set.is_quorum(available_validators))
-        {
+        let has_quorum = safety.is_quorum_beyond_lag(available_validators)
+            && safety.chain.list_nearby_sets(HANDOFF_DISTANCE).iter().all(|set| set.is_quorum(available_validators));
+        if (is_any_node_stopped && !is_after_faults) || has_quorum {
             return Vec::new();
         }
         let honest_machines = cluster.get_machines().iter().filter(|machine| faulty.is_honest(machine.validator));

@@ -135,13 +135,18 @@ impl Safety {
         Some(self.decided.height) <= self.version_1_target_height
     }
 
-    /// Returns whether the upgrade from version 1 lets the validators `up` vote. Its decided blocks can exceed the lag, and
-    /// so reach a term whose set the final chain does not know.
+    /// Returns whether the upgrade from version 1 lets the validators `up` vote.
     fn can_vote_after_upgrade(&self, up: ValidatorMask) -> bool {
+        !self.is_vote_forbidden_by_upgrade() && self.is_quorum_beyond_lag(up)
+    }
+
+    /// Returns whether `up` is a quorum for each decided block beyond the lag. Only the upgrade from version 1 has such
+    /// blocks, and they can reach a term whose set the final chain does not know.
+    pub(crate) fn is_quorum_beyond_lag(&self, up: ValidatorMask) -> bool {
         let max_height = self.chain.get_tip().height.0 + bounds::MAX_LAG;
         let mut blocks =
             self.chain.store.iterate_chain(&self.decided.hash).take_while(|it| it.id.height.0 > max_height);
-        !self.is_vote_forbidden_by_upgrade() && blocks.all(|stored| stored.child_set.is_quorum(up))
+        blocks.all(|stored| stored.child_set.is_quorum(up))
     }
 
     /// Applies what `signers` and the Byzantine keys could prove with `statement`.
