@@ -15,7 +15,8 @@
   was copied. The fixtures of released data are such copies, so their test now confirms its block.
 - **Failed attempt:** A directory that imported its successor's export was first exempt, like an empty one. A tester moved twice, imported the second export on the first machines, and forked the chain.
 - **What remains:** An export that is imported into a second empty directory looks like its first import, as a volume snapshot looks like a crash. Treating every import as a copy would close that.
-  It was rejected, because the documented move of all validators would then halt. The README's row of volume snapshots names it. A backup of 0.4.0 that is exported before its first start also loses the mark.
+  It was rejected, because the documented move of all validators would then halt. The README's row of volume snapshots names it. A backup of 0.4.0 that is exported before its first start also loses the mark
+  (`known_issue_backup_of_release_0_4_is_exported_as_an_original`), and a directory that 0.4.0 has imported and never started gets it (`known_issue_unstarted_import_of_release_0_4_counts_as_a_copy`).
 - **Test:** `quorum_that_cancels_a_completed_move_signs_nothing_although_every_seat_answers`, `copied_signer_directory_needs_signing_seats_and_a_confirmation_counts_only_for_an_original_and_an_hour`,
   `directory_that_imports_the_export_of_its_successor_is_a_copy_and_follows_the_signing_seats`, `directory_that_imports_the_export_of_a_copy_is_a_copy` and `copy_of_a_stopped_devnet_continues_its_chain`.
 - **Elsewhere:** npm, C and the relayer have no such code.

@@ -13,3 +13,6 @@ and its row for other corrupt files deleted a log of that store.
 
 `oldest_receipt_is_proven_by_a_new_edge_and_after_each_repair` timed out once on a busy machine. By reading, it had this bug: it deleted an unarchived receipt log, and then `history/`, so it passed only
 while the validators still had the headers of that gap. It now loses `history/` first, just after an upload.
+
+**Open.** The earlier order, a gap and then the loss of `history/`, is `known_issue_archive_with_a_gap_restores_no_lost_header`. It uses a scripted chain, so it does not depend on when validators prune.
+`complete_archive_restores_lost_headers` is the same without the gap. There was no time to try a fix.

@@ -181,33 +181,58 @@ async fn one_lying_gateway_interrupts_no_subscriber() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn submission_is_repeated_if_its_gateway_discards_it() {
+    static IS_BATCH_ACCEPTED: AtomicBool = AtomicBool::new(false);
     let mut chain = ScriptedChain::start();
-    let _pair = GatewayPair::start_edge(&mut chain, |_, answer| vec![answer]).await;
+    // An edge repeats the whole batch if its gateway is silent while another is not, as can happen on a busy machine. So one
+    // gateway is always silent, and does not answer the first submission.
+    let pair = GatewayPair::start_edge(&mut chain, |path, answer| match (path, decode(&answer)) {
+        (paths::BLOCK_FEED, Ok(BlockFeedMessage::Status(_))) => Vec::new(),
+        (paths::TRANSACTIONS, _) if !IS_BATCH_ACCEPTED.load(Ordering::Relaxed) => Vec::new(),
+        _ => vec![answer],
+    })
+    .await;
+    wait_until(|| pair.has_lied()).await;
+    tokio::time::sleep(Duration::from_millis(4 * BLOCK_FEED_HEARTBEAT_MS)).await;
     chain.waits_for_edge = true;
-    // On a busy machine the first gateway can seem silent. The edge then repeats the whole batch, so another one follows.
-    let (deadline, mut batches) = (Instant::now() + TIMEOUT, Vec::new());
+    let transactions = chain.sign_payments(2);
+    send_request(chain.build_binary_post(paths::TRANSACTIONS, encode(&transactions))).await.unwrap();
+    IS_BATCH_ACCEPTED.store(true, Ordering::Relaxed);
+    chain.execute_block(&transactions[..1]).await;
+    chain.finalize_blocks(1).await;
+    chain.produce_blocks(3, 0).await;
     // A late answer makes the edge send the whole batch twice, so the counts are compared with each other.
-    let node = chain.node.clone();
-    let is_only_second_repeated = |transactions: &Vec<Transaction>| {
-        let accepted = node.accepted_transactions.lock();
+    let is_only_second_repeated = || {
+        let accepted = chain.node.accepted_transactions.lock();
         let [executed_count, discarded_count] =
             [0, 1].map(|index| accepted.iter().filter(|it| **it == transactions[index]).count());
         discarded_count == executed_count + 1
     };
-    while !batches.iter().any(is_only_second_repeated) {
-        assert!(
-            Instant::now() < deadline,
-            "none of {} batches has only its second transaction repeated",
-            batches.len()
-        );
-        let transactions = chain.sign_payments(2);
-        send_request(chain.build_binary_post(paths::TRANSACTIONS, encode(&transactions))).await.unwrap();
-        chain.execute_block(&transactions[..1]).await;
-        chain.finalize_blocks(1).await;
-        chain.produce_blocks(3, 0).await;
-        batches.push(transactions);
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
+    wait_until(is_only_second_repeated).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a request ignores a gateway that has connected after its start")]
+async fn known_issue_edge_waits_for_a_paused_gateway_although_another_has_connected() {
+    let mut chain = ScriptedChain::start();
+    let paused = LyingProxy::start(&chain.address, |path, answer| match path {
+        paths::TRANSACTIONS => Vec::new(),
+        _ => vec![answer],
+    });
+    let returning = LyingProxy::start(&chain.address, |_, answer| vec![answer]);
+    returning.set_paused(true);
+    chain.start_edge(&[&paused.address, &returning.address]);
+    let body = encode(&chain.sign_payments(1));
+    let submit_payment = || send_request(chain.build_binary_post(paths::TRANSACTIONS, body.clone()));
+    let submission = tokio::spawn(submit_payment());
+    wait_until(|| paused.count_hanging_requests() > 0).await;
+    returning.set_paused(false);
+    let result = submission.await.unwrap().map_err(|error| error.code);
+    assert_eq!(submit_payment().await, Ok(vec![0; 4]));
+    assert!(
+        result != Err(ErrorCode::Overloaded),
+        "known issue: a request ignores a gateway that has connected after its start"
+    );
+    assert_eq!(result, Ok(vec![0; 4]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,6 +4,7 @@
 mod access;
 mod archive;
 mod archive_forks;
+mod archive_losses;
 mod bad_input;
 mod checkpoints;
 mod confidentiality;

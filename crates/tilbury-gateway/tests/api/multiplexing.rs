@@ -131,9 +131,11 @@ async fn check_random_changes(chain: &mut ScriptedChain, seed: u64) {
     }
     acquirer.wait_for_audit().await;
     // These blocks have no slots between them, so an edge on a busy machine can trail its gateway by seconds.
-    acquirer.other_events.retain(|event| {
+    if chain.edge.is_some() {
+        acquirer.other_events.retain(|event| {
         !matches!(event, MultiplexedEvent::Disconnected(_, GatewayError::Refused(it)) if it.code == ErrorCode::NotFinal)
     });
+    }
     assert_eq!((acquirer.sequences, acquirer.other_events), Default::default(), "seed {seed}");
 }
 

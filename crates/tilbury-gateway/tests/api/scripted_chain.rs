@@ -52,6 +52,20 @@ pub(crate) struct ScriptedNode {
     pub(crate) accepted_transactions: Mutex<Vec<Transaction>>,
 }
 
+impl ScriptedNode {
+    fn new(chain_id: ChainId, stores: ChainStores, state: (FinalizedState, Option<Arc<FinalityProof>>)) -> Arc<Self> {
+        Arc::new(Self {
+            chain_id,
+            stores,
+            state: Mutex::new(state),
+            is_caught_up: AtomicBool::new(true),
+            is_seat_reachable: AtomicBool::new(true),
+            clock_offset_ms: Mutex::default(),
+            accepted_transactions: Mutex::default(),
+        })
+    }
+}
+
 impl ChainNode for ScriptedNode {
     fn get_clock_offset_ms(&self) -> Option<i64> {
         *self.clock_offset_ms.lock()
@@ -183,15 +197,8 @@ impl ScriptedChain {
         change_genesis(&mut genesis);
         let ledger = Ledger::from_genesis(&genesis, &allocations).unwrap();
         let (writer, _) = ChainWriter::open(directory.path(), &genesis, 1 << 30).unwrap();
-        let node = Arc::new(ScriptedNode {
-            chain_id: genesis.compute_chain_id(),
-            stores: writer.stores.clone(),
-            state: Mutex::new((ledger.get_finalized_state(), None)),
-            is_caught_up: AtomicBool::new(true),
-            is_seat_reachable: AtomicBool::new(true),
-            clock_offset_ms: Mutex::default(),
-            accepted_transactions: Mutex::default(),
-        });
+        let node =
+            ScriptedNode::new(genesis.compute_chain_id(), writer.stores.clone(), (ledger.get_finalized_state(), None));
         let mut chain = Self {
             head: genesis.build_header().compute_id(),
             genesis: Arc::new(genesis),
@@ -265,6 +272,28 @@ impl ScriptedChain {
     pub(crate) async fn restart_gateway(&mut self) {
         self.stop_gateway().await;
         self.start_gateway();
+    }
+
+    /// Replaces `history/` of a stopped gateway by the genesis header and those from `first_height`, as a sync after its loss does.
+    pub(crate) fn delete_old_headers(&mut self, first_height: Height) {
+        let heights = first_height..=self.head.height;
+        let (frontier, headers) = self.writer.stores.history.read_headers(heights).unwrap().unwrap();
+        let directory = self.directory.path().join("history");
+        std::fs::remove_dir_all(&directory).unwrap();
+        let history = tilbury_storage::HistoryStore::open(&directory, 1 << 30).unwrap();
+        history.append(&self.genesis.build_header()).unwrap();
+        history.insert_headers(&frontier, &headers).unwrap();
+        self.writer.stores.history = history;
+        let state = self.node.state.lock().clone();
+        self.node = ScriptedNode::new(self.node.chain_id, self.writer.stores.clone(), state);
+    }
+
+    /// As [`Self::skip_blocks`], and keeps the earlier blocks only in a copy of the log, as a node that loads a snapshot does.
+    pub(crate) async fn load_snapshot(&mut self, block_count: u64) {
+        self.writer.log.create_copy().unwrap();
+        self.skip_blocks(block_count, 0).await;
+        let stored = self.writer.stores.blocks.read_stored_block(self.head.height).unwrap().unwrap();
+        self.writer.log.reset(&stored.block, &stored.batches, &self.finalizations.last().unwrap().1).unwrap();
     }
 
     /// Repeats all finalizations, as a restarted node does.
@@ -443,13 +472,15 @@ impl ScriptedChain {
         self.build_post(path, body).header("content-type", BINARY_MEDIA_TYPE)
     }
 
-    /// Sends a `GET`. It is repeated while a busy machine lists the default archive, to which no test adds a delay, too slowly.
+    /// Sends a `GET`. A busy machine can list the default archive too slowly, so that refusal is retried for the SDK's
+    /// `retry_timeout` after the first failure.
     async fn fetch_body(&self, path: &str) -> Result<Vec<u8>, ApiError> {
-        let (deadline, has_default_archive) = (Instant::now() + TIMEOUT, self.config.archive_store.is_none());
+        let (retry_timeout, mut first_failure_time) = (tilbury_client::QueryConfig::default().retry_timeout, None);
         loop {
             let result = send_request(self.build_get(path)).await;
             let is_late = result.as_ref().is_err_and(|error| error.message.starts_with("the archive has not answered"));
-            if !is_late || !has_default_archive || Instant::now() > deadline {
+            let is_retried = is_late && self.config.archive_store.is_none();
+            if !is_retried || first_failure_time.get_or_insert_with(Instant::now).elapsed() >= retry_timeout {
                 return result;
             }
         }

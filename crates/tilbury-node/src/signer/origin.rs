@@ -131,3 +131,85 @@ impl CopiedOrigin {
         has_continued
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use tilbury_consensus::SignerState;
+    use tilbury_keys::SecretKey;
+    use tilbury_types::fixtures::{build_genesis, derive_vote_key};
+    use tilbury_types::{ChainParameters, Stake};
+
+    use super::*;
+    use crate::signer::{export_signer, import_signer, open_signer, write_state};
+
+    /// The time of the last final block, which precedes the creation of every file.
+    const GENESIS_TIME_MS: u64 = 0;
+
+    /// Returns the configurations of one validator with the data directories `names`.
+    fn create_configs<const N: usize>(directory: &Path, names: [&str; N]) -> [NodeConfig; N] {
+        let (genesis, _) = build_genesis(ChainParameters::new(GENESIS_TIME_MS, 1), &[Stake(1_000_000)], 0);
+        std::fs::write(directory.join("genesis.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
+        SecretKey::Vote(derive_vote_key(0)).write_file(&directory.join("vote.key")).unwrap();
+        let files = "genesis_file = 'genesis.json'\nnetwork_key_file = 'network.key'\nvote_key_file = 'vote.key'";
+        names.map(|name| {
+            let path = directory.join(format!("{name}.toml"));
+            std::fs::write(&path, format!("{files}\ndata_directory = '{name}'")).unwrap();
+            NodeConfig::read_file(&path).unwrap()
+        })
+    }
+
+    /// Creates a signer file whose state is not that of a new key.
+    fn create_used_signer(config: &NodeConfig) {
+        let state = SignerState { recovered_height: Height(1), ..SignerState::default() };
+        write_state(&mut open_signer(config).unwrap().0, state).unwrap();
+    }
+
+    /// Leaves the signer directory as 0.4.0 writes it.
+    fn remove_origin(config: &NodeConfig) {
+        std::fs::remove_file(get_signer_directory(config).join("origin")).unwrap();
+    }
+
+    fn starts_as_copy(config: &NodeConfig) -> bool {
+        OriginFile::open(config).unwrap().unwrap().detect_copy(GENESIS_TIME_MS).unwrap()
+    }
+
+    fn move_signer(source: &NodeConfig, destination: &NodeConfig) {
+        let path = destination.data_directory.with_extension("json");
+        export_signer(source, &path).unwrap();
+        import_signer(destination, &path).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the import of a restored backup is no copy")]
+    fn known_issue_backup_of_release_0_4_is_exported_as_an_original() {
+        let directory = tempfile::tempdir().unwrap();
+        let [started, unstarted, first_import, second_import] =
+            create_configs(directory.path(), ["started", "unstarted", "first-import", "second-import"]);
+        for backup in [&started, &unstarted] {
+            create_used_signer(backup);
+            remove_origin(backup);
+            std::fs::create_dir(backup.data_directory.join("blocks")).unwrap();
+        }
+        assert!(starts_as_copy(&started));
+        move_signer(&started, &first_import);
+        assert!(starts_as_copy(&first_import));
+        move_signer(&unstarted, &second_import);
+        assert!(starts_as_copy(&second_import), "known issue: the import of a restored backup is no copy");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the import of an original is a copy")]
+    fn known_issue_unstarted_import_of_release_0_4_counts_as_a_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let [original, current_import, released_import] =
+            create_configs(directory.path(), ["original", "current-import", "released-import"]);
+        create_used_signer(&original);
+        move_signer(&original, &current_import);
+        assert!(!starts_as_copy(&current_import));
+        move_signer(&current_import, &released_import);
+        remove_origin(&released_import);
+        assert!(!starts_as_copy(&released_import), "known issue: the import of an original is a copy");
+    }
+}

@@ -288,6 +288,19 @@ fn log_starts_after_a_lost_file_and_deletes_no_earlier_one() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the blocks of an intact segment are unreadable")]
+fn known_issue_missing_block_index_hides_an_intact_segment() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(20));
+    write_chain(&mut open_log(directory.path(), 1).0, &chain);
+    assert_retained(open_log(directory.path(), 1).0.get_reader(), &chain[..18]);
+    fs::remove_file(directory.path().join("000000000004.index")).unwrap();
+    let (log, _) = open_log(directory.path(), 1);
+    let is_complete = log.get_reader().get_retained_range() == Some(Height(1)..=Height(18));
+    assert!(is_complete, "known issue: the blocks of an intact segment are unreadable without its index");
+    assert_retained(log.get_reader(), &chain[..18]);
+}
+
+#[test]
 fn archive_refuses_a_lost_first_segment_and_is_complete_once_that_is_restored() {
     let (directory, chain) = (tempdir().unwrap(), build_chain(6));
     write_chain(&mut open_log(directory.path(), 1).0, &chain);
