@@ -2,6 +2,33 @@
 
 An independent check of [the promises](../docs/promises.md), by a model that wrote none of the product or the checker.
 
+## Release 0.5.0, on 20d4f82a
+
+**A renamed payment file was paid twice in 2 of 125 attempts, which is a [known issue](../README.md#known-issues). No other answer was wrong, no final payment was lost, and no time limit that was judged was exceeded.**
+A model tester ran another tester's recorder and checker, which are not in the repository, once per setup, on 14 cores of a busy machine with the data in memory. Each run had 3 gateways, 3 edges, 5 service replicas,
+6 terminals, 4 bridges, webhooks, an npm till and the payers' commands. The checker compares each answer with a model that it builds from the receipts. It detected all 15 errors that were planted in a copy of each record.
+
+| setup | seed | seconds | submitted transfers | commands and service requests | server faults | signals to clients | violations |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 45 seats | 6433 | 330 | 53,913 | 4,879 | 20 | 294 | none |
+| 7 seats | 23954 | 420 | 135,399 | 10,432 | 39 | 514 | 1, 3 |
+| 7 seats, load balancers, a lagging and a pruning gateway | 23955 | 175 | 27,195 | 3,708 | 28 | 242 | none |
+| 7 seats, access tokens, a lagging gateway, an archive | 23956 | 175 | 42,661 | 4,395 | 30 | 249 | 1, 2 |
+
+The faults included kills, pauses and partitions of minorities and majorities, restarts of everything, wiped, restored and slow disks, damaged snapshots, late votes, clock steps, a cloned validator, and a restart 300 blocks behind.
+
+1. **Known issue `other_name_is_invisible`.** The copy ran with another journal, 10 ms after the original had ended, at a gateway that was one block behind. Once, two current gateways were listed after that one.
+2. **A new bug, with no wrong balance.** If the chain stalls during `balance`, the command can blame an honest restricted gateway for a "malformed answer". It did so twice. A script repeated it in 7 of 32 calls, and in 0 of 16 without a stall.
+3. **An error of the recorder.** A gateway that should have been cut off accepted 129 submissions. The partition had omitted one seated validator, so the gateway kept following the chain. In the other runs, cut-off servers refused all 561.
+
+The checker exempts periods in which the host was slow, and gives a payer 12 s instead of 6 s beside a lagging gateway. A second pass without these and eight other allowances found nothing more.
+Clients' time limits were judged only with at most one faulty server and no stall, and the always lagging gateway had no limit for catching up.
+
+**Judged, at least in part (121 of 193 listed promises):** agreement, durability, lag and recovery of finality; no conflicting signature; fencing; balances and supply; that payments, refunds, holds and exchanges execute once; that terminals, bridges and feeds process each payment once; webhooks; invoices; tokens; the archive's replay.
+**Not judged:** Byzantine validators, lying gateways, power loss, 3,000 transfers/s, overload, a client that was offline for days or has expired, frozen clients, slashing, most of governance, upgrades and most operator procedures, TLS, key files, the C library, and the EVM contract with its relayer.
+
+Both product bugs were then fixed: [the renamed file](bugs/short-lag-repeated-a-renamed-file.md) and [the error of `balance`](bugs/stall-made-a-balance-blame-its-gateway.md). The record was not repeated after that.
+
 ## Protocol version 4, on 5cc0b29b
 
 **`bench` and the history checker passed all seven runs**, once each, with 1.68 million transfers. None was unresolved or refused, and the lag was at most 3.

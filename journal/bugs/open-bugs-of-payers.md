@@ -22,7 +22,7 @@ In each, the run that must not pay and a run that must pay have the same input, 
 |---|---|---|
 | `unnamed_payment_in_flight`, in flight | A key that is derived from the payment's content. | Every plain payment would need key quota, and would stop the account's payers of 0.2.0 and 0.3.0. Not attempted. |
 | `order_with_another_deadline`, beyond 15 days or with one false denial and no second answer | Wait for every gateway, and the archive, before each new order. | One stopped gateway or archive would stop every payout. The service [waits 0.5 s for a second one](one-false-denial-made-the-service-pay-again.md). |
-| `other_name_is_invisible` | For a lag: a file always waits for a block from after its start. Nothing shows another machine's transaction in flight. | A model tester repeated a file at a lag of 800 ms, and within a slot behind a balancer with one lagging backend (`short_lag_or_balancer_hides_a_final_payment.py`). There was no time to test a wait in every run. |
+| `other_name_is_invisible` | For a lag: every run waits for a block from after its start, as a file without `--batch` does. Nothing shows another machine's transaction in flight. | It adds two slots to every payment at a checkout. A model tester repeated a request that was paid by hand less than a second earlier, behind a balancer with one lagging backend. |
 | `misstate_the_signers` | A proof of a record of the controls table. | It needs a new proof in the ledger, gateway, edge and npm, and a version from which clients demand it. There was no time. |
 | `asset_file_is_not_authenticated` | The file has a governance proof, and the checkpoint and handoffs that lead to it. | The client has no interface that records a catch-up, and files of 0.4.0 would be refused. Not attempted. Commands that send [verify the file](false-asset-file-changed-a-sent-amount.md). |
 | `release_without_keys` | At its start, the service reads the receipts of 15 days before the account's first key, and tests their salts. | Each start would wait for that download and for the archive. Nothing bounds it for an account with many plain transfers, and a limit would miss the large payers. It also misses 0.1.0, token keys, look-ups and cancellations. There was no time to build and test it. |

@@ -58,8 +58,8 @@ impl QueryClient {
         }
         let (min_height, mut samples) = (get_parent_height(account.get_block()), Samples::default());
         samples.add_account((account, proof));
-        let (deadline, mut attempt_count) = (Instant::now() + self.config.retry_timeout, 0);
-        while attempt_count < MIN_ATTEMPT_COUNT || Instant::now() < deadline {
+        let (start_time, mut attempt_count) = (Instant::now(), 0);
+        while attempt_count < MIN_ATTEMPT_COUNT || start_time.elapsed() < self.config.retry_timeout {
             attempt_count += 1;
             let mut copy = self.clone_without_store();
             let (held, account) = tokio::try_join!(copy.fetch_held_sample(address), self.fetch_account(address))?;
@@ -70,7 +70,8 @@ impl QueryClient {
             }
             sleep(POLL_INTERVAL).await;
         }
-        let error = GatewayError::Malformed(format!("it shows the account's holds for no block from {min_height} on"));
+        // A stalled chain and a lagging backend end here too, so the gateway need not be faulty.
+        let error = GatewayError::Timeout(start_time.elapsed());
         Err(ClientError::Unavailable(vec![(self.get_pool().get_gateway(self.get_gateway_index()).to_string(), error)]))
     }
 

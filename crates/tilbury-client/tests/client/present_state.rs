@@ -138,7 +138,8 @@ async fn balance_accepts_only_the_claim_of_no_holds_in_place_of_a_withheld_proof
     let gateway = MockGateway::start(&chain, Fault::RefusedHoldProofs);
     let mut client = create_client(&chain, create_pool([&gateway]));
     assert_eq!(limit_time(client.fetch_balances(&get_address(1))).await.unwrap().2, None);
-    assert!(limit_time(client.fetch_balances(&get_address(0))).await.is_err());
+    let error = limit_time(client.fetch_balances(&get_address(0))).await.unwrap_err();
+    assert!(error.to_string().contains("no answer within"), "{error}");
 }
 
 #[tokio::test]

@@ -304,6 +304,18 @@ fn lagging_gateway_hides_no_equal_payment_of_another_machine() {
 }
 
 #[test]
+fn short_lag_hides_no_payment_of_a_renamed_file() {
+    let mut world = World::new(0);
+    world.use_first_key();
+    let audit_index = world.network.borrow().audits.len() - 1;
+    world.assert_rows(BatchName::Derived("/payroll.csv".into()), build_rows(&INVOICES), "paid paid paid");
+    (world.machine_index, world.network.borrow_mut().lagging_index) = (1, Some(audit_index));
+    world.network.borrow_mut().is_lag_short = true;
+    let _ = world.execute_rows(BatchName::Derived("/copy.csv".into()), build_rows(&INVOICES));
+    assert_eq!(world.list_payments().len(), INVOICES.len());
+}
+
+#[test]
 fn staking_batch_does_not_execute_or_report_another_argument_on_any_machine() {
     let mut world = World::new(0);
     world.network.borrow_mut().key = derive_owner_key(0);

@@ -75,7 +75,8 @@ impl Chain for Gateway {
     }
 
     fn is_lagging(&self, _age_ms: u64) -> bool {
-        self.network.borrow().lagging_index.is_some()
+        let network = self.network.borrow();
+        network.lagging_index.is_some() && !network.is_lag_short
     }
 
     async fn fetch_governance(&mut self) -> Result<Option<GovernanceState>, ClientError> {

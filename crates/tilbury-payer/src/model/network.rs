@@ -34,6 +34,8 @@ pub(crate) struct Network {
     pub(super) is_unreachable: bool,
     /// The index in `audits` of the state that the gateways serve until they are asked for the present one.
     pub(super) lagging_index: Option<usize>,
+    /// Whether that lag is too short for the age of an audit to show it.
+    pub(super) is_lag_short: bool,
     /// The index of the oldest audit that a random fault serves.
     pub(super) min_stale_index: usize,
     pub(crate) ledger: Ledger,
@@ -79,6 +81,7 @@ impl Network {
             has_faults: false,
             is_unreachable: false,
             lagging_index: None,
+            is_lag_short: false,
             min_stale_index: 0,
             ledger: Ledger::from_initial_state(&genesis, &GENESIS.1).unwrap(),
             chain_id: genesis.compute_chain_id(),

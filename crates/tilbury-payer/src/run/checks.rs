@@ -90,7 +90,10 @@ impl Run<'_> {
     ) -> Result<Option<Fees>, PayError> {
         // Only a comparison finds a payment without the batch's key, and a gateway that lags can lack its receipt.
         let needs_comparison = !self.is_checked && self.has_due_rows() && !self.is_independent_order();
-        if !(needs_comparison && chain.is_lagging(history.update_time_ms.saturating_sub(history.audit.timestamp_ms))) {
+        // No age shows a lag of one block, so a file without a name, which no customer waits for, always takes a later one.
+        let needs_later_block = matches!(self.batches[0].batch.name, BatchName::Derived(_))
+            || chain.is_lagging(history.update_time_ms.saturating_sub(history.audit.timestamp_ms));
+        if !(needs_comparison && needs_later_block) {
             match self.check_against_history(chain, history, checks_funds).await {
                 // The latest final block can have brought the funds, the asset, a lower fee, or the payment itself.
                 Err(error) if error.depends_on_state() => {}
