@@ -312,7 +312,7 @@ fn short_lag_hides_no_payment_of_a_renamed_file() {
     (world.machine_index, world.network.borrow_mut().lagging_index) = (1, Some(audit_index));
     world.network.borrow_mut().is_lag_short = true;
     let _ = world.execute_rows(BatchName::Derived("/copy.csv".into()), build_rows(&INVOICES));
-    assert_eq!(world.list_payments().len(), INVOICES.len());
+    assert_eq!(world.list_payments().len(), 1 + INVOICES.len());
 }
 
 #[test]

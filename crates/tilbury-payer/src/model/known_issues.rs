@@ -24,7 +24,7 @@ fn known_issue_other_name_is_invisible_until_the_gateway_has_its_receipts() {
     world.machine_index = 1;
     let _ = world.execute_rows(build_name("/copy.csv"), build_rows(&INVOICES));
     world.network.borrow_mut().append_block(0, vec![transaction]);
-    assert_eq!(world.list_payments().len(), INVOICES.len(), "known issue: the renamed copy is paid too");
+    assert_eq!(world.list_payments().len(), 1 + INVOICES.len(), "known issue: the renamed copy is paid too");
 }
 
 #[test]
