@@ -1,12 +1,18 @@
 # The cost of the fixes since 0.4.0
 
-`tilbury bench --mix national --rate 20000 --validators 15 --standby 5 --accounts 2000000 --terminals 2000 --epoch-length 50 --duration-s 60`, with the
-reference network, on 32 idle cores. The commits alternated, and each run had a new seed.
+`benchmarks/scenarios/run-scenario reference`, and then `national`, ran on 32 otherwise idle AMD EPYC cores. The commits alternated, and each run had a new seed. Times are in milliseconds.
 
-| commit | p50 in ms | p99 in ms |
-|---|---|---|
-| adb43b4a | 1,564; 1,522; 1,526 | 1,979; 1,923; 1,931 |
-| 51145580 | 1,548; 1,537; 1,522 | 1,958; 1,942; 1,920 |
+| scenario | commit | p50 | p99 |
+|---|---|---|---|
+| `reference` | adb43b4a | 1,548; 1,510; 1,506 | 2,750; 2,002; 2,040 |
+| | 20d4f82a | 1,516; 1,503; 1,509 | 2,182; 2,152; 2,194 |
+| `national` | adb43b4a | 1,518; 1,515; 1,498 | 1,922; 1,907; 1,909 |
+| | 20d4f82a | 1,513; 1,514; 1,507 | 1,914; 1,915; 1,918 |
 
-No transfer was unresolved, and no promise was violated. Three runs warned that the fleet was a bottleneck. The simulated fleet neither compares gateways nor
-publishes positions, so these runs omit the two costs that real terminals have gained.
+No valid transfer was refused or unresolved, and no promise was violated. The median p99 of `reference` is 142 ms higher, within the range of 0.4.0. Every run of it warned that the fleet was a bottleneck.
+**The p99 of `national`'s status queries rose from 16 or 17 ms to 55 to 66 ms.** The cause is not traced; those queries now compare their gateways.
+
+An earlier series of `reference`, on a host that withheld more CPU time, had a p99 of 2,611, 2,651 and 2,701 for adb43b4a, and 2,338, 3,821 and 2,320 for fd08b85b. In the run with 3,821, whose cores
+waited 103 s for the host, gateways refused 58 transfers as `overloaded`.
+
+The simulated fleet neither compares gateways nor publishes positions, so these runs omit the two costs that real terminals have gained.
