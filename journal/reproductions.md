@@ -4,6 +4,20 @@ An external suite of reproductions has one case for each of 180 reported bugs. A
 correct, with 1 if the bug shows, and with 2 if its harness fails. The 35 cases in `new/` were open bugs before 0.4.0, and the other 145 are fixed bugs of 0.2.0. A model that
 wrote none of the product ran the suite.
 
+## Release 0.5.0
+
+The suite has since gained 216 cases for the bugs of 0.4.0. All 396 ran on a release build of 20d4f82a, with the adaptations in [patches/](patches), most of them twelve at a time on a busy machine.
+
+| cases | result |
+|--:|---|
+| 388 | passed at the first attempt |
+| 3 | had a harness failure, because their chain or load was too slow, and passed in one rerun on an idle machine |
+| 1 | follows one lane with an npm till and a terminal, and passed once it was adapted to pass `replacesOtherTill` |
+| 4 | show their bugs, which are the known issues `gateway_of_a_longer_fork`, `one_account_fills_the_key_quota`, `sibling_hash` and `first_proposals_after_an_outage` |
+
+c973f3c2 has two further fixes, for a renamed file and for the error of `balance`. On it, the 120 cases of payers and queries passed again, and so did the controls of all 216 new cases. The consumers' fault
+run had 50,409 payments, 12 gaps and no violation. The remaining sections are about 0.4.0.
+
 ## Result
 
 The binary was a release build of 5cc0b29b. The npm package, the C library and the contract came from c1a6f94d, which has the same sources for them. Cases that need an earlier
