@@ -124,7 +124,12 @@ fn recovery_continues_above_the_blocks_of_a_gateway_whose_listing_is_lost() {
     network.gateway.set_config("network.peers = 'listed'");
     network.gateway.start_process();
 
-    network.validators[0].run_command("signer recover");
+    // A survivor that has only synced its blocks holds no certificate, and the command then asks for the last final block.
+    if let Err(error) = network.validators[0].try_command("signer recover") {
+        assert!(error.contains("no connected node holds a certificate that ends round 1 of"), "{error}");
+        let block = survivor.fetch_status().finalized;
+        network.validators[0].run_command(&format!("signer recover --final-block {}:{}", block.height, block.hash));
+    }
     network.validators[0].start_process();
     assert!(network.validators[0].fetch_status().finalized >= finalized);
     survivor.wait_for_blocks(4);

@@ -112,6 +112,12 @@ impl<'a> Node<'a> {
         self.workspace.run_command(&self.format_command(command)).remove(0)
     }
 
+    /// Returns the standard error of `command` if it fails.
+    pub(crate) fn try_command(&self, command: &str) -> Result<(), String> {
+        let output = self.workspace.build_command(&self.format_command(command)).output().unwrap();
+        output.status.success().then_some(()).ok_or_else(|| String::from_utf8_lossy(&output.stderr).into_owned())
+    }
+
     pub(crate) fn run_failing_command(&self, command: &str) -> String {
         self.workspace.run_failing_command(&self.format_command(command))
     }
