@@ -25,5 +25,6 @@ waited 103 s for the host, gateways refused 58 transfers as `overloaded`.
 Finality recovers sooner, but **the terminals verify the backlog 11 to 19 s later**. That delay is in the saturated fleet, after finality. Whether the product or the harness gives the fleet more work is not traced.
 
 On c973f3c2, 45 seats were starved of CPU time for 60 s, in one run. Finality resumed 1,351 ms later without a violation. No transfer stayed unresolved, and 687 were refused as `overloaded`.
+After 30 s on links of 2 Mbit/s, it resumed in 1,244 ms, also without a violation or an unresolved transfer, and 2,367 were refused.
 
 The simulated fleet neither compares gateways nor publishes positions, so these runs omit the two costs that real terminals have gained.
