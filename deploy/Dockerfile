@@ -1,4 +1,4 @@
-# docker build --file deploy/Dockerfile --tag tilbury:0.5.0 .
+# docker build --file deploy/Dockerfile --tag tilbury:0.6.0 .
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .

@@ -22,7 +22,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: node
-          image: tilbury:0.5.0
+          image: tilbury:0.6.0
           ports:
             - { name: admin, containerPort: 7401 }
           # /health and /ready fail on every node during a stall, in which a restart would not help.
