@@ -154,6 +154,9 @@ impl ConsumerDatabase {
         database.pending_skip = database.apply_decision(decision)?;
         if setup.first_sequence.is_some() {
             database.clear_undated_start()?;
+            if database.pending_skip.is_none() {
+                published::clear_superseded(&transaction)?;
+            }
         }
         let pending_first_sequence = database.pending_skip.as_ref().map_or(0, |range| range.end() + 1);
         transaction.execute("UPDATE consumer SET pending_first_sequence = ?", [pending_first_sequence])?;
@@ -230,6 +233,7 @@ impl ConsumerDatabase {
         ranges::skip_missing_except(&self.connection, &[])?;
         ranges::advance_past(&self.connection, range)?;
         ranges::insert_range(&self.connection, range, SKIPPED)?;
+        published::clear_superseded(&self.connection)?;
         Ok(self.mark_confirmed()?)
     }
 

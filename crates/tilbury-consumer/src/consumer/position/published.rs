@@ -141,9 +141,15 @@ pub(crate) fn check_first_sequence(database: &Connection, first_sequence: Option
         }
     }
     if first_sequence.is_some() {
-        database.execute("UPDATE published_position SET is_admitted = TRUE, is_superseded = FALSE", [])?;
+        database.execute("UPDATE published_position SET is_admitted = TRUE", [])?;
     }
     Ok(())
+}
+
+/// Stores that `database` has passed the payments of the other copy. Call it in the transaction that commits the operator's
+/// first sequence number: the adopted position is the only record of the rollback, so an earlier call would forget it in a crash.
+pub(crate) fn clear_superseded(database: &Connection) -> rusqlite::Result<()> {
+    database.execute("UPDATE published_position SET is_superseded = FALSE", []).map(drop)
 }
 
 /// Applies `reply` to `database`, whose process has started at the payment `start_sequence`.
@@ -189,7 +195,8 @@ pub(crate) fn apply_reply(
         );
         record_lost_effects(database)?;
     }
-    let update = "UPDATE published_position SET counter = ?, nonce = ?, next_sequence = ?, is_superseded = ?";
+    let update = "UPDATE published_position SET counter = ?, nonce = ?, next_sequence = ?, \
+                  is_superseded = is_superseded OR ?";
     database.execute(update, params![other.counter, other.nonce, other.next_sequence, is_superseded])?;
     let (announced_sequence, next_sequence) = read_superseding_sequences(database)?;
     transaction.commit()?;

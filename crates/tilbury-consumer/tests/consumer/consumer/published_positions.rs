@@ -163,6 +163,24 @@ async fn rolled_back_till_stays_stopped_until_the_operator_passes_its_payments()
 }
 
 #[tokio::test]
+async fn interrupted_recovery_keeps_the_detected_rollback() {
+    let scenario = Scenario::start(|_| {}).await;
+    let restore_snapshot = scenario.take_snapshot();
+    scenario.chain.execute_transfers([build_transfer(5, "A"), build_transfer(5, "B")]);
+    scenario.run_till(None).await.unwrap();
+    restore_snapshot();
+    assert_superseded(scenario.run_till(None).await, 3);
+    // The process stops before a gateway has proven payment 2.
+    drop(scenario.open_till(&scenario.path, Some(3)).unwrap());
+    for first_sequence in [None, Some(1)] {
+        assert_superseded(scenario.run_till(first_sequence).await, 3);
+    }
+    for first_sequence in [Some(3), None] {
+        assert!(scenario.run_till(first_sequence).await.unwrap().is_empty());
+    }
+}
+
+#[tokio::test]
 async fn till_that_was_rolled_back_past_a_cancellation_parks_its_payment() {
     let scenario = Scenario::start(|_| {}).await;
     // An earlier move of the database must not hide the rollback.
