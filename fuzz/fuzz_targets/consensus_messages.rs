@@ -105,7 +105,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let start_ms = now_ms - STARTUP_DURATION_MS;
     let consensus = &mut Consensus::new(config, restored, to_time(start_ms));
     for (peer, vote_key) in PEERS.iter().copied() {
-        submit_input(consensus, start_ms, Input::PeerConnected { peer, vote_key: Some(vote_key), has_leases: true });
+        submit_input(consensus, start_ms, Input::PeerConnected { peer, vote_key: Some(vote_key) });
     }
     (start_ms..=now_ms).step_by(500).for_each(|time_ms| submit_statuses(consensus, time_ms));
     assert_eq!(consensus.get_status().signing, SigningStatus::Active);

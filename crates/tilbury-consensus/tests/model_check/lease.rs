@@ -6,16 +6,13 @@
 
 use stateright::{Model, Property};
 use tilbury_consensus::{HeldLease, LeaseExtension, LeaseRequest, LeaseTable};
-use tilbury_types::{BlsPublicKey, Hash, NetworkKey};
+use tilbury_types::{BlsPublicKey, Hash};
 
 use crate::{SAFETY_PROPERTY, find_counterexample};
 
 const LEASE_US: u64 = 3_000_000;
 const TICK_US: u64 = LEASE_US / 2;
 const VOTE_KEY: BlsPublicKey = BlsPublicKey([1; 48]);
-const NETWORK_KEY: NetworkKey = NetworkKey([1; 32]);
-/// The number of ticks for which a process of release 0.3.0 counts a session after the seat has closed it.
-const SESSION_TIMEOUT_TICK_COUNT: u64 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum OmittedRule {
@@ -23,7 +20,6 @@ enum OmittedRule {
     WaitAfterRestart,
     StoreBeforeExtending,
     BoundedClockDrift,
-    OutlastSession,
 }
 
 #[derive(Clone, Copy)]
@@ -32,8 +28,6 @@ struct LeaseModel {
     max_grant_count: u8,
     max_delay_tick_count: u64,
     extensions: &'static [LeaseExtension],
-    /// Whether the first process runs release 0.3.0.
-    has_released_process: bool,
     omitted_rule: Option<OmittedRule>,
 }
 
@@ -45,8 +39,6 @@ struct State {
     restart_count: u8,
     grant_count: u8,
     held_leases: [HeldLease; 2],
-    /// The tick until which the process of release 0.3.0 counts its session.
-    session_end_tick: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,8 +46,6 @@ enum Action {
     AdvanceTime,
     Request { process: usize, send_tick: u64, extension: LeaseExtension },
     RelayedRequest { process: usize },
-    OpenSession,
-    CloseSession,
     WriteSignerFile,
     RestartSeat,
 }
@@ -72,7 +62,6 @@ impl LeaseModel {
 
     fn is_counted(&self, state: &State, process: usize) -> bool {
         state.held_leases[process].find_end_us(self.read_process_clock_us(process, state.tick)).is_some()
-            || (process == 0 && state.tick < state.session_end_tick)
     }
 
     fn build_request(&self, process: usize, send_tick: u64) -> LeaseRequest {
@@ -102,7 +91,6 @@ impl Model for LeaseModel {
             restart_count: 0,
             grant_count: 0,
             held_leases: [HeldLease::new(LEASE_US); 2],
-            session_end_tick: 0,
         }]
     }
 
@@ -114,10 +102,7 @@ impl Model for LeaseModel {
         actions.extend((state.restart_count < 2).then_some(Action::RestartSeat));
         actions.extend([0, 1].map(|process| Action::RelayedRequest { process }));
         actions.push(Action::WriteSignerFile);
-        if self.has_released_process {
-            actions.push(if state.session_end_tick == u64::MAX { Action::CloseSession } else { Action::OpenSession });
-        }
-        for process in usize::from(self.has_released_process)..2 {
+        for process in 0..2 {
             for send_tick in state.tick.saturating_sub(self.max_delay_tick_count)..=state.tick {
                 actions.extend(self.extensions.iter().map(|&extension| Action::Request {
                     process,
@@ -159,16 +144,6 @@ impl Model for LeaseModel {
                     );
                 }
             }
-            Action::OpenSession => {
-                let is_granted = match is_omitted(OmittedRule::OutlastSession) {
-                    true => state.table.grant_relayed_lease(now_us, VOTE_KEY, &get_request_id(0)),
-                    false => state.table.grant_session_lease(now_us, VOTE_KEY, &get_request_id(0), NETWORK_KEY),
-                };
-                if is_granted {
-                    (state.session_end_tick, state.grant_count) = (u64::MAX, state.grant_count + 1);
-                }
-            }
-            Action::CloseSession => state.table.end_session(now_us, &VOTE_KEY, NETWORK_KEY),
             Action::WriteSignerFile => state.stored_extension = state.table.get_max_extension(now_us),
             Action::RestartSeat => {
                 state.restart_count += 1;
@@ -177,9 +152,6 @@ impl Model for LeaseModel {
                     false => LeaseTable::new_after_restart(LEASE_US, now_us, state.stored_extension),
                 };
             }
-        }
-        if matches!(action, Action::CloseSession | Action::RestartSeat) {
-            state.session_end_tick = state.session_end_tick.min(state.tick + SESSION_TIMEOUT_TICK_COUNT);
         }
         Some(state)
     }
@@ -201,7 +173,6 @@ const ORDINARY: LeaseModel = LeaseModel {
     max_grant_count: 4,
     max_delay_tick_count: 3,
     extensions: &[LeaseExtension::NONE],
-    has_released_process: false,
     omitted_rule: None,
 };
 const EXTENDED: LeaseModel = LeaseModel {
@@ -211,11 +182,10 @@ const EXTENDED: LeaseModel = LeaseModel {
     extensions: &[LeaseExtension::NONE, LeaseExtension(1), LeaseExtension(3)],
     ..ORDINARY
 };
-const ROLLING_UPGRADE: LeaseModel = LeaseModel { has_released_process: true, ..ORDINARY };
 
 #[test]
-fn seat_leases_a_key_to_one_process_across_delays_restarts_extensions_and_the_upgrade() {
-    for model in [ORDINARY, EXTENDED, ROLLING_UPGRADE] {
+fn seat_leases_a_key_to_one_process_across_delays_restarts_and_extensions() {
+    for model in [ORDINARY, EXTENDED] {
         assert_eq!(find_counterexample(model), None);
     }
 }
@@ -227,7 +197,6 @@ fn exclusion_needs_each_lease_rule() {
         (ORDINARY, OmittedRule::WaitAfterRestart),
         (ORDINARY, OmittedRule::BoundedClockDrift),
         (EXTENDED, OmittedRule::StoreBeforeExtending),
-        (ROLLING_UPGRADE, OmittedRule::OutlastSession),
     ] {
         let steps = find_counterexample(LeaseModel { omitted_rule: Some(omitted_rule), ..model });
         println!("without {omitted_rule:?}: {steps:?}");

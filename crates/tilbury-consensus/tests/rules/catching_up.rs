@@ -25,7 +25,7 @@ pub(crate) fn run_with_lying_peers(node: &mut TestNode, end_ms: u64) {
         let peers = (0..256).map(|index| NetworkKey(hash_value(Domain::Statement, &(node.get_now_ms(), index)).0));
         let peers: Vec<_> = peers.collect();
         for &peer in &peers {
-            node.submit_input(Input::PeerConnected { peer, vote_key: None, has_leases: true });
+            node.submit_input(Input::PeerConnected { peer, vote_key: None });
             node.submit_input(Input::Message { from: peer, message: Message::Status(Box::new(status.clone())) });
         }
         node.wait_until(node.get_now_ms() + 250);
@@ -119,7 +119,7 @@ fn connected_node_without_a_seat_gets_one_slot_to_answer_a_starting_validator() 
         node.silent_seats = (1..SEAT_COUNT).collect();
         if has_silent_peer {
             node.is_held = |input| matches!(input, Input::Message { from: NetworkKey([99, ..]), .. });
-            node.submit_input(Input::PeerConnected { peer: NetworkKey([99; 32]), vote_key: None, has_leases: true });
+            node.submit_input(Input::PeerConnected { peer: NetworkKey([99; 32]), vote_key: None });
         }
         node.wait_until(START_MS + 4000);
         node.silent_seats.clear();

@@ -90,7 +90,7 @@ fn confirmation_does_not_expire_while_the_process_waits_for_a_quorum() {
     node.wait_until(start_ms + 30_000);
     assert_eq!(node.get_status().signing, SigningStatus::Starting);
     let vote_key = Some(SET.get_seats()[4].vote_key);
-    node.submit_input(Input::PeerConnected { peer: get_peer(4), vote_key, has_leases: true });
+    node.submit_input(Input::PeerConnected { peer: get_peer(4), vote_key });
     assert!(starts_signing(&mut node));
 }
 

@@ -114,12 +114,8 @@ fn count_reachable_seats(node: &mut TestNode) -> usize {
     (reachable_stake.0 / (total_stake.0 / SEAT_COUNT as u64)) as usize
 }
 
-/// Seat 3 runs release 0.3.0.
-fn send_signature_request(node: &mut TestNode, seat: usize, request_id: Hash) {
-    let message = match seat {
-        3 => SignerMessage::SignatureRequest { request_id },
-        _ => SignerMessage::LeaseRequest(LeaseRequest { request_id, send_us: 0, needs_statements: true }),
-    };
+fn send_lease_request(node: &mut TestNode, seat: usize, request_id: Hash) {
+    let message = SignerMessage::LeaseRequest(LeaseRequest { request_id, send_us: 0, needs_statements: true });
     node.send_message(seat, Message::Signer(message));
 }
 
@@ -127,7 +123,7 @@ fn send_signature_request(node: &mut TestNode, seat: usize, request_id: Hash) {
 fn suspended_seats_leave_the_reachable_stake_while_no_round_ends() {
     for own_seat in [Some(0), None] {
         let mut node = TestNode::start(own_seat, TestNode::build_disk(LagState::NEW_CHAIN), 0);
-        (1..4).for_each(|seat| send_signature_request(&mut node, seat, Hash([1; 32])));
+        (1..4).for_each(|seat| send_lease_request(&mut node, seat, Hash([1; 32])));
         let ack = Statement::RoundAck(TestBlock::from_genesis().in_round(1));
         let retransmission = Retransmission { certificate: None, signatures: vec![sign_statement(1, ack)] };
         node.send_message(1, Message::Retransmission(Box::new(retransmission)));
@@ -137,7 +133,7 @@ fn suspended_seats_leave_the_reachable_stake_while_no_round_ends() {
         }
         node.send_signatures(&[1], ack);
         assert_eq!(count_reachable_seats(&mut node), SEAT_COUNT - 2);
-        send_signature_request(&mut node, 2, Hash::ZERO);
+        send_lease_request(&mut node, 2, Hash::ZERO);
         assert_eq!(count_reachable_seats(&mut node), SEAT_COUNT - 1);
     }
 }
@@ -147,7 +143,7 @@ fn restarted_seat_is_reachable_once_its_status_says_that_it_signs() {
     let mut node = TestNode::new(0);
     node.edit_status = Box::new(|seat, status| status.is_signing = seat != 1);
     assert_eq!(count_reachable_seats(&mut node), SEAT_COUNT - 1);
-    send_signature_request(&mut node, 1, Hash([1; 32]));
+    send_lease_request(&mut node, 1, Hash([1; 32]));
     node.edit_status = Box::new(|_, _| {});
     assert_eq!(count_reachable_seats(&mut node), SEAT_COUNT);
 }

@@ -15,5 +15,4 @@ mod recovery;
 mod restart;
 mod rounds;
 mod starvation;
-mod version_switch;
 mod votes;

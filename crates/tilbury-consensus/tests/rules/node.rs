@@ -88,7 +88,6 @@ impl TestNode {
             node.submit_input(Input::PeerConnected {
                 peer: get_peer(peer),
                 vote_key: Some(derive_vote_key(peer).get_public_key()),
-                has_leases: true,
             });
         }
         node

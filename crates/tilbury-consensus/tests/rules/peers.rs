@@ -231,7 +231,7 @@ fn a_seat_whose_status_is_overdue_is_late() {
 #[test]
 fn peers_without_a_seat_share_two_failed_verifications_per_interval() {
     let (mut node, genesis, guest) = (TestNode::new(0), TestBlock::from_genesis(), NetworkKey([99; 32]));
-    node.submit_input(Input::PeerConnected { peer: guest, vote_key: None, has_leases: true });
+    node.submit_input(Input::PeerConnected { peer: guest, vote_key: None });
     let send_quorum = |node: &mut TestNode, quorum| {
         node.submit_input(Input::Message { from: guest, message: Message::Quorum(quorum) });
         node.get_status().round.round

@@ -44,7 +44,7 @@ fn silent_seat_or_connected_node_prevents_a_recovery_without_the_final_block() {
     let disconnection = Input::PeerDisconnected(get_peer(6));
     assert_eq!(recover_after(&disconnection, true), Ok(seats.clone()));
     assert_eq!(recover_after(&disconnection, false), Err(RecoveryObstacle::SilentNodes { seats, peers: vec![] }));
-    let loading_peer = Input::PeerConnected { peer, vote_key: None, has_leases: true };
+    let loading_peer = Input::PeerConnected { peer, vote_key: None };
     assert_eq!(recover_after(&loading_peer, true), Ok(vec![]));
     assert_eq!(
         recover_after(&loading_peer, false),

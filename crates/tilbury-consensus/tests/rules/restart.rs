@@ -115,11 +115,7 @@ fn an_ack_that_a_second_process_has_cancelled_is_signed_after_the_next_wait() {
     node.send_quorum(genesis.to_certificate(1));
     node.wait_until(SLOT_MS + 16 * T_MS);
     let status = node.get_last_status().clone();
-    node.submit_input(Input::PeerConnected {
-        peer: twin,
-        vote_key: Some(SET.get_seats()[0].vote_key),
-        has_leases: true,
-    });
+    node.submit_input(Input::PeerConnected { peer: twin, vote_key: Some(SET.get_seats()[0].vote_key) });
     node.submit_input(Input::Message { from: twin, message: Message::Status(Box::new(status)) });
     node.release_held_inputs();
     assert_eq!((node.get_status().signing, node.find_ack_time_ms(&genesis, 2)), (SigningStatus::DuplicateKey, None));

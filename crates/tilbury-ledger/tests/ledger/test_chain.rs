@@ -347,32 +347,24 @@ impl TestChain {
     }
 
     fn build_block(&mut self, operations: Vec<Operation>, batches: &[Arc<Batch>]) -> (Block, Arc<ExecutedBlock>) {
-        let mut template = self.build_template();
-        let Some(upgraded_keys) = self.upgraded_keys.clone() else {
-            return self.ledger.build_block(template, operations, batches).unwrap();
-        };
-        let versions = upgraded_keys.map(|index| (get_vote_key(index), u16::MAX)).collect();
-        let seats = self.ledger.get_staking_view().validator_set.clone();
-        let get_key = |seat: SeatIndex| seats[usize::from(seat.0)].vote_key;
-        let is_byzantine =
-            |seat| self.byzantine_proposer.is_some_and(|(index, _)| get_vote_key(index) == get_key(seat));
-        let is_attacking = self.byzantine_proposer.is_some_and(|(_, height)| self.get_height() + 1 >= height);
-        let restrictions = self.ledger.find_proposer_restrictions(&template.parent.hash, &versions).unwrap_or_default();
-        // A backup replaces a proposer that the upgraded seats do not ack.
-        while restrictions.skipped_seats.contains(&template.proposer)
-            || is_attacking
-                && is_byzantine(template.proposer)
-                && restrictions.deferring_seats.contains(&template.proposer)
-        {
-            template.proposer = SeatIndex((template.proposer.0 + 1) % seats.len() as u16);
-        }
-        if is_attacking && is_byzantine(template.proposer) {
+        let template = self.build_template();
+        if self.upgraded_keys.is_none() {
             return self.ledger.build_block(template, operations, batches).unwrap();
         }
-        let may_signal = self.ledger.list_keys_blocking_signal(&template.parent.hash, &versions).is_empty()
-            && !is_byzantine(template.proposer)
-            && versions.contains_key(&get_key(template.proposer));
-        self.ledger.build_proposal(template, operations, batches, may_signal).unwrap()
+        let proposer_key = self.ledger.get_staking_view().validator_set[usize::from(template.proposer.0)].vote_key;
+        let proposer_index = find_key_index(&proposer_key);
+        let is_outdated = self.upgraded_keys.as_ref().is_some_and(|keys| !keys.contains(&proposer_index));
+        let is_withholding = self.byzantine_proposer.is_some_and(|(index, first_signal_height)| {
+            index == proposer_index && self.get_height() + 1 < first_signal_height
+        });
+        let max_version = self.ledger.get_max_protocol_version();
+        if is_outdated || is_withholding {
+            // A ledger signals no version above its maximum.
+            self.ledger.set_max_protocol_version(self.get_governance().protocol_version);
+        }
+        let result = self.ledger.build_block(template, operations, batches).unwrap();
+        self.ledger.set_max_protocol_version(max_version);
+        result
     }
 
     pub(crate) fn add_block(&mut self, transactions: &[Transaction], operations: &[Operation]) -> Arc<ExecutedBlock> {

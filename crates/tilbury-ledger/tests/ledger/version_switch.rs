@@ -1,12 +1,10 @@
 //! The switch to a scheduled protocol version while elections change the set.
 
-use std::ops::Range;
-
-use tilbury_types::GovernanceAction::{RemoveCandidate, ScheduleVersion};
+use tilbury_types::GovernanceAction::ScheduleVersion;
 use tilbury_types::StakingAction::{Bond, Unbond};
 use tilbury_types::{GovernanceAction, ResultCode, SeatIndex, Stake, Term, VersionSchedule};
 
-use crate::test_chain::{TestChain, describe_network, get_owner, get_vote_key};
+use crate::test_chain::{TestChain, describe_network};
 
 fn execute_as_authority(chain: &mut TestChain, action: GovernanceAction) {
     let transaction = chain.sign_as_authority(action);
@@ -21,46 +19,6 @@ fn create_chain(seat_count: u16, standby_count: usize, version: u16) -> TestChai
     chain
 }
 
-/// Returns the indices of the blocking keys, if only `upgraded_keys` report a version.
-fn list_blocking_keys(chain: &TestChain, upgraded_keys: Range<usize>, version: u16) -> Vec<usize> {
-    let versions = upgraded_keys.map(|index| (get_vote_key(index), version)).collect();
-    let keys = chain.ledger.list_keys_blocking_signal(&chain.get_id(chain.get_height()).hash, &versions);
-    (0..60).filter(|index| keys.contains(&get_vote_key(*index))).collect()
-}
-
-#[test]
-fn outdated_standbys_for_a_third_of_the_seats_block_the_signal() {
-    let chain = create_chain(45, 15, 3);
-    assert_eq!(list_blocking_keys(&chain, 0..46, 3), [0; 0]);
-    assert_eq!(list_blocking_keys(&chain, 0..45, 3), Vec::from_iter(45..60));
-    assert_eq!(list_blocking_keys(&chain, 1..46, 3).len(), 15, "an outdated seat counts like a standby");
-    assert_eq!(list_blocking_keys(&chain, 0..60, 2).len(), 60);
-}
-
-#[test]
-fn removed_standby_blocks_no_signal() {
-    let mut chain = create_chain(6, 2, 3);
-    assert_eq!(list_blocking_keys(&chain, 0..6, 3), [6, 7]);
-    execute_as_authority(&mut chain, RemoveCandidate(get_owner(7)));
-    assert_eq!(list_blocking_keys(&chain, 0..6, 3), [0; 0]);
-}
-
-#[test]
-fn standby_without_stake_blocks_the_signal_only_while_it_signs_checkpoints() {
-    let mut chain = create_chain(6, 2, 3);
-    assert_eq!(chain.execute_action(7, Unbond(chain.get_candidate(7).stake)), ResultCode::SUCCESS);
-    assert_eq!(list_blocking_keys(&chain, 0..6, 3), [0; 0]);
-    chain.advance_to(11);
-    assert_eq!(list_blocking_keys(&chain, 0..6, 3), [6, 7]);
-}
-
-#[test]
-fn rotated_key_of_an_upgraded_seat_must_report_the_version_too() {
-    let mut chain = create_chain(6, 1, 3);
-    assert_eq!(chain.execute_action(0, chain.build_rotation(0, 20)), ResultCode::SUCCESS);
-    assert_eq!(list_blocking_keys(&chain, 0..6, 3), [6, 20]);
-}
-
 /// Each election swaps two of six seats with the two standbys, so the remaining seats are no quorum.
 #[test]
 fn from_version_4_the_switch_waits_for_the_signals_of_the_next_set() {
@@ -69,7 +27,6 @@ fn from_version_4_the_switch_waits_for_the_signals_of_the_next_set() {
         chain.advance_to(15);
         assert_eq!(chain.get_header(15).protocol_version, version);
         execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: 5, term: Term(2) }));
-        assert_eq!(list_blocking_keys(&chain, 0..0, 5).is_empty(), version == 4);
         for (leavers, newcomers, root_height) in [([0, 1], [6, 7], 26), ([2, 3], [0, 1], 38)] {
             for (leaver, newcomer) in leavers.into_iter().zip(newcomers) {
                 assert_eq!(chain.execute_action(leaver, Unbond(Stake(10))), ResultCode::SUCCESS);
@@ -86,27 +43,24 @@ fn from_version_4_the_switch_waits_for_the_signals_of_the_next_set() {
 /// Two outdated seats of ten bond enough for over a third of the next set, in the block of the election.
 #[test]
 fn bond_of_outdated_seats_after_the_signals_prevents_the_switch() {
-    (1..=10).for_each(|first_slot| check_late_bond(2, first_slot, None));
+    (1..=10).for_each(|first_slot| check_late_bond(first_slot, None));
 }
 
 /// Seat 7 withholds its signal until the election. Only the two outdated seats, which cannot withdraw one, follow it.
 #[test]
 fn byzantine_seat_cannot_complete_the_signals_for_a_set_without_an_upgraded_quorum() {
-    for version in [2, 4] {
-        (1..=10).for_each(|first_slot| check_late_bond(version, first_slot, Some(7)));
-    }
+    (1..=10).for_each(|first_slot| check_late_bond(first_slot, Some(7)));
 }
 
-fn check_late_bond(version: u16, first_slot: u64, byzantine_index: Option<usize>) {
+fn check_late_bond(first_slot: u64, byzantine_index: Option<usize>) {
+    let version = 4;
+    let term = Term(3);
+    let election_height = 35;
     let mut chain = TestChain::from_version_2_builder(&describe_network(10, 0));
-    let (mut term, mut election_height) = (Term(2), 23);
     chain.ledger.set_max_protocol_version(u16::MAX);
     chain.next_slot = first_slot;
-    if version == 4 {
-        execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version, term: Term(1) }));
-        chain.advance_to(15);
-        (term, election_height) = (Term(3), 35);
-    }
+    execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version, term: Term(1) }));
+    chain.advance_to(15);
     chain.upgraded_keys = Some(0..8);
     chain.byzantine_proposer = byzantine_index.map(|index| (index, election_height));
     execute_as_authority(&mut chain, ScheduleVersion(VersionSchedule { version: version + 2, term }));
@@ -150,9 +104,8 @@ fn smallest_upgraded_quorum_switches_whichever_seats_propose_after_the_election(
     }
 }
 
-/// The height of the schedule selects the seat that defers.
 #[test]
-fn smallest_upgraded_quorum_switches_whichever_seat_defers_its_signal() {
+fn smallest_upgraded_quorum_switches_at_whichever_height_the_version_is_scheduled() {
     for seat_count in [6, 7, 12] {
         [3, 5, 7].into_iter().for_each(|schedule_height| switch_with_smallest_quorum(seat_count, 1, schedule_height));
     }

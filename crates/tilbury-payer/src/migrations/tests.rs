@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use tempfile::TempDir;
-use tilbury_types::{Amount, Leg, Receipt};
+use tilbury_types::{Amount, Receipt};
 
 use crate::batch::Batch;
 use crate::chain::FinalReceipt;
@@ -43,7 +43,7 @@ fn compare_batch(journal: &Journal, batch: &Batch) -> Result<(), PayError> {
 }
 
 #[test]
-fn release_0_3_can_open_a_journal_until_a_run_on_version_4() {
+fn journal_is_migrated_when_it_is_opened_for_writing() {
     for format in 1..=3 {
         let (_directory, path) = copy_fixture(&format!("journal-v{format}"));
         let read_format =
@@ -51,54 +51,10 @@ fn release_0_3_can_open_a_journal_until_a_run_on_version_4() {
         let Journal { chain_id, sender, .. } = Journal::open_existing(&path).unwrap();
         assert_eq!(read_format(), Ok(format));
         let journal = Journal::open(&path, &chain_id, &sender).unwrap();
-        assert_eq!(read_format(), Ok(3));
-        journal.complete_migration().unwrap();
         assert_eq!(read_format(), Ok(4));
         assert!(
             create_batch("payroll", &[]).load_state(&journal).unwrap().receipts.iter().any(StoredReceipt::is_success)
         );
-    }
-}
-
-#[test]
-fn release_0_3_can_open_a_new_journal_until_a_run_on_version_4() {
-    let directory = tempfile::TempDir::new().unwrap();
-    let path = directory.path().join("journal.db");
-    let open_journal =
-        || Journal::open(&path, &tilbury_types::ChainId([1; 32]), &tilbury_types::Address([2; 32])).unwrap();
-    let read_format = || open_journal().database.pragma_query_value(None, "user_version", |row| row.get(0));
-    assert_eq!([read_format(), read_format()], [Ok(3), Ok(3)]);
-    open_journal().complete_migration().unwrap();
-    assert_eq!(read_format(), Ok(4));
-}
-
-#[test]
-fn release_0_3_cannot_store_an_attempt_that_equals_an_unreported_one() {
-    let [leg, other_leg] =
-        [1, 2].map(|amount| Leg::Transfer(tilbury_test_support::mock_chain::build_transfer(amount, "")));
-    for (insertion, bytes) in [
-        (
-            "INSERT INTO pending_parts VALUES (99, x'', x'', NULL, 0, 0, NULL, ?, NULL)",
-            tilbury_types::encode(&vec![&leg]),
-        ),
-        ("INSERT INTO history VALUES (99, x'', 1, 1, 0, ?, 99, FALSE, FALSE)", tilbury_types::encode(&leg)),
-    ] {
-        let (_directory, path) = copy_fixture("journal-v3");
-        let Journal { chain_id, sender, .. } = Journal::open_existing(&path).unwrap();
-        let journal = Journal::open(&path, &chain_id, &sender).unwrap();
-        journal
-            .database
-            .execute("INSERT INTO runs VALUES (99, 'stopped', FALSE, FALSE, FALSE, NULL, 0, TRUE)", [])
-            .unwrap();
-        journal.database.execute(insertion, [bytes]).unwrap();
-        let store_attempt = |index: u32, leg: &Leg| {
-            let query = "INSERT INTO attempts VALUES (99, ?, ?, 0, x'', NULL, NULL, 0, 0, x'')";
-            journal.database.execute(query, (index, tilbury_types::encode(leg.get_transfer().unwrap())))
-        };
-        assert!(store_attempt(0, &leg).unwrap_err().to_string().contains("a later release has sent"));
-        assert_eq!(store_attempt(0, &other_leg), Ok(1));
-        journal.mark_reported("stopped").unwrap();
-        assert_eq!(store_attempt(1, &leg), Ok(1));
     }
 }
 

@@ -76,7 +76,7 @@ fn disabling_any_guard_causes_a_violation() {
             Guard::ValidityFromProof => search_scenario::<3181>,
             Guard::SameDeadline => scenarios::find_repetition_under_two_deadlines,
             Guard::RefundSum | Guard::RefundNumber => search_scenario::<15>,
-            Guard::UpgradeFirst | Guard::SaltSearch => search_scenario::<16>,
+            Guard::SaltSearch => search_scenario::<16>,
             Guard::CompleteReceipts | Guard::UnnamedResumption => search_scenario::<27>,
             Guard::CopiedFile | Guard::AtomicComparison => search_scenario::<18>,
             Guard::LaterPayment | Guard::UnreportedPayment => search_scenario::<39>,

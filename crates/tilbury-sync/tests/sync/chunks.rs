@@ -189,15 +189,3 @@ fn validator_ignores_a_newer_snapshot_that_only_a_minority_of_seats_offers() {
     cluster.run_until(|cluster| !cluster.snapshot_heights.is_empty());
     assert_eq!((&cluster.snapshot_heights[..], count_requested_chunks(&cluster.peers[..1])), (&[30][..], 0));
 }
-
-#[test]
-fn peer_of_release_0_3_0_supplies_blocks_and_receives_no_request_that_it_would_ignore() {
-    let (node, chain) = build_chains(&[600]);
-    let mut cluster = Cluster::new(&node, &[&chain]);
-    cluster.push_input(SyncInput::PeerDisconnected(get_key(0)));
-    cluster.push_input(SyncInput::LegacyPeerConnected(get_key(0)));
-    assert_eq!((cluster.run_sync(), cluster.imported_block_count), (vec![], 600));
-    assert!(
-        !cluster.peers[0].requests.iter().any(|request| matches!(request, Request::Catalog | Request::Chunk { .. }))
-    );
-}

@@ -2,13 +2,10 @@ use std::sync::Arc;
 
 use tilbury_types::ChainParameters;
 
-use super::network::{Network, to_peer};
+use super::network::Network;
 use super::*;
 use crate::BlsScheme;
 use crate::signer::*;
-
-/// The index of a scripted peer of release 0.3.0, which has the key of seat 3.
-const RELEASED_PEER: usize = 3;
 
 /// Returns four seats, of which the quorum needs the first three.
 fn start_minimal_quorum() -> Network {
@@ -95,58 +92,6 @@ fn seat_that_has_extended_a_lease_grants_none_for_12_s_after_its_restart() {
     network.assert_during(11_950, |network| !network.can_sign(0));
     network.run_for(350);
     assert!(is_quorum_signing(&network) && !has_extended_leases(&network));
-}
-
-/// Connects the scripted peer to seat 0. Its messages stay queued.
-fn connect_released_peer(network: &mut Network) {
-    network.paused_process = Some(RELEASED_PEER);
-    let now_us = network.get_time().monotonic_us;
-    network.signers[0].connect_peer(now_us, to_peer(RELEASED_PEER), Some(get_vote_key(3)), false);
-}
-
-fn take_messages_to_released_peer(network: &mut Network) -> Vec<SignerMessage> {
-    let select_message = |effect| match effect {
-        SignerEffect::Send { to, message } if to == to_peer(RELEASED_PEER) => Some(message),
-        _ => None,
-    };
-    network.signers[0].take_effects().into_iter().filter_map(select_message).collect()
-}
-
-#[test]
-fn response_of_a_released_seat_is_a_lease_of_3_s_from_its_request() {
-    let mut network = start_minimal_quorum();
-    connect_released_peer(&mut network);
-    let requests = take_messages_to_released_peer(&mut network);
-    network.run_for(1000);
-    for (request, expected_wait) in requests.into_iter().zip([true, false]) {
-        let SignerMessage::SignatureRequest { request_id } = request else { panic!("0.3.0 cannot decode {request:?}") };
-        assert_eq!(is_wait_request(&request_id), expected_wait);
-        let response = SignerMessage::SignatureResponse { request_id, statements: Vec::new(), has_duplicate: false };
-        network.deliver_message(RELEASED_PEER, 0, response);
-    }
-    network.set_links(0, [2], false);
-    network.assert_during(1950, |network| network.can_sign(0));
-    network.run_for(50);
-    assert!(network.signers[0].is_suspended());
-}
-
-#[test]
-fn released_process_excludes_a_copy_until_3_s_after_its_session() {
-    let mut network = start_minimal_quorum();
-    connect_released_peer(&mut network);
-    let request_id = Hash([7; 32]);
-    network.deliver_message(RELEASED_PEER, 0, SignerMessage::SignatureRequest { request_id });
-    let response = SignerMessage::SignatureResponse { request_id, statements: Vec::new(), has_duplicate: false };
-    assert_eq!(take_messages_to_released_peer(&mut network).last(), Some(&response));
-    let copy = network.add_process(3);
-    network.set_links(copy, [1], true);
-    network.run_for(10_000);
-    let now_us = network.get_time().monotonic_us;
-    network.signers[0].disconnect_peer(now_us, to_peer(RELEASED_PEER));
-    network.set_links(copy, [0], true);
-    network.assert_during(3150, |network| !network.can_sign(copy));
-    network.run_for(350);
-    assert!(network.can_sign(copy));
 }
 
 /// The earlier lease can belong to a copy of process 0.

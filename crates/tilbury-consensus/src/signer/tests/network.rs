@@ -117,7 +117,7 @@ impl Network {
         let now_us = self.get_time().monotonic_us;
         if is_connected && self.links.insert((index, peer)) {
             let vote_key = self.signers[peer].get_vote_key();
-            self.signers[index].connect_peer(now_us, to_peer(peer), vote_key, true);
+            self.signers[index].connect_peer(now_us, to_peer(peer), vote_key);
         } else if !is_connected && self.links.remove(&(index, peer)) {
             self.signers[index].disconnect_peer(now_us, to_peer(peer));
         }
