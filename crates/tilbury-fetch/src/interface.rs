@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tilbury_types::{Hash, NetworkKey, Stake};
+use tilbury_types::{Hash, NetworkKey, PeerVersion, Stake};
 
 /// A connected peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +13,8 @@ pub struct PeerInfo {
     pub stake: Stake,
     /// The round trip to it, or `None` until that is measured.
     pub round_trip_us: Option<u64>,
+    /// Shows which messages it can decode.
+    pub version: PeerVersion,
 }
 
 impl PeerInfo {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tilbury_fetch::{FetchEffect, FetchInput, FetchMode, Fetcher, Item, PeerInfo};
-use tilbury_types::{Hash, NetworkKey, Stake, Time};
+use tilbury_types::{Hash, NetworkKey, PeerVersion, Stake, Time};
 
 const BLOCK_HASH: Hash = Hash([0xb0; 32]);
 
@@ -18,6 +18,7 @@ impl Harness {
             key: NetworkKey([index; 32]),
             stake: Stake(1),
             round_trip_us: Some(u64::from(index) * 10_000),
+            version: PeerVersion::LATEST,
         };
         let mut harness = Self { fetcher: Fetcher::new(7), now_us: 0 };
         harness.submit_input(FetchInput::Peers((0..peer_count).map(build_peer).collect()));
@@ -158,7 +159,8 @@ fn fetch_without_peers_starts_when_one_connects() {
     let mut harness = Harness::new(0);
     assert_eq!(harness.submit_input(build_block_input(0)), []);
     assert_eq!(harness.fetcher.get_next_deadline_us(), None);
-    let peer = PeerInfo { key: NetworkKey([9; 32]), stake: Stake(0), round_trip_us: None };
+    let peer =
+        PeerInfo { key: NetworkKey([9; 32]), stake: Stake(0), round_trip_us: None, version: PeerVersion::LATEST };
     assert_eq!(harness.submit_input(FetchInput::Peers([peer].into())), [9]);
 }
 

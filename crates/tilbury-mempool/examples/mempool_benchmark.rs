@@ -21,8 +21,8 @@ use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_keyless_addr
 use tilbury_mempool::{Gossip, Mempool, MempoolConfig, MempoolEffect, MempoolInput, SubmissionId, Verifier};
 use tilbury_types::{
     Action, Amount, Authorization, Batch, BatchEntry, BlockTemplate, ChainId, Ed25519Signature, Lane, MAX_BLOCK_LIMIT,
-    NetworkKey, Operation, OperationError, Outbound, PROTOCOL_VERSION_1, Reference, SeatIndex, Slot, Stake, Time,
-    Transaction, TransactionBody, Transfer,
+    NetworkKey, Operation, OperationError, Outbound, PROTOCOL_VERSION_1, PeerVersion, Reference, SeatIndex, Slot,
+    Stake, Time, Transaction, TransactionBody, Transfer,
 };
 
 #[global_allocator]
@@ -108,7 +108,12 @@ fn main() -> Result<()> {
         let config = MempoolConfig { genesis, own_key, is_validator, is_gateway, verifier_count: 4, random_seed: 0 };
         let mempool = Mempool::new(config, ledger.get_finalized_state());
         let mut node = Node { mempool, time: Time::default(), sent: Vec::new(), cpu_times: BTreeMap::new() };
-        let build_peer = |index| PeerInfo { key: NetworkKey([index; 32]), stake: Stake(1), round_trip_us: Some(1000) };
+        let build_peer = |index| PeerInfo {
+            key: NetworkKey([index; 32]),
+            stake: Stake(1),
+            round_trip_us: Some(1000),
+            version: PeerVersion::LATEST,
+        };
         node.submit_input("other", MempoolInput::Peers((0..PEER_COUNT).map(build_peer).collect()));
         node.submit_input("other", MempoolInput::CaughtUp(true));
         node

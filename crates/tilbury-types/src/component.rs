@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use bytes::Bytes;
 
-use crate::NetworkKey;
+use crate::{LATEST_PROTOCOL_VERSION, NetworkKey, PROTOCOL_VERSION_6};
 
 /// The two clocks that a component reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -13,6 +13,22 @@ pub struct Time {
     pub monotonic_us: u64,
     /// The node's estimate of Unix time. Slots and transaction validity use it.
     pub slot_clock_ms: u64,
+}
+
+/// The highest protocol version of a peer's release, which the peer reports at the start of a session.
+///
+/// It shows which messages the peer can decode, whichever version the chain runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerVersion(pub u16);
+
+impl PeerVersion {
+    /// The version that this release reports.
+    pub const LATEST: Self = Self(LATEST_PROTOCOL_VERSION);
+
+    /// Returns whether the peer decodes the messages that release 0.6.0 added.
+    pub fn decodes_version_6_messages(self) -> bool {
+        self.0 >= PROTOCOL_VERSION_6
+    }
 }
 
 /// The class of an outbound message, the most urgent first.

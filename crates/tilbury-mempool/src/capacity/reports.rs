@@ -64,14 +64,18 @@ impl CapacityReports {
 
 #[cfg(test)]
 mod tests {
-    use tilbury_types::Stake;
+    use tilbury_types::{PeerVersion, Stake};
 
     use super::*;
 
     #[test]
     fn a_third_of_the_stake_cannot_move_the_result_outside_the_other_reports() {
-        let build_peer =
-            |(index, stake)| PeerInfo { key: NetworkKey([index; 32]), stake: Stake(stake), round_trip_us: None };
+        let build_peer = |(index, stake)| PeerInfo {
+            key: NetworkKey([index; 32]),
+            stake: Stake(stake),
+            round_trip_us: None,
+            version: PeerVersion::LATEST,
+        };
         let peers: Vec<_> = (0..).zip([1, 1, 2, 2, 0]).map(build_peer).collect();
         let compute_quorum_count = |counts: &[usize]| {
             let mut reports = CapacityReports::default();

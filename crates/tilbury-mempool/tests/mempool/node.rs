@@ -13,8 +13,8 @@ use tilbury_mempool::{
 };
 use tilbury_types::{
     Action, Address, Allocation, Amount, Batch, BatchEntry, Block, BlockId, BlockTemplate, ChainId, Genesis, Hash,
-    Lane, NetworkKey, Operation, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, Reference, SeatIndex, Stake, Time,
-    Transaction, Transfer,
+    Lane, NetworkKey, Operation, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, PeerVersion, Reference, SeatIndex, Stake,
+    Time, Transaction, Transfer,
 };
 
 pub(crate) const SLOT_MS: u64 = 750;
@@ -145,6 +145,7 @@ impl Node {
             key: get_peer(index),
             stake: Stake(u64::from(index < SEATED_PEER_COUNT)),
             round_trip_us: Some(u64::from(index) * 100_000),
+            version: PeerVersion::LATEST,
         };
         node.submit_input(MempoolInput::Peers((0..6).map(build_peer).collect()));
         node.submit_input(MempoolInput::CaughtUp(true));

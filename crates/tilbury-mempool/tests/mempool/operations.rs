@@ -4,7 +4,8 @@ use tilbury_fetch::PeerInfo;
 use tilbury_ledger::fixture::derive_vote_key;
 use tilbury_mempool::{Gossip, GossipError, InvalidBlock, MempoolEffect, MempoolInput, SubmissionId, SubmitError};
 use tilbury_types::{
-    BlsPublicKey, Checkpoint, CheckpointSignature, Evidence, Hash, Operation, SignedStatement, Slot, Statement, Term,
+    BlsPublicKey, Checkpoint, CheckpointSignature, Evidence, Hash, Operation, PeerVersion, SignedStatement, Slot,
+    Statement, Term,
 };
 
 use crate::node::*;
@@ -46,6 +47,7 @@ fn unseated_peers_cannot_fill_the_pool_or_delay_a_seat() {
         key: get_peer(index),
         stake: tilbury_types::Stake(u64::from(index == 200)),
         round_trip_us: None,
+        version: PeerVersion::LATEST,
     };
     node.submit_input(MempoolInput::Peers((0..=200).map(build_peer).collect()));
     node.held_jobs = Some(Vec::new());

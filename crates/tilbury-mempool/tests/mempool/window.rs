@@ -3,7 +3,7 @@
 use tilbury_fetch::PeerInfo;
 use tilbury_ledger::fixture::GenesisBuilder;
 use tilbury_mempool::{Gossip, MempoolInput, SubmitError};
-use tilbury_types::{Amount, Stake, TransactionId};
+use tilbury_types::{Amount, PeerVersion, Stake, TransactionId};
 
 use crate::node::*;
 
@@ -101,8 +101,12 @@ fn full_links_raise_the_delivery_delay_at_once_and_cause_refusals_only_after_a_s
 #[test]
 fn many_peers_delay_small_batches_but_neither_full_ones_nor_a_large_sender() {
     let mut node = Node::start_gateway();
-    let build_peer =
-        |index| PeerInfo { key: get_peer(index), stake: Stake(u64::from(index < 3)), round_trip_us: Some(0) };
+    let build_peer = |index| PeerInfo {
+        key: get_peer(index),
+        stake: Stake(u64::from(index < 3)),
+        round_trip_us: Some(0),
+        version: PeerVersion::LATEST,
+    };
     node.submit_input(MempoolInput::Peers((0..250).map(build_peer).collect()));
     node.advance_time(2 * SLOT_MS);
     let sent_counts = [1, 1, 255].map(|count| {
@@ -135,7 +139,12 @@ fn count_refusals_after_a_longer_round_trip(rate: u64) -> usize {
     let genesis = builder.build();
     let (mut node, chain_id) = (Node::start_with_genesis(&genesis, false), genesis.0.compute_chain_id());
     node.has_timely_relays = false;
-    let build_peer = |index| PeerInfo { key: get_peer(index), stake: Stake(1), round_trip_us: Some(0) };
+    let build_peer = |index| PeerInfo {
+        key: get_peer(index),
+        stake: Stake(1),
+        round_trip_us: Some(0),
+        version: PeerVersion::LATEST,
+    };
     node.submit_input(MempoolInput::Peers((0..4).map(build_peer).collect()));
     node.advance_time(2 * SLOT_MS);
     let (mut in_flight_messages, mut refusal_count) = (vec![Vec::new(); 4], 0);

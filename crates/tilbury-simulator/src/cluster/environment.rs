@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tilbury_ledger::Ledger;
-use tilbury_types::{ChainId, Genesis};
+use tilbury_types::{ChainId, Genesis, PeerVersion};
 
 use super::cost::SubstituteVerifier;
 use super::event::{Observation, ProcessEvent, ProcessId};
@@ -41,6 +41,11 @@ impl Environment<'_> {
 
     pub(super) fn get_max_protocol_version(&self, id: ProcessId) -> u16 {
         self.genesis_ledger.get_max_protocol_version() - u16::from(self.is_outdated(id))
+    }
+
+    /// Returns the version that the process `id` reports to its peers. An outdated one reports the previous release's.
+    pub(super) fn get_reported_version(&self, id: ProcessId) -> PeerVersion {
+        PeerVersion(PeerVersion::LATEST.0 - u16::from(self.is_outdated(id)))
     }
 
     /// Returns the time of one fsync on `node`.
