@@ -125,6 +125,11 @@ class CompoundExecution:
         )
         has_price = self._compound.is_offline or sets_signers or sender not in self._accounts
         parties = {sender}
+        permanent_key_ids = {
+            records[0].receipt_id
+            for (_, key, _), records in self._instructions
+            if key is not None and self._context.keys.is_permanent(key.deadline_s)
+        }
         for index, record in enumerate(self._records):
             asset = get_fee_asset(record.leg)
             if asset >= len(self._governance.assets) or self._is_frozen(record.leg, sender):
@@ -135,7 +140,9 @@ class CompoundExecution:
             parties.add(record.owner)
             fee, price = self._governance.get_charged_fees(asset)
             if not self._is_free(record.leg, sender):
-                record.fee = fee + price * ((has_price and index == 0) + is_new_owner)
+                has_key_price = record.receipt_id in permanent_key_ids
+                price_count = (has_price and index == 0) + is_new_owner + has_key_price
+                record.fee = fee + price * price_count
             self._fee_totals[asset] += record.fee
         for asset, total in self._fee_totals.items():
             if (

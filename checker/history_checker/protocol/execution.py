@@ -1,5 +1,7 @@
 """The execution of transactions: authorization, the replay window and single actions."""
 
+from collections import Counter
+
 from .accounts import Accounts
 from .actions import Action, StakingAction, Transfer
 from .compound import Compound, get_fee_asset
@@ -56,14 +58,17 @@ class TransactionExecutor:
         ):
             return False
         keys = {key for key, _ in item.signatures}
-        unused_keys = set(keys)
+        thresholds, party_keys = [], []
         for party in item.collect_parties():
             controls = self._governance.get_controls(party)
-            party_keys = keys.intersection(controls.signer_keys or (party,))
-            if len(party_keys) < controls.threshold:
-                return False
-            unused_keys -= party_keys
-        return not unused_keys
+            thresholds.append(controls.threshold)
+            party_keys.append(keys.intersection(controls.signer_keys or (party,)))
+        party_counts = Counter(key for signing_keys in party_keys for key in signing_keys)
+        if keys - party_counts.keys():
+            return False
+        if self._governance.protocol_version >= 6:
+            party_keys = [{key for key in it if party_counts[key] == 1} for it in party_keys]
+        return all(len(it) >= count for it, count in zip(party_keys, thresholds, strict=True))
 
     def _compute_fee(self, item: Transaction, action: Action) -> int | None:
         """Return `None` if the sender cannot or may not pay it."""

@@ -11,6 +11,14 @@ from .signatures import verify_ed25519, verify_possession
 from .validator_set import Seat, ValidatorSet
 
 FORMAT_VERSION = 1
+# The hash domain that each protocol version from 2 adds to `allocations_hash`.
+_VERSION_DOMAINS = (
+    Domain.VERSION_2_ALLOCATIONS,
+    Domain.VERSION_3_ALLOCATIONS,
+    Domain.VERSION_4_ALLOCATIONS,
+    Domain.VERSION_5_ALLOCATIONS,
+    Domain.VERSION_6_ALLOCATIONS,
+)
 _PARAMETERS_LAYOUT = struct.Struct("<QQQQHHQQQI")
 _ALLOCATION_LAYOUT = struct.Struct("<32sHQ")
 
@@ -121,11 +129,12 @@ def decode_allocations(
 ) -> tuple[int, list[tuple[bytes, int, int]]]:
     """Return the first protocol version, and each allocation's address, asset and amount."""
     digest = compute_hash(Domain.ALLOCATIONS, file_content[2:])
-    digest_2 = compute_hash(Domain.VERSION_2_ALLOCATIONS, digest)
-    digest_3 = compute_hash(Domain.VERSION_3_ALLOCATIONS, digest_2)
-    digest_4 = compute_hash(Domain.VERSION_4_ALLOCATIONS, digest_3)
-    digest_5 = compute_hash(Domain.VERSION_5_ALLOCATIONS, digest_4)
-    versions = {digest: 1, digest_2: 2, digest_3: 3, digest_4: 4, digest_5: 5}
+    versions = {digest: 1}
+    for later_version, domain in enumerate(_VERSION_DOMAINS, 2):
+        digest = compute_hash(domain, digest)
+        if later_version >= 6:
+            digest = digest[:-4] + b"ver6"
+        versions[digest] = later_version
     version = versions.get(genesis.allocations_hash, 0)
     require(
         version > 0 and file_content[:2] in (encode_u16(FORMAT_VERSION), encode_u16(version)),

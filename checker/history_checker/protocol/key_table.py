@@ -13,7 +13,9 @@ TOTAL_QUOTA = 300_000_000
 MAX_LIFETIME_S = 15 * 86_400
 MAX_SHORT_LIFETIME_MS = 900_000
 MAX_FULL_QUOTA_LIFETIME_MS = 2 * 86_400_000
-UPGRADE_BUCKET = (2**64 - 1, True)
+MIN_PERMANENT_DEADLINE_S = 2**32 - 2**17
+# It has the permanent keys and the upgrade entries.
+PERMANENT_BUCKET = (2**64 - 1, True)
 
 # The codes of an invalid deadline, an existing entry and a full quota.
 Codes = tuple[ResultCode, ResultCode, ResultCode]
@@ -69,6 +71,10 @@ class KeyTable:
     def _is_long(self, request: EntryRequest) -> bool:
         return self._get_lifetime_ms(request) > MAX_SHORT_LIFETIME_MS
 
+    def is_permanent(self, deadline_s: int) -> bool:
+        """Return whether an idempotency key with `deadline_s` never expires."""
+        return self._governance.protocol_version >= 6 and deadline_s >= MIN_PERMANENT_DEADLINE_S
+
     def get_quota(self, asset: int) -> int:
         assigned = self._assigned_quotas
         if asset in assigned:
@@ -80,7 +86,9 @@ class KeyTable:
         self, request: EntryRequest, pending: dict[bytes, EntryRequest], codes: Codes
     ) -> ResultCode:
         """Check `request` after the accepted ones in `pending`, which maps their digests."""
-        if not 0 <= request.deadline_s - self._timestamp_ms // 1000 <= MAX_LIFETIME_S:
+        is_permanent = codes == KEY_CODES and self.is_permanent(request.deadline_s)
+        lifetime_s = request.deadline_s - self._timestamp_ms // 1000
+        if not is_permanent and not 0 <= lifetime_s <= MAX_LIFETIME_S:
             return codes[0]
         if request.digest in self or request.digest in pending:
             return codes[1]
@@ -89,6 +97,14 @@ class KeyTable:
         long_count = self._counts[asset, True] + new_count
         is_distant = self._get_lifetime_ms(request) > MAX_FULL_QUOTA_LIFETIME_MS
         total_count = long_count + self._counts[asset, False]
+        if is_permanent:
+            permanent_count = self._buckets.get(PERMANENT_BUCKET, _Bucket()).asset_counts[asset]
+            has_capacity = (
+                permanent_count + new_count <= quota // 3
+                and long_count <= quota
+                and total_count <= quota + quota // 5
+            )
+            return ResultCode.SUCCESS if has_capacity else codes[2]
         if self._governance.protocol_version >= 5:
             total_count -= max(0, self._counts[asset, True] - quota)
         if total_count > quota + quota // 5 or (
@@ -106,7 +122,8 @@ class KeyTable:
     def add_entry(self, request: EntryRequest) -> None:
         is_long = self._is_long(request)
         second = request.deadline_s + -request.deadline_s % (3600 if is_long else 60)
-        self._append_entry((second, is_long), request.digest).asset_counts[request.asset] += 1
+        bucket_id = PERMANENT_BUCKET if self.is_permanent(request.deadline_s) else (second, is_long)
+        self._append_entry(bucket_id, request.digest).asset_counts[request.asset] += 1
         self._counts[request.asset, is_long] += 1
 
     def is_upgraded(self, owner: bytes) -> bool:
@@ -114,7 +131,7 @@ class KeyTable:
 
     def mark_upgraded(self, owner: bytes) -> None:
         if not self.is_upgraded(owner):
-            self._append_entry(UPGRADE_BUCKET, owner)
+            self._append_entry(PERMANENT_BUCKET, owner)
 
     def set_quota(self, sender: bytes, asset: int, quota: int | None) -> ResultCode:
         if sender != self._governance.authority:

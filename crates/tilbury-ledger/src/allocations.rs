@@ -7,9 +7,8 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{
-    Allocation, Amount, Domain, Genesis, Hash, PROTOCOL_VERSION_1, compute_allocations_hash, hash_value,
-    to_version_2_allocations_hash, to_version_3_allocations_hash, to_version_4_allocations_hash,
-    to_version_5_allocations_hash,
+    Allocation, Amount, Domain, Genesis, Hash, LATEST_PROTOCOL_VERSION, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2,
+    PROTOCOL_VERSION_3, PROTOCOL_VERSION_4, compute_allocations_hash, convert_allocations_hash, hash_value,
 };
 
 use crate::AccountControls;
@@ -69,35 +68,27 @@ impl CarriedState {
     }
 }
 
-/// Returns the `allocations_hash` for each protocol version, from 1, with which a chain can start.
+/// Returns the lowest protocol version with which a chain can start from a state, and its `allocations_hash` then.
 ///
 /// `allocations_hash` is that of the allocations alone.
-fn compute_version_hashes(allocations_hash: &Hash, carried: Option<&CarriedState>) -> [Option<Hash>; 5] {
-    let version_2_hash = match carried {
-        Some(carried) => hash_value(Domain::Version2Allocations, &(allocations_hash, carried)),
-        None => to_version_2_allocations_hash(allocations_hash),
+fn compute_lowest_version_hash(allocations_hash: &Hash, carried: Option<&CarriedState>) -> (u16, Hash) {
+    let Some(carried) = carried else {
+        return (PROTOCOL_VERSION_1, *allocations_hash);
     };
-    let version_3_hash = to_version_3_allocations_hash(&version_2_hash);
-    if let Some(key_state) = carried.and_then(CarriedState::get_key_state) {
-        let version_4_hash = hash_value(Domain::Version4Allocations, &(version_3_hash, key_state));
-        return [None, None, None, Some(version_4_hash), Some(to_version_5_allocations_hash(&version_4_hash))];
-    }
-    let (version_1_hash, version_4_hash) =
-        (carried.is_none().then_some(*allocations_hash), to_version_4_allocations_hash(&version_3_hash));
-    [
-        version_1_hash,
-        Some(version_2_hash),
-        Some(version_3_hash),
-        Some(version_4_hash),
-        Some(to_version_5_allocations_hash(&version_4_hash)),
-    ]
+    let version_2_hash = hash_value(Domain::Version2Allocations, &(allocations_hash, carried));
+    let Some(key_state) = carried.get_key_state() else {
+        return (PROTOCOL_VERSION_2, version_2_hash);
+    };
+    let version_3_hash = convert_allocations_hash(&version_2_hash, PROTOCOL_VERSION_2, PROTOCOL_VERSION_3);
+    (PROTOCOL_VERSION_4, hash_value(Domain::Version4Allocations, &(version_3_hash, key_state)))
 }
 
 /// Returns the protocol version with which the chain of `genesis` starts, or `None` if that document commits to
 /// another state. `allocations_hash` is a result of [`compute_allocations_hash`].
 pub fn find_first_version(genesis: &Genesis, allocations_hash: &Hash, carried: Option<&CarriedState>) -> Option<u16> {
-    let mut hashes = (PROTOCOL_VERSION_1..).zip(compute_version_hashes(allocations_hash, carried));
-    hashes.find(|(_, hash)| *hash == Some(genesis.allocations_hash)).map(|(version, _)| version)
+    let (lowest_version, hash) = compute_lowest_version_hash(allocations_hash, carried);
+    (lowest_version..=LATEST_PROTOCOL_VERSION)
+        .find(|version| convert_allocations_hash(&hash, lowest_version, *version) == genesis.allocations_hash)
 }
 
 /// The content of an allocations file.
@@ -112,8 +103,9 @@ pub struct InitialState {
 impl InitialState {
     /// Returns the `allocations_hash` of a chain that starts with this state and with the latest protocol version.
     pub fn compute_hash(&self) -> Hash {
-        let [.., hash] = compute_version_hashes(&compute_allocations_hash(&self.allocations), self.carried.as_ref());
-        hash.expect("the latest version holds every state")
+        let allocations_hash = compute_allocations_hash(&self.allocations);
+        let (lowest_version, hash) = compute_lowest_version_hash(&allocations_hash, self.carried.as_ref());
+        convert_allocations_hash(&hash, lowest_version, LATEST_PROTOCOL_VERSION)
     }
 
     /// Reads a whole allocations file from `reader`, which need not be buffered.

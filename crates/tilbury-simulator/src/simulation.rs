@@ -9,9 +9,8 @@ use tilbury_ledger::{Ledger, LedgerError};
 use tilbury_mempool::Gossip;
 use tilbury_replica::ChainUpdate;
 use tilbury_types::{
-    Genesis, MAX_FINALITY_LAG, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, Slot, Statement, VersionSchedule, fixtures,
-    to_version_2_allocations_hash, to_version_3_allocations_hash, to_version_4_allocations_hash,
-    to_version_5_allocations_hash,
+    Genesis, MAX_FINALITY_LAG, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, Slot, Statement, VersionSchedule,
+    convert_allocations_hash, fixtures,
 };
 
 use crate::adversary::{Adversary, Colluders, Stimulus};
@@ -56,15 +55,15 @@ fn build_genesis(scenario: &Scenario) -> (Genesis, Ledger) {
     let (mut genesis, allocations) =
         fixtures::build_genesis_with_validators(scenario.parameters, registrations.collect(), ACCOUNT_COUNT);
     if scenario.version_1_slot_count.is_none() {
-        genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
+        genesis.allocations_hash = convert_allocations_hash(&genesis.allocations_hash, 1, 2);
     }
     let mut max_version = PROTOCOL_VERSION_2 + u16::from(scenario.version_3_term.is_some());
     if scenario.clients.has_compound_transactions {
-        genesis.allocations_hash = to_version_3_allocations_hash(&genesis.allocations_hash);
+        genesis.allocations_hash = convert_allocations_hash(&genesis.allocations_hash, 2, 3);
         if scenario.version_4_term.is_none() {
-            genesis.allocations_hash = to_version_4_allocations_hash(&genesis.allocations_hash);
+            genesis.allocations_hash = convert_allocations_hash(&genesis.allocations_hash, 3, 4);
             if scenario.has_version_5 {
-                genesis.allocations_hash = to_version_5_allocations_hash(&genesis.allocations_hash);
+                genesis.allocations_hash = convert_allocations_hash(&genesis.allocations_hash, 4, 5);
             }
         }
         max_version = PROTOCOL_VERSION_4 + u16::from(scenario.has_version_5);

@@ -35,26 +35,34 @@ pub fn compute_allocations_hash(allocations: &[Allocation]) -> Hash {
     hash_value(Domain::Allocations, allocations)
 }
 
-/// Converts a result of [`compute_allocations_hash`] to that of a chain that starts with protocol version 2.
+/// The hash domain that each protocol version from 2 adds to the `allocations_hash` of the version before it.
+const VERSION_DOMAINS: [Domain; crate::LATEST_PROTOCOL_VERSION as usize - 1] = [
+    Domain::Version2Allocations,
+    Domain::Version3Allocations,
+    Domain::Version4Allocations,
+    Domain::Version5Allocations,
+    Domain::Version6Allocations,
+];
+
+/// What the `allocations_hash` of a chain that starts with version 6 or later ends with. Clients lack the allocations, so
+/// they could not otherwise tell from the genesis document that the chain has always had permanent keys.
+const VERSION_6_SUFFIX: [u8; 4] = *b"ver6";
+
+/// Converts the `allocations_hash` of a chain that starts with `from_version` to that for `to_version`.
 ///
 /// Released verifiers refuse any other genesis format, so this field is where the chain ID commits to the version.
-pub fn to_version_2_allocations_hash(allocations_hash: &Hash) -> Hash {
-    hash_value(Domain::Version2Allocations, allocations_hash)
-}
-
-/// Converts the `allocations_hash` of a chain that starts with protocol version 2 to that for version 3.
-pub fn to_version_3_allocations_hash(version_2_hash: &Hash) -> Hash {
-    hash_value(Domain::Version3Allocations, version_2_hash)
-}
-
-/// Converts the `allocations_hash` of a chain that starts with protocol version 3 to that for version 4.
-pub fn to_version_4_allocations_hash(version_3_hash: &Hash) -> Hash {
-    hash_value(Domain::Version4Allocations, version_3_hash)
-}
-
-/// Converts the `allocations_hash` of a chain that starts with protocol version 4 to that for version 5.
-pub fn to_version_5_allocations_hash(version_4_hash: &Hash) -> Hash {
-    hash_value(Domain::Version5Allocations, version_4_hash)
+///
+/// # Panics
+/// Panics if `from_version` is 0, or `to_version` is above `LATEST_PROTOCOL_VERSION`.
+pub fn convert_allocations_hash(allocations_hash: &Hash, from_version: u16, to_version: u16) -> Hash {
+    let mut hash = *allocations_hash;
+    for version in from_version + 1..=to_version {
+        hash = hash_value(VERSION_DOMAINS[usize::from(version) - 2], &hash);
+        if version >= crate::PROTOCOL_VERSION_6 {
+            *hash.0.last_chunk_mut().expect("a hash has 32 bytes") = VERSION_6_SUFFIX;
+        }
+    }
+    hash
 }
 
 /// A candidate that is registered and bonded at genesis.
@@ -187,6 +195,12 @@ impl Genesis {
     /// Returns whether the chain continues the state of an earlier one, whose receipts it does not have.
     pub fn is_exported(&self) -> bool {
         self.network_name.ends_with(Self::EXPORT_SUFFIX)
+    }
+
+    /// Returns whether accounts can have sent orders before permanent keys existed: on this chain, or on the one from
+    /// which it was exported.
+    pub fn has_earlier_orders(&self) -> bool {
+        self.is_exported() || !self.allocations_hash.0.ends_with(&VERSION_6_SUFFIX)
     }
 
     /// Returns the chain ID.

@@ -119,6 +119,8 @@ pub enum Domain {
     Completion = 42,
     /// The `allocations_hash` of a chain that starts with protocol version 5.
     Version5Allocations = 43,
+    /// The `allocations_hash` of a chain that starts with protocol version 6.
+    Version6Allocations = 44,
     /// An operator's grant of the right to sign checkpoint files.
     CheckpointDelegation = 60,
     /// An operator's grant of access to its gateways.

@@ -5,9 +5,8 @@ use serde::{Deserialize, Serialize};
 use tilbury_history::{Churn, HistoryOptions};
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, SEATED_STAKE, derive_network_key};
 use tilbury_types::{
-    Allocation, Amount, AssetId, AssetRecord, BlsPublicKey, ChainParameters, Endpoint, Genesis, NetworkKey, Stake,
-    compute_allocations_hash, to_version_2_allocations_hash, to_version_3_allocations_hash,
-    to_version_4_allocations_hash, to_version_5_allocations_hash,
+    Allocation, Amount, AssetId, AssetRecord, BlsPublicKey, ChainParameters, Endpoint, Genesis, NetworkKey,
+    PROTOCOL_VERSION_1, Stake, compute_allocations_hash, convert_allocations_hash,
 };
 
 use super::access::AccessPlan;
@@ -214,8 +213,8 @@ impl ClusterPlan {
         let (mut genesis, allocations) = options.build_genesis(&nodes)?;
         genesis.parameters.genesis_time_ms =
             get_time_ms().saturating_sub(options.get_past_duration_ms(&genesis.parameters));
-        let version_3_hash = to_version_3_allocations_hash(&to_version_2_allocations_hash(&genesis.allocations_hash));
-        genesis.allocations_hash = to_version_5_allocations_hash(&to_version_4_allocations_hash(&version_3_hash));
+        genesis.allocations_hash =
+            convert_allocations_hash(&genesis.allocations_hash, PROTOCOL_VERSION_1, options.protocol_version);
         let access =
             options.restricted.then(|| AccessPlan::generate(genesis.compute_chain_id(), &nodes)).transpose()?;
         let block_transfer_count = u64::from(expected_rate) * options.slot_ms / 1000;

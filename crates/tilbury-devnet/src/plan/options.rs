@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use clap::{Args, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
 use tilbury_api::FinalityMode;
+use tilbury_types::{LATEST_PROTOCOL_VERSION, PROTOCOL_VERSION_5};
 
 use super::cluster_plan::FURTHER_ASSET_CODES;
 use super::rate_schedule::{MAX_RATE, RateStep};
@@ -50,6 +51,11 @@ pub struct ClusterOptions {
     /// Distribution of stake over the seats.
     #[arg(long, value_enum, default_value_t = StakeDistribution::Equal)]
     pub stakes: StakeDistribution,
+    /// The protocol version with which the chain starts. Nodes of release 0.5.0 need 5.
+    #[arg(long, default_value_t = LATEST_PROTOCOL_VERSION)]
+    #[arg(value_parser = value_parser!(u16).range(i64::from(PROTOCOL_VERSION_5)..=i64::from(LATEST_PROTOCOL_VERSION)))]
+    #[serde(default = "get_unrecorded_protocol_version")]
+    pub protocol_version: u16,
     /// Length of a slot.
     #[arg(long, default_value_t = 750)]
     pub slot_ms: u64,
@@ -92,6 +98,11 @@ pub struct ClusterOptions {
     /// Number of blocks between each node's snapshots.
     #[arg(long, default_value_t = 200, value_parser = value_parser!(u64).range(1..))]
     pub snapshot_interval: u64,
+}
+
+/// Returns the `protocol_version` of a plan file of release 0.5.0, which has no such field.
+fn get_unrecorded_protocol_version() -> u16 {
+    PROTOCOL_VERSION_5
 }
 
 /// The transfers, their recipients and the faults.

@@ -21,8 +21,8 @@ pub(crate) fn start_chain() -> (ScriptedChain, u32) {
     let mut chain = ScriptedChain::start_with_genesis(GatewayConfig::default(), |genesis| {
         genesis.parameters.genesis_time_ms = 1000 * start_s;
         genesis.parameters.slot_duration_ms = (1000 * SLOT_S).into();
-        let version_2_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
-        genesis.allocations_hash = to_version_4_allocations_hash(&to_version_3_allocations_hash(&version_2_hash));
+        genesis.allocations_hash =
+            convert_allocations_hash(&genesis.allocations_hash, PROTOCOL_VERSION_1, PROTOCOL_VERSION_4);
     });
     chain.protocol_version = PROTOCOL_VERSION_4;
     (chain, start_s as u32)

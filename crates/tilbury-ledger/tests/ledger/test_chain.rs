@@ -18,8 +18,7 @@ use tilbury_types::{
     Evidence, Genesis, GovernanceAction, GovernanceRequest, GovernanceState, Hash, Header, Height, Lane, Operation,
     PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature, Receipt, Reference, Registration, ResultCode, SeatIndex,
     SignedStatement, SignerBitmap, Slot, StakingAction, Statement, Term, Transaction, TransactionBody, Transfer,
-    ValidatorSet, Vote, to_heartbeat_nonce, to_version_2_allocations_hash, to_version_3_allocations_hash,
-    to_version_4_allocations_hash, to_version_5_allocations_hash,
+    ValidatorSet, Vote, convert_allocations_hash, to_heartbeat_nonce,
 };
 
 pub(crate) const FEE: u64 = 10;
@@ -110,16 +109,19 @@ impl TestChain {
         Self::from_version_2_builder(&describe_network(6, 3))
     }
 
-    pub(crate) fn from_version_2_builder(builder: &GenesisBuilder) -> Self {
+    /// Starts a chain with `version`, which is at least 2.
+    pub(crate) fn start_with_version(builder: &GenesisBuilder, version: u16) -> Self {
         let (mut genesis, allocations) = builder.build();
-        genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
+        genesis.allocations_hash = convert_allocations_hash(&genesis.allocations_hash, PROTOCOL_VERSION_1, version);
         Self { protocol_version: PROTOCOL_VERSION_2, ..Self::from_genesis((genesis, allocations)) }
     }
 
+    pub(crate) fn from_version_2_builder(builder: &GenesisBuilder) -> Self {
+        Self::start_with_version(builder, 2)
+    }
+
     pub(crate) fn with_version_3_genesis() -> Self {
-        let Self { mut genesis, allocations, .. } = Self::with_version_2_genesis();
-        genesis.allocations_hash = to_version_3_allocations_hash(&genesis.allocations_hash);
-        Self { protocol_version: PROTOCOL_VERSION_2, ..Self::from_genesis((genesis, allocations)) }
+        Self::start_with_version(&describe_network(6, 3), 3)
     }
 
     pub(crate) fn with_version_4_genesis() -> Self {
@@ -127,16 +129,11 @@ impl TestChain {
     }
 
     pub(crate) fn from_version_4_builder(builder: &GenesisBuilder) -> Self {
-        let (mut genesis, allocations) = builder.build();
-        let version_3_hash = to_version_3_allocations_hash(&to_version_2_allocations_hash(&genesis.allocations_hash));
-        genesis.allocations_hash = to_version_4_allocations_hash(&version_3_hash);
-        Self { protocol_version: PROTOCOL_VERSION_2, ..Self::from_genesis((genesis, allocations)) }
+        Self::start_with_version(builder, 4)
     }
 
     pub(crate) fn from_version_5_builder(builder: &GenesisBuilder) -> Self {
-        let Self { mut genesis, allocations, .. } = Self::from_version_4_builder(builder);
-        genesis.allocations_hash = to_version_5_allocations_hash(&genesis.allocations_hash);
-        Self { protocol_version: PROTOCOL_VERSION_2, ..Self::from_genesis((genesis, allocations)) }
+        Self::start_with_version(builder, 5)
     }
 
     fn from_genesis((genesis, allocations): (Genesis, Vec<Allocation>)) -> Self {

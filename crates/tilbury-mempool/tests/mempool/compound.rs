@@ -18,8 +18,8 @@ static GENESIS: LazyLock<(Genesis, Vec<Allocation>)> = LazyLock::new(|| {
     let (mut genesis, mut allocations) = builder.build();
     allocations.push(Allocation { address: get_address(1), asset: STAKING_ASSET, amount: Amount(STAKING_BALANCE) });
     genesis.assets[usize::from(STAKING_ASSET.0)].supply.0 += STAKING_BALANCE;
-    let version_2_hash = to_version_2_allocations_hash(&compute_allocations_hash(&allocations));
-    genesis.allocations_hash = to_version_4_allocations_hash(&to_version_3_allocations_hash(&version_2_hash));
+    genesis.allocations_hash =
+        convert_allocations_hash(&compute_allocations_hash(&allocations), PROTOCOL_VERSION_1, PROTOCOL_VERSION_4);
     (genesis, allocations)
 });
 

@@ -132,3 +132,20 @@ fn keyed_receipt_ids_ascend_and_yield_their_fields() {
     assert!(ids.iter().map(KeyedReceiptId::to_id).is_sorted());
     assert!(ids.iter().all(|id| KeyedReceiptId::from_id(&id.to_id()) == *id));
 }
+
+#[test]
+fn key_expiry_has_a_fixed_encoding_on_both_sides_of_the_permanent_range() {
+    use tilbury_types::KeyExpiry::{self, Deadline, Permanent};
+    let cases = [
+        (Deadline(0xfffd_ffff), 0xfffd_ffff, true),
+        (Permanent { is_failure_final: false, checksum: 0 }, 0xfffe_0000, false),
+        (Permanent { is_failure_final: false, checksum: 0xabcd }, 0xfffe_abcd, false),
+        (Permanent { is_failure_final: true, checksum: 0 }, 0xffff_0000, true),
+        (Permanent { is_failure_final: true, checksum: 0xffff }, 0xffff_ffff, true),
+    ];
+    for (expiry, deadline_s, is_failure_final) in cases {
+        assert_eq!(expiry.to_deadline_s(), deadline_s);
+        assert_eq!(KeyExpiry::from_deadline_s(deadline_s), expiry);
+        assert_eq!(expiry.is_failure_final(), is_failure_final);
+    }
+}
