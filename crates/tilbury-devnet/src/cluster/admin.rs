@@ -8,7 +8,7 @@ use tilbury_ledger::StakingView;
 
 use tilbury_node::{NodeStatus, STAKING_PATH, STATUS_PATH, TEST_CONDITIONS_PATH, TestConditions};
 
-use crate::plan::NodePlan;
+use crate::plan::{ClusterPlan, NodePlan};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -17,7 +17,13 @@ pub(crate) fn build_http_client(timeout: Duration) -> reqwest::Client {
     build_https_client(timeout, Vec::new())
 }
 
-pub(crate) fn build_https_client(timeout: Duration, root_certificates: Vec<reqwest::Certificate>) -> reqwest::Client {
+/// As [`build_http_client`], and trusts the certificate of the gateways of `plan`.
+pub(crate) fn build_cluster_client(plan: &ClusterPlan, timeout: Duration) -> Result<reqwest::Client> {
+    let certificates = plan.access.iter().map(|access| reqwest::Certificate::from_der(&access.certificate_der));
+    Ok(build_https_client(timeout, certificates.collect::<Result<_, _>>()?))
+}
+
+fn build_https_client(timeout: Duration, root_certificates: Vec<reqwest::Certificate>) -> reqwest::Client {
     let builder = reqwest::Client::builder().no_proxy().tls_certs_only(root_certificates).timeout(timeout);
     builder.build().expect("the root certificates are valid")
 }

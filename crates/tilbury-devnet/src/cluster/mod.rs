@@ -22,7 +22,7 @@ use anyhow::{Context, Result, bail};
 use rayon::prelude::*;
 use sysinfo::Signal;
 
-pub(crate) use self::admin::{AdminClient, build_http_client, build_https_client};
+pub(crate) use self::admin::{AdminClient, build_cluster_client, build_http_client};
 pub(crate) use self::cores::{CoreLayout, CoreSet};
 pub(crate) use self::elections::drive_elections;
 pub(crate) use self::node_files::{ALLOCATIONS_FILE_NAME, GENESIS_FILE_NAME, write_genesis_files, write_key_file};

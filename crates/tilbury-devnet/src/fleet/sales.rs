@@ -1,10 +1,12 @@
 //! When each terminal of the fleet has an open invoice, and so its second connection.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use anyhow::Result;
+use rayon::prelude::*;
+use tilbury_types::ResultCode;
 
-use crate::load::plan_transactions;
+use crate::load::Schedule;
 use crate::plan::Plan;
 
 /// Time from the opening of an invoice to the payer's submission.
@@ -27,17 +29,22 @@ struct Sale {
 pub(super) struct Sales(VecDeque<Sale>);
 
 impl Sales {
-    /// Returns the sales of each of `accounts` in `plan`.
+    /// Returns the sales of each of `accounts` that `plan` pays.
     pub(super) fn plan_sales(plan: &Plan, accounts: impl Iterator<Item = u32>) -> Result<HashMap<u32, Self>> {
-        let mut times_us: HashMap<_, _> = accounts.map(|account| (account, Vec::new())).collect();
-        for shard_index in 0..plan.load_shard_count {
-            let transactions = plan_transactions(plan, shard_index)?;
-            for (at_us, leg) in transactions.flat_map(|it| it.legs.into_iter().map(move |leg| (it.at_us, leg))) {
-                let is_paid = leg.expected_code.is_none_or(|code| code == tilbury_types::ResultCode::SUCCESS);
-                if let Some(times_us) = times_us.get_mut(&leg.recipient).filter(|_| is_paid) {
-                    times_us.push(at_us);
-                }
+        let (accounts, schedule) = (HashSet::<u32>::from_iter(accounts), Schedule::load(plan)?);
+        let list_payments = |shard_index| {
+            let mut payments = Vec::new();
+            for planned in schedule.list_transactions(shard_index) {
+                let legs = planned.legs.iter().filter(|leg| accounts.contains(&leg.recipient));
+                let paid_legs = legs.filter(|leg| leg.expected_code.is_none_or(|code| code == ResultCode::SUCCESS));
+                payments.extend(paid_legs.map(|leg| (leg.recipient, planned.at_us)));
             }
+            payments
+        };
+        let shard_payments: Vec<_> = (0..plan.load_shard_count).into_par_iter().map(list_payments).collect();
+        let mut times_us: HashMap<u32, Vec<u64>> = HashMap::new();
+        for (account, at_us) in shard_payments.into_iter().flatten() {
+            times_us.entry(account).or_default().push(at_us);
         }
         Ok(times_us.into_iter().map(|(account, times_us)| (account, Self::from_times(times_us))).collect())
     }

@@ -9,7 +9,7 @@ use tilbury_light::LightClient;
 use tilbury_types::{Height, Proof, Seat, decode};
 
 use crate::clock::get_time_ms;
-use crate::cluster::build_https_client;
+use crate::cluster::build_cluster_client;
 use crate::history::{HistoryRecord, HistoryWriter};
 use crate::plan::{ClusterPlan, Customer, NodePlan};
 
@@ -29,9 +29,8 @@ pub(super) struct ChainObserver {
 
 impl ChainObserver {
     pub(super) fn new(plan: Arc<ClusterPlan>, history: HistoryWriter) -> Result<Self> {
-        let certificates = plan.access.iter().map(|access| reqwest::Certificate::from_der(&access.certificate_der));
         Ok(Self {
-            http_client: build_https_client(REQUEST_TIMEOUT, certificates.collect::<Result<_, _>>()?),
+            http_client: build_cluster_client(&plan, REQUEST_TIMEOUT)?,
             light_client: LightClient::from_genesis(&plan.genesis)?,
             validator_sets: vec![plan.genesis.build_validator_set()?.get_seats().to_vec()],
             recorded_height: history.get_initial_height(),

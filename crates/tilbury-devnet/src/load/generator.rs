@@ -140,15 +140,23 @@ impl Generator {
         transaction
     }
 
+    fn draw_sender(&mut self, is_custodial: bool) -> u32 {
+        let flood_accounts = self.plan.list_flood_accounts();
+        if self.arrivals.signing_time == SigningTime::Presigned && !flood_accounts.is_empty() {
+            return self.random_source.random_range(flood_accounts);
+        }
+        // The regular senders follow the bridge's account, and precede those of the flood and of `--burst-transfers`.
+        let max_sender = if is_custodial { LARGEST_PAYER_ACCOUNT + CUSTODIAN_COUNT } else { u32::MAX };
+        self.draw_rank(max_sender.min(flood_accounts.start - 1), self.shares.largest_payer)
+    }
+
     /// Plans the next payment, and returns `None` at the end of the measurement.
     fn plan_payment(&mut self) -> Option<()> {
         let arrival_us = self.arrivals.draw_arrival_us(&self.plan, &mut self.random_source);
         let is_due = |_: &u32, it: &mut PlannedTransaction| arrival_us.is_none_or(|time_us| it.at_us <= time_us);
         self.ready_transactions.extend(self.open_transactions.extract_if(.., is_due).map(|(_, it)| it));
         let (at_us, is_custodial) = (arrival_us?, self.draw_event(self.shares.custodial));
-        // Neither the bridge's account nor the last one, which sends `--burst-transfers`, is a regular sender.
-        let max_sender = if is_custodial { LARGEST_PAYER_ACCOUNT + CUSTODIAN_COUNT } else { u32::MAX };
-        let sender = self.draw_rank(max_sender.min(self.plan.cluster.options.accounts - 2), self.shares.largest_payer);
+        let sender = self.draw_sender(is_custodial);
         if sender % self.sender_class.1 != self.sender_class.0 {
             return Some(());
         }

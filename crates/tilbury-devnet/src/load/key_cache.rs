@@ -1,6 +1,6 @@
 //! Fast derivation of the keys of arbitrary accounts.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use rayon::prelude::*;
@@ -22,11 +22,13 @@ pub(super) struct KeyCache {
 }
 
 impl KeyCache {
-    pub(super) fn new(plan: &Plan) -> Self {
+    /// Derives the keys of the most popular senders, the terminals, the flood's senders and `further_accounts`.
+    pub(super) fn new(plan: &Plan, further_accounts: &[u32]) -> Self {
         let sender_count = CACHED_KEY_COUNT.min(plan.cluster.options.accounts);
-        let terminal_accounts =
-            (0..plan.workload.terminals).into_par_iter().map(|index| plan.get_terminal_account(index));
-        let accounts = terminal_accounts.filter(|account| *account >= sender_count).chain(0..sender_count);
+        let terminal_accounts = (0..plan.workload.terminals).map(|index| plan.get_terminal_account(index));
+        let accounts = (0..sender_count).chain(terminal_accounts).chain(plan.list_flood_accounts());
+        let accounts = accounts.chain(further_accounts.iter().copied());
+        let accounts = HashSet::<u32>::from_iter(accounts.filter(|account| *account < SEEDED_ACCOUNT_COUNT));
         let first_unseeded_scalar = AccountKey::derive(SEEDED_ACCOUNT_COUNT).scalar;
         let list_points = |digit_index: usize| {
             let first = EdwardsPoint::mul_base(if digit_index == 0 { &first_unseeded_scalar } else { &Scalar::ZERO });
@@ -34,7 +36,7 @@ impl KeyCache {
             std::iter::successors(Some(first), |point| Some(point + step)).take(1 << DIGIT_BIT_COUNT).collect()
         };
         Self {
-            keys: accounts.map(|account| (account, AccountKey::derive(account))).collect(),
+            keys: accounts.into_par_iter().map(|account| (account, AccountKey::derive(account))).collect(),
             first_unseeded_scalar,
             digit_points: std::array::from_fn(list_points),
         }
@@ -70,7 +72,8 @@ mod tests {
     #[test]
     fn derives_the_keys_of_cached_seeded_and_unseeded_accounts() {
         let accounts = [u32::MAX, 7, SEEDED_ACCOUNT_COUNT, SEEDED_ACCOUNT_COUNT - 1, 99_999_999];
-        for (account, key) in accounts.into_iter().zip(KeyCache::new(&build_test_plan(&[])).derive_keys(&accounts)) {
+        for (account, key) in accounts.into_iter().zip(KeyCache::new(&build_test_plan(&[]), &[]).derive_keys(&accounts))
+        {
             let expected = AccountKey::derive(account);
             assert_eq!((key.address, key.scalar), (expected.address, expected.scalar));
         }

@@ -1,10 +1,9 @@
 //! The payers of all regions, which submit through the SDK.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
-use tilbury_client::{Gateway, GatewayPool, RefusalReason, Submitter, SubmitterConfig};
+use tilbury_client::{GatewayPool, RefusalReason, Submitter, SubmitterConfig};
 use tilbury_types::encode;
 
 use super::signing::SignedTransaction;
@@ -23,9 +22,7 @@ pub(crate) fn build_gateway_pool(
     plan.build_pool(
         customer,
         gateway_indices.iter().map(|&gateway_index| {
-            let delay =
-                Duration::from_secs_f64(plan.regions.get_injected_delay_ms(client_index, gateway_index) / 1000.0);
-            (plan.get_server_url(gateway_index), delay)
+            (plan.get_server_url(gateway_index), plan.regions.get_injected_delay(client_index, gateway_index))
         }),
     )
 }
@@ -33,7 +30,7 @@ pub(crate) fn build_gateway_pool(
 /// A payer's region, and the index of a gateway in that region's pool.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Route {
-    region_index: usize,
+    pub(super) region_index: usize,
     pool_index: usize,
 }
 
@@ -70,10 +67,6 @@ impl PayerRoutes {
             (self.first_routes[sender as usize % self.first_routes.len()], self.pools[0].1.len());
         let offset = attempt_index.checked_sub(1).map_or(0, |index| 1 + index % (gateway_count - 1).max(1));
         Route { pool_index: (route.pool_index + offset) % gateway_count, ..route }
-    }
-
-    pub(super) fn get_gateway(&self, route: Route) -> &Gateway {
-        self.pools[route.region_index].0.get_gateway(route.pool_index)
     }
 
     /// Returns the cluster's index of the gateway of `route`.

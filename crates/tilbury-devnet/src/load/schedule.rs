@@ -1,6 +1,6 @@
 //! The transactions of one load shard, in the order of their intended send times.
 
-use std::path::Path;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, ensure};
 use tilbury_ledger::fixture::PAYMENT_ASSET;
@@ -8,7 +8,7 @@ use tilbury_types::{AssetId, ResultCode};
 
 use super::generator::Generator;
 use crate::label::{TransferClass, TransferLabel};
-use crate::plan::{Plan, SigningTime, compute_replay_hash, read_replay_file};
+use crate::plan::{Plan, ReplayRow, SigningTime, compute_replay_hash, read_replay_file};
 
 /// One transaction before it is signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,39 +69,69 @@ impl PlannedTransaction {
     }
 }
 
-/// Returns the transactions that shard `shard_index` of `plan` sends through the SDK.
-pub(crate) fn plan_transactions(
-    plan: &Plan,
-    shard_index: u32,
-) -> Result<impl Iterator<Item = PlannedTransaction> + Send + use<>> {
-    let regular: Box<dyn Iterator<Item = PlannedTransaction> + Send> = match &plan.workload.transfers {
-        Some(path) => Box::new(plan_replay(plan, path, shard_index)?.into_iter()),
-        None => Box::new(Generator::new(plan, shard_index, SigningTime::Live)),
-    };
-    let mut burst_generator = Generator::new(plan, plan.load_shard_count, SigningTime::Live);
-    let (at_us, sender) = (plan.workload.burst_at_ms * 1000, plan.cluster.options.accounts - 1);
-    let burst_count = if shard_index == 0 { plan.workload.burst_transfers } else { 0 };
-    let burst = (0..burst_count)
-        .map(move |_| PlannedTransaction::new(at_us, sender, burst_generator.draw_leg(TransferClass::Burst)));
-    let (mut regular, mut burst) = (regular.peekable(), burst.peekable());
-    Ok(std::iter::from_fn(move || {
-        regular.next_if(|planned| planned.at_us < at_us).or_else(|| burst.next()).or_else(|| regular.next())
-    }))
+/// The transactions that the load shards of a plan send through the SDK.
+pub(crate) struct Schedule<'a> {
+    plan: &'a Plan,
+    /// The rows of `--transfers`.
+    replay_rows: Option<Vec<ReplayRow>>,
 }
 
-fn plan_replay(plan: &Plan, path: &Path, shard_index: u32) -> Result<Vec<PlannedTransaction>> {
-    let (rows, shard_count) = (read_replay_file(path)?, plan.load_shard_count);
-    ensure!(plan.replay_hash == Some(compute_replay_hash(&rows)), "{} has other rows than the plan's", path.display());
-    let mut transfers: Vec<Option<PlannedTransaction>> = Vec::new();
-    for row in rows {
-        let at_us = row.at_ms * 1000;
-        if let Some(original) = row.original_index.and_then(|index| transfers[index].as_mut()) {
-            original.retry_times_us.push(at_us);
-        }
-        let is_sent = row.original_index.is_none() && row.from % shard_count == shard_index;
-        transfers.push(is_sent.then(|| PlannedTransaction::new(at_us, row.from, PlannedLeg::new(row.to, row.amount))));
+impl<'a> Schedule<'a> {
+    /// Reads the transfer file of `plan`, if it has one.
+    pub(crate) fn load(plan: &'a Plan) -> Result<Self> {
+        let Some(path) = &plan.workload.transfers else { return Ok(Self { plan, replay_rows: None }) };
+        let rows = read_replay_file(path)?;
+        let is_same_file = plan.replay_hash == Some(compute_replay_hash(&rows));
+        ensure!(is_same_file, "{} has other rows than the plan's", path.display());
+        Ok(Self { plan, replay_rows: Some(rows) })
     }
-    Ok(transfers.into_iter().flatten().collect())
+
+    /// Returns the transactions of shard `shard_index`.
+    pub(crate) fn list_transactions(
+        &self,
+        shard_index: u32,
+    ) -> impl Iterator<Item = PlannedTransaction> + Send + use<> {
+        let plan = self.plan;
+        let regular: Box<dyn Iterator<Item = PlannedTransaction> + Send> = match self.replay_rows {
+            Some(_) => Box::new(self.plan_replay(shard_index).into_values()),
+            None => Box::new(Generator::new(plan, shard_index, SigningTime::Live)),
+        };
+        let mut burst_generator = Generator::new(plan, plan.load_shard_count, SigningTime::Live);
+        let (at_us, sender) = (plan.workload.burst_at_ms * 1000, plan.cluster.options.accounts - 1);
+        let burst_count = if shard_index == 0 { plan.workload.burst_transfers } else { 0 };
+        let burst = (0..burst_count)
+            .map(move |_| PlannedTransaction::new(at_us, sender, burst_generator.draw_leg(TransferClass::Burst)));
+        let (mut regular, mut burst) = (regular.peekable(), burst.peekable());
+        std::iter::from_fn(move || {
+            regular.next_if(|planned| planned.at_us < at_us).or_else(|| burst.next()).or_else(|| regular.next())
+        })
+    }
+
+    /// Returns the distinct senders and recipients of the rows that shard `shard_index` replays.
+    pub(super) fn list_replay_accounts(&self, shard_index: u32) -> Vec<u32> {
+        let accounts = self.iterate_rows(shard_index).flat_map(|(_, row)| [row.from, row.to]);
+        HashSet::<u32>::from_iter(accounts).into_iter().collect()
+    }
+
+    /// Iterates over the rows of shard `shard_index`, each with its index in the file. One shard has all rows of a
+    /// sender, which keeps their order.
+    fn iterate_rows(&self, shard_index: u32) -> impl Iterator<Item = (usize, &ReplayRow)> {
+        let rows = self.replay_rows.iter().flatten().enumerate();
+        rows.filter(move |(_, row)| row.from % self.plan.load_shard_count == shard_index)
+    }
+
+    /// Returns the transfers of shard `shard_index` by the index of their first row.
+    fn plan_replay(&self, shard_index: u32) -> BTreeMap<usize, PlannedTransaction> {
+        let mut transfers = BTreeMap::new();
+        for (row_index, row) in self.iterate_rows(shard_index) {
+            let at_us = row.at_ms * 1000;
+            transfers
+                .entry(row.original_index.unwrap_or(row_index))
+                .and_modify(|original: &mut PlannedTransaction| original.retry_times_us.push(at_us))
+                .or_insert_with(|| PlannedTransaction::new(at_us, row.from, PlannedLeg::new(row.to, row.amount)));
+        }
+        transfers
+    }
 }
 
 #[cfg(test)]
@@ -111,7 +141,7 @@ mod tests {
     use crate::plan::{BRIDGE_ACCOUNT, build_test_plan};
 
     fn list_transfers(arguments: &[&str], shard_index: u32) -> Vec<PlannedTransaction> {
-        plan_transactions(&build_test_plan(arguments), shard_index).unwrap().collect()
+        Schedule::load(&build_test_plan(arguments)).unwrap().list_transactions(shard_index).collect()
     }
 
     #[test]
@@ -168,6 +198,17 @@ mod tests {
         assert_eq!(get_percent(&|_, leg| leg.kind != LegKind::Transfer), 35.0);
         assert_eq!(get_percent(&|_, leg| leg.asset == AssetId(3)), 18.0);
         assert_eq!(get_percent(&|_, leg| leg.expected_code != Some(ResultCode::SUCCESS)), 1.0);
+    }
+
+    #[test]
+    fn flood_comes_from_its_own_accounts() {
+        let plan = build_test_plan(&["--mix", "national", "--presign-above", "1000", "--flood-accounts", "30"]);
+        let list_senders = |signing_time| {
+            let senders = Generator::new(&plan, 0, signing_time).take(5000).map(|planned| planned.sender);
+            Vec::from_iter(std::collections::BTreeSet::from_iter(senders))
+        };
+        assert_eq!(list_senders(SigningTime::Live), Vec::from_iter(1..69));
+        assert_eq!(list_senders(SigningTime::Presigned), Vec::from_iter(69..99));
     }
 
     #[test]

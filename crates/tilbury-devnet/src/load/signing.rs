@@ -44,8 +44,9 @@ pub(super) struct Signer {
 }
 
 impl Signer {
-    pub(super) fn new(plan: &Plan) -> Self {
-        Self { key_cache: KeyCache::new(plan), chain_id: plan.cluster.genesis.compute_chain_id() }
+    /// `replay_accounts` are derived now, because a key that is not cached costs six signatures.
+    pub(super) fn new(plan: &Plan, replay_accounts: &[u32]) -> Self {
+        Self { key_cache: KeyCache::new(plan, replay_accounts), chain_id: plan.cluster.genesis.compute_chain_id() }
     }
 
     /// Signs the tagged `transactions` of a measurement that starts at `start_time_ms`, one chunk per iteration.

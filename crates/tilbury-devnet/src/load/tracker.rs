@@ -88,7 +88,8 @@ impl State {
                     self.lookup_queues[queue_index].range(..=(finalized_us, u64::MAX)).next_back()
             {
                 self.lookup_queues[queue_index].remove(&(lookup_us, tag));
-                let open_transfer = &self.open_transfers[&tag];
+                // A retry can queue a transfer that is in a request, whose answer then closes it.
+                let Some(open_transfer) = self.open_transfers.get(&tag) else { continue };
                 if open_transfer.lookup_us <= finalized_us && usize::from(open_transfer.is_refused()) <= queue_index {
                     id_count += open_transfer.transfer.receipts.len();
                     lookups.push((open_transfer.transfer.clone(), open_transfer.from_height));
@@ -197,8 +198,11 @@ impl Tracker {
 
     /// Returns the result. An open transfer whose every attempt was refused counts as refused.
     pub(super) fn take_result(&self) -> LoadResult {
+        let mut state = self.state.lock();
+        // A status query on another thread can still finish, and then decrements the count.
+        let empty_state = State { open_query_count: state.open_query_count, ..State::default() };
         let State { open_transfers, refused_transfers, has_reopened_refusals, mut result, open_query_count, .. } =
-            std::mem::take(&mut *self.state.lock());
+            std::mem::replace(&mut *state, empty_state);
         result.failed_status_query_count += open_query_count as u64;
         refused_transfers.values().for_each(|it| it.count_refusal(has_reopened_refusals, &mut result));
         open_transfers.values().filter(|it| it.is_refused()).for_each(|it| it.count_refusal(false, &mut result));
@@ -330,7 +334,7 @@ mod tests {
     use tilbury_types::ResultCode;
 
     use super::*;
-    use crate::load::schedule::plan_transactions;
+    use crate::load::Schedule;
     use crate::load::signing::Signer;
     use crate::plan::build_test_plan;
 
@@ -341,7 +345,8 @@ mod tests {
     /// Returns a tracker with the transfers 0 to 2, of which the first was refused.
     fn build_tracker() -> Tracker {
         let plan = build_test_plan(&[]);
-        let transfers = Signer::new(&plan).sign_group(0, (0..3).zip(plan_transactions(&plan, 0).unwrap()).collect());
+        let transactions = Schedule::load(&plan).unwrap().list_transactions(0);
+        let transfers = Signer::new(&plan, &[]).sign_group(0, (0..3).zip(transactions).collect());
         let tracker = Tracker::new(&plan, HistoryWriter::default());
         transfers.into_iter().for_each(|transfer| tracker.record_submission(Arc::new(transfer), 0));
         tracker.record_refusal(0, false, "overloaded".into());
@@ -378,6 +383,23 @@ mod tests {
             let window = tracker.take_result().windows.into_values().next().unwrap();
             assert_eq!((window.refused_count, window.unconfirmed_refusal_count), (1, expected_count));
         }
+    }
+
+    #[test]
+    fn status_query_that_finishes_after_the_result_counts_as_failed() {
+        let tracker = build_tracker();
+        tracker.state.lock().open_query_count = 1;
+        assert_eq!(tracker.take_result().failed_status_query_count, 1);
+        tracker.finish_status_query(|_| {});
+        assert!(!tracker.has_open_transfers());
+    }
+
+    #[test]
+    fn queued_lookup_of_a_closed_transfer_is_skipped() {
+        let tracker = build_tracker();
+        let final_state = TransactionState::Final { height: Height(2), code: ResultCode::SUCCESS };
+        tracker.apply_states(vec![(2, vec![final_state])], Height(2), 0);
+        assert_eq!(list_due_tags(&tracker, u64::MAX), [1]);
     }
 
     #[test]

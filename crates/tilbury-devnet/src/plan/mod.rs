@@ -34,7 +34,7 @@ pub use self::process_name::{NameError, ProcessName};
 use self::random_faults::generate_faults;
 pub use self::rate_schedule::RateStep;
 use self::regions::Regions;
-pub(crate) use self::replay_file::{compute_replay_hash, read_replay_file};
+pub(crate) use self::replay_file::{ReplayRow, compute_replay_hash, read_replay_file};
 pub use self::traffic_mix::TrafficMix;
 pub(crate) use self::traffic_mix::{SigningTime, TrafficShares};
 use crate::files::{FORMAT_VERSION, read_versioned_json, write_json};
@@ -66,6 +66,9 @@ pub struct Plan {
     replay_recipients: Option<Vec<u32>>,
     /// Lets each load shard check that its copy of the transfer file has the same rows.
     pub(crate) replay_hash: Option<Hash>,
+    /// The highest rate that goes through the SDK. For a transfer file, it is the number of rows of its busiest second.
+    #[serde(default)]
+    pub(crate) peak_live_rate: u32,
     pub(crate) faults: Vec<Fault>,
     pub(crate) cluster: ClusterPlan,
 }
@@ -86,6 +89,7 @@ impl Plan {
     ) -> Result<(Self, Vec<Allocation>)> {
         let mut duration_ms = workload.duration_s.unwrap_or(DEFAULT_DURATION_S) * 1000;
         let (mut replay_recipients, mut replay_hash) = (None, None);
+        let mut peak_live_rate = workload.select_rate(workload.get_peak_rate(), SigningTime::Live);
         if let Some(path) = &workload.transfers {
             let rows = read_replay_file(path)?;
             let last_row_s = rows.last().map_or(0, |row| row.at_ms / 1000);
@@ -94,6 +98,8 @@ impl Plan {
             options.accounts = rows.iter().map(|row| row.from.max(row.to) + 1).fold(options.accounts, u32::max);
             workload.terminals = recipients.len() as u32;
             workload.rate = (rows.len() as u64 * 1000).div_ceil(duration_ms) as u32;
+            let seconds = rows.chunk_by(|first, second| first.at_ms / 1000 == second.at_ms / 1000);
+            peak_live_rate = seconds.map(|rows| rows.len() as u32).max().unwrap_or(0);
             replay_recipients = Some(recipients.into_iter().collect());
             replay_hash = Some(compute_replay_hash(&rows));
         }
@@ -104,10 +110,15 @@ impl Plan {
             ensure!(count == 0 || at_ms < duration_ms, "{flag} {at_ms} is not below the duration of {duration_ms} ms");
         }
         workload.check_rate_schedule(duration_ms / 1000)?;
+        ensure!(
+            workload.flood_accounts < options.accounts / 2,
+            "--flood-accounts {} is not below half of --accounts {}",
+            workload.flood_accounts,
+            options.accounts
+        );
         workload.terminal_processes = workload.terminal_processes.min(workload.terminals);
         options.assets = options.assets.or((workload.mix == TrafficMix::National).then_some(NATIONAL_ASSET_COUNT));
-        let live_rate = workload.select_rate(workload.get_peak_rate(), SigningTime::Live);
-        let rate_shard_count = live_rate.div_ceil(MAX_SHARD_RATE).max(1);
+        let rate_shard_count = peak_live_rate.div_ceil(MAX_SHARD_RATE).max(1);
         let connection_count =
             if workload.multiplexed { 1 } else { workload.get_terminal_count() - workload.idle_terminals / 2 };
         let default_fleet_shard_count = connection_count.div_ceil(MAX_SHARD_TERMINAL_COUNT).max(rate_shard_count);
@@ -123,6 +134,7 @@ impl Plan {
             workload,
             replay_recipients,
             replay_hash,
+            peak_live_rate,
             faults: Vec::new(),
             cluster,
         };
@@ -218,6 +230,12 @@ impl Plan {
         self.get_terminal_account(self.workload.get_terminal_count())..self.cluster.options.accounts
     }
 
+    /// Returns the senders of `--flood-accounts`. They precede the last account, which sends `--burst-transfers`.
+    pub(crate) fn list_flood_accounts(&self) -> Range<u32> {
+        let burst_account = self.cluster.options.accounts - 1;
+        burst_account - self.workload.flood_accounts..burst_account
+    }
+
     /// Returns the bridge and the terminals that run as processes.
     pub(crate) fn list_consumers(&self) -> Vec<ProcessName> {
         (0..self.workload.terminal_processes).map(ProcessName::Terminal).chain([ProcessName::Bridge]).collect()
@@ -281,6 +299,14 @@ mod tests {
         };
         assert_eq!(get_shard_counts(&["--terminals", "600000"]), (1, 67));
         assert_eq!(get_shard_counts(&["--rate", "280000"]), (7, 7));
+    }
+
+    #[test]
+    fn busiest_second_of_a_transfer_file_sets_the_shard_count() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let rows = "500,1,2,5,\n".repeat(MAX_SHARD_RATE as usize + 1);
+        std::fs::write(&file, format!("at_ms,from,to,amount,memo\n{rows}60000,1,2,5,")).unwrap();
+        assert_eq!(build_test_plan(&["--transfers", file.path().to_str().unwrap()]).load_shard_count, 2);
     }
 
     #[test]

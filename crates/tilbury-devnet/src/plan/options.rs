@@ -161,6 +161,11 @@ pub struct WorkloadOptions {
     /// takes about 270 bytes of memory per transfer, and pays recipients without a terminal.
     #[arg(long, value_name = "RATE", conflicts_with = "transfers")]
     pub presign_above: Option<u32>,
+    /// Send the load above --presign-above evenly from this many accounts, which send nothing else. The report's
+    /// latency is then that of the other payers.
+    #[arg(long, default_value_t = 0, value_name = "COUNT", requires = "presign_above")]
+    #[serde(default)]
+    pub flood_accounts: u32,
     /// Let the SDK retry an `overloaded` refusal until the transfer expires, as it does for users. An overload then
     /// raises the offered rate. --mix national implies this.
     #[arg(long)]

@@ -1,6 +1,7 @@
 //! Regions and the delays between them.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,11 @@ impl Regions {
     /// Returns the one-way delay to inject between two participants, given each one's index within its role.
     pub(crate) fn get_injected_delay_ms(&self, from_index: usize, to_index: usize) -> f64 {
         if self.is_external { 0.0 } else { self.get_delay_ms(from_index, to_index) }
+    }
+
+    /// As [`Self::get_injected_delay_ms`].
+    pub(crate) fn get_injected_delay(&self, from_index: usize, to_index: usize) -> Duration {
+        Duration::from_secs_f64(self.get_injected_delay_ms(from_index, to_index) / 1000.0)
     }
 
     fn get_delay_ms(&self, from_index: usize, to_index: usize) -> f64 {

@@ -97,6 +97,10 @@ impl WorkloadOptions {
         }
         if signing_time == SigningTime::Presigned {
             shares = TrafficShares { without_terminal: 1.0, long_key: 0.0, retry: 0.0, status_query: 0.0, ..shares };
+            if self.flood_accounts > 0 {
+                // A signature for each transfer costs the nodes the most.
+                shares.custodial = 0.0;
+            }
         }
         // The largest payee has no terminal if the terminals' share cannot hold it.
         if shares.largest_terminal + shares.without_terminal >= 1.0 {
