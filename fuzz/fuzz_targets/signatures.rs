@@ -1,20 +1,21 @@
-//! Input: one record per transaction, which chooses its key, its commitment and a change to its signature.
+//! Input: one record per signature, which chooses its key, its commitment, its hint and a change to its bytes.
 //!
-//! Single verification, the reference library's batch verification and the vector library must give one verdict.
+//! Every back end must give zebra's verdict on each signature, whatever the hints are.
 
 #![no_main]
+
+use std::iter::successors;
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
-use tilbury_mempool::verify_with_vector_library;
-use tilbury_types::{
-    Action, Address, Authorization, BatchEntry, ChainId, Ed25519Signature, StakingAction, Transaction, TransactionBody,
-    verify_signatures,
-};
+use tilbury_signatures::{Backend, Group, Hint, MESSAGE_LENGTH, SignedMessage};
 
-/// More than two groups of the vector library's eight lanes.
-const MAX_ENTRY_COUNT: usize = 20;
+/// More than two vectors of the widest back end.
+const MAX_MESSAGE_COUNT: usize = 20;
+/// The number of signatures from which a group uses the back end, and not zebra.
+const MIN_GROUP_SIZE: usize = 8;
+const RECORD_LENGTH: usize = 8;
 
 /// Returns a scalar, and its point plus a torsion point. The values 0, 1 and -1 are likely.
 fn build_point(scalar_byte: u8, torsion_byte: u8) -> (Scalar, [u8; 32]) {
@@ -26,49 +27,67 @@ fn build_point(scalar_byte: u8, torsion_byte: u8) -> (Scalar, [u8; 32]) {
     // The non-canonical encodings that ZIP-215 accepts: y + p for y = 0 or 1, and the sign of x = 0.
     if torsion_byte & 8 != 0 && encoding[0] < 2 && encoding[1..31] == [0; 30] && encoding[31] & 0x7f == 0 {
         encoding[1..31].fill(0xff);
-        (encoding[0], encoding[31]) = (encoding[0] + 0xed, encoding[31] | 0x7f);
+        encoding[0] += 0xed;
+        encoding[31] |= 0x7f;
     }
     encoding[31] ^= torsion_byte & 0x80;
     (scalar, encoding)
 }
 
-/// The signature is valid unless a sign was changed, or `change_index` selects a byte of it and `change` is not zero.
-fn build_entry(record: &[u8; 6]) -> BatchEntry {
-    let [secret_byte, key_torsion, nonce_byte, commitment_torsion, change_index, change] = *record;
-    let ((secret, sender), (nonce, commitment)) =
-        (build_point(secret_byte, key_torsion), build_point(nonce_byte, commitment_torsion));
-    let (chain_prefix, action) = (ChainId::ZERO.get_prefix(), Action::Staking(StakingAction::Withdraw));
-    let body = TransactionBody {
-        chain_prefix,
-        sender: Address(sender),
-        salt: change.into(),
-        valid_until_ms: 0,
-        offline_max_fee: None,
-        action,
-    };
-    let message = body.compute_id(&ChainId::ZERO).to_message();
-    let challenge =
-        Scalar::from_bytes_mod_order_wide(&Sha512::digest([&commitment[..], &sender, &message].concat()).into());
-    let mut signature = [commitment, (nonce + challenge * secret).to_bytes()].concat();
-    signature.get_mut(usize::from(change_index)).into_iter().for_each(|byte| *byte ^= change);
-    let authorization = Authorization::Ed25519(Ed25519Signature(signature.try_into().unwrap()));
-    BatchEntry::new(&ChainId::ZERO, Transaction { body, authorization }).unwrap()
+/// The signature is valid unless `record` changes a sign.
+fn sign_message(record: &[u8; RECORD_LENGTH]) -> SignedMessage {
+    let [secret_byte, key_torsion, nonce_byte, commitment_torsion, _, change, ..] = *record;
+    let (secret, key) = build_point(secret_byte, key_torsion);
+    let (nonce, commitment) = build_point(nonce_byte, commitment_torsion);
+    let message = [change; MESSAGE_LENGTH];
+    let digest = Sha512::digest([&commitment[..], &key, &message].concat());
+    let response = nonce + Scalar::from_bytes_mod_order_wide(&digest.into()) * secret;
+    let signature = [commitment, response.to_bytes()].as_flattened().try_into().unwrap();
+    SignedMessage { key, signature, message, hint: Hint::NONE }
 }
 
-fn assert_verdict(entries: &[&BatchEntry], expected: bool) {
-    if !entries.is_empty() {
-        assert_eq!(verify_signatures(entries.iter().copied(), rand::rng()).is_ok(), expected);
-        assert_eq!(verify_with_vector_library(entries), expected);
+/// Attaches the hint that `record` selects, and then changes up to one byte of the signature, the key or the hint.
+fn alter_message(message: &mut SignedMessage, record: &[u8; RECORD_LENGTH], own_hint: Hint, other_hint: Hint) {
+    let [.., change_index, change, hint_kind, hint_byte] = *record;
+    // With `hint_byte` = 0xed this is p, the other encoding of zero.
+    let mut near_modulus = [0xff; 32];
+    near_modulus[0] = hint_byte;
+    let hints = [Hint::NONE, own_hint, own_hint, other_hint, Hint([hint_byte; 32]), Hint(near_modulus)];
+    message.hint = hints[usize::from(hint_kind) % hints.len()];
+    let mut bytes = message.signature.iter_mut().chain(&mut message.key).chain(&mut message.hint.0);
+    if let Some(byte) = bytes.nth(change_index.into()) {
+        *byte ^= change;
     }
 }
 
+/// Repeats `messages` until the back end verifies them.
+fn fill_group(messages: &[SignedMessage]) -> Vec<SignedMessage> {
+    messages.iter().copied().cycle().take(messages.len().max(MIN_GROUP_SIZE)).collect()
+}
+
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let entries: Vec<_> = input.as_chunks().0.iter().take(MAX_ENTRY_COUNT).map(build_entry).collect();
-    let (mut group, invalid): (Vec<_>, Vec<_>) = entries.iter().partition(|entry| entry.verify_signature().is_ok());
-    assert_verdict(&group, true);
-    // One invalid signature alone must fail a group, at any position.
-    if let Some(entry) = invalid.first() {
-        group.insert(input.len() % (group.len() + 1), entry);
-        assert_verdict(&group, false);
+    let records = Vec::from_iter(input.as_chunks().0.iter().take(MAX_MESSAGE_COUNT));
+    let mut messages = Vec::from_iter(records.iter().map(|record| sign_message(record)));
+    let originals = fill_group(&messages);
+    let hinting_group = Group::new(Backend::get_default(), &originals);
+    for (index, (message, record)) in messages.iter_mut().zip(records).enumerate() {
+        alter_message(message, record, hinting_group.create_hint(index), hinting_group.create_hint(index / 2));
+    }
+    let (valid, invalid): (Vec<_>, Vec<_>) = messages.into_iter().partition(SignedMessage::is_valid);
+    let valid = fill_group(&valid);
+    // One invalid signature alone must fail a group, at any index. Zebra would find a second one on its own.
+    let invalid_index = input.len() % (valid.len() + 1);
+    let mut spoiled = valid.clone();
+    spoiled.splice(invalid_index..invalid_index, invalid.first().copied());
+    for backend in Backend::list_supported() {
+        let mut group = Group::new(backend, &valid);
+        assert_eq!(group.find_next_invalid(0), None, "{backend}");
+        // Zebra overrules a false rejection, so only this count shows one.
+        assert_eq!(group.count_separate_checks(), 0, "{backend}");
+        if !invalid.is_empty() {
+            let mut group = Group::new(backend, &spoiled);
+            let actual = successors(group.find_next_invalid(0), |index| group.find_next_invalid(index + 1));
+            assert_eq!(Vec::from_iter(actual), [invalid_index], "{backend}");
+        }
     }
 });

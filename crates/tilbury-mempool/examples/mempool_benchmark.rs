@@ -18,7 +18,9 @@ use rand::{RngExt, SeedableRng};
 use tilbury_fetch::PeerInfo;
 use tilbury_ledger::Ledger;
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_keyless_address};
-use tilbury_mempool::{Gossip, Mempool, MempoolConfig, MempoolEffect, MempoolInput, SubmissionId, Verifier};
+use tilbury_mempool::{
+    EntryList, Gossip, ListVerdict, Mempool, MempoolConfig, MempoolEffect, MempoolInput, SubmissionId, Verifier,
+};
 use tilbury_types::{
     Action, Amount, Authorization, Batch, BatchEntry, BlockTemplate, ChainId, Ed25519Signature, Lane, MAX_BLOCK_LIMIT,
     NetworkKey, Operation, OperationError, Outbound, PROTOCOL_VERSION_1, PeerVersion, Reference, SeatIndex, Slot,
@@ -36,8 +38,8 @@ const SLOT_COUNT: u64 = 16;
 struct NoVerifier;
 
 impl Verifier for NoVerifier {
-    fn are_signatures_valid(&self, _entries: &[&BatchEntry]) -> bool {
-        true
+    fn verify_lists(&self, lists: &[EntryList]) -> Vec<ListVerdict> {
+        vec![ListVerdict::default(); lists.len()]
     }
 
     fn verify_operation(&self, _operation: &Operation) -> Result<(), OperationError> {

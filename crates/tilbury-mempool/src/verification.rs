@@ -8,12 +8,16 @@ use tilbury_types::{
 
 use crate::fees::{FeeCheck, FinalView, Quote};
 use crate::interface::SubmitError;
-use crate::signatures::are_signatures_valid;
+use crate::signatures::{EntryList, ListVerdict, verify_lists};
+
+/// Number of invalid signatures after which the rest of a submission is refused unverified. A payer with a few damaged
+/// transactions gets exact results, and a submission of nothing but forgeries costs about twice as much as a valid one.
+const MAX_INVALID_COUNT: usize = 8;
 
 /// Checks signatures. The simulator replaces it, to charge its cost in virtual time.
 pub trait Verifier {
-    /// Returns whether the signatures of all `entries` are valid.
-    fn are_signatures_valid(&self, entries: &[&BatchEntry]) -> bool;
+    /// Returns the verdict on each of `lists`.
+    fn verify_lists(&self, lists: &[EntryList]) -> Vec<ListVerdict>;
 
     /// See [`Operation::verify`].
     ///
@@ -27,8 +31,8 @@ pub trait Verifier {
 pub struct CryptoVerifier(pub ChainId);
 
 impl Verifier for CryptoVerifier {
-    fn are_signatures_valid(&self, entries: &[&BatchEntry]) -> bool {
-        are_signatures_valid(entries)
+    fn verify_lists(&self, lists: &[EntryList]) -> Vec<ListVerdict> {
+        verify_lists(lists)
     }
 
     fn verify_operation(&self, operation: &Operation) -> Result<(), OperationError> {
@@ -153,19 +157,19 @@ fn check_submissions(
     };
     let check_submission = |(id, entries): (_, Vec<_>)| (id, Vec::from_iter(entries.into_iter().map(check_entry)));
     let mut checked: Vec<_> = submissions.into_iter().map(check_submission).collect();
-    let are_valid = |submissions: &[(SubmissionId, Vec<CheckedEntry>)]| {
-        let unrefused = submissions.iter().flat_map(|(_, entries)| entries).filter(|(_, result)| result.is_ok());
-        let entries = Vec::from_iter(unrefused.map(|(entry, _)| entry));
-        entries.is_empty() || verifier.are_signatures_valid(&entries)
-    };
-    if are_valid(&checked) {
-        return checked;
-    }
-    let is_alone = checked.len() == 1;
-    for submission in checked.chunks_mut(1).filter(|submission| is_alone || !are_valid(submission)) {
-        for (entry, result) in &mut submission[0].1 {
-            if result.is_ok() && !verifier.are_signatures_valid(&[entry]) {
+    let lists = checked.iter().map(|(_, entries)| EntryList {
+        entries: entries.iter().filter(|(_, result)| result.is_ok()).map(|(entry, _)| entry).collect(),
+        max_invalid_count: MAX_INVALID_COUNT,
+    });
+    let verdicts = verifier.verify_lists(&Vec::from_iter(lists));
+    for ((_, entries), ListVerdict { invalid_indices, .. }) in checked.iter_mut().zip(verdicts) {
+        let last_verified_index = invalid_indices.get(MAX_INVALID_COUNT - 1).copied().unwrap_or(usize::MAX);
+        for (index, (_, result)) in entries.iter_mut().filter(|(_, result)| result.is_ok()).enumerate() {
+            if invalid_indices.contains(&index) {
                 *result = Err(TransactionError::InvalidSignature.into());
+            } else if index > last_verified_index {
+                // Its signature may be valid, so the refusal must let the client send it again.
+                *result = Err(SubmitError::Overloaded);
             }
         }
     }
@@ -180,22 +184,17 @@ fn verify_batches(verifier: &dyn Verifier, tasks: &[BatchTask], fee_check: &FeeC
         has_valid_signatures: task.has_valid_signatures,
     };
     let mut verdicts: Vec<_> = tasks.iter().map(check_fees).collect();
-    let (groups, unverified): (Vec<_>, Vec<_>) = (tasks.iter().zip(&mut verdicts))
+    let (unverified_tasks, open_verdicts): (Vec<_>, Vec<_>) = (tasks.iter().zip(&mut verdicts))
         .filter(|(task, verdict)| {
             task.has_valid_signatures.is_none() && (task.is_pinned || verdict.pays_fees != Some(false))
         })
-        .map(|(task, verdict)| (task.batch.get_entries(), verdict))
         .unzip();
-    for (verdict, is_valid) in unverified.into_iter().zip(verify_groups(verifier, &groups)) {
-        verdict.has_valid_signatures = Some(is_valid);
+    // One invalid signature makes the whole batch invalid.
+    let lists = unverified_tasks
+        .iter()
+        .map(|task| EntryList { entries: task.batch.get_entries().iter().collect(), max_invalid_count: 1 });
+    for (verdict, list_verdict) in open_verdicts.into_iter().zip(verifier.verify_lists(&Vec::from_iter(lists))) {
+        verdict.has_valid_signatures = Some(list_verdict.invalid_indices.is_empty());
     }
-    (groups.into_iter().flatten().map(BatchEntry::get_weight).sum(), verdicts)
-}
-
-/// Returns the validity of each group. It verifies all together, which is cheaper, and one by one if that fails.
-fn verify_groups(verifier: &dyn Verifier, groups: &[&[BatchEntry]]) -> Vec<bool> {
-    if groups.len() > 1 && verifier.are_signatures_valid(&Vec::from_iter(groups.iter().copied().flatten())) {
-        return vec![true; groups.len()];
-    }
-    groups.iter().map(|entries| verifier.are_signatures_valid(&Vec::from_iter(*entries))).collect()
+    (unverified_tasks.iter().map(|task| task.batch.get_weight()).sum(), verdicts)
 }

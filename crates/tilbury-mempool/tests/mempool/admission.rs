@@ -28,6 +28,20 @@ fn each_transaction_of_a_submission_gets_its_own_result() {
 }
 
 #[test]
+fn submission_is_not_verified_beyond_its_eighth_forgery() {
+    let mut node = Node::start_gateway();
+    let valid = build_entries(1, 0..2);
+    let forged = (0..9).map(|index| forge_entry(&valid[0], 100 + index));
+    let entries = Vec::from_iter([valid[0].clone()].into_iter().chain(forged).chain([valid[1].clone()]));
+    let mut expected = vec![Ok(*valid[0].get_id())];
+    expected.extend(vec![Err(TransactionError::InvalidSignature.into()); 8]);
+    expected.extend(vec![Err(SubmitError::Overloaded); 2]);
+    assert_eq!(node.submit_entries(&entries), expected);
+    assert_eq!(node.take_sent_entries(), valid[..1]);
+    assert_eq!(node.submit_entries(&valid[1..]), [Ok(*valid[1].get_id())]);
+}
+
+#[test]
 fn gateway_that_is_not_caught_up_refuses() {
     let mut node = Node::start_gateway();
     node.submit_input(MempoolInput::CaughtUp(false));

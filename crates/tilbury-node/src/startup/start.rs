@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use tilbury_consensus::{Consensus, Fence, RecoveryObstacle, RecoveryRequest, RestartEvidence, RestoredState};
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, RestoredLedger, Role};
+use tilbury_signatures::Backend;
 use tilbury_storage::{RecoveredLog, SignerFile, StorageError};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{BlsSecretKey, Header, Height};
@@ -309,6 +310,7 @@ impl Launcher {
         let mut consensus = Consensus::new(consensus_config, restored, time);
         self.recovery.into_iter().for_each(|request| consensus.request_recovery(request));
         let sync = ChainSync::new(self.sync_config, header, time);
+        log_signature_backend();
         let replica_config = ReplicaConfig {
             genesis: genesis.clone(),
             own_key: node.get_status().network_key,
@@ -328,5 +330,15 @@ impl Launcher {
         let inbox = Inbox::new(node.get_chain_id(), job_results, self.inbound.finish_loading()?, self.client_requests);
         let outbox = Outbox::new(node.network, self.faults, self.role, genesis.parameters);
         Ok(Driver { replica, clock, inbox, outbox, workers, publisher })
+    }
+}
+
+/// Checks the CPU's signature back end against known answers, and logs the one that the node uses.
+fn log_signature_backend() {
+    let backend = Backend::get_default();
+    if backend == Backend::ZEBRA {
+        tracing::error!(%backend, "the faster signature back end gave a wrong answer, so the CPU may be faulty");
+    } else {
+        tracing::info!(%backend, "checked the signature back end");
     }
 }

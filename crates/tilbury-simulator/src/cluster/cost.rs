@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tilbury_consensus::{SignatureScheme, VerificationKey};
 use tilbury_light::VerifyError;
-use tilbury_mempool::Verifier;
+use tilbury_mempool::{EntryList, ListVerdict, Verifier};
 use tilbury_sync::{BlsVerifier, ProofVerifier, TrustedTerm};
 use tilbury_types::{
     Authorization, BatchEntry, BlsPublicKey, BlsSecretKey, BlsSignature, ChainId, ChainParameters, Checkpoint,
@@ -91,8 +91,13 @@ impl SubstituteVerifier {
 }
 
 impl Verifier for SubstituteVerifier {
-    fn are_signatures_valid(&self, entries: &[&BatchEntry]) -> bool {
-        entries.iter().flat_map(|entry| entry.iterate_signatures()).all(|(_, it)| it == Ed25519Signature::ZERO)
+    fn verify_lists(&self, lists: &[EntryList]) -> Vec<ListVerdict> {
+        let is_invalid = |entry: &BatchEntry| entry.iterate_signatures().any(|(_, it)| it != Ed25519Signature::ZERO);
+        let verify_list = |list: &EntryList| {
+            let invalid_indices = (0..list.entries.len()).filter(|index| is_invalid(list.entries[*index]));
+            ListVerdict { invalid_indices: invalid_indices.take(list.max_invalid_count).collect() }
+        };
+        lists.iter().map(verify_list).collect()
     }
 
     fn verify_operation(&self, operation: &Operation) -> Result<(), OperationError> {
