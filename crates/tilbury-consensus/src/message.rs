@@ -110,7 +110,7 @@ pub enum Message {
     Block(Arc<Block>),
     /// A message about a lease, or about a second process with one vote key.
     Signer(SignerMessage),
-    /// Precedes the proposal of a block that takes long to execute. Release 0.3.0 cannot decode it.
+    /// Precedes the proposal of a block that takes long to execute.
     Announcement(Box<Announcement>),
 }
 

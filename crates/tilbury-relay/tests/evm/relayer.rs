@@ -150,19 +150,6 @@ async fn evm_recovery_makes_a_released_contract_pay_in_a_halt_after_an_early_che
     assert_eq!(fetch_balance(&token, RECIPIENT).await, 1);
 }
 
-#[tokio::test]
-#[ignore = "needs anvil"]
-#[should_panic(expected = "known issue: the contract of 0.2.0 does not pay in the halt")]
-async fn known_issue_evm_released_contract_waits_in_a_halt_after_an_early_checkpoint() {
-    let (Setup { mut fixture, lane, gateways, .. }, checkpoint) = create_halted_setup().await;
-    let bytecode = alloy::hex::decode(include_str!("../fixtures/bridge-7d4f95d.hex").trim()).unwrap();
-    fixture.replace_bridge(&bytecode, 1, &lane.chain.create_client()).await;
-    fixture.add_token(0, 2).await;
-    fixture.send_call(&build_update(&lane.chain, &Proof::Checkpoint(checkpoint))).await.unwrap();
-    let kinds = run_steps(&mut create_relayer(&fixture, &gateways), 4).await;
-    assert_eq!(kinds, ["payout"], "known issue: the contract of 0.2.0 does not pay in the halt");
-}
-
 /// Returns the number and the total gas of the retries of a payment that passes only their simulations.
 async fn measure_failed_retries(consumes_all_gas: bool) -> (u64, u64) {
     let Setup { mut fixture, token, mut lane, gateways, mut relayer } = create_setup().await;

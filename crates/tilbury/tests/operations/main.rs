@@ -26,6 +26,7 @@ mod payer_history;
 mod pruned_chain;
 mod queued_state;
 mod regulated_network;
+mod released_clients;
 mod restored_validators;
 mod saturation;
 mod seaweedfs_server;
@@ -36,5 +37,8 @@ mod startup;
 mod statements;
 mod stored_formats;
 mod unfinalized_export;
+#[path = "../client_commands/webhook_receiver.rs"]
+#[allow(dead_code, reason = "the fixtures contain their own secret")]
+mod webhook_receiver;
 #[path = "../client_commands/workspace.rs"]
 mod workspace;

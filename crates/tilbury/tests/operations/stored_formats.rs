@@ -9,13 +9,13 @@ use tilbury_node::{ChainWriter, read_genesis_file};
 use tilbury_types::{Height, Term};
 use walkdir::WalkDir;
 
-use crate::network::{Network, select_ports};
+use crate::network::{EPOCH_LENGTH, Network, select_ports};
 use crate::node::{GATEWAY_CONFIG, Node, PORTS_PER_NODE, VALIDATOR_CONFIG};
 use crate::workspace::Workspace;
 
 const STORAGE_CONFIG: &str = "storage = { snapshot_interval_blocks = 32, segment_bytes = 32768 }";
 
-fn get_fixture_directory(name: &str) -> PathBuf {
+pub(crate) fn get_fixture_directory(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
 }
 
@@ -32,10 +32,13 @@ pub(crate) fn copy_files(source: &Path, destination: &Path, is_included: impl Fn
     }
 }
 
+fn format_seed(node: &Node) -> String {
+    format!("{{ network_key = '{}', address = '{}' }}", node.show_key("network.key"), node.get_peer_address())
+}
+
 /// Starts both nodes. The genesis document has no usable address, so the validator dials the gateway.
-fn start_nodes<'a>(validator: &mut Node<'a>, gateway: &mut Node<'a>) {
-    let (network_key, address) = (gateway.show_key("network.key"), gateway.get_peer_address());
-    validator.set_config(&format!("network.seeds = [{{ network_key = '{network_key}', address = '{address}' }}]"));
+pub(crate) fn start_nodes<'a>(validator: &mut Node<'a>, gateway: &mut Node<'a>) {
+    validator.set_config(&format!("network.seeds = [{}]", format_seed(gateway)));
     for node in [&mut *validator, gateway] {
         node.set_config(STORAGE_CONFIG);
         node.start_process();
@@ -57,7 +60,7 @@ fn pay_invoice(workspace: &Workspace, gateway: &Node, merchant: &str, sequence: 
 }
 
 /// Reads every block, header, term and snapshot of a stopped node, and returns their summary.
-fn read_whole_chain(workspace: &Workspace, node: &Node) -> Value {
+pub(crate) fn read_whole_chain(workspace: &Workspace, node: &Node) -> Value {
     let genesis = read_genesis_file(&workspace.get_path("genesis.json")).unwrap();
     let (ChainWriter { stores, .. }, _) = ChainWriter::open(&node.get_path("data"), &genesis, 1 << 20).unwrap();
     let retained_range = stores.blocks.get_retained_range().unwrap();
@@ -104,6 +107,11 @@ fn opens_and_continues_the_files_of_version_0_3() {
 #[test]
 fn opens_and_continues_the_files_of_version_0_4() {
     assert_opens_and_continues("version-0.4.0");
+}
+
+#[test]
+fn opens_and_continues_the_files_of_version_0_5() {
+    assert_opens_and_continues("version-0.5.0");
 }
 
 #[test]
@@ -154,6 +162,53 @@ fn assert_opens_and_continues(fixture_name: &str) {
     let records = workspace.run_command("payments --genesis genesis.json --state till.db");
     let outcomes: Vec<_> = records.iter().map(|record| json!([record["event"], record["id"]])).collect();
     assert_eq!(outcomes, [json!(["released", id]), json!(["released", second["id"]])]);
+}
+
+/// The seats hold votes of protocol version 1 for blocks that are not final. The quorum continues without one of them.
+#[test]
+fn killed_chain_of_version_0_1_continues_with_three_of_four_seats() {
+    let workspace = Workspace::create();
+    copy_files(&get_fixture_directory("killed-0.1.0"), &workspace.get_path(""), |_| true);
+    let expected: Value = serde_json::from_slice(&workspace.read_file("expected.json")).unwrap();
+    let names = ["gateway", "validator-0", "validator-1", "validator-2", "validator-3"];
+    let lease = PortLease::acquire(names.len() * PORTS_PER_NODE).unwrap();
+    let mut nodes: Vec<Node> = Vec::new();
+    let mut final_blocks = Vec::new();
+    for (index, name) in names.into_iter().enumerate() {
+        let template = if name == "gateway" { GATEWAY_CONFIG } else { VALIDATOR_CONFIG };
+        let node = Node::create(&workspace, name, template, select_ports(&lease, index));
+        let seeds = nodes.iter().map(format_seed).collect::<Vec<_>>().join(", ");
+        node.set_config(&format!("network = {{ peers = 'any', seeds = [{seeds}] }}\n{STORAGE_CONFIG}"));
+        let block = read_whole_chain(&workspace, &node)["finalized"].take();
+        final_blocks.push(block);
+        nodes.push(node);
+    }
+
+    // Each signer directory is a copy, so the operators confirm the chain's last final block.
+    let block = final_blocks.iter().max_by_key(|block| block["height"].as_u64()).unwrap();
+    for validator in &nodes[1..] {
+        validator.run_command(&format!("node --trust-block {}:{}", block["height"], block["hash"].as_str().unwrap()));
+    }
+
+    nodes[..4].iter_mut().for_each(Node::start_process);
+    nodes[0].wait_for_blocks(EPOCH_LENGTH);
+    nodes[4].start_process();
+    nodes[4].wait_for_status("signs", |status| status.is_caught_up && status.seat.is_some() && !status.is_fenced);
+    // The quorum now needs the seat that was absent.
+    nodes[1].stop_process();
+    nodes[0].wait_for_blocks(4);
+    let chain = format!("--genesis genesis.json --gateway {}", nodes[0].get_gateway_url());
+    let account =
+        workspace.run_command(&format!("balance {chain} {}", expected["addresses"]["supplier"].as_str().unwrap()));
+    assert_eq!(account[0]["balances"][0]["value"], "12.50");
+
+    let genesis = read_genesis_file(&workspace.get_path("genesis.json")).unwrap();
+    let (ChainWriter { stores, .. }, _) = ChainWriter::open(&nodes[1].get_path("data"), &genesis, 1 << 20).unwrap();
+    for block in final_blocks {
+        let header = stores.history.read_header(Height(block["height"].as_u64().unwrap())).unwrap().unwrap();
+        assert_eq!(json!(header.compute_id()), block);
+    }
+    assert!(nodes.iter().all(|node| node.find_log_entries("fenced").is_empty()));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde_json::Value;
 use sysinfo::Signal;
+use tilbury_types::LATEST_PROTOCOL_VERSION;
 
 use crate::cluster::Version::{Current, Released};
 use crate::cluster::{Devnet, Process, read_lines, wait_until};
@@ -90,13 +91,13 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
         get_text(&status["accounts"][index]["address"])
     });
     operator.run_command(&format!("authority hand-over --key net/keys/authority.key --to {board}"));
-    let error = operator.devnet.run_failing_command(&format!("{arguments} --batch signers {}", operator.chain));
-    assert!(error.contains("unsupported_version"), "{error}");
     let term =
         operator.devnet.run_command(Current, &format!("staking status {}", operator.gateway))["term"].as_u64().unwrap();
-    let schedule = format!("authority schedule-version --protocol-version 4 --term {} --fee-asset USD", term + 4);
+    let version = LATEST_PROTOCOL_VERSION;
+    let schedule =
+        format!("authority schedule-version --protocol-version {version} --term {} --fee-asset USD", term + 4);
     operator.run_offline(&schedule, &board, ["alice", "bob"]);
-    wait_until("version 4 is in effect", || operator.run_command("governance")["protocol_version"] == 4);
+    wait_until("the latest version is in effect", || operator.run_command("governance")["protocol_version"] == version);
     let asset = format!("--code EUR --decimals 2 --fee 0.01 --account-price 0.10 --issuer {issuer}");
     operator.run_offline(&format!("authority add-asset {asset} --fee-asset USD"), &board, ["alice", "bob"]);
     let issuer_options = "--key issuer.key --asset EUR";
@@ -132,11 +133,10 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
     let payments = receiver.read_state().1;
     assert!(payments.iter().all(|payment| payment["asset"] == "EUR"), "{payments:?}");
     assert_eq!((payments.len(), payments.iter().map(|it| parse_cents(&it["amount"])).sum()), (2, 180_050));
-    // A released terminal cannot know the asset, so it must not show a decimal amount.
     let read_payment =
         || read_lines(&operator.devnet.get_path("till.out")).into_iter().find(|line| line.contains("amount"));
     wait_until("the released terminal has the payment", || read_payment().is_some());
-    assert!(read_payment().unwrap().contains(r##""asset":"#2","amount":"215000""##), "{:?}", read_payment());
+    assert!(read_payment().unwrap().contains(r#""asset":"EUR","amount":"2150.00""#), "{:?}", read_payment());
 
     operator.run_command(&format!("issuer freeze {issuer_options} --holder {second_employee}"));
     let redemption = format!("transfer --asset EUR --to {issuer} --amount 1000");
@@ -160,28 +160,9 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
     operator.run_offline(&removal, &board, ["alice", "dave"]);
     wait_until("the removed validator has no seat", || !operator.list_seated_owners().contains(&owner));
 
-    // Five transfers and the treasury's upgrade paid the fee. Two offline transactions and two new accounts paid the
-    // account price.
+    // Five transfers paid the fee. One offline transaction and two new accounts paid the account price.
     let statements = [&issuer, &treasury, &first_employee, &second_employee].map(|it| operator.fetch_statement(it));
-    assert_eq!(statements, [(99, 1), (104_906, 4 + 4 * 10), (114_999, 1), (180_050, 0)]);
+    assert_eq!(statements, [(99, 1), (104_917, 3 + 3 * 10), (114_999, 1), (180_050, 0)]);
     let supply = parse_cents(&operator.run_command("governance")["assets"][2]["supply"]);
     assert_eq!((supply, statements.iter().map(|(balance, fees)| balance + fees).sum()), (400_100, supply));
-}
-
-#[test]
-#[ignore = "needs the released binary, which scripts/check-upgrade builds"]
-fn first_release_verifies_a_transfer_but_cannot_decode_a_governance_receipt() {
-    let devnet = Devnet::start(Current, DEFAULT_SLOT_DURATION_MS, 0);
-    let status = devnet.read_status();
-    let (gateway, recipient) =
-        (format!("--gateway {}", get_text(&status["gateway_urls"][0])), get_text(&status["accounts"][0]["address"]));
-    devnet.run_command(Released, "light init --genesis net/genesis.json --state light.state");
-    let is_readable = |action: &str| {
-        let options = format!("--genesis net/genesis.json {gateway} --key net/keys/authority.key --asset USD");
-        let id = get_text(&devnet.run_command(Current, &format!("{action} {options}"))["id"]);
-        let arguments = format!("light fetch-proof --state light.state {gateway} {id} --output {id}.proof");
-        devnet.build_command(Released, &arguments).output().unwrap().status.success()
-    };
-    assert!(!is_readable("issuer mint --amount 10"));
-    assert!(is_readable(&format!("transfer --amount 1 --to {recipient}")));
 }

@@ -1,4 +1,4 @@
-//! The current binary reads every kind of record that release 0.4.0 stores in a till and in a payer's journal.
+//! The current binary reads every kind of record that the previous release stores in a till and in a payer's journal.
 
 use serde_json::{Value, json};
 

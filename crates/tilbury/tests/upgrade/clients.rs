@@ -5,25 +5,23 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::Value;
 
-use crate::cluster::Version::{First, Released};
+use crate::cluster::Version::Released;
 use crate::cluster::{Devnet, Process, read_lines, wait_until};
 
 const ROW_COUNT: u64 = 25;
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Consumer {
+enum Consumer {
     Terminal,
     Bridge,
     /// The example terminal of the npm package.
     Npm,
-    /// The terminal of [`First`].
-    FirstTerminal,
 }
 
 impl Consumer {
     /// Starts the consumer with a new state, and returns once it accepts payments. A new database refuses a lane with a
     /// payment that is older than itself, because another database may have processed that payment.
-    pub(crate) fn start_process(self, devnet: &Devnet, address: &str, gateway_urls: &[&str]) -> Process {
+    fn start_process(self, devnet: &Devnet, address: &str, gateway_urls: &[&str]) -> Process {
         let output_path = devnet.get_path(&format!("{self:?}"));
         let mut process = Process::spawn(&mut self.build_command(devnet, address, gateway_urls), &output_path);
         if !matches!(self, Self::Npm) {
@@ -37,7 +35,7 @@ impl Consumer {
     }
 
     /// Returns the sequence numbers of the payments that the consumer has reported.
-    pub(crate) fn read_sequences(self, devnet: &Devnet) -> Vec<u64> {
+    fn read_sequences(self, devnet: &Devnet) -> Vec<u64> {
         self.read_output(devnet, "out").iter().filter_map(|line| self.parse_sequence(line)).collect()
     }
 
@@ -56,14 +54,13 @@ impl Consumer {
     }
 
     fn build_command(self, devnet: &Devnet, address: &str, gateway_urls: &[&str]) -> Command {
-        let build_released_command = |version, subcommand| {
+        let build_released_command = |subcommand| {
             let options = format!("--state {self:?}.db --address {address} {}", format_chain_options(gateway_urls));
-            devnet.build_command(version, &format!("{subcommand} {options}"))
+            devnet.build_command(Released, &format!("{subcommand} {options}"))
         };
         match self {
-            Self::Terminal => build_released_command(Released, "terminal --accept-any-invoice"),
-            Self::FirstTerminal => build_released_command(First, "terminal --accept-any-invoice"),
-            Self::Bridge => build_released_command(Released, "bridge"),
+            Self::Terminal => build_released_command("terminal --accept-any-invoice"),
+            Self::Bridge => build_released_command("bridge"),
             Self::Npm => {
                 let source = std::env::var("RELEASED_SOURCE").expect("scripts/check-upgrade sets RELEASED_SOURCE");
                 let mut command = Command::new("node");
@@ -78,7 +75,7 @@ impl Consumer {
     /// Returns the sequence number of the payment that the output `line` reports.
     fn parse_sequence(self, line: &str) -> Option<u64> {
         let expected_event = match self {
-            Self::Terminal | Self::FirstTerminal => "released",
+            Self::Terminal => "released",
             Self::Bridge => "paid",
             Self::Npm => return line.strip_prefix("payment ")?.split_once(':')?.0.parse().ok(),
         };
@@ -115,7 +112,7 @@ fn run_payments(
         let rows: String = (payment_count..payment_count + ROW_COUNT).map(format_row).collect();
         std::fs::write(devnet.get_path(&file_name), format!("recipient,amount,{column}\n{rows}")).unwrap();
         let options = format!("--key net/keys/account-{payer_index}.key --asset USD --file {file_name}");
-        devnet.run_payer(&format!("transfer {} {options}", format_chain_options(&urls)));
+        devnet.run_command(Released, &format!("transfer {} {options}", format_chain_options(&urls)));
         payment_count += ROW_COUNT;
     }
     wait_until(&format!("the consumer {consumer:?} has {payment_count} payments"), || {
@@ -137,19 +134,10 @@ impl Drop for StopGuard<'_> {
 
 /// Runs `task` while every kind of consumer is paid. Returns its output and the number of payments.
 pub(crate) fn run_under_load<T>(devnet: &Devnet, task: impl FnOnce() -> T) -> (T, u64) {
-    run_with_consumers(devnet, &[], task)
-}
-
-/// As [`run_under_load`], and also pays `extra_consumers`.
-pub(crate) fn run_with_consumers<T>(
-    devnet: &Devnet,
-    extra_consumers: &[Consumer],
-    task: impl FnOnce() -> T,
-) -> (T, u64) {
     let (status, is_stopped) = (&devnet.read_status(), &AtomicBool::new(false));
     std::thread::scope(|scope| {
         let stop_guard = StopGuard(is_stopped);
-        let consumers = [Consumer::Terminal, Consumer::Bridge, Consumer::Npm].iter().chain(extra_consumers);
+        let consumers = [Consumer::Terminal, Consumer::Bridge, Consumer::Npm].iter();
         let starts = Vec::from_iter(consumers.map(|&consumer| {
             let (_, address) = consumer.get_accounts(status);
             scope.spawn(move || (consumer, consumer.start_process(devnet, address, &get_gateway_urls(status))))

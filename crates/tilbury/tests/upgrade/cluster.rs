@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -17,8 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Version {
-    /// Release 0.1.0, beside a later released one.
-    First,
+    /// The previous release.
     Released,
     Current,
 }
@@ -26,9 +24,6 @@ pub(crate) enum Version {
 impl Version {
     pub(crate) fn build_command(self) -> Command {
         let program = match self {
-            Self::First => {
-                std::env::var("FIRST_RELEASE_BINARY").expect("scripts/check-upgrade sets FIRST_RELEASE_BINARY")
-            }
             Self::Released => std::env::var("RELEASED_BINARY").expect("scripts/check-upgrade sets RELEASED_BINARY"),
             Self::Current => std::env::var("CURRENT_BINARY").unwrap_or(env!("CARGO_BIN_EXE_tilbury").into()),
         };
@@ -141,8 +136,6 @@ pub(crate) struct Devnet {
     directory: TempDir,
     /// The version that has created the chain.
     version: Version,
-    /// Rises at the start and at the end of [`Devnet::run_outage`], so it is odd while all nodes can be down.
-    outage_counter: AtomicU64,
 }
 
 impl Devnet {
@@ -158,7 +151,7 @@ impl Devnet {
         seat_count: usize,
         standby_count: usize,
     ) -> Self {
-        let devnet = Self { directory: tempfile::tempdir().unwrap(), version, outage_counter: AtomicU64::new(0) };
+        let devnet = Self { directory: tempfile::tempdir().unwrap(), version };
         let arguments = format!(
             "devnet up --dir net --validators {seat_count} --standby {standby_count} --gateways 2 \
              --slot-ms {slot_duration_ms} --epoch-length {EPOCH_LENGTH} --switch-delay {SWITCH_DELAY} \
@@ -184,30 +177,6 @@ impl Devnet {
         let Output { status, stdout, stderr } = self.build_command(version, arguments).output().unwrap();
         assert!(status.success(), "`{arguments}` failed: {}", String::from_utf8_lossy(&stderr));
         serde_json::from_str(String::from_utf8(stdout).unwrap().lines().last().unwrap()).unwrap()
-    }
-
-    /// Runs `task`, which stops all nodes and returns once they finalize blocks again.
-    pub(crate) fn run_outage<T>(&self, task: impl FnOnce() -> T) -> T {
-        self.outage_counter.fetch_add(1, Ordering::SeqCst);
-        let output = task();
-        self.outage_counter.fetch_add(1, Ordering::SeqCst);
-        output
-    }
-
-    /// Runs a released payer, which must succeed. Release 0.1.0 retries its gateways for only 5 s, so a run that overlaps
-    /// [`Devnet::run_outage`] and reaches no gateway is repeated once, after that outage.
-    pub(crate) fn run_payer(&self, arguments: &str) {
-        let read_counter = || self.outage_counter.load(Ordering::SeqCst);
-        let first_counter = read_counter();
-        let Output { status, stderr, .. } = self.build_command(Version::Released, arguments).output().unwrap();
-        if !status.success() {
-            let message = String::from_utf8_lossy(&stderr);
-            let overlaps_outage = first_counter % 2 == 1 || read_counter() != first_counter;
-            assert!(overlaps_outage && message.contains("every gateway failed"), "`{arguments}` failed: {message}");
-            println!("repeating `{arguments}`: {message}");
-            wait_until("the outage has ended", || read_counter() % 2 == 0);
-            self.run_command(Version::Released, arguments);
-        }
     }
 
     /// Runs the current binary, which must fail, and returns its standard error.

@@ -8,7 +8,6 @@ mod checks;
 mod client_files;
 mod clients;
 mod cluster;
-mod compound_receipts;
 mod consumers;
 mod fencing;
 mod outdated_standbys;
@@ -112,7 +111,7 @@ fn run_case(seed: u64, slot_duration_ms: u64) {
         wait_until("the stop height is final", || {
             nodes[GATEWAY_INDEX].read_finalized_height(Released) >= case.stop_height
         });
-        let released_height = devnet.run_outage(|| upgrade_nodes(&mut nodes, &case, slot_duration_ms, &mut random));
+        let released_height = upgrade_nodes(&mut nodes, &case, slot_duration_ms, &mut random);
         wait_for_height(&mut nodes, 0..GATEWAY_INDEX + 2, released_height + MAX_WINDOW_LENGTH + EPOCH_LENGTH);
         released_height
     });

@@ -1,6 +1,6 @@
 //! The switch to the latest protocol version while elections seat standbys that still run the released binary.
 
-use tilbury_types::{LATEST_PROTOCOL_VERSION, PROTOCOL_VERSION_4};
+use tilbury_types::LATEST_PROTOCOL_VERSION;
 
 use crate::clients::run_under_load;
 use crate::cluster::Version::{Current, Released};
@@ -28,7 +28,7 @@ fn has_logged(node: &Node, file_name: &str, text: &str) -> bool {
 fn switch_waits_until_outdated_standbys_can_take_less_than_a_third_of_the_seats() {
     let devnet = Devnet::start_with_standbys(Released, DEFAULT_SLOT_DURATION_MS, 1, SEAT_COUNT, STANDBY_COUNT);
     let authority = Authority::new(&devnet);
-    let (released_version, mut nodes) = (authority.read_version(), devnet.take_nodes());
+    let mut nodes = devnet.take_nodes();
     resume_released_chain(&mut nodes);
     let (upgrade_height, payment_count) = run_under_load(&devnet, || {
         nodes[GATEWAY_INDEX..].iter_mut().for_each(upgrade_until_ready);
@@ -36,14 +36,8 @@ fn switch_waits_until_outdated_standbys_can_take_less_than_a_third_of_the_seats(
         nodes[..SEAT_COUNT].iter_mut().for_each(upgrade_until_ready);
         let term = authority.schedule_version(&nodes[GATEWAY_INDEX], LATEST_PROTOCOL_VERSION);
         wait_for_height(&mut nodes, [GATEWAY_INDEX], (term + 2) * EPOCH_LENGTH);
-        let mut outdated_indices = OUTDATED_INDEX..GATEWAY_INDEX;
-        // From version 4, the ledger counts the signals of the next set, so outdated standbys without a seat delay no switch.
-        if released_version < PROTOCOL_VERSION_4 {
-            assert_eq!(authority.read_version(), released_version);
-            assert!(has_logged(&nodes[0], "trace-Current.err", "the scheduled protocol version waits"));
-            outdated_indices.end -= 1;
-            upgrade_until_ready(&mut nodes[outdated_indices.end]);
-        }
+        // The ledger counts the signals of the next set, so outdated standbys without a seat delay no switch.
+        let outdated_indices = OUTDATED_INDEX..GATEWAY_INDEX;
         wait_until("each outdated standby has stopped", || {
             !nodes[outdated_indices.clone()].iter_mut().any(Node::is_running)
         });

@@ -1,8 +1,8 @@
-//! The upgrade from a release with rounds: the nodes one at a time, each later protocol version, and then the payers.
+//! The upgrade from the previous release: the nodes one at a time, each later protocol version, and then the payers.
 
 use tilbury_types::LATEST_PROTOCOL_VERSION;
 
-use crate::clients::{Consumer, run_with_consumers};
+use crate::clients::run_under_load;
 use crate::cluster::Version::{Current, Released};
 use crate::cluster::{Devnet, EPOCH_LENGTH, Node, wait_until};
 use crate::payers::HalfPaidBatch;
@@ -53,7 +53,7 @@ fn chain_is_upgraded_one_node_at_a_time_and_switches_to_each_later_version_under
     resume_released_chain(&mut nodes);
     let batches =
         [(8, true), (9, false)].map(|(index, keeps_journal)| (HalfPaidBatch::start(&devnet, index), keeps_journal));
-    let (upgrade_height, payment_count) = run_with_consumers(&devnet, &[Consumer::FirstTerminal], || {
+    let (upgrade_height, payment_count) = run_under_load(&devnet, || {
         nodes.iter_mut().for_each(upgrade_node);
         assert_eq!(authority.read_version(), released_version);
         let upgrade_height = nodes[GATEWAY_INDEX].read_finalized_height(Current);

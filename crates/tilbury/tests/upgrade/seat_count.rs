@@ -1,7 +1,7 @@
 //! Released clients follow a chain whose authority changes the number of seats.
 
 use crate::DEFAULT_SLOT_DURATION_MS;
-use crate::clients::{Consumer, run_with_consumers};
+use crate::clients::run_under_load;
 use crate::cluster::Version::{Current, Released};
 use crate::cluster::{Devnet, wait_until};
 
@@ -26,7 +26,7 @@ fn released_clients_follow_a_chain_that_grows_from_7_to_10_seats_under_load() {
     assert!(devnet.run_failing_command(&single_seat).contains("one faulty validator"));
     assert_eq!(count_seats(), 7);
 
-    let (term, payment_count) = run_with_consumers(&devnet, &[Consumer::FirstTerminal], || {
+    let (term, payment_count) = run_under_load(&devnet, || {
         devnet.run_command(Current, &format_command(3, 1));
         wait_until("the set has 10 seats", || count_seats() == 10);
         let term = fetch_view(Current)["term"].as_u64();
