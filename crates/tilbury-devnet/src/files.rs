@@ -1,11 +1,14 @@
 //! Reading and writing of the files of a run. Every error names the file.
 
 use std::fs::{File, OpenOptions};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -41,7 +44,18 @@ fn check_format_version(path: &Path, version: u16) -> Result<()> {
 
 /// Decodes the file that [`write_binary`] wrote to `path`.
 pub(crate) fn read_binary<T: BorshDeserialize>(path: &Path) -> Result<T> {
-    let bytes = read_file(path)?;
+    decode_versioned(path, &read_file(path)?)
+}
+
+/// Decodes the file that [`write_compressed`] wrote to `path`.
+pub(crate) fn read_compressed<T: BorshDeserialize>(path: &Path) -> Result<T> {
+    let mut bytes = Vec::new();
+    let outcome = GzDecoder::new(read_file(path)?.as_slice()).read_to_end(&mut bytes);
+    outcome.with_context(|| format!("{} is not valid", path.display()))?;
+    decode_versioned(path, &bytes)
+}
+
+fn decode_versioned<T: BorshDeserialize>(path: &Path, bytes: &[u8]) -> Result<T> {
     let (version, content) = bytes.split_first_chunk().with_context(|| format!("{} is empty", path.display()))?;
     check_format_version(path, u16::from_le_bytes(*version))?;
     tilbury_types::decode(content).with_context(|| format!("{} is not valid", path.display()))
@@ -50,6 +64,13 @@ pub(crate) fn read_binary<T: BorshDeserialize>(path: &Path) -> Result<T> {
 /// Replaces `path` with the format version and the encoding of `value`.
 pub(crate) fn write_binary(path: &Path, value: &impl BorshSerialize) -> Result<()> {
     write_file(path, &tilbury_types::encode(&(FORMAT_VERSION, value)))
+}
+
+/// As [`write_binary`], with gzip.
+pub(crate) fn write_compressed(path: &Path, value: &impl BorshSerialize) -> Result<()> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
+    encoder.write_all(&tilbury_types::encode(&(FORMAT_VERSION, value)))?;
+    write_file(path, &encoder.finish()?)
 }
 
 /// Creates `path` through `write_content` unless it exists. After a power loss, it is complete or absent.

@@ -14,6 +14,17 @@ pub(crate) enum TransferClass {
     WithoutTerminal,
 }
 
+/// The recipients whose latency the report gives separately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum RecipientGroup {
+    /// The terminal with the most payments, whether it is a process or of the fleet.
+    LargestPayee,
+    TerminalProcess,
+    Bridge,
+    /// The other terminals of the fleet, and the recipients without a terminal.
+    Other,
+}
+
 /// The first character of a label of each class.
 const CLASS_PREFIXES: [(TransferClass, char); 3] =
     [(TransferClass::Regular, 't'), (TransferClass::Burst, 'b'), (TransferClass::WithoutTerminal, 'w')];
@@ -22,6 +33,8 @@ const CLASS_PREFIXES: [(TransferClass, char); 3] =
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct TransferLabel {
     pub(crate) class: TransferClass,
+    /// The text omits it, because a recipient knows its own.
+    pub(crate) group: RecipientGroup,
     /// The intended send time, from the start of the measurement.
     pub(crate) at_us: u64,
 }
@@ -35,11 +48,12 @@ impl TransferLabel {
         if is_for_bridge { Reference::PartnerAddress(bytes) } else { Reference::Invoice(bytes) }
     }
 
-    /// Returns the label in `reference`, or `None` if no load shard wrote it.
-    pub(crate) fn from_reference(reference: &Reference) -> Option<Self> {
+    /// Returns the label in `reference` for a recipient in `group`, or `None` if no load shard wrote it.
+    pub(crate) fn from_reference(reference: &Reference, group: RecipientGroup) -> Option<Self> {
         let (Reference::Invoice(bytes) | Reference::PartnerAddress(bytes)) = reference else { return None };
         let text = str::from_utf8(bytes.as_slice()).ok()?.split('-').next()?;
-        let parse_label = |(class, prefix)| Some(Self { class, at_us: text.strip_prefix(prefix)?.parse().ok()? });
+        let parse_label =
+            |(class, prefix)| Some(Self { class, group, at_us: text.strip_prefix(prefix)?.parse().ok()? });
         CLASS_PREFIXES.into_iter().find_map(parse_label)
     }
 }

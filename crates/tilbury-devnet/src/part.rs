@@ -25,7 +25,7 @@ pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// One process of a run.
 #[derive(Clone, Debug)]
 pub enum Part {
-    /// The validators and gateways of one host. The first gateway's host also runs the bridge and the terminal processes.
+    /// The validators, gateways, edges, terminal processes and bridge of one host.
     Nodes {
         /// The host's name in the plan.
         host: String,

@@ -36,7 +36,7 @@ impl ReceiptIds {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::label::TransferClass;
+    use crate::label::{RecipientGroup, TransferClass};
 
     #[test]
     fn repeated_id_is_refused_within_and_after_the_retention() {
@@ -50,7 +50,7 @@ mod tests {
             (RETENTION_US + 7, 5, None),
             (5, 1, Some("expired")),
         ] {
-            let label = TransferLabel { class: TransferClass::Regular, at_us };
+            let label = TransferLabel { class: TransferClass::Regular, group: RecipientGroup::Other, at_us };
             let id = TransactionId(std::array::from_fn(|index| if index == 31 { id_byte } else { 0 }));
             let error = ids.add_payment(label, &id).err().map(|error| error.to_string());
             assert_eq!(error.as_deref().and_then(|text| text.rsplit(' ').next()), expected_error);

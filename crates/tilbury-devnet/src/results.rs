@@ -11,8 +11,9 @@ use serde::Serialize;
 use tilbury_types::{Address, BlockId, Domain, Hash, Height, Seat, Slot, TransactionId, Transfer, hash_value};
 
 use crate::histogram::DurationHistogram;
-use crate::label::{TransferClass, TransferLabel};
+use crate::label::{RecipientGroup, TransferClass, TransferLabel};
 use crate::plan::ProcessName;
+use crate::usage::UsageSample;
 
 /// Maximum number of violations of one promise in a list.
 const MAX_VIOLATION_COUNT: usize = 20;
@@ -69,16 +70,17 @@ impl Violations {
     }
 }
 
-/// The transfers of one class whose intended send time is in one second of the measurement.
+/// The transfers of one class to one group of recipients, whose intended send time is in one second of the measurement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct WindowKey {
     pub(crate) class: TransferClass,
+    pub(crate) group: RecipientGroup,
     pub(crate) second: u64,
 }
 
 impl From<TransferLabel> for WindowKey {
     fn from(label: TransferLabel) -> Self {
-        Self { class: label.class, second: label.at_us / 1_000_000 }
+        Self { class: label.class, group: label.group, second: label.at_us / 1_000_000 }
     }
 }
 
@@ -203,6 +205,8 @@ impl Deliveries {
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Arrivals {
     pub(crate) payment_count: u64,
+    /// Number of terminals that got their first payment of the block.
+    pub(crate) terminal_count: u64,
     pub(crate) sum_us: u64,
     pub(crate) last_us: u64,
 }
@@ -258,6 +262,15 @@ pub(crate) struct FinalizedRecord {
     pub(crate) block: BlockId,
     pub(crate) slot: Slot,
     pub(crate) has_parent_attestation: bool,
+    pub(crate) receipt_count: u64,
+}
+
+/// A block that a node executed before it was final.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ExecutionRecord {
+    pub(crate) time_us: u64,
+    pub(crate) block: BlockId,
+    pub(crate) duration_us: u64,
 }
 
 /// The digest of one node's trace. Every list is in the order of the trace.
@@ -268,7 +281,8 @@ pub(crate) struct NodeSummary {
     pub(crate) finalized: Vec<FinalizedRecord>,
     pub(crate) built: Vec<(u64, BlockId)>,
     pub(crate) committed: Vec<(u64, BlockId)>,
-    pub(crate) execution_time: DurationHistogram,
+    pub(crate) acked: Vec<(u64, BlockId)>,
+    pub(crate) executed: Vec<ExecutionRecord>,
     pub(crate) signed_count: u64,
     pub(crate) violations: Violations,
 }
@@ -281,11 +295,20 @@ pub(crate) struct ResourceUsage {
     pub(crate) peak_rss_bytes: u64,
 }
 
+/// The samples of one host, from the start of the measurement.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HostUsage {
+    /// Of all cores that the run may use. They have no thread times.
+    pub(crate) machine: Vec<UsageSample>,
+    pub(crate) nodes: BTreeMap<ProcessName, Vec<UsageSample>>,
+}
+
 /// The result of the nodes, the bridge and the terminal processes of one host.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HostResult {
     pub(crate) nodes: BTreeMap<ProcessName, NodeSummary>,
     pub(crate) usage: BTreeMap<ProcessName, ResourceUsage>,
+    pub(crate) samples: HostUsage,
     /// The verified set of each term, from term 0. Only the lead host has them.
     pub(crate) validator_sets: Vec<Vec<Seat>>,
     pub(crate) deliveries: Deliveries,

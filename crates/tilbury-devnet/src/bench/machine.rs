@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 
 use crate::cluster::{CoreLayout, ProcessGroup};
-use crate::files::write_binary;
+use crate::files::write_compressed;
 use crate::part::{Part, PartContext, PartOptions};
 use crate::plan::Plan;
 use crate::results::PartResult;
@@ -39,7 +39,7 @@ pub async fn run_part(executable: &Path, part: &Part, options: PartOptions) -> R
             fleet::run_fleet(&context, check_shard(*index, context.plan.fleet_shard_count)?).await?.into(),
         ),
     };
-    write_binary(&result_file, &(context.plan.cluster.genesis.compute_chain_id(), &context.name, result))?;
+    write_compressed(&result_file, &(context.plan.cluster.genesis.compute_chain_id(), &context.name, result))?;
     Ok(result_file)
 }
 
@@ -59,10 +59,9 @@ pub fn run_machine(
     let list_shards = |shard_count| (0..shard_count).filter(|index| plan.get_client_host(*index) == Some(&host));
     let mut parts = Vec::from_iter(list_shards(plan.load_shard_count).map(Part::Load));
     parts.extend(list_shards(plan.fleet_shard_count).map(Part::Fleet));
-    if plan.cluster.has_host(&host) {
-        parts.push(Part::Nodes { host: host.clone(), directory, log_directory });
-    }
-    ensure!(!parts.is_empty(), "the plan has no part on the host {host:?}");
+    ensure!(plan.has_host(&host), "the plan has no part on the host {host:?}");
+    // On a client host, this part runs the terminal processes and samples the machine.
+    parts.push(Part::Nodes { host: host.clone(), directory, log_directory });
     let (core_layout, group) = (CoreLayout::create(&plan, &host)?, ProcessGroup::create()?);
     let spawn_part = |part: &Part| {
         part.build_command(executable, options, &core_layout)
@@ -70,9 +69,12 @@ pub fn run_machine(
             .process_group(group.get_id())
             .spawn()
     };
+    // The other parts continue after a failure, so that the run still has their results.
+    let mut failures = Vec::new();
     for (part, mut child) in parts.iter().zip(parts.iter().map(spawn_part).collect::<Result<Vec<_>, _>>()?) {
         let status = child.wait()?;
-        ensure!(status.success(), "{} ended with {status}", part.get_name());
+        failures.extend((!status.success()).then(|| format!("{} ended with {status}", part.get_name())));
     }
+    ensure!(failures.is_empty(), "{}", failures.join("; "));
     Ok(parts.iter().map(|part| part.get_result_file(&options.output_directory)).collect())
 }

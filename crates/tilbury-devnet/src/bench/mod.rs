@@ -18,7 +18,7 @@ use crate::files::{create_directory, create_empty_directory};
 use crate::histogram::Quantiles;
 use crate::part::{PROGRESS_INTERVAL, Part, PartOptions, PartProgress, listen_for_stop_signals};
 use crate::plan::{ClusterOptions, LOCAL_HOST, Placement, Plan, WorkloadOptions};
-use crate::report::{Report, build_report};
+use crate::report::{MissingShards, Report, build_report};
 
 /// Time for the nodes to finalize a block, and again for the terminals to subscribe.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
@@ -103,9 +103,8 @@ pub async fn run_bench(config: &BenchConfig, mut report_progress: impl FnMut(&Be
     let port_lease = PortLease::acquire(config.cluster.get_port_count())?;
     let placement = Placement::on_local_host(port_lease.get_ports());
     let (plan, allocations) = Plan::create(config.cluster.clone(), config.workload.clone(), &placement)?;
-    if !plan.workload.multiplexed {
-        check_connection_limit(&plan)?;
-    }
+    plan.check_open_files()?;
+    plan.check_server_files(EPHEMERAL_PORT_COUNT)?;
     config
         .directory
         .iter()
@@ -120,24 +119,7 @@ pub async fn run_bench(config: &BenchConfig, mut report_progress: impl FnMut(&Be
     let outcome = run.measure_workload().await;
     let stop_outcome = run.stop_parts(outcome.is_ok()).await;
     outcome.and(stop_outcome)?;
-    build_report(&run.plan, &[run.get_output_directory()])
-}
-
-/// Checks that this machine can connect each gateway to the terminals that prefer it.
-fn check_connection_limit(plan: &Plan) -> Result<()> {
-    let gateway_count = plan.cluster.get_server_count();
-    let mut terminal_counts = vec![0; gateway_count];
-    for index in 0..plan.workload.get_terminal_count() {
-        terminal_counts[plan.cluster.regions.rank_gateways(index as usize, gateway_count)[0]] += 1;
-    }
-    let terminal_count = terminal_counts.into_iter().max().unwrap_or(0);
-    let limit = rlimit::increase_nofile_limit(u64::MAX)?.min(EPHEMERAL_PORT_COUNT);
-    ensure!(
-        terminal_count < limit,
-        "a gateway would have {terminal_count} terminals, but this machine's open files and ephemeral ports allow \
-         {limit}; raise --gateways or --edges"
-    );
-    Ok(())
+    build_report(&run.plan, &[run.get_output_directory()], MissingShards::Refuse)
 }
 
 impl Run<'_> {

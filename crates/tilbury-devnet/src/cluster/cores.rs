@@ -21,6 +21,11 @@ impl CoreSet {
         command.arg("--cpu-list").arg(Vec::from_iter(self.0.iter().map(usize::to_string)).join(",")).arg(executable);
         command
     }
+
+    /// Returns the cores on which a child of this process with this set runs.
+    pub(crate) fn list_cores(&self) -> Vec<usize> {
+        if self.0.is_empty() { list_own_cores().unwrap_or_default() } else { self.0.clone() }
+    }
 }
 
 /// The cores of each process of one host.

@@ -113,8 +113,13 @@ impl Cluster {
         ProcessHandle::in_directory(&self.log_directory.join(name.to_string()))
     }
 
+    fn get_executable(&self, name: ProcessName) -> &Path {
+        let is_consumer = matches!(name, ProcessName::Terminal(_) | ProcessName::Bridge);
+        self.plan.options.node_executable.as_ref().filter(|_| !is_consumer).unwrap_or(&self.executable)
+    }
+
     fn build_command(&self, name: ProcessName) -> Command {
-        let mut command = self.core_layout.get_cores(name).build_command(&self.executable);
+        let mut command = self.core_layout.get_cores(name).build_command(self.get_executable(name));
         command.args(&self.arguments[&name]);
         // A terminal or bridge keeps a marker there.
         command.env("XDG_STATE_HOME", std::path::absolute(self.directory.join("state")).unwrap_or_default());
@@ -124,9 +129,13 @@ impl Cluster {
 
     /// Writes the files of every process. It keeps existing data, so it also prepares a restart.
     pub(crate) fn prepare_files(&self) -> Result<()> {
-        write_genesis_files(&self.plan, &self.directory, None)?;
+        if self.list_nodes().is_empty() {
+            node_files::write_genesis_document(&self.plan, &self.directory)?;
+        } else {
+            write_genesis_files(&self.plan, &self.directory, None)?;
+            past_chain::generate_past_chain(&self.plan, &self.directory)?;
+        }
         self.write_tls_files()?;
-        past_chain::generate_past_chain(&self.plan, &self.directory)?;
         for name in self.list_processes() {
             create_directory(&self.get_process_directory(name))?;
             create_directory(&self.log_directory.join(name.to_string()))?;

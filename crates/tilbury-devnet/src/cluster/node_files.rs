@@ -29,13 +29,19 @@ pub(crate) fn write_genesis_files(
     directory: &Path,
     allocations: Option<Vec<Allocation>>,
 ) -> Result<()> {
+    write_genesis_document(plan, directory)?;
+    create_durable_file(&directory.join(ALLOCATIONS_FILE_NAME), |file| {
+        Ok(write_allocations(&allocations.map_or_else(|| plan.derive_allocations(), Ok)?, file)?)
+    })
+}
+
+/// As [`write_genesis_files`], without the allocations, which only nodes need.
+pub(super) fn write_genesis_document(plan: &ClusterPlan, directory: &Path) -> Result<()> {
     create_directory(directory)?;
     let (genesis_path, genesis_text) = (directory.join(GENESIS_FILE_NAME), serde_json::to_vec_pretty(&plan.genesis)?);
     create_durable_file(&genesis_path, |mut file| Ok(file.write_all(&genesis_text)?))?;
     ensure!(std::fs::read(&genesis_path)? == genesis_text, "{} belongs to another plan", directory.display());
-    create_durable_file(&directory.join(ALLOCATIONS_FILE_NAME), |file| {
-        Ok(write_allocations(&allocations.map_or_else(|| plan.derive_allocations(), Ok)?, file)?)
-    })
+    Ok(())
 }
 
 /// Writes `key` to `path` unless the file exists.
@@ -70,7 +76,8 @@ impl Cluster {
                 return Ok(());
             }
             let output = self.build_command(node.name).arg("--init").output();
-            let output = output.with_context(|| format!("cannot start {}", self.executable.display()))?;
+            let output =
+                output.with_context(|| format!("cannot start {}", self.get_executable(node.name).display()))?;
             ensure!(output.status.success(), "node --init failed: {}", String::from_utf8_lossy(&output.stderr).trim());
             Ok(())
         })

@@ -39,7 +39,7 @@ impl Acquirer {
         let addresses = derive_addresses(plan, indices);
         subscription.add_streams(addresses.iter().copied().map(StreamStart::AllLanes));
         let counters =
-            indices.iter().zip(addresses).map(|(index, address)| (address, PaymentCounter::new(*index, address)));
+            indices.iter().zip(addresses).map(|(index, address)| (address, PaymentCounter::new(plan, *index, address)));
         Ok(Self { name: ProcessName::Terminal(indices[0]), subscription, counters: counters.collect(), recorder })
     }
 

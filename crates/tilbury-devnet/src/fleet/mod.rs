@@ -1,5 +1,5 @@
 //! The terminal fleet. Each terminal is the subscription that the `terminal` command runs, with its own connections,
-//! verifier, audits and failover, and without a database. It has an open invoice for each of its planned payments.
+//! verifier, audits, comparison of gateways and failover, and without a database. It has an open invoice for each of its planned payments.
 
 mod acquirer;
 mod connections;
@@ -34,15 +34,13 @@ use crate::histogram::DurationHistogram;
 use crate::history::HistoryWriter;
 use crate::load::build_gateway_pool;
 use crate::part::{PROGRESS_INTERVAL, PartContext, PartProgress};
-use crate::plan::{Customer, Plan};
+use crate::plan::{Customer, Plan, ProcessName, raise_file_limit};
 use crate::results::FleetResult;
 
 /// Number of terminals of a shard whose first connection is in progress. More would time out on a busy machine.
 const MAX_CONNECTING_TERMINAL_COUNT: usize = 64;
 /// The terminals of `--reconnect-terminals` start to connect within this time.
 const RECONNECTION_PERIOD_US: u64 = 2_000_000;
-/// Open files that a shard needs in addition to one per terminal.
-const RESERVED_FILE_COUNT: u64 = 128;
 const QUEUEING_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// What the terminals of a shard share. It holds no verification result.
@@ -64,12 +62,7 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
     let (plan, workload) = (&context.plan, &context.plan.workload);
     let all_indices = workload.terminal_processes..workload.get_terminal_count();
     let indices: Vec<u32> = all_indices.filter(|index| index % plan.fleet_shard_count == shard_index).collect();
-    let file_count = if workload.multiplexed { 1 } else { indices.len() as u64 } + RESERVED_FILE_COUNT;
-    let file_limit = rlimit::increase_nofile_limit(u64::MAX)?;
-    ensure!(
-        file_count <= file_limit,
-        "the shard needs {file_count} open files, above the limit of {file_limit}; raise --fleet-shards"
-    );
+    plan.check_shard_files(raise_file_limit()?)?;
 
     let recorder = Arc::new(Recorder { history: context.open_history()?, ..Recorder::default() });
     let mut tasks = JoinSet::new();
@@ -126,17 +119,14 @@ fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> R
     let regions = &plan.cluster.regions;
     let light_client = LightClient::from_genesis(&plan.cluster.genesis)?;
     let has_standing_connection = !plan.workload.single_subscription;
-    let config = SubscriptionConfig {
-        has_standing_connection,
-        comparison_timeout: None,
-        ..SubscriptionConfig::for_consumer(plan.workload.finality)
-    };
+    let config =
+        SubscriptionConfig { has_standing_connection, ..SubscriptionConfig::for_consumer(plan.workload.finality) };
     let accounts = indices.iter().map(|index| plan.get_terminal_account(*index));
     let mut sales = if has_standing_connection { Sales::plan_sales(plan, accounts)? } else { HashMap::new() };
     let mut pools = HashMap::new();
     let mut terminals = Vec::new();
     for (&index, address) in indices.iter().zip(derive_addresses(plan, indices)) {
-        let gateway_indices = plan.rank_terminal_servers(index as usize);
+        let gateway_indices = plan.list_consumer_servers(ProcessName::Terminal(index));
         let token_account = plan.cluster.options.restricted.then_some(address);
         let pool = match pools.entry((index as usize % regions.get_count(), gateway_indices.clone(), token_account)) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -152,7 +142,8 @@ fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> R
         let sales = sales.remove(&plan.get_terminal_account(index)).unwrap_or_default();
         terminals.push(FleetTerminal {
             index,
-            counter: PaymentCounter::new(index, address),
+            counter: PaymentCounter::new(plan, index, address),
+            paid_height: None,
             is_failing_over: false,
             connections: Default::default(),
             gateway_indices,

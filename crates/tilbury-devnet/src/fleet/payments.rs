@@ -7,8 +7,8 @@ use tilbury_light::VerifiedHeader;
 use tilbury_types::{Address, Receipt};
 
 use super::Recorder;
-use crate::label::TransferLabel;
-use crate::plan::ProcessName;
+use crate::label::{RecipientGroup, TransferLabel};
+use crate::plan::{Plan, ProcessName};
 use crate::receipt_ids::ReceiptIds;
 use crate::results::{Promise, compute_fingerprint};
 
@@ -22,13 +22,15 @@ type Payment = (TransferLabel, u64);
 pub(super) struct PaymentCounter {
     terminal_index: u32,
     address: Address,
+    group: RecipientGroup,
     pub(super) payment_count: u64,
     receipt_ids: ReceiptIds,
 }
 
 impl PaymentCounter {
-    pub(super) fn new(terminal_index: u32, address: Address) -> Self {
-        Self { terminal_index, address, payment_count: 0, receipt_ids: ReceiptIds::default() }
+    pub(super) fn new(plan: &Plan, terminal_index: u32, address: Address) -> Self {
+        let group = plan.get_recipient_group(plan.get_terminal_account(terminal_index));
+        Self { terminal_index, address, group, payment_count: 0, receipt_ids: ReceiptIds::default() }
     }
 
     /// Returns the payment of `receipt`, or records a violation if it is not the terminal's next.
@@ -36,7 +38,7 @@ impl PaymentCounter {
         self.payment_count += 1;
         if let Some((transfer, sequence)) = receipt.get_payment()
             && (transfer.recipient, sequence) == (self.address, self.payment_count)
-            && let Some(label) = TransferLabel::from_reference(&transfer.reference)
+            && let Some(label) = TransferLabel::from_reference(&transfer.reference, self.group)
         {
             if let Err(error) = self.receipt_ids.add_payment(label, &receipt.id) {
                 recorder.add_violation(ProcessName::Terminal(self.terminal_index), Promise::P5, error.to_string());
@@ -87,13 +89,15 @@ mod tests {
 
     use super::*;
     use crate::label::TransferClass;
+    use crate::plan::build_test_plan;
 
     #[test]
     fn second_execution_with_the_next_sequence_number_violates_p5() {
         let (recorder, recipient) = (Recorder::default(), Address([1; 32]));
-        let reference = TransferLabel { class: TransferClass::Regular, at_us: 7 }.to_reference(false, None);
+        let reference = TransferLabel { class: TransferClass::Regular, group: RecipientGroup::Other, at_us: 7 }
+            .to_reference(false, None);
         let transfer = Transfer { recipient, lane: Lane(0), asset: AssetId(1), amount: Amount(5), reference };
-        let mut counter = PaymentCounter::new(0, recipient);
+        let mut counter = PaymentCounter::new(&build_test_plan(&[]), 0, recipient);
         for (incoming_sequence, id_byte, expected_count) in [(1, 1, 0), (2, 2, 0), (3, 1, 1)] {
             let receipt = Receipt {
                 id: TransactionId([id_byte; 32]),

@@ -30,6 +30,8 @@ pub(super) enum FirstConnection {
 pub(super) struct FleetTerminal {
     pub(super) index: u32,
     pub(super) counter: PaymentCounter,
+    /// The height of its latest payment.
+    pub(super) paid_height: Option<Height>,
     /// Whether it has verified no audit or payment since it lost a connection.
     pub(super) is_failing_over: bool,
     pub(super) connections: Connections,
@@ -186,6 +188,7 @@ impl FleetTerminal {
         let arrival_key = (self.gateway_indices[event.gateway_index] as u32, block.get_height());
         let arrivals = result.arrivals.entry(arrival_key).or_default();
         arrivals.payment_count += count;
+        arrivals.terminal_count += u64::from(self.paid_height.replace(block.get_height()) != Some(block.get_height()));
         arrivals.sum_us += count * arrival_us;
         arrivals.last_us = arrivals.last_us.max(arrival_us);
     }

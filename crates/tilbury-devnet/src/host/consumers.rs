@@ -36,24 +36,25 @@ struct Announcement {
     id: TransactionId,
 }
 
+fn get_account(plan: &Plan, name: ProcessName) -> u32 {
+    if let ProcessName::Terminal(index) = name { plan.get_terminal_account(index) } else { BRIDGE_ACCOUNT }
+}
+
 fn get_address(plan: &Plan, name: ProcessName) -> Address {
-    let account =
-        if let ProcessName::Terminal(index) = name { plan.get_terminal_account(index) } else { BRIDGE_ACCOUNT };
-    AccountKey::derive(account).address
+    AccountKey::derive(get_account(plan, name)).address
 }
 
 fn get_state_file(cluster: &Cluster, name: ProcessName) -> PathBuf {
     cluster.get_process_directory(name).join("state.db")
 }
 
-fn rank_gateways(plan: &Plan, name: ProcessName) -> Vec<usize> {
-    // All consumers run on the first gateway's machine, whose region has the index 0.
-    let regions = &plan.cluster.regions;
-    regions.rank_gateways(name.get_index() * regions.get_external_count(), plan.cluster.get_server_count())
-}
-
-/// Returns the command-line arguments of the consumer `name`.
-pub(super) fn build_consumer_arguments(plan: &Plan, cluster: &Cluster, name: ProcessName) -> Vec<OsString> {
+/// Returns the command-line arguments of the consumer `name`, which uses the servers at `server_urls`.
+pub(super) fn build_consumer_arguments(
+    plan: &Plan,
+    cluster: &Cluster,
+    name: ProcessName,
+    server_urls: Vec<String>,
+) -> Vec<OsString> {
     let mut arguments: Vec<OsString> = vec!["--json".into(), name.get_role().into()];
     let mut add_option = |flag: &str, value: OsString| arguments.extend([flag.into(), value]);
     add_option("--genesis", cluster.directory.join(GENESIS_FILE_NAME).into());
@@ -62,8 +63,8 @@ pub(super) fn build_consumer_arguments(plan: &Plan, cluster: &Cluster, name: Pro
     add_option("--first-sequence", "1".into());
     add_option("--finality", plan.workload.finality.to_string().into());
     let authorize_url = plan.cluster.create_url_authorizer(Customer::Merchant(get_address(plan, name)));
-    for gateway_index in rank_gateways(plan, name) {
-        add_option("--gateway", authorize_url(plan.cluster.get_server_url(gateway_index)).into());
+    for url in server_urls {
+        add_option("--gateway", authorize_url(url).into());
     }
     if name != ProcessName::Bridge {
         arguments.push("--accept-any-invoice".into());
@@ -76,7 +77,7 @@ pub(super) fn build_consumer_arguments(plan: &Plan, cluster: &Cluster, name: Pro
 
 /// Follows the standard output of one consumer, and notes when each payment appears there.
 pub(super) struct ConsumerMonitor {
-    name: ProcessName,
+    pub(super) name: ProcessName,
     state_file: PathBuf,
     output: BufReader<File>,
     /// The part of a line that has been read so far.
@@ -147,12 +148,10 @@ impl ConsumerMonitor {
                 deliveries.violations.add_violation(Promise::P5, message);
             }
         }
-        // The commands have no injected delay, so the delay of the link to the nearest gateway is added here.
-        let link_delay_us =
-            plan.cluster.regions.get_injected_delay_ms(name.get_index(), rank_gateways(plan, name)[0]) * 1000.0;
+        let group = plan.get_recipient_group(get_account(plan, name));
         let mut receipt_ids = ReceiptIds::default();
         for (sequence, PaymentRecord { payment, outcome, .. }) in (1..).zip(&records) {
-            let label = TransferLabel::from_reference(&payment.transfer.reference);
+            let label = TransferLabel::from_reference(&payment.transfer.reference, group);
             let Some(label) = label.filter(|_| payment.sequence == sequence && *outcome == Outcome::Fulfilled) else {
                 let message =
                     format!("{name} stored {payment:?} with the outcome {outcome:?} as its payment {sequence}");
@@ -165,7 +164,7 @@ impl ConsumerMonitor {
             // A payment whose line was lost to SIGKILL counts from the next line.
             let time_us = times_us.range(sequence..).next().map_or_else(get_time_us, |(_, time_us)| *time_us);
             let fingerprint = compute_fingerprint(&payment.id, &payment.sender, &payment.transfer);
-            deliveries.record_payment(label, fingerprint, start_us, time_us + link_delay_us as u64);
+            deliveries.record_payment(label, fingerprint, start_us, time_us);
             deliveries.record_block(name, payment.block);
         }
         let balances = if name == ProcessName::Bridge { Bridge::read_balances(&self.state_file)? } else { Vec::new() };

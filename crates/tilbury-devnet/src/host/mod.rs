@@ -1,8 +1,11 @@
 //! The part that runs the processes of one host, injects their faults, and summarizes their traces.
 
 mod consumers;
+mod delay_proxy;
+mod kernel_counters;
 mod observer;
 mod trace_summary;
+mod usage_sampler;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -18,6 +21,7 @@ use tokio::sync::watch;
 use self::consumers::{ConsumerMonitor, build_consumer_arguments};
 use self::observer::ChainObserver;
 use self::trace_summary::summarize_trace;
+use self::usage_sampler::UsageSampler;
 use crate::clock::{get_time_us, sleep_until};
 use crate::cluster::{
     ALLOCATIONS_FILE_NAME, AdminClient, ChainView, Cluster, CoreLayout, GENESIS_FILE_NAME, ProcessGroup, ProcessSample,
@@ -37,6 +41,7 @@ const MAX_UNRECORDED_BLOCK_COUNT: u64 = 10;
 
 struct Host<'a> {
     context: &'a PartContext,
+    name: &'a str,
     cluster: Cluster,
     chain: watch::Receiver<ChainView>,
     consumers: Mutex<Vec<ConsumerMonitor>>,
@@ -50,15 +55,15 @@ pub(crate) async fn run_host(
     log_directory: &Path,
 ) -> Result<HostResult> {
     let plan = &context.plan;
-    ensure!(plan.cluster.has_host(host_name), "the plan has no node on the host {host_name:?}");
-    let first_node_index = plan.cluster.nodes.iter().rposition(|node| node.host == host_name).unwrap_or(0);
+    ensure!(plan.has_host(host_name), "the plan has no process on the host {host_name:?}");
+    plan.check_own_file_limit(host_name)?;
     let group = ProcessGroup::create()?;
     let cluster = build_cluster(context, host_name, directory, log_directory, &group)?;
     cluster.prepare_files()?;
     let log_file = get_fault_log_file(context, &context.output_directory);
     let mut injector = FaultInjector::new(cluster.clone(), &plan.faults, log_file)?;
     injector.execute_initial_faults().await?;
-    let host = Host::start(context, cluster, first_node_index).await?;
+    let host = Host::start(context, host_name, cluster).await?;
     let (cluster_plan, is_lead) = (&host.cluster.plan, plan.cluster.get_lead_host() == host_name);
     let mut observer =
         is_lead.then(|| ChainObserver::new(cluster_plan.clone(), context.open_history()?)).transpose()?;
@@ -85,7 +90,7 @@ fn get_fault_log_file(context: &PartContext, directory: &Path) -> PathBuf {
     directory.join(format!("{}.{FAULT_LOG_SUFFIX}", context.name))
 }
 
-/// Returns the nodes of `host_name` and, on the lead host, the consumers.
+/// Returns the nodes, the edges and the consumers of `host_name`.
 fn build_cluster(
     PartContext { plan, executable, .. }: &PartContext,
     host_name: &str,
@@ -99,28 +104,29 @@ fn build_cluster(
     cluster.group_id = group.get_id();
     cluster.is_traced = true;
     cluster.core_layout = CoreLayout::create(plan, host_name)?;
-    if plan.cluster.get_lead_host() == host_name {
-        for name in plan.list_consumers() {
-            cluster.add_process(name, build_consumer_arguments(plan, &cluster, name));
-        }
+    for name in plan.list_consumers().into_iter().filter(|name| plan.get_consumer_host(*name) == host_name) {
+        let server_urls = delay_proxy::route_consumer(plan, name)?;
+        cluster.add_process(name, build_consumer_arguments(plan, &cluster, name, server_urls));
     }
     Ok(cluster)
 }
 
 impl<'a> Host<'a> {
-    async fn start(context: &'a PartContext, cluster: Cluster, first_node_index: usize) -> Result<Self> {
-        // Nodes inherit the limit, and a gateway needs one file per terminal.
-        rlimit::increase_nofile_limit(u64::MAX)?;
+    async fn start(context: &'a PartContext, name: &'a str, cluster: Cluster) -> Result<Self> {
         let consumer_names = context.plan.list_consumers().into_iter().filter(|name| cluster.has_process(*name));
         let consumers = consumer_names.map(|name| ConsumerMonitor::open(&cluster, name)).collect::<Result<_>>()?;
         cluster.restart_processes(&cluster.list_processes()).await?;
-        let chain = watch_chain(cluster.plan.clone(), first_node_index);
-        Ok(Self { context, cluster, chain, consumers: Mutex::new(consumers) })
+        // Each client host polls another node, so that none serves them all.
+        let own_node_index = cluster.plan.nodes.iter().rposition(|node| node.host == name);
+        let first_node_index = own_node_index.or(context.plan.client_hosts.iter().position(|host| host == name));
+        let chain = watch_chain(cluster.plan.clone(), first_node_index.unwrap_or(0));
+        Ok(Self { context, name, cluster, chain, consumers: Mutex::new(consumers) })
     }
 
     /// Stops the consumers, and then records the chain up to a block that is at least as high as any they verified.
     async fn finish_observation(&self, mut observer: ChainObserver, result: &mut HostResult) -> Result<()> {
-        self.cluster.kill_processes(&self.context.plan.list_consumers()).await?;
+        let consumer_names = Vec::from_iter(self.consumers.lock().iter().map(|consumer| consumer.name));
+        self.cluster.kill_processes(&consumer_names).await?;
         let finalized_height = self.chain.borrow().finalized_height;
         observer.finish_observation().await?;
         let recorded_height = observer.recorded_height;
@@ -142,6 +148,7 @@ impl<'a> Host<'a> {
         };
         let log_file = get_fault_log_file(context, &context.output_directory);
         let mut sampler = Sampler::default();
+        let usage_sampler = UsageSampler::start(self.cluster.clone(), self.name, start_us);
         let end_us = start_us + context.plan.get_run_length_ms() * 1000;
         context.stop.run_until_cancelled(sleep_until(start_us)).await;
         while !context.stop.is_cancelled() && get_time_us() < end_us {
@@ -154,6 +161,7 @@ impl<'a> Host<'a> {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         sampler.sample_processes(&self.cluster, &injector, false, result);
+        result.samples = usage_sampler.finish_sampling();
         if injector.get_pending_count() > 0 {
             result.warnings.push(format!("the run ended before {} faults were due", injector.get_pending_count()));
         }

@@ -6,7 +6,7 @@ use tilbury_node::{TraceEvent, TraceRecord};
 use tilbury_types::{Statement, decode};
 
 use crate::plan::ProcessName;
-use crate::results::{FinalizedRecord, NodeSummary, Promise, StartRecord, StatusRecord};
+use crate::results::{ExecutionRecord, FinalizedRecord, NodeSummary, Promise, StartRecord, StatusRecord};
 
 /// Statements can conflict only within one of these groups.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +45,9 @@ pub(super) fn summarize_trace(name: ProcessName, records: Vec<TraceRecord>) -> N
                 if let (Statement::Vote(_), Some(start)) = (statement, summary.starts.last_mut()) {
                     start.first_vote_us.get_or_insert(time_us);
                 }
+                if let Statement::RoundAck(ack) = statement {
+                    summary.acked.push((time_us, ack.block));
+                }
                 let Some(group) = get_conflict_group(&statement) else { continue };
                 let group = signed.entry(group).or_default();
                 if let Some(earlier) = group.iter().find(|earlier| earlier.conflicts_in_version_2(&statement)) {
@@ -60,10 +63,13 @@ pub(super) fn summarize_trace(name: ProcessName, records: Vec<TraceRecord>) -> N
                 summary.statuses.push(status);
             }
             TraceEvent::Built { block } => summary.built.push((time_us, block)),
-            TraceEvent::Executed { duration_us, .. } => summary.execution_time.record_interval(0, duration_us),
+            TraceEvent::Executed { block, duration_us } => {
+                summary.executed.push(ExecutionRecord { time_us, block, duration_us })
+            }
             TraceEvent::Committed { block } => summary.committed.push((time_us, block)),
-            TraceEvent::Finalized { block, slot, has_parent_attestation, .. } => {
-                summary.finalized.push(FinalizedRecord { time_us, block, slot, has_parent_attestation });
+            TraceEvent::Finalized { block, slot, has_parent_attestation, receipt_count, .. } => {
+                let receipt_count = receipt_count as u64;
+                summary.finalized.push(FinalizedRecord { time_us, block, slot, has_parent_attestation, receipt_count });
             }
         }
         previous_record_us = time_us;

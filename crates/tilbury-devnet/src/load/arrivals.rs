@@ -28,6 +28,11 @@ impl Arrivals {
         Self { signing_time, time_us: 0.0 }
     }
 
+    /// Returns the second of the measurement in which the latest arrival was.
+    pub(super) fn get_second(&self) -> u64 {
+        self.time_us as u64 / 1_000_000
+    }
+
     /// Draws arrivals at the rate of a burst of the busiest phase, and drops a share of those at other times.
     pub(super) fn draw_arrival_us(&mut self, plan: &Plan, random_source: &mut Xoshiro256PlusPlus) -> Option<u64> {
         let select_rate = |rate| f64::from(plan.workload.select_rate(rate, self.signing_time));

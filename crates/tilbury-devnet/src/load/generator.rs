@@ -11,13 +11,12 @@ use tilbury_types::{AssetId, ResultCode};
 use super::arrivals::Arrivals;
 use super::schedule::{KeyLifetime, LegKind, PlannedLeg, PlannedTransaction};
 use crate::label::TransferClass;
-use crate::plan::{BRIDGE_ACCOUNT, MAX_DEFAULT_SUPPLY, MULTI_ASSET_ACCOUNT_COUNT, Plan, SigningTime, TrafficShares};
+use crate::plan::{
+    BRIDGE_ACCOUNT, MAX_DEFAULT_SUPPLY, MULTI_ASSET_ACCOUNT_COUNT, Plan, SigningTime, TrafficShares, ZIPF_EXPONENT,
+};
 
-const ZIPF_EXPONENT: f64 = 1.0;
 const MAX_RETRY_DELAY_US: u64 = 3_000_000;
 const MAX_AMOUNT: u64 = 10_000;
-/// The popularity rank of terminal 0. The terminal processes get steady traffic, but not the hottest lanes.
-const FIRST_TERMINAL_RANK: u32 = 10;
 const LARGEST_PAYER_ACCOUNT: u32 = 1;
 /// Number of accounts after that of the largest payer that send multi-leg transactions.
 const CUSTODIAN_COUNT: u32 = 5;
@@ -64,11 +63,11 @@ impl Generator {
     }
 
     /// Draws a Zipf rank from 1 to `count`. Rank 1 has `first_share` instead of its own, unless that is 0.
-    fn draw_rank(&mut self, count: u32, first_share: f64) -> u32 {
+    fn draw_rank(&mut self, count: u32, exponent: f64, first_share: f64) -> u32 {
         if self.draw_event(first_share) || count <= 1 {
             return 1;
         }
-        let ranks = Zipf::new(count.into(), ZIPF_EXPONENT).expect("count is positive");
+        let ranks = Zipf::new(count.into(), exponent).expect("count is positive");
         let mut ranks = ranks.sample_iter(&mut self.random_source).map(|rank: f64| rank as u32);
         ranks.find(|rank| *rank > 1 || first_share == 0.0).expect("the iterator is infinite")
     }
@@ -80,8 +79,9 @@ impl Generator {
         }
         let largest_share =
             self.shares.largest_terminal / (terminal_share * (1.0 - self.shares.bridge)).max(f64::EPSILON);
-        let rank = i64::from(self.draw_rank(terminal_count, largest_share));
-        self.plan.get_terminal_account((rank - i64::from(FIRST_TERMINAL_RANK)).rem_euclid(terminal_count.into()) as u32)
+        let exponent = self.plan.get_terminal_exponent(self.plan.workload.get_rate_at(self.arrivals.get_second()));
+        let rank = self.draw_rank(terminal_count, exponent, largest_share);
+        self.plan.get_ranked_account(rank)
     }
 
     fn draw_account_without_terminal(&mut self) -> u32 {
@@ -104,7 +104,7 @@ impl Generator {
         };
         let amount = self.random_source.random_range(1..=MAX_AMOUNT);
         let expected_code = self.plan.cluster.options.initial_balance.is_none().then_some(ResultCode::SUCCESS);
-        PlannedLeg { class, expected_code, ..PlannedLeg::new(recipient, amount) }
+        PlannedLeg { class, expected_code, ..PlannedLeg::new(&self.plan, recipient, amount) }
     }
 
     /// Draws a payment of `sender` of any kind, which may be declined.
@@ -113,7 +113,7 @@ impl Generator {
         let mut leg = self.draw_leg(if has_terminal { TransferClass::Regular } else { TransferClass::WithoutTerminal });
         let asset_count = self.plan.cluster.options.get_asset_count();
         if asset_count > 1 && sender < MULTI_ASSET_ACCOUNT_COUNT {
-            leg.asset = AssetId(PAYMENT_ASSET.0 + self.draw_rank(asset_count.into(), 0.0) as u16 - 1);
+            leg.asset = AssetId(PAYMENT_ASSET.0 + self.draw_rank(asset_count.into(), ZIPF_EXPONENT, 0.0) as u16 - 1);
         }
         if has_terminal && leg.recipient != BRIDGE_ACCOUNT && self.draw_event(self.shares.invoice) {
             leg.kind = LegKind::Invoice;
@@ -147,7 +147,7 @@ impl Generator {
         }
         // The regular senders follow the bridge's account, and precede those of the flood and of `--burst-transfers`.
         let max_sender = if is_custodial { LARGEST_PAYER_ACCOUNT + CUSTODIAN_COUNT } else { u32::MAX };
-        self.draw_rank(max_sender.min(flood_accounts.start - 1), self.shares.largest_payer)
+        self.draw_rank(max_sender.min(flood_accounts.start - 1), ZIPF_EXPONENT, self.shares.largest_payer)
     }
 
     /// Plans the next payment, and returns `None` at the end of the measurement.

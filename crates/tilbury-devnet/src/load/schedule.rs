@@ -7,7 +7,7 @@ use tilbury_ledger::fixture::PAYMENT_ASSET;
 use tilbury_types::{AssetId, ResultCode};
 
 use super::generator::Generator;
-use crate::label::{TransferClass, TransferLabel};
+use crate::label::{RecipientGroup, TransferClass, TransferLabel};
 use crate::plan::{Plan, ReplayRow, SigningTime, compute_replay_hash, read_replay_file};
 
 /// One transaction before it is signed.
@@ -29,6 +29,7 @@ pub(crate) struct PlannedTransaction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct PlannedLeg {
     pub(super) class: TransferClass,
+    pub(super) group: RecipientGroup,
     pub(super) kind: LegKind,
     pub(crate) recipient: u32,
     pub(super) asset: AssetId,
@@ -53,9 +54,10 @@ pub(super) enum KeyLifetime {
 }
 
 impl PlannedLeg {
-    pub(super) fn new(recipient: u32, amount: u64) -> Self {
+    pub(super) fn new(plan: &Plan, recipient: u32, amount: u64) -> Self {
+        let group = plan.get_recipient_group(recipient);
         let (class, kind) = (TransferClass::Regular, LegKind::Transfer);
-        Self { class, kind, recipient, asset: PAYMENT_ASSET, amount, expected_code: None }
+        Self { class, group, kind, recipient, asset: PAYMENT_ASSET, amount, expected_code: None }
     }
 }
 
@@ -65,7 +67,7 @@ impl PlannedTransaction {
     }
 
     pub(super) fn get_label(&self, leg: &PlannedLeg) -> TransferLabel {
-        TransferLabel { class: leg.class, at_us: self.at_us }
+        TransferLabel { class: leg.class, group: leg.group, at_us: self.at_us }
     }
 }
 
@@ -128,7 +130,9 @@ impl<'a> Schedule<'a> {
             transfers
                 .entry(row.original_index.unwrap_or(row_index))
                 .and_modify(|original: &mut PlannedTransaction| original.retry_times_us.push(at_us))
-                .or_insert_with(|| PlannedTransaction::new(at_us, row.from, PlannedLeg::new(row.to, row.amount)));
+                .or_insert_with(|| {
+                    PlannedTransaction::new(at_us, row.from, PlannedLeg::new(self.plan, row.to, row.amount))
+                });
         }
         transfers
     }
@@ -198,6 +202,21 @@ mod tests {
         assert_eq!(get_percent(&|_, leg| leg.kind != LegKind::Transfer), 35.0);
         assert_eq!(get_percent(&|_, leg| leg.asset == AssetId(3)), 18.0);
         assert_eq!(get_percent(&|_, leg| leg.expected_code != Some(ResultCode::SUCCESS)), 1.0);
+    }
+
+    #[test]
+    fn each_block_pays_the_requested_number_of_terminals_at_every_rate_that_can() {
+        let arguments = "--mix national --accounts 50000 --terminals 3000 --terminals-per-block 1000 --slot-ms 1000 \
+                         --rate 1000 --rate-schedule 5:5000,10:25000 --duration-s 15";
+        let mut terminals_by_block = vec![HashSet::new(); 15];
+        for planned in list_transfers(&Vec::from_iter(arguments.split(' ')), 0) {
+            let recipients =
+                planned.legs.iter().map(|leg| leg.recipient).filter(|account| (1..=3000).contains(account));
+            terminals_by_block[planned.at_us as usize / 1_000_000].extend(recipients);
+        }
+        let mean_counts = terminals_by_block.chunks(5).map(|blocks| blocks.iter().map(HashSet::len).sum::<usize>() / 5);
+        // The first rate has only 293 payments per block for the terminals other than the largest payee.
+        assert_eq!(Vec::from_iter(mean_counts.map(|count| (count + 50) / 100)), [3, 10, 10]);
     }
 
     #[test]

@@ -342,6 +342,12 @@ mod tests {
         tracker.state.lock().take_due_lookups(finalized_us).into_iter().map(|(transfer, _)| transfer.tag).collect()
     }
 
+    fn sum_windows(result: &LoadResult) -> SentWindow {
+        let mut total = SentWindow::default();
+        result.windows.values().for_each(|window| total.merge_from(window));
+        total
+    }
+
     /// Returns a tracker with the transfers 0 to 2, of which the first was refused.
     fn build_tracker() -> Tracker {
         let plan = build_test_plan(&[]);
@@ -362,7 +368,7 @@ mod tests {
             assert_eq!(tracker.get_totals().refused_count, 1);
             tracker.reopen_refused_transfers();
             tracker.apply_states(vec![(0, vec![last_state])], Height(2), finalized_us);
-            let window = tracker.take_result().windows.into_values().next().unwrap();
+            let window = sum_windows(&tracker.take_result());
             assert_eq!((window.succeeded_count, window.refused_count), expected_counts);
         }
     }
@@ -380,7 +386,7 @@ mod tests {
         for (step_count, expected_count) in [1, 1, 1, 0].into_iter().enumerate() {
             let tracker = build_tracker();
             steps[..step_count].iter().for_each(|run_step| run_step(&tracker));
-            let window = tracker.take_result().windows.into_values().next().unwrap();
+            let window = sum_windows(&tracker.take_result());
             assert_eq!((window.refused_count, window.unconfirmed_refusal_count), (1, expected_count));
         }
     }

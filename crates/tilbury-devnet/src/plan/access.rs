@@ -10,7 +10,7 @@ use tilbury_api::{AccessGrant, AccessToken};
 use tilbury_client::GatewayPool;
 use tilbury_types::{Address, ChainId, Ed25519SecretKey};
 
-use super::{ClusterPlan, NodePlan};
+use super::{ClusterPlan, LOCAL_HOST, NodePlan};
 
 /// The secrets of the gateways' operator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,7 +37,8 @@ pub(crate) enum Customer {
 
 impl AccessPlan {
     pub(super) fn generate(chain_id: ChainId, nodes: &[NodePlan]) -> Result<Self> {
-        let hosts = BTreeSet::from_iter(nodes.iter().map(|node| node.host.clone()));
+        // A consumer with injected delays connects to a proxy on its own machine.
+        let hosts = BTreeSet::from_iter(nodes.iter().map(|node| node.host.clone()).chain([LOCAL_HOST.into()]));
         let identity = rcgen::generate_simple_self_signed(Vec::from_iter(hosts))?;
         Ok(Self {
             chain_id,

@@ -192,12 +192,15 @@ pub(crate) struct ClusterPlan {
 impl ClusterPlan {
     /// Plans a cluster whose next slot is now, with room in the block log for `expected_rate` transfers per second.
     pub(crate) fn create(
-        options: ClusterOptions,
+        mut options: ClusterOptions,
         placement: &Placement,
         expected_rate: u32,
     ) -> Result<(Self, Vec<Allocation>)> {
         const RETAINED_BLOCK_COUNT: u64 = 400;
         const TRANSACTION_SIZE: u64 = 180;
+        if let Some(path) = &mut options.node_executable {
+            *path = path.canonicalize().with_context(|| format!("cannot find --node-executable {}", path.display()))?;
+        }
         let regions = options.network.as_deref().map(Regions::read_file).transpose()?.unwrap_or_default();
         let validators = (0..options.get_validator_count() as u32).map(ProcessName::Validator);
         let gateways = (0..options.gateways.into()).map(ProcessName::Gateway);
@@ -255,7 +258,7 @@ impl ClusterPlan {
         self.genesis.validators.iter().position(|validator| validator.registration.key.vote_key == *vote_key)
     }
 
-    /// Returns the host that runs the bridge and the terminal processes, drives elections and records the chain.
+    /// Returns the host that runs the bridge, drives elections and records the chain.
     pub(crate) fn get_lead_host(&self) -> &str {
         &self.get_gateways()[0].host
     }

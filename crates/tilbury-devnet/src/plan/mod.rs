@@ -4,6 +4,7 @@ mod access;
 mod cluster_plan;
 mod edges;
 mod fault;
+mod open_files;
 mod options;
 mod process_name;
 mod random_faults;
@@ -11,9 +12,10 @@ mod rate_schedule;
 mod regions;
 mod replay_file;
 mod server_majority;
+mod terminals;
 mod traffic_mix;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
@@ -29,12 +31,14 @@ pub(crate) use self::edges::EdgePlan;
 pub use self::fault::FaultAction;
 use self::fault::read_fault_file;
 pub(crate) use self::fault::{Fault, FaultTarget};
+pub(crate) use self::open_files::raise_file_limit;
 pub use self::options::{ClusterOptions, HostOptions, StakeDistribution, WorkloadOptions};
 pub use self::process_name::{NameError, ProcessName};
 use self::random_faults::generate_faults;
 pub use self::rate_schedule::RateStep;
-use self::regions::Regions;
+pub(crate) use self::regions::Regions;
 pub(crate) use self::replay_file::{ReplayRow, compute_replay_hash, read_replay_file};
+pub(crate) use self::terminals::ZIPF_EXPONENT;
 pub use self::traffic_mix::TrafficMix;
 pub(crate) use self::traffic_mix::{SigningTime, TrafficShares};
 use crate::files::{FORMAT_VERSION, read_versioned_json, write_json};
@@ -42,10 +46,11 @@ use crate::files::{FORMAT_VERSION, read_versioned_json, write_json};
 /// The account whose lane 0 the bridge consumes.
 pub(crate) const BRIDGE_ACCOUNT: u32 = 0;
 const DEFAULT_DURATION_S: u64 = 510;
-/// A process may be limited to 20,000 open files, and a terminal with an open invoice has two connections.
-const MAX_SHARD_TERMINAL_COUNT: u32 = 9_000;
 const NATIONAL_ASSET_COUNT: u16 = 3;
+/// The default rates of a load shard. Each leaves its pacing thread idle most of the time, even if the shard has the
+/// largest payer.
 const MAX_SHARD_RATE: u32 = 40_000;
+const MAX_PRESIGNED_SHARD_RATE: u32 = 125_000;
 
 /// The description of one run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,15 +65,20 @@ pub struct Plan {
     /// Number of fleet processes.
     pub fleet_shard_count: u32,
     #[serde(default)]
-    client_hosts: Vec<String>,
+    pub(crate) client_hosts: Vec<String>,
     pub(crate) workload: WorkloadOptions,
     /// The account of each terminal when transfers are replayed. Otherwise terminal `i` has account `i + 1`.
     replay_recipients: Option<Vec<u32>>,
+    /// The terminal's account with the most rows, when transfers are replayed.
+    replay_largest_payee: Option<u32>,
     /// Lets each load shard check that its copy of the transfer file has the same rows.
     pub(crate) replay_hash: Option<Hash>,
     /// The highest rate that goes through the SDK. For a transfer file, it is the number of rows of its busiest second.
-    #[serde(default)]
     pub(crate) peak_live_rate: u32,
+    /// The exponents of `--terminals-per-block`, by the offered rate.
+    terminal_exponents: BTreeMap<u32, f64>,
+    /// The expected number of open files of the busiest gateway or edge.
+    server_file_count: u64,
     pub(crate) faults: Vec<Fault>,
     pub(crate) cluster: ClusterPlan,
 }
@@ -77,6 +87,10 @@ impl WorkloadOptions {
     /// Returns the number of terminals. By index, the paid ones come first, then the reconnecting and the idle ones.
     pub(crate) fn get_terminal_count(&self) -> u32 {
         self.terminals + self.reconnect_terminals + self.idle_terminals
+    }
+
+    fn get_file_limit(&self) -> Result<u64> {
+        self.open_file_limit.map_or_else(raise_file_limit, Ok)
     }
 }
 
@@ -88,19 +102,23 @@ impl Plan {
         placement: &Placement,
     ) -> Result<(Self, Vec<Allocation>)> {
         let mut duration_ms = workload.duration_s.unwrap_or(DEFAULT_DURATION_S) * 1000;
-        let (mut replay_recipients, mut replay_hash) = (None, None);
+        let (mut replay_recipients, mut replay_largest_payee, mut replay_hash) = (None, None, None);
         let mut peak_live_rate = workload.select_rate(workload.get_peak_rate(), SigningTime::Live);
         if let Some(path) = &workload.transfers {
             let rows = read_replay_file(path)?;
             let last_row_s = rows.last().map_or(0, |row| row.at_ms / 1000);
             duration_ms = workload.duration_s.unwrap_or(0).max(last_row_s + 1) * 1000;
-            let recipients: BTreeSet<u32> = rows.iter().map(|row| row.to).filter(|to| *to != BRIDGE_ACCOUNT).collect();
+            let mut row_counts: BTreeMap<u32, u64> = BTreeMap::new();
+            for row in rows.iter().filter(|row| row.to != BRIDGE_ACCOUNT) {
+                *row_counts.entry(row.to).or_default() += 1;
+            }
             options.accounts = rows.iter().map(|row| row.from.max(row.to) + 1).fold(options.accounts, u32::max);
-            workload.terminals = recipients.len() as u32;
+            workload.terminals = row_counts.len() as u32;
             workload.rate = (rows.len() as u64 * 1000).div_ceil(duration_ms) as u32;
             let seconds = rows.chunk_by(|first, second| first.at_ms / 1000 == second.at_ms / 1000);
             peak_live_rate = seconds.map(|rows| rows.len() as u32).max().unwrap_or(0);
-            replay_recipients = Some(recipients.into_iter().collect());
+            replay_largest_payee = row_counts.iter().max_by_key(|(_, count)| **count).map(|(account, _)| *account);
+            replay_recipients = Some(row_counts.into_keys().collect());
             replay_hash = Some(compute_replay_hash(&rows));
         }
         for (flag, count, at_ms) in [
@@ -119,22 +137,26 @@ impl Plan {
         workload.terminal_processes = workload.terminal_processes.min(workload.terminals);
         options.assets = options.assets.or((workload.mix == TrafficMix::National).then_some(NATIONAL_ASSET_COUNT));
         let rate_shard_count = peak_live_rate.div_ceil(MAX_SHARD_RATE).max(1);
-        let connection_count =
-            if workload.multiplexed { 1 } else { workload.get_terminal_count() - workload.idle_terminals / 2 };
-        let default_fleet_shard_count = connection_count.div_ceil(MAX_SHARD_TERMINAL_COUNT).max(rate_shard_count);
         let (cluster, allocations) = ClusterPlan::create(options, placement, workload.get_peak_rate())?;
+        let connection_shard_count =
+            workload.count_fleet_shards(cluster.get_server_count(), workload.get_file_limit()?);
+        let presigned_rate = workload.select_rate(workload.get_peak_rate(), SigningTime::Presigned);
+        let default_load_shard_count = rate_shard_count.max(presigned_rate.div_ceil(MAX_PRESIGNED_SHARD_RATE));
         let mut plan = Self {
             format_version: FORMAT_VERSION,
             seed: workload.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             start_time_ms: None,
             duration_ms,
-            load_shard_count: workload.load_shards.unwrap_or(rate_shard_count),
-            fleet_shard_count: workload.fleet_shards.unwrap_or(default_fleet_shard_count),
+            load_shard_count: workload.load_shards.unwrap_or(default_load_shard_count),
+            fleet_shard_count: workload.fleet_shards.unwrap_or(connection_shard_count.max(rate_shard_count)),
             client_hosts: Vec::new(),
             workload,
             replay_recipients,
+            replay_largest_payee,
             replay_hash,
             peak_live_rate,
+            terminal_exponents: BTreeMap::new(),
+            server_file_count: 0,
             faults: Vec::new(),
             cluster,
         };
@@ -144,7 +166,16 @@ impl Plan {
         if let Some(gap_s) = plan.workload.random_faults {
             plan.faults.extend(generate_faults(&plan, gap_s * 1000));
         }
+        plan.choose_terminal_exponents()?;
+        plan.server_file_count = plan.estimate_server_files();
         Ok((plan, allocations))
+    }
+
+    /// Fails if a fleet shard or a server needs more open files than `--open-file-limit`.
+    pub(crate) fn check_open_files(&self) -> Result<()> {
+        let file_limit = self.workload.get_file_limit()?;
+        self.check_shard_files(file_limit)?;
+        self.check_server_files(file_limit)
     }
 
     /// Plans a run on the machines of `hosts`.
@@ -179,6 +210,7 @@ impl Plan {
             *shard_count = shard_count.next_multiple_of(client_hosts.len().max(1) as u32);
         }
         plan.client_hosts = client_hosts;
+        plan.check_open_files()?;
         plan.cluster.genesis.parameters.genesis_time_ms += genesis_delay_s * 1000;
         let parameters = &plan.cluster.genesis.parameters;
         let resume_time_ms = parameters.genesis_time_ms + plan.cluster.options.get_past_duration_ms(parameters);
@@ -218,6 +250,11 @@ impl Plan {
     /// Returns the host of the load shard and of the fleet shard with `shard_index`, if the plan names one.
     pub(crate) fn get_client_host(&self, shard_index: u32) -> Option<&String> {
         self.client_hosts.get((shard_index as usize).checked_rem(self.client_hosts.len())?)
+    }
+
+    /// Returns whether `host` runs nodes, edges or clients.
+    pub(crate) fn has_host(&self, host: &str) -> bool {
+        self.cluster.has_host(host) || self.client_hosts.iter().any(|client_host| client_host == host)
     }
 
     pub(crate) fn get_terminal_account(&self, terminal_index: u32) -> u32 {
@@ -297,8 +334,9 @@ mod tests {
             let plan = build_test_plan(arguments);
             (plan.load_shard_count, plan.fleet_shard_count)
         };
-        assert_eq!(get_shard_counts(&["--terminals", "600000"]), (1, 67));
+        assert_eq!(get_shard_counts(&["--terminals", "600000", "--open-file-limit", "20000"]), (1, 134));
         assert_eq!(get_shard_counts(&["--rate", "280000"]), (7, 7));
+        assert_eq!(get_shard_counts(&["--rate", "1250000", "--presign-above", "20000"]), (10, 1));
     }
 
     #[test]

@@ -98,6 +98,10 @@ pub struct ClusterOptions {
     /// Number of blocks between each node's snapshots.
     #[arg(long, default_value_t = 200, value_parser = value_parser!(u64).range(1..))]
     pub snapshot_interval: u64,
+    /// Run the validators, gateways and edges with this executable, such as an earlier release. Every host needs it at
+    /// the same path [default: this one].
+    #[arg(long, value_name = "FILE")]
+    pub node_executable: Option<PathBuf>,
 }
 
 /// Returns the `protocol_version` of a plan file of release 0.5.0, which has no such field.
@@ -119,6 +123,18 @@ pub struct WorkloadOptions {
     /// Number of the terminals that run as `tilbury terminal` processes, named terminal-0, terminal-1, ...
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(0..=256))]
     pub terminal_processes: u32,
+    /// Make terminal-0, which is a process, the largest payee. Otherwise that is a terminal of the fleet.
+    #[arg(long, conflicts_with = "transfers")]
+    #[serde(default)]
+    pub largest_payee_process: bool,
+    /// Number of gateways or edges that each paid terminal lists, and compares before it releases a payment. They are
+    /// its nearest ones, and span two regions.
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..))]
+    pub terminal_gateways: u16,
+    /// Spread the payments so that each block pays about this many distinct terminals, by choosing the exponent of their
+    /// Zipf distribution for each rate [default: the exponent 1].
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..), conflicts_with = "transfers")]
+    pub terminals_per_block: Option<u32>,
     /// Mean number of transfers per second.
     #[arg(long, default_value_t = 3000, value_parser = value_parser!(u32).range(0..=i64::from(MAX_RATE)))]
     pub rate: u32,
@@ -201,12 +217,15 @@ pub struct WorkloadOptions {
     /// When the terminals of --reconnect-terminals start to connect.
     #[arg(long, default_value_t = 10_000)]
     pub reconnect_at_ms: u64,
-    /// Number of load generator processes [default: one per 40,000 transfers per second].
+    /// Number of load generator processes [default: one per 40,000 transfers per second, or per 125,000 presigned ones].
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub load_shards: Option<u32>,
-    /// Number of fleet processes [default: one per 9,000 terminals, 18,000 idle ones or 40,000 transfers per second].
+    /// Number of fleet processes [default: one per 18,000 connections, or per 40,000 transfers per second].
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub fleet_shards: Option<u32>,
+    /// Number of files that a process can open. A plan that needs more is refused [default: this machine's hard limit].
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u64).range(1024..))]
+    pub open_file_limit: Option<u64>,
     /// Pin each validator to this many cores of its own. The processes without such a flag share the remaining cores.
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     pub validator_cores: Option<u16>,
@@ -225,14 +244,14 @@ pub struct HostOptions {
     /// Host names, to which validators are assigned round-robin.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
     pub validator_hosts: Vec<String>,
-    /// Host names, to which gateways are assigned round-robin. The first also runs the bridge and the terminal
-    /// processes, and sends the staking transactions.
+    /// Host names, to which gateways are assigned round-robin. The first also runs the bridge, and sends the staking
+    /// transactions. Without --client-hosts, it runs the terminal processes too.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
     pub gateway_hosts: Vec<String>,
     /// Host names, to which edges are assigned round-robin [default: --gateway-hosts].
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     pub edge_hosts: Vec<String>,
-    /// Host names, to which load shards and fleet shards are assigned round-robin for `bench host`.
+    /// Host names, to which load shards, fleet shards and terminal processes are assigned round-robin for `bench host`.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     pub client_hosts: Vec<String>,
     /// Inject no delays, because the machines' network has those of --network. In each list of hosts, the one at

@@ -47,6 +47,11 @@ impl Regions {
         self.regions.len()
     }
 
+    /// Returns the name of the region of the participant with `index` within its role.
+    pub(crate) fn get_name(&self, index: usize) -> &str {
+        &self.regions[index % self.get_count()]
+    }
+
     pub(crate) fn find_region(&self, name: &str) -> Option<usize> {
         self.regions.iter().position(|region| region == name)
     }
@@ -66,7 +71,8 @@ impl Regions {
         Duration::from_secs_f64(self.get_injected_delay_ms(from_index, to_index) / 1000.0)
     }
 
-    fn get_delay_ms(&self, from_index: usize, to_index: usize) -> f64 {
+    /// Returns the one-way delay between two participants, whether it is injected or the machines' own.
+    pub(crate) fn get_delay_ms(&self, from_index: usize, to_index: usize) -> f64 {
         self.round_trip_ms[from_index % self.get_count()][to_index % self.get_count()] / 2.0
     }
 
@@ -85,6 +91,19 @@ impl Regions {
         let first_region = gateways[0] % self.get_count();
         gateways[1..].sort_by_key(|gateway| gateway % self.get_count() == first_region);
         gateways
+    }
+
+    /// Keeps those `max_count` of `gateways` that are nearest to client `client_index`, in their order. If they are all in
+    /// one region, the nearest gateway of another region replaces the last.
+    pub(crate) fn retain_nearest_gateways(&self, client_index: usize, gateways: &mut Vec<usize>, max_count: usize) {
+        let mut nearest = gateways.clone();
+        nearest.sort_by_key(|gateway| (self.get_delay_ms(client_index, *gateway) * 1000.0) as u64);
+        let remote_index = nearest.iter().position(|it| it % self.get_count() != nearest[0] % self.get_count());
+        if let Some(remote_index) = remote_index.filter(|index| max_count > 1 && *index >= max_count) {
+            nearest.swap(max_count - 1, remote_index);
+        }
+        nearest.truncate(max_count);
+        gateways.retain(|gateway| nearest.contains(gateway));
     }
 
     /// Returns the indices of `gateway_count` gateways in the order in which client `client_index` tries them.
@@ -117,6 +136,17 @@ mod tests {
         assert_eq!(build_regions().rank_gateways(4, 3), [1, 2, 0]);
         assert_eq!(build_regions().rank_gateways(2, 2), [0, 1]);
         assert_eq!(build_regions().get_delay_ms(4, 2), 100.0);
+    }
+
+    #[test]
+    fn terminal_lists_its_nearest_gateways_in_two_regions() {
+        for (gateway_count, max_count, expected) in
+            [(3, 3, &[1, 0, 2][..]), (6, 3, &[1, 4, 0]), (9, 3, &[1, 4, 0]), (6, 2, &[1, 0]), (6, 1, &[1])]
+        {
+            let mut gateways = build_regions().rank_gateways(1, gateway_count);
+            build_regions().retain_nearest_gateways(1, &mut gateways, max_count);
+            assert_eq!(gateways, expected);
+        }
     }
 
     #[test]

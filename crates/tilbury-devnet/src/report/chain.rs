@@ -64,8 +64,7 @@ fn get_duration_ms(start_us: u64, end_us: u64) -> f64 {
 /// Returns the share of the measurement's slots that have a finalized block, and the share of those blocks that do not
 /// record their parent's attestation.
 pub(super) fn compute_block_ratios(measurements: &Measurements) -> (f64, f64) {
-    let get_first_slot_from = |time_us: u64| measurements.parameters.get_slot(time_us.div_ceil(1000) - 1).0 + 1;
-    let slot_count = get_first_slot_from(measurements.period.end) - get_first_slot_from(measurements.period.start);
+    let slot_count = measurements.count_slots(&measurements.period);
     let block_count = measurements.list_measured_blocks().count();
     let late_count = measurements.list_measured_blocks().filter(|block| !block.has_parent_attestation).count();
     (block_count as f64 / slot_count.max(1) as f64, late_count as f64 / block_count.max(1) as f64)

@@ -9,6 +9,7 @@ use super::measurements::Measurements;
 use crate::faults::FaultEvent;
 use crate::plan::{ClusterPlan, FaultAction, ProcessName};
 use crate::results::{NodeSummary, Promise, StatusRecord, Violations};
+use crate::usage::Usage;
 
 /// Returns what `fault` does to the node `name`, whose votes are always delayed by `base_delay_ms`, and updates the
 /// node's `gray_failures`.
@@ -130,6 +131,22 @@ pub(super) fn describe_violations(
             Rule::Trailing => format!("trailed another node {duration}"),
             Rule::CatchUp => format!("was not caught up {duration}"),
         };
-        violations.add_violation(Promise::P4, format!("{name} {observation} with a quorum up"));
+        // A lag has no duration. It builds up over as many slots as it has blocks.
+        let lag_us = value.saturating_mul(plan.options.slot_ms * 1000);
+        let period =
+            if rule == Rule::Lag { start_us.saturating_sub(lag_us)..start_us } else { start_us..start_us + value };
+        let withheld_time = measurements.get_usage(name, &period).map(|usage| describe_withheld_time(&usage));
+        let message = format!("{name} {observation} with a quorum up{}", withheld_time.unwrap_or_default());
+        violations.add_violation(Promise::P4, message);
     }
+}
+
+/// Describes the steal time during a violation. It helps to find the cause, and excuses nothing.
+fn describe_withheld_time(usage: &Usage) -> String {
+    format!(
+        "; in those {} ms, its host withheld {} ms of CPU time from its {} cores",
+        usage.get_duration_us() / 1000,
+        usage.sum_counter(|sample| sample.withheld_us) / 1000,
+        usage.get_last_sample().core_count
+    )
 }

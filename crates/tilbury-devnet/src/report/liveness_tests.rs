@@ -10,6 +10,7 @@ use super::measurements::Measurements;
 use crate::faults::FaultEvent;
 use crate::plan::{Plan, ProcessName, build_test_plan};
 use crate::results::{NodeSummary, StartRecord, StatusRecord, Violations};
+use crate::usage::UsageSample;
 
 const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
 
@@ -120,4 +121,32 @@ fn stall_is_unjudged_only_if_every_quorum_has_a_gray_failure() {
         assert_eq!((!verdict.violations.is_empty(), unjudged.0.is_empty()), (is_judged, is_judged));
         assert!(unjudged.0.iter().all(|it| it.message.contains("34500 ms") && it.message.ends_with("21000 ms")));
     }
+}
+
+#[test]
+fn stall_on_a_starved_host_is_a_violation_that_names_the_withheld_time() {
+    let case = serde_json::json!({
+        "name": "stall", "duration_ms": 20_000, "sets": [[0, 1, 2, 3]], "violations": {},
+        "steps": [
+            {"at_ms": 0, "action": "start", "nodes": [0, 1, 2, 3], "height": 0},
+            {"at_ms": 1000, "until_ms": 10_000, "action": "report", "nodes": [0, 1, 2, 3], "height": 1},
+            {"at_ms": 15_000, "until_ms": 20_000, "action": "report", "nodes": [0, 1, 2, 3], "height": 11},
+        ],
+    });
+    let (plan, mut measurements) = build_run(&serde_json::from_value(case).unwrap());
+    let build_sample = |second: u64| {
+        let start_us = measurements.period.start + second * 1_000_000;
+        UsageSample {
+            period: start_us..start_us + 1_000_000,
+            core_count: 4,
+            withheld_us: second * 100_000,
+            ..Default::default()
+        }
+    };
+    measurements.node_samples = [(ProcessName::Validator(0), (0..20).map(build_sample).collect())].into();
+    let (verdict, mut violations) = (check_liveness(&plan.cluster, &measurements), Violations::default());
+    describe_violations(&plan.cluster, &measurements, &verdict, &mut violations);
+    let endings =
+        Vec::from_iter(violations.0.iter().filter_map(|it| Some(it.message.split_once("with a quorum up")?.1)));
+    assert_eq!(endings, ["; in those 5000 ms, its host withheld 6000 ms of CPU time from its 4 cores", "", "", ""]);
 }

@@ -8,12 +8,22 @@ use anyhow::{Context, Result, ensure};
 use tilbury_types::{ChainId, ChainParameters, Height, Seat};
 
 use crate::faults::{FAULT_LOG_SUFFIX, FaultEvent};
-use crate::files::{read_binary, read_json_lines};
+use crate::files::{read_compressed, read_json_lines};
 use crate::plan::{Plan, ProcessName};
 use crate::results::{
     Deliveries, FinalizedRecord, FleetResult, LoadResult, NodeSummary, PartResult, RESULT_EXTENSION, ResourceUsage,
     Violations,
 };
+use crate::usage::{Usage, UsageSample};
+
+/// What a report does if a load shard or a fleet shard has no result file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MissingShards {
+    /// It fails.
+    Refuse,
+    /// It gives the figures of the other parts, and leaves the payments unjudged.
+    Allow,
+}
 
 pub(super) struct Measurements {
     pub(super) parameters: ChainParameters,
@@ -21,6 +31,11 @@ pub(super) struct Measurements {
     pub(super) period: Range<u64>,
     pub(super) nodes: BTreeMap<ProcessName, NodeSummary>,
     pub(super) usage: BTreeMap<ProcessName, ResourceUsage>,
+    pub(super) node_samples: BTreeMap<ProcessName, Vec<UsageSample>>,
+    /// The samples of each machine that runs no node.
+    pub(super) client_samples: Vec<Vec<UsageSample>>,
+    /// Describes the shards that have no result file.
+    pub(super) missing_shards: Option<String>,
     pub(super) validator_sets: Vec<Vec<Seat>>,
     pub(super) loads: Vec<LoadResult>,
     pub(super) fleets: Vec<FleetResult>,
@@ -42,6 +57,9 @@ impl Measurements {
             period: start_us..start_us + plan.duration_ms * 1000,
             nodes: BTreeMap::new(),
             usage: BTreeMap::new(),
+            node_samples: BTreeMap::new(),
+            client_samples: Vec::new(),
+            missing_shards: None,
             validator_sets: Vec::new(),
             loads: Vec::new(),
             fleets: Vec::new(),
@@ -54,7 +72,11 @@ impl Measurements {
     }
 
     /// Reads every result file and fault log in or below `directories`.
-    pub(super) fn read_directories(plan: &Plan, directories: &[PathBuf]) -> Result<Self> {
+    pub(super) fn read_directories(
+        plan: &Plan,
+        directories: &[PathBuf],
+        missing_shards: MissingShards,
+    ) -> Result<Self> {
         let mut measurements = Self::new(plan, plan.get_start_time_ms()? * 1000);
         let (expected_chain_id, mut part_names) = (plan.cluster.genesis.compute_chain_id(), BTreeSet::new());
         for entry in directories.iter().flat_map(walkdir::WalkDir::new) {
@@ -62,7 +84,7 @@ impl Measurements {
             if path.to_string_lossy().ends_with(FAULT_LOG_SUFFIX) {
                 measurements.faults.extend(read_json_lines::<FaultEvent>(&path)?);
             } else if path.extension().is_some_and(|extension| extension == RESULT_EXTENSION) {
-                let (chain_id, part_name, result): (ChainId, String, PartResult) = read_binary(&path)?;
+                let (chain_id, part_name, result): (ChainId, String, PartResult) = read_compressed(&path)?;
                 ensure!(chain_id == expected_chain_id, "{} is the result of another plan", path.display());
                 ensure!(part_names.insert(part_name), "{} is the second result of its part", path.display());
                 measurements.add_result(result);
@@ -73,7 +95,11 @@ impl Measurements {
             ("load", measurements.loads.len(), plan.load_shard_count),
             ("fleet", measurements.fleets.len(), plan.fleet_shard_count),
         ] {
-            ensure!(count == expected_count as usize, "{count} of {expected_count} {kind} shards have a result file");
+            if count != expected_count as usize {
+                let message = format!("{count} of {expected_count} {kind} shards have a result file");
+                ensure!(missing_shards == MissingShards::Allow, message);
+                measurements.missing_shards = Some(message);
+            }
         }
         ensure!(
             !measurements.validator_sets.is_empty(),
@@ -89,6 +115,8 @@ impl Measurements {
     fn add_result(&mut self, result: PartResult) {
         match result {
             PartResult::Host(host) => {
+                self.client_samples.extend(host.nodes.is_empty().then_some(host.samples.machine));
+                self.node_samples.extend(host.samples.nodes);
                 host.nodes.into_iter().for_each(|(name, summary)| self.add_node(name, summary));
                 self.usage.extend(host.usage);
                 self.validator_sets.extend(host.validator_sets);
@@ -116,6 +144,11 @@ impl Measurements {
         self.nodes.insert(name, summary);
     }
 
+    /// Returns the samples of the node `name` that overlap `period`.
+    pub(super) fn get_usage(&self, name: ProcessName, period: &Range<u64>) -> Option<Usage<'_>> {
+        Usage::select_samples(self.node_samples.get(&name)?, period)
+    }
+
     /// Returns the Unix time `time_us` as milliseconds since the start of the measurement.
     pub(super) fn get_offset_ms(&self, time_us: u64) -> i64 {
         (time_us as i64 - self.period.start as i64) / 1000
@@ -123,6 +156,12 @@ impl Measurements {
 
     pub(super) fn get_slot_start_us(&self, record: &FinalizedRecord) -> u64 {
         self.parameters.get_slot_start_ms(record.slot) * 1000
+    }
+
+    /// Returns the number of slots that start within `period`.
+    pub(super) fn count_slots(&self, period: &Range<u64>) -> u64 {
+        let get_first_slot_from = |time_us: u64| self.parameters.get_slot(time_us.div_ceil(1000) - 1).0 + 1;
+        get_first_slot_from(period.end) - get_first_slot_from(period.start)
     }
 
     /// Iterates over the finalized blocks whose slot starts within the measurement.

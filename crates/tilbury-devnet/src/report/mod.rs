@@ -12,6 +12,7 @@ mod plot;
 mod safety;
 mod stages;
 mod text;
+mod time_table;
 mod transfers;
 
 use std::collections::BTreeMap;
@@ -23,17 +24,19 @@ use serde::Serialize;
 pub use self::chain::{HandoffFigures, QuorumLossFigures, RestartFigures};
 pub use self::faults::FaultFigures;
 use self::measurements::Measurements;
+pub use self::measurements::MissingShards;
 pub use self::payers::{StatusQueryFigures, WithoutTerminalFigures};
 pub use self::phases::PhaseFigures;
 pub use self::stages::Stages;
 use self::stages::merge_quantiles;
+pub use self::time_table::*;
 use self::transfers::TransferWindows;
-pub use self::transfers::{TransferFigures, WindowFigures};
+pub use self::transfers::{RecipientFigures, TransferFigures, WindowFigures};
 use crate::files::{FORMAT_VERSION, write_json};
 use crate::histogram::{DurationHistogram, Quantiles};
 use crate::label::TransferClass;
 use crate::plan::{ClusterOptions, Plan, WorkloadOptions};
-use crate::results::{Violation, Violations};
+use crate::results::{Promise, Violation, Violations};
 
 /// A p99 of the harness's own delays above this is reported as a bottleneck.
 const MAX_HARNESS_DELAY_MS: f64 = 50.0;
@@ -52,6 +55,8 @@ pub struct Report {
     /// The transfers to terminals and the bridge, except those of `--burst-transfers`.
     #[serde(flatten)]
     pub transfers: TransferFigures,
+    /// The same transfers by their recipient.
+    pub recipients: RecipientFigures,
     /// `verified_count` divided by the length of the measurement.
     pub verified_per_second: f64,
     /// The latency of the verified transfers only.
@@ -92,6 +97,8 @@ pub struct Report {
     pub signed_statement_count: u64,
     /// The stages of the critical path.
     pub stages_ms: Stages,
+    /// Where the time went, for each rate.
+    pub time_table: TimeTable,
     /// The cost and the delays of the load generator and the fleet.
     pub harness: HarnessFigures,
     /// The transfers of `--burst-transfers`.
@@ -146,16 +153,22 @@ pub struct HarnessFigures {
 /// Merges the result files of the run of `plan` that are in or below `directories`, and checks the promises.
 ///
 /// # Errors
-/// Fails if a result file is unreadable or of another plan, or if that of a shard or of the lead host is missing.
-pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
-    let measurements = &Measurements::read_directories(plan, directories)?;
+/// Fails if a result file is unreadable or of another plan, if that of the lead host is missing, or if `missing_shards`
+/// refuses the absence of a shard's.
+pub fn build_report(plan: &Plan, directories: &[PathBuf], missing_shards: MissingShards) -> Result<Report> {
+    let measurements = &Measurements::read_directories(plan, directories, missing_shards)?;
     let windows = TransferWindows::new(measurements);
     let mut violations = safety::check_safety(measurements, plan.workload.finality);
     let liveness = liveness::check_liveness(&plan.cluster, measurements);
     liveness::describe_violations(&plan.cluster, measurements, &liveness, &mut violations);
     let mut unjudged = Violations::default();
     liveness::describe_exemption(&plan.cluster, measurements, &liveness, &mut unjudged);
-    windows.check_payments(&mut violations, &mut unjudged);
+    match &measurements.missing_shards {
+        None => windows.check_payments(&mut violations, &mut unjudged),
+        Some(cause) => {
+            unjudged.add_violation(Promise::P5, format!("{cause}, so the counts and latencies are incomplete"))
+        }
+    }
     let (transfers, verified_latency_ms) = windows.compute_figures(|key| key.class == TransferClass::Regular);
     let (slot_fill_ratio, late_attestation_ratio) = chain::compute_block_ratios(measurements);
     let (validator_cpu_cores, validator_rss_bytes) = compute_median_usage(measurements, "validator");
@@ -176,6 +189,7 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
         warnings: measurements.warnings.clone(),
         verified_per_second: transfers.verified_count as f64 * 1000.0 / plan.duration_ms as f64,
         transfers,
+        recipients: windows.compute_recipient_figures(&(0..u64::MAX)),
         verified_latency_ms,
         rejection_counts,
         max_finality_lag: liveness.max_lag,
@@ -200,6 +214,7 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
         edge_rss_bytes,
         signed_statement_count: measurements.nodes.values().map(|summary| summary.signed_count).sum(),
         stages_ms: stages::compute_stages(&plan.cluster, measurements, plan.workload.finality),
+        time_table: time_table::build_time_table(plan, measurements, &windows),
         harness: compute_harness_figures(measurements),
         burst: (plan.workload.burst_transfers > 0)
             .then(|| windows.compute_figures(|key| key.class == TransferClass::Burst).0),

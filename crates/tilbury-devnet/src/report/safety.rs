@@ -98,6 +98,7 @@ mod tests {
         let mut measurements = Measurements::new(&build_test_plan(&["--duration-s", "40"]), 0);
         let build_record = |second| FinalizedRecord {
             time_us: second * SECOND_US,
+            receipt_count: 0,
             block: build_block(second, 0),
             slot: Slot(second),
             has_parent_attestation: true,

@@ -94,6 +94,10 @@ pub(super) fn compute_stages(cluster: &ClusterPlan, measurements: &Measurements,
             }
         }
     }
+    let mut execution = DurationHistogram::default();
+    for record in measurements.nodes.values().flat_map(|summary| &summary.executed) {
+        execution.record_interval(0, record.duration_us);
+    }
     Stages {
         submit_to_slot: merge_quantiles(measurements.fleets.iter().map(|fleet| &fleet.submit_to_slot)),
         slot_to_proposed: proposal.compute_quantiles(0),
@@ -102,6 +106,6 @@ pub(super) fn compute_stages(cluster: &ClusterPlan, measurements: &Measurements,
         final_to_received: arrival.compute_quantiles(0),
         received_to_verified: merge_quantiles(measurements.fleets.iter().map(|fleet| &fleet.received_to_verified)),
         final_to_last_received: last_arrival.compute_quantiles(0),
-        execution: merge_quantiles(measurements.nodes.values().map(|summary| &summary.execution_time)),
+        execution: execution.compute_quantiles(0),
     }
 }

@@ -96,7 +96,9 @@ impl Report {
             ("  -> verified", stages.received_to_verified.to_string()),
             ("transfers", format!("{transfers} ({:.0} verified/s)", self.verified_per_second)),
         ];
-        rows.extend(self.without_terminal.iter().map(|figures| ("  without terminal", figures.to_string())));
+        let groups = self.recipients.list_groups().into_iter().filter(|(_, figures)| figures.submitted_count > 0);
+        rows.extend(groups.map(|(name, it)| (name, format!("{}; {} transfers", it.latency_ms, it.submitted_count))));
+        rows.extend(self.without_terminal.iter().map(|figures| ("without terminal", figures.to_string())));
         rows.extend(self.rejection_counts.iter().map(|(cause, count)| ("  rejected", format!("{count} {cause}"))));
         rows.extend(self.phases.iter().map(|phase| ("  phase", phase.to_string())));
         let (fill_percent, late_percent) = (self.slot_fill_ratio * 100.0, self.late_attestation_ratio * 100.0);

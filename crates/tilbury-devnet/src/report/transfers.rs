@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::measurements::Measurements;
 use crate::histogram::{DurationHistogram, Quantiles};
-use crate::label::TransferClass;
+use crate::label::{RecipientGroup, TransferClass};
 use crate::results::{Promise, SentWindow, VerifiedWindow, Violations, WindowKey};
 
 /// The fate of a group of transfers. `submitted_count` is the sum of the next three counts, except that a paid transfer with an
@@ -37,6 +37,31 @@ pub struct WindowFigures {
     pub transfers: TransferFigures,
 }
 
+/// The transfers of the regular senders, by their recipient.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct RecipientFigures {
+    /// To the `tilbury terminal` processes, until they have stored and printed the payment.
+    pub terminal_processes: TransferFigures,
+    /// To the terminal with the most payments.
+    pub largest_payee: TransferFigures,
+    /// To the other terminals of the fleet.
+    pub other_terminals: TransferFigures,
+    /// To the bridge.
+    pub bridge: TransferFigures,
+}
+
+impl RecipientFigures {
+    /// Returns each group with its name for people.
+    pub(super) fn list_groups(&self) -> [(&'static str, &TransferFigures); 4] {
+        [
+            ("real terminals", &self.terminal_processes),
+            ("largest payee", &self.largest_payee),
+            ("other terminals", &self.other_terminals),
+            ("bridge", &self.bridge),
+        ]
+    }
+}
+
 /// Both sides of each window.
 pub(super) struct TransferWindows(BTreeMap<WindowKey, (SentWindow, VerifiedWindow)>);
 
@@ -56,7 +81,7 @@ impl TransferWindows {
     /// the records cannot decide to `unjudged`.
     pub(super) fn check_payments(&self, violations: &mut Violations, unjudged: &mut Violations) {
         let (mut unknown_count, mut undelivered_count) = (0, 0);
-        for (WindowKey { class, second }, (sent, verified)) in &self.0 {
+        for (WindowKey { class, second, .. }, (sent, verified)) in &self.0 {
             unknown_count += sent.count_open() + sent.unconfirmed_refusal_count;
             let sent = if *class == TransferClass::WithoutTerminal { &SentWindow::default() } else { sent };
             let payable_count =
@@ -109,6 +134,22 @@ impl TransferWindows {
         (figures, latency.compute_quantiles(0))
     }
 
+    /// Returns the figures of each group of recipients for the range `seconds`.
+    pub(super) fn compute_recipient_figures(&self, seconds: &Range<u64>) -> RecipientFigures {
+        let compute_group = |group| {
+            let is_included = |key: &WindowKey| {
+                (key.class, key.group) == (TransferClass::Regular, group) && seconds.contains(&key.second)
+            };
+            self.compute_figures(is_included).0
+        };
+        RecipientFigures {
+            terminal_processes: compute_group(RecipientGroup::TerminalProcess),
+            largest_payee: compute_group(RecipientGroup::LargestPayee),
+            other_terminals: compute_group(RecipientGroup::Other),
+            bridge: compute_group(RecipientGroup::Bridge),
+        }
+    }
+
     /// Returns the figures of the regular senders for each second.
     pub(super) fn list_seconds(&self) -> Vec<WindowFigures> {
         let seconds: BTreeSet<u64> =
@@ -139,7 +180,10 @@ mod tests {
         };
         let mut verified = VerifiedWindow { fingerprint_sum: verified_fingerprints.iter().sum(), ..Default::default() };
         verified.latency.record_intervals(0, 100_000, verified_fingerprints.len() as u64);
-        TransferWindows([(WindowKey { class: TransferClass::Regular, second: 0 }, (sent, verified))].into())
+        TransferWindows(
+            [(WindowKey { class: TransferClass::Regular, group: RecipientGroup::Other, second: 0 }, (sent, verified))]
+                .into(),
+        )
     }
 
     fn list_violations(verified_fingerprints: &[u64]) -> Vec<Promise> {

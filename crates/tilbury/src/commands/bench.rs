@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tilbury_devnet::{
-    BenchConfig, BenchPhase, BenchProgress, ClusterOptions, HostOptions, Part, PartOptions, Plan, Report,
-    WorkloadOptions, build_report, run_bench, run_machine, run_part,
+    BenchConfig, BenchPhase, BenchProgress, ClusterOptions, HostOptions, MissingShards, Part, PartOptions, Plan,
+    Report, WorkloadOptions, build_report, run_bench, run_machine, run_part,
 };
 use tilbury_types::Height;
 
@@ -46,6 +46,14 @@ pub(super) struct RunArguments {
     workload: WorkloadOptions,
 }
 
+/// How much of a report is printed for people.
+#[derive(Clone, Copy)]
+pub(super) enum Detail {
+    Summary,
+    /// The table of where the time went, and then the summary.
+    TimeTable,
+}
+
 #[derive(clap::Args)]
 struct ReportArguments {
     /// Write the figures to this file.
@@ -64,7 +72,7 @@ enum PartCommand {
     /// Run the nodes of one host of a plan. Rerun it after a power loss.
     #[command(after_help = "Example:\n  tilbury bench nodes --plan plan.json --host a --dir data --output results")]
     Nodes(HostArguments),
-    /// Run every part that a plan assigns to one host: its nodes, load shards and fleet shards.
+    /// Run every part that a plan assigns to one host: its nodes, terminal processes, load shards and fleet shards.
     #[command(after_help = "Example:\n  tilbury bench host --plan plan.json --host a --dir data --output results")]
     Host(HostArguments),
     /// Run one load shard of a plan.
@@ -81,6 +89,9 @@ enum PartCommand {
         plan: PathBuf,
         #[command(flatten)]
         report: ReportArguments,
+        /// Give the figures even if load shards or fleet shards have no result. The run is then inconclusive.
+        #[arg(long)]
+        allow_missing_shards: bool,
         /// The directories in or below which the output directories of the parts are.
         #[arg(value_name = "DIR", required = true)]
         directories: Vec<PathBuf>,
@@ -126,10 +137,12 @@ struct ShardArguments {
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> Result<()> {
     let (part, options) = match arguments.part {
-        None => return arguments.run.run_bench(PROGRESS_INTERVAL, output),
+        None => return arguments.run.run_bench(PROGRESS_INTERVAL, Detail::TimeTable, output),
         Some(PartCommand::Plan(arguments)) => return write_plan(*arguments, output),
-        Some(PartCommand::Report { plan, report, directories }) => {
-            return report.publish_report(&build_report(&Plan::read_file(&plan)?, &directories)?, output);
+        Some(PartCommand::Report { plan, report: files, allow_missing_shards, directories }) => {
+            let missing_shards = if allow_missing_shards { MissingShards::Allow } else { MissingShards::Refuse };
+            let report = build_report(&Plan::read_file(&plan)?, &directories, missing_shards)?;
+            return files.publish_report(&report, Detail::TimeTable, output);
         }
         Some(PartCommand::Host(HostArguments { options, host, directory, log_directory })) => {
             let directories = [directory.clone(), log_directory.unwrap_or(directory)];
@@ -165,8 +178,8 @@ fn write_plan(PlanArguments { plan: path, hosts, cluster, workload }: PlanArgume
             "fleet_shard_count": fleet_shard_count,
         }),
         format_args!(
-            "Wrote {}. Start `bench nodes` on each host, {load_shard_count} load shards and {fleet_shard_count} fleet \
-             shards before Unix time {}. They end at {}.",
+            "Wrote {}. Start every host, {load_shard_count} load shards and {fleet_shard_count} fleet shards before \
+             Unix time {}. They end at {}.",
             path.display(),
             start_time_ms / 1000,
             end_time_ms / 1000
@@ -176,7 +189,7 @@ fn write_plan(PlanArguments { plan: path, hosts, cluster, workload }: PlanArgume
 
 impl RunArguments {
     /// Runs the benchmark, and prints its progress to standard error every `progress_interval`.
-    pub(super) fn run_bench(self, progress_interval: Duration, output: Output) -> Result<()> {
+    pub(super) fn run_bench(self, progress_interval: Duration, detail: Detail, output: Output) -> Result<()> {
         let Self { report, history: history_directory, directory, start_height, cluster, workload } = self;
         for path in report.report.iter().chain(&report.plot) {
             let parent_directory = std::path::absolute(path)?.with_file_name("");
@@ -186,16 +199,19 @@ impl RunArguments {
         let config = BenchConfig { executable, cluster, workload, start_height, directory, history_directory };
         let mut printer = ProgressPrinter { interval: progress_interval, output, previous: None };
         let run = run_bench(&config, |progress| printer.print_progress(progress));
-        report.publish_report(&tokio::runtime::Runtime::new()?.block_on(run)?, output)
+        report.publish_report(&tokio::runtime::Runtime::new()?.block_on(run)?, detail, output)
     }
 }
 
 impl ReportArguments {
     /// Prints `report` and writes its files. It fails if a promise was violated or not judged.
-    fn publish_report(&self, report: &Report, output: Output) -> Result<()> {
+    fn publish_report(&self, report: &Report, detail: Detail, output: Output) -> Result<()> {
         self.report.iter().try_for_each(|path| report.write_file(path))?;
         self.plot.iter().try_for_each(|path| report.write_plot(path))?;
-        output.print_result(report, report)?;
+        match detail {
+            Detail::Summary => output.print_result(report, report)?,
+            Detail::TimeTable => output.print_result(report, format_args!("{}\n{report}", report.time_table))?,
+        }
         ensure!(report.violations.is_empty(), "the run violated a promise: {}", report.violations[0].message);
         ensure!(report.unjudged.is_empty(), "the run is inconclusive: {}", report.unjudged[0].message);
         Ok(())

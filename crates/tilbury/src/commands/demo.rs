@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::bench::RunArguments;
+use super::bench::{Detail, RunArguments};
 use crate::output::Output;
 
 /// Two slots, so that every line covers the same number of blocks.
@@ -53,5 +53,5 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
              bridge verify a proof of finality for every payment, and trust no node. Ctrl-C stops everything.\n"
         );
     }
-    arguments.run.run_bench(PROGRESS_INTERVAL, output)
+    arguments.run.run_bench(PROGRESS_INTERVAL, Detail::Summary, output)
 }

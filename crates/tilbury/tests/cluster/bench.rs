@@ -19,6 +19,15 @@ fn verifies_every_transfer_across_handoffs() {
     assert_eq!(report["handoff_count"], report["handoffs"].as_array().unwrap().len());
     // A quorum of 3 seats spans both regions, and needs the proposal, the acks and the votes.
     assert!(report["stages_ms"]["proposed_to_justified"]["p50"].as_f64().unwrap() >= 40.0);
+    let recipients = report["recipients"].as_object().unwrap();
+    let verified_counts = recipients.values().map(|figures| figures["verified_count"].as_u64().unwrap());
+    assert!(verified_counts.clone().all(|count| count > 0), "{recipients:?}");
+    assert_eq!(report["verified_count"], verified_counts.sum::<u64>());
+    let column = &report["time_table"]["columns"][0];
+    assert!(column["block_phases"]["justified"]["last"].as_f64().unwrap() >= 20.0, "{column}");
+    for figure in ["signature_cores", "ledger_cores", "network_cores", "storage_cores", "sent_mbit_per_second"] {
+        assert!(column["validators"][figure]["median"].as_f64().unwrap() > 0.0, "{figure}: {column}");
+    }
     for path in ["latency.svg", "history/manifest.json", "history/fleet-0.records", "history/consumers/bridge.json"] {
         assert!(workspace.get_path().join(path).metadata().unwrap().len() > 100, "{path}");
     }
@@ -106,6 +115,10 @@ fn parts_run_one_by_one_and_a_killed_host_rejoins() {
     let message =
         workspace.run_failing_command("bench report --plan plan.json results/0 results/1 results/2 results/4");
     assert_eq!(message, "error: 1 of 2 load shards have a result file\n");
+    let message = workspace.run_failing_command(
+        "bench report --plan plan.json --allow-missing-shards results/0 results/1 results/2 results/4",
+    );
+    assert!(message.starts_with("error: the run is inconclusive: 1 of 2 load shards have a result file"), "{message}");
 }
 
 #[test]
@@ -126,6 +139,9 @@ fn each_host_runs_its_parts_with_the_payers_of_its_region() {
     children.into_iter().for_each(|mut child| assert!(child.wait().unwrap().success()));
     let report = workspace.run_json_command("bench report --plan plan.json results");
     assert_all_verified(&report);
+    assert_ne!(report["recipients"]["terminal_processes"]["verified_count"], 0);
+    assert!(workspace.get_path().join("other/terminal-1").is_dir());
+    assert!(report["time_table"]["columns"][0]["client_machines"].is_object());
     assert!((800..1200).contains(&report["submitted_count"].as_u64().unwrap()), "{}", report["submitted_count"]);
 }
 
@@ -138,6 +154,10 @@ fn names_the_cause_of_invalid_input() {
         ("--swaps 2", "--swaps 2 exceeds a third of --validators 4 or --standby 1"),
         ("--faults faults.json", "faults.json: fault at index 0: the cluster has no process gateway-2"),
         ("--transfers transfers.csv", "transfers.csv: line 2: amount is \"1.50\", expected an integer"),
+        ("--terminals-per-block 21", "--terminals-per-block 21 is above the 20 terminals that a block can pay"),
+        ("--idle-terminals 2000 --open-file-limit 1024", "a gateway or an edge needs about"),
+        ("--idle-terminals 600 --open-file-limit 1024 --fleet-shards 1", "a fleet shard needs up to 1192 open files"),
+        ("--node-executable missing", "cannot find --node-executable missing"),
         ("--network missing.json", "cannot read missing.json"),
         ("--report missing/report.json", "the directory of missing/report.json does not exist"),
         ("--history .", "the directory . is not empty"),
