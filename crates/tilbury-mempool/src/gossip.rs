@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tilbury_signatures::Hint;
 use tilbury_types::{
     Batch, BatchError, ChainId, DecodeError, Hash, MAX_BLOCK_BATCH_COUNT, MAX_SEAT_COUNT, NetworkKey, Operation,
     decode, encode,
@@ -36,6 +37,10 @@ pub enum Gossip {
     Capacity(u32),
     /// Voters lacked batches that the sender had from the peer with this key.
     OriginReport(NetworkKey),
+    /// A [`Gossip::Batch`] with a hint for each of its signatures. The hints are in no digest, block or file.
+    ///
+    /// Only peers from protocol version 6 on decode it.
+    HintedBatch(Arc<Batch>, Vec<Hint>),
 }
 
 /// The encoding of [`Gossip`]. Variants are kind tags: append new ones and never reorder them.
@@ -51,6 +56,13 @@ enum WireMessage<'a> {
     ProbeReply(u64),
     Capacity(u32),
     OriginReport(NetworkKey),
+    HintedBatch(BatchEncoding<'a>, Vec<[u8; 32]>),
+}
+
+/// The bytes of a batch in a message. Variants are tags: append new ones and never reorder them.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum BatchEncoding<'a> {
+    Canonical(Cow<'a, [u8]>),
 }
 
 /// Bytes are not a [`Gossip`] message.
@@ -68,6 +80,14 @@ pub enum GossipError {
     /// An operation names more keys than a valid one can.
     #[error("operation names {0} vote keys, above the limit of {MAX_KEY_COUNT}")]
     TooManyKeys(usize),
+    /// A batch does not have one hint per signature.
+    #[error("batch has {hint_count} hints for {signature_count} signatures")]
+    HintCount {
+        /// The number of hints.
+        hint_count: usize,
+        /// The number of signatures.
+        signature_count: usize,
+    },
 }
 
 impl Gossip {
@@ -94,6 +114,14 @@ impl Gossip {
             WireMessage::ProbeReply(id) => Self::ProbeReply(id),
             WireMessage::Capacity(count) => Self::Capacity(count),
             WireMessage::OriginReport(origin) => Self::OriginReport(origin),
+            WireMessage::HintedBatch(BatchEncoding::Canonical(bytes), hints) => {
+                let batch = decode_batch(bytes)?;
+                let signature_count = batch.count_signatures();
+                if hints.len() != signature_count {
+                    return Err(GossipError::HintCount { hint_count: hints.len(), signature_count });
+                }
+                Self::HintedBatch(batch, hints.into_iter().map(Hint).collect())
+            }
         })
     }
 
@@ -110,6 +138,10 @@ impl Gossip {
             Self::ProbeReply(id) => WireMessage::ProbeReply(*id),
             Self::Capacity(count) => WireMessage::Capacity(*count),
             Self::OriginReport(origin) => WireMessage::OriginReport(*origin),
+            Self::HintedBatch(batch, hints) => {
+                let hints = hints.iter().map(|hint| hint.0).collect();
+                WireMessage::HintedBatch(BatchEncoding::Canonical(batch.as_bytes().into()), hints)
+            }
         };
         encode(&message).into()
     }

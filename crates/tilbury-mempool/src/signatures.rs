@@ -12,6 +12,17 @@ pub struct EntryList<'a> {
     ///
     /// Finding one costs as much as verifying hundreds of valid ones, so this bounds what a sender can make a node spend.
     pub max_invalid_count: usize,
+    /// An untrusted hint for each signature in order, or none.
+    pub hints: &'a [Hint],
+    /// Whether the verdict should have hints for other nodes.
+    pub creates_hints: bool,
+}
+
+impl<'a> EntryList<'a> {
+    /// Returns a list without hints.
+    pub fn new(entries: impl IntoIterator<Item = &'a BatchEntry>, max_invalid_count: usize) -> Self {
+        Self { entries: entries.into_iter().collect(), max_invalid_count, hints: &[], creates_hints: false }
+    }
 }
 
 /// What verification has found in an [`EntryList`].
@@ -20,11 +31,13 @@ pub struct ListVerdict {
     /// The indices of the transactions with an invalid signature, in ascending order. If their number is
     /// [`EntryList::max_invalid_count`], the transactions after the last one are unverified.
     pub invalid_indices: Vec<usize>,
+    /// A hint for each signature if [`EntryList::creates_hints`] and the back end has them, and otherwise none.
+    pub hints: Vec<Hint>,
 }
 
 /// Returns whether the signatures of all `entries` are valid.
 pub fn are_signatures_valid(entries: &[&BatchEntry]) -> bool {
-    verify_lists(&[EntryList { entries: entries.to_vec(), max_invalid_count: 1 }])[0].invalid_indices.is_empty()
+    verify_lists(&[EntryList::new(entries.iter().copied(), 1)])[0].invalid_indices.is_empty()
 }
 
 /// Returns the verdict on each of `lists`.
@@ -35,8 +48,9 @@ pub(crate) fn verify_lists(lists: &[EntryList]) -> Vec<ListVerdict> {
     let mut group = Group::new(Backend::get_default(), &messages);
     let mut next_invalid = group.find_next_invalid(0);
     let mut verdicts = Vec::with_capacity(lists.len());
+    let mut list_start = 0;
     for (list, entry_ends) in lists.iter().zip(entry_ends) {
-        let list_end = entry_ends.last().copied().unwrap_or(0);
+        let list_end = entry_ends.last().copied().unwrap_or(list_start);
         let mut invalid_indices = Vec::new();
         while let Some(message_index) = next_invalid.filter(|index| *index < list_end) {
             let entry_index = entry_ends.partition_point(|end| *end <= message_index);
@@ -44,17 +58,24 @@ pub(crate) fn verify_lists(lists: &[EntryList]) -> Vec<ListVerdict> {
             let is_at_limit = invalid_indices.len() == list.max_invalid_count;
             next_invalid = group.find_next_invalid(if is_at_limit { list_end } else { entry_ends[entry_index] });
         }
-        verdicts.push(ListVerdict { invalid_indices });
+        let hints = match list.creates_hints && group.has_hints() {
+            true => (list_start..list_end).map(|index| group.create_hint(index)).collect(),
+            false => Vec::new(),
+        };
+        verdicts.push(ListVerdict { invalid_indices, hints });
+        list_start = list_end;
     }
     verdicts
 }
 
 /// Appends the signatures of `list` to `messages`, and returns the length of `messages` after each transaction.
 fn append_messages(list: &EntryList, messages: &mut Vec<SignedMessage>) -> Vec<usize> {
+    let mut hints = list.hints.iter().copied();
     let append_entry = |entry: &&BatchEntry| {
         let message = entry.get_id().to_message();
         for (key, signature) in entry.iterate_signatures() {
-            messages.push(SignedMessage { key: key.0, signature: signature.0, message, hint: Hint::NONE });
+            let hint = hints.next().unwrap_or(Hint::NONE);
+            messages.push(SignedMessage { key: key.0, signature: signature.0, message, hint });
         }
         messages.len()
     };
@@ -98,11 +119,21 @@ mod tests {
             (5..6, 1, vec![0]),
             (4..5, 1, vec![]),
         ];
-        let lists = cases.clone().map(|(range, max_invalid_count, _)| EntryList {
-            entries: entries[range].iter().collect(),
-            max_invalid_count,
-        });
+        let lists =
+            cases.clone().map(|(range, max_invalid_count, _)| EntryList::new(&entries[range], max_invalid_count));
         let actual = Vec::from_iter(verify_lists(&lists).into_iter().map(|verdict| verdict.invalid_indices));
         assert_eq!(actual, cases.map(|(.., expected)| expected));
+    }
+
+    #[test]
+    fn hints_of_each_list_leave_no_square_root_in_another_order_of_the_lists() {
+        let entries = Vec::from_iter((0..12).map(|salt| build_entry(salt, &[true; 3][..1 + salt as usize % 3])));
+        let chunks = [&entries[..5], &entries[5..]];
+        let verdicts = verify_lists(&chunks.map(|chunk| EntryList { creates_hints: true, ..EntryList::new(chunk, 1) }));
+        let mut messages = Vec::new();
+        for (chunk, verdict) in chunks.into_iter().zip(&verdicts).rev() {
+            append_messages(&EntryList { hints: &verdict.hints, ..EntryList::new(chunk, 1) }, &mut messages);
+        }
+        assert_eq!(Group::new(Backend::get_default(), &messages).count_roots(), Some(0));
     }
 }

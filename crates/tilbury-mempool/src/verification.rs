@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tilbury_signatures::Hint;
 use tilbury_types::{
     Batch, BatchEntry, ChainId, Hash, Height, NetworkKey, Operation, OperationError, TransactionError,
 };
@@ -60,6 +61,10 @@ pub(crate) struct BatchTask {
     /// Whether a block names the batch, so that its signatures matter even if it fails the fee check.
     pub(crate) is_pinned: bool,
     pub(crate) has_valid_signatures: Option<bool>,
+    /// The hints that came with the batch, if any.
+    pub(crate) hints: Vec<Hint>,
+    /// Whether this node is going to relay the batch with hints.
+    pub(crate) creates_hints: bool,
 }
 
 /// What is known about a batch after a [`BatchTask`].
@@ -68,6 +73,8 @@ pub(crate) struct BatchVerdict {
     pub(crate) digest: Hash,
     pub(crate) pays_fees: Option<bool>,
     pub(crate) has_valid_signatures: Option<bool>,
+    /// The hints for [`BatchTask::creates_hints`], if any.
+    pub(crate) hints: Vec<Hint>,
 }
 
 /// A submitted transaction, with the result of [`FinalView::check_submission`] or the fault of its signature.
@@ -157,9 +164,9 @@ fn check_submissions(
     };
     let check_submission = |(id, entries): (_, Vec<_>)| (id, Vec::from_iter(entries.into_iter().map(check_entry)));
     let mut checked: Vec<_> = submissions.into_iter().map(check_submission).collect();
-    let lists = checked.iter().map(|(_, entries)| EntryList {
-        entries: entries.iter().filter(|(_, result)| result.is_ok()).map(|(entry, _)| entry).collect(),
-        max_invalid_count: MAX_INVALID_COUNT,
+    let lists = checked.iter().map(|(_, entries)| {
+        let unrefused = entries.iter().filter(|(_, result)| result.is_ok());
+        EntryList::new(unrefused.map(|(entry, _)| entry), MAX_INVALID_COUNT)
     });
     let verdicts = verifier.verify_lists(&Vec::from_iter(lists));
     for ((_, entries), ListVerdict { invalid_indices, .. }) in checked.iter_mut().zip(verdicts) {
@@ -182,6 +189,7 @@ fn verify_batches(verifier: &dyn Verifier, tasks: &[BatchTask], fee_check: &FeeC
         digest: task.batch.get_digest(),
         pays_fees: task.needs_fee_check.then(|| fee_check.accepts_batch(&task.batch)),
         has_valid_signatures: task.has_valid_signatures,
+        hints: Vec::new(),
     };
     let mut verdicts: Vec<_> = tasks.iter().map(check_fees).collect();
     let (unverified_tasks, open_verdicts): (Vec<_>, Vec<_>) = (tasks.iter().zip(&mut verdicts))
@@ -190,11 +198,14 @@ fn verify_batches(verifier: &dyn Verifier, tasks: &[BatchTask], fee_check: &FeeC
         })
         .unzip();
     // One invalid signature makes the whole batch invalid.
-    let lists = unverified_tasks
-        .iter()
-        .map(|task| EntryList { entries: task.batch.get_entries().iter().collect(), max_invalid_count: 1 });
+    let lists = unverified_tasks.iter().map(|task| EntryList {
+        hints: &task.hints,
+        creates_hints: task.creates_hints,
+        ..EntryList::new(task.batch.get_entries(), 1)
+    });
     for (verdict, list_verdict) in open_verdicts.into_iter().zip(verifier.verify_lists(&Vec::from_iter(lists))) {
         verdict.has_valid_signatures = Some(list_verdict.invalid_indices.is_empty());
+        verdict.hints = list_verdict.hints;
     }
     (unverified_tasks.iter().map(|task| task.batch.get_weight()).sum(), verdicts)
 }

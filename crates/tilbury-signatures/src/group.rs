@@ -78,8 +78,13 @@ impl<'a> Group<'a> {
         self.suspects.extend(right.into_iter().chain(left));
     }
 
-    /// Returns the hint that saves other verifiers the square roots of the signature `index`. It is [`Hint::NONE`] if
-    /// zebra verified the group.
+    /// Returns whether the group can create hints. It cannot if zebra verified it.
+    pub fn has_hints(&self) -> bool {
+        self.equations.is_some()
+    }
+
+    /// Returns the hint that saves other verifiers the square roots of the signature `index`. It is [`Hint::NONE`]
+    /// unless [`Self::has_hints`].
     pub fn create_hint(&self, index: usize) -> Hint {
         self.equations.as_ref().map_or(Hint::NONE, |equations| equations.create_hint(index))
     }

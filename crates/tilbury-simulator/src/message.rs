@@ -54,7 +54,9 @@ impl SentMessage {
     pub(crate) fn get_kind(&self) -> MessageKind {
         let message = match &self.content {
             Content::Consensus(message) => message,
-            Content::Gossip(Gossip::Batch(_) | Gossip::RelayRequest(_) | Gossip::Operation(_)) => {
+            Content::Gossip(
+                Gossip::Batch(_) | Gossip::HintedBatch(..) | Gossip::RelayRequest(_) | Gossip::Operation(_),
+            ) => {
                 return MessageKind::Gossip;
             }
             Content::Gossip(Gossip::BatchRequest(_) | Gossip::BatchResponse(_) | Gossip::ResponseEnd(_)) => {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tilbury_signatures::Hint;
 use tilbury_types::{Batch, NetworkKey};
 
 /// The state of a batch that waits for a block.
@@ -40,6 +41,8 @@ pub(crate) enum RelayStatus {
 pub(crate) struct PooledBatch {
     pub(crate) batch: Arc<Batch>,
     pub(crate) has_valid_signatures: Option<bool>,
+    /// The hints that came with it, until a verification job takes them.
+    pub(crate) hints: Vec<Hint>,
     /// Whether a running verification job has it.
     pub(crate) is_verifying: bool,
     /// Number of pinned blocks that name it.
@@ -55,7 +58,7 @@ pub(crate) struct PooledBatch {
 impl PooledBatch {
     pub(super) fn new(batch: Arc<Batch>) -> Self {
         let (has_valid_signatures, is_verifying, pin_count, final_count, pending, is_lost) = Default::default();
-        Self { batch, has_valid_signatures, is_verifying, pin_count, final_count, pending, is_lost }
+        Self { batch, has_valid_signatures, hints: Vec::new(), is_verifying, pin_count, final_count, pending, is_lost }
     }
 
     pub(crate) fn get_weight(&self) -> usize {

@@ -5,6 +5,7 @@ mod blocks;
 mod compound;
 mod dissemination;
 mod floods;
+mod hints;
 mod node;
 mod operations;
 mod selection;

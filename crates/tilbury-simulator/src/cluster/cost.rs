@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tilbury_consensus::{SignatureScheme, VerificationKey};
 use tilbury_light::VerifyError;
-use tilbury_mempool::{EntryList, ListVerdict, Verifier};
+use tilbury_mempool::{EntryList, Hint, ListVerdict, Verifier};
 use tilbury_sync::{BlsVerifier, ProofVerifier, TrustedTerm};
 use tilbury_types::{
     Authorization, BatchEntry, BlsPublicKey, BlsSecretKey, BlsSignature, ChainId, ChainParameters, Checkpoint,
@@ -95,7 +95,10 @@ impl Verifier for SubstituteVerifier {
         let is_invalid = |entry: &BatchEntry| entry.iterate_signatures().any(|(_, it)| it != Ed25519Signature::ZERO);
         let verify_list = |list: &EntryList| {
             let invalid_indices = (0..list.entries.len()).filter(|index| is_invalid(list.entries[*index]));
-            ListVerdict { invalid_indices: invalid_indices.take(list.max_invalid_count).collect() }
+            // Substitute hints have no meaning, but load the links as real ones do.
+            let signature_count = list.entries.iter().map(|entry| entry.count_signatures()).sum();
+            let hints = vec![Hint::NONE; if list.creates_hints { signature_count } else { 0 }];
+            ListVerdict { invalid_indices: invalid_indices.take(list.max_invalid_count).collect(), hints }
         };
         lists.iter().map(verify_list).collect()
     }
