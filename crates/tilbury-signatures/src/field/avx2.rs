@@ -95,16 +95,27 @@ impl NarrowMultiplier for Avx2 {
 impl Lanes<4> for Avx2 {
     #[inline(always)]
     fn transpose_rows(rows: [&[u64; 5]; 4]) -> [Self; 5] {
-        let mut vectors = [Self::broadcast_integer(0); 5];
-        unroll!(i in [0, 1, 2, 3, 4] {
-            let words = [rows[0][i], rows[1][i], rows[2][i], rows[3][i]];
-            vectors[i] = Self(unsafe { std::mem::transmute::<[u64; 4], __m256i>(words) });
-        });
-        vectors
+        // The last pair overlaps the previous one, because a row has an odd number of words.
+        let [first, second] = transpose_word_pair(rows, 0);
+        let [third, fourth] = transpose_word_pair(rows, 2);
+        let [_, fifth] = transpose_word_pair(rows, 3);
+        [first, second, third, fourth, fifth]
     }
 
     #[inline(always)]
     fn to_array(self) -> [u64; 4] {
         unsafe { std::mem::transmute(self.0) }
+    }
+}
+
+/// Returns the vectors of the words `index` and `index + 1` of `rows`.
+#[inline(always)]
+fn transpose_word_pair(rows: [&[u64; 5]; 4], index: usize) -> [Avx2; 2] {
+    let pairs = rows.map(|row| *row[index..].first_chunk::<2>().expect("`index` is at most 3"));
+    unsafe {
+        let pairs = std::mem::transmute::<[[u64; 2]; 4], [__m128i; 4]>(pairs);
+        let even_rows = Avx2(_mm256_set_m128i(pairs[2], pairs[0])).hide_origin().0;
+        let odd_rows = Avx2(_mm256_set_m128i(pairs[3], pairs[1])).hide_origin().0;
+        [Avx2(_mm256_unpacklo_epi64(even_rows, odd_rows)), Avx2(_mm256_unpackhi_epi64(even_rows, odd_rows))]
     }
 }

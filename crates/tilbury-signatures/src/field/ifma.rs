@@ -91,17 +91,35 @@ impl WideMultiplier for Ifma {
 impl Lanes<8> for Ifma {
     #[inline(always)]
     fn transpose_rows(rows: [&[u64; 5]; 8]) -> [Self; 5] {
-        let mut vectors = [Self::broadcast_integer(0); 5];
-        unroll!(i in [0, 1, 2, 3, 4] {
-            let mut words = [0; 8];
-            unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] { words[lane] = rows[lane][i]; });
-            vectors[i] = Self(unsafe { std::mem::transmute::<[u64; 8], __m512i>(words) });
-        });
-        vectors
+        // The last pair overlaps the previous one, because a row has an odd number of words.
+        let [first, second] = transpose_word_pair(rows, 0);
+        let [third, fourth] = transpose_word_pair(rows, 2);
+        let [_, fifth] = transpose_word_pair(rows, 3);
+        [first, second, third, fourth, fifth]
     }
 
     #[inline(always)]
     fn to_array(self) -> [u64; 8] {
         unsafe { std::mem::transmute(self.0) }
     }
+}
+
+/// Returns the vectors of the words `index` and `index + 1` of `rows`.
+#[inline(always)]
+fn transpose_word_pair(rows: [&[u64; 5]; 8], index: usize) -> [Ifma; 2] {
+    let even_rows = load_word_pairs([rows[0], rows[2], rows[4], rows[6]], index).0;
+    let odd_rows = load_word_pairs([rows[1], rows[3], rows[5], rows[7]], index).0;
+    unsafe { [Ifma(_mm512_unpacklo_epi64(even_rows, odd_rows)), Ifma(_mm512_unpackhi_epi64(even_rows, odd_rows))] }
+}
+
+/// Returns the words `index` and `index + 1` of each of `rows`, in the order of the rows.
+#[inline(always)]
+fn load_word_pairs(rows: [&[u64; 5]; 4], index: usize) -> Ifma {
+    let vector = unsafe {
+        let mut pairs = [_mm_setzero_si128(); 4];
+        unroll!(i in [0, 1, 2, 3] { pairs[i] = _mm_set_epi64x(rows[i][index + 1].cast_signed(), rows[i][index].cast_signed()); });
+        let vector = _mm512_inserti32x4::<1>(_mm512_zextsi128_si512(pairs[0]), pairs[1]);
+        _mm512_inserti32x4::<3>(_mm512_inserti32x4::<2>(vector, pairs[2]), pairs[3])
+    };
+    Ifma(vector).hide_origin()
 }

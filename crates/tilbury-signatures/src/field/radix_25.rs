@@ -29,18 +29,18 @@ impl<V: NarrowMultiplier> Arithmetic for Radix25<V> {
 
     #[inline(always)]
     fn add(&self, other: &Self) -> [V; 10] {
-        let mut sum = self.0;
-        unroll!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] { sum[i] = sum[i].add(other.0[i]); });
+        let mut sum = [V::broadcast_integer(0); 10];
+        unroll!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] { sum[i] = self.0[i].add(other.0[i]); });
         sum
     }
 
     /// Returns `self + 2p - other`, so that no limb is negative.
     #[inline(always)]
     fn subtract(&self, other: &Self) -> [V; 10] {
-        let mut difference = self.0;
+        let mut difference = [V::broadcast_integer(0); 10];
         unroll!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
             let modulus_limb = (1 << get_limb_width(i)) - if i == 0 { 19 } else { 1 };
-            difference[i] = difference[i].add(V::broadcast_integer(2 * modulus_limb)).subtract(other.0[i]);
+            difference[i] = self.0[i].add(V::broadcast_integer(2 * modulus_limb)).subtract(other.0[i]);
         });
         difference
     }
@@ -97,7 +97,7 @@ fn multiply_limbs<V: NarrowMultiplier>(left: &[V; 10], right: &[V; 10]) -> [V; 1
 #[inline(always)]
 fn square_limbs<V: NarrowMultiplier>(value: &[V; 10]) -> [V; 10] {
     let mut columns = [V::broadcast_integer(0); 10];
-    let mut wrapped = *value;
+    let mut wrapped = [V::broadcast_integer(0); 10];
     unroll!(j in [5, 6, 7, 8, 9] { wrapped[j] = value[j].multiply(V::broadcast_integer(19)).hide_origin(); });
     unroll!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
         let doubled = value[i].add(value[i]);
