@@ -41,6 +41,7 @@ mod group;
 mod known_answers;
 mod multiscalar;
 mod point;
+mod scalars;
 
 pub use backend::Backend;
 pub use group::Group;
