@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{
-    Attestation, Block, BlockId, BlockTemplate, BlsSignature, Hash, Operation, PROTOCOL_VERSION_2, RoundBlock,
+    Attestation, Batch, Block, BlockId, BlockTemplate, BlsSignature, Hash, Operation, PROTOCOL_VERSION_2, RoundBlock,
     SeatIndex, SignerBitmap, Slot, Statement,
 };
 
@@ -30,9 +30,9 @@ pub struct Proposal {
 /// Identifies a batch in an [`Announcement`]. A collision only wastes one execution.
 pub type DigestPrefix = [u8; 8];
 
-/// The content of the block that the sender has begun to build. Its recipients execute it meanwhile.
+/// The content of the block that the sender will propose. Its recipients execute it meanwhile.
 ///
-/// It is unsigned and commits the sender to nothing. A result counts only for a proposal with the same block hash.
+/// It is unsigned and commits the sender to nothing. The work counts only for a proposal that has this content.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Announcement {
     /// The block to extend.
@@ -41,7 +41,7 @@ pub struct Announcement {
     pub slot: Slot,
     /// The header's `proposer`.
     pub proposer: SeatIndex,
-    /// Whether the header signals a scheduled protocol version, if there is one.
+    /// Always true. Release 0.5.0 expects no signal of a scheduled protocol version in the header otherwise.
     pub may_signal: bool,
     /// The block's attestations.
     pub attestations: Vec<Attestation>,
@@ -52,12 +52,38 @@ pub struct Announcement {
 }
 
 impl Announcement {
+    /// Returns the announcement of `batches` and `operations` in the block of `template`.
+    pub fn new(template: &BlockTemplate, batches: &[Arc<Batch>], operations: &[Operation]) -> Self {
+        Self {
+            parent: template.parent,
+            slot: template.slot,
+            proposer: template.proposer,
+            may_signal: true,
+            attestations: template.attestations.clone(),
+            batch_prefixes: batches.iter().map(|batch| batch.get_digest().to_prefix()).collect(),
+            operations: operations.to_vec(),
+        }
+    }
+
     /// Returns the template of the announced block.
     pub fn to_template(&self) -> BlockTemplate {
         let (Self { parent, slot, proposer, .. }, attestations) = (self, self.attestations.clone());
         let (protocol_version, parent) = (PROTOCOL_VERSION_2, *parent);
         BlockTemplate { protocol_version, parent, slot: *slot, source: parent, proposer: *proposer, attestations }
     }
+}
+
+/// A part of an announcement. Each part appends batches to those of the earlier ones.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AnnouncementPart {
+    /// The round in which the sender will propose the block.
+    pub round: RoundId,
+    /// Number of batches in the earlier parts.
+    pub first_index: u16,
+    /// Whether the round has started and the sender builds the block now. Only this part may name no batch.
+    pub is_last: bool,
+    /// The part's batches. The attestations count only in the last part, and the other fields only in the first.
+    pub content: Announcement,
 }
 
 /// A node's periodic summary. Nothing in it is trusted.
@@ -110,8 +136,10 @@ pub enum Message {
     Block(Arc<Block>),
     /// A message about a lease, or about a second process with one vote key.
     Signer(SignerMessage),
-    /// Precedes the proposal of a block that takes long to execute.
+    /// A whole announcement, from or for a node of release 0.5.0.
     Announcement(Box<Announcement>),
+    /// Precedes the proposal of a block that takes long to execute. Release 0.5.0 cannot decode it.
+    AnnouncementPart(Box<AnnouncementPart>),
 }
 
 impl Message {

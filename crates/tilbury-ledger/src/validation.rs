@@ -53,6 +53,12 @@ pub(crate) fn check_block(
     Ok(CheckedBlock { block: block.clone(), batches: batches.to_vec(), history, lag_state })
 }
 
+/// Checks what the execution of the first `batches` of `block` relies on. Its attestations are not known yet.
+pub(crate) fn check_prefix(parent: &State, block: &Block, batches: &[Arc<Batch>]) -> Result<(), LedgerError> {
+    check_chosen_fields(parent, &block.header, batches)?;
+    check_operation_keys(parent, &block.body.operations)
+}
+
 fn check_chosen_fields(parent: &State, header: &Header, batches: &[Arc<Batch>]) -> Result<(), LedgerError> {
     if header.slot <= parent.header.slot {
         return Err(LedgerError::SlotNotIncreasing { slot: header.slot, parent_slot: parent.header.slot });

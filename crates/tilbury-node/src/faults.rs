@@ -36,7 +36,7 @@ impl InjectedFaults {
             return Some(Duration::ZERO);
         }
         let delay_ms = match decode(payload) {
-            Ok(Message::Proposal(_) | Message::Announcement(_)) => {
+            Ok(Message::Proposal(_) | Message::Announcement(_) | Message::AnnouncementPart(_)) => {
                 (!withholds_proposals).then_some(proposal_delay_ms)?
             }
             Ok(message) if message.is_vote_traffic() => vote_delay_ms,

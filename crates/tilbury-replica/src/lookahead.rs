@@ -1,15 +1,16 @@
 //! The work on a block that precedes its proposal: writing its batches, and executing its announced content.
 //!
-//! None of it changes a result. The proposal's own jobs find it done, or do it themselves. See `journal/slot-critical-path.md`.
+//! None of it changes a result. The proposal's own jobs find it done, or do it themselves. See `journal/execution-in-parts.md`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use tilbury_consensus::{Announcement, DigestPrefix};
-use tilbury_mempool::{Mempool, MempoolInput};
-use tilbury_types::{Batch, Hash, Height};
+use tilbury_consensus::AnnouncementPart;
+use tilbury_types::{Batch, Block, Hash};
 
-use crate::router::{Router, Step};
+use crate::announced_block::AnnouncedBlock;
+use crate::ledger_time::PartTime;
+use crate::router::Router;
 use crate::{LedgerJob, StorageJob};
 
 /// Size from which arrived batches are written. Blocks below it cause no write before their announcement.
@@ -29,23 +30,61 @@ pub(crate) struct Lookahead {
     unwritten_size: usize,
     /// The bytes of further arrivals that may be written before the next block.
     write_budget: usize,
-    /// The announcement that lacks a batch.
-    incomplete_announcement: Option<Box<Announcement>>,
-    /// Its batches, each `None` until it is held.
-    announced_batches: HashMap<DigestPrefix, Option<Arc<Batch>>>,
+    /// The block of the latest announcement, which can be this node's own.
+    announced_block: Option<AnnouncedBlock>,
+    running_part: Option<RunningPart>,
+}
+
+/// The [`LedgerJob::ExecutePart`] that has no result yet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RunningPart {
+    OfAnnouncedBlock,
+    OfReplacedBlock,
 }
 
 impl Lookahead {
-    pub(crate) fn receive_announcement(
+    /// Executes and writes the batches of `part` as they become available. `batches` are those that the caller holds.
+    pub(crate) fn receive_part<'a>(
         &mut self,
-        announcement: Box<Announcement>,
-        mempool: &Mempool,
+        part: &AnnouncementPart,
+        batches: impl IntoIterator<Item = &'a Arc<Batch>>,
+        max_weight: usize,
         router: &mut Router,
     ) {
-        self.announced_batches = announcement.batch_prefixes.iter().map(|prefix| (*prefix, None)).collect();
-        self.incomplete_announcement = Some(announcement);
-        self.complete_announcement(mempool.iterate_batches(), router);
-        router.push_step(Step::Mempool(MempoolInput::BlockAnnounced));
+        let block = if part.first_index == 0 {
+            self.running_part = self.running_part.and(Some(RunningPart::OfReplacedBlock));
+            self.announced_block.insert(AnnouncedBlock::new(part, max_weight))
+        } else {
+            let Some(block) = self.announced_block.as_mut().filter(|block| block.is_continued_by(part)) else { return };
+            block
+        };
+        block.append_part(part);
+        block.receive_batches(batches);
+        self.start_next_part(router);
+    }
+
+    /// Handles the result of [`LedgerJob::ExecutePart`], which has run for `duration_us`.
+    pub(crate) fn finish_part(&mut self, now_us: u64, duration_us: u64, is_executed: bool, router: &mut Router) {
+        if self.running_part.take() == Some(RunningPart::OfAnnouncedBlock)
+            && let Some(block) = &mut self.announced_block
+        {
+            block.finish_part(now_us, duration_us, is_executed);
+        }
+        self.start_next_part(router);
+    }
+
+    fn start_next_part(&mut self, router: &mut Router) {
+        let idle_block = self.announced_block.as_mut().filter(|_| self.running_part.is_none());
+        let Some((content, first_index)) = idle_block.and_then(AnnouncedBlock::start_next_part) else { return };
+        let new_batches = content.batches[first_index..].to_vec();
+        self.running_part = Some(RunningPart::OfAnnouncedBlock);
+        router.run_ledger_job(LedgerJob::ExecutePart(Box::new(content)));
+        self.write_block_batches(new_batches, router);
+    }
+
+    /// Returns the time of the parts that the executed block `hash` has continued.
+    pub(crate) fn take_part_time(&mut self, hash: &Hash) -> PartTime {
+        self.announced_block.as_mut().map(|block| block.take_part_time(hash)).unwrap_or_default()
     }
 
     /// Starts the jobs that the mempool's new `batches` allow.
@@ -53,7 +92,8 @@ impl Lookahead {
         if batches.is_empty() {
             return;
         }
-        self.complete_announcement(batches.iter(), router);
+        self.announced_block.iter_mut().for_each(|block| block.receive_batches(&batches));
+        self.start_next_part(router);
         for batch in batches {
             if let Some(budget) = self.write_budget.checked_sub(batch.as_bytes().len()) {
                 (self.write_budget, self.unwritten_size) = (budget, self.unwritten_size + batch.as_bytes().len());
@@ -66,19 +106,6 @@ impl Lookahead {
         }
     }
 
-    /// Adds those of `batches` that the announcement names, and starts its jobs once it lacks none.
-    fn complete_announcement<'a>(&mut self, batches: impl Iterator<Item = &'a Arc<Batch>>, router: &mut Router) {
-        for batch in batches {
-            self.announced_batches.entry(batch.get_digest().to_prefix()).and_modify(|it| *it = Some(batch.clone()));
-        }
-        let is_complete = |_: &mut _| self.announced_batches.values().all(Option::is_some);
-        let Some(announcement) = self.incomplete_announcement.take_if(is_complete) else { return };
-        let batches = std::mem::take(&mut self.announced_batches);
-        let batches = Vec::from_iter(announcement.batch_prefixes.iter().filter_map(|prefix| batches[prefix].clone()));
-        router.run_ledger_job(LedgerJob::ExecuteAhead(announcement, batches.clone()));
-        self.write_block_batches(batches, router);
-    }
-
     /// Writes the `batches` of a block that is being executed. The log skips those that it has.
     pub(crate) fn write_block_batches(&mut self, batches: Vec<Arc<Batch>>, router: &mut Router) {
         if !batches.is_empty() {
@@ -87,11 +114,9 @@ impl Lookahead {
         }
     }
 
-    /// Records that the engine executes and stores a block at `height` with `batches`.
-    pub(crate) fn record_block(&mut self, height: Height, batches: &[Arc<Batch>]) {
-        if self.incomplete_announcement.take_if(|announcement| announcement.parent.height < height).is_some() {
-            self.announced_batches.clear();
-        }
+    /// Records that the engine asks at `now_us` to execute and store `block`, which has `hash` and `batches`.
+    pub(crate) fn record_block(&mut self, now_us: u64, hash: Hash, block: &Block, batches: &[Arc<Batch>]) {
+        self.announced_block.iter_mut().for_each(|announced| announced.record_block(now_us, hash, block));
         self.forget_batches(batches);
         self.write_budget = sum_sizes(batches) * WRITE_BUDGET_PERCENT / 100;
         if self.write_budget < WRITE_SIZE {

@@ -61,6 +61,11 @@ pub(crate) fn format_message(message: &Message) -> String {
         Message::BlockRequest(hash) => format!("block request {hash:.4}"),
         Message::Block(block) => format!("block {}", format_block(block.header.compute_id())),
         Message::Announcement(announcement) => format!("announcement for slot {}", announcement.slot),
+        Message::AnnouncementPart(part) => {
+            let end_index = usize::from(part.first_index) + part.content.batch_prefixes.len();
+            let name = if part.is_last { "last part" } else { "part" };
+            format!("{name} for slot {} with batches {}..{end_index}", part.content.slot, part.first_index)
+        }
         Message::Signer(message) => format_start(message),
     }
 }

@@ -66,7 +66,9 @@ impl SentMessage {
             Content::Sync(_) => return MessageKind::Sync,
         };
         match message {
-            Message::Proposal(_) | Message::Block(_) | Message::Announcement(_) => MessageKind::Proposal,
+            Message::Proposal(_) | Message::Block(_) | Message::Announcement(_) | Message::AnnouncementPart(_) => {
+                MessageKind::Proposal
+            }
             Message::Signature(signed) => match signed.statement {
                 Statement::RoundAck(_) => MessageKind::Ack,
                 Statement::Lock(_) => MessageKind::Lock,

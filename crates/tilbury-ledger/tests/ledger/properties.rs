@@ -15,7 +15,7 @@ use crate::test_chain::{FEE, StoredBlock, TestChain, build_transfer, describe_ne
 const SEED_COUNT: u64 = 8;
 const BLOCK_COUNT: u64 = 80;
 
-fn generate_transaction(chain: &mut TestChain, random_source: &mut StdRng) -> Transaction {
+pub(crate) fn generate_transaction(chain: &mut TestChain, random_source: &mut StdRng) -> Transaction {
     let owner_index = random_source.random_range(..9usize);
     let stake = Stake(random_source.random_range(0..1_200_000));
     let action = match random_source.random_range(0..24) {

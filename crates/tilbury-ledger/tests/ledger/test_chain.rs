@@ -93,6 +93,8 @@ pub(crate) struct TestChain {
     pub(crate) upgraded_keys: Option<Range<usize>>,
     /// With `upgraded_keys`, the key index of a proposer that ignores the rules, and the first height that it signals in.
     pub(crate) byzantine_proposer: Option<(usize, u64)>,
+    /// The maximum number of transactions in a batch.
+    pub(crate) batch_length: usize,
     salt: u64,
 }
 
@@ -149,6 +151,7 @@ impl TestChain {
             protocol_version: PROTOCOL_VERSION_1,
             upgraded_keys: None,
             byzantine_proposer: None,
+            batch_length: 1000,
             salt: 0,
             genesis,
             allocations,
@@ -324,7 +327,8 @@ impl TestChain {
 
     pub(crate) fn build_batches(&self, transactions: &[Transaction]) -> Vec<Arc<Batch>> {
         let to_entry = |transaction: &Transaction| BatchEntry::new(&self.chain_id, transaction.clone()).unwrap();
-        let batches = transactions.chunks(1000).map(|chunk| Batch::new(chunk.iter().map(to_entry).collect()));
+        let batches =
+            transactions.chunks(self.batch_length).map(|chunk| Batch::new(chunk.iter().map(to_entry).collect()));
         batches.map(|batch| Arc::new(batch.unwrap())).collect()
     }
 

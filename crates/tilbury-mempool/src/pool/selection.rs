@@ -4,10 +4,15 @@
 //! as blocks are full. Age alone would let one peer's flood delay everyone.
 //!
 //! One transaction can weigh more than a whole proposal. Its batch is chosen once it is the oldest, and counts as that half.
+//!
+//! A proposer announces batches before its slot, and cannot withdraw them. At the slot it makes the same choice as without an
+//! announcement, and appends that. So no batch misses a block because an earlier one was announced. The block exceeds the limit by
+//! the announced batches that later ones have displaced from the turns, which is at most half of it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use tilbury_types::{Batch, MAX_BATCH_TRANSACTION_COUNT, MAX_BLOCK_BATCH_COUNT};
+use tilbury_types::{Batch, Hash, MAX_BATCH_TRANSACTION_COUNT, MAX_BLOCK_BATCH_COUNT};
 
 use super::entry::PooledBatch;
 
@@ -48,4 +53,29 @@ pub(super) fn select_batches<'a>(
         selected.push(pooled.batch.clone());
     }
     selected
+}
+
+/// Returns those of `selected`, a result of [`select_batches`], that may follow the `announced` batches before the slot.
+///
+/// With them, the announcement has at most `max_weight`, and at most as many batches as are chosen by their age.
+pub(crate) fn select_announced_batches(
+    announced: &[Arc<Batch>],
+    selected: Vec<Arc<Batch>>,
+    max_weight: usize,
+) -> Vec<Arc<Batch>> {
+    let mut batches = announced.to_vec();
+    append_batches(&mut batches, selected);
+    let mut weight = 0;
+    let batches = batches.into_iter().take(MAX_BLOCK_BATCH_COUNT / 2).take_while(|batch| {
+        weight += batch.get_weight();
+        weight <= max_weight
+    });
+    batches.skip(announced.len()).collect()
+}
+
+/// Appends to `batches` those of `selected` that it lacks, as far as a block can name them.
+pub fn append_batches(batches: &mut Vec<Arc<Batch>>, selected: Vec<Arc<Batch>>) {
+    let digests: HashSet<Hash> = batches.iter().map(|batch| batch.get_digest()).collect();
+    batches.extend(selected.into_iter().filter(|batch| !digests.contains(&batch.get_digest())));
+    batches.truncate(MAX_BLOCK_BATCH_COUNT);
 }

@@ -2,7 +2,7 @@
 
 use std::slice::from_ref;
 
-use tilbury_mempool::{Gossip, MempoolEffect, MempoolInput};
+use tilbury_mempool::{Gossip, MempoolEffect, MempoolInput, append_batches};
 use tilbury_types::{Address, BatchEntry, Slot};
 
 use crate::node::*;
@@ -139,4 +139,20 @@ fn gap_in_the_forecast_is_the_validators_own_slot() {
     node.submit_input(MempoolInput::NextProposers(vec![(tilbury_types::Slot(2), get_peer(1))]));
     node.receive_batch(4, &build_batch(0..1));
     assert_eq!(node.job_count, 1);
+}
+
+/// The limit of a proposal is 2,048, like that of the chain.
+#[test]
+fn announced_flood_displaces_no_batch_that_arrives_before_the_slot() {
+    let (mut node, other) = (Node::start_validator(), build_batch(3072..4096));
+    let flood: Vec<_> = (0..6).map(|index| build_batch(index * 512..(index + 1) * 512)).collect();
+    node.receive_batch(4, &flood[0]);
+    let mut batches = node.mempool.select_batches_ahead(&node.head.hash, &[]);
+    assert_eq!(batches, flood[..1]);
+    flood[1..].iter().for_each(|batch| node.receive_batch(4, batch));
+    batches.extend(node.mempool.select_batches_ahead(&node.head.hash, &batches));
+    assert_eq!(node.mempool.select_batches_ahead(&node.head.hash, &batches), []);
+    node.receive_batch(3, &other);
+    append_batches(&mut batches, node.select_batches());
+    assert_eq!(node.ledger.filter_batches(&node.head.hash, batches), [&flood[..2], &[other]].concat());
 }

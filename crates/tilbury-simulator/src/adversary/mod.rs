@@ -6,6 +6,7 @@
 mod attacks;
 mod batches;
 mod colluders;
+mod false_announcements;
 mod false_sources;
 mod forger;
 mod invalid_certificates;
@@ -21,6 +22,7 @@ use tilbury_types::encode;
 
 use self::batches::PrivateBatches;
 pub(crate) use self::colluders::{Colluders, Stimulus};
+use self::false_announcements::FalseAnnouncements;
 use self::false_sources::FalseSources;
 use crate::checks::Safety;
 use crate::cluster::Cluster;
@@ -38,13 +40,14 @@ pub(crate) struct Adversary<'a> {
     hidden_twins: BTreeMap<usize, bool>,
     private_batches: PrivateBatches,
     false_sources: FalseSources,
+    false_announcements: FalseAnnouncements,
 }
 
 impl<'a> Adversary<'a> {
     pub(crate) fn new(scenario: &'a Scenario, random: Random) -> Self {
         let strategies = scenario.byzantine_validators.iter().copied().collect();
-        let (hidden_twins, private_batches, false_sources) = Default::default();
-        Self { scenario, random, strategies, hidden_twins, private_batches, false_sources }
+        let (hidden_twins, private_batches, false_sources, false_announcements) = Default::default();
+        Self { scenario, random, strategies, hidden_twins, private_batches, false_sources, false_announcements }
     }
 
     fn find_strategy(&self, cluster: &Cluster<'_>, node: usize) -> Option<Strategy> {
@@ -80,10 +83,26 @@ impl<'a> Adversary<'a> {
                 return;
             }
         }
+        self.false_announcements.observe_message(message);
+        let strategy = self.find_strategy(cluster, message.sender);
+        if let Content::Consensus(Message::AnnouncementPart(part)) = &message.content
+            && self.is_announcement_false(strategy)
+        {
+            let slot_us = 1000 * self.scenario.parameters.slot_duration_ms;
+            return self.false_announcements.send_false_parts(cluster, (message, part), slot_us, &mut self.random);
+        }
         let (mut percentage, mut delay_us) = (100, 0);
-        match self.find_strategy(cluster, message.sender) {
+        match strategy {
             _ if message.get_kind() == MessageKind::Status => {}
             Some(Strategy::Withhold) => percentage = self.random.random_range(0..=100),
+            Some(Strategy::AnnounceFalsely) => {
+                // The decision depends on the round, so that it covers each transmission of the proposal.
+                if let Content::Consensus(Message::Proposal(proposal)) = &message.content
+                    && proposal.content.round.0.is_multiple_of(2)
+                {
+                    return;
+                }
+            }
             Some(Strategy::ReleaseLate) => delay_us = self.draw_delay_us(),
             Some(Strategy::WithholdBatches) => {
                 let Self { private_batches, random, .. } = self;
@@ -106,6 +125,14 @@ impl<'a> Adversary<'a> {
                 }
                 _ => message.transmit_payload(cluster, recipient, &message.payload, delay_us),
             }
+        }
+    }
+
+    fn is_announcement_false(&mut self, strategy: Option<Strategy>) -> bool {
+        match strategy {
+            Some(Strategy::AnnounceFalsely) => true,
+            Some(Strategy::Withhold | Strategy::ReleaseLate) => self.random.random(),
+            _ => false,
         }
     }
 

@@ -99,6 +99,9 @@ pub enum Strategy {
     SplitVotes,
     /// Has eight invalid blocks certified in one round, whose IDs surround those of the valid ones.
     CertifyInvalid,
+    /// Runs the protocol, and announces other content than it proposes. It withholds half of its proposals. The
+    /// strategies `Withhold` and `ReleaseLate` falsify half of their announcements too.
+    AnnounceFalsely,
 }
 
 impl Strategy {

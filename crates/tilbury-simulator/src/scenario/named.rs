@@ -45,6 +45,9 @@ const CONSENSUS_SCENARIOS: &[NamedScenario] = &[
     NamedScenario::new("colluders-interleaved", |scenario| {
         corrupt_seats(scenario, MAX_FAULTY_COUNT, 3, Strategy::Prolong);
     }),
+    NamedScenario::new("false-announcements", |scenario| {
+        corrupt_seats(scenario, MAX_FAULTY_COUNT, 3, Strategy::AnnounceFalsely);
+    }),
     NamedScenario::new("forging-colluders", |scenario| corrupt_seats(scenario, MAX_FAULTY_COUNT, 1, Strategy::Forge)),
     NamedScenario::new("forging-neighbours", |scenario| {
         corrupt_neighbours(scenario, MAX_FAULTY_COUNT, Strategy::Forge)

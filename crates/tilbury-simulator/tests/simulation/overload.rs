@@ -10,14 +10,20 @@ const STALL_MS: u64 = 30_000;
 const MAX_GAP_MS: u64 = 5000;
 const USUAL_RATE: u64 = 1875;
 
-/// Offers 15,000 transfers/s to 4 seats, and asserts that they fill every slot and carry 90% of `capacity` per second.
-#[track_caller]
-fn run_overload(capacity: u64, configure_scenario: fn(&mut Scenario)) -> Report {
+/// Returns a scenario that offers 15,000 transfers/s to 4 seats.
+fn build_overload() -> Scenario {
     let named = build_small_scenario("overload");
     let mut scenario = Scenario { timing: named.timing, clients: named.clients, ..Scenario::new(0, 4) };
     (scenario.gateway_count, scenario.certificate_sample_interval) = (2, 16);
     scenario.clients.burst = Some(Burst { start_ms: 3000, ramp_ms: 0, duration_ms: OVERLOAD_MS, factor: 8.0 });
     scenario.set_rate(USUAL_RATE);
+    scenario
+}
+
+/// Runs [`build_overload`], and asserts that the seats fill every slot and carry 90% of `capacity` per second.
+#[track_caller]
+fn run_overload(capacity: u64, configure_scenario: fn(&mut Scenario)) -> Report {
+    let mut scenario = build_overload();
     configure_scenario(&mut scenario);
     let report = run_passing_scenario(&scenario);
     let usual_count = USUAL_RATE * (report.virtual_ms - OVERLOAD_MS) / 1000;
@@ -35,8 +41,15 @@ fn burst_of_ten_times_the_usual_load_is_absorbed_with_few_copies() {
 }
 
 #[test]
+fn load_that_keeps_the_ledger_busy_for_three_quarters_of_each_slot_is_carried() {
+    let report = run_passing_scenario(&build_overload());
+    assert_eq!((report.block_count, report.refused_count), (report.slot_count, 0), "{report}");
+    assert_p99_within(&report, 2200);
+}
+
+#[test]
 fn excess_over_the_ledgers_capacity_is_refused() {
-    assert_p99_within(&run_overload(7500, |_| {}), 3500);
+    assert_p99_within(&run_overload(7500, |scenario| scenario.timing.transaction_execution_ns = 100_000), 3500);
 }
 
 #[test]

@@ -8,7 +8,7 @@ pub(crate) mod hold_properties;
 pub(crate) mod holds;
 pub(crate) mod keys;
 pub(crate) mod migration;
-mod model;
+pub(crate) mod model;
 mod quotas;
 
 use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key, derive_authority_key};

@@ -303,7 +303,7 @@ fn check_seed(mut chain: TestChain, seed: u64) -> BTreeSet<u16> {
 }
 
 /// `LEDGER_MODEL_SEED_COUNT` sets the number of seeds.
-pub(super) fn get_seed_count() -> u64 {
+pub(crate) fn get_seed_count() -> u64 {
     std::env::var("LEDGER_MODEL_SEED_COUNT").map_or(12, |text| text.parse().unwrap())
 }
 

@@ -9,7 +9,7 @@ use tilbury_ledger::fixture::GenesisBuilder;
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{
-    Batch, BlockId, BlockTemplate, BlsSignature, FinalityCertificate, FinalityProof, Height, NetworkKey,
+    Batch, BlockId, BlockTemplate, BlsSignature, FinalityCertificate, FinalityProof, Height, NetworkKey, Outbound,
     PROTOCOL_VERSION_1, QuorumSignature, SeatIndex, SignerBitmap, Slot, Time,
 };
 
@@ -76,6 +76,7 @@ pub(crate) struct Harness {
     pub(crate) storage: RecordingStorage,
     /// The published finalizations and states, the started snapshots and the warnings, as texts.
     pub(crate) outputs: Vec<String>,
+    pub(crate) sent: Vec<Outbound>,
     /// The height of the last [`ChainUpdate::Stored`].
     pub(crate) stored_height: Height,
 }
@@ -133,6 +134,7 @@ impl Harness {
             storage_jobs: Vec::new(),
             storage: RecordingStorage::default(),
             outputs: Vec::new(),
+            sent: Vec::new(),
             stored_height: Height(0),
         }
     }
@@ -245,6 +247,7 @@ impl Harness {
                 }
                 ReplicaEffect::Run(Job::Archive(it)) => self.submit_input(ReplicaInput::Done(JobResult::Archive(it))),
                 ReplicaEffect::Publish(ChainUpdate::Stored(it)) => self.stored_height = it.get_height(),
+                ReplicaEffect::Send(outbound) => self.sent.push(outbound),
                 ReplicaEffect::Warn(_) => self.outputs.push("warning".into()),
                 _ => {}
             }
