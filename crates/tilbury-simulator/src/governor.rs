@@ -2,8 +2,8 @@
 
 use tilbury_types::{
     Action, Address, Amount, AssetFees, AssetId, Authorization, BatchEntry, ChainId, Ed25519Signature, Genesis,
-    GovernanceAction, GovernanceRequest, Lane, PROTOCOL_VERSION_2, Receipt, Reference, ResultCode, STAKING_ASSET,
-    SignerSet, Term, Transaction, TransactionBody, TransactionId, Transfer, VersionSchedule, fixtures,
+    GovernanceAction, GovernanceRequest, Lane, Receipt, Reference, ResultCode, STAKING_ASSET, SignerSet, Term,
+    Transaction, TransactionBody, TransactionId, Transfer, VersionSchedule, fixtures,
 };
 
 use crate::checks::{CheckResult, Violation};
@@ -15,6 +15,8 @@ pub(crate) struct Governor {
     chain_id: ChainId,
     account: Address,
     block_limit: u32,
+    /// The version of the chain. Scheduling it cancels any other schedule.
+    protocol_version: u16,
     /// Number of its transactions that are final. It sends the next one only then, so each has a known result.
     pub(crate) final_count: u64,
     pending_transaction: Option<(TransactionId, ResultCode)>,
@@ -26,9 +28,16 @@ fn list_signers(round: u64) -> Vec<Address> {
 }
 
 impl Governor {
-    pub(crate) fn new(genesis: &Genesis) -> Self {
+    pub(crate) fn new(genesis: &Genesis, protocol_version: u16) -> Self {
         let (chain_id, block_limit) = (genesis.compute_chain_id(), genesis.parameters.max_block_transaction_count);
-        Self { chain_id, account: genesis.authority, block_limit, final_count: 0, pending_transaction: None }
+        Self {
+            chain_id,
+            account: genesis.authority,
+            block_limit,
+            protocol_version,
+            final_count: 0,
+            pending_transaction: None,
+        }
     }
 
     /// Returns the next action and its expected result. Each round has a new asset.
@@ -53,7 +62,7 @@ impl Governor {
             9 => succeed(SetIssuer(asset, holder)),
             10 => (Mint(asset, Amount(1)), ResultCode::NOT_ISSUER),
             11 => succeed(SetBlockLimit(self.block_limit)),
-            12 => succeed(ScheduleVersion(VersionSchedule { version: PROTOCOL_VERSION_2, term: Term(0) })),
+            12 => succeed(ScheduleVersion(VersionSchedule { version: self.protocol_version, term: Term(0) })),
             // The scenario decides who holds a seat, so this names an account that is no candidate.
             13 => (RemoveCandidate(holder), ResultCode::NOT_ADMITTED),
             _ => succeed(SetAuthority(self.account)),

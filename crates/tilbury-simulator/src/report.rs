@@ -142,10 +142,10 @@ define_report! {
     slot_count,
     /// Final blocks.
     block_count,
-    /// Final blocks of protocol version 3.
-    version_3_block_count,
-    /// Final blocks of protocol version 4.
-    version_4_block_count,
+    /// Final blocks of the latest protocol version.
+    latest_version_block_count,
+    /// Final blocks after the switch to a scheduled protocol version.
+    switched_block_count,
     /// Fallback rounds that honest nodes entered, added over the nodes.
     fallback_round_count,
     /// Times that an honest validator began to yield its turns.

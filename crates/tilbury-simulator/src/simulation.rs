@@ -9,8 +9,7 @@ use tilbury_ledger::{Ledger, LedgerError};
 use tilbury_mempool::Gossip;
 use tilbury_replica::ChainUpdate;
 use tilbury_types::{
-    Genesis, MAX_FINALITY_LAG, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, Slot, Statement, VersionSchedule,
-    convert_allocations_hash, fixtures,
+    Genesis, MAX_FINALITY_LAG, PROTOCOL_VERSION_1, Slot, Statement, VersionSchedule, convert_allocations_hash, fixtures,
 };
 
 use crate::adversary::{Adversary, Colluders, Stimulus};
@@ -55,21 +54,11 @@ fn build_genesis(scenario: &Scenario) -> (Genesis, Ledger) {
     let (mut genesis, allocations) =
         fixtures::build_genesis_with_validators(scenario.parameters, registrations.collect(), ACCOUNT_COUNT);
     if scenario.version_1_slot_count.is_none() {
-        genesis.allocations_hash = convert_allocations_hash(&genesis.allocations_hash, 1, 2);
-    }
-    let mut max_version = PROTOCOL_VERSION_2 + u16::from(scenario.version_3_term.is_some());
-    if scenario.clients.has_compound_transactions {
-        genesis.allocations_hash = convert_allocations_hash(&genesis.allocations_hash, 2, 3);
-        if scenario.version_4_term.is_none() {
-            genesis.allocations_hash = convert_allocations_hash(&genesis.allocations_hash, 3, 4);
-            if scenario.has_version_5 {
-                genesis.allocations_hash = convert_allocations_hash(&genesis.allocations_hash, 4, 5);
-            }
-        }
-        max_version = PROTOCOL_VERSION_4 + u16::from(scenario.has_version_5);
+        genesis.allocations_hash =
+            convert_allocations_hash(&genesis.allocations_hash, PROTOCOL_VERSION_1, scenario.protocol_version);
     }
     let mut ledger = Ledger::from_genesis(&genesis, &allocations).expect("the scenario has a valid genesis");
-    ledger.set_max_protocol_version(max_version);
+    ledger.set_max_protocol_version(scenario.get_last_protocol_version());
     (genesis, ledger)
 }
 
@@ -215,7 +204,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
 
     /// Returns whether `reason` is the error with which an outdated node stops.
     fn is_unsupported_version(&self, reason: &str) -> bool {
-        self.scenario.find_version_schedule().is_some_and(|VersionSchedule { version, .. }| {
+        self.scenario.version_schedule.is_some_and(|VersionSchedule { version, .. }| {
             reason.ends_with(&LedgerError::UnsupportedVersion { version, max_version: version - 1 }.to_string())
         })
     }

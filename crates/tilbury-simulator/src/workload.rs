@@ -121,7 +121,7 @@ impl<'a> Workload<'a> {
             scenario,
             chain_id: genesis.compute_chain_id(),
             owners: genesis.validators.iter().map(|validator| validator.owner).collect(),
-            governor: Governor::new(genesis),
+            governor: Governor::new(genesis, scenario.get_first_round_version()),
             keyed_payers: KeyedPayers::new(genesis.compute_chain_id(), Random::from_rng(&mut random.clone())),
             random,
             next_submission_us: 1000 * (scenario.get_first_slot_ms() + scenario.parameters.slot_duration_ms),
@@ -230,7 +230,7 @@ impl<'a> Workload<'a> {
         }
         // The governor replaces the authority's key, and cancels every schedule.
         let may_schedule = next_term == Term(1) && !self.scenario.clients.has_governance;
-        if let Some(schedule) = self.scenario.find_version_schedule().filter(|_| may_schedule) {
+        if let Some(schedule) = self.scenario.version_schedule.filter(|_| may_schedule) {
             let action = GovernanceAction::ScheduleVersion(schedule);
             let action = Action::Governance(Box::new(GovernanceRequest { fee_asset: STAKING_ASSET, action }));
             let authority = fixtures::derive_authority_key().get_address();

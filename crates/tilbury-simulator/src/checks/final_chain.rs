@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tilbury_ledger::{ExecutedBlock, Ledger, StakingView};
 use tilbury_types::{
-    Block, BlockId, BlockTemplate, ChainId, Checkpoint, CheckpointSignature, FinalityProof, Genesis, Height, Operation,
-    Statement, Term,
+    Block, BlockId, BlockTemplate, ChainId, Checkpoint, CheckpointSignature, FinalityProof, Genesis, Height,
+    LATEST_PROTOCOL_VERSION, Operation, ProtocolRules, Statement, Term,
 };
 
 use super::balances::check_balances;
@@ -170,10 +170,12 @@ impl FinalChain {
             new.iter().filter(|validator| !old.contains(validator)).count() as u64
         };
         (report.slot_count, report.block_count) = (self.store.get_header(&tip.hash).slot.0, tip.height.0);
-        let headers = self.store.iterate_chain(&tip.hash).map(|stored| &stored.block.header);
-        for header in headers {
-            report.version_3_block_count += u64::from(header.protocol_version == 3);
-            report.version_4_block_count += u64::from(header.protocol_version == 4);
+        let versions = self.store.iterate_chain(&tip.hash).map(|stored| stored.block.header.protocol_version);
+        let versions = Vec::from_iter(versions.filter(|version| ProtocolRules::for_version(*version).has_rounds));
+        let first_version = versions.iter().min();
+        for version in &versions {
+            report.latest_version_block_count += u64::from(*version == LATEST_PROTOCOL_VERSION);
+            report.switched_block_count += u64::from(Some(version) > first_version);
         }
         report.handoff_count = self.store.parameters.get_open_term(tip.height).0;
         report.swap_count = (1..=report.handoff_count).map(count_swaps).sum();

@@ -34,7 +34,7 @@ impl Environment<'_> {
 
     /// Returns whether the process `id` lacks the scheduled protocol version. Every restart installs it.
     pub(super) fn is_outdated(&self, id: ProcessId) -> bool {
-        self.scenario.find_version_schedule().is_some()
+        self.scenario.version_schedule.is_some()
             && id.start_count == 1
             && !self.scenario.upgraded_nodes.contains(&id.node)
     }

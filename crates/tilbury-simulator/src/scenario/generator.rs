@@ -26,10 +26,15 @@ const DAMAGED_FILES: [DamagedFiles; 4] =
     [DamagedFiles::All, DamagedFiles::All, DamagedFiles::Log, DamagedFiles::Signer];
 
 impl Scenario {
-    /// Derives a scenario from `seed`.
+    /// Derives a scenario from `seed`. Most run the latest protocol version.
     pub fn generate(seed: u64) -> Self {
-        // The run itself uses the stream of `seed`.
-        let random = &mut Random::seed_from_u64(!seed);
+        let mut scenario = Self::draw_without_versions(seed, &mut create_generator_stream(seed));
+        scenario.draw_versions();
+        scenario
+    }
+
+    /// Draws every choice but the protocol versions. A change to these draws changes the scenario of each regression seed.
+    pub(super) fn draw_without_versions(seed: u64, random: &mut Random) -> Self {
         let seat_count = draw_seat_count(random);
         let mut scenario = Self::new(seed, seat_count);
         scenario.parameters.switch_delay = random.random_range(2..=4);
@@ -72,26 +77,13 @@ impl Scenario {
             let fault = draw_gray_failure(random, &scenario);
             scenario.faults.push(fault);
         }
-        if random.random_ratio(1, 6) {
-            scenario.version_1_slot_count = Some(random.random_range(0..2 * scenario.parameters.epoch_length));
-            scenario.handoff_count += 2;
-        } else {
-            // A separate stream leaves the seed's other choices unchanged.
-            let random = &mut Random::seed_from_u64(seed ^ u64::from_le_bytes(*b"versions"));
-            scenario.version_3_term = random.random_ratio(1, 12).then(|| draw_mixed_versions(random, &mut scenario));
-        }
         scenario
     }
+}
 
-    /// Moves half of the generated scenarios without an upgrade to protocol version 4. A quarter of those start with
-    /// version 3 and switch. It is a separate step, so that a seed without it keeps its scenario.
-    pub fn draw_version_4(&mut self) {
-        let random = &mut Random::seed_from_u64(self.seed ^ u64::from_le_bytes(*b"version4"));
-        if self.version_1_slot_count.is_none() && self.version_3_term.is_none() && random.random() {
-            self.enable_compound_transactions();
-            self.version_4_term = random.random_ratio(1, 4).then(|| draw_mixed_versions(random, self));
-        }
-    }
+/// Returns the stream from which the scenario of `seed` is drawn. The run itself uses the stream of `seed`.
+pub(super) fn create_generator_stream(seed: u64) -> Random {
+    Random::seed_from_u64(!seed)
 }
 
 /// Makes the Byzantine validators of every second scenario false sources. Its separate stream changes no other draw.
@@ -100,16 +92,6 @@ fn draw_false_sources(scenario: &Scenario) -> Vec<(usize, FalseClaim)> {
     let source_count = if random.random() { scenario.byzantine_validators.len() } else { 0 };
     let validators = scenario.byzantine_validators.iter().take(source_count);
     validators.map(|(validator, _)| (*validator, draw_item(random, &FalseClaim::ALL))).collect()
-}
-
-/// Returns the term of a scheduled protocol version. Fewer than a third of the seats lack it, and any other nodes.
-fn draw_mixed_versions(random: &mut Random, scenario: &mut Scenario) -> Term {
-    let mut seats = scenario.list_nodes();
-    let other_nodes = seats.split_off(scenario.parameters.seat_count.into());
-    seats.shuffle(random);
-    scenario.upgraded_nodes = seats.split_off(random.random_range(0..seats.len().div_ceil(3)));
-    scenario.upgraded_nodes.extend(other_nodes.into_iter().filter(|_| random.random_ratio(1, 3)));
-    Term(random.random_range(1..=2))
 }
 
 fn draw_item<T: Copy>(random: &mut Random, items: &[T]) -> T {

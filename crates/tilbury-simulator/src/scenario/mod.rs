@@ -7,13 +7,17 @@ mod generator;
 mod named;
 mod national;
 mod timing;
+mod versions;
 
 use std::ops::Range;
 
 pub use clients::*;
 pub use fault::*;
 pub use named::NamedScenario;
-use tilbury_types::{ChainParameters, ScheduledLimits, Slot, Stake, Term, VersionSchedule};
+use tilbury_types::{
+    ChainParameters, LATEST_PROTOCOL_VERSION, PROTOCOL_VERSION_2, ProtocolRules, ScheduledLimits, Slot, Stake,
+    VersionSchedule,
+};
 pub use timing::Timing;
 
 /// Unix time of slot 0 in every scenario.
@@ -60,14 +64,12 @@ pub struct Scenario {
     pub snapshot_interval_blocks: u64,
     /// Light clients receive one in this many ordinary certificates, and all others.
     pub certificate_sample_interval: u32,
-    /// Number of slots of protocol version 1, after which all nodes are upgraded. `None` for a new chain.
+    /// The protocol version with which a new chain starts. It is at least 2.
+    pub protocol_version: u16,
+    /// Number of slots of protocol version 1, after which all nodes are upgraded to version 2. `None` for a new chain.
     pub version_1_slot_count: Option<u64>,
-    /// The term for which the authority schedules protocol version 3, which a node supports from its first restart.
-    pub version_3_term: Option<Term>,
-    /// The same for version 4, on a chain that starts with version 3 and has compound transactions.
-    pub version_4_term: Option<Term>,
-    /// Whether version 5 replaces version 4, as the first or the scheduled version.
-    pub has_version_5: bool,
+    /// The version that the authority schedules. A node supports it from its first restart.
+    pub version_schedule: Option<VersionSchedule>,
     /// The nodes that support the scheduled version from their first start.
     pub upgraded_nodes: Vec<usize>,
     /// The run lasts until at least this many handoffs are final.
@@ -133,7 +135,7 @@ impl FalseClaim {
 }
 
 impl Scenario {
-    /// Returns a run without faults on the reference network, with equal stakes, short epochs and the most swaps.
+    /// Returns a run of the latest protocol version without faults on the reference network, with equal stakes, short epochs and the most swaps.
     pub fn new(seed: u64, seat_count: usize) -> Self {
         let parameters = ChainParameters::new(GENESIS_TIME_MS, seat_count as u16);
         Self {
@@ -153,10 +155,9 @@ impl Scenario {
             clients: Clients::default(),
             snapshot_interval_blocks: 1000,
             certificate_sample_interval: 1,
+            protocol_version: LATEST_PROTOCOL_VERSION,
             version_1_slot_count: None,
-            version_3_term: None,
-            version_4_term: None,
-            has_version_5: false,
+            version_schedule: None,
             upgraded_nodes: Vec::new(),
             handoff_count: 2,
             checks_liveness_bounds: true,
@@ -178,17 +179,25 @@ impl Scenario {
         self.submission_interval_us = 1_000_000 * submission_size / transfers_per_second;
     }
 
-    /// Starts the chain with protocol version 4, without an upgrade, and adds payers of compound transactions.
+    /// Adds payers of compound transactions, and removes any upgrade. A chain whose version lacks those transactions
+    /// gets the latest version.
     pub fn enable_compound_transactions(&mut self) {
-        (self.version_1_slot_count, self.version_3_term, self.clients.has_compound_transactions) = (None, None, true);
-        self.version_4_term = None;
+        self.clients.has_compound_transactions = true;
+        if !ProtocolRules::for_version(self.get_first_round_version()).has_compound_transactions {
+            self.protocol_version = LATEST_PROTOCOL_VERSION;
+        }
+        self.version_1_slot_count = None;
+        self.version_schedule = None;
     }
 
-    /// Returns the protocol version that the authority schedules.
-    pub(crate) fn find_version_schedule(&self) -> Option<VersionSchedule> {
-        let build_schedule = |version, term: Option<Term>| Some(VersionSchedule { version, term: term? });
-        build_schedule(3, self.version_3_term)
-            .or(build_schedule(4 + u16::from(self.has_version_5), self.version_4_term))
+    /// Returns the protocol version of the first block that a round decides.
+    pub(crate) fn get_first_round_version(&self) -> u16 {
+        if self.version_1_slot_count.is_some() { PROTOCOL_VERSION_2 } else { self.protocol_version }
+    }
+
+    /// Returns the highest protocol version that the chain can reach.
+    pub fn get_last_protocol_version(&self) -> u16 {
+        self.version_schedule.map_or(self.get_first_round_version(), |schedule| schedule.version)
     }
 
     /// Returns the indices of all validators and gateways.

@@ -52,13 +52,14 @@ fn votes_that_are_400_ms_late_stall_honest_rounds_of_the_first_seeds_for_at_most
     assert!(report.max_honest_stall_ms <= 3800, "{report}");
 }
 
-/// These seeds stall for 3,825 ms. After a Byzantine round at a root, finality needs six sequential vote delays.
+/// These seeds stall for 3,825 ms on version 2. After a Byzantine round at a root, finality needs six sequential vote delays.
 #[test]
 #[should_panic(expected = "known issue: honest rounds stalled")]
 fn known_issue_late_votes_prolong_the_honest_rounds_of_a_small_set() {
     let seeds = [334, 831, 929, 964];
-    let report =
-        run_variants(seeds.len() as u64, |scenario| *scenario = build_scenario(seeds[scenario.seed as usize], 400));
+    let report = run_variants(seeds.len() as u64, |scenario| {
+        *scenario = Scenario { protocol_version: 2, ..build_scenario(seeds[scenario.seed as usize], 400) };
+    });
     let stall_ms = report.max_honest_stall_ms;
     assert!(stall_ms <= 3800, "known issue: honest rounds stalled for {stall_ms} ms");
 }

@@ -5,24 +5,15 @@ use tilbury_simulator::Scenario;
 use crate::run_variants;
 
 fn generate_scenario(seed: u64) -> Scenario {
-    let mut scenario = Scenario::generate(seed);
-    scenario.draw_version_4();
-    scenario
-}
-
-#[test]
-fn over_a_third_of_the_seeds_run_version_4() {
-    let scenarios = (0..1000).map(generate_scenario);
-    let scenario_count = scenarios.filter(|scenario| scenario.clients.has_compound_transactions).count();
-    assert!((334..450).contains(&scenario_count), "{scenario_count} of 1000 scenarios run version 4");
+    Scenario::generate_for_version(seed, 4)
 }
 
 #[test]
 fn switch_from_version_3_keeps_every_promise() {
-    let scenarios = (0..).map(generate_scenario).filter(|scenario| scenario.version_4_term.is_some());
+    let scenarios = (0..).map(generate_scenario).filter(|scenario| scenario.protocol_version == 3);
     let scenarios = Vec::from_iter(scenarios.take(24));
     let report = run_variants(scenarios.len() as u64, |scenario| *scenario = scenarios[scenario.seed as usize].clone());
-    assert!(report.version_3_block_count > 100 && report.version_4_block_count > 100, "{report}");
+    assert!(report.switched_block_count > 100 && report.block_count - report.switched_block_count > 100, "{report}");
     assert!(report.used_key_count > 0, "{report}");
 }
 

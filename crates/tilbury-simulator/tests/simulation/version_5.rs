@@ -1,4 +1,4 @@
-//! Elections under protocol version 5.
+//! Elections from protocol version 5.
 
 use tilbury_simulator::{DiskDamage, Fault, FaultKind, Scenario, run_scenario};
 
@@ -7,7 +7,7 @@ use crate::{build_fault, build_height_trigger, build_variant, run_variants};
 /// A term is longer than the window for heartbeats.
 fn use_long_epochs(scenario: &mut Scenario) {
     scenario.enable_compound_transactions();
-    (scenario.has_version_5, scenario.parameters.epoch_length) = (true, 64);
+    scenario.parameters.epoch_length = 64;
 }
 
 /// Two of seven seats and both standbys crash for good, after their checkpoint signatures.
@@ -27,15 +27,16 @@ fn heartbeats_let_every_election_seat_its_standbys() {
 #[test]
 fn crashed_standbys_halt_only_a_chain_of_version_4() {
     assert_eq!(run_variants(4, crash_before_the_window).swap_count, 0);
-    let scenario = Scenario { has_version_5: false, ..build_variant(0, crash_before_the_window) };
+    let scenario = Scenario { protocol_version: 4, ..build_variant(0, crash_before_the_window) };
     assert!(run_scenario(&scenario, None).is_err());
 }
 
 #[test]
 fn random_scenarios_keep_every_promise() {
     let report = run_variants(48, |scenario| {
-        *scenario = Scenario { has_version_5: true, ..Scenario::generate(scenario.seed) };
+        *scenario = Scenario::generate_for_version_2(scenario.seed);
         scenario.enable_compound_transactions();
+        scenario.protocol_version = 5;
     });
     assert!(report.swap_count >= report.handoff_count, "{report}");
 }

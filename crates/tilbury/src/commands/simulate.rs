@@ -9,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::Serialize;
 use tilbury_simulator::{EventLog, NamedScenario, Report, Scenario, run_scenario, run_seeds};
+use tilbury_types::PROTOCOL_VERSION_2;
 
 use crate::output::Output;
 
@@ -26,12 +27,12 @@ pub(crate) struct Arguments {
     /// Replace the scenario's load with this many transfers per second.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
     rate: Option<u64>,
-    /// Start the chain with protocol version 4, and add transactions that compete for idempotency keys and invoices.
+    /// Add transactions that compete for idempotency keys and invoices to every scenario.
     #[arg(long)]
     compound_transactions: bool,
-    /// Let no random scenario run protocol version 4, as in the tests of the regression seeds.
-    #[arg(long, conflicts_with_all = ["scenario", "compound_transactions"])]
-    no_version_4: bool,
+    /// Run the seeds as the regression tests do, on chains of at most this protocol version.
+    #[arg(long, value_name = "VERSION", conflicts_with_all = ["scenario", "compound_transactions"], value_parser = build_regression_parser())]
+    regression_version: Option<u16>,
     /// Report the longest stall instead of failing if it exceeds the time limits of P4.
     #[arg(long)]
     measure_only: bool,
@@ -72,16 +73,22 @@ fn build_scenario_parser() -> impl TypedValueParser<Value = NamedScenario> {
         .map(|name| NamedScenario::find(&name).expect("the parser accepts known names only"))
 }
 
+fn build_regression_parser() -> impl TypedValueParser<Value = u16> {
+    PossibleValuesParser::new(["2", "4", "5"]).try_map(|text| text.parse())
+}
+
 impl Arguments {
     fn build_scenario(&self, seed: u64) -> Scenario {
-        let mut scenario = self.scenario.map_or_else(|| Scenario::generate(seed), |named| named.build(seed));
+        let mut scenario = match (self.scenario, self.regression_version) {
+            (Some(named), _) => named.build(seed),
+            (None, Some(PROTOCOL_VERSION_2)) => Scenario::generate_for_version_2(seed),
+            (None, Some(version)) => Scenario::generate_for_version(seed, version),
+            (None, None) => Scenario::generate(seed),
+        };
         self.rate.into_iter().for_each(|rate| scenario.set_rate(rate));
         if self.compound_transactions {
             scenario.enable_compound_transactions();
-        } else if self.scenario.is_none() && !self.no_version_4 {
-            scenario.draw_version_4();
         }
-        scenario.has_version_5 = !seed.is_multiple_of(4);
         scenario.checks_liveness_bounds &= !self.measure_only;
         scenario
     }
