@@ -1,4 +1,4 @@
-//! A chain with a minimal ledger, whose blocks follow the wall clock and whose proofs are validly signed.
+//! A chain with a minimal ledger, whose blocks follow the real or virtual clock and whose proofs are validly signed.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -16,6 +16,8 @@ use tilbury_types::{
     Instruction, KeyedReceiptId, Lane, Leg, PROTOCOL_VERSION_4, PaymentProof, Receipt, ReceiptDetail, Reference,
     ResultCode, ShortBytes, Term, Transaction, TransactionId, Transfer, hash_holding_record, hash_holdings_summary,
 };
+
+use crate::network::is_time_virtual;
 
 const SLOT_DURATION_MS: u64 = 25;
 const EPOCH_LENGTH: u64 = 20;
@@ -115,12 +117,21 @@ impl MockChain {
     pub fn start_blocks(self) -> Self {
         self.append_blocks(2);
         let weak_state = Arc::downgrade(&self.0);
-        std::thread::spawn(move || {
-            while let Some(state) = weak_state.upgrade() {
-                state.lock().append_block();
-                std::thread::sleep(Duration::from_millis(SLOT_DURATION_MS));
-            }
-        });
+        let append_block = move || weak_state.upgrade().map(|state| state.lock().append_block()).is_some();
+        let slot_duration = Duration::from_millis(SLOT_DURATION_MS);
+        if is_time_virtual() {
+            tokio::spawn(async move {
+                while append_block() {
+                    tokio::time::sleep(slot_duration).await;
+                }
+            });
+        } else {
+            std::thread::spawn(move || {
+                while append_block() {
+                    std::thread::sleep(slot_duration);
+                }
+            });
+        }
         self
     }
 

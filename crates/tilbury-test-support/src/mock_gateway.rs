@@ -27,9 +27,9 @@ use tilbury_types::{
     Address, Genesis, Hash, HeaderProof, Height, HoldingKey, HoldingValue, PaymentProof, Proof, ReceiptDetail, Term,
     Transaction, TransactionId, decode, encode,
 };
-use tokio::runtime::Runtime;
 
 use crate::mock_chain::{ChainState, MockChain, PAGE_STEP_COUNT, get_address};
+use crate::network;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -181,7 +181,7 @@ impl Server {
 pub struct MockGateway {
     pub address: SocketAddr,
     server: Arc<Server>,
-    runtime: Option<Runtime>,
+    _http_server: network::Server,
 }
 
 impl MockGateway {
@@ -215,12 +215,8 @@ impl MockGateway {
             .route(paths::ACCOUNT_CONTROLS, get(serve_controls))
             .layer(from_fn_with_state(server.clone(), apply_outage))
             .with_state(server.clone());
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        listener.set_nonblocking(true).unwrap();
-        let address = listener.local_addr().unwrap();
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        runtime.spawn(async { axum::serve(tokio::net::TcpListener::from_std(listener).unwrap(), router).await });
-        Self { address, server, runtime: Some(runtime) }
+        let http_server = network::Server::start(router);
+        Self { address: http_server.address, server, _http_server: http_server }
     }
 
     pub fn get_url(&self) -> String {
@@ -249,12 +245,6 @@ impl MockGateway {
     /// Returns the number of submitted transactions, with repetitions.
     pub fn get_received_count(&self) -> usize {
         self.server.received_count.load(Ordering::SeqCst)
-    }
-}
-
-impl Drop for MockGateway {
-    fn drop(&mut self) {
-        self.runtime.take().unwrap().shutdown_background();
     }
 }
 

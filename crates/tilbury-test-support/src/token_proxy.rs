@@ -3,14 +3,11 @@
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::Redirect;
 
-/// Serves `router` on a thread of its own, so that it answers while the test's thread blocks. Returns its URL.
+use crate::network::Server;
+
+/// Serves `router` until the test's process or its paused runtime ends. Returns its URL.
 pub fn start_server(router: axum::Router) -> String {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    listener.set_nonblocking(true).unwrap();
-    let serve_requests = async { axum::serve(tokio::net::TcpListener::from_std(listener)?, router).await };
-    std::thread::spawn(|| tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve_requests));
-    url
+    Box::leak(Box::new(Server::start(router))).get_url()
 }
 
 /// Returns the URL, with a token, of a proxy that refuses requests without credentials, and redirects others to `gateway_url`.

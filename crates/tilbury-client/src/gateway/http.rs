@@ -2,13 +2,13 @@
 
 use std::fmt;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::header::{self, HeaderMap, HeaderName, HeaderValue};
-use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url};
+use reqwest::{Client, Method, Request, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
     ApiError, BINARY_MEDIA_TYPE, CHAIN_ID_HEADER, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE,
@@ -17,6 +17,7 @@ use tilbury_api::{
 use tilbury_light::MAX_PAGE_SIZE;
 use tilbury_types::{ChainId, Height, Term, decode, encode};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::Instant;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::client::generate_key;
 use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
@@ -85,6 +86,8 @@ pub struct Gateway {
     base_url: Url,
     link: LinkConfig,
     http_client: Mutex<Client>,
+    #[cfg(feature = "simulated-network")]
+    memory_connections: super::memory::MemoryConnections,
     /// The shortest time of a request, and of a WebSocket's handshakes, in microseconds.
     min_response_time_us: AtomicU64,
     min_handshake_time_us: AtomicU64,
@@ -123,6 +126,8 @@ impl Gateway {
         let [min_response_time_us, min_handshake_time_us] = [u64::MAX; 2].map(AtomicU64::new);
         Self {
             http_client: Mutex::new(link.build_client(&base_url)),
+            #[cfg(feature = "simulated-network")]
+            memory_connections: Default::default(),
             base_url,
             link,
             min_response_time_us,
@@ -166,6 +171,8 @@ impl Gateway {
     /// Makes later requests use new connections, which a load balancer can route to another server.
     pub fn close_connections(&self) {
         *self.http_client.lock() = self.link.build_client(&self.base_url);
+        #[cfg(feature = "simulated-network")]
+        self.memory_connections.close_connections();
     }
 
     /// Returns whether the gateway claims, within a second, to be caught up.
@@ -259,7 +266,8 @@ impl Gateway {
             return Ok(false);
         }
         let request = self.http_client.lock().post(format!("{self}{path}"));
-        let mut response = follow_redirects(request.header(header::CONTENT_TYPE, BINARY_MEDIA_TYPE).body(body)).await?;
+        let mut response =
+            self.follow_redirects(request.header(header::CONTENT_TYPE, BINARY_MEDIA_TYPE).body(body)).await?;
         match response.status() {
             StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(true),
             _ => read_response(&mut response, MAX_RESPONSE_BODY_SIZE, &self.received_size).await.map(|_| false),
@@ -347,7 +355,7 @@ impl Gateway {
             .header(header::UPGRADE, "websocket")
             .header(header::SEC_WEBSOCKET_VERSION, "13")
             .header(header::SEC_WEBSOCKET_KEY, &key);
-        let response = follow_redirects(request).await?;
+        let response = self.follow_redirects(request).await?;
         if response.status() != StatusCode::SWITCHING_PROTOCOLS {
             return match self.read_body(response, MAX_RESPONSE_BODY_SIZE).await {
                 Ok(_) | Err(GatewayError::HttpStatus(..=501)) => Ok(None),
@@ -389,7 +397,7 @@ impl Gateway {
     ) -> Result<(HeaderMap, Bytes), GatewayError> {
         self.link.simulate_trips(1).await;
         let mut response =
-            follow_redirects(self.build_request(method, path_and_query).headers(headers).body(body)).await?;
+            self.follow_redirects(self.build_request(method, path_and_query).headers(headers).body(body)).await?;
         let body = read_response(&mut response, max_response_size, &self.received_size).await;
         self.link.simulate_trips(1).await;
         Ok((std::mem::take(response.headers_mut()), body?))
@@ -412,9 +420,36 @@ impl Gateway {
         self.throttle.check_request()?;
         let start_time = Instant::now();
         self.link.simulate_trips(1).await;
-        let result = self.read_body(follow_redirects(request).await?, max_response_size).await;
+        let result = self.read_body(self.follow_redirects(request).await?, max_response_size).await;
         self.link.simulate_trips(1).await;
         result.inspect(|_| record_min_time(&self.min_response_time_us, start_time.elapsed()))
+    }
+
+    /// Sends `request`, and repeats it at each redirection. The HTTP client would drop a submission at status 301 or 302, by
+    /// turning it into a `GET` request.
+    async fn follow_redirects(&self, request: RequestBuilder) -> Result<Response, GatewayError> {
+        let (client, request) = request.build_split();
+        let mut request = request?;
+        for _ in 0..=MAX_REDIRECT_COUNT {
+            let response = self.execute_request(&client, request.try_clone().expect("no body is a stream")).await?;
+            let location = response.headers().get(header::LOCATION).filter(|_| response.status().is_redirection());
+            let Some(url) = location.and_then(|value| request.url().join(value.to_str().ok()?).ok()) else {
+                return Ok(response);
+            };
+            if url.origin() != request.url().origin() {
+                request.headers_mut().remove(header::AUTHORIZATION);
+            }
+            *request.url_mut() = url;
+        }
+        Err(GatewayError::Transport("too many redirects".into()))
+    }
+
+    async fn execute_request(&self, client: &Client, request: Request) -> Result<Response, GatewayError> {
+        #[cfg(feature = "simulated-network")]
+        if let Some(address) = super::memory::find_memory_address(request.url()) {
+            return self.memory_connections.send_request(address, request).await;
+        }
+        Ok(client.execute(request).await?)
     }
 
     async fn read_body(&self, mut response: Response, max_size: usize) -> Result<Bytes, GatewayError> {
@@ -476,25 +511,6 @@ fn check_chain_id(claimed_chain_id: Option<ChainId>, expected_chain_id: ChainId)
         }
         _ => Ok(()),
     }
-}
-
-/// Sends `request`, and repeats it at each redirection. The HTTP client would drop a submission at status 301 or 302, by
-/// turning it into a `GET` request.
-async fn follow_redirects(request: RequestBuilder) -> Result<Response, GatewayError> {
-    let (client, request) = request.build_split();
-    let mut request = request?;
-    for _ in 0..=MAX_REDIRECT_COUNT {
-        let response = client.execute(request.try_clone().expect("no body is a stream")).await?;
-        let location = response.headers().get(header::LOCATION).filter(|_| response.status().is_redirection());
-        let Some(url) = location.and_then(|value| request.url().join(value.to_str().ok()?).ok()) else {
-            return Ok(response);
-        };
-        if url.origin() != request.url().origin() {
-            request.headers_mut().remove(header::AUTHORIZATION);
-        }
-        *request.url_mut() = url;
-    }
-    Err(GatewayError::Transport("too many redirects".into()))
 }
 
 /// Returns the body of a request that submits the transactions with the canonical `encodings`.

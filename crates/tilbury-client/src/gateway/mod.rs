@@ -5,6 +5,8 @@ mod backends;
 mod delay;
 mod http;
 mod http_client;
+#[cfg(feature = "simulated-network")]
+pub(crate) mod memory;
 mod pool;
 mod remote_clock;
 mod resolver;

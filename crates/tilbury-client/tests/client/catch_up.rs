@@ -50,7 +50,7 @@ async fn find_page_error(fault: Fault) -> GatewayError {
     error
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refuses_reordered_dropped_and_replayed_steps() {
     for (fault, signer_term, known_term) in
         [(Fault::ReorderedSteps, 5, 4), (Fault::DroppedStep, 5, 4), (Fault::ReplayedPage, 0, 3)]
@@ -60,24 +60,21 @@ async fn refuses_reordered_dropped_and_replayed_steps() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refuses_truncated_and_endless_pages() {
     assert!(matches!(find_page_error(Fault::TruncatedPage).await, GatewayError::InvalidProof(VerifyError::Decode(_))));
     assert_eq!(find_page_error(Fault::EmptyPages).await, GatewayError::InvalidProof(VerifyError::EmptyPage));
     assert_eq!(find_page_error(Fault::EndlessPage).await, GatewayError::Transport("length limit exceeded".into()));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn one_call_passes_foreign_stale_and_lying_gateways() {
     let chain = MockChain::new();
     let stale_gateway = MockGateway::start(&chain.create_fork(), Fault::None);
     let chain = chain.start_blocks();
-    let foreign_chain = loop {
-        let candidate = MockChain::start();
-        if candidate.create_client().get_chain_id() != chain.create_client().get_chain_id() {
-            break candidate;
-        }
-    };
+    // Another genesis time gives another chain ID.
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    let foreign_chain = MockChain::start();
     let foreign_gateway = MockGateway::start(&foreign_chain, Fault::None);
     let create_client = |gateways: &[&MockGateway]| {
         QueryClient::new(create_pool(gateways.iter().copied()), chain.create_client(), SINGLE_ATTEMPT)
@@ -96,7 +93,7 @@ async fn one_call_passes_foreign_stale_and_lying_gateways() {
     assert!(client.get_light_client().get_finalized_height() >= minimum_height);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn proves_the_requested_account_or_its_absence() {
     let chain = MockChain::start();
     chain.execute_transfers([build_transfer(500, "")]);
@@ -107,7 +104,7 @@ async fn proves_the_requested_account_or_its_absence() {
     assert_eq!(client.fetch_account(&get_address(3)).await.unwrap().0.get_record(), None);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn settled_account_includes_a_receipt_that_has_only_a_commit_certificate() {
     let (chain, address) = (MockChain::new(), get_address(0));
     let transaction = chain.sign_transfer(build_transfer(1, ""), 60_000);
@@ -121,7 +118,7 @@ async fn settled_account_includes_a_receipt_that_has_only_a_commit_certificate()
     assert_eq!(account.get_record().unwrap().outgoing_sequence, 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn cross_check_freezes_the_stored_state_on_a_fork() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let fork = chain.create_fork();
@@ -186,7 +183,7 @@ fn refuses_invalid_gateway_urls() {
 }
 
 /// The page of receipts needs validator sets that the client lacks.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn stall_fails_a_current_query_and_no_page_of_receipts() {
     let chain = MockChain::new();
     chain.execute_transfers([build_transfer(1, "A")]);

@@ -33,7 +33,7 @@ async fn assert_freeze_precedes_payment(first_fault: Fault, config: Subscription
     assert!(subscription.get_light_client().get_conflict().is_some());
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn slow_page_does_not_count_another_gateway_as_its_source() {
     let config = SubscriptionConfig {
         is_cross_checked: true,
@@ -45,7 +45,7 @@ async fn slow_page_does_not_count_another_gateway_as_its_source() {
     assert_freeze_precedes_payment(Fault::SlowPagesOnly(config.response_timeout / 4), config).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn terminal_compares_its_gateways_by_default() {
     let defaults = SubscriptionConfig::for_consumer(Default::default());
     let comparison_timeout = defaults.comparison_timeout.map(|_| TEST_TIMEOUT);
@@ -55,7 +55,7 @@ async fn terminal_compares_its_gateways_by_default() {
     assert_freeze_precedes_payment(Fault::None, config).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn default_comparison_waits_for_no_response_timeout() {
     let [chain, _] = create_forks();
     let gateways = [Fault::None, Fault::Hung].map(|fault| MockGateway::start(&chain, fault));
@@ -68,7 +68,7 @@ async fn default_comparison_waits_for_no_response_timeout() {
         .await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a fork's payment is yielded")]
 async fn known_issue_silent_gateway_hides_a_fork_from_a_terminal() {
     let [chain, other_chain] = create_forks();
@@ -83,7 +83,7 @@ async fn known_issue_silent_gateway_hides_a_fork_from_a_terminal() {
     );
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn each_query_freezes_if_another_gateway_proves_a_fork() {
     for query_index in 0..5 {
         let chains = create_forks();
@@ -103,7 +103,7 @@ async fn each_query_freezes_if_another_gateway_proves_a_fork() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn client_of_the_continuing_chain_returns_no_receipt_of_a_much_shorter_fork() {
     let [abandoned_chain, chain] = create_forks();
     chain.append_blocks(5);
@@ -114,7 +114,7 @@ async fn client_of_the_continuing_chain_returns_no_receipt_of_a_much_shorter_for
     assert!(matches!(limit_time(client.fetch_receipt(&id)).await, Err(ClientError::Unusable(_))));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn query_needs_no_answer_of_a_spare_gateway() {
     for fault in [Fault::Unavailable, Fault::Silent] {
         let [chain, _] = create_forks();
@@ -125,7 +125,7 @@ async fn query_needs_no_answer_of_a_spare_gateway() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn gateway_that_was_slow_once_is_compared_again() {
     let chains = create_forks();
     let gateways = [MockGateway::start(&chains[0], Fault::None), MockGateway::start(&chains[1], Fault::Hung)];

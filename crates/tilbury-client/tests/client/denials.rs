@@ -9,6 +9,7 @@ use tilbury_client::{
 };
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::network::Server;
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
 use tilbury_types::{Height, KeyId, Lane, MAX_KEY_LIFETIME_S, TransactionId};
 
@@ -33,7 +34,7 @@ fn create_chain() -> MockChain {
     chain
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn receipts_are_not_pruned_while_a_gateway_has_not_answered() {
     let chain = create_chain();
     let gateways = [Fault::PrunedBelow(3), Fault::Unavailable].map(|fault| MockGateway::start(&chain, fault));
@@ -46,7 +47,7 @@ async fn receipts_are_not_pruned_while_a_gateway_has_not_answered() {
     assert_eq!(result, ReceiptsResult::Pruned { first_retained_sequence: 2 });
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn empty_page_does_not_confirm_that_a_receipt_is_pruned() {
     let earlier_chain = create_chain();
     let chain = earlier_chain.create_fork();
@@ -56,7 +57,7 @@ async fn empty_page_does_not_confirm_that_a_receipt_is_pruned() {
     assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn trailing_gateway_serves_the_receipts_that_it_retains() {
     let chain = create_chain();
     let gateways = [Fault::PrunedBelow(3), Fault::None].map(|fault| MockGateway::start(&chain, fault));
@@ -67,7 +68,7 @@ async fn trailing_gateway_serves_the_receipts_that_it_retains() {
     assert!(matches!(&result, ReceiptsResult::Page(page) if page[0].get_receipts().len() == 3), "{result:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_skips_no_receipt_while_its_only_gateway_restarts() {
     let chain = create_chain();
     let gateways = [Fault::PrunedHistory(3), Fault::Unavailable].map(|fault| MockGateway::start(&chain, fault));
@@ -86,7 +87,7 @@ async fn subscription_skips_no_receipt_while_its_only_gateway_restarts() {
 }
 
 /// The client's response timeout exceeds the limit of the test.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn silent_gateway_holds_no_query_and_no_check_before_a_submission() {
     let chain = MockChain::start();
     for faults in [[Fault::Hung, Fault::None], [Fault::None, Fault::Hung]] {
@@ -99,7 +100,7 @@ async fn silent_gateway_holds_no_query_and_no_check_before_a_submission() {
 }
 
 /// A probe of the second gateway outlasts the test.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn stalled_subscription_probes_each_gateway_without_waiting_for_another() {
     let stalled_chain = MockChain::new();
     let chain = stalled_chain.create_fork();
@@ -114,7 +115,7 @@ async fn stalled_subscription_probes_each_gateway_without_waiting_for_another() 
 }
 
 /// A gateway searches a key's lifetime below its own finalized block, which can be above the client's.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn denial_of_a_whole_key_lifetime_needs_no_spare_gateway_on_an_old_chain() {
     let chain = MockChain::new();
     let block_count = u64::from(MAX_KEY_LIFETIME_S) * 1000 / chain.create_client().get_parameters().slot_duration_ms;
@@ -123,10 +124,9 @@ async fn denial_of_a_whole_key_lifetime_needs_no_spare_gateway_on_an_old_chain()
         axum::http::StatusCode::NOT_FOUND,
         axum::Json(ApiError::new(ErrorCode::NotFound, "").with_searched_heights(heights)),
     );
-    let (listener, spare) =
-        (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), MockGateway::start(&chain, Fault::Unavailable));
-    let pool = GatewayPool::without_proxy([format!("http://{}", listener.local_addr().unwrap()), spare.get_url()]);
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(denial)).into_future());
+    let server = Server::start(axum::Router::new().fallback(denial));
+    let spare = MockGateway::start(&chain, Fault::Unavailable);
+    let pool = GatewayPool::without_proxy([server.get_url(), spare.get_url()]);
     let (mut client, scope) =
         (create_client(&chain, pool.unwrap()), SearchScope::Retained { last_height: Height(100 + block_count) });
     let search = client.fetch_key_receipts(&get_address(0), &KeyId::derive(b"order", 0), scope).await;

@@ -16,7 +16,7 @@ fn build_config_without_timeouts() -> SubmitterConfig {
     SubmitterConfig { response_timeout: 2 * TEST_TIMEOUT, ..Default::default() }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn queue_of_a_large_sender_leaves_a_gateway_that_stops_answering() {
     let chain = MockChain::start();
     let gateways = [Fault::Paused, Fault::DiscardedTransactions].map(|fault| MockGateway::start(&chain, fault));
@@ -29,7 +29,7 @@ async fn queue_of_a_large_sender_leaves_a_gateway_that_stops_answering() {
     wait_until(|| gateways[1].get_received_count() >= LARGE_PENDING_COUNT - 320).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn large_sender_copies_what_a_gateway_with_a_delivery_delay_has_accepted() {
     let chain = MockChain::start();
     let slow_gateway = MockGateway::start(&chain.create_fork(), Fault::DelayedDelivery);
@@ -48,7 +48,7 @@ async fn large_sender_copies_what_a_gateway_with_a_delivery_delay_has_accepted()
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refused_transfer_reaches_every_gateway_without_a_retry_delay() {
     let chain = MockChain::start();
     let refusing_gateway = MockGateway::start(&chain, Fault::RefusedTransactions(ErrorCode::Overloaded));

@@ -31,7 +31,7 @@ fn overtake_fork(chain: &MockChain) {
     chain.execute_transfers([build_transfer(2, "")]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn query_freezes_instead_of_moving_to_a_longer_fork() {
     let (light_client, chain) = follow_abandoned_fork().await;
     overtake_fork(&chain);
@@ -49,7 +49,7 @@ async fn query_freezes_instead_of_moving_to_a_longer_fork() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_freezes_instead_of_moving_to_a_longer_fork() {
     for connects_first in [false, true] {
         let (light_client, chain) = follow_abandoned_fork().await;
@@ -66,7 +66,7 @@ async fn subscription_freezes_instead_of_moving_to_a_longer_fork() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn multiplexed_subscription_freezes_instead_of_moving_to_a_longer_fork() {
     let (light_client, chain) = follow_abandoned_fork().await;
     overtake_fork(&chain);
@@ -81,7 +81,7 @@ async fn multiplexed_subscription_freezes_instead_of_moving_to_a_longer_fork() {
     assert!(subscription.get_light_client().get_conflict().is_some());
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn transient_error_does_not_skip_the_comparison() {
     let (light_client, chain) = follow_abandoned_fork().await;
     overtake_fork(&chain);

@@ -36,7 +36,7 @@ async fn receive_payments(subscription: &mut Subscription, last_sequence: u64) -
     payments
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn either_gateway_delivers_each_payment_once_while_the_other_pauses() {
     let chain = MockChain::start();
     let gateways = [(); 2].map(|()| MockGateway::start(&chain, Fault::None));
@@ -56,7 +56,7 @@ async fn either_gateway_delivers_each_payment_once_while_the_other_pauses() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn message_that_overlaps_another_source_yields_only_its_new_payments() {
     let chain = MockChain::start();
     chain.execute_transfers((1..=3).map(|amount| build_transfer(amount, "")));
@@ -67,7 +67,7 @@ async fn message_that_overlaps_another_source_yields_only_its_new_payments() {
     assert_eq!(receive_payments(&mut subscription, 3).await, [(2, 1), (3, 1)]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn idle_subscription_has_one_quiet_connection_and_still_receives_payments() {
     let chain = MockChain::start();
     let gateways = [(); 2].map(|()| MockGateway::start(&chain, Fault::None));
@@ -82,7 +82,7 @@ async fn idle_subscription_has_one_quiet_connection_and_still_receives_payments(
     assert_eq!(gateways[1].list_heartbeat_intervals_ms(), [1000]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn transfer_is_copied_when_its_gateway_answers_late_or_reports_a_delay() {
     for fault in [Fault::Paused, Fault::DelayedDelivery] {
         // The first gateway's own chain is current, so it is never left.
@@ -90,11 +90,11 @@ async fn transfer_is_copied_when_its_gateway_answers_late_or_reports_a_delay() {
         let gateways = [MockGateway::start(&own_chain, fault), MockGateway::start(&chain, Fault::None)];
         let config = tilbury_client::SubmitterConfig { response_timeout: 2 * TEST_TIMEOUT, ..Default::default() };
         let (submitter, refusals) = start_submitter(&chain, &create_pool(&gateways), config);
-        // A loaded machine can make the second gateway look slow for a moment, which rightly prevents a copy.
-        wait_until(|| {
-            submit_amount(&chain, &submitter, 1).unwrap();
-            std::thread::sleep(Duration::from_millis(20));
-            !chain.list_paid_amounts().is_empty()
+        limit_time(async {
+            while chain.list_paid_amounts().is_empty() {
+                submit_amount(&chain, &submitter, 1).unwrap();
+                tokio::time::sleep(Duration::from_millis(30)).await;
+            }
         })
         .await;
         gateways[0].set_fault(Fault::None);
@@ -104,7 +104,7 @@ async fn transfer_is_copied_when_its_gateway_answers_late_or_reports_a_delay() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn connections_that_fail_over_end_at_different_gateways() {
     for dead_index in 0..2 {
         let chain = MockChain::start();

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::http::{StatusCode, header};
 use parking_lot::Mutex;
@@ -12,32 +12,33 @@ use tilbury_client::internal::CONCURRENT_SAMPLE_COUNT;
 use tilbury_client::{EventKind, GatewayError, GatewayPool, QueryClient, QueryConfig, ReceiptsResult};
 use tilbury_light::LightClient;
 use tilbury_types::{Genesis, Lane};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::time::Instant;
 
 use crate::denials::create_client;
 use crate::submitter::{start_submitter, submit_amount};
 use crate::subscription::subscribe_lane;
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::network::{Listener, Server, open_connection};
 use tilbury_test_support::{TEST_TIMEOUT, limit_time, wait_until};
 
-async fn bind_listener() -> (TcpListener, GatewayPool) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let pool = GatewayPool::without_proxy([format!("http://{}", listener.local_addr().unwrap())]).unwrap();
+fn bind_listener() -> (Listener, GatewayPool) {
+    let listener = Listener::bind();
+    let pool = GatewayPool::without_proxy([listener.get_url()]).unwrap();
     (listener, pool)
 }
 
 /// Assigns the connections of `listener` to `backends` in round-robin order.
-pub(crate) async fn run_balancer(listener: TcpListener, backends: Vec<SocketAddr>) {
+pub(crate) async fn run_balancer(mut listener: Listener, backends: Vec<SocketAddr>) {
     for address in backends.into_iter().cycle() {
-        let (mut client, _) = listener.accept().await.unwrap();
-        tokio::spawn(async move {
-            tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(address).await?).await
-        });
+        let mut client = listener.accept_connection().await;
+        tokio::spawn(
+            async move { tokio::io::copy_bidirectional(&mut client, &mut open_connection(address).await?).await },
+        );
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn receipts_come_from_the_backend_that_retains_most() {
     let chain = MockChain::start();
     chain.execute_transfers((1..=9).map(|amount| build_transfer(amount, "")));
@@ -46,7 +47,7 @@ async fn receipts_come_from_the_backend_that_retains_most() {
     let mut backends = Vec::from_iter(gateways.iter().map(|gateway| gateway.address));
     for _ in 0..backends.len() {
         backends.rotate_left(1);
-        let (listener, pool) = bind_listener().await;
+        let (listener, pool) = bind_listener();
         tokio::spawn(run_balancer(listener, backends.clone()));
         let config =
             QueryConfig { response_timeout: TEST_TIMEOUT, retry_timeout: Duration::ZERO, max_staleness: TEST_TIMEOUT };
@@ -61,16 +62,17 @@ async fn receipts_come_from_the_backend_that_retains_most() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn submitter_and_subscription_obey_retry_after() {
-    let (chain, (listener, pool)) = (MockChain::new(), bind_listener().await);
+    let chain = MockChain::new();
     let request_times = Arc::new(Mutex::new(Vec::new()));
     let recorded_times = request_times.clone();
     let refuse_request = move || async move {
         recorded_times.lock().push(Instant::now());
         (StatusCode::TOO_MANY_REQUESTS, [(header::RETRY_AFTER, "2")])
     };
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(refuse_request)).into_future());
+    let server = Server::start(axum::Router::new().fallback(refuse_request));
+    let pool = GatewayPool::without_proxy([server.get_url()]).unwrap();
     pool.get_gateway(0).fetch_status().await.unwrap_err();
     let (submitter, _) = start_submitter(&chain, &pool, Default::default());
     submit_amount(&chain, &submitter, 1).unwrap();
@@ -83,7 +85,7 @@ async fn submitter_and_subscription_obey_retry_after() {
     assert!(times[1] - times[0] >= Duration::from_secs(2), "{times:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_names_the_chain_of_a_foreign_gateway() {
     let chain = MockChain::start();
     let (gateway, genesis) = (MockGateway::start(&chain, Fault::None), chain.lock().blocks.get_genesis().clone());
@@ -94,9 +96,9 @@ async fn subscription_names_the_chain_of_a_foreign_gateway() {
     assert_eq!(limit_time(subscription.receive_event()).await.unwrap().kind, EventKind::Disconnected(error));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn timeout_at_a_paused_backend_leaves_time_for_a_retry() {
-    let (chain, (listener, pool)) = (MockChain::new(), bind_listener().await);
+    let (chain, (listener, pool)) = (MockChain::new(), bind_listener());
     let gateways = [Fault::Hung, Fault::None].map(|fault| MockGateway::start(&chain, fault));
     tokio::spawn(run_balancer(listener, gateways.iter().map(|gateway| gateway.address).collect()));
     let mut client = QueryClient::new(pool, chain.create_client(), QueryConfig::default());
@@ -117,10 +119,10 @@ async fn assert_first_receipt_is_found(chain: &MockChain, pool: GatewayPool) {
     assert!(matches!(result, ReceiptsResult::Page(_)), "a retained receipt is reported as {result:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "a retained receipt is reported as Pruned")]
 async fn known_issue_balancer_with_affinity_hides_a_backend() {
-    let ((chain, gateways), (listener, pool)) = (start_unequal_backends(), bind_listener().await);
+    let ((chain, gateways), (listener, pool)) = (start_unequal_backends(), bind_listener());
     // With affinity by address, every connection of one client has the same backend.
     tokio::spawn(run_balancer(listener, vec![gateways[0].address]));
     assert_first_receipt_is_found(&chain, pool).await;
@@ -130,7 +132,7 @@ async fn known_issue_balancer_with_affinity_hides_a_backend() {
 #[tokio::test]
 #[ignore = "needs HAProxy"]
 async fn haproxy_example_reaches_the_backend_that_has_most_connections() {
-    let ((chain, gateways), (listener, pool)) = (start_unequal_backends(), bind_listener().await);
+    let ((chain, gateways), (listener, pool)) = (start_unequal_backends(), bind_listener());
     let example = include_str!("../../../../deploy/haproxy.cfg");
     let mut lines = Vec::from_iter(example.lines().map(str::trim).filter_map(|line| match line.split(' ').next() {
         Some("bind") => Some("bind fd@0".to_owned()),
@@ -143,6 +145,7 @@ async fn haproxy_example_reaches_the_backend_that_has_most_connections() {
     lines.push(format!("use-server s1 if {{ path {} }}\n", tilbury_api::paths::SUBSCRIPTION));
     let config_file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&config_file, lines.join("\n")).unwrap();
+    let Listener::Socket(listener) = listener else { unreachable!("this test runs in real time") };
     let mut command = tokio::process::Command::new("haproxy");
     command.args(["-db", "-f"]).arg(config_file.path()).stdin(OwnedFd::from(listener.into_std().unwrap()));
     let _process = command.kill_on_drop(true).spawn().unwrap();

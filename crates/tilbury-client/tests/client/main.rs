@@ -1,4 +1,5 @@
-//! Tests of the SDK against mock gateways, honest and lying, on loopback ports.
+//! Tests of the SDK against mock gateways, honest and lying, in memory and in virtual time.
+//! Only the tests of TLS and of HAProxy use sockets.
 
 mod catch_up;
 mod checkpoints;

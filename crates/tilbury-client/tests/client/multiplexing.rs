@@ -19,7 +19,7 @@ fn subscribe_account(chain: &MockChain, gateways: &[MockGateway]) -> Multiplexed
     subscription
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn multiplexed_subscription_polls_without_websockets() {
     let chain = MockChain::new();
     let gateways = [MockGateway::start(&chain, Fault::None)];
@@ -39,7 +39,7 @@ async fn multiplexed_subscription_polls_without_websockets() {
     assert_eq!(sequences, [1, 2, 3, 4]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn multiplexed_subscription_names_the_gateway_that_a_gap_waits_for() {
     let chain = MockChain::new();
     chain.execute_transfers([build_transfer(1, ""), build_transfer(2, "")]);

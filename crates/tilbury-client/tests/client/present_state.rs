@@ -64,7 +64,7 @@ pub(crate) fn release_hold(chain: &MockChain, request: &HoldRequest) {
     chain.execute_holding_change(Some(build_receipt(id, 2, ResultCode::HOLD_RELEASED, transfer)), None);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn settled_account_has_a_payment_that_the_first_gateway_has_not_received() {
     let chain = start_chain().await;
     for gateway_count in [1, 2] {
@@ -79,7 +79,7 @@ async fn settled_account_has_a_payment_that_the_first_gateway_has_not_received()
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn hold_that_has_ended_is_not_open_at_a_trailing_gateway() {
     let (chain, request) = (start_chain().await, build_request());
     place_hold(&chain, &request);
@@ -93,7 +93,7 @@ async fn hold_that_has_ended_is_not_open_at_a_trailing_gateway() {
     assert_eq!(state.unwrap().status, HoldStatus::Released);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn hold_that_ends_while_its_recipient_is_suspended_is_not_open() {
     let (chain, request) = (start_chain().await, build_request());
     let gateway = MockGateway::start(&chain, Fault::None);
@@ -111,7 +111,7 @@ async fn hold_that_ends_while_its_recipient_is_suspended_is_not_open() {
     assert_eq!(limit_time(wait).await.unwrap().unwrap().status, HoldStatus::Released);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn open_hold_needs_no_archive() {
     let (chain, request) = (start_chain().await, build_request());
     let gateway = MockGateway::start(&chain, Fault::UnreachableArchive);
@@ -120,7 +120,7 @@ async fn open_hold_needs_no_archive() {
     assert!(matches!(state.unwrap().status, HoldStatus::Open { .. }));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn balance_has_the_held_amounts_of_an_account_without_receipts() {
     let (chain, amounts) = (start_chain().await, vec![(AssetId(0), Amount(90))]);
     let holding = (HoldingKey::Holder(get_address(0)), HoldingValue::HeldAmounts(amounts.clone()));
@@ -130,7 +130,7 @@ async fn balance_has_the_held_amounts_of_an_account_without_receipts() {
     assert_eq!(balances.unwrap().2, Some(amounts));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn balance_accepts_only_the_claim_of_no_holds_in_place_of_a_withheld_proof() {
     let chain = start_chain().await;
     let amounts = HoldingValue::HeldAmounts(vec![(AssetId(0), Amount(90))]);
@@ -142,7 +142,7 @@ async fn balance_accepts_only_the_claim_of_no_holds_in_place_of_a_withheld_proof
     assert!(error.to_string().contains("no answer within"), "{error}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn balance_is_not_older_than_the_question_after_a_change_to_a_lagging_backend() {
     let chain = start_chain().await;
     let gateway = MockGateway::start(&chain, Fault::LagFromHoldProof(12));
@@ -165,17 +165,17 @@ async fn assert_balance_has_new_hold(block_count: u64, is_restricted: bool) {
     assert_eq!(limit_time(client.fetch_balances(&get_address(0))).await.unwrap().2, Some(amounts));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn balance_waits_for_a_backend_whose_proof_of_holds_lags() {
     assert_balance_has_new_hold(8, false).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn balance_ignores_a_claim_of_no_holds_from_before_the_question() {
     assert_balance_has_new_hold(LAG_BLOCK_COUNT, true).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn hold_that_waits_to_be_freed_after_its_expiry_is_not_open() {
     let (chain, request) = (start_chain().await, build_request_until(get_unix_time_ms() / 1000 - 900));
     let gateway = MockGateway::start(&chain, Fault::None);
@@ -184,7 +184,7 @@ async fn hold_that_waits_to_be_freed_after_its_expiry_is_not_open() {
     assert_eq!(search.unwrap().into_result().unwrap().unwrap().status, HoldStatus::Expired);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn one_false_denial_does_not_hide_the_end_of_a_hold() {
     let (chain, request) = (start_chain().await, build_request());
     let gateways = [Fault::WithheldReceipts, Fault::None].map(|fault| MockGateway::start(&chain, fault));
@@ -196,7 +196,7 @@ async fn one_false_denial_does_not_hide_the_end_of_a_hold() {
     assert_eq!(state.map(|state| (state.status, state.placement.is_some())), Some((HoldStatus::Released, true)));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn hold_with_a_proven_placement_is_not_absent() {
     let (chain, request) = (start_chain().await, build_request());
     let gateway = MockGateway::start(&chain, Fault::RefusedHoldProofs);
@@ -207,7 +207,7 @@ async fn hold_with_a_proven_placement_is_not_absent() {
     assert!(matches!(search, tilbury_client::Search::Unknown(_)), "{search:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn restricted_gateway_proves_the_end_of_a_hold_while_an_open_gateway_is_down() {
     let (chain, request) = (start_chain().await, build_request());
     let gateways = [Fault::RefusedHoldProofs, Fault::Unavailable].map(|fault| MockGateway::start(&chain, fault));
@@ -219,7 +219,7 @@ async fn restricted_gateway_proves_the_end_of_a_hold_while_an_open_gateway_is_do
     assert_eq!(state.unwrap().status, HoldStatus::Released);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: an open hold is absent")]
 async fn known_issue_restricted_gateway_can_deny_an_open_hold() {
     let (chain, request) = (start_chain().await, build_request());

@@ -14,8 +14,8 @@ use tilbury_client::{GatewayPool, HoldStatus, QueryClient, QueryConfig, Receipts
 use tilbury_test_support::TEST_TIMEOUT;
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
+use tilbury_test_support::network::Listener;
 use tilbury_types::{Height, TransactionId};
-use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -25,7 +25,7 @@ use crate::present_state::{
 };
 
 const DEFAULT_SEED_COUNT: u64 = 48;
-/// The blocks of a model of the present follow the wall clock, so it runs for only one in this many seeds.
+/// The blocks of a model of the present are signed in every slot, so it runs for only one in this many seeds.
 const PRESENT_SEED_DIVISOR: u64 = 4;
 const CONCURRENT_SEED_COUNT: usize = 4;
 const RECEIPT_COUNT: u64 = 4;
@@ -55,7 +55,7 @@ struct Network {
 }
 
 impl Network {
-    async fn start(chain: &MockChain, seed: u64, lag_block_count: u64) -> Self {
+    fn start(chain: &MockChain, seed: u64, lag_block_count: u64) -> Self {
         let (mut random, mut balancers) = (StdRng::seed_from_u64(seed), JoinSet::new());
         let (mut urls, mut addresses) = (Vec::new(), Vec::new());
         for _ in 0..random.random_range(1..=3) {
@@ -76,8 +76,8 @@ impl Network {
                 gateway.set_lag(lag_block_count);
                 Backend { gateway, fault, lag_block_count }
             }));
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            addresses.push(format!("http://{}", listener.local_addr().unwrap()));
+            let listener = Listener::bind();
+            addresses.push(listener.get_url());
             balancers.spawn(run_balancer(listener, backends.iter().map(|it| it.gateway.address).collect()));
             urls.push(backends);
         }
@@ -114,7 +114,7 @@ async fn run_seeds(divisor: u64, check_seed: impl AsyncFn(u64)) {
 }
 
 async fn check_receipt_searches(chain: &MockChain, seed: u64) {
-    let (mut network, sequence) = (Network::start(chain, seed, 6).await, seed % RECEIPT_COUNT + 1);
+    let (mut network, sequence) = (Network::start(chain, seed, 6), seed % RECEIPT_COUNT + 1);
     let ((height, _, receipt), last_height) = {
         let state = chain.lock();
         (state.receipts[sequence as usize - 1].clone(), state.get_finalized_height())
@@ -159,7 +159,7 @@ async fn check_receipt_searches(chain: &MockChain, seed: u64) {
     network.run_query(is_served, fetch_page).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn no_search_denies_a_receipt_that_a_gateway_may_have() {
     run_seeds(1, async |seed| {
         let chain = MockChain::new();
@@ -169,11 +169,11 @@ async fn no_search_denies_a_receipt_that_a_gateway_may_have() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn no_query_reports_an_old_state_as_the_present_one() {
     run_seeds(PRESENT_SEED_DIVISOR, async |seed| {
         let (chain, request) = (start_chain().await, build_request());
-        let mut network = Network::start(&chain, seed, LAG_BLOCK_COUNT).await;
+        let mut network = Network::start(&chain, seed, LAG_BLOCK_COUNT);
         let must_answer = network.has_healthy_url(|_| true);
         place_hold(&chain, &request);
         chain.execute_transfers([build_transfer(1, "")]);

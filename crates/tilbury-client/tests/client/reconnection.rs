@@ -17,7 +17,7 @@ async fn receive_failure(subscription: &mut Subscription) -> GatewayError {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn connection_stays_open_while_every_gateway_is_equally_old() {
     let chain = MockChain::new();
     let gateways = [(); 2].map(|()| MockGateway::start(&chain, Fault::None));
@@ -36,7 +36,7 @@ async fn connection_stays_open_while_every_gateway_is_equally_old() {
     assert_eq!(gateways.each_ref().map(|gateway| gateway.list_heartbeat_intervals_ms().len()), [1, 0]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn timeouts_return_to_normal_once_the_link_works_again() {
     let chain = MockChain::start();
     let gateway = MockGateway::start(&chain, Fault::Silent);

@@ -95,7 +95,7 @@ fn build_second_block_summary(reconciliation: Reconciliation) -> AssetSummary {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn lying_gateway_changes_nothing_beside_an_honest_one() {
     let history = History::create();
     for fault in [Fault::ForgedAmount, Fault::SkippedReceipt, Fault::WithheldReceipts, Fault::PrunedBelow(u64::MAX)] {
@@ -106,7 +106,7 @@ async fn lying_gateway_changes_nothing_beside_an_honest_one() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn lying_gateway_alone_yields_no_statement() {
     let history = History::create();
     let fetch_error = async |fault| history.fetch_statement(&[fault], None, None).await.unwrap_err();
@@ -120,7 +120,7 @@ async fn lying_gateway_alone_yields_no_statement() {
     assert!(matches!(fetch_cause(Fault::SkippedReceipt).await, GatewayError::OutOfSequence { sequence: 2, .. }));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn pruned_receipts_make_only_dependent_balances_unknown() {
     let history = History::create_on(MockChain::with_idempotency_keys());
     let complete_summary = build_second_block_summary(Reconciliation::Unchecked);
@@ -144,7 +144,7 @@ async fn pruned_receipts_make_only_dependent_balances_unknown() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn earlier_proof_replaces_pruned_receipts_and_checks_the_balance() {
     let history = History::create();
     let fetch_result = async |proof| {
@@ -162,7 +162,7 @@ async fn earlier_proof_replaces_pruned_receipts_and_checks_the_balance() {
     assert!(matches!(result, Err(StatementError::FuturePeriod { .. })));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn chained_statement_passes_on_the_pruned_receipts_that_its_earlier_proof_counts() {
     let history = History::create();
     let gateways = [MockGateway::start(&history.chain, Fault::PrunedBelow(u64::MAX))];
@@ -181,7 +181,7 @@ async fn chained_statement_passes_on_the_pruned_receipts_that_its_earlier_proof_
     assert_eq!(fetch_period(last_time_ms..last_time_ms).await, (0, 3 * BLOCK_SIZE));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn period_that_has_ended_needs_a_later_proof_and_a_future_one_ends_at_the_proof() {
     let history = History::create();
     let gateways = [MockGateway::start(&history.chain, Fault::None)];
@@ -197,7 +197,7 @@ async fn period_that_has_ended_needs_a_later_proof_and_a_future_one_ends_at_the_
     assert_eq!(fetch_period(2 * proof_time_ms).await.unwrap(), 0..proof_time_ms);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn registration_before_the_period_makes_derived_balances_unknown_before_version_4() {
     for (chain, has_reward_receipts) in [(MockChain::new(), false), (MockChain::with_idempotency_keys(), true)] {
         let (id, sender, code) = (TransactionId([9; 32]), get_address(0), ResultCode::SUCCESS);
@@ -219,7 +219,7 @@ async fn registration_before_the_period_makes_derived_balances_unknown_before_ve
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn pruned_receipt_can_be_a_registration_before_version_4() {
     let history = History::create();
     let (faults, period_ms) = ([Fault::PrunedBelow(300)], history.get_second_block_period_ms());

@@ -20,7 +20,7 @@ pub(crate) fn submit_amount(chain: &MockChain, submitter: &Submitter, amount: u6
     submitter.submit_transaction(&chain.sign_transfer(build_transfer(amount, ""), 120_000), 0, amount)
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn transfer_survives_the_death_of_the_gateway_that_accepted_it() {
     let chain = MockChain::start();
     // This gateway's chain does not advance, so nothing that it accepts is settled before it dies.
@@ -36,7 +36,7 @@ async fn transfer_survives_the_death_of_the_gateway_that_accepted_it() {
     assert_eq!(*refusals.lock(), []);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn resubmits_past_disconnected_overloaded_and_lying_gateways() {
     let chain = MockChain::start();
     let gateways = [
@@ -51,7 +51,7 @@ async fn resubmits_past_disconnected_overloaded_and_lying_gateways() {
     assert_eq!((chain.list_paid_amounts(), refusals.lock().clone()), (vec![7], vec![]));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn reports_a_transaction_that_every_gateway_refuses() {
     for (code, expected_attempt_count) in [(ErrorCode::Expired, 2), (ErrorCode::Overloaded, 4)] {
         let chain = MockChain::start();
@@ -70,7 +70,7 @@ async fn reports_a_transaction_that_every_gateway_refuses() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn bounds_its_queue_and_gives_up_at_expiry() {
     let chain = MockChain::new();
     let gateway = MockGateway::start(&chain, Fault::RefusedTransactions(ErrorCode::NotCaughtUp));

@@ -66,7 +66,7 @@ async fn find_error_for(fault: Fault) -> GatewayError {
     find_first_error(&chain, MockGateway::start(&chain, fault)).await
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn detects_skipped_repeated_and_withheld_payments() {
     let expected_sequence = 2;
     assert_eq!(
@@ -83,7 +83,7 @@ async fn detects_skipped_repeated_and_withheld_payments() {
     );
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refuses_forged_and_foreign_receipts() {
     assert_eq!(
         find_error_for(Fault::ForgedAmount).await,
@@ -93,7 +93,7 @@ async fn refuses_forged_and_foreign_receipts() {
     assert!(matches!(find_error_for(Fault::MalformedMessages).await, GatewayError::Malformed(_)));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refuses_manipulated_catch_up_messages() {
     let step_error = |signer_term, known_term| {
         GatewayError::InvalidProof(VerifyError::StepOutOfOrder {
@@ -106,17 +106,17 @@ async fn refuses_manipulated_catch_up_messages() {
     assert_eq!(find_error_for(Fault::EmptyPages).await, GatewayError::InvalidProof(VerifyError::EmptyPage));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn leaves_a_silent_gateway() {
     assert!(matches!(find_error_for(Fault::Silent).await, GatewayError::Timeout(_)));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn endless_heartbeats_do_not_postpone_the_audit_deadline() {
     assert_eq!(find_error_for(Fault::EndlessHeartbeats).await, GatewayError::Timeout(Duration::from_secs(5)));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn slow_processing_of_a_backlog_is_not_a_gateway_failure() {
     let chain = start_chain_with_payments();
     let gateway = MockGateway::start(&chain, Fault::None);
@@ -129,7 +129,7 @@ async fn slow_processing_of_a_backlog_is_not_a_gateway_failure() {
     assert_eq!(receive_until_audit(&mut subscription).await, (vec![3, 4], vec![]));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn leaves_a_gateway_whose_proofs_are_old() {
     let chain = MockChain::new();
     let stale_gateway = MockGateway::start(&chain.create_fork(), Fault::None);
@@ -138,7 +138,7 @@ async fn leaves_a_gateway_whose_proofs_are_old() {
     assert!(matches!(find_first_error(&chain, stale_gateway).await, GatewayError::Stale { age_ms: 3_000_000.., .. }));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn heartbeats_without_progress_end_a_connection_that_has_no_audits() {
     let chain = MockChain::new();
     let gateways =
@@ -153,7 +153,7 @@ async fn heartbeats_without_progress_end_a_connection_that_has_no_audits() {
     assert!(matches!(error, GatewayError::Stale { max_age_ms: 100, .. }), "{error}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn continues_at_the_next_gateway_after_a_gateway_dies() {
     let chain = start_chain_with_payments();
     let [first_gateway, second_gateway] = [(); 2].map(|()| MockGateway::start(&chain, Fault::None));
@@ -168,7 +168,7 @@ async fn continues_at_the_next_gateway_after_a_gateway_dies() {
     assert!(matches!(errors[0], GatewayError::Transport(_)), "{errors:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn cancelled_calls_lose_no_payment() {
     let chain = MockChain::start();
     let gateway = MockGateway::start(&chain, Fault::None);
@@ -190,7 +190,7 @@ async fn cancelled_calls_lose_no_payment() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn accepts_commit_certificates_only_after_opting_in() {
     let chain = MockChain::new();
     chain.execute_transfers((1..=4).map(|amount| build_transfer(amount, "")));
@@ -208,7 +208,7 @@ async fn accepts_commit_certificates_only_after_opting_in() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refuses_an_expired_state_without_connecting() {
     let mut genesis = MockChain::new().lock().blocks.get_genesis().clone();
     genesis.parameters.genesis_time_ms = 0;
@@ -256,7 +256,7 @@ async fn uses_https_and_checks_the_certificate() {
     assert_eq!(error, GatewayError::Transport("invalid peer certificate: UnknownIssuer".into()));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn returns_to_the_preferred_gateway_after_a_failover() {
     let chain = start_chain_with_payments();
     let gateways = [MockGateway::start(&chain, Fault::Silent), MockGateway::start(&chain, Fault::None)];
