@@ -6,6 +6,7 @@
 mod archive;
 mod copy;
 mod earlier;
+mod index;
 mod link;
 mod outdated;
 mod reader;
@@ -27,13 +28,11 @@ pub use self::link::BlockPosition;
 pub use self::reader::BlockLogReader;
 use self::reader::{Catalog, SegmentSummary};
 use self::segment::{
-    ActiveSegment, INDEX_EXTENSION, INDEX_FORMAT, SEGMENT_EXTENSION, SEGMENT_FORMAT, SegmentHeader, get_index_path,
-    get_segment_path,
+    ActiveSegment, INDEX_EXTENSION, SEGMENT_EXTENSION, SEGMENT_FORMAT, SegmentHeader, get_index_path, get_segment_path,
 };
 use crate::directory::{get_numbered_path, list_file_numbers, lock_directory, remove_file};
 use crate::error::{FailureLatch, IoContext, Result, ignore_not_found};
-use crate::row_file::append_rows;
-use crate::{FIRST_RECORD_OFFSET, FileLock, RecordFile, RecordReader, StorageError};
+use crate::{FIRST_RECORD_OFFSET, FileLock, RecordReader, StorageError};
 
 /// A block with the batches that it names.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -106,9 +105,13 @@ fn read_summaries(
     let (mut summaries, mut next_header) = (VecDeque::new(), None);
     for number in (numbers.first().copied().unwrap_or(last_number)..=last_number).rev() {
         let (path, index_path) = (get_segment_path(directory, number), get_index_path(directory, number));
-        for path in [&path, &index_path].into_iter().filter(|_| number != last_number) {
-            if !path.try_exists().add_context("inspect", path)? {
-                return Ok((summaries, Some(Discontinuity::LostFile(path.clone()))));
+        if let Some(next_header) = &next_header {
+            if !path.try_exists().add_context("inspect", &path)? {
+                return Ok((summaries, Some(Discontinuity::LostFile(path))));
+            }
+            let has_index = index_path.try_exists().add_context("inspect", &index_path)?;
+            if !has_index && !index::rebuild_index(directory, number, next_header)? {
+                return Ok((summaries, Some(Discontinuity::LostFile(index_path))));
             }
         }
         let file = RecordReader::open(&path, SEGMENT_FORMAT)?;
@@ -151,7 +154,8 @@ impl BlockLog {
     /// Opens or creates the log in `directory`. The first block that a new log finalizes is at height 1.
     ///
     /// A segment is sealed at the first sync after it reaches `segment_size` bytes. Opening reads the newest segment
-    /// and the first record of each other one. The log starts after the newest lost file, as in a copy that was made
+    /// and the first record of each other one, and rebuilds a lost index.
+    /// The log starts after the newest lost segment, as in a copy that was made
     /// while it was pruned. The files before that one stay until [`Self::prune`] needs their space or removes a
     /// later segment.
     ///
@@ -300,13 +304,11 @@ impl BlockLog {
     fn seal_segment(&mut self) -> Result<()> {
         // Readers of a sealed segment rely on its `synced_length`, which the previous fsync did not cover.
         self.active.file.sync_header()?;
-        let index_path = get_index_path(&self.reader.directory, self.active.number);
-        let mut index = RecordFile::create_unpublished(&index_path, INDEX_FORMAT)?;
-        append_rows(&mut index, &self.reader.catalog.read().active_rows)?;
-        index.publish()?;
+        let index_size =
+            index::write_index(&self.reader.directory, self.active.number, &self.reader.catalog.read().active_rows)?;
         let (mut segment, summary) = self.create_next_segment(self.active.next_header.clone())?;
         segment.file.publish()?;
-        let size = self.active.file.get_reader().get_length() + index.get_reader().get_length();
+        let size = self.active.file.get_reader().get_length() + index_size;
         self.activate_segment(segment, summary, |catalog| {
             catalog.sealed_segments.push_back(SegmentSummary { size, ..catalog.active_segment });
         });

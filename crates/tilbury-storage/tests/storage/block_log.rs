@@ -273,6 +273,8 @@ fn log_starts_after_a_lost_file_and_deletes_no_earlier_one() {
     for file_name in ["000000000004.log", "000000000004.index"] {
         let (directory, chain) = (tempdir().unwrap(), build_chain(20));
         write_chain(&mut open_log(directory.path(), 1).0, &chain);
+        // Without this damage, a lost index would be rebuilt.
+        fs::write(directory.path().join("000000000004.log"), b"damaged").unwrap();
         fs::remove_file(directory.path().join(file_name)).unwrap();
         let file_names = list_file_names(directory.path());
         let (log, recovered) = open_log(directory.path(), 1);
@@ -288,16 +290,33 @@ fn log_starts_after_a_lost_file_and_deletes_no_earlier_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the blocks of an intact segment are unreadable")]
-fn known_issue_missing_block_index_hides_an_intact_segment() {
+fn missing_block_index_is_rebuilt_from_its_segment() {
+    for segment_size in [1, 8000] {
+        let (directory, chain) = (tempdir().unwrap(), build_chain(20));
+        write_chain(&mut open_log(directory.path(), segment_size).0, &chain);
+        let index_paths = ["000000000000.index", "000000000001.index"].map(|name| directory.path().join(name));
+        let expected_indexes = index_paths.each_ref().map(|path| fs::read(path).unwrap());
+        index_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+        let (log, _) = open_log(directory.path(), segment_size);
+        log.check_complete().unwrap();
+        assert_retained(log.get_reader(), &chain[..18]);
+        assert_eq!(index_paths.map(|path| fs::read(path).unwrap()), expected_indexes);
+    }
+}
+
+#[test]
+fn older_copy_of_a_segment_gets_no_index() {
     let (directory, chain) = (tempdir().unwrap(), build_chain(20));
-    write_chain(&mut open_log(directory.path(), 1).0, &chain);
-    assert_retained(open_log(directory.path(), 1).0.get_reader(), &chain[..18]);
-    fs::remove_file(directory.path().join("000000000004.index")).unwrap();
+    let segment_path = directory.path().join("000000000000.log");
+    let (mut log, _) = open_log(directory.path(), 1);
+    let older_copy = fs::read(&segment_path).unwrap();
+    write_chain(&mut log, &chain);
+    drop(log);
+    fs::write(&segment_path, older_copy).unwrap();
+    fs::remove_file(segment_path.with_extension("index")).unwrap();
     let (log, _) = open_log(directory.path(), 1);
-    let is_complete = log.get_reader().get_retained_range() == Some(Height(1)..=Height(18));
-    assert!(is_complete, "known issue: the blocks of an intact segment are unreadable without its index");
-    assert_retained(log.get_reader(), &chain[..18]);
+    assert!(log.check_complete().unwrap_err().to_string().contains("000000000000.index"));
+    assert_retained(log.get_reader(), &chain[1..18]);
 }
 
 #[test]

@@ -31,7 +31,7 @@ fn unreadable_snapshot_stops_the_node_and_is_kept() {
 }
 
 #[test]
-fn lost_block_index_above_every_snapshot_stops_the_node() {
+fn lost_segment_above_every_snapshot_stops_the_node_and_a_lost_index_is_rebuilt() {
     let workspace = Workspace::create();
     let mut network = Network::assemble_traced(&workspace, "", "storage = { segment_bytes = 8192 }");
     network.start_nodes();
@@ -39,15 +39,19 @@ fn lost_block_index_above_every_snapshot_stops_the_node() {
     node.wait_for_blocks(1);
     wait_until("three segments are sealed", || node.list_data_files("blocks", "index").len() >= 3);
     node.stop_process();
-    let (path, moved_path) = (node.list_data_files("blocks", "index").remove(0), workspace.get_path("moved.index"));
+    let index_path = node.list_data_files("blocks", "index").remove(1);
+    let path = index_path.with_extension("log");
+    let moved_path = workspace.get_path("moved.log");
     fs::rename(&path, &moved_path).unwrap();
     node.start_process();
     let error = node.wait_for_failure();
-    assert!(error.contains("cannot open") && error.contains(".index"), "{error}");
+    assert!(error.contains("cannot open") && error.contains("1.log"), "{error}");
 
     fs::rename(&moved_path, &path).unwrap();
+    fs::remove_file(&index_path).unwrap();
     node.start_process();
     node.wait_for_vote();
+    assert!(index_path.exists());
 }
 
 #[test]
