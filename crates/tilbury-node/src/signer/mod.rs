@@ -14,7 +14,7 @@ use tilbury_storage::{BlockLog, SignerContent, SignerFile, SignerIdentity, Stora
 use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode, encode};
 
 use self::migrations::{migrate_state, remove_obsolete_fields, upgrade_state};
-use self::origin::OriginFile;
+use self::origin::{OriginFile, is_signer_origin_unproven};
 use crate::clock::get_max_height;
 use crate::state_record::UnfinalizedChain;
 use crate::{NodeConfig, NodeError, read_genesis_file};
@@ -33,7 +33,7 @@ pub struct SignerExport<State = SignerState> {
     /// An encoded [`UnfinalizedChain`].
     #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
     state_record: Vec<u8>,
-    /// Whether the exported directory was a copy, which the importing one then is too.
+    /// Whether the exported directory may be a copy, which the importing one then is too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_copy: bool,
 }
@@ -41,7 +41,8 @@ pub struct SignerExport<State = SignerState> {
 impl SignerExport {
     fn new(config: &NodeConfig, state: SignerState) -> Result<Self, NodeError> {
         let SignerIdentity { chain_id, vote_key } = read_identity(config)?;
-        let is_copy = OriginFile::open(config)?.map(|file| file.read_is_copy()).transpose()?.flatten() == Some(true);
+        // A directory of 0.4.0 has no `origin` until it has started, so it can be a restored backup.
+        let is_copy = is_signer_origin_unproven(config)?;
         Ok(Self { format_version: EXPORT_FORMAT_VERSION, chain_id, vote_key, state, state_record: Vec::new(), is_copy })
     }
 

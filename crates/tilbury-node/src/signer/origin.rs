@@ -182,8 +182,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the import of a restored backup is no copy")]
-    fn known_issue_backup_of_release_0_4_is_exported_as_an_original() {
+    fn backup_of_release_0_4_is_exported_as_a_copy() {
         let directory = tempfile::tempdir().unwrap();
         let [started, unstarted, first_import, second_import] =
             create_configs(directory.path(), ["started", "unstarted", "first-import", "second-import"]);
@@ -196,7 +195,7 @@ mod tests {
         move_signer(&started, &first_import);
         assert!(starts_as_copy(&first_import));
         move_signer(&unstarted, &second_import);
-        assert!(starts_as_copy(&second_import), "known issue: the import of a restored backup is no copy");
+        assert!(starts_as_copy(&second_import));
     }
 
     #[test]
