@@ -148,6 +148,10 @@ impl Staking {
                 Ok(Amount(0))
             }
             Operation::Evidence(evidence) => {
+                // Otherwise one dishonest proposer could slash the honest signers of an abandoned fork.
+                if self.rules.slashes_only_retired_quorums {
+                    self.check_operation(operation, height, time_ms)?;
+                }
                 let offenders = self.find_offenders(evidence, time_ms)?;
                 Ok(Amount(offenders.iter().map(|vote_key| self.slash_key(vote_key).0).sum()))
             }

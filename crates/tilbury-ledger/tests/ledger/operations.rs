@@ -7,8 +7,9 @@ use tilbury_ledger::OperationRejection::{
 use tilbury_ledger::fixture::derive_authority_key;
 use tilbury_types::StakingAction::{Bond, Unbond, Unjail, Withdraw};
 use tilbury_types::{
-    BlockId, BlsPublicKey, BlsSignature, Checkpoint, CommitVote, Evidence, Hash, Height, MAX_BLOCK_OPERATION_COUNT,
-    Operation, ResultCode, STAKING_ASSET, SignedStatement, Slot, Stake, Statement, Term, Vote, encode,
+    BlockId, BlsPublicKey, BlsSignature, Checkpoint, CommitVote, Evidence, GovernanceAction, Hash, Height,
+    MAX_BLOCK_OPERATION_COUNT, Operation, ResultCode, STAKING_ASSET, SignedStatement, Slot, Stake, Statement, Term,
+    VersionSchedule, Vote, encode,
 };
 
 use crate::test_chain::{OWNER_BALANCE, TestChain, describe_network, get_vote_key};
@@ -196,15 +197,39 @@ fn keys_that_never_had_a_seat_make_no_evidence_of_honest_signatures() {
     }
 }
 
-/// An honest signer of an abandoned fork and a forger sign the same bytes.
+/// Switches `chain` to protocol `version`.
+fn switch_version(chain: &mut TestChain, version: u16) {
+    let term = Term(chain.get_height() / chain.genesis.parameters.epoch_length + 2);
+    chain.execute_as_authority(GovernanceAction::ScheduleVersion(VersionSchedule { version, term }));
+    chain.advance_to(chain.get_height() + 3 * chain.genesis.parameters.epoch_length);
+    assert_eq!(chain.get_governance().protocol_version, version);
+}
+
 #[test]
-#[should_panic(expected = "known issue: an honest signer is slashed")]
-fn known_issue_block_can_slash_a_signer_of_the_checkpoint_of_an_abandoned_fork() {
-    let (mut chain, checkpoint) = create_forked_chain();
-    chain.add_block(&[], &[chain.sign_false_checkpoint(&[0], checkpoint)]);
-    let jailed_owners = get_jailed_owners(&chain);
-    assert!(jailed_owners.iter().all(|owner| *owner == 0), "{jailed_owners:?}");
-    assert!(jailed_owners.is_empty(), "known issue: an honest signer is slashed");
+fn block_of_version_6_slashes_no_seated_signer_of_the_checkpoint_of_an_abandoned_fork() {
+    for (version, expected_owners) in [(5, vec![0]), (6, vec![])] {
+        let (mut chain, checkpoint) = create_forked_chain();
+        switch_version(&mut chain, version);
+        chain.add_block(&[], &[chain.sign_false_checkpoint(&[0], checkpoint)]);
+        assert_eq!(get_jailed_owners(&chain), expected_owners, "version {version}");
+    }
+}
+
+/// An honest signer of an abandoned fork and a forger sign the same bytes, and both can have retired.
+#[test]
+#[should_panic(expected = "known issue: honest signers are slashed")]
+fn known_issue_block_can_slash_retired_signers_of_an_abandoned_fork() {
+    let mut builder = describe_network(6, 3);
+    builder.stakes = [1000, 1000, 1000, 1000, 1000, 1000, 1, 1, 1].map(Stake).into();
+    let mut chain = TestChain::from_version_5_builder(&builder);
+    switch_version(&mut chain, 6);
+    let checkpoint = Checkpoint { root_slot: Slot(1), ..chain.get_checkpoint(1) };
+    for (index, stake) in builder.stakes.iter().enumerate().skip(3) {
+        assert_eq!(chain.execute_action(index, Bond(Stake(1001 - stake.0))), ResultCode::SUCCESS);
+    }
+    chain.advance_to(chain.get_height() + 36);
+    chain.add_block(&[], &[chain.sign_false_checkpoint(&[0, 1, 2], checkpoint)]);
+    assert!(get_jailed_owners(&chain).is_empty(), "known issue: honest signers are slashed");
 }
 
 #[test]
