@@ -40,6 +40,11 @@ impl CallError {
         Self { code: TilburyCode::InvalidArgument, message: cause.to_string() }
     }
 
+    fn from_aborting_build() -> Self {
+        let message = "a panic in this build would end the process; build the library with --profile firmware";
+        Self { code: TilburyCode::InternalError, message: message.into() }
+    }
+
     pub(crate) fn from_gateway(cause: impl Display) -> Self {
         Self { code: TilburyCode::ChangeGateway, message: cause.to_string() }
     }
@@ -73,7 +78,9 @@ pub extern "C" fn tilbury_get_error_message() -> *const c_char {
 
 /// Runs the body of an exported function.
 pub(crate) fn run_call(body: impl FnOnce() -> Result<(), CallError>) -> TilburyCode {
-    let error = match catch_unwind(AssertUnwindSafe(body)) {
+    // Cargo sets the panic strategy per profile, and a compile error would fail the workspace's release build too.
+    let run_body = || if cfg!(panic = "unwind") { body() } else { Err(CallError::from_aborting_build()) };
+    let error = match catch_unwind(AssertUnwindSafe(run_body)) {
         Ok(Ok(())) => return TilburyCode::Ok,
         Ok(Err(error)) => error,
         Err(_) => CallError { code: TilburyCode::InternalError, message: "the verifier panicked".into() },

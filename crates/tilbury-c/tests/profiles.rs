@@ -11,10 +11,3 @@ fn find_panic_setting(profile: &str) -> Option<&'static str> {
 fn firmware_profile_unwinds() {
     assert_eq!(find_panic_setting("firmware"), Some(r#"panic = "unwind""#));
 }
-
-#[test]
-#[should_panic(expected = "known issue: a panic ends the caller's process")]
-fn known_issue_c_library_of_the_release_profile_aborts() {
-    let is_aborting = find_panic_setting("release") == Some(r#"panic = "abort""#);
-    assert!(!is_aborting, "known issue: a panic ends the caller's process");
-}
