@@ -15,17 +15,17 @@ use crate::view::NodeView;
 
 /// Later releases can append fields.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct PeerAttributes {
+struct PeerAttributes {
     finalized: BlockId,
     /// The highest block that the operator has named.
     trusted_block: Option<BlockId>,
     has_vote_key: bool,
-    /// Whether `network.peers` is `listed`.
-    pub(crate) is_mesh_closed: bool,
+    /// Validators of 0.5.0 without `network.peers` close their meshes once enough peers report this.
+    is_mesh_closed: bool,
 }
 
 impl PeerAttributes {
-    pub(crate) fn decode(attributes: &str) -> Option<Self> {
+    fn decode(attributes: &str) -> Option<Self> {
         Self::deserialize(&mut &hex::decode(attributes).ok()?[..]).ok()
     }
 }

@@ -70,8 +70,7 @@ pub struct NetworkSection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PeerPolicy {
-    /// The default. On a gateway it equals `Any`. Another node changes to `Listed` for good once over a third of the
-    /// validators have that value, because it would pass their blocks on to anyone.
+    /// The default. It equals `Any` on a gateway or a test network, and otherwise `Listed`.
     Auto,
     /// Every node of the chain.
     Any,
@@ -170,6 +169,17 @@ pub fn describe_toml_error(text: &str, mut error: toml::de::Error) -> String {
 }
 
 impl NodeConfig {
+    /// Returns whether the node admits only listed peers on the chain of `genesis`.
+    pub(crate) fn has_closed_mesh(&self, genesis: &tilbury_types::Genesis) -> bool {
+        match self.network.peers {
+            // A validator cannot tell whether the chain's gateways restrict access, and every peer can download all
+            // blocks. A restricted gateway must set `Listed`, and an open one publishes its blocks anyway.
+            PeerPolicy::Auto => self.gateway.is_none() && !genesis.is_test_network,
+            PeerPolicy::Any => false,
+            PeerPolicy::Listed => true,
+        }
+    }
+
     /// Reads the TOML file `path`, resolves its relative paths, and adds `passphrase_file` to those of the process.
     ///
     /// # Errors

@@ -29,8 +29,8 @@ use crate::transport::{LoadingInbound, start_transport};
 use crate::view::NodeView;
 use crate::workers::{LedgerWorker, SnapshotWorker, StorageWorker, Workers, get_verifier_count};
 use crate::{
-    ChainEvent, ChainWriter, NodeConfig, NodeError, NodeHandle, PeerPolicy, TerminalAccess, TraceEvent, admin,
-    prefault, read_genesis_file, signer, telemetry,
+    ChainEvent, ChainWriter, NodeConfig, NodeError, NodeHandle, TerminalAccess, TraceEvent, admin, prefault,
+    read_genesis_file, signer, telemetry,
 };
 
 /// What a gateway needs from its node.
@@ -141,6 +141,7 @@ pub(crate) async fn start_with_recovery(
     if trusted_height > finalized.height {
         tracing::info!(%trusted_height, "the node signs and serves nothing until it has reached its trusted block");
     }
+    let is_mesh_closed = config.has_closed_mesh(&genesis);
     let view =
         Arc::new(NodeView::new(genesis, &finalized, trusted_height, network_key.get_network_key(), public_vote_key));
     let (submitter, client_requests) = Submitter::create_channel(chain_id);
@@ -150,7 +151,7 @@ pub(crate) async fn start_with_recovery(
         view: view.clone(),
         stores: stores.clone(),
         trusted_block: sync_config.trusted_block,
-        is_mesh_closed: config.network.peers == PeerPolicy::Listed,
+        is_mesh_closed,
     }));
     let node =
         NodeHandle { supervisor, view, stores, network, peer_receipts, submitter, driver_thread: Arc::default() };
