@@ -51,19 +51,23 @@ impl Archive {
     ) -> Result<(Block, Vec<Batch>)> {
         let height = header.height;
         let records = self.read_records(manifest, manifest.get_records(height)).await?;
-        let (block, batches) =
-            records.split_first().ok_or_else(|| manifest.report_corrupt(height, "it has no record"))?;
-        let block: Block = decode(block).map_err(|cause| manifest.report_corrupt(height, cause))?;
-        block.check_structure().map_err(|cause| manifest.report_corrupt(height, cause))?;
-        let batches = batches.iter().map(|bytes| Batch::decode(chain_id, bytes.to_vec()));
-        let batches: Vec<_> = batches
-            .map(|batch| batch.map_err(|cause| manifest.report_corrupt(height, cause)))
-            .collect::<Result<_>>()?;
-        if block.header != *header
-            || !batches.iter().map(Batch::get_digest).eq(block.body.batch_digests.iter().copied())
-        {
-            return Err(manifest.report_corrupt(height, "it does not match the trusted header"));
-        }
-        Ok((block, batches))
+        verify_block(chain_id, &records, header).map_err(|reason| manifest.report_corrupt(height, reason))
     }
+}
+
+/// Decodes the untrusted `records` of the block of `header`. The error is the reason why they are not that block's.
+pub(crate) fn verify_block(
+    chain_id: &ChainId,
+    records: &[impl AsRef<[u8]>],
+    header: &Header,
+) -> std::result::Result<(Block, Vec<Batch>), Box<dyn std::error::Error>> {
+    let (block, batches) = records.split_first().ok_or("it has no record")?;
+    let block: Block = decode(block.as_ref())?;
+    block.check_structure()?;
+    let batches = batches.iter().map(|bytes| Batch::decode(chain_id, bytes.as_ref().to_vec()));
+    let batches = batches.collect::<std::result::Result<Vec<_>, _>>()?;
+    if block.header != *header || !batches.iter().map(Batch::get_digest).eq(block.body.batch_digests.iter().copied()) {
+        return Err("it does not match the trusted header".into());
+    }
+    Ok((block, batches))
 }

@@ -117,7 +117,7 @@ impl Archive {
         Ok(Coverage::from_iter(spans))
     }
 
-    /// Checks that the complete `span` ends with the trusted `last_header`, with two requests. Of blocks, it must be a segment.
+    /// Checks that the complete `span` ends with the trusted `last_header`, with two requests. Of blocks or headers, it must be a segment.
     ///
     /// # Errors
     /// Returns [`crate::ArchiveError`] if a request fails, or the part that it reads is damaged or of another fork.
@@ -125,6 +125,7 @@ impl Archive {
         match series {
             Series::Receipts => self.check_index(span, last_header.compute_hash()).await,
             Series::Blocks => self.check_header(&self.read_manifest(series, span).await?, last_header).await,
+            Series::Headers => self.check_headers(span, last_header).await,
         }
     }
 

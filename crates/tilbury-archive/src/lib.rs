@@ -17,6 +17,7 @@ mod receipts;
 mod search;
 mod segment;
 mod selector;
+mod single_blocks;
 mod span;
 mod stream_ranges;
 #[cfg(test)]

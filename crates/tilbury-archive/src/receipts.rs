@@ -121,6 +121,21 @@ impl Archive {
         is_chain.then_some(headers).ok_or_else(|| ArchiveError::new_corrupt(&path, "its headers form no chain"))
     }
 
+    /// Completes `segment` of [`Series::Headers`] with all its `headers`.
+    ///
+    /// # Errors
+    /// Returns [`ArchiveError`] if a request fails, or an existing object differs.
+    pub async fn upload_headers(&self, segment: Span, headers: &[Header]) -> Result<()> {
+        self.create_object(&format_headers_path(segment), encode(&headers)).await?;
+        self.create_object(&segment.format_marker_path(Series::Headers), Vec::new()).await
+    }
+
+    pub(crate) async fn check_headers(&self, segment: Span, last_header: &Header) -> Result<()> {
+        let is_match = self.read_headers(segment).await?.last() == Some(last_header);
+        let reason = "its last header is not the trusted one";
+        is_match.then_some(()).ok_or_else(|| ArchiveError::new_corrupt(&format_headers_path(segment), reason))
+    }
+
     pub(crate) async fn read_group(&self, manifest: &Manifest, header: &Header, index: usize) -> Result<VerifiedGroup> {
         let location = (manifest.get_records(header.height).get(index))
             .ok_or_else(|| manifest.report_corrupt(header.height, format!("its manifest lacks group {index}")))?;

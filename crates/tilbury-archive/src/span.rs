@@ -20,6 +20,8 @@ pub enum Series {
     Receipts,
     /// Blocks with their signed transactions.
     Blocks,
+    /// Only the headers, of the segments whose receipts no uploader has. They connect the headers on both sides.
+    Headers,
 }
 
 impl Series {
@@ -28,6 +30,7 @@ impl Series {
         match self {
             Self::Receipts => "receipts",
             Self::Blocks => "blocks",
+            Self::Headers => "headers",
         }
     }
 }

@@ -5,11 +5,12 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tilbury_api::HeightRange;
-use tilbury_archive::{Archive, Coverage, Span};
+use tilbury_archive::{Archive, Coverage, Series, Span};
 use tilbury_storage::HistoryStore;
 use tilbury_types::merkle::hash_history_leaf;
 use tilbury_types::{Header, Height};
 
+use super::lister::ALL_HEIGHTS;
 use super::segment_upload::UploadError;
 
 /// A page is one file of the history, of about 22 MB.
@@ -24,7 +25,7 @@ async fn read_page(archive: &Archive, page: HeightRange) -> Result<Vec<Header>, 
     Ok(headers)
 }
 
-/// Fills each gap of `history` whose heights `listed` has all of, and returns whether there was one.
+/// Fills each gap of `history` whose headers `archive` has all of, and returns whether there was one. `listed` has the spans of receipts.
 pub(super) async fn import_headers(
     archive: &Archive,
     listed: &Coverage,
@@ -35,7 +36,8 @@ pub(super) async fn import_headers(
         && let Some(parent_height) = gap.start().previous()
     {
         let gap = HeightRange { first_height: *gap.start(), last_height: *gap.end() };
-        if listed.list_gaps(gap).is_empty() {
+        let header_spans = archive.list_coverage(Series::Headers, ALL_HEIGHTS).await?;
+        if listed.join_spans(&header_spans).list_gaps(gap).is_empty() {
             fill_gap(archive, history, gap).await?;
             tracing::info!(heights = %gap, "imported headers from the archive");
             has_imported = true;

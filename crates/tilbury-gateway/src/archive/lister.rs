@@ -12,7 +12,7 @@ use super::seen_spans::SeenSpans;
 use super::segment_upload::{LocalChain, UploadError, report_failure};
 use crate::searched_heights::contains_range;
 
-const ALL_HEIGHTS: RangeInclusive<Height> = Height(1)..=Height(u64::MAX);
+pub(super) const ALL_HEIGHTS: RangeInclusive<Height> = Height(1)..=Height(u64::MAX);
 
 #[derive(Clone)]
 pub(crate) struct Lister {
@@ -59,11 +59,12 @@ impl Lister {
         Ok(list_spans(Some(id)).await?.ok_or(ArchiveError::Replaced)?)
     }
 
-    pub(super) async fn list_block_spans(&self) -> Result<(Archive, Coverage), UploadError> {
-        let (archive, _) = self.list_receipt_spans().await?;
-        let listed = archive.list_coverage(Series::Blocks, ALL_HEIGHTS).await?;
+    /// Returns the spans of `series`, those of receipts, and a client that is bound to this gateway's archive.
+    pub(super) async fn list_spans(&self, series: Series) -> Result<(Archive, Coverage, Coverage), UploadError> {
+        let (archive, receipt_spans) = self.list_receipt_spans().await?;
+        let listed = archive.list_coverage(series, ALL_HEIGHTS).await?;
         archive.check_id().await?;
-        Ok((archive, listed))
+        Ok((archive, listed, receipt_spans))
     }
 
     /// As [`Self::list_receipt_spans`], and tells the look-ups its result.

@@ -9,6 +9,7 @@ mod log_copies;
 mod lookups;
 mod seen_spans;
 mod segment_upload;
+mod single_blocks;
 mod span_check;
 mod uploader;
 

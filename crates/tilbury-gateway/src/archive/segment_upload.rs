@@ -8,7 +8,7 @@ use tilbury_api::{ExportQuery, HeightRange};
 use tilbury_archive::{Archive, ArchiveError, BlockSegmentWriter, HeaderSource, ReceiptSegmentWriter, Series, Span};
 use tilbury_node::ChainStores;
 use tilbury_storage::{BlockLogReader, StorageError};
-use tilbury_types::{ChainParameters, Header, Height, Receipt};
+use tilbury_types::{Block, ChainParameters, Header, Height, Receipt};
 
 use crate::chain_tips::ChainTips;
 use crate::receipts::local::LocalReceipts;
@@ -39,6 +39,15 @@ pub(super) fn report_failure(series: Series, error: &dyn std::fmt::Display) {
     metrics::counter!("tilbury_gateway_archive_failures_total").increment(1);
 }
 
+/// Returns the block at `height` with its encoded batches.
+pub(super) fn read_block_content(
+    blocks: &BlockLogReader,
+    height: Height,
+) -> Result<(Block, Vec<Vec<u8>>), UploadError> {
+    let content = blocks.read_block(height)?.zip(blocks.read_batch_bytes(height, 0, usize::MAX)?);
+    content.ok_or(UploadError::Pruned(height))
+}
+
 pub(super) async fn upload_blocks(
     blocks: &BlockLogReader,
     archive: &Archive,
@@ -46,8 +55,7 @@ pub(super) async fn upload_blocks(
 ) -> Result<(), UploadError> {
     let mut writer = BlockSegmentWriter::new(archive, segment);
     for height in segment.iterate_heights() {
-        let content = blocks.read_block(height)?.zip(blocks.read_batch_bytes(height, 0, usize::MAX)?);
-        let (block, batches) = content.ok_or(UploadError::Pruned(height))?;
+        let (block, batches) = read_block_content(blocks, height)?;
         writer.add_block(&block, batches).await?;
     }
     Ok(writer.finish_segment().await?)
@@ -88,7 +96,18 @@ impl LocalChain {
                 (self.stores.blocks.get_retained_range())
                     .map(|range| HeightRange { first_height: *range.start(), last_height: *range.end() }),
             ),
+            Series::Headers => self.list_segments_without_receipts(),
         }
+    }
+
+    /// Returns the heights of the segments that lack any receipts on this disk, in ascending order.
+    fn list_segments_without_receipts(&self) -> Vec<HeightRange> {
+        let missing_ranges = self.receipts.list_missing_ranges(*self.tips.stored_height.borrow());
+        let extend_to_segments = |range: HeightRange| HeightRange {
+            first_height: Span::from_height(range.first_height).get_range().first_height,
+            last_height: Span::from_height(range.last_height).get_range().last_height,
+        };
+        missing_ranges.into_iter().map(extend_to_segments).collect()
     }
 
     /// Exempts the heights of `series` from `first_height` on from pruning, except by a configured size limit.
@@ -96,6 +115,8 @@ impl LocalChain {
         let height = match series {
             Series::Receipts => &self.receipts.first_unarchived_height,
             Series::Blocks => &*self.stores.first_unarchived_height,
+            // A gateway prunes no header.
+            Series::Headers => return,
         };
         height.store(first_height.0, Ordering::Relaxed);
     }
@@ -110,7 +131,15 @@ impl LocalChain {
             _ if archive.has_span(series, segment).await? => Ok(()),
             Series::Receipts => self.upload_receipts(archive, segment).await,
             Series::Blocks => upload_blocks(&self.stores.blocks, archive, segment).await,
+            Series::Headers => self.upload_headers(archive, segment).await,
         }
+    }
+
+    async fn upload_headers(&self, archive: &Archive, segment: Span) -> Result<(), UploadError> {
+        let HeightRange { first_height, last_height } = segment.get_range();
+        let stored = self.stores.history.read_headers(first_height..=last_height)?;
+        let (_, headers) = stored.ok_or(UploadError::Pruned(first_height))?;
+        Ok(archive.upload_headers(segment, &headers).await?)
     }
 
     async fn upload_receipts(&self, archive: &Archive, segment: Span) -> Result<(), UploadError> {

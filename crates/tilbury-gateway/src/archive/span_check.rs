@@ -35,6 +35,8 @@ impl CheckedSpans {
                     .map(|number| Span { level: 0, number })
                     .filter(|segment| coverage.list_gaps(segment.get_range()).is_empty()),
             ),
+            // No pruning depends on them, and their import verifies them.
+            Series::Headers => Vec::new(),
         };
         self.0 = spans.iter().copied().filter(|span| self.0.contains(span)).collect();
         let unchecked_spans = Vec::from_iter(spans.into_iter().filter(|span| !self.0.contains(span)));

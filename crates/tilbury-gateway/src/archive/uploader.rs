@@ -70,8 +70,11 @@ impl Uploader {
             let merges = (1..=MAX_LEVEL).map(|level| self.merge_continuously(series, level, coverage.subscribe()));
             tokio::join!(join_all(merges), self.upload_continuously(series, &coverage));
         };
-        let series = [Series::Receipts].into_iter().chain((!self.lister.is_read_only).then_some(Series::Blocks));
-        tokio::join!(join_all(series.map(run_series)), self.import_headers_continuously());
+        let series: &[Series] = match self.lister.is_read_only {
+            true => &[Series::Receipts],
+            false => &[Series::Receipts, Series::Blocks, Series::Headers],
+        };
+        tokio::join!(join_all(series.iter().copied().map(run_series)), self.import_headers_continuously());
     }
 
     async fn import_headers_continuously(&self) {
@@ -119,21 +122,40 @@ impl Uploader {
         checked_spans: &mut CheckedSpans,
     ) -> Result<(), UploadError> {
         let headers = self.lister.chain.read_header_range()?;
-        let (archive, coverage) = match series {
-            Series::Receipts => self.lister.publish_catalog().await?,
-            Series::Blocks => self.lister.list_block_spans().await?,
-        };
         let ranges = self.lister.chain.list_ranges(series);
+        if series == Series::Headers && ranges.is_empty() {
+            return Ok(());
+        }
+        // `held` has the spans that need no upload. A segment of receipts includes its headers.
+        let (archive, coverage, held) = match series {
+            Series::Receipts => {
+                let (archive, coverage) = self.lister.publish_catalog().await?;
+                (archive, coverage.clone(), coverage)
+            }
+            Series::Blocks => {
+                let (archive, coverage, _) = self.lister.list_spans(series).await?;
+                (archive, coverage.clone(), coverage)
+            }
+            Series::Headers => {
+                let (archive, coverage, receipt_spans) = self.lister.list_spans(series).await?;
+                let held = coverage.join_spans(&receipt_spans);
+                (archive, coverage, held)
+            }
+        };
         let end_height = ranges.last().map_or(Height(1), |range| range.last_height.next());
-        let gaps = Vec::from_iter(ranges.iter().flat_map(|range| coverage.list_gaps(*range)));
+        let gaps = Vec::from_iter(ranges.iter().flat_map(|range| held.list_gaps(*range)));
         let mut segments = Vec::from_iter(gaps.iter().copied().flat_map(iterate_segments));
+        if series == Series::Headers {
+            segments.retain(|segment| contains_range(headers, segment.get_range()));
+        }
         let first_segment = segments.first().copied().unwrap_or(Span::from_height(end_height));
         let (chain, mut first_height) = (&*self.lister.chain, first_segment.get_range().first_height);
         let result =
             checked_spans.check_coverage((chain, &archive, series), &coverage, &ranges, &mut first_height).await;
         let retained_height = match series {
             Series::Receipts => chain.copy_incomplete_segments(&gaps, first_height).await,
-            Series::Blocks => Ok(first_height),
+            Series::Blocks => chain.upload_first_blocks(&archive, &gaps).await.map(|()| first_height),
+            Series::Headers => Ok(first_height),
         };
         // A failed check or copy delays the pruning, but no upload.
         let mut result = result.and(retained_height.map(|height| chain.retain_heights(series, height)));

@@ -2,6 +2,8 @@
 
 use serde_json::json;
 use tilbury_api::ExportedBlock;
+use tilbury_archive::{Archive, ArchiveLocation, Series, Span};
+use tilbury_types::Height;
 
 use crate::network::Network;
 use crate::node::send_request;
@@ -84,6 +86,48 @@ fn directory_archive_serves_an_audit_and_its_damage_is_found() {
     }
     // The reference is in the signed transaction and in its receipt.
     assert_eq!(changed_count, 2);
+}
+
+/// Stores the first segment of `workspace`'s archive as single blocks too, apart from the one at `missing_height`.
+async fn split_first_segment(workspace: &Workspace, missing_height: Option<Height>) {
+    let chain_id = tilbury_node::read_genesis_file(&workspace.get_path("genesis.json")).unwrap().compute_chain_id();
+    let url = workspace.get_path("records").to_str().unwrap().into();
+    let location = ArchiveLocation { url, endpoint: None, region: None, credentials_file: None };
+    let archive = Archive::open(&location, &chain_id).unwrap();
+    let segment = Span::from_height(Height(1));
+    let manifest = archive.read_manifest(Series::Blocks, segment).await.unwrap();
+    for header in archive.read_headers(segment).await.unwrap() {
+        if Some(header.height) != missing_height {
+            let (block, batches) = archive.read_block(&chain_id, &manifest, &header).await.unwrap();
+            let batches = batches.iter().map(|batch| batch.as_bytes().to_vec()).collect();
+            archive.upload_single_block(&block, batches).await.unwrap();
+        }
+    }
+}
+
+#[test]
+fn audit_reads_the_single_blocks_of_an_incomplete_segment() {
+    let workspace = Workspace::create();
+    std::fs::create_dir(workspace.get_path("records")).unwrap();
+    let replay = audit_pruned_payment(&workspace, "{ url = '../records' }", "--archive records");
+    let expected_rows = workspace.read_file("offline.csv");
+    let paths =
+        walkdir::WalkDir::new(workspace.get_path("records")).into_iter().map(|entry| entry.unwrap().into_path());
+    let marker_path = paths.into_iter().find(|path| path.ends_with("blocks/catalog/0000/0/0/0/0.complete")).unwrap();
+    let marker = std::fs::read(&marker_path).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+
+    runtime.block_on(split_first_segment(&workspace, Some(Height(7))));
+    std::fs::remove_file(&marker_path).unwrap();
+    let error = workspace.run_failing_command(&replay);
+    assert!(error.contains("the archive lacks the blocks of heights 1 to 64"), "{error}");
+
+    std::fs::write(&marker_path, marker).unwrap();
+    runtime.block_on(split_first_segment(&workspace, None));
+    std::fs::remove_file(&marker_path).unwrap();
+    std::fs::remove_file(workspace.get_path("offline.csv")).unwrap();
+    workspace.run_command(&replay);
+    assert_eq!(workspace.read_file("offline.csv"), expected_rows);
 }
 
 #[test]

@@ -58,10 +58,22 @@ pub(super) async fn locate_period(
     Ok(HeightRange { first_height: first.get_range().first_height, ..segments[last_index].get_range() })
 }
 
+async fn has_single_blocks(archive: &Archive, first_height: Height, last_height: Height) -> anyhow::Result<bool> {
+    for height in (first_height.0..=last_height.0).map(Height) {
+        if !archive.has_single_block(height).await? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// Fails unless the archive has all `heights` of `series`.
 pub(super) async fn check_coverage(archive: &Archive, series: Series, heights: HeightRange) -> anyhow::Result<()> {
     let coverage = archive.list_coverage(series, Height(1)..=Height(u64::MAX)).await?;
-    if let Some(HeightRange { first_height, last_height }) = coverage.list_gaps(heights).first() {
+    for HeightRange { first_height, last_height } in coverage.list_gaps(heights) {
+        if series == Series::Blocks && has_single_blocks(archive, first_height, last_height).await? {
+            continue;
+        }
         let advice = if series == Series::Blocks { "; --receipts-only verifies without them" } else { "" };
         bail!("the archive lacks the {} of heights {first_height} to {last_height}{advice}", series.get_name());
     }

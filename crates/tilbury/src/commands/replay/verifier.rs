@@ -51,6 +51,7 @@ pub(super) struct Summary {
 
 struct SegmentManifests {
     receipts: Manifest,
+    /// `None` if no blocks are needed, or the archive has them only as single blocks.
     blocks: Option<Manifest>,
 }
 
@@ -153,8 +154,8 @@ impl PeriodVerifier {
         let segment = Span::from_height(trusted_end.height);
         let headers = select_ancestors(self.archive.read_headers(segment).await?, trusted_end)?;
         let receipts = self.archive.read_manifest(Series::Receipts, segment).await?;
-        let blocks =
-            if self.reads_blocks { Some(self.archive.read_manifest(Series::Blocks, segment).await?) } else { None };
+        let has_blocks = self.reads_blocks && self.archive.has_span(Series::Blocks, segment).await?;
+        let blocks = if has_blocks { Some(self.archive.read_manifest(Series::Blocks, segment).await?) } else { None };
         Ok((headers, Arc::new(SegmentManifests { receipts, blocks })))
     }
 
@@ -166,6 +167,8 @@ impl PeriodVerifier {
         let (mut block, time_ms) = (VerifiedBlock { content: None, receipts: None }, self.get_time_ms(&header));
         if let Some(manifest) = &manifests.blocks {
             block.content = Some(self.archive.read_block(&self.chain_id, manifest, &header).await?);
+        } else if self.reads_blocks {
+            block.content = Some(self.archive.read_single_block(&self.chain_id, &header).await?);
         }
         if self.period_ms.contains(&time_ms) {
             let receipts = self.archive.read_receipts(&manifests.receipts, &header).await?;
