@@ -18,9 +18,13 @@ pub struct Status {
     pub chain_id: ChainId,
     /// Display name of the network.
     pub network_name: String,
-    /// Whether the gateway holds the latest finality proof that its peers could show. If not, it serves no chain data.
+    /// Whether the gateway holds the latest finality proof of the chain, as its peers show.
     pub is_caught_up: bool,
-    /// Whether the gateway is caught up and hears a seated validator. If not, it refuses submissions.
+    /// Whether the gateway was caught up, and now hears less than a third of the stake and finalizes nothing. It serves its stored blocks, but
+    /// the chain may have later ones. If neither field is set, it serves no chain data.
+    #[serde(default)]
+    pub is_isolated: bool,
+    /// Whether the gateway serves chain data and hears a seated validator. If not, it refuses submissions.
     pub is_ready: bool,
     /// The highest executed block.
     #[schema(value_type = u64)]
@@ -52,6 +56,13 @@ pub struct Status {
     pub delivery_delay_ms: Option<u32>,
     /// Number of open subscriptions.
     pub subscriber_count: usize,
+}
+
+impl Status {
+    /// Returns whether the gateway answers requests for proofs.
+    pub fn serves_chain_data(&self) -> bool {
+        self.is_caught_up || self.is_isolated
+    }
 }
 
 /// A finalized block.

@@ -74,6 +74,8 @@ pub struct Status {
     pub is_quorum_reachable: bool,
     /// Whether any seat of `term` is not silent, this node included.
     pub is_seat_reachable: bool,
+    /// Whether seats with a third of the stake report their heights, so that a later final block would become known.
+    pub has_claims_of_third: bool,
     /// Totals since the process started.
     pub counters: Counters,
 }

@@ -37,10 +37,13 @@ impl Tip {
     /// Returns the status of `backend` if it had no block above this finalized one, and lacked no receipt.
     pub(crate) fn build_status(&self, genesis: &Genesis, chain_id: ChainId, backend: &impl Backend) -> Status {
         let (height, timestamp_ms) = (self.id.height, genesis.parameters.get_slot_start_ms(self.header.slot));
+        let serves_chain_data = backend.check_caught_up().is_ok();
+        let is_isolated = serves_chain_data && backend.is_isolated();
         Status {
             chain_id,
             network_name: genesis.network_name.clone(),
-            is_caught_up: backend.check_caught_up().is_ok(),
+            is_caught_up: serves_chain_data && !is_isolated,
+            is_isolated,
             is_ready: backend.check_ready().is_ok(),
             head_height: height,
             head_timestamp_ms: timestamp_ms,

@@ -60,6 +60,10 @@ impl From<StorageError> for Failure {
     fn from(error: StorageError) -> Self {
         match error {
             StorageError::Unindexed(_) => Self::new(ErrorCode::NotCaughtUp, error),
+            StorageError::Corrupt { ref path, .. } => {
+                crate::damaged_files::record_damage(path);
+                Self::new_internal(error)
+            }
             _ => Self::new_internal(error),
         }
     }
@@ -70,7 +74,8 @@ impl From<PlanError<StorageError>> for Failure {
         match error {
             PlanError::ClientAhead { .. } => Self::new(ErrorCode::NotFinal, error),
             PlanError::MissingTerm(_) => Self::new(ErrorCode::NotCaughtUp, error),
-            PlanError::CorruptSignature(_) | PlanError::Source(_) => Self::new_internal(error),
+            PlanError::CorruptSignature(_) => Self::new_internal(error),
+            PlanError::Source(cause) => cause.into(),
         }
     }
 }

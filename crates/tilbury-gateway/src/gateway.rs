@@ -19,6 +19,7 @@ use crate::background_runtime::BackgroundRuntime;
 use crate::chain_tips::{ChainTips, Tip};
 use crate::checkpoint_store::CheckpointStore;
 use crate::config::ServerConfig;
+use crate::damaged_files::DamagedFiles;
 use crate::limits::Limits;
 use crate::node_backend::NodeBackend;
 use crate::node_events::consume_events;
@@ -258,6 +259,7 @@ impl Gateway {
             checkpoints: self.checkpoints.clone(),
             positions: PositionStore::start(self.receipt_directory.with_file_name("positions.db"), chain_id)
                 .map_err(GatewayError::Thread)?,
+            damaged_files: DamagedFiles::new(self.receipt_directory.parent().expect("it is in the data directory")),
             limits: limits.clone(),
             queues,
         });

@@ -25,6 +25,7 @@ mod chain_node;
 mod chain_tips;
 mod checkpoint_store;
 mod config;
+mod damaged_files;
 mod edge;
 mod failure;
 mod gateway;

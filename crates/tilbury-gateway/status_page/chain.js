@@ -135,7 +135,7 @@ async function refreshPage() {
   }
   const health = chain.health.assessStatus(status, Date.parse(headers.get("date")), chain.seats ?? []);
   // The tables come first, so that no health is shown above tables that could not be updated.
-  if (status.is_caught_up && status.finalized_hash !== chain.blocks[0]?.hash) {
+  if ((status.is_caught_up || status.is_isolated) && status.finalized_hash !== chain.blocks[0]?.hash) {
     const length = Math.min(SHOWN_BLOCK_COUNT, status.finalized_height + 1);
     const heights = Array.from({ length }, (_, index) => status.finalized_height - index);
     const getBlock = (height) => chain.blocks.find((block) => block.height === height) ?? fetchBlock(height);

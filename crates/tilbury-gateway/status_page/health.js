@@ -45,7 +45,7 @@ export class HealthTracker {
     const block = `block ${formatInteger(status.finalized_height)}, of ${formatTime(status.finalized_timestamp_ms)}`;
     const describe = (label, level, notice) => ({ label, level, isStale: true, notice });
     const isIsolated = seats.length > 0 && seats.every((seat) => seat.problems.includes("disconnected"));
-    if (!status.is_caught_up && !isIsolated) {
+    if (!status.is_caught_up && !status.is_isolated && !isIsolated) {
       return describe("Syncing", "warning", `This gateway is behind the chain, at ${block}.`);
     }
     if (!status.is_ready) {

@@ -15,6 +15,9 @@ use crate::NodeStatus;
 use crate::chain_monitor::ChainMonitor;
 use crate::clock::{get_monotonic_us, get_time_ms};
 
+/// Time without a new final block, in slots, above which a node is unhealthy.
+const MAX_HEALTHY_STALL_SLOT_COUNT: u64 = 12;
+
 /// The ledger's finalized state with the proof of its header. The genesis block has no proof.
 #[derive(Clone)]
 pub(crate) struct ProvenState {
@@ -129,6 +132,12 @@ impl NodeView {
     pub(crate) fn get_stall_duration(&self) -> Duration {
         let finalized_age = self.get_finalized_age();
         self.chain_monitor.lock().get_stall_duration(finalized_age)
+    }
+
+    /// Returns whether no block has become final for [`MAX_HEALTHY_STALL_SLOT_COUNT`] slots.
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.get_stall_duration()
+            > Duration::from_millis(MAX_HEALTHY_STALL_SLOT_COUNT * self.genesis.parameters.slot_duration_ms)
     }
 
     pub(crate) fn get_finalized_state(&self) -> Option<FinalizedState> {

@@ -326,6 +326,7 @@ async fn serve_status(State(server): SharedServer) -> Json<Status> {
         chain_id: state.blocks.get_genesis().compute_chain_id(),
         network_name: "test".into(),
         is_caught_up: true,
+        is_isolated: false,
         head_height: height,
         head_timestamp_ms: timestamp_ms,
         justified_height: height,

@@ -64,7 +64,7 @@ impl StallMonitor {
             (
                 index,
                 backoff,
-                status.filter(|status| status.is_caught_up).map_or(Height(0), |status| status.finalized_height),
+                status.filter(|status| status.serves_chain_data()).map_or(Height(0), |status| status.finalized_height),
             )
         }));
     }

@@ -192,6 +192,14 @@ impl Peers {
         self.select_seats(now_us, set, |_| true).next().is_some()
     }
 
+    /// Returns whether seats with a third of the stake of `set` have recently reported their finalized heights. Every quorum
+    /// includes one of them. A seat that does not sign counts too, and so does this node's own.
+    pub(crate) fn has_claims_of_third(&self, now_us: u64, set: &TermSet) -> bool {
+        let peers = self.peers.values().filter(|peer| self.find_claimed_height(now_us, peer).is_some());
+        let seats = peers.filter_map(|peer| set.find_seat(peer.vote_key)).chain(set.own_seat);
+        set.is_third(set.sum_stake(seats))
+    }
+
     /// Returns whether the round watermark of `peer` follows the rounds. It does not in a suspension, or if a disk hangs.
     fn is_following(&self, now_us: u64, peer: &Peer) -> bool {
         peer.behind_since_us.is_none_or(|since_us| now_us < since_us + self.timeouts.get_staleness_us())

@@ -189,14 +189,3 @@ fn only_a_gateway_catches_up_with_one_seat_and_only_by_a_current_final_block() {
         assert_eq!(node.get_last_status().is_caught_up, is_caught_up, "seat {seat:?}, start_ms {start_ms}");
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue: the node is caught up without peers")]
-fn known_issue_isolated_node_reports_that_it_is_caught_up() {
-    let mut node = load_node(None);
-    node.wait_until(START_MS + 5000);
-    assert!(node.get_status().is_caught_up);
-    (0..SEAT_COUNT).for_each(|seat| node.submit_input(Input::PeerDisconnected(get_peer(seat))));
-    node.wait_until(START_MS + 120_000);
-    assert!(!node.get_status().is_caught_up, "known issue: the node is caught up without peers");
-}

@@ -69,11 +69,15 @@ impl EdgeBackend {
 #[async_trait]
 impl Backend for EdgeBackend {
     fn check_caught_up(&self) -> Result<()> {
-        self.require_gateway("caught up", |status| status.is_caught_up)
+        self.require_gateway("caught up", Status::serves_chain_data)
+    }
+
+    fn is_isolated(&self) -> bool {
+        self.require_gateway("caught up", |status| status.is_caught_up).is_err()
     }
 
     fn check_ready(&self) -> Result<()> {
-        self.require_gateway("ready", |status| status.is_ready && status.is_caught_up)
+        self.require_gateway("ready", |status| status.is_ready && status.serves_chain_data())
     }
 
     fn build_status(&self) -> Status {
@@ -83,7 +87,15 @@ impl Backend for EdgeBackend {
             .max((own_status.head_height, own_status.head_timestamp_ms));
         let missing_lists = self.upstream.links.iter().filter_map(|link| {
             let state = link.state.read();
-            Some(state.status.as_ref().filter(|(status, _)| status.is_caught_up)?.0.missing_receipt_ranges.clone())
+            Some(
+                state
+                    .status
+                    .as_ref()
+                    .filter(|(status, _)| status.serves_chain_data())?
+                    .0
+                    .missing_receipt_ranges
+                    .clone(),
+            )
         });
         let missing_receipt_ranges = missing_lists.fold(gateway.missing_receipt_ranges, intersect_height_ranges);
         Status {
@@ -110,7 +122,7 @@ impl Backend for EdgeBackend {
 
     fn sample_gauges(&self) {
         let states = self.upstream.links.iter().map(|link| link.state.read());
-        let usable = states.filter(|state| state.status.as_ref().is_some_and(|(status, _)| status.is_caught_up));
+        let usable = states.filter(|state| state.status.as_ref().is_some_and(|(status, _)| status.serves_chain_data()));
         metrics::gauge!("tilbury_gateway_upstream_gateways").set(usable.count() as f64);
     }
 

@@ -33,6 +33,7 @@ pub(super) async fn get_status(State(service): SharedService) -> Json<Status> {
     responses((status = 200, description = "The gateway is ready", body = String)))]
 pub(super) async fn check_readiness(State(service): SharedService) -> Result<&'static str> {
     service.tokens.iter().try_for_each(|tokens| tokens.check_revocation_file())?;
+    service.backend.check_files()?;
     service.backend.check_ready().map(|()| "ready\n")
 }
 

@@ -4,10 +4,12 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tilbury_api::{ErrorCode, paths};
+use tilbury_archive::{Archive, ArchiveLocation};
 use tilbury_gateway::ChainNode;
 use tilbury_types::Height;
 
 use crate::archive::{configure_directory, list_objects, wait_for_objects};
+use crate::edge::wait_until;
 use crate::scripted_chain::{ScriptedChain, TIMEOUT, create_directory, send_request};
 
 fn format_proof_path(chain: &ScriptedChain, height: usize) -> String {
@@ -39,6 +41,7 @@ async fn start_chain_without_old_headers(directory: &TempDir, has_gap: bool) -> 
     chain.sends_events = true;
     chain.produce_blocks(64, 1).await;
     wait_for_objects(directory.path(), "receipts/catalog", if has_gap { 2 } else { 3 }).await;
+    wait_for_objects(directory.path(), "headers/catalog", has_gap.into()).await;
     for height in PAYMENT_HEIGHTS {
         wait_for_proof(&chain, height, TIMEOUT).await.unwrap();
     }
@@ -59,19 +62,16 @@ async fn complete_archive_restores_lost_headers() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an archived payment has no proof")]
-async fn known_issue_archive_with_a_gap_restores_no_lost_header() {
+async fn archive_with_a_gap_restores_lost_headers() {
     let directory = create_directory();
     let chain = start_chain_without_old_headers(&directory, true).await;
     for height in PAYMENT_HEIGHTS {
-        let result = wait_for_proof(&chain, height, Duration::from_secs(5)).await;
-        assert!(result.is_ok(), "known issue: an archived payment has no proof at height {height}: {result:?}");
+        wait_for_proof(&chain, height, TIMEOUT).await.unwrap();
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the gateway is ready")]
-async fn known_issue_gateway_with_a_damaged_receipt_file_stays_ready() {
+async fn gateway_with_a_damaged_receipt_file_is_not_ready_until_its_repair() {
     let directory = create_directory();
     let mut chain = ScriptedChain::start_with(configure_directory(&directory, true));
     chain.produce_blocks(80, 1).await;
@@ -84,23 +84,26 @@ async fn known_issue_gateway_with_a_damaged_receipt_file_stays_ready() {
     let (mut bytes, id) = (std::fs::read(&path).unwrap(), chain.finalizations[0].0[0].receipts[0].id);
     let offset = bytes.windows(32).position(|window| window == tilbury_types::encode(&id)).unwrap();
     bytes[offset] ^= 1;
+    std::fs::write(&path, &bytes).unwrap();
+    chain.start_gateway();
+    chain.produce_blocks(1, 0).await;
+    assert_eq!(wait_for_proof(&chain, 1, Duration::ZERO).await, Err(ErrorCode::Internal));
+    let error = send_request(chain.build_get(paths::READINESS)).await.unwrap_err();
+    assert!(error.message.contains("corrupt"), "{error:?}");
+    // Clients that are connected to it still get their new payments.
+    wait_for_proof(&chain, 80, TIMEOUT).await.unwrap();
+
+    chain.stop_gateway().await;
+    bytes[offset] ^= 1;
     std::fs::write(&path, bytes).unwrap();
     chain.start_gateway();
     chain.produce_blocks(1, 0).await;
-    let deadline = Instant::now() + TIMEOUT;
-    while let Err(code) = wait_for_proof(&chain, 1, Duration::from_millis(500)).await {
-        let is_ready = send_request(chain.build_get(paths::READINESS)).await.is_ok();
-        assert!(
-            code != ErrorCode::Internal || !is_ready,
-            "known issue: the gateway is ready, and answers with status 500"
-        );
-        assert!(Instant::now() < deadline, "{code}");
-    }
+    wait_for_proof(&chain, 1, TIMEOUT).await.unwrap();
+    send_request(chain.build_get(paths::READINESS)).await.unwrap();
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: blocks 65 to 70 are deleted")]
-async fn known_issue_snapshot_loses_the_blocks_of_an_incomplete_segment() {
+async fn blocks_of_the_incomplete_segments_beside_a_snapshot_are_archived() {
     let directory = create_directory();
     let mut chain = ScriptedChain::start_with(configure_directory(&directory, true));
     chain.produce_blocks(70, 1).await;
@@ -112,11 +115,19 @@ async fn known_issue_snapshot_loses_the_blocks_of_an_incomplete_segment() {
     chain.start_gateway();
     chain.produce_blocks(1, 0).await;
     wait_for_objects(directory.path(), "blocks/catalog", 1).await;
-    let deadline = Instant::now() + TIMEOUT;
-    while !blocks.list_copies().unwrap().is_empty() && Instant::now() < deadline {
-        tokio::time::sleep(Duration::from_millis(5)).await;
+    // The snapshot's block is at height 134, and its segment ends at height 192.
+    chain.produce_blocks(57, 0).await;
+    let expected_heights = Vec::from_iter((65..=70).chain(134..=192).map(Height));
+    wait_for_objects(directory.path(), "blocks/single", expected_heights.len()).await;
+    wait_until(|| blocks.list_copies().unwrap().is_empty()).await;
+    assert_eq!(list_objects(directory.path(), "blocks/single").len(), expected_heights.len());
+    let url = directory.path().to_str().unwrap().into();
+    let location = ArchiveLocation { url, endpoint: None, region: None, credentials_file: None };
+    let chain_id = chain.genesis.compute_chain_id();
+    let archive = Archive::open(&location, &chain_id).unwrap();
+    for height in expected_heights {
+        let header = chain.node.get_stores().history.read_header(height).unwrap().unwrap();
+        let (_, batches) = archive.read_single_block(&chain_id, &header).await.unwrap();
+        assert_eq!(batches.is_empty(), height > Height(70));
     }
-    let is_kept = !blocks.list_copies().unwrap().is_empty() || blocks.read_block(Height(70)).unwrap().is_some();
-    let is_archived = list_objects(directory.path(), "blocks/catalog").len() > 1;
-    assert!(is_kept || is_archived, "known issue: blocks 65 to 70 are deleted, and the archive lacks them");
 }

@@ -77,6 +77,7 @@ impl ChainNode for ScriptedNode {
         let is_seat_reachable = self.is_seat_reachable.load(Ordering::Relaxed);
         NodeProgress {
             is_caught_up,
+            is_isolated: !is_seat_reachable,
             is_seat_reachable,
             delivery_delay_ms: Some(DELIVERY_DELAY_MS),
             head_height: Height(finalized_height.0 + 3),

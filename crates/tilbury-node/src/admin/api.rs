@@ -41,7 +41,8 @@ pub struct NodeStatus {
     pub term: Term,
     /// The node's seat in `term`.
     pub seat: Option<SeatIndex>,
-    /// Whether the node holds the highest finality proof that its peers could show.
+    /// Whether the node holds the highest finality proof that its peers could show. The admin API also reports `false`
+    /// while [`crate::NodeHandle::is_isolated`].
     pub is_caught_up: bool,
     /// Whether the validator refuses to vote because its signer file was lost or old.
     pub is_fenced: bool,

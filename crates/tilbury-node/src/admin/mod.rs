@@ -20,8 +20,6 @@ use crate::admin::listener::serve_connections;
 use crate::faults::InjectedFaults;
 use crate::{GatewayCheck, NodeError, NodeHandle, telemetry};
 
-/// Time without a new final block, in slots, above which a node is unhealthy.
-const MAX_HEALTHY_STALL_SLOT_COUNT: u64 = 12;
 /// Time between the merges of recorded histogram samples, which bounds their memory without scrapes.
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -64,7 +62,8 @@ pub(crate) fn start_admin_server(
 }
 
 async fn get_status(State(node): NodeState) -> Json<NodeStatus> {
-    Json(node.get_status())
+    let status = node.get_status();
+    Json(NodeStatus { is_caught_up: status.is_caught_up && !node.is_isolated(), ..status })
 }
 
 async fn get_staking(State(node): NodeState) -> Result<Json<StakingView>, (StatusCode, &'static str)> {
@@ -74,7 +73,7 @@ async fn get_staking(State(node): NodeState) -> Result<Json<StakingView>, (Statu
 
 async fn check_health(State(node): NodeState) -> (StatusCode, String) {
     let stall_ms = node.view.get_stall_duration().as_millis() as u64;
-    if stall_ms <= MAX_HEALTHY_STALL_SLOT_COUNT * node.view.genesis.parameters.slot_duration_ms {
+    if !node.view.is_stalled() {
         return match node.view.get_status().is_caught_up {
             true => (StatusCode::OK, "healthy\n".into()),
             false => (StatusCode::SERVICE_UNAVAILABLE, "not caught up\n".into()),

@@ -33,6 +33,26 @@ fn gateway_without_peers_is_not_ready_and_refuses_submissions() {
 }
 
 #[test]
+fn isolated_gateway_is_not_caught_up_and_still_proves_its_payments() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let payment = network.pay_merchant("1");
+    let fetch_flags = |gateway: &Node| {
+        let status = fetch_json(gateway, "/v1/status");
+        [&status["is_caught_up"], &status["is_isolated"]].map(Value::as_bool)
+    };
+    assert_eq!(fetch_flags(&network.gateway), [Some(true), Some(false)]);
+    network.validators.iter_mut().for_each(Node::kill_process);
+    wait_until("the gateway is isolated", || fetch_flags(&network.gateway) == [Some(false), Some(true)]);
+    assert!(!network.gateway.fetch_status().is_caught_up);
+    let proof_url =
+        format!("{}/v1/proofs/payment/{}", network.gateway.get_gateway_url(), payment["id"].as_str().unwrap());
+    assert_eq!(send_request(&proof_url, None).unwrap().0, 200);
+    network.validators.iter_mut().for_each(Node::start_process);
+    wait_until("the gateway is caught up", || fetch_flags(&network.gateway) == [Some(true), Some(false)]);
+}
+
+#[test]
 fn gateway_that_starts_from_a_snapshot_imports_the_earlier_receipts() {
     let workspace = Workspace::create();
     let network = Network::start_traced(&workspace, "", SHORT_RETENTION);
