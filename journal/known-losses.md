@@ -1,0 +1,36 @@
+# The losses and wrong answers that 0.5.0 knew of
+
+0.5.0 listed 15 known issues that lose data, leak or answer wrongly, and that neither redesign of the clients removes. A recorded history found one more.
+Earlier attempts are in [validator-limits.md](validator-limits.md) and [bugs/](bugs). None of these fixes is on a transfer's path, so their cost at
+100,000 transfers/s is given by the code, and was not timed.
+
+## Fixed
+
+| issue | cause | fix | options that lost | cost |
+|---|---|---|---|---|
+| A bridge paid twice after an interrupted recovery | `--first-sequence` cleared the mark of the rollback at the start, but the skip waited for a proof | The mark is cleared in the transaction that commits the skip | | none |
+| `missing_block_index` | The index was treated as primary data | It is written again from its segment, if the replay ends in exactly the state with which the next segment starts | Rebuilding without that comparison would index an older copy of the segment as complete | one read of that segment |
+| `blocks_of_an_incomplete_segment` | The archive's only unit was 64 blocks | Blocks beside a gap are single objects, which `replay` reads. The same mistake also lost the blocks *after* a snapshot, which no issue had listed | Keeping the local copy of the log: it stays on the gateway's disk for ever, and `replay` cannot read it | at most 126 uploads per snapshot sync, and one `HEAD` per round while the log starts at that snapshot |
+| `archive_with_a_gap` | Headers were archived only with their receipts, and the history tree needs every ancestor | A third series with only markers covers the headers of segments that lack receipts. It reuses the catalog, its merges and the upload loop | Finding the uploaded headers by a binary search without markers: an interrupted upload of receipts leaves headers above a hole | none without a gap on the uploader's disk; else about ten listings per round |
+| `damaged_receipt_file` | No state recorded a failed read | `/ready` fails until the file is repaired or pruned. Connected clients are still served | Reporting the file's heights as missing would let the archive answer. But pruning would then delete the file's intact receipts before they are archived | A load balancer with one gateway stops sending to it |
+| `isolated_node_reports` | One flag meant both "serves proofs" and "has the latest block" | The API's `is_caught_up` needs the statuses of a third of the stake, or a final block within 12 slots. `is_isolated` says that proofs are still served. P4's checks still use the node's stricter internal claim | Clearing the internal flag would stop the proofs of final payments in an outage of all validators. The first attempt needed a signing quorum, and failed the test of `signer recover`: fenced seats report their heights too | An edge of 0.5.0 serves nothing while its gateways are isolated |
+| `mesh_is_open` | The default followed the other validators, and nobody had to be first | A validator's mesh is closed by default, except on a test network. The rule that followed the others, and its marker file, are deleted | Refusing to start without the key would reveal a missed upgrade step sooner, but a stored configuration must keep opening | An operator without the key must list its gateways |
+| `is_exported_as_an_original` | The export treated a missing `origin` file as an original | It uses the rule of `node --trust-block`: stored blocks without that file are unproven | Refusing the export: a failing machine may not start again | A quorum that moves straight from 0.4.0 needs `--trust-block` |
+| `lost_signer_file_forgets` | A seat granted leases of up to 12 s, but waited at most half a term for a forgotten one | One function gives both limits | Refusing short terms in genesis leaves the existing chains unfixed. Always waiting 12 s broke the simulator's limit on fences | With terms below 24 s, round trips above half a term stop the signing |
+| `c_library_of_the_release_profile` | Cargo sets the panic strategy per profile | A build that aborts refuses every call, and names the right profile | A compile error fails the workspace's release build. Unwinding in that profile would let a node continue after a panic | a constant condition |
+
+## Reduced
+
+**`slash_a_signer_of_the_checkpoint`.** In protocol version 6, the nodes' policy is a rule of the ledger: a false checkpoint slashes only signers that can be a retired
+quorum. So a dishonest proposer gains nothing. What remains is `slash_retired_signers`: honest validators sign a fork, over a third of the set retires, and someone posts
+that checkpoint. A retired quorum that forges a checkpoint produces the same bytes and the same state, and must be slashed, because light clients rely on that deterrent.
+
+## Replaced tests
+
+| test | replacement | why |
+|---|---|---|
+| the `.index` case of `log_starts_after_a_lost_file_and_deletes_no_earlier_one` | the same with a damaged segment | an intact segment is now indexed again |
+| `lost_block_index_above_every_snapshot_stops_the_node` | the same with a lost segment, and then a lost index that is rebuilt | the same |
+| `known_issue_isolated_node_reports...`, on the consensus engine | `isolated_gateway_is_not_caught_up_and_still_proves_its_payments`, on real processes | the fix is in what the node reports |
+| `known_issue_lost_signer_file_forgets...`, which expected the longest extension | `seat_with_short_terms_grants_no_longer_lease_than_it_assumes_without_its_signer_file` | the fix lowers the other side of that equation |
+| `known_issue_c_library_of_the_release_profile_aborts`, which read `Cargo.toml` | `aborting_build.c`, against the built library | the profile still aborts |
