@@ -16,7 +16,6 @@ Earlier attempts are in [validator-limits.md](validator-limits.md) and [bugs/](b
 | `isolated_node_reports` | One flag meant both "serves proofs" and "has the latest block" | The API's `is_caught_up` needs the statuses of a third of the stake, or a final block within 12 slots. `is_isolated` says that proofs are still served. P4's checks still use the node's stricter internal claim | Clearing the internal flag would stop the proofs of final payments in an outage of all validators. The first attempt needed a signing quorum, and failed the test of `signer recover`: fenced seats report their heights too | An edge of 0.5.0 serves nothing while its gateways are isolated |
 | `mesh_is_open` | The default followed the other validators, and nobody had to be first | A validator's mesh is closed by default, except on a test network. The rule that followed the others, and its marker file, are deleted | Refusing to start without the key would reveal a missed upgrade step sooner, but a stored configuration must keep opening | An operator without the key must list its gateways |
 | `is_exported_as_an_original` | The export treated a missing `origin` file as an original | It uses the rule of `node --trust-block`: stored blocks without that file are unproven | Refusing the export: a failing machine may not start again | A quorum that moves straight from 0.4.0 needs `--trust-block` |
-| `lost_signer_file_forgets` | A seat granted leases of up to 12 s, but waited at most half a term for a forgotten one | One function gives both limits | Refusing short terms in genesis leaves the existing chains unfixed. Always waiting 12 s broke the simulator's limit on fences | With terms below 24 s, round trips above half a term stop the signing |
 | `c_library_of_the_release_profile` | Cargo sets the panic strategy per profile | A build that aborts refuses every call, and names the right profile | A compile error fails the workspace's release build. Unwinding in that profile would let a node continue after a panic | a constant condition |
 
 ## Reduced
@@ -25,6 +24,23 @@ Earlier attempts are in [validator-limits.md](validator-limits.md) and [bugs/](b
 quorum. So a dishonest proposer gains nothing. What remains is `slash_retired_signers`: honest validators sign a fork, over a third of the set retires, and someone posts
 that checkpoint. A retired quorum that forges a checkpoint produces the same bytes and the same state, and must be slashed, because light clients rely on that deterrent.
 
+## Still open
+
+**`lost_signer_file_forgets`: an attempt failed.** A seat grants leases of up to 12 s, but waits at most half a term for a forgotten one. Limiting the leases to half a term too closes
+that gap by construction, in one line. But a chain with short terms then stops signing under long round trips: in `overload_only_slows_finality` nothing became final, and
+`lease_is_extended_only_once_the_signer_file_says_so` failed. The opposite, always waiting 12 s, [had already failed](bugs/lost-signer-file-forgets-an-extended-lease.md). The default term of 150 s is not affected.
+Two options remain: the full wait on every chain that is no test network, or a ceremony that refuses terms below 24 s there.
+
+These have had no new attempt:
+
+| issue | the next attempt |
+|---|---|
+| `damaged_segment_destroys_both` | Measure the copy again now that blocks are executed in parts. It doubles the disk traffic, and a vote waits for it |
+| `skips_the_blocks_of_a_silent_holder` | A paused and a lost holder give the same inputs, so the gateway must load the snapshot. It could keep its older snapshot, and execute the skipped blocks on a second ledger once a holder returns |
+| `replaced_index` | Once no payer acts on a denial, a denial can stop naming archived heights as searched |
+| `asset_file_is_not_authenticated` | Put the governance proof and its checkpoint into the file. The commands that read it are being rewritten |
+| `renewal_extends_a_handover` | Refuse to delegate twice to one key, which needs a record of the earlier delegations |
+
 ## Replaced tests
 
 | test | replacement | why |
@@ -32,5 +48,4 @@ that checkpoint. A retired quorum that forges a checkpoint produces the same byt
 | the `.index` case of `log_starts_after_a_lost_file_and_deletes_no_earlier_one` | the same with a damaged segment | an intact segment is now indexed again |
 | `lost_block_index_above_every_snapshot_stops_the_node` | the same with a lost segment, and then a lost index that is rebuilt | the same |
 | `known_issue_isolated_node_reports...`, on the consensus engine | `isolated_gateway_is_not_caught_up_and_still_proves_its_payments`, on real processes | the fix is in what the node reports |
-| `known_issue_lost_signer_file_forgets...`, which expected the longest extension | `seat_with_short_terms_grants_no_longer_lease_than_it_assumes_without_its_signer_file` | the fix lowers the other side of that equation |
 | `known_issue_c_library_of_the_release_profile_aborts`, which read `Cargo.toml` | `aborting_build.c`, against the built library | the profile still aborts |
