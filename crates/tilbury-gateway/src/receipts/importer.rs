@@ -92,6 +92,12 @@ impl ReceiptImporter {
             for range in &ranges {
                 due_ranges.extend(self.is_import_due(range, &previous_ranges)?.then_some(*range));
             }
+            // A lower header can have arrived between the listing and that check. It then belongs to the range itself.
+            let current_ranges = self.list_required_ranges()?;
+            let has_grown = |due: &HeightRange| {
+                current_ranges.iter().any(|it| it.first_height < due.first_height && due.first_height <= it.last_height)
+            };
+            due_ranges.retain(|due| !has_grown(due));
             // In descending order each range needs a store, and in ascending order all need one.
             if self.stores.count_stores() + due_ranges.len() > MAX_STORE_COUNT / 4 {
                 due_ranges.reverse();
