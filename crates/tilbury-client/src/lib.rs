@@ -28,10 +28,13 @@ pub mod statement;
 mod storage;
 mod submitter;
 mod subscription;
+mod timeouts;
 
 pub use clock::get_unix_time_ms;
 pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, StorageError, describe_failures};
-pub use gateway::{Gateway, GatewayPool, ProbingResolver, create_http_client_builder, limit_response_time};
+pub use gateway::{
+    Gateway, GatewayAnswers, GatewayPool, ProbingResolver, create_http_client_builder, limit_response_time,
+};
 pub use hold_state::{HoldState, HoldStatus, HoldView};
 pub use invoice_error::InvoiceError;
 pub use query::{

@@ -28,6 +28,7 @@ use super::remote_clock::RemoteClock;
 use super::throttle::Throttle;
 use crate::GatewayError;
 use crate::query::format_receipts_path;
+use crate::timeouts::CAUGHT_UP_PROBE_TIMEOUT;
 
 const MAX_REDIRECT_COUNT: usize = 10;
 const MAX_PAGE_LENGTH: u64 = tilbury_api::MAX_PAGE_RECEIPT_COUNT as u64;
@@ -177,7 +178,7 @@ impl Gateway {
 
     /// Returns whether the gateway claims, within a second, to be caught up.
     pub async fn is_caught_up(&self) -> bool {
-        let status = limit_response_time(Duration::from_secs(1), self.probe_status()).await;
+        let status = limit_response_time(CAUGHT_UP_PROBE_TIMEOUT, self.probe_status()).await;
         status.is_ok_and(|status| status.is_caught_up)
     }
 

@@ -3,6 +3,7 @@
 mod backends;
 #[cfg(feature = "simulated-delay")]
 mod delay;
+mod fan_out;
 mod http;
 mod http_client;
 #[cfg(feature = "simulated-network")]
@@ -18,6 +19,7 @@ pub(crate) mod tls;
 
 pub(crate) use backends::Retained;
 pub use backends::{CONCURRENT_SAMPLE_COUNT, SAMPLE_COUNT};
+pub use fan_out::GatewayAnswers;
 pub use http::{Gateway, limit_response_time};
 pub(crate) use http::{SocketLimits, WebSocket, encode_submission};
 pub use http_client::create_http_client_builder;
@@ -25,6 +27,6 @@ pub use pool::GatewayPool;
 pub use resolver::ProbingResolver;
 pub(crate) use selector::GatewaySelector;
 pub use selector::create_backoff;
-pub(crate) use silence::{SILENCE_TIMEOUT, limit_silence};
+pub(crate) use silence::limit_silence;
+pub use staleness::check_age;
 pub(crate) use staleness::is_ahead;
-pub use staleness::{DEFAULT_MAX_STALENESS, check_age};

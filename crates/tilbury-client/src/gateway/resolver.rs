@@ -4,7 +4,6 @@
 //! request. A connection timeout short enough to prevent that would also end the handshakes of a slow link.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::select_ok;
@@ -13,8 +12,7 @@ use reqwest::Url;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::net::{TcpStream, lookup_host};
 
-/// The delay between connection attempts that RFC 8305 recommends.
-const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+use crate::timeouts::CONNECTION_ATTEMPT_DELAY;
 
 /// A resolver for the HTTP client of one URL.
 pub struct ProbingResolver {
@@ -50,7 +48,7 @@ async fn move_reachable_address_first(addresses: &mut [SocketAddr], port: u16) {
     let attempts = (0..addresses.len()).map(|index| {
         let address = SocketAddr::new(addresses[index].ip(), port);
         async move {
-            tokio::time::sleep(ATTEMPT_DELAY * index as u32).await;
+            tokio::time::sleep(CONNECTION_ATTEMPT_DELAY * index as u32).await;
             TcpStream::connect(address).await.map(|_| index)
         }
         .boxed()

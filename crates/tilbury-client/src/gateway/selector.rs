@@ -9,14 +9,8 @@ use tokio::time::{Instant, sleep_until};
 use super::http::Gateway;
 use super::pool::GatewayPool;
 use crate::GatewayError;
+use crate::timeouts::{MAX_IDLE_ROUND_DELAY, MAX_ROUND_DELAY, MIN_ATTEMPT_INTERVAL, MIN_ROUND_DELAY};
 
-/// Minimum time between the starts of two attempts.
-const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_millis(20);
-/// Range of the delay after every gateway has failed, before jitter.
-const MIN_ROUND_DELAY: Duration = Duration::from_millis(100);
-const MAX_ROUND_DELAY: Duration = Duration::from_millis(1500);
-/// The longest delay that [`GatewaySelector::with_max_delay`] can set.
-const MAX_IDLE_ROUND_DELAY: Duration = Duration::from_secs(15);
 /// Maximum number of doublings of a timeout.
 const MAX_DOUBLING_COUNT: usize = 3;
 

@@ -2,17 +2,11 @@
 
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 use super::{Gateway, GatewayPool, limit_response_time};
 use crate::GatewayError;
-
-/// Time without any answer after which a gateway counts as silent.
-pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The last part of that time, in which the gateways are asked for their status.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
+use crate::timeouts::{SILENCE_PROBE_TIMEOUT, SILENCE_TIMEOUT};
 
 /// As [`limit_response_time`], but fails sooner if `gateway` is silent while another of `pool` answers. A gateway that is
 /// busy with `request`, and a link that is slow for every gateway, keep the whole `timeout`.
@@ -31,15 +25,12 @@ pub(crate) async fn limit_silence<T>(
 
 async fn is_silent(pool: &GatewayPool, gateway: &Gateway) -> bool {
     let received_size = gateway.get_received_size();
-    sleep(SILENCE_TIMEOUT - PROBE_TIMEOUT).await;
+    sleep(SILENCE_TIMEOUT - SILENCE_PROBE_TIMEOUT).await;
     if gateway.get_received_size() > received_size || !pool.has_available_alternative(gateway) {
         return false;
     }
-    let probes = FuturesUnordered::new();
-    for (index, other) in pool.get_gateways().iter().enumerate() {
-        if pool.is_available(index) || std::ptr::eq(other.as_ref(), gateway) {
-            probes.push(limit_response_time(PROBE_TIMEOUT, other.probe_status()));
-        }
-    }
-    probes.collect::<Vec<_>>().await.iter().any(Result::is_ok) && gateway.get_received_size() == received_size
+    let is_probed = |index| pool.is_available(index) || std::ptr::eq(pool.get_gateway(index).as_ref(), gateway);
+    let probes =
+        pool.query_gateways(is_probed, |_, other| limit_response_time(SILENCE_PROBE_TIMEOUT, other.probe_status()));
+    probes.collect_all().await.iter().any(|(_, result)| result.is_ok()) && gateway.get_received_size() == received_size
 }

@@ -2,16 +2,13 @@
 
 use std::time::Duration;
 
-use tilbury_terminal::audit::{DEFAULT_MAX_STALENESS_MS, compute_max_block_age_ms};
+use tilbury_terminal::audit::compute_max_block_age_ms;
 use tilbury_types::{ChainParameters, Height};
 
 use crate::GatewayError;
 
 /// Number of blocks by which the finalized heights of two current gateways can differ.
 const NORMAL_LEAD_BLOCK_COUNT: u64 = 2;
-
-/// Default limit of the age of a gateway's latest final block.
-pub const DEFAULT_MAX_STALENESS: Duration = Duration::from_millis(DEFAULT_MAX_STALENESS_MS);
 
 /// Checks that a finalized header that is `age_ms` old exceeds the normal finality lag by at most `max_staleness`.
 pub fn check_age(parameters: &ChainParameters, age_ms: u64, max_staleness: Duration) -> Result<(), GatewayError> {

@@ -9,12 +9,7 @@ use tilbury_api::{ErrorCode, Refusal};
 use tokio::time::Instant;
 
 use crate::GatewayError;
-
-/// The delay after status 429 without `Retry-After`, and the range of the jitter that is added to every delay. Their
-/// sum is the time in which a gateway's rate limit recovers completely.
-const BASE_DELAY: Duration = Duration::from_millis(500);
-const MAX_DELAY: Duration = Duration::from_secs(60);
-const QUOTA_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+use crate::timeouts::{MAX_THROTTLE_DELAY, QUOTA_WARNING_INTERVAL, THROTTLE_DELAY};
 
 #[derive(Default)]
 pub(super) struct Throttle {
@@ -51,9 +46,9 @@ impl Throttle {
 
     /// Starts a backoff if the response with `status` and `headers` requests one.
     pub(super) fn record_refusal(&self, status: StatusCode, headers: &HeaderMap, refusal: &GatewayError) {
-        let default_delay = (status == StatusCode::TOO_MANY_REQUESTS).then_some(BASE_DELAY);
+        let default_delay = (status == StatusCode::TOO_MANY_REQUESTS).then_some(THROTTLE_DELAY);
         if let Some(delay) = parse_retry_after(headers).or(default_delay) {
-            let end_time = Instant::now() + delay.min(MAX_DELAY) + BASE_DELAY.mul_f64(rand::random());
+            let end_time = Instant::now() + delay.min(MAX_THROTTLE_DELAY) + THROTTLE_DELAY.mul_f64(rand::random());
             *self.backoff.lock() = Some((end_time, refusal.clone()));
         }
     }

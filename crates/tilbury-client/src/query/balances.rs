@@ -7,8 +7,9 @@ use tilbury_light::VerifiedAccount;
 use tilbury_types::{Address, Amount, AssetId, Height, Proof};
 use tokio::time::{Instant, sleep};
 
+use super::QueryClient;
 use super::holds::get_parent_height;
-use super::{POLL_INTERVAL, QueryClient};
+use crate::timeouts::BLOCK_POLL_INTERVAL;
 use crate::{ClientError, GatewayError};
 
 /// Number of attempts without a `retry_timeout`. A block can become final between the two answers.
@@ -68,7 +69,7 @@ impl QueryClient {
             if let Some(balances) = samples.find_balances(min_height) {
                 return Ok(balances);
             }
-            sleep(POLL_INTERVAL).await;
+            sleep(BLOCK_POLL_INTERVAL).await;
         }
         // A stalled chain and a lagging backend end here too, so the gateway need not be faulty.
         let error = GatewayError::Timeout(start_time.elapsed());

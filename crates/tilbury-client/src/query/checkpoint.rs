@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, join_all};
+use futures_util::future::BoxFuture;
 use tilbury_api::{ErrorCode, paths};
 use tilbury_light::{CheckpointFile, CheckpointFileError, LightClient, VerifyError};
 use tilbury_types::{Address, BlockId, Genesis, Header, Height, Proof, ValidatorSet};
 use tokio::time::{Instant, sleep};
 
-use super::{POLL_INTERVAL, QueryClient, QueryConfig};
+use super::{QueryClient, QueryConfig};
+use crate::timeouts::BLOCK_POLL_INTERVAL;
 use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms, limit_response_time};
 
 /// Returns whether `light_client` is new, and needs a checkpoint file because its genesis block has expired.
@@ -87,11 +88,13 @@ impl QueryClient {
             ClientError::Unavailable(failures) => ClientError::NoCheckpoint { operator_key, failures },
             error => error,
         })?;
-        let requests: Vec<_> = (self.get_pool().get_gateways().iter())
-            .filter(|gateway| !Arc::ptr_eq(gateway, &first_state.0))
-            .map(|gateway| limit_response_time(self.get_response_timeout(), import_file(gateway.clone())))
-            .collect();
-        let mut states: Vec<_> = join_all(requests).await.into_iter().flatten().chain([first_state]).collect();
+        let timeout = self.get_response_timeout();
+        let answers = self.get_pool().query_gateways(
+            |index| index != self.get_gateway_index(),
+            |_, gateway| limit_response_time(timeout, import_file(gateway.clone())),
+        );
+        let other_states = answers.collect_all().await.into_iter().filter_map(|(_, result)| result.ok());
+        let mut states = Vec::from_iter(other_states.chain([first_state]));
         states.sort_by_key(|(_, state)| state.get_finalized().get_id());
         states.dedup_by_key(|(_, state)| state.get_finalized().get_id());
         let (gateway, highest_state) = states.pop().expect("the list has the first state");
@@ -155,19 +158,22 @@ impl QueryClient {
     ) -> Vec<(String, GatewayError)> {
         let (path, timeout) = (&paths::fill_path(paths::CHECKPOINT, operator_key), self.config.response_timeout);
         let deadline = Instant::now() + self.config.retry_timeout;
-        let requests = self.get_pool().get_gateways().iter().map(|gateway| async move {
-            loop {
-                match limit_response_time(timeout, gateway.post_binary::<()>(path, file.to_bytes())).await.err()? {
-                    // The block can be newer than this gateway's finalized one.
-                    GatewayError::Refused(error)
-                        if error.code == ErrorCode::NotCaughtUp && Instant::now() < deadline =>
-                    {
-                        sleep(POLL_INTERVAL).await
+        let answers = self.get_pool().query_gateways(
+            |_| true,
+            |_, gateway| async move {
+                loop {
+                    match limit_response_time(timeout, gateway.post_binary::<()>(path, file.to_bytes())).await.err()? {
+                        // The block can be newer than this gateway's finalized one.
+                        GatewayError::Refused(error)
+                            if error.code == ErrorCode::NotCaughtUp && Instant::now() < deadline =>
+                        {
+                            sleep(BLOCK_POLL_INTERVAL).await
+                        }
+                        error => return Some((gateway.to_string(), error)),
                     }
-                    error => return Some((gateway.to_string(), error)),
                 }
-            }
-        });
-        join_all(requests).await.into_iter().flatten().collect()
+            },
+        );
+        answers.collect_all().await.into_iter().filter_map(|(_, failure)| failure).collect()
     }
 }

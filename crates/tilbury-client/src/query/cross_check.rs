@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::select_ok;
-use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tilbury_api::{ApiError, ErrorCode, paths};
 use tilbury_light::{LightClient, VerifiedClaim, VerifiedHeader, VerifiedReceipts, VerifyError};
@@ -12,19 +10,17 @@ use tilbury_types::{HeaderProof, Height, Proof};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::checkpoint::{fetch_initial_states, fetch_trusted_state};
-use super::{POLL_INTERVAL, QueryClient, QueryConfig};
+use super::{QueryClient, QueryConfig};
 use crate::error::Failure;
 use crate::gateway::{create_backoff, is_ahead};
+use crate::timeouts::{
+    BLOCK_POLL_INTERVAL, COMPARISON_TIMEOUT, COMPARISON_WARNING_INTERVAL, MAX_COMPARISON_RETRY_DELAY,
+    MIN_COMPARISON_RETRY_DELAY,
+};
 use crate::{ClientError, Gateway, GatewayError, GatewayPool, get_unix_time_ms, limit_response_time};
 
 /// Maximum number of blocks that a subscription or a search compares at the same time.
 pub const MAX_CROSS_CHECK_COUNT: usize = 32;
-/// The longest delay that the other gateways add to a sale by default.
-pub(crate) const DEFAULT_COMPARISON_TIMEOUT: Duration = Duration::from_millis(500);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
-/// Time between two warnings that too few gateways have proven one block.
-const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Why a gateway has not confirmed a block.
 enum ComparisonError {
@@ -70,15 +66,12 @@ impl QueryClient {
         is_confirmation: bool,
     ) -> Result<Vec<(usize, GatewayError)>, ClientError> {
         let (client, mut failures) = (&self.create_comparison(), Vec::new());
-        let compare_gateway = |index| async move {
-            let gateway = client.pool.get_gateway(index);
+        let mut comparisons = client.pool.query_gateways(is_selected, |_, gateway| async move {
             match is_confirmation {
-                true => (index, client.confirm_at_gateway(gateway, claim).await),
-                false => (index, client.compare_gateway(gateway, claim).await),
+                true => client.confirm_at_gateway(gateway, claim).await,
+                false => client.compare_gateway(gateway, claim).await,
             }
-        };
-        let mut comparisons: FuturesUnordered<_> =
-            (0..client.pool.get_gateways().len()).filter(|index| is_selected(*index)).map(compare_gateway).collect();
+        });
         while let Some((index, result)) = comparisons.next().await {
             match result {
                 Ok(()) => {}
@@ -103,9 +96,10 @@ impl QueryClient {
         source_index: Option<usize>,
         min_gateway_count: usize,
     ) -> LightClient {
-        let (pool, mut delays) = (self.get_pool().clone(), create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
+        let (pool, mut delays) =
+            (self.get_pool().clone(), create_backoff(MIN_COMPARISON_RETRY_DELAY, MAX_COMPARISON_RETRY_DELAY));
         let mut result = self.run_comparisons(&claim, |index| Some(index) != source_index, true).await;
-        let mut next_warning_time = Instant::now() + MAX_RETRY_DELAY;
+        let mut next_warning_time = Instant::now() + MAX_COMPARISON_RETRY_DELAY;
         while let Ok(failures) = result
             && let Some((index, error)) = failures.first()
             && pool.get_gateways().len() - failures.len() < min_gateway_count
@@ -113,7 +107,7 @@ impl QueryClient {
             if Instant::now() >= next_warning_time {
                 let (gateway, height) = (pool.get_gateway(*index), claim.get_header().height);
                 tracing::warn!(%gateway, %error, %height, "waiting until {min_gateway_count} gateways prove this block");
-                next_warning_time = Instant::now() + WARNING_INTERVAL;
+                next_warning_time = Instant::now() + COMPARISON_WARNING_INTERVAL;
             }
             sleep(delays.next().unwrap_or_default()).await;
             let has_failed = |index| failures.iter().any(|(failed_index, _)| *failed_index == index);
@@ -152,14 +146,14 @@ impl QueryClient {
     async fn compare_claim(&mut self, claim: VerifiedClaim, source_index: Option<usize>) -> Result<(), ClientError> {
         self.measure_slow_gateways(&claim);
         let client = self.clone_without_store();
-        let comparison = client.compare_responsive_gateways(claim, source_index, DEFAULT_COMPARISON_TIMEOUT).boxed();
+        let comparison = client.compare_responsive_gateways(claim, source_index, COMPARISON_TIMEOUT).boxed();
         self.adopt_light_client(&comparison.await)?;
         self.check_usable()
     }
 
     /// Compares `claim` in the background with each gateway that results skip, so that they await it once it is fast again.
     fn measure_slow_gateways(&self, claim: &VerifiedClaim) {
-        let is_slow = |gateway: &&Arc<Gateway>| *gateway.comparison_time.lock() >= DEFAULT_COMPARISON_TIMEOUT;
+        let is_slow = |gateway: &&Arc<Gateway>| *gateway.comparison_time.lock() >= COMPARISON_TIMEOUT;
         for gateway in self.get_pool().get_gateways().iter().filter(is_slow) {
             let client = Comparison { finality_timeout: Duration::ZERO, ..self.create_comparison() };
             let (gateway, claim) = (gateway.clone(), claim.clone());
@@ -180,18 +174,16 @@ impl QueryClient {
         limit: Duration,
     ) -> LightClient {
         let (client, claim) = (&Comparison { finality_timeout: Duration::ZERO, ..self.create_comparison() }, &claim);
-        let mut comparisons = FuturesUnordered::new();
-        for (index, gateway) in client.pool.get_gateways().iter().enumerate() {
-            if Some(index) != source_index && *gateway.comparison_time.lock() < limit {
-                comparisons
-                    .push(async move { (gateway, timeout(limit, client.compare_gateway(gateway, claim)).await) });
-            }
-        }
-        while let Some((gateway, result)) = comparisons.next().await {
+        let get_comparison_time = |index| &client.pool.get_gateway(index).comparison_time;
+        let mut comparisons = client.pool.query_gateways(
+            |index| Some(index) != source_index && *get_comparison_time(index).lock() < limit,
+            |_, gateway| timeout(limit, client.compare_gateway(gateway, claim)),
+        );
+        while let Some((index, result)) = comparisons.next().await {
             match result {
                 Ok(Err(ComparisonError::Conflict(frozen_client, _))) => return *frozen_client,
                 Ok(_) => {}
-                Err(_) => *gateway.comparison_time.lock() = limit,
+                Err(_) => *get_comparison_time(index).lock() = limit,
             }
         }
         self.light_client
@@ -252,14 +244,16 @@ impl Comparison {
     /// longer fork can withhold the proof of the opposite, so the call waits for a proof, until `gateway` has caught up, or until
     /// it has failed for those two timeouts.
     async fn confirm_at_gateway(&self, gateway: &Gateway, claim: &VerifiedClaim) -> ComparisonResult<()> {
-        let (limit, mut delays) =
-            (self.config.response_timeout.saturating_mul(2), create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
+        let (limit, mut delays) = (
+            self.config.response_timeout.saturating_mul(2),
+            create_backoff(MIN_COMPARISON_RETRY_DELAY, MAX_COMPARISON_RETRY_DELAY),
+        );
         let mut has_lower_claim = false;
         loop {
             let fetch_claim = async {
                 loop {
                     match self.fetch_highest_claim(gateway, claim).await {
-                        Err(ComparisonError::Unproven(_)) if has_lower_claim => sleep(MIN_RETRY_DELAY).await,
+                        Err(ComparisonError::Unproven(_)) if has_lower_claim => sleep(MIN_COMPARISON_RETRY_DELAY).await,
                         result => return result,
                     }
                 }
@@ -298,7 +292,7 @@ impl Comparison {
                 let other_claim = self.fetch_claim(gateway, status.finalized_height.min(height)).await?;
                 break (other_claim, (status.finalized_height < height).then_some(error));
             }
-            sleep(POLL_INTERVAL).await;
+            sleep(BLOCK_POLL_INTERVAL).await;
         };
         self.compare_claims(claim, &other_claim).map(|()| (other_claim, refusal))
     }
@@ -311,16 +305,14 @@ impl Comparison {
         claim: &VerifiedClaim,
         lower_claim: &VerifiedClaim,
     ) -> ComparisonResult<bool> {
-        let (height, mut requests) = (lower_claim.get_header().height, FuturesUnordered::new());
-        for other in self.list_other_gateways(gateway) {
-            requests.push(async move {
-                match self.fetch_ancestor_claim(other, claim, height).await {
-                    Some(ancestor) => (Ok(ancestor), true),
-                    None => (self.fetch_claim(other, height).await, false),
-                }
-            });
-        }
-        while let Some((result, is_ancestor)) = requests.next().await {
+        let height = lower_claim.get_header().height;
+        let mut answers = self.pool.query_gateways(self.exclude_gateway(gateway), |_, other| async move {
+            match self.fetch_ancestor_claim(other, claim, height).await {
+                Some(ancestor) => (Ok(ancestor), true),
+                None => (self.fetch_claim(other, height).await, false),
+            }
+        });
+        while let Some((_, (result, is_ancestor))) = answers.next().await {
             match result {
                 Err(ComparisonError::Unproven(_)) => {}
                 result => self.compare_claims(&result?, lower_claim)?,
@@ -357,9 +349,9 @@ impl Comparison {
         copy.cross_check_claims(first, second).map_err(|error| ComparisonError::Conflict(copy, error))
     }
 
-    fn list_other_gateways<'a>(&'a self, gateway: &Gateway) -> std::vec::IntoIter<&'a Gateway> {
-        let gateways = self.pool.get_gateways().iter().map(AsRef::as_ref);
-        Vec::from_iter(gateways.filter(|other| !std::ptr::eq(*other, gateway))).into_iter()
+    /// Returns the selection of every gateway but `gateway`.
+    fn exclude_gateway(&self, gateway: &Gateway) -> impl Fn(usize) -> bool {
+        move |index| !std::ptr::eq(self.pool.get_gateway(index).as_ref(), gateway)
     }
 
     /// Returns the block of `gateway` at `height`. If that gateway is in an earlier term, or its fork has elected other
@@ -392,9 +384,10 @@ impl Comparison {
 
     /// Returns an unexpired state that trusts the client's own block at `height`, from any gateway but `gateway`.
     async fn fetch_ancestor_state(&self, gateway: &Gateway, height: Height) -> Option<LightClient> {
-        let verify_block = |other| self.verify_block(&self.light_client, other, height).boxed();
-        let requests: Vec<_> = self.list_other_gateways(gateway).map(verify_block).collect();
-        let (claim, _) = select_ok((!requests.is_empty()).then_some(requests)?).await.ok()?;
+        let answers = self.pool.query_gateways(self.exclude_gateway(gateway), |_, other| {
+            self.verify_block(&self.light_client, other, height).boxed()
+        });
+        let (_, claim) = answers.find_first_success().await.ok()?;
         let state = self.create_client(&self.light_client).fetch_state_at(claim.get_header()).await.ok()?;
         state.check_usable(get_unix_time_ms()).is_ok().then_some(state)
     }

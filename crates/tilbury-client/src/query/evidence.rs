@@ -1,8 +1,8 @@
 //! The search for two certificates of one height, which name the keys that have signed both sides of a fork.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use tilbury_api::paths;
 use tilbury_light::LightClient;
 use tilbury_types::{Header, Height, Proof};
@@ -57,12 +57,19 @@ impl QueryClient {
         for header in &headers {
             verifiers.extend(self.fetch_state_at(header).await.ok());
         }
-        let (mut gateways, timeout) = (self.get_pool().get_gateways().to_vec(), self.config.response_timeout);
+        let pool = self.get_pool().clone();
+        let timeout = self.config.response_timeout;
+        // A gateway that fails is not asked for the lower heights.
+        let mut usable_indices = BTreeSet::from_iter(0..pool.get_gateways().len());
         for height in (1..=headers[0].height.min(headers[1].height).0).rev().take(SEARCH_HEIGHT_COUNT).map(Height) {
             let path = format!("{}?height={height}&own_certificate=true", paths::FINALITY_PROOF);
-            let requests = gateways.iter().map(|gateway| limit_response_time(timeout, gateway.fetch_binary(&path)));
-            let (results, mut claims) = (join_all(requests).await, Vec::new());
-            for (gateway, result) in std::mem::take(&mut gateways).into_iter().zip(results) {
+            let answers = pool.query_gateways(
+                |index| usable_indices.contains(&index),
+                |_, gateway| limit_response_time(timeout, gateway.fetch_binary(&path)),
+            );
+            let mut claims = Vec::new();
+            for (gateway_index, result) in answers.collect_all().await {
+                let gateway = pool.get_gateway(gateway_index);
                 match result {
                     Ok(Proof::Finality(proof)) => {
                         let mut results = verifiers.iter().enumerate().filter_map(|(index, verifier)| {
@@ -71,15 +78,14 @@ impl QueryClient {
                         if let Some((index, claim)) = results.next()
                             && (!needs_common_set
                                 || has_own_set(claim.get_header(), &verifiers[index])
-                                    && is_on_either_side(&gateway, claim.get_header(), &verifiers, timeout).await)
+                                    && is_on_either_side(gateway, claim.get_header(), &verifiers, timeout).await)
                         {
                             claims.push((index, claim));
                         }
                     }
                     Err(error) if error.is_missing_item() => {}
-                    _ => continue,
+                    _ => drop(usable_indices.remove(&gateway_index)),
                 }
-                gateways.push(gateway);
             }
             for (first, second) in claims.iter().flat_map(|first| claims.iter().map(move |second| (first, second))) {
                 if first.0 == second.0 || !needs_common_set {
@@ -87,7 +93,7 @@ impl QueryClient {
                     let _ = self.light_client.cross_check_claims(&first.1, &second.1);
                 }
             }
-            if has_evidence(&self.light_client) || gateways.len() < 2 {
+            if has_evidence(&self.light_client) || usable_indices.len() < 2 {
                 break;
             }
         }

@@ -1,9 +1,6 @@
 //! Verified queries of holds.
 
-use std::time::Duration;
-
 use futures_util::FutureExt;
-use futures_util::future::select_ok;
 use tilbury_api::paths;
 use tilbury_light::{Verified, VerifiedHeader};
 use tilbury_types::{
@@ -12,12 +9,8 @@ use tilbury_types::{
 use tokio::time::sleep;
 
 use super::{QueryClient, Search, SearchScope};
+use crate::timeouts::{HOLD_RECEIPT_POLL_INTERVAL, HOLD_STATE_POLL_INTERVAL};
 use crate::{ClientError, GatewayError, HoldRequest, HoldState, HoldStatus, get_unix_time_ms};
-
-/// Time between two requests to one gateway for the receipt of a requested hold.
-const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Time between two state proofs, which show a hold whose receipt is withheld, and the request's expiry.
-const STATE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl QueryClient {
     /// Returns the non-zero sums of the open holds of `address`, and the last block that they include. That is the
@@ -125,17 +118,21 @@ impl QueryClient {
         // The copies below need not catch up each.
         self.catch_up().await?;
         let (id, hold) = (request.compute_hold_id(), request.get_hold());
-        let polls = (0..self.get_pool().get_gateways().len()).map(|index| {
-            let (mut copy, mut receipt_copy) =
-                (self.clone_for_gateway(index).with_default_retries(), self.clone_for_gateway(index));
-            Box::pin(async move {
-                tokio::select! {
-                    result = copy.poll_hold_state(request) => result.map(|()| (index, copy.light_client)),
-                    () = receipt_copy.poll_terms_receipt(id) => Ok((index, receipt_copy.light_client)),
+        let polls = self.get_pool().query_gateways(
+            |_| true,
+            |index, _| {
+                let mut copy = self.clone_for_gateway(index).with_default_retries();
+                let mut receipt_copy = self.clone_for_gateway(index);
+                async move {
+                    tokio::select! {
+                        result = copy.poll_hold_state(request) => result.map(|()| copy.light_client),
+                        () = receipt_copy.poll_terms_receipt(id) => Ok(receipt_copy.light_client),
+                    }
                 }
-            })
-        });
-        let (index, light_client) = select_ok(polls.collect::<Vec<_>>()).await?.0;
+            },
+        );
+        let (index, light_client) =
+            polls.find_first_success().await.map_err(|mut errors| errors.pop().expect("a pool has a gateway"))?;
         self.adopt_light_client(&light_client)?;
         self.select_gateway(index);
         loop {
@@ -165,7 +162,7 @@ impl QueryClient {
     async fn poll_terms_receipt(&mut self, id: HoldId) {
         let scope = SearchScope::in_block(self.light_client.get_finalized_height());
         while let Ok(Search::Absent(_) | Search::Unknown(_)) = self.find_receipt(&id.to_terms_id(), scope).await {
-            sleep(RECEIPT_POLL_INTERVAL).await;
+            sleep(HOLD_RECEIPT_POLL_INTERVAL).await;
         }
     }
 
@@ -176,7 +173,7 @@ impl QueryClient {
             if state.is_some() || request.get_hold().has_request_expired(block.get_timestamp_ms()) {
                 return Ok(());
             }
-            sleep(STATE_POLL_INTERVAL).await;
+            sleep(HOLD_STATE_POLL_INTERVAL).await;
         }
     }
 

@@ -10,7 +10,8 @@ use tilbury_api::{ApiError, ErrorCode, paths};
 use tilbury_light::LightClient;
 use tilbury_types::{Height, Proof};
 
-use super::{POLL_INTERVAL, QueryClient, QueryConfig};
+use super::{QueryClient, QueryConfig};
+use crate::timeouts::BLOCK_POLL_INTERVAL;
 use crate::{ClientError, Gateway, GatewayError, GatewayPool, limit_response_time};
 
 /// Number of repetitions of a request that has failed transiently.
@@ -41,7 +42,7 @@ pub(crate) async fn compare_known_block(
         GatewayError::Refused(error) => error.code != ErrorCode::NotFinal && error.code.is_retryable(),
         _ => true,
     };
-    let delays = ExponentialBuilder::new().with_min_delay(POLL_INTERVAL).with_max_times(MAX_RETRY_COUNT);
+    let delays = ExponentialBuilder::new().with_min_delay(BLOCK_POLL_INTERVAL).with_max_times(MAX_RETRY_COUNT);
     match limit_response_time(
         timeout,
         (|| gateway.fetch_binary(&path)).retry(delays).sleep(tokio::time::sleep).when(is_transient),

@@ -1,14 +1,15 @@
 //! An account proof that a gateway which lags cannot make older than the call.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::future::{join_all, select_ok};
 use tilbury_light::VerifiedAccount;
 use tilbury_types::Address;
 use tokio::time::{sleep, timeout};
 
-use super::{POLL_INTERVAL, QueryClient};
+use super::QueryClient;
 use crate::ClientError;
+use crate::timeouts::BLOCK_POLL_INTERVAL;
 
 impl QueryClient {
     /// Returns the record of `address` before a block that follows the finalized block of every gateway that answers, and
@@ -23,39 +24,46 @@ impl QueryClient {
         // The copies below need not catch up each.
         self.fetch_account(address).await?;
         let response_timeout = self.get_response_timeout();
-        let requests = (0..self.get_pool().get_gateways().len()).map(|index| {
-            let mut copy = self.clone_for_gateway(index);
-            async move {
-                let result = timeout(response_timeout, copy.fetch_account(address)).await;
-                (index, copy, matches!(result, Ok(Ok(_))))
-            }
-        });
-        let mut copies = Vec::new();
-        for (index, copy, has_answered) in join_all(requests.collect::<Vec<_>>()).await {
+        let answers = self.get_pool().query_gateways(
+            |_| true,
+            |index, _| {
+                let mut copy = self.clone_for_gateway(index);
+                async move {
+                    let result = timeout(response_timeout, copy.fetch_account(address)).await;
+                    (copy, matches!(result, Ok(Ok(_))))
+                }
+            },
+        );
+        let mut copies = BTreeMap::new();
+        for (index, (copy, has_answered)) in answers.collect_all().await {
             self.adopt_light_client(&copy.light_client)?;
             copies.extend(has_answered.then_some((index, copy)));
         }
         self.check_usable()?;
         // The two following blocks can have been proposed before the call. This bound holds with a wrong clock too.
         let min_height = self.light_client.get_finalized_height().0 + 3;
-        let poll_gateway = |(index, mut copy): (usize, Self)| {
-            Box::pin(async move {
-                loop {
-                    sleep(POLL_INTERVAL).await;
-                    let (account, _) = copy.fetch_account(address).await?;
-                    let block = account.get_block();
-                    if block.get_height().0 >= min_height && block.get_timestamp_ms() >= min_time_ms {
-                        return Ok::<_, ClientError>((index, copy.light_client, account));
+        let answering_indices = Vec::from_iter(copies.keys().copied());
+        let polls = self.get_pool().query_gateways(
+            |index| answering_indices.contains(&index),
+            |index, _| {
+                let mut copy = copies.remove(&index).expect("each selected gateway has a copy");
+                async move {
+                    loop {
+                        sleep(BLOCK_POLL_INTERVAL).await;
+                        let (account, _) = copy.fetch_account(address).await?;
+                        let block = account.get_block();
+                        if block.get_height().0 >= min_height && block.get_timestamp_ms() >= min_time_ms {
+                            return Ok::<_, ClientError>((copy.light_client, account));
+                        }
                     }
                 }
-            })
+            },
+        );
+        let (index, (light_client, account)) = match timeout(block_timeout, polls.find_first_success()).await {
+            Ok(Ok(answer)) => answer,
+            Ok(Err(mut errors)) => return errors.pop().map_or(Ok(None), Err),
+            Err(_) => return Ok(None),
         };
-        if copies.is_empty() {
-            return Ok(None);
-        }
-        let requests: Vec<_> = copies.into_iter().map(poll_gateway).collect();
-        let Ok(result) = timeout(block_timeout, select_ok(requests)).await else { return Ok(None) };
-        let (index, light_client, account) = result?.0;
         let claim = light_client.create_claim(account.get_block());
         let confirmation = self.clone_without_store().confirm_claim(claim, Some(index), 1);
         let Ok(copy) = timeout(block_timeout + response_timeout, confirmation).await else { return Ok(None) };

@@ -21,7 +21,6 @@ use std::time::Duration;
 pub use accounts::check_account_paths;
 pub(crate) use checkpoint::can_start_from_checkpoint;
 pub use claim::fetch_claim;
-pub(crate) use cross_check::DEFAULT_COMPARISON_TIMEOUT;
 pub use cross_check::MAX_CROSS_CHECK_COUNT;
 pub use keys::KeyReceipts;
 pub(crate) use known_block::{KnownBlock, compare_known_block};
@@ -37,11 +36,10 @@ use tilbury_types::{Address, AssetId, Proof, TransactionId};
 use tokio::time::Instant;
 
 use crate::error::Failure;
-use crate::gateway::{DEFAULT_MAX_STALENESS, GatewaySelector, check_age, limit_silence};
+use crate::gateway::{GatewaySelector, check_age, limit_silence};
+use crate::timeouts::{DEFAULT_MAX_STALENESS, RESPONSE_TIMEOUT, RETRY_TIMEOUT};
 use crate::{ClientError, Gateway, GatewayError, GatewayPool, StateStore, get_unix_time_ms};
 
-/// Time between requests for a block that is about to become final.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Number of catch-ups for one proof. The set can change again between a catch-up and the next request.
 const MAX_CATCH_UP_COUNT: usize = 8;
 /// Number of attempts per gateway that a slow link can add to a call. Each shortens the pages and extends the timeout.
@@ -60,8 +58,7 @@ pub struct QueryConfig {
 
 impl Default for QueryConfig {
     fn default() -> Self {
-        let (response_timeout, retry_timeout) = (Duration::from_secs(5), Duration::from_secs(5));
-        Self { response_timeout, retry_timeout, max_staleness: DEFAULT_MAX_STALENESS }
+        Self { response_timeout: RESPONSE_TIMEOUT, retry_timeout: RETRY_TIMEOUT, max_staleness: DEFAULT_MAX_STALENESS }
     }
 }
 

@@ -3,21 +3,16 @@
 //! A header commits to the state after its parent. So a block from after a question includes every receipt that was final
 //! at the question. Either a correct local clock or one current gateway keeps an earlier block from passing as such.
 
-use std::time::Duration;
-
 use futures_util::future::BoxFuture;
-use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tilbury_light::{LightClient, VerifiedHeader};
 use tilbury_types::Height;
 use tokio::time::{Instant, sleep};
 
-use super::{POLL_INTERVAL, QueryClient};
+use super::QueryClient;
 use crate::gateway::{check_age, is_ahead};
-use crate::{ClientError, GatewayError, get_unix_time_ms};
-
-/// The highest [`super::QueryConfig::max_staleness`] that prolongs the wait for a block.
-const MAX_WAIT_STALENESS: Duration = Duration::from_secs(60);
+use crate::timeouts::{BLOCK_POLL_INTERVAL, MAX_WAIT_STALENESS};
+use crate::{ClientError, GatewayAnswers, GatewayError, get_unix_time_ms};
 
 /// A question about the present state.
 pub(super) struct PresentQuery {
@@ -26,8 +21,8 @@ pub(super) struct PresentQuery {
     start_time: Instant,
     /// The lowest height that can answer, once the first proof has arrived.
     min_height: Option<Height>,
-    /// For each other gateway, its index and a copy of the state that has followed it.
-    heads: FuturesUnordered<BoxFuture<'static, (usize, LightClient)>>,
+    /// For each other gateway, a copy of the state that has followed it.
+    heads: GatewayAnswers<BoxFuture<'static, LightClient>>,
 }
 
 /// The child of the finalized block can have a commit certificate, and only the next header includes its receipts.
@@ -38,7 +33,7 @@ fn compute_min_height(light_client: &LightClient) -> Height {
 impl QueryClient {
     pub(super) fn start_present_query(&self) -> PresentQuery {
         let (time_ms, start_time) = (get_unix_time_ms(), Instant::now());
-        PresentQuery { time_ms, start_time, min_height: None, heads: FuturesUnordered::new() }
+        PresentQuery { time_ms, start_time, min_height: None, heads: GatewayAnswers::default() }
     }
 }
 
@@ -61,8 +56,9 @@ impl PresentQuery {
             let gateway = client.get_pool().get_gateway(client.get_gateway_index());
             return Err(ClientError::Unavailable(vec![(gateway.to_string(), error)]));
         }
-        let mut heads =
-            std::pin::pin!(self.heads.by_ref().chain(futures_util::stream::pending()).take_until(sleep(POLL_INTERVAL)));
+        let mut heads = std::pin::pin!(
+            self.heads.by_ref().chain(futures_util::stream::pending()).take_until(sleep(BLOCK_POLL_INTERVAL))
+        );
         while let Some((index, copy)) = heads.next().await {
             if is_ahead(copy.get_finalized_height(), block.get_height())
                 && !is_ahead(client.light_client.get_finalized_height(), copy.get_finalized_height())
@@ -76,17 +72,18 @@ impl PresentQuery {
     }
 
     fn request_heads(&mut self, client: &QueryClient) {
-        for index in (0..client.get_pool().get_gateways().len()).filter(|index| *index != client.get_gateway_index()) {
-            let mut copy = client.clone_for_gateway(index);
-            self.heads.push(
+        self.heads = client.get_pool().query_gateways(
+            |index| index != client.get_gateway_index(),
+            |index, _| {
+                let mut copy = client.clone_for_gateway(index);
                 async move {
                     // A gateway that fails leaves the copy where it was.
                     let _ = copy.catch_up().await;
-                    (index, copy.light_client)
+                    copy.light_client
                 }
-                .boxed(),
-            );
-        }
+                .boxed()
+            },
+        );
     }
 
     /// An unchanged header ends the wait by becoming stale. This ends it for a client that accepts headers of any age.

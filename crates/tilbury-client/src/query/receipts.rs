@@ -1,7 +1,6 @@
 //! Pages of a stream's receipts and proofs of old blocks, from whichever gateway retains them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tilbury_api::{ApiError, ErrorCode, ReceiptStream, RetentionScope, paths};
 use tilbury_light::{Recovery, VerifiedReceipts, VerifyError};
@@ -11,10 +10,8 @@ use tokio::time::{Instant, sleep};
 use super::{MAX_CATCH_UP_COUNT, QueryClient};
 use crate::error::Failure;
 use crate::gateway::Retained;
+use crate::timeouts::PRUNED_ROUND_INTERVAL;
 use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms};
-
-/// Time between two rounds of requests for receipts that some gateways have pruned.
-const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The answer of [`QueryClient::fetch_receipts`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -179,7 +176,7 @@ impl QueryClient {
                 };
                 return Err(ClientError::Unavailable((0..gateway_count).map(describe_answer).collect()));
             }
-            sleep(ROUND_INTERVAL).await;
+            sleep(PRUNED_ROUND_INTERVAL).await;
         }
     }
 

@@ -15,13 +15,11 @@ use tilbury_types::{Height, Proof, TransactionId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::keys::select_receipts;
-use super::{Attempts, POLL_INTERVAL, QueryClient};
+use super::{Attempts, QueryClient};
 use crate::error::Failure;
-use crate::gateway::{SAMPLE_COUNT, SILENCE_TIMEOUT, create_backoff};
+use crate::gateway::{SAMPLE_COUNT, create_backoff};
+use crate::timeouts::{BLOCK_POLL_INTERVAL, MAX_SEARCH_RETRY_DELAY, SILENCE_TIMEOUT};
 use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms, limit_response_time};
-
-/// The longest delay between two requests to one gateway, before jitter.
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
 
 /// Number of response timeouts that a search can add to its retry timeout.
 const MAX_SAMPLING_TIMEOUT_COUNT: u32 = 4;
@@ -112,7 +110,7 @@ struct GatewaySearch {
 
 impl GatewaySearch {
     fn new(index: usize, gateway: Arc<Gateway>) -> Self {
-        let backoff = create_backoff(POLL_INTERVAL, MAX_RETRY_DELAY);
+        let backoff = create_backoff(BLOCK_POLL_INTERVAL, MAX_SEARCH_RETRY_DELAY);
         Self { index, gateway, delay: Duration::ZERO, backoff, first_heights: Vec::new() }
     }
 
@@ -146,7 +144,7 @@ impl GatewaySearch {
         }
         // This backend can have what the sampled ones lack.
         self.first_heights.clear();
-        self.delay = self.backoff.next().unwrap_or(MAX_RETRY_DELAY);
+        self.delay = self.backoff.next().unwrap_or(MAX_SEARCH_RETRY_DELAY);
         let is_permanent = error.is_forbidden() && self.gateway.has_credentials();
         (is_permanent || retry_deadline <= Instant::now()).then_some(Answer::Failure(error))
     }

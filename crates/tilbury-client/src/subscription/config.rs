@@ -6,15 +6,11 @@ use tilbury_api::{FinalityMode, RetentionScope};
 use tilbury_light::FinalityRule;
 use tilbury_types::ChainParameters;
 
-use crate::gateway::{DEFAULT_MAX_STALENESS, SILENCE_TIMEOUT};
-use crate::query::{DEFAULT_COMPARISON_TIMEOUT, QueryConfig};
-
-/// With its jitter, it lets an invoice count as unknown within 10 s of the last audit.
-const CONSUMER_AUDIT_INTERVAL: Duration = Duration::from_secs(6);
-/// It makes the gateway send a heartbeat every 40 s, within the usual idle timeouts of proxies: 50 s and 60 s.
-const STANDING_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
-/// With its jitter, the time between two audits is below an hour.
-const STANDING_AUDIT_INTERVAL: Duration = Duration::from_secs(45 * 60);
+use crate::query::QueryConfig;
+use crate::timeouts::{
+    AUDIT_INTERVAL, COMPARISON_TIMEOUT, CONSUMER_AUDIT_INTERVAL, DEFAULT_MAX_STALENESS, RESPONSE_TIMEOUT,
+    SILENCE_TIMEOUT, STANDING_AUDIT_INTERVAL, STANDING_SILENCE_TIMEOUT,
+};
 
 /// Settings of a [`crate::Subscription`].
 #[derive(Clone, Copy, Debug)]
@@ -62,12 +58,12 @@ impl Default for SubscriptionConfig {
             gateway_index: 0,
             finality: FinalityMode::DirectChild,
             silence_timeout: SILENCE_TIMEOUT,
-            response_timeout: Duration::from_secs(5),
+            response_timeout: RESPONSE_TIMEOUT,
             max_staleness: DEFAULT_MAX_STALENESS,
-            audit_interval: Some(Duration::from_secs(10)),
+            audit_interval: Some(AUDIT_INTERVAL),
             is_cross_checked: false,
             min_gateway_count: None,
-            comparison_timeout: Some(DEFAULT_COMPARISON_TIMEOUT),
+            comparison_timeout: Some(COMPARISON_TIMEOUT),
             skips_gaps: false,
             refills_gaps: false,
             has_standing_connection: false,

@@ -5,14 +5,11 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+use crate::timeouts::{FAILBACK_DELAY, FAILBACK_RESET_TIME};
 use crate::{Gateway, GatewayError};
 
-/// Shortest mean time between checks of a preferred gateway that has failed once.
-const INITIAL_DELAY: Duration = Duration::from_secs(4);
 /// Maximum number of doublings of the delay.
 const MAX_DOUBLING_COUNT: u32 = 10;
-/// Time without a failure after which the delay is the initial one again.
-const RESET_TIME: Duration = Duration::from_secs(2 * 60 * 60);
 
 /// How long a client stays away from its preferred gateway. A gateway's status is only its claim, so the delay doubles
 /// with each return that fails, and is at its maximum after a wrong answer.
@@ -25,7 +22,7 @@ pub(super) struct Failback {
 impl Failback {
     /// A client checks no more often than it would notice silence, which takes `silence_timeout`.
     pub(super) fn new(silence_timeout: Duration) -> Self {
-        Self { initial_delay: silence_timeout.max(INITIAL_DELAY), doubling_count: 0, return_time: None }
+        Self { initial_delay: silence_timeout.max(FAILBACK_DELAY), doubling_count: 0, return_time: None }
     }
 
     /// Records a failure of the preferred gateway.
@@ -35,7 +32,7 @@ impl Failback {
         self.doubling_count = match self.return_time.take() {
             _ if is_wrong_answer => MAX_DOUBLING_COUNT,
             None => self.doubling_count,
-            Some(time) if time.elapsed() > RESET_TIME => 0,
+            Some(time) if time.elapsed() > FAILBACK_RESET_TIME => 0,
             Some(_) => (self.doubling_count + 1).min(MAX_DOUBLING_COUNT),
         };
     }
@@ -46,7 +43,7 @@ impl Failback {
 
     /// Resolves once the delay has passed and `preferred` claims to be caught up.
     pub(super) fn wait_for_gateway(&self, preferred: Arc<Gateway>) -> impl Future<Output = ()> + use<> {
-        let delay = self.initial_delay.max(INITIAL_DELAY * (1 << self.doubling_count));
+        let delay = self.initial_delay.max(FAILBACK_DELAY * (1 << self.doubling_count));
         async move {
             loop {
                 // The random factor spreads the reconnections of many clients.

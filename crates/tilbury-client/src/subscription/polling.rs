@@ -19,11 +19,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use crate::GatewayError;
 use crate::gateway::{Gateway, limit_response_time};
-
-/// Shortest time between a request that yields no receipt and the next one.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The part of the heartbeat interval that is left for a request.
-const REQUEST_ALLOWANCE: Duration = Duration::from_millis(750);
+use crate::timeouts::{MIN_STREAM_POLL_INTERVAL, POLL_REQUEST_ALLOWANCE};
 
 type Messages = Result<Vec<ServerMessage>, GatewayError>;
 
@@ -50,7 +46,7 @@ impl PollingConnection {
         heartbeat_interval: Duration,
     ) -> Self {
         let (messages, request, pause) = Default::default();
-        let poll_interval = heartbeat_interval.saturating_sub(REQUEST_ALLOWANCE).max(MIN_POLL_INTERVAL);
+        let poll_interval = heartbeat_interval.saturating_sub(POLL_REQUEST_ALLOWANCE).max(MIN_STREAM_POLL_INTERVAL);
         Self {
             gateway,
             stream,
@@ -67,7 +63,7 @@ impl PollingConnection {
 
     /// Shortens the present pause while a receipt `is_expected`.
     pub(super) fn set_expecting(&mut self, is_expected: bool) {
-        let deadline = Instant::now() + MIN_POLL_INTERVAL;
+        let deadline = Instant::now() + MIN_STREAM_POLL_INTERVAL;
         if let Some(pause) = self.pause.as_mut().filter(|pause| is_expected && deadline < pause.deadline()) {
             pause.as_mut().reset(deadline);
         }
@@ -89,7 +85,7 @@ impl PollingConnection {
             if let Some(message) = self.messages.pop_front() {
                 self.is_audit_requested &= !matches!(message, ServerMessage::Account(_));
                 if matches!(message, ServerMessage::Heartbeat { .. }) {
-                    let interval = if self.is_expecting { MIN_POLL_INTERVAL } else { self.poll_interval };
+                    let interval = if self.is_expecting { MIN_STREAM_POLL_INTERVAL } else { self.poll_interval };
                     self.pause = Some(Box::pin(sleep(interval)));
                 }
                 return Poll::Ready(Ok(encode(&message).into()));

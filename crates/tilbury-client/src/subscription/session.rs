@@ -19,14 +19,13 @@ use super::stall::StallMonitor;
 use super::websocket::{WebSocketConnection, open_websocket, to_heartbeat_ms};
 use crate::error::Failure;
 use crate::gateway::{GatewayPool, GatewaySelector, check_age, limit_response_time};
+use crate::timeouts::MAX_RESUMPTION_DELAY;
 use crate::{GatewayError, get_unix_time_ms};
 
 /// Number of messages without an event after which a session lets other tasks run.
 pub(super) const MAX_MESSAGE_COUNT_PER_POLL: usize = 32;
 /// Upper bound of the size of a message per receipt.
 pub(super) const MAX_RECEIPT_PROOF_SIZE: usize = 4096;
-/// Longest time from the end of a stall to the audit that proves it. All clients see that end at the same time.
-const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(10);
 
 enum Connection {
     WebSocket(Box<WebSocketConnection>),

@@ -14,10 +14,7 @@ use tilbury_types::Height;
 use tokio::time::sleep;
 
 use crate::gateway::{GatewayPool, create_backoff, is_ahead, limit_response_time};
-
-/// Range of the delay between two probes of one gateway, before jitter, for each gateway of the pool.
-const MIN_PROBE_DELAY: Duration = Duration::from_millis(500);
-const MAX_PROBE_DELAY: Duration = Duration::from_secs(8);
+use crate::timeouts::{MAX_STALL_PROBE_DELAY, MIN_STALL_PROBE_DELAY};
 
 /// It yields a gateway's index, the delays of its next probes, and its claimed height, which is zero if it is unusable.
 type Probe = BoxFuture<'static, (usize, ExponentialBackoff, Height)>;
@@ -45,12 +42,12 @@ impl StallMonitor {
         let gateway_count = pool.get_gateways().len();
         // Jitter doubles a delay at most.
         let max_delay = audit_interval.map_or(Duration::MAX, |interval| interval / 2);
-        let max_delay = max_delay.clamp(MIN_PROBE_DELAY, MAX_PROBE_DELAY * gateway_count as u32);
-        let min_delay = max_delay.min(MIN_PROBE_DELAY * gateway_count as u32);
+        let max_delay = max_delay.clamp(MIN_STALL_PROBE_DELAY, MAX_STALL_PROBE_DELAY * gateway_count as u32);
+        let min_delay = max_delay.min(MIN_STALL_PROBE_DELAY * gateway_count as u32);
         let monitor = Self { pool, stale_height, probes: FuturesUnordered::new(), probe_timeout, leader: None };
         for offset in 0..gateway_count {
             let (index, delay) =
-                ((stale_index + 1 + offset) % gateway_count, min_delay.min(MIN_PROBE_DELAY * offset as u32));
+                ((stale_index + 1 + offset) % gateway_count, min_delay.min(MIN_STALL_PROBE_DELAY * offset as u32));
             monitor.start_probe(index, delay, create_backoff(min_delay, max_delay));
         }
         monitor
@@ -74,7 +71,7 @@ impl StallMonitor {
         loop {
             let (index, mut backoff, height) =
                 ready!(self.probes.poll_next_unpin(context)).expect("each probe starts the next");
-            self.start_probe(index, backoff.next().unwrap_or(MAX_PROBE_DELAY), backoff);
+            self.start_probe(index, backoff.next().unwrap_or(MAX_STALL_PROBE_DELAY), backoff);
             if is_ahead(height, self.stale_height) {
                 self.leader = Some((index, height));
                 return Poll::Ready(());

@@ -16,9 +16,8 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
 use crate::GatewayError;
 use crate::gateway::{Gateway, SocketLimits, WebSocket};
+use crate::timeouts::REDIAL_INTERVAL;
 
-/// Time after which an attempt that follows an outage is joined by a new one.
-const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
 /// The buffer holds a typical payment proof, and is small because a process can have thousands of subscriptions.
 pub(super) const SOCKET_LIMITS: SocketLimits =
     SocketLimits { buffer_size: 4096, max_message_size: MAX_SERVER_MESSAGE_SIZE };

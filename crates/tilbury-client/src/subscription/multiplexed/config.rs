@@ -6,6 +6,7 @@ use tilbury_api::FinalityMode;
 use tilbury_light::LightClient;
 
 use crate::gateway::GatewaySelector;
+use crate::timeouts::AUDIT_INTERVAL;
 use crate::{QueryClient, SubscriptionConfig};
 
 /// Settings of a [`crate::MultiplexedSubscription`].
@@ -31,8 +32,14 @@ impl Default for MultiplexedConfig {
     fn default() -> Self {
         let SubscriptionConfig { gateway_index, finality, silence_timeout, response_timeout, max_staleness, .. } =
             SubscriptionConfig::default();
-        let audit_interval = Duration::from_secs(10);
-        Self { gateway_index, finality, silence_timeout, response_timeout, max_staleness, audit_interval }
+        Self {
+            gateway_index,
+            finality,
+            silence_timeout,
+            response_timeout,
+            max_staleness,
+            audit_interval: AUDIT_INTERVAL,
+        }
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
@@ -11,10 +10,9 @@ use tilbury_api::{ReceiptStream, StreamTable};
 
 use crate::QueryClient;
 use crate::subscription::source::{Recovered, pass_gap};
+use crate::timeouts::RECOVERY_RETRY_DELAY;
 
 const MAX_CONCURRENT_RECOVERY_COUNT: usize = 8;
-/// Delay after an attempt that has yielded nothing.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Recoveries {
@@ -58,7 +56,7 @@ impl Recoveries {
             self.attempts.push(Box::pin(async move {
                 let (client, result) = attempt.await;
                 if result.as_ref().map_or(client.get_light_client().get_conflict().is_none(), Vec::is_empty) {
-                    tokio::time::sleep(RETRY_DELAY).await;
+                    tokio::time::sleep(RECOVERY_RETRY_DELAY).await;
                 }
                 (stream, (client, result))
             }));
