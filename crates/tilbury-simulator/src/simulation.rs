@@ -211,8 +211,10 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
 
     /// Upgrades a `node` that has stopped at the scheduled version. The chain must not depend on that.
     fn upgrade_node(&mut self, node: usize, reason: &str) -> CheckResult {
-        let upgraded_validators =
-            (0..self.scenario.stakes.len()).filter(|index| !self.cluster.is_outdated(*index)).collect();
+        // The adversary's blocks signal the version whatever their seat runs, and no rule can detect that.
+        let is_forging = |index| self.scenario.byzantine_validators.iter().any(|it| it.0 == index && it.1.is_forging());
+        let can_signal = |index: &usize| !self.cluster.is_outdated(*index) || is_forging(*index);
+        let upgraded_validators = (0..self.scenario.stakes.len()).filter(can_signal).collect();
         if !self
             .safety
             .chain
