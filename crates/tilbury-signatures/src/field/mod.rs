@@ -8,7 +8,7 @@
 //! [`Kernel::run`] and an instruction is `#[inline(always)]`.
 
 /// Repeats `$body` for each literal, so that array indices are constants and the values can stay in registers.
-#[cfg(any(target_arch = "x86_64", test))]
+#[cfg(target_arch = "x86_64")]
 macro_rules! unroll {
     ($index:ident in [$($value:literal),+] $body:block) => {
         $({
