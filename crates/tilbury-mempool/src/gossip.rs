@@ -11,6 +11,8 @@ use tilbury_types::{
     decode, encode,
 };
 
+use crate::compact_batch::{compact_batch, expand_batch};
+
 /// Maximum number of vote keys in an operation: evidence with two statements of a whole set.
 const MAX_KEY_COUNT: usize = 2 * MAX_SEAT_COUNT as usize;
 
@@ -37,10 +39,11 @@ pub enum Gossip {
     Capacity(u32),
     /// Voters lacked batches that the sender had from the peer with this key.
     OriginReport(NetworkKey),
-    /// A [`Gossip::Batch`] with a hint for each of its signatures. The hints are in no digest, block or file.
+    /// A [`Gossip::Batch`] in fewer bytes, with a hint for each of its signatures or with none. Neither the encoding nor
+    /// the hints are in any digest, block or file.
     ///
     /// Only peers from protocol version 6 on decode it.
-    HintedBatch(Arc<Batch>, Vec<Hint>),
+    CompactBatch(Arc<Batch>, Vec<Hint>),
 }
 
 /// The encoding of [`Gossip`]. Variants are kind tags: append new ones and never reorder them.
@@ -56,13 +59,15 @@ enum WireMessage<'a> {
     ProbeReply(u64),
     Capacity(u32),
     OriginReport(NetworkKey),
-    HintedBatch(BatchEncoding<'a>, Vec<[u8; 32]>),
+    CompactBatch(BatchEncoding<'a>, Vec<[u8; 32]>),
 }
 
 /// The bytes of a batch in a message. Variants are tags: append new ones and never reorder them.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum BatchEncoding<'a> {
     Canonical(Cow<'a, [u8]>),
+    /// See [`compact_batch`].
+    Compact(Vec<u8>),
 }
 
 /// Bytes are not a [`Gossip`] message.
@@ -80,7 +85,10 @@ pub enum GossipError {
     /// An operation names more keys than a valid one can.
     #[error("operation names {0} vote keys, above the limit of {MAX_KEY_COUNT}")]
     TooManyKeys(usize),
-    /// A batch does not have one hint per signature.
+    /// The compact encoding of a batch is malformed.
+    #[error("the compact encoding of a batch is malformed")]
+    CompactEncoding,
+    /// A batch has hints, but not one per signature.
     #[error("batch has {hint_count} hints for {signature_count} signatures")]
     HintCount {
         /// The number of hints.
@@ -114,13 +122,16 @@ impl Gossip {
             WireMessage::ProbeReply(id) => Self::ProbeReply(id),
             WireMessage::Capacity(count) => Self::Capacity(count),
             WireMessage::OriginReport(origin) => Self::OriginReport(origin),
-            WireMessage::HintedBatch(BatchEncoding::Canonical(bytes), hints) => {
-                let batch = decode_batch(bytes)?;
+            WireMessage::CompactBatch(encoding, hints) => {
+                let batch = decode_batch(match encoding {
+                    BatchEncoding::Canonical(bytes) => bytes,
+                    BatchEncoding::Compact(bytes) => expand_batch(&bytes).ok_or(GossipError::CompactEncoding)?.into(),
+                })?;
                 let signature_count = batch.count_signatures();
-                if hints.len() != signature_count {
+                if !hints.is_empty() && hints.len() != signature_count {
                     return Err(GossipError::HintCount { hint_count: hints.len(), signature_count });
                 }
-                Self::HintedBatch(batch, hints.into_iter().map(Hint).collect())
+                Self::CompactBatch(batch, hints.into_iter().map(Hint).collect())
             }
         })
     }
@@ -138,9 +149,12 @@ impl Gossip {
             Self::ProbeReply(id) => WireMessage::ProbeReply(*id),
             Self::Capacity(count) => WireMessage::Capacity(*count),
             Self::OriginReport(origin) => WireMessage::OriginReport(*origin),
-            Self::HintedBatch(batch, hints) => {
-                let hints = hints.iter().map(|hint| hint.0).collect();
-                WireMessage::HintedBatch(BatchEncoding::Canonical(batch.as_bytes().into()), hints)
+            Self::CompactBatch(batch, hints) => {
+                let encoding = match compact_batch(batch) {
+                    Some(bytes) => BatchEncoding::Compact(bytes),
+                    None => BatchEncoding::Canonical(batch.as_bytes().into()),
+                };
+                WireMessage::CompactBatch(encoding, hints.iter().map(|hint| hint.0).collect())
             }
         };
         encode(&message).into()

@@ -90,7 +90,7 @@ impl BatchServer {
             }
         });
         if is_broadcast_due {
-            environment.broadcast_batch(batch);
+            environment.relay_batch(batch, Vec::new());
         } else if is_echo_due {
             environment.send_message(vec![peer], &Gossip::Batch(batch.clone()));
         }

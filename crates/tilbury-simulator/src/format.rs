@@ -73,7 +73,7 @@ pub(crate) fn format_message(message: &Message) -> String {
 pub(crate) fn format_gossip(gossip: &Gossip) -> String {
     match gossip {
         Gossip::Batch(batch) => format!("batch {:.4}", batch.get_digest()),
-        Gossip::HintedBatch(batch, _) => format!("hinted batch {:.4}", batch.get_digest()),
+        Gossip::CompactBatch(batch, _) => format!("compact batch {:.4}", batch.get_digest()),
         Gossip::RelayRequest(batch) => {
             format!("relay request {:.4} of weight {}", batch.get_digest(), batch.get_weight())
         }

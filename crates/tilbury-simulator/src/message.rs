@@ -55,7 +55,7 @@ impl SentMessage {
         let message = match &self.content {
             Content::Consensus(message) => message,
             Content::Gossip(
-                Gossip::Batch(_) | Gossip::HintedBatch(..) | Gossip::RelayRequest(_) | Gossip::Operation(_),
+                Gossip::Batch(_) | Gossip::CompactBatch(..) | Gossip::RelayRequest(_) | Gossip::Operation(_),
             ) => {
                 return MessageKind::Gossip;
             }

@@ -1,4 +1,4 @@
-//! The hints that a relay attaches to a batch under load.
+//! The compact batches with hints that a relay sends under load.
 
 use std::sync::Arc;
 
@@ -42,7 +42,7 @@ impl Verifier for HintChecker {
 }
 
 #[test]
-fn relay_sends_hints_only_under_load_and_only_to_seats_that_decode_them() {
+fn relay_sends_compact_batches_only_under_load_to_new_peers_and_hints_only_to_seats() {
     // The pool of the other tests' chain is too small for the backlog of this one.
     let genesis = GenesisBuilder::new(4, 0, FUNDED_COUNT).build();
     let chain_id = genesis.0.compute_chain_id();
@@ -58,8 +58,9 @@ fn relay_sends_hints_only_under_load_and_only_to_seats_that_decode_them() {
     }
     node.receive_message(4, Gossip::RelayRequest(second.clone()));
     let expected = [
-        ([0, 2, 3].map(get_peer).to_vec(), Gossip::HintedBatch(second.clone(), create_hints(&second))),
-        ([1, 4, 5].map(get_peer).to_vec(), Gossip::Batch(second)),
+        ([0, 2, 3].map(get_peer).to_vec(), Gossip::CompactBatch(second.clone(), create_hints(&second))),
+        ([4, 5].map(get_peer).to_vec(), Gossip::CompactBatch(second.clone(), Vec::new())),
+        (vec![get_peer(1)], Gossip::Batch(second)),
     ];
     assert_eq!(node.sent, expected);
 }
@@ -71,8 +72,8 @@ fn first_hints_of_a_batch_reach_its_verification() {
     let hints = create_hints(&batch);
     node.held_jobs = Some(Vec::new());
     node.receive_batch(0, &batch);
-    node.receive_message(1, Gossip::HintedBatch(batch.clone(), hints.clone()));
-    node.receive_message(2, Gossip::HintedBatch(batch, vec![Hint([7; 32]); 16]));
+    node.receive_message(1, Gossip::CompactBatch(batch.clone(), hints.clone()));
+    node.receive_message(2, Gossip::CompactBatch(batch, vec![Hint([7; 32]); 16]));
     node.submit_input(MempoolInput::BlockAnnounced);
     node.held_jobs.take().unwrap().pop().unwrap().run(&HintChecker(hints));
     assert_eq!(node.mempool.get_metrics().hinted_count, 16);
@@ -84,8 +85,8 @@ fn hints_change_no_verdict() {
     let mut entries = build_entries(1, 0..16);
     let valid = to_batch(&entries);
     entries[9] = forge_entry(&entries[9], 99);
-    node.receive_message(0, Gossip::HintedBatch(to_batch(&entries), create_hints(&valid)));
-    node.receive_message(1, Gossip::HintedBatch(valid.clone(), vec![Hint([7; 32]); 16]));
+    node.receive_message(0, Gossip::CompactBatch(to_batch(&entries), create_hints(&valid)));
+    node.receive_message(1, Gossip::CompactBatch(valid.clone(), vec![Hint([7; 32]); 16]));
     node.submit_input(MempoolInput::BlockAnnounced);
     assert!(matches!(node.effects[..], [MempoolEffect::PeerPenalized(peer)] if peer == get_peer(0)));
     node.effects.clear();
@@ -96,7 +97,7 @@ fn hints_change_no_verdict() {
 fn message_needs_one_hint_per_signature() {
     let batch = to_batch(&build_entries(1, 0..2));
     for hint_count in [1, 3] {
-        let payload = Gossip::HintedBatch(batch.clone(), vec![Hint::NONE; hint_count]).encode();
+        let payload = Gossip::CompactBatch(batch.clone(), vec![Hint::NONE; hint_count]).encode();
         let expected = GossipError::HintCount { hint_count, signature_count: 2 };
         assert_eq!(Gossip::decode(&CHAIN_ID, &payload), Err(expected));
     }

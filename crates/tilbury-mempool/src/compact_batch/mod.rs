@@ -1,0 +1,282 @@
+//! A shorter encoding of a batch, for the links between nodes. The receiver restores the canonical bytes, so no digest,
+//! block or file depends on it.
+//!
+//! The encoding is the canonical transaction count, the chain prefix, and then each transaction after a varint. If that
+//! is not zero, it is the size of the canonical transaction, which follows. Otherwise the transaction consists of
+//! payments with one signature, and its fields follow in their canonical order:
+//!
+//! | field | compact form |
+//! |---|---|
+//! | an address | the varint 0 and its 32 bytes, or the varint n for the nth such address of the batch |
+//! | an integer | the zigzag varint of its difference from a similar value |
+//! | a constant | nothing |
+//! | anything else | unchanged |
+//!
+//! [`convert_payments`] describes the fields once for both directions. Each conversion is lossless by itself, so a
+//! mistake in that description can only make an encoding longer.
+
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
+use tilbury_types::{Batch, MAX_BATCH_SIZE};
+
+/// Maximum ratio of the canonical size to the compact one. A peer's queue and its share of the decoder's time are
+/// limited by the size of its messages. Real batches have a ratio of about 1.3.
+const MAX_EXPANSION_FACTOR: usize = 3;
+
+/// The tags of `Action` and `Leg`, and of `Reference`.
+const TRANSFER_TAG: u8 = 0;
+const COMPOUND_TAG: u8 = 3;
+const PAY_INVOICE_TAG: u8 = 3;
+const NO_REFERENCE_TAG: u8 = 0;
+const REFUND_TAG: u8 = 3;
+/// The start of a compound without options: no flags, one instruction, and no other owner.
+const PLAIN_COMPOUND_HEADER: [u8; 4] = [0, 1, 0, 0];
+/// The tag of `Authorization::Ed25519`.
+const SINGLE_SIGNATURE_TAG: u8 = 0;
+
+type ChainPrefix = [u8; 4];
+type AddressBytes = [u8; 32];
+
+/// Returns the compact encoding of `batch`, or `None` if that would exceed [`MAX_EXPANSION_FACTOR`].
+pub(crate) fn compact_batch(batch: &Batch) -> Option<Vec<u8>> {
+    let entries = batch.get_entries();
+    let mut encoder = Encoder {
+        buffers: Buffers { input: batch.as_bytes(), output: Vec::with_capacity(batch.as_bytes().len()) },
+        address_numbers: HashMap::with_capacity(2 * entries.len()),
+        addresses: Vec::new(),
+    };
+    // The first transaction starts with the chain prefix, as all do.
+    encoder.buffers.copy_bytes(size_of::<u32>())?;
+    let chain_prefix = encoder.buffers.copy_array()?;
+    let mut time_ms = 0;
+    for entry in entries {
+        let start = encoder.buffers.output.len();
+        let address_count = encoder.addresses.len();
+        encoder.buffers.input = entry.as_bytes();
+        encoder.buffers.write_varint(0);
+        match convert_payments(&mut encoder, &chain_prefix, time_ms) {
+            Some(valid_until_ms) if encoder.buffers.input.is_empty() => time_ms = valid_until_ms,
+            _ => {
+                // The decoder does not see the addresses of the discarded bytes.
+                for address in encoder.addresses.drain(address_count..) {
+                    encoder.address_numbers.remove(address);
+                }
+                encoder.buffers.output.truncate(start);
+                encoder.buffers.write_varint(entry.as_bytes().len() as u64);
+                encoder.buffers.output.extend_from_slice(entry.as_bytes());
+            }
+        }
+    }
+    let compact = encoder.buffers.output;
+    (batch.as_bytes().len() <= MAX_EXPANSION_FACTOR * compact.len()).then_some(compact)
+}
+
+/// Returns the bytes that the untrusted `compact` encodes, or `None` if it is malformed. They still have to be decoded.
+pub(crate) fn expand_batch(compact: &[u8]) -> Option<Vec<u8>> {
+    let max_size = MAX_BATCH_SIZE.min(MAX_EXPANSION_FACTOR * compact.len());
+    let buffers = Buffers { input: compact, output: Vec::with_capacity(max_size.min(2 * compact.len())) };
+    let mut decoder = Decoder { buffers, addresses: Vec::new(), max_size };
+    decoder.buffers.copy_bytes(size_of::<u32>())?;
+    let chain_prefix = *decoder.buffers.take_array()?;
+    let mut time_ms = 0;
+    while !decoder.buffers.input.is_empty() {
+        match decoder.buffers.take_varint()? {
+            0 => time_ms = convert_payments(&mut decoder, &chain_prefix, time_ms)?,
+            size => decoder.buffers.copy_bytes(size.try_into().ok()?)?,
+        }
+    }
+    let mut bytes = decoder.buffers.output;
+    // The pool keeps this allocation for as long as the batch.
+    bytes.shrink_to_fit();
+    (bytes.len() <= max_size).then_some(bytes)
+}
+
+/// Converts one transaction, and returns its `valid_until_ms`. It returns `None` for any transaction other than a
+/// transfer, or a compound of transfers and invoice payments without options, with one signature.
+fn convert_payments<'a>(
+    converter: &mut impl Converter<'a>,
+    chain_prefix: &ChainPrefix,
+    previous_time_ms: u64,
+) -> Option<u64> {
+    converter.convert_constant(chain_prefix)?;
+    converter.convert_address()?;
+    let _salt: [u8; 8] = converter.copy_array()?;
+    let valid_until_ms = converter.convert_integer::<8>(previous_time_ms)?;
+    let valid_until_s = valid_until_ms / 1000;
+    match converter.copy_array()? {
+        [TRANSFER_TAG] => convert_transfer(converter)?,
+        [COMPOUND_TAG] => {
+            converter.convert_constant(&PLAIN_COMPOUND_HEADER)?;
+            let [has_key] = converter.copy_array()?;
+            if has_key != 0 {
+                let _key_id: [u8; 16] = converter.copy_array()?;
+                let _deadline_s = converter.convert_integer::<4>(valid_until_s)?;
+            }
+            let leg_count = converter.convert_integer::<2>(0)?;
+            for _ in 0..leg_count {
+                let [tag @ (TRANSFER_TAG | PAY_INVOICE_TAG)] = converter.copy_array()? else { return None };
+                convert_transfer(converter)?;
+                if tag == PAY_INVOICE_TAG {
+                    let _expiry_s = converter.convert_integer::<4>(valid_until_s)?;
+                }
+            }
+        }
+        _ => return None,
+    }
+    converter.convert_constant(&[SINGLE_SIGNATURE_TAG])?;
+    let _signature: [u8; 64] = converter.copy_array()?;
+    Some(valid_until_ms)
+}
+
+fn convert_transfer<'a>(converter: &mut impl Converter<'a>) -> Option<()> {
+    converter.convert_address()?;
+    let _lane = converter.convert_integer::<2>(0)?;
+    let _asset = converter.convert_integer::<2>(0)?;
+    let _amount = converter.convert_integer::<8>(0)?;
+    let reference_size = match converter.copy_array()? {
+        [NO_REFERENCE_TAG] => 0,
+        [REFUND_TAG] => 32,
+        _ => u8::from_le_bytes(converter.copy_array()?),
+    };
+    converter.get_buffers().copy_bytes(reference_size.into())
+}
+
+/// Moves one field from the input to the output, in the other form. Each method returns `None` if the input does not fit.
+trait Converter<'a> {
+    fn get_buffers(&mut self) -> &mut Buffers<'a>;
+    fn convert_constant<const SIZE: usize>(&mut self, constant: &[u8; SIZE]) -> Option<()>;
+    fn convert_address(&mut self) -> Option<()>;
+    /// Returns the value of an integer whose canonical form has `SIZE` bytes, and which is probably close to `base`.
+    fn convert_integer<const SIZE: usize>(&mut self, base: u64) -> Option<u64>;
+
+    fn copy_array<const SIZE: usize>(&mut self) -> Option<[u8; SIZE]> {
+        self.get_buffers().copy_array()
+    }
+}
+
+struct Encoder<'a> {
+    buffers: Buffers<'a>,
+    /// The addresses that the output has in full.
+    addresses: Vec<&'a AddressBytes>,
+    /// One more than the index of each of `addresses`.
+    address_numbers: HashMap<&'a AddressBytes, u64>,
+}
+
+impl<'a> Converter<'a> for Encoder<'a> {
+    fn get_buffers(&mut self) -> &mut Buffers<'a> {
+        &mut self.buffers
+    }
+
+    fn convert_constant<const SIZE: usize>(&mut self, constant: &[u8; SIZE]) -> Option<()> {
+        (self.buffers.take_array()? == constant).then_some(())
+    }
+
+    fn convert_address(&mut self) -> Option<()> {
+        let address = self.buffers.take_array()?;
+        match self.address_numbers.entry(address) {
+            Entry::Occupied(entry) => self.buffers.write_varint(*entry.get()),
+            Entry::Vacant(entry) => {
+                self.addresses.push(address);
+                entry.insert(self.addresses.len() as u64);
+                self.buffers.write_varint(0);
+                self.buffers.output.extend_from_slice(address);
+            }
+        }
+        Some(())
+    }
+
+    fn convert_integer<const SIZE: usize>(&mut self, base: u64) -> Option<u64> {
+        let mut bytes = [0; 8];
+        bytes[..SIZE].copy_from_slice(self.buffers.take_array::<SIZE>()?);
+        let value = u64::from_le_bytes(bytes);
+        let difference = value.wrapping_sub(base).cast_signed();
+        self.buffers.write_varint(((difference << 1) ^ (difference >> 63)).cast_unsigned());
+        Some(value)
+    }
+}
+
+struct Decoder<'a> {
+    buffers: Buffers<'a>,
+    /// The addresses that the input has had in full.
+    addresses: Vec<&'a AddressBytes>,
+    max_size: usize,
+}
+
+impl<'a> Converter<'a> for Decoder<'a> {
+    fn get_buffers(&mut self) -> &mut Buffers<'a> {
+        &mut self.buffers
+    }
+
+    fn convert_constant<const SIZE: usize>(&mut self, constant: &[u8; SIZE]) -> Option<()> {
+        self.buffers.output.extend_from_slice(constant);
+        Some(())
+    }
+
+    fn convert_address(&mut self) -> Option<()> {
+        let address = match self.buffers.take_varint()? {
+            0 => {
+                let address = self.buffers.take_array()?;
+                self.addresses.push(address);
+                address
+            }
+            number => self.addresses.get(usize::try_from(number - 1).ok()?)?,
+        };
+        self.buffers.output.extend_from_slice(address);
+        // Every transaction and every leg has an address, so this bounds the output of all loops.
+        (self.buffers.output.len() <= self.max_size).then_some(())
+    }
+
+    fn convert_integer<const SIZE: usize>(&mut self, base: u64) -> Option<u64> {
+        let zigzag = self.buffers.take_varint()?;
+        let value = base.wrapping_add((zigzag >> 1) ^ (zigzag & 1).wrapping_neg());
+        self.buffers.output.extend_from_slice(&value.to_le_bytes()[..SIZE]);
+        Some(value)
+    }
+}
+
+/// The input that remains, and the output so far.
+struct Buffers<'a> {
+    input: &'a [u8],
+    output: Vec<u8>,
+}
+
+impl<'a> Buffers<'a> {
+    fn take_array<const SIZE: usize>(&mut self) -> Option<&'a [u8; SIZE]> {
+        self.input.split_off(..SIZE)?.try_into().ok()
+    }
+
+    fn copy_array<const SIZE: usize>(&mut self) -> Option<[u8; SIZE]> {
+        let bytes = self.take_array()?;
+        self.output.extend_from_slice(bytes);
+        Some(*bytes)
+    }
+
+    fn copy_bytes(&mut self, size: usize) -> Option<()> {
+        self.output.extend_from_slice(self.input.split_off(..size)?);
+        Some(())
+    }
+
+    /// Reads seven bits per byte, the lowest first. The top bit of a byte says that another follows.
+    fn take_varint(&mut self) -> Option<u64> {
+        let mut value = 0;
+        for shift in (0..u64::BITS).step_by(7) {
+            let [byte] = self.take_array()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte & 0x80 == 0 {
+                return Some(value);
+            }
+        }
+        None
+    }
+
+    fn write_varint(&mut self, mut value: u64) {
+        while value >= 0x80 {
+            self.output.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.output.push(value as u8);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,103 @@
+use tilbury_types::fixtures::derive_account_key;
+use tilbury_types::{
+    Action, Address, Amount, AssetId, Authorization, BatchEntry, ChainId, Compound, IdempotencyKey, KeyId, Lane, Leg,
+    Reference, ShortBytes, StakingAction, Transaction, TransactionId, Transfer,
+};
+
+use super::*;
+
+const TIME_MS: u64 = 1_800_000_000_000;
+
+fn build_transfer(recipient_byte: u8, amount: u64, reference: Reference) -> Transfer {
+    let recipient = Address([recipient_byte; 32]);
+    Transfer { recipient, lane: Lane(3), asset: AssetId(1), amount: Amount(amount), reference }
+}
+
+fn sign_action(sender_index: usize, valid_until_ms: u64, action: impl Into<Action>) -> Transaction {
+    Transaction::sign(&ChainId::ZERO, &derive_account_key(sender_index), 7, valid_until_ms, action.into())
+}
+
+fn build_batch(transactions: impl IntoIterator<Item = Transaction>) -> Batch {
+    let entries = transactions.into_iter().map(|transaction| BatchEntry::new(&ChainId::ZERO, transaction).unwrap());
+    Batch::new(entries.collect()).unwrap()
+}
+
+/// Returns every kind of payment, with extreme integers, between transactions that stay canonical.
+fn build_mixed_batch() -> Batch {
+    let short_bytes = || ShortBytes::new(b"order 17").unwrap();
+    let key = IdempotencyKey { id: KeyId([1; 16]), deadline_s: u32::MAX };
+    let legs = vec![
+        Leg::Transfer(build_transfer(7, u64::MAX, Reference::Refund(TransactionId([2; 32])))),
+        Leg::PayInvoice { transfer: build_transfer(8, 1 << 63, Reference::Invoice(short_bytes())), expiry_s: 9 },
+    ];
+    // It falls back only after its sender and its recipient were numbered, and a later transaction repeats them.
+    let mut shared = sign_action(2, TIME_MS, Action::Transfer(build_transfer(9, 5, Reference::None)));
+    let Authorization::Ed25519(signature) = shared.authorization else { unreachable!("`sign` uses one key") };
+    shared.authorization = Authorization::Multisignature(vec![(shared.body.sender, signature)]);
+    build_batch([
+        sign_action(0, TIME_MS, Action::Staking(StakingAction::Withdraw)),
+        sign_action(0, u64::MAX, Action::Transfer(build_transfer(7, 1, Reference::None))),
+        shared,
+        sign_action(1, 0, Compound::new(Some(key), legs.clone())),
+        sign_action(1, TIME_MS, Compound { is_atomic: true, ..Compound::new(None, legs.clone()) }),
+        sign_action(2, TIME_MS, Action::Transfer(build_transfer(9, 5, Reference::PartnerAddress(short_bytes())))),
+        sign_action(2, TIME_MS - 1, Compound::new(None, legs)),
+    ])
+}
+
+#[test]
+fn every_kind_of_transaction_expands_to_its_canonical_bytes() {
+    let batch = build_mixed_batch();
+    assert_eq!(expand_batch(&compact_batch(&batch).unwrap()).unwrap(), batch.as_bytes());
+}
+
+#[test]
+fn payment_between_known_addresses_keeps_little_more_than_its_random_bytes() {
+    let key = IdempotencyKey { id: KeyId([1; 16]), deadline_s: (TIME_MS / 1000) as u32 + 60 };
+    let transfer = build_transfer(7, 2500, Reference::None);
+    let leg = Leg::PayInvoice { transfer: transfer.clone(), expiry_s: key.deadline_s };
+    // The salt and the signature have 72 bytes, and the key has 16.
+    for (action, expected_sizes) in
+        [(Action::Transfer(transfer), [163, 82]), (Compound::new(Some(key), vec![leg]).into(), [195, 103])]
+    {
+        let [short, long] = [1, 2].map(|count| build_batch(vec![sign_action(0, TIME_MS, action.clone()); count]));
+        let compact_size = compact_batch(&long).unwrap().len() - compact_batch(&short).unwrap().len();
+        assert_eq!([long.as_bytes().len() - short.as_bytes().len(), compact_size], expected_sizes);
+    }
+}
+
+#[test]
+fn damaged_input_causes_no_panic_and_no_prefix_is_a_batch() {
+    let compact = compact_batch(&build_mixed_batch()).unwrap();
+    for index in 0..compact.len() {
+        assert!(expand_batch(&compact[..index]).is_none_or(|bytes| Batch::decode(&ChainId::ZERO, bytes).is_err()));
+        for byte in [0, 1, 3, 0x7f, 0x80, 0xff] {
+            let damaged = [&compact[..index], &[byte], &compact[index + 1..]].concat();
+            assert!(expand_batch(&damaged).is_none_or(|bytes| bytes.len() <= MAX_EXPANSION_FACTOR * damaged.len()));
+        }
+    }
+}
+
+#[test]
+fn batch_that_would_expand_too_much_is_neither_compacted_nor_expanded() {
+    let build_legs = |count| {
+        let legs = vec![Leg::Transfer(build_transfer(7, 1, Reference::None)); count];
+        build_batch([sign_action(0, TIME_MS, Compound::new(None, legs))])
+    };
+    assert_eq!(compact_batch(&build_legs(60)), None);
+
+    // These are the bytes that the encoder has refused: the same leg 58 more times, and the new leg count.
+    let compact = compact_batch(&build_legs(2)).unwrap();
+    let (start, signature) = compact.split_at(compact.len() - 64);
+    let repeated_leg = &start[start.len() - 6..];
+    let count_index = start.len() - 2 * repeated_leg.len() - size_of::<AddressBytes>() - 1;
+    let expand_legs = |count: usize| {
+        let mut bytes = [start, &repeated_leg.repeat(count - 2), signature].concat();
+        bytes[count_index] = 2 * count as u8;
+        expand_batch(&bytes)
+    };
+    // The signature is that of two legs, so only the IDs are equal.
+    let expanded = Batch::decode(&ChainId::ZERO, expand_legs(5).unwrap()).unwrap();
+    assert_eq!(expanded.get_entries()[0].get_id(), build_legs(5).get_entries()[0].get_id());
+    assert_eq!(expand_legs(60), None);
+}
