@@ -119,3 +119,20 @@ fn verify_with_zebra(messages: &[SignedMessage]) -> bool {
     }
     verifier.verify(rand::rng()).is_ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::known_answers::sign_message;
+
+    #[test]
+    fn zebra_overrules_a_false_rejection() {
+        let valid = Vec::from_iter((0..20).map(sign_message));
+        let mut changed = valid.clone();
+        changed[13].message[0] ^= 1;
+        // The equations reject a signature that the group's own messages have intact, as a defect would.
+        let mut group = Group { messages: &valid, ..Group::new(Backend::get_default(), &changed) };
+        assert_eq!(group.find_next_invalid(0), None);
+        assert!(group.count_separate_checks() > 0);
+    }
+}

@@ -35,7 +35,7 @@ pub(crate) fn gives_known_answers(backend: Backend) -> bool {
     is_correct(&unhinted) && is_correct(&hinted) && Equations::new(backend, &hinted).count_roots() == 0
 }
 
-fn sign_message(index: u8) -> SignedMessage {
+pub(crate) fn sign_message(index: u8) -> SignedMessage {
     let signing_key = SigningKey::from([index % KEY_COUNT; 32]);
     let message = [index; MESSAGE_LENGTH];
     let key = VerificationKey::from(&signing_key).into();

@@ -26,7 +26,7 @@
 //!
 //! - Only ed25519-zebra rejects, so a defect of this crate cannot make a valid signature invalid.
 //! - A combination that includes an invalid signature passes with a probability of at most 2^-128, because each
-//!   equation has a secret weight of 128 bits.
+//!   equation has a secret weight of 128 bits. Bisection tests at most two combinations per signature.
 //! - A [`Hint`] changes the cost of a verdict, but never the verdict.
 //! - Scalar field arithmetic is fiat-crypto's, and reduction modulo the group order is curve25519-dalek's. The vector
 //!   arithmetic is proven by the tests of `field/proof.rs`.

@@ -150,7 +150,7 @@ fn torsion_components_match_zebra() {
     let valid = Vec::from_iter((0..64 * 9).map(sign_case));
     assert_eq!(compare_verdicts(&valid), 0);
     let increment_response = |response| (Scalar::from_bytes_mod_order(response) + Scalar::ONE).to_bytes();
-    let invalid = Vec::from_iter(valid.iter().step_by(5).map(|message| replace_response(message, increment_response)));
+    let invalid = Vec::from_iter(valid.iter().map(|message| replace_response(message, increment_response)));
     assert_eq!(compare_isolated_verdicts(&invalid), invalid.len());
 }
 
