@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::join_all;
+use tilbury_api::Status;
+use tilbury_client::Gateway;
 use tilbury_types::Height;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -16,7 +19,7 @@ use crate::cluster::{CoreLayout, CoreSet, get_own_cpu_ms};
 use crate::files::{create_directory, read_binary, write_binary};
 use crate::histogram::DurationHistogram;
 use crate::history::HistoryWriter;
-use crate::plan::Plan;
+use crate::plan::{Customer, Plan};
 use crate::results::{RESULT_EXTENSION, SentWindow};
 
 /// Time between two updates of a progress file.
@@ -164,6 +167,31 @@ impl PartContext {
             let sleep = self.stop.run_until_cancelled(tokio::time::sleep(PROGRESS_INTERVAL));
             sleep.await.context("stopped before the measurement started")?;
         }
+    }
+
+    /// Waits until every server of the clients is caught up, until the plan's `connection_deadline_ms`, or until the stop.
+    ///
+    /// A terminal that starts before its gateway backs off, or fails over to another region, and can still be in that
+    /// state when the measurement starts.
+    pub(crate) async fn wait_for_servers(&self) -> Result<()> {
+        let Some(deadline_ms) = self.plan.connection_deadline_ms else { return Ok(()) };
+        let cluster = &self.plan.cluster;
+        let servers = (0..cluster.get_server_count()).map(|index| (cluster.get_server_url(index), Duration::ZERO));
+        let (pool, chain_id) = (cluster.build_pool(Customer::Peer, servers)?, cluster.genesis.compute_chain_id());
+        let wait_for_server = async |server: &Arc<Gateway>| {
+            // A gateway of the previous run can still have the address.
+            let is_ready =
+                |status: Status| status.chain_id == chain_id && status.is_caught_up && status.finalized_height.0 > 0;
+            while !server.fetch_status().await.is_ok_and(is_ready) {
+                tokio::time::sleep(PROGRESS_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            _ = join_all(pool.get_gateways().iter().map(wait_for_server)) => {}
+            () = sleep_until(deadline_ms * 1000) => {}
+            () = self.stop.cancelled() => {}
+        }
+        Ok(())
     }
 
     /// Runs `task` until it or the run ends, and returns the cores that this process used during the measurement.

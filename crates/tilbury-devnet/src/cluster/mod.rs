@@ -114,8 +114,7 @@ impl Cluster {
     }
 
     fn get_executable(&self, name: ProcessName) -> &Path {
-        let is_consumer = matches!(name, ProcessName::Terminal(_) | ProcessName::Bridge);
-        self.plan.options.node_executable.as_ref().filter(|_| !is_consumer).unwrap_or(&self.executable)
+        self.plan.options.node_executable.as_ref().filter(|_| !name.is_consumer()).unwrap_or(&self.executable)
     }
 
     fn build_command(&self, name: ProcessName) -> Command {

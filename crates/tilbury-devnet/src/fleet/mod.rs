@@ -67,6 +67,7 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
     let recorder = Arc::new(Recorder { history: context.open_history()?, ..Recorder::default() });
     let mut tasks = JoinSet::new();
     let mut terminals = if workload.multiplexed { Vec::new() } else { create_terminals(plan, &indices, &recorder)? };
+    context.wait_for_servers().await?;
     if workload.multiplexed && !indices.is_empty() {
         ensure!(!recorder.history.is_enabled(), "--multiplexed cannot record a --history");
         tasks.spawn(Acquirer::new(plan, &indices, recorder.clone())?.run_subscription());

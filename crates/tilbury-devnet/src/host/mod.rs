@@ -113,9 +113,15 @@ fn build_cluster(
 
 impl<'a> Host<'a> {
     async fn start(context: &'a PartContext, name: &'a str, cluster: Cluster) -> Result<Self> {
-        let consumer_names = context.plan.list_consumers().into_iter().filter(|name| cluster.has_process(*name));
-        let consumers = consumer_names.map(|name| ConsumerMonitor::open(&cluster, name)).collect::<Result<_>>()?;
-        cluster.restart_processes(&cluster.list_processes()).await?;
+        let (consumer_names, server_names): (Vec<_>, Vec<_>) =
+            cluster.list_processes().into_iter().partition(|name| name.is_consumer());
+        let consumers =
+            consumer_names.iter().map(|name| ConsumerMonitor::open(&cluster, *name)).collect::<Result<_>>()?;
+        cluster.restart_processes(&server_names).await?;
+        if !consumer_names.is_empty() {
+            context.wait_for_servers().await?;
+            cluster.restart_processes(&consumer_names).await?;
+        }
         // Each client host polls another node, so that none serves them all.
         let own_node_index = cluster.plan.nodes.iter().rposition(|node| node.host == name);
         let first_node_index = own_node_index.or(context.plan.client_hosts.iter().position(|host| host == name));

@@ -6,7 +6,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Zipf};
 use tilbury_ledger::fixture::PAYMENT_ASSET;
-use tilbury_types::{AssetId, ResultCode};
+use tilbury_types::{AssetId, PROTOCOL_VERSION_5, ResultCode};
 
 use super::arrivals::Arrivals;
 use super::schedule::{KeyLifetime, LegKind, PlannedLeg, PlannedTransaction};
@@ -133,8 +133,10 @@ impl Generator {
             transaction.retry_times_us.push(at_us + self.random_source.random_range(0..MAX_RETRY_DELAY_US));
         }
         if self.draw_event(self.shares.keyed) {
-            let is_long = self.draw_event(self.shares.long_key);
-            transaction.key_lifetime = Some(if is_long { KeyLifetime::Long } else { KeyLifetime::Short });
+            // The draw comes first, so that both protocol versions get the same transfers.
+            let is_permanent = self.draw_event(self.shares.permanent_key)
+                && self.plan.cluster.options.protocol_version > PROTOCOL_VERSION_5;
+            transaction.key_lifetime = Some(if is_permanent { KeyLifetime::Permanent } else { KeyLifetime::Timed });
         }
         transaction.has_status_query = self.draw_event(self.shares.status_query);
         transaction

@@ -47,10 +47,10 @@ pub(super) enum LegKind {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum KeyLifetime {
-    /// The key expires with its transaction.
-    Short,
-    /// The key lasts a day.
-    Long,
+    /// The key of an order whose ID is a UUIDv7. It lasts ten minutes.
+    Timed,
+    /// The key of an order with a name.
+    Permanent,
 }
 
 impl PlannedLeg {
@@ -217,6 +217,19 @@ mod tests {
         let mean_counts = terminals_by_block.chunks(5).map(|blocks| blocks.iter().map(HashSet::len).sum::<usize>() / 5);
         // The first rate has only 293 payments per block for the terminals other than the largest payee.
         assert_eq!(Vec::from_iter(mean_counts.map(|count| (count + 50) / 100)), [3, 10, 10]);
+    }
+
+    #[test]
+    fn only_protocol_version_6_has_permanent_keys() {
+        for (version, expected_permanent_counts) in [("5", 0..1), ("6", 380..530)] {
+            let arguments =
+                ["--mix", "national", "--rate", "25000", "--duration-s", "5", "--protocol-version", version];
+            let transactions = list_transfers(&arguments, 0);
+            let count_keys = |lifetime| transactions.iter().filter(|it| it.key_lifetime == Some(lifetime)).count();
+            // There are about 101,000 transactions.
+            assert!((89_000..93_000).contains(&count_keys(KeyLifetime::Timed)));
+            assert!(expected_permanent_counts.contains(&count_keys(KeyLifetime::Permanent)));
+        }
     }
 
     #[test]

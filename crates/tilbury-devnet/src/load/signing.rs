@@ -2,8 +2,8 @@
 
 use rayon::prelude::*;
 use tilbury_types::{
-    Action, Address, Amount, Authorization, ChainId, Compound, IdempotencyKey, KeyId, KeyedReceiptId, Lane, Leg,
-    Transaction, TransactionBody, TransactionId, Transfer,
+    Action, Address, Amount, Authorization, ChainId, Compound, FINAL_DEADLINE_S, IdempotencyKey, KeyId, KeyedReceiptId,
+    Lane, Leg, TIMED_ID_LIFETIME_S, Transaction, TransactionBody, TransactionId, Transfer,
 };
 
 use super::bulk_signer::sign_messages;
@@ -18,8 +18,6 @@ use crate::results::compute_fingerprint;
 pub(super) const CHUNK_LEG_COUNT: usize = 1024;
 /// Time from a transaction's intended send time to its `valid_until_ms`.
 pub(super) const VALIDITY_MS: u64 = 120_000;
-/// Time from `valid_until_ms` to the deadline of a long idempotency key.
-const LONG_KEY_LIFETIME_S: u32 = 86_400;
 /// Time from the expiry of an expired invoice to `valid_until_ms`.
 const EXPIRED_INVOICE_AGE_S: u32 = 3600;
 /// Number of transactions that one thread signs together.
@@ -81,12 +79,16 @@ impl Signer {
         let mut keys = self.key_cache.derive_keys(&Vec::from_iter(accounts)).into_iter();
         let build_body = |(tag, planned): (u64, PlannedTransaction)| {
             let key = keys.next().expect("each sender has a key");
-            let valid_until_ms = start_time_ms + planned.at_us / 1000 + VALIDITY_MS;
+            let send_time_ms = start_time_ms + planned.at_us / 1000;
+            let valid_until_ms = send_time_ms + VALIDITY_MS;
             let expiry_s = (valid_until_ms / 1000) as u32;
             let legs = build_legs(&planned, tag, expiry_s, keys.by_ref().map(|key| key.address));
             let idempotency_key = planned.key_lifetime.map(|lifetime| IdempotencyKey {
                 id: KeyId((u128::from(start_time_ms) << 64 | u128::from(tag)).to_le_bytes()),
-                deadline_s: expiry_s + if lifetime == KeyLifetime::Long { LONG_KEY_LIFETIME_S } else { 0 },
+                deadline_s: match lifetime {
+                    KeyLifetime::Timed => (send_time_ms / 1000) as u32 + TIMED_ID_LIFETIME_S,
+                    KeyLifetime::Permanent => FINAL_DEADLINE_S,
+                },
             });
             let action = match (idempotency_key, legs.as_slice()) {
                 (None, [Leg::Transfer(transfer)]) => Action::Transfer(transfer.clone()),

@@ -59,6 +59,9 @@ pub struct Plan {
     pub(crate) seed: u64,
     /// Unix time at which the measurement starts. The parts poll the plan file until it is set.
     pub(crate) start_time_ms: Option<u64>,
+    /// Unix time at which the terminals and the bridge stop waiting for gateways that are not caught up. A run on one
+    /// machine has none, because it starts the fleet after the nodes.
+    pub(crate) connection_deadline_ms: Option<u64>,
     pub(crate) duration_ms: u64,
     /// Number of load processes.
     pub load_shard_count: u32,
@@ -146,6 +149,7 @@ impl Plan {
             format_version: FORMAT_VERSION,
             seed: workload.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             start_time_ms: None,
+            connection_deadline_ms: None,
             duration_ms,
             load_shard_count: workload.load_shards.unwrap_or(default_load_shard_count),
             fleet_shard_count: workload.fleet_shards.unwrap_or(connection_shard_count.max(rate_shard_count)),
@@ -215,6 +219,7 @@ impl Plan {
         let parameters = &plan.cluster.genesis.parameters;
         let resume_time_ms = parameters.genesis_time_ms + plan.cluster.options.get_past_duration_ms(parameters);
         plan.start_time_ms = Some(resume_time_ms + start_delay_s * 1000);
+        plan.connection_deadline_ms = Some(resume_time_ms + start_delay_s * 1000 / 2);
         Ok(plan)
     }
 

@@ -37,6 +37,11 @@ impl ProcessName {
         matches!(self, Self::Validator(_) | Self::Gateway(_))
     }
 
+    /// Returns whether this is a terminal or the bridge.
+    pub(crate) fn is_consumer(self) -> bool {
+        matches!(self, Self::Terminal(_) | Self::Bridge)
+    }
+
     /// Returns the index within the role, which determines the region.
     pub(crate) fn get_index(self) -> usize {
         match self {

@@ -52,8 +52,8 @@ pub(crate) struct TrafficShares {
     pub(crate) expired_invoice: f64,
     /// Of the transactions.
     pub(crate) keyed: f64,
-    /// Of the keys.
-    pub(crate) long_key: f64,
+    /// Of the keys. The others are timed.
+    pub(crate) permanent_key: f64,
     /// Of the transactions.
     pub(crate) retry: f64,
     /// Of the transactions.
@@ -62,8 +62,7 @@ pub(crate) struct TrafficShares {
 
 impl TrafficMix {
     fn get_shares(self) -> TrafficShares {
-        let plain =
-            TrafficShares { bridge: 0.01, overdraft: 0.002, retry: 0.01, long_key: 1.0, ..TrafficShares::default() };
+        let plain = TrafficShares { bridge: 0.01, overdraft: 0.002, retry: 0.01, ..TrafficShares::default() };
         match self {
             Self::Plain => plain,
             Self::National => TrafficShares {
@@ -76,7 +75,7 @@ impl TrafficMix {
                 invoice: 0.5,
                 expired_invoice: 0.005,
                 keyed: 0.9,
-                long_key: 0.05,
+                permanent_key: 0.005,
                 status_query: 0.005,
                 ..plain
             },
@@ -96,7 +95,8 @@ impl WorkloadOptions {
             *share = percent.map_or(*share, |percent| f64::from(percent) / 100.0);
         }
         if signing_time == SigningTime::Presigned {
-            shares = TrafficShares { without_terminal: 1.0, long_key: 0.0, retry: 0.0, status_query: 0.0, ..shares };
+            shares =
+                TrafficShares { without_terminal: 1.0, permanent_key: 0.0, retry: 0.0, status_query: 0.0, ..shares };
             if self.flood_accounts > 0 {
                 // A signature for each transfer costs the nodes the most.
                 shares.custodial = 0.0;

@@ -119,10 +119,12 @@ impl BlockTimes {
         times
     }
 
-    /// Returns the duration of one execution by the median node with `role`, for the median block.
-    pub(super) fn find_median_execution_ms(&self, role: &str) -> Option<f64> {
+    /// Returns the duration of one execution by the median validator, for the median block.
+    fn find_median_execution_ms(&self) -> Option<f64> {
         find_median(self.execution.iter().filter_map(|durations_ms| {
-            find_median(durations_ms.iter().filter(|(name, _)| name.get_role() == role).map(|(_, it)| *it))
+            find_median(
+                durations_ms.iter().filter(|(name, _)| matches!(name, ProcessName::Validator(_))).map(|(_, it)| *it),
+            )
         }))
     }
 
@@ -133,7 +135,7 @@ impl BlockTimes {
             executed: summarize_phase(&self.executed),
             justified: summarize_phase(&self.justified),
             finalized: summarize_phase(&self.finalized),
-            execution: self.find_median_execution_ms("validator"),
+            execution: self.find_median_execution_ms(),
         }
     }
 }

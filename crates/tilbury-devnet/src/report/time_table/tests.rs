@@ -71,7 +71,7 @@ fn table_has_the_phases_and_the_resources_of_the_run() {
         "|justified|0; 0; 0|140; 180; 190|",
         "|final at the gateways|1000; 1000; 1000|1100; 1110; 1110|",
         "|one execution||15|",
-        "|waiting for: proposer; network; voters; slot||20; 0; 160; 820|",
+        "|- waiting for: slot; proposer; network; voters||1000; 20; 0; 90|",
         "|CPU µs per transfer; its limit||40.0; 3.5|",
         "|- signatures; ledger; network and driver||1.50; 0.50; 0.00|",
         "|- threads that wait for a core; the ledger's||0.25 (0.25); 0.25 (0.25)|",

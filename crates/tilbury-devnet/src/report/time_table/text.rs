@@ -87,15 +87,14 @@ impl Rows<'_> {
         add_phase("executed", limits.received, |phases| phases.executed);
         add_phase("justified", limits.justified, |phases| phases.justified);
         add_phase("final at the gateways", limits.finalized, |phases| phases.finalized);
-        self.add_row("one execution", None, |it| Some(format_values(&[it.block_phases.execution?], 0)));
-        // A slot, or a round that outlasts it, until 90% of the validators hold its block as justified.
-        self.add_row("waiting for: proposer; network; voters; slot", None, |column| {
-            let (proposed_ms, justified_ms) = (column.block_phases.proposed?, column.block_phases.justified?.p90);
-            let network_ms = limits.justified?.p90;
-            let voter_ms = (justified_ms - proposed_ms - network_ms).max(0.0);
-            let idle_ms = (limits.slot_ms as f64 - justified_ms).max(0.0);
-            Some(format_values(&[proposed_ms, network_ms, voter_ms, idle_ms], 0))
+        // The votes for the next block make a block final, so the parts add up to its time at 90% of the gateways.
+        self.add_row("- waiting for: slot; proposer; network; voters", None, |column| {
+            let (slot_ms, proposed_ms) = (limits.slot_ms as f64, column.block_phases.proposed?);
+            let network_ms = limits.finalized?.p90 - slot_ms;
+            let voter_ms = column.block_phases.finalized?.p90 - slot_ms - proposed_ms - network_ms;
+            Some(format_values(&[slot_ms, proposed_ms, network_ms, voter_ms.max(0.0)], 0))
         });
+        self.add_row("one execution", None, |it| Some(format_values(&[it.block_phases.execution?], 0)));
         self.add_row("CPU µs per transfer; its limit", None, |it| {
             Some(format_values(&[it.cpu_us_per_transfer?, it.cpu_limit_us], 1))
         });
