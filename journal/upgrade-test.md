@@ -1,5 +1,7 @@
 # Testing the upgrades from released binaries
 
+From 0.6.0, only the previous release runs in this test, and [the earlier ones are fixtures](end-of-old-programs.md).
+
 ## Problem
 
 The simulator starts version 2 from generated version 1 states. It cannot show that the files of a real 0.1.0 node open, or that

@@ -94,7 +94,7 @@ impl Network {
     /// # Errors
     /// As [`Self::start`].
     pub fn bind_ports(config: NetworkConfig, filter: Option<PeerFilter>) -> Result<(Self, Receivers), StartError> {
-        Self::bind_with_lookup(config, filter, look_up_address)
+        Self::bind_with_lookup(config, filter, look_up_address, format_own_version())
     }
 
     /// Starts the sessions of a network from [`Self::bind_ports`]. Each handshake must pass `check`.
@@ -112,13 +112,15 @@ impl Network {
         filter: Option<PeerFilter>,
         lookup: Lookup,
     ) -> Result<(Self, Receivers), StartError> {
-        Self::bind_with_lookup(config, filter, lookup).inspect(|(network, _)| network.shared.session_start.cancel())
+        Self::bind_with_lookup(config, filter, lookup, format_own_version())
+            .inspect(|(network, _)| network.shared.session_start.cancel())
     }
 
     fn bind_with_lookup(
         config: NetworkConfig,
         filter: Option<PeerFilter>,
         lookup: Lookup,
+        version: String,
     ) -> Result<(Self, Receivers), StartError> {
         let process_key = config.process_key.get_network_key();
         check_field_size("hello", config.hello.len(), MAX_HELLO_SIZE)?;
@@ -138,12 +140,7 @@ impl Network {
         let shared = Arc::new(Shared {
             local_key: config.secret_key.get_network_key(),
             chain_id: config.chain_id,
-            introduction: Introduction {
-                process_key,
-                advertised_address,
-                version: format_own_version(),
-                hello: config.hello,
-            },
+            introduction: Introduction { process_key, advertised_address, version, hello: config.hello },
             attribute_check: Default::default(),
             session_start: CancellationToken::new(),
             process_key: config.process_key,
@@ -307,6 +304,8 @@ impl Network {
 
 #[cfg(all(test, target_os = "linux"))]
 mod socket_fault_tests;
+#[cfg(test)]
+mod version_tests;
 
 #[cfg(test)]
 mod tests {
