@@ -61,18 +61,39 @@ fn map_on_pool<T: Send, U: Send>(
     tasks: impl IntoIterator<Item = T>,
     run_task: impl Fn(T) -> U + Send + Sync,
 ) -> Vec<U> {
-    let Some(pool) = pool else {
-        return tasks.into_iter().map(run_task).collect();
-    };
-    let (tasks, run_task) = (Vec::from_iter(tasks), &run_task);
-    let mut results = Vec::from_iter(tasks.iter().map(|_| None));
+    match pool {
+        Some(pool) => spawn_tasks(pool, Vec::from_iter(tasks).into_iter(), run_task),
+        None => tasks.into_iter().map(run_task).collect(),
+    }
+}
+
+fn spawn_tasks<T: Send, U: Send>(
+    pool: &ThreadPool,
+    tasks: impl ExactSizeIterator<Item = T>,
+    run_task: impl Fn(T) -> U + Send + Sync,
+) -> Vec<U> {
+    let run_task = &run_task;
+    let mut results = Vec::from_iter((0..tasks.len()).map(|_| None));
     // In a parallel iterator, workers wait for each other with `sched_yield`, which takes long on a saturated core.
     pool.in_place_scope_fifo(|scope| {
-        for (task, result) in tasks.into_iter().zip(&mut results) {
+        for (task, result) in tasks.zip(&mut results) {
             scope.spawn_fifo(move |_| *result = Some(run_task(task)));
         }
     });
     results.into_iter().map(|result| result.expect("the scope has run every task")).collect()
+}
+
+/// Maps `tasks` in order, like [`map_tasks`], but starts each as soon as the iterator has produced it. So the work that
+/// the iterator does on the calling thread overlaps the earlier tasks.
+pub(crate) fn map_produced_tasks<T: Send, U: Send>(
+    tasks: impl ExactSizeIterator<Item = T>,
+    work_count: usize,
+    run_task: impl Fn(T) -> U + Send + Sync,
+) -> Vec<U> {
+    match find_pool(work_count) {
+        Some(pool) => spawn_tasks(pool, tasks, run_task),
+        None => tasks.map(run_task).collect(),
+    }
 }
 
 /// Performs the independent `loads` in one short loop, so that their cache misses overlap. Unlike a prefetch

@@ -64,6 +64,7 @@ impl EncodedRecord {
     }
 
     /// Returns the offset of the entry of `list` with `key`, or else the offset at which to insert it.
+    #[inline]
     fn find_entry(&self, list: List, key: u16) -> Result<usize, usize> {
         let (list_offset, length) = self.locate_list(list);
         let entries = &self.0[list_offset + LENGTH_SIZE..].as_chunks::<ENTRY_SIZE>().0[..length];
@@ -73,6 +74,7 @@ impl EncodedRecord {
     }
 
     /// Returns the value of `key` in `list`, or zero.
+    #[inline]
     pub(super) fn get_value(&self, list: List, key: u16) -> u64 {
         self.find_entry(list, key).map_or(0, |offset| u64::from_le_bytes(self.read_array(offset + KEY_SIZE)))
     }
@@ -90,6 +92,24 @@ impl EncodedRecord {
         };
         self.0 = bytes.into();
         self.write_bytes(list_offset, &(new_length as u32).to_le_bytes());
+    }
+
+    /// Replaces the value of `key` in `list` by the result of `compute_value`, and returns that. It searches only once,
+    /// because the busiest accounts have several assets, and a payment changes them four times.
+    #[inline]
+    pub(super) fn update_value(
+        &mut self,
+        list: List,
+        key: u16,
+        compute_value: impl FnOnce(u64) -> Option<u64>,
+    ) -> Option<u64> {
+        let offset = self.find_entry(list, key).ok();
+        let value = compute_value(offset.map_or(0, |offset| u64::from_le_bytes(self.read_array(offset + KEY_SIZE))))?;
+        match offset {
+            Some(offset) if value > 0 => self.write_bytes(offset + KEY_SIZE, &value.to_le_bytes()),
+            _ => self.set_value(list, key, value),
+        }
+        Some(value)
     }
 
     /// Increments the outgoing sequence number and returns it.

@@ -159,14 +159,23 @@ impl Account {
     /// Adds `amount` to the balance in `asset`.
     #[inline]
     pub(crate) fn credit(&mut self, asset: AssetId, amount: Amount) {
-        let balance = self.get_balance(asset).checked_add(amount).expect("a balance does not exceed the supply");
-        self.set_balance(asset, balance);
+        self.update_balance(asset, |balance| balance.checked_add(amount.0))
+            .expect("a balance does not exceed the supply");
     }
 
     /// Subtracts `amount` from the balance in `asset`, or returns `None` if the balance is lower.
     #[inline]
     pub(crate) fn debit(&mut self, asset: AssetId, amount: Amount) -> Option<()> {
-        self.get_balance(asset).checked_sub(amount).map(|balance| self.set_balance(asset, balance))
+        self.update_balance(asset, |balance| balance.checked_sub(amount.0))
+    }
+
+    /// Replaces the balance in `asset` by the result of `compute_balance`, if there is one.
+    #[inline]
+    fn update_balance(&mut self, asset: AssetId, compute_balance: impl FnOnce(u64) -> Option<u64>) -> Option<()> {
+        if let Record::Encoded(record) = &mut self.record {
+            return record.update_value(List::Balances, asset.0, compute_balance).map(drop);
+        }
+        compute_balance(self.get_balance(asset).0).map(|balance| self.set_balance(asset, Amount(balance)))
     }
 
     #[inline]
@@ -203,10 +212,8 @@ impl Account {
                 compact.incoming_sequence.into()
             }
             _ => {
-                let record = self.expand_record();
-                let sequence = record.get_value(List::Lanes, lane.0) + 1;
-                record.set_value(List::Lanes, lane.0, sequence);
-                sequence
+                let sequence = self.expand_record().update_value(List::Lanes, lane.0, |it| it.checked_add(1));
+                sequence.expect("a lane has under 2^64 payments")
             }
         }
     }

@@ -13,7 +13,8 @@ use super::preparation::prepare_runs;
 use super::transactions::Executor;
 use super::{CheckedBlock, ExecutedBlock};
 use crate::Receipts;
-use crate::parallel::map_tasks;
+use crate::parallel::map_produced_tasks;
+use crate::receipts::append_hashes;
 use crate::state::accounts::WorkingSet;
 use crate::state::{State, StateCache};
 
@@ -31,7 +32,7 @@ pub(crate) struct OpenBlock {
     operations: Vec<Operation>,
     applied_operations: Vec<Operation>,
     executor: Executor,
-    /// The roots of the complete subtrees of the receipts so far, by height.
+    /// The roots of the complete subtrees of the receipts so far, by height. The leaves always have an element here.
     receipt_levels: Vec<Vec<Hash>>,
 }
 
@@ -69,7 +70,7 @@ impl OpenBlock {
             operations: body.operations.clone(),
             applied_operations,
             executor,
-            receipt_levels: Vec::new(),
+            receipt_levels: vec![Vec::new()],
         }
     }
 
@@ -113,8 +114,16 @@ impl OpenBlock {
         let leg_count: usize = runs.iter().map(|run| run.compound_leg_count).sum();
         executor.receipts.reserve_receipts(part_count * weight, part_count * leg_count);
         executor.receipts.batches.extend_from_slice(&batches[first_index..]);
-        executor.execute_runs(&runs);
-        map_tasks(runs, leg_count, drop);
+        let indices = executor.list_run_indices(&runs);
+        // The worker threads hash the receipts of a run and free its memory while this thread executes the next ones.
+        let mut copied_count = self.receipt_levels[0].len();
+        let executed_runs = runs.into_iter().zip(indices).map(|(run, indices)| {
+            executor.execute_run(&run, indices);
+            let first_index = std::mem::replace(&mut copied_count, executor.receipts.len());
+            (run, executor.receipts.copy_run(first_index))
+        });
+        let leaves = map_produced_tasks(executed_runs, weight, |(_, receipts)| receipts.hash_leaves(batches));
+        append_hashes(&mut self.receipt_levels[0], leaves);
     }
 
     /// Removes the block's entries from the memory of `parent`.
