@@ -1,7 +1,8 @@
 //! SHA-256 of many independent messages.
 //!
-//! With the feature `vector-hashing`, a CPU that has AVX-512 hashes 16 messages of equal length at once. The choice is
-//! made at run time, and the digests are the same. Verifiers on terminals do not enable the feature.
+//! With the feature `vector-hashing`, a CPU that has AVX-512 hashes 16 messages of equal length at once, and another
+//! one with the SHA extensions of x86-64 interleaves three. The choice is made at run time, and the digests are the same.
+//! Verifiers on terminals do not enable the feature.
 
 use alloc::vec::Vec;
 use core::sync::atomic::{AtomicBool, Ordering};
@@ -22,10 +23,10 @@ pub fn allow_vector_hashing(is_allowed: bool) {
 #[cfg(feature = "vector-hashing")]
 fn hash_messages<M: AsRef<[u8]> + Sync>(messages: &[M], hashes: &mut Vec<Hash>) {
     use commonware_cryptography::{Hasher, Sha256};
-    if IS_VECTOR_HASHING_ALLOWED.load(Ordering::Relaxed) {
+    if IS_VECTOR_HASHING_ALLOWED.load(Ordering::Relaxed) && tilbury_sha256::has_avx_512() {
         let digests = Sha256::hash_many(messages, &commonware_parallel::Sequential);
         hashes.extend(digests.iter().map(|digest| Hash(digest.0)));
-    } else {
+    } else if !tilbury_sha256::hash_interleaved(messages, |digest| hashes.push(Hash(digest))) {
         hashes.extend(messages.iter().map(|message| Hash(Sha256::hash(&[message.as_ref()]).0)));
     }
 }

@@ -1,0 +1,190 @@
+//! The compression function of FIPS 180-4 for several messages at once. It reads and writes memory only through slices.
+
+use std::arch::x86_64::{
+    __m128i, _mm_add_epi32, _mm_alignr_epi8, _mm_extract_epi64, _mm_set_epi32, _mm_set_epi64x, _mm_sha256msg1_epu32,
+    _mm_sha256msg2_epu32, _mm_sha256rnds2_epu32, _mm_shuffle_epi8, _mm_shuffle_epi32, _mm_unpackhi_epi64,
+    _mm_unpacklo_epi64,
+};
+
+/// Number of interleaved messages. Two leave the SHA unit partly idle, and a fourth gains at most 6%.
+const LANE_COUNT: usize = 3;
+const BLOCK_SIZE: usize = 64;
+/// The padding has at least the byte `0x80` and the message's length in bits.
+const MIN_PADDING_SIZE: usize = 1 + size_of::<u64>();
+
+/// The words `a` to `h` (FIPS 180-4, section 5.3.3).
+const INITIAL_STATE: [u32; 8] =
+    [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a, 0x510e_527f, 0x9b05_688c, 0x1f83_d9ab, 0x5be0_cd19];
+/// The constants of section 4.2.2, for four rounds each.
+const ROUND_CONSTANTS: [[u32; 4]; 16] = [
+    [0x428a_2f98, 0x7137_4491, 0xb5c0_fbcf, 0xe9b5_dba5],
+    [0x3956_c25b, 0x59f1_11f1, 0x923f_82a4, 0xab1c_5ed5],
+    [0xd807_aa98, 0x1283_5b01, 0x2431_85be, 0x550c_7dc3],
+    [0x72be_5d74, 0x80de_b1fe, 0x9bdc_06a7, 0xc19b_f174],
+    [0xe49b_69c1, 0xefbe_4786, 0x0fc1_9dc6, 0x240c_a1cc],
+    [0x2de9_2c6f, 0x4a74_84aa, 0x5cb0_a9dc, 0x76f9_88da],
+    [0x983e_5152, 0xa831_c66d, 0xb003_27c8, 0xbf59_7fc7],
+    [0xc6e0_0bf3, 0xd5a7_9147, 0x06ca_6351, 0x1429_2967],
+    [0x27b7_0a85, 0x2e1b_2138, 0x4d2c_6dfc, 0x5338_0d13],
+    [0x650a_7354, 0x766a_0abb, 0x81c2_c92e, 0x9272_2c85],
+    [0xa2bf_e8a1, 0xa81a_664b, 0xc24b_8b70, 0xc76c_51a3],
+    [0xd192_e819, 0xd699_0624, 0xf40e_3585, 0x106a_a070],
+    [0x19a4_c116, 0x1e37_6c08, 0x2748_774c, 0x34b0_bcb5],
+    [0x391c_0cb3, 0x4ed8_aa4a, 0x5b9c_ca4f, 0x682e_6ff3],
+    [0x748f_82ee, 0x78a5_636f, 0x84c8_7814, 0x8cc7_0208],
+    [0x90be_fffa, 0xa450_6ceb, 0xbef9_a3f7, 0xc671_78f2],
+];
+
+type Block = [u8; BLOCK_SIZE];
+
+/// The state in the layout of the instructions. Each name lists its words from the highest to the lowest.
+#[derive(Clone, Copy)]
+struct State {
+    abef: __m128i,
+    cdgh: __m128i,
+}
+
+/// A message as a list of blocks.
+struct PaddedMessage<'a> {
+    whole_blocks: &'a [Block],
+    /// The rest of the message and its padding, in one or two blocks.
+    last_blocks: [Block; 2],
+}
+
+#[inline]
+fn count_blocks(message: &[u8]) -> usize {
+    (message.len() + MIN_PADDING_SIZE).div_ceil(BLOCK_SIZE)
+}
+
+impl<'a> PaddedMessage<'a> {
+    const EMPTY: Self = Self { whole_blocks: &[], last_blocks: [[0; BLOCK_SIZE]; 2] };
+
+    /// Writes `message` into [`Self::EMPTY`]. Returning a new value instead would copy the last blocks again.
+    #[inline]
+    fn set_message(&mut self, message: &'a [u8]) {
+        let (whole_blocks, rest) = message.as_chunks();
+        self.whole_blocks = whole_blocks;
+        let bytes = &mut self.last_blocks.as_flattened_mut()[..count_blocks(rest) * BLOCK_SIZE];
+        bytes[..rest.len()].copy_from_slice(rest);
+        bytes[rest.len()] = 0x80;
+        *bytes.last_chunk_mut().expect("there is a block") = (8 * message.len() as u64).to_be_bytes();
+    }
+
+    #[inline]
+    fn get_block(&self, index: usize) -> &Block {
+        self.whole_blocks.get(index).unwrap_or_else(|| &self.last_blocks[index - self.whole_blocks.len()])
+    }
+}
+
+/// Returns the vector whose lowest word is the first of `words`.
+#[inline]
+#[target_feature(enable = "sse4.1")]
+fn load_words(words: [u32; 4]) -> __m128i {
+    _mm_set_epi32(words[3].cast_signed(), words[2].cast_signed(), words[1].cast_signed(), words[0].cast_signed())
+}
+
+/// Returns the four big-endian words of `bytes`, the first one as the lowest.
+#[inline]
+#[target_feature(enable = "sse4.1")]
+fn load_message_words(bytes: &[u8; 16]) -> __m128i {
+    let value = i128::from_le_bytes(*bytes);
+    let byte_indices = _mm_set_epi64x(0x0c0d_0e0f_0809_0a0b, 0x0405_0607_0001_0203);
+    _mm_shuffle_epi8(_mm_set_epi64x((value >> 64) as i64, value as i64), byte_indices)
+}
+
+/// Returns the words of `vector` in big-endian order, the highest one first.
+#[inline]
+#[target_feature(enable = "sse4.1")]
+fn encode_words(vector: __m128i) -> [u8; 16] {
+    let reversed = _mm_shuffle_epi8(vector, _mm_set_epi64x(0x0001_0203_0405_0607, 0x0809_0a0b_0c0d_0e0f));
+    let low = _mm_extract_epi64::<0>(reversed).cast_unsigned();
+    let high = _mm_extract_epi64::<1>(reversed).cast_unsigned();
+    ((u128::from(high) << 64) | u128::from(low)).to_le_bytes()
+}
+
+/// Runs the four rounds of step `STEP` in each lane. `schedules` has the next 16 words of each message schedule.
+#[inline]
+#[target_feature(enable = "sha,sse4.1")]
+fn run_step<const STEP: usize, const COUNT: usize>(states: &mut [State; COUNT], schedules: &mut [[__m128i; 4]; COUNT]) {
+    for (state, schedule) in states.iter_mut().zip(schedules) {
+        let sums = _mm_add_epi32(schedule[STEP % 4], load_words(ROUND_CONSTANTS[STEP]));
+        // After two rounds, the old `abef` is the new `cdgh`. So the two fields swap their roles twice.
+        state.cdgh = _mm_sha256rnds2_epu32(state.cdgh, state.abef, sums);
+        state.abef = _mm_sha256rnds2_epu32(state.abef, state.cdgh, _mm_shuffle_epi32::<0b1110>(sums));
+        // Replace the used words by those of four steps later (section 6.2.2).
+        if STEP + 4 < ROUND_CONSTANTS.len() {
+            let newest = schedule[(STEP + 3) % 4];
+            let oldest_terms = _mm_sha256msg1_epu32(schedule[STEP % 4], schedule[(STEP + 1) % 4]);
+            let middle_terms = _mm_alignr_epi8::<4>(newest, schedule[(STEP + 2) % 4]);
+            schedule[STEP % 4] = _mm_sha256msg2_epu32(_mm_add_epi32(oldest_terms, middle_terms), newest);
+        }
+    }
+}
+
+#[inline]
+#[target_feature(enable = "sha,sse4.1")]
+fn compress_blocks<const COUNT: usize>(states: &mut [State; COUNT], blocks: [&Block; COUNT]) {
+    let mut schedules = [[load_words([0; 4]); 4]; COUNT];
+    for (schedule, block) in schedules.iter_mut().zip(blocks) {
+        for (words, bytes) in schedule.iter_mut().zip(block.as_chunks().0) {
+            *words = load_message_words(bytes);
+        }
+    }
+    let mut working_states = *states;
+    // With constant indices, the compiler keeps the schedules in registers.
+    macro_rules! run_steps {
+        ($($step:literal)*) => { $(run_step::<$step, COUNT>(&mut working_states, &mut schedules);)* };
+    }
+    run_steps!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+    for (state, working_state) in states.iter_mut().zip(working_states) {
+        state.abef = _mm_add_epi32(state.abef, working_state.abef);
+        state.cdgh = _mm_add_epi32(state.cdgh, working_state.cdgh);
+    }
+}
+
+/// Returns the digests of `messages`, which have the same number of blocks.
+#[inline]
+#[target_feature(enable = "sha,sse4.1")]
+fn hash_lanes<const COUNT: usize>(messages: [&[u8]; COUNT]) -> [[u8; 32]; COUNT] {
+    let mut padded_messages = [PaddedMessage::EMPTY; COUNT];
+    for (padded, message) in padded_messages.iter_mut().zip(messages) {
+        padded.set_message(message);
+    }
+    let [a, b, c, d, e, f, g, h] = INITIAL_STATE;
+    let mut states = [State { abef: load_words([f, e, b, a]), cdgh: load_words([h, g, d, c]) }; COUNT];
+    for index in 0..count_blocks(messages[0]) {
+        compress_blocks(&mut states, padded_messages.each_ref().map(|padded| padded.get_block(index)));
+    }
+    let mut digests = [[0; 32]; COUNT];
+    for (digest, State { abef, cdgh }) in digests.iter_mut().zip(states) {
+        digest[..16].copy_from_slice(&encode_words(_mm_unpackhi_epi64(cdgh, abef)));
+        digest[16..].copy_from_slice(&encode_words(_mm_unpacklo_epi64(cdgh, abef)));
+    }
+    digests
+}
+
+/// This function and the next are not generic, so that a debug build of the caller still uses this crate's optimized code.
+#[target_feature(enable = "sha,sse4.1")]
+fn hash_group(messages: [&[u8]; LANE_COUNT]) -> [[u8; 32]; LANE_COUNT] {
+    hash_lanes(messages)
+}
+
+#[target_feature(enable = "sha,sse4.1")]
+fn hash_message(message: &[u8]) -> [u8; 32] {
+    hash_lanes([message])[0]
+}
+
+/// See [`crate::hash_interleaved`].
+#[target_feature(enable = "sha,sse4.1")]
+pub(crate) fn hash_messages<M: AsRef<[u8]>>(mut messages: &[M], mut push_digest: impl FnMut([u8; 32])) {
+    while let Some(first) = messages.first().map(AsRef::as_ref) {
+        let lanes = messages.first_chunk::<LANE_COUNT>().map(|lanes| lanes.each_ref().map(AsRef::as_ref));
+        if let Some(lanes) = lanes.filter(|lanes| lanes.iter().all(|it| count_blocks(it) == count_blocks(first))) {
+            hash_group(lanes).into_iter().for_each(&mut push_digest);
+            messages = &messages[LANE_COUNT..];
+        } else {
+            push_digest(hash_message(first));
+            messages = &messages[1..];
+        }
+    }
+}
