@@ -7,3 +7,11 @@ Each ran beside builds, with a load average of 100 to 400 on 32 cores, of which 
 | `payroll_completes_over_a_link_that_is_too_slow_for_one_validity_period` | One of its transactions, which are valid for 5 s, expired. The payer said so, and asked for a rerun. It failed in both runs in which 12 or 14 test threads shared 3 cores | 3 of 3 passed without the other tests |
 | `pause_and_death_of_either_gateway_interrupt_no_client` | A submission got `overloaded` after 12 s. By reading, an edge lists its gateways once per request, so it waits for a paused one although another has reconnected since. 48 test threads shared 2 cores | 1 of 28 runs of the suite |
 | `receipts_in_a_gap_are_reported_as_pruned` | `overloaded` instead of `pruned`, in the same run; probably the 3 s limit of the default archive's listing | 1 of 28 runs |
+
+## Later findings
+
+| test | finding |
+|---|---|
+| `pause_and_death_of_either_gateway_interrupt_no_client` | The reading was right: [the edge ignored the other gateway](edge-ignores-a-gateway-that-connects-during-a-request.md). |
+| `receipts_in_a_gap_are_reported_as_pruned` | A delay of 2 s in each fsync of the archive's threads gives exactly that failure, so the mechanism is the listing's limit. The answer is right, and retryable. What delayed the listing is unknown. The test's files are on tmpfs. We suspected the lock of `SeenSpans`, which the uploader holds at low priority during a write. But the test passed 96 of 96 times on one core beside 30 or 150 busy loops. The test is unchanged. |
+| `import_waits_for_the_older_headers_of_its_range` | [A race in the importer](import-started-a-store-per-header.md). |
