@@ -1,6 +1,5 @@
 //! Starting and stopping a gateway's threads.
 
-use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,9 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
 use tilbury_api::ExportQuery;
-use tilbury_client::{GatewayConfigError, GatewayPool};
+use tilbury_client::GatewayPool;
 use tilbury_node::{ChainEvent, GatewayRole};
-use tilbury_storage::StorageError;
 use tilbury_types::{Genesis, Height, encode};
 use tokio::sync::{mpsc, oneshot};
 
@@ -40,48 +38,10 @@ use crate::receipts::unarchived_stores::UnarchivedStores;
 use crate::receipts::writer::{WRITER_QUEUE_CAPACITY, run_writer};
 use crate::service::ApiService;
 use crate::terminal_list::TerminalList;
-use crate::{ChainNode, GatewayConfig, http};
+use crate::{ChainNode, GatewayConfig, GatewayError, http};
 
 /// Maximum number of queued chain events.
 const EVENT_QUEUE_CAPACITY: usize = 16;
-
-/// A gateway cannot start or continue.
-#[derive(Debug, thiserror::Error)]
-pub enum GatewayError {
-    /// A file operation failed.
-    #[error("gateway storage failed: {0}")]
-    Storage(#[from] StorageError),
-    /// The receipts are not of the configured chain.
-    #[error("{} holds the receipts of another chain; move it away", .0.display())]
-    ForeignReceipts(PathBuf),
-    /// The receipts are not of the node's side of a fork.
-    #[error("{} holds the receipts of another fork, whose block {} differs from this node's; move it away", .0.display(), .1)]
-    ForkedReceipts(PathBuf, Height),
-    /// The settings of the API server are unusable.
-    #[error(transparent)]
-    Server(#[from] crate::ServerConfigError),
-    /// The listening socket cannot be opened.
-    #[error("cannot listen on gateway.listen_address {0}: {1}")]
-    Listen(SocketAddr, io::Error),
-    /// A URL is unusable.
-    #[error("invalid gateway.receipt_sources: {0}")]
-    ReceiptSources(#[from] GatewayConfigError),
-    /// The archive cannot be opened.
-    #[error("invalid gateway.archive_store: {0}")]
-    Archive(tilbury_archive::ArchiveError),
-    /// The operating system refused a thread.
-    #[error("cannot start a gateway thread: {0}")]
-    Thread(io::Error),
-    /// A thread ended without a result.
-    #[error("the gateway's receipt writer has stopped")]
-    Stopped,
-}
-
-impl From<tilbury_archive::ArchiveError> for GatewayError {
-    fn from(error: tilbury_archive::ArchiveError) -> Self {
-        Self::Archive(error)
-    }
-}
 
 /// A running gateway. Open it, start the node with [`Gateway::create_role`], then call [`Gateway::serve`].
 pub struct Gateway {

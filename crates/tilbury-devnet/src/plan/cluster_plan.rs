@@ -11,6 +11,7 @@ use tilbury_types::{
 
 use super::access::AccessPlan;
 use super::edges::PORTS_PER_EDGE;
+use super::options::FURTHER_ASSET_CODES;
 use super::{ClusterOptions, EdgePlan, ProcessName, Regions, StakeDistribution};
 use crate::accounts::{SEEDED_ACCOUNT_COUNT, derive_unseeded_addresses};
 use crate::clock::get_time_ms;
@@ -22,8 +23,6 @@ const PORTS_PER_NODE: usize = 3;
 /// Bound of the payment asset's supply when `initial_balance` is not set.
 pub(crate) const MAX_DEFAULT_SUPPLY: u64 = u64::MAX / 4;
 const MAX_DEFAULT_BALANCE: u64 = 1_000_000_000_000;
-/// The payment assets after the first.
-pub(super) const FURTHER_ASSET_CODES: [&str; 7] = ["EUR", "INR", "BRL", "GBP", "SGD", "MXN", "KES"];
 /// Number of accounts that hold every payment asset.
 pub(crate) const MULTI_ASSET_ACCOUNT_COUNT: u32 = 1 << 16;
 

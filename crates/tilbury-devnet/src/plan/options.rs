@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use tilbury_api::FinalityMode;
 use tilbury_types::{LATEST_PROTOCOL_VERSION, PROTOCOL_VERSION_5};
 
-use super::cluster_plan::FURTHER_ASSET_CODES;
 use super::rate_schedule::{MAX_RATE, RateStep};
 use super::traffic_mix::TrafficMix;
 
+/// The payment assets after the first.
+pub(super) const FURTHER_ASSET_CODES: [&str; 7] = ["EUR", "INR", "BRL", "GBP", "SGD", "MXN", "KES"];
 /// Maximum of `--vote-delay-ms`, and of the `delay_ms` of a fault.
 pub(super) const MAX_VOTE_DELAY_MS: u64 = 60_000;
 

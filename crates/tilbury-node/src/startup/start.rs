@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use tilbury_consensus::{Consensus, Fence, RecoveryObstacle, RecoveryRequest, RestartEvidence, RestoredState};
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, RestoredLedger, Role};
 use tilbury_signatures::Backend;
-use tilbury_storage::{RecoveredLog, SignerFile, StorageError};
+use tilbury_storage::{RecoveredLog, SignerFile};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{BlsSecretKey, Header, Height};
 use tokio::sync::mpsc;
@@ -29,33 +29,9 @@ use crate::transport::{LoadingInbound, start_transport};
 use crate::view::NodeView;
 use crate::workers::{LedgerWorker, SnapshotWorker, StorageWorker, Workers, get_verifier_count};
 use crate::{
-    ChainEvent, ChainWriter, NodeConfig, NodeError, NodeHandle, TerminalAccess, TraceEvent, admin, prefault,
-    read_genesis_file, signer, telemetry,
+    ChainWriter, GatewayRole, NodeConfig, NodeError, NodeHandle, ReceiptExport, TerminalAccess, TraceEvent, admin,
+    prefault, read_genesis_file, signer, telemetry,
 };
-
-/// What a gateway needs from its node.
-pub struct GatewayRole {
-    /// The gateway must start to consume these without waiting for the node to catch up.
-    pub events: mpsc::Sender<ChainEvent>,
-    /// Age up to which it retains or uploads receipts. The node prefers blocks to a snapshot within that age.
-    pub receipt_retention_ms: u64,
-    /// The first height after its stored receipts, unless its store is new. The node repeats the blocks from there.
-    pub next_receipt_height: Option<Height>,
-    /// Whether it uploads blocks to an archive. The node then keeps all, until it raises [`crate::ChainStores::first_unarchived_height`].
-    pub uploads_blocks: bool,
-    /// Serves its receipts to peer gateways.
-    pub export_receipts: ReceiptExport,
-    /// A condition of the admin API's `/ready`.
-    pub is_serving: GatewayCheck,
-    /// Answers the admin API's list of terminals.
-    pub list_terminals: crate::TerminalExport,
-}
-
-/// Returns whether the gateway answers clients while its node is caught up at the given finalized height.
-pub type GatewayCheck = Arc<dyn Fn(Height) -> bool + Send + Sync>;
-
-/// Returns the encoded page of receipts from the given height and index in that block. It may block on the disk.
-pub type ReceiptExport = Arc<dyn Fn(Height, u32) -> Result<Vec<u8>, StorageError> + Send + Sync>;
 
 /// Starts a node on the current multi-threaded Tokio runtime. The ledger loads in the background.
 ///
