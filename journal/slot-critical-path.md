@@ -36,7 +36,7 @@ It is for timing only: its receipts root is unauthenticated, and no restart read
 
 Deferred execution gains the most. But it changes every terminal and the bridge contract, and gains one execution, which is 26 ms at 20,000/s.
 We chose announcements. B and D were already in the code. Executing a block in parts before its slot could hide the remaining execution too.
-It needs an executor that can pause, and was not built.
+It needs an executor that can pause, and was [built later](execution-in-parts.md).
 
 ## Announcements
 
