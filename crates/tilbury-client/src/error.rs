@@ -204,19 +204,12 @@ pub enum StorageError {
         /// The system's error.
         cause: std::io::Error,
     },
-    /// A consumer cannot store its position outside the directory of its database.
+    /// A consumer's database has the format of an earlier release, which can be read but not changed.
     #[error(
-        "cannot write the second position marker in {}: {cause}. Without it, a restored database would repeat payments. \
-         Make that directory writable, or set XDG_STATE_HOME to a persistent directory that is never restored with the \
-         database, such as a second volume",
-        directory.display()
+        "the database is from an earlier release, so it can only be read. Stop its terminal or bridge, and convert it with \
+         `tilbury upgrade --state FILE`, which lists what changes for your programs"
     )]
-    MarkerDirectory {
-        /// The directory of the second marker.
-        directory: PathBuf,
-        /// The system's error.
-        cause: std::io::Error,
-    },
+    NeedsUpgrade,
     /// SQLite failed.
     #[error("database error: {0}")]
     Database(String),
@@ -281,59 +274,39 @@ impl StorageError {
 /// A consumer would repeat or skip payments if it continued.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PositionError {
-    /// The database is new or a copy, so another database can have processed the payments that precede it.
+    /// A bridge's database of an earlier release may not be the latest copy.
     #[error(
-        "this database is new or a copy, and the lane has older payments that another database may have processed. If \
-         the path is right, pass --first-sequence with the first payment that no database has processed: \
-         {next_sequence} if this one has all that were. An original of version 0.1.0 looks like a copy, and one of \
-         0.2.0 can; start it once with that number"
+        "this database is a copy, or another one has continued its lane. Pass --first-sequence with the first payment that no \
+         bridge has processed, which is at least {min_sequence}. An original of release 0.1.0 looks like a copy, and one of \
+         0.2.0 can"
     )]
-    Unconfirmed {
-        /// The first payment that the database has not processed.
-        next_sequence: u64,
+    OutdatedCopy {
+        /// The first payment that no known database has processed.
+        min_sequence: u64,
     },
-    /// An earlier database at the same path has processed more payments.
+    /// The operator's first sequence number would skip a payment that does not exist yet.
+    #[error("--first-sequence {0} is too high: no gateway proves that payment #{previous} exists", previous = .0 - 1)]
+    UnprovenFirstSequence(u64),
+    /// The operator would skip the payment with this sequence number, which is in no gap.
     #[error(
-        "this database was lost or restored from an older copy: {} shows payments or ended invoices that it lacks, up \
-         to payment #{}. Restore the latest copy, or pass --first-sequence {}{}",
-        marker_path.display(),
-        processed_next_sequence - 1,
-        describe_first_sequence(*processed_next_sequence, *keeps_gaps),
-        describe_marked_gaps(*missing_count, *keeps_gaps)
+        "a gateway serves payment #{0}, which is in no gap: remove --skip-gap, or pass a --first-sequence of at most {0}"
     )]
-    Outdated {
-        /// The file that records the progress.
-        marker_path: PathBuf,
-        /// The next sequence number of the earlier database.
-        processed_next_sequence: u64,
-        /// Number of payments in the gaps of the earlier database.
-        missing_count: u64,
-        /// Whether the marker holds the lane's latest progress, so that a start at `processed_next_sequence` is right, and keeps
-        /// those gaps open. Otherwise another database can have processed more.
-        keeps_gaps: bool,
-    },
-    /// The payment before `first_sequence` did not exist when the process started.
+    RetainedPayment(u64),
+    /// `first_sequence` contradicts the store.
     #[error(
-        "--first-sequence is too high: payment #{} was made after this process started, and would be skipped",
-        first_sequence - 1
+        "--first-sequence is {first_sequence}, but this store continues at payment #{next_sequence}. Remove the flag, which a \
+         restart or a restore does not need"
     )]
-    LaterPayment {
-        /// The requested first sequence number.
-        first_sequence: u64,
-    },
-    /// `first_sequence` contradicts the database.
-    #[error("--first-sequence is {first_sequence}, but this database continues at payment #{next_sequence}")]
     FirstSequenceConflict {
         /// The requested first sequence number.
         first_sequence: u64,
-        /// The database's next sequence number.
+        /// The store's next sequence number.
         next_sequence: u64,
     },
     /// The lane has fewer payments than the consumer counts as processed.
     #[error(
         "the lane has {proven_count} payments, but the next one to process is #{next_sequence}, so payments would be \
-         skipped: --first-sequence is too high, or the database followed another fork (see \"Frozen bridge\" in the \
-         runbook)"
+         skipped: the store followed another fork (see \"Frozen bridge\" in the runbook)"
     )]
     CounterAhead {
         /// The lane's proven counter.
@@ -341,83 +314,20 @@ pub enum PositionError {
         /// The consumer's next sequence number.
         next_sequence: u64,
     },
-    /// A gateway has a position that another copy of this database has signed.
+    /// The lane's account has assigned the lane to another store.
     #[error(
-        "this database was rolled back or cloned: a gateway proves that another copy of it has run, and may have processed \
-         the payments up to #{}. Stop that copy if it still exists. {}",
-        next_sequence - 1,
-        match announced_sequence < next_sequence {
-            true => format!(
-                "It can have stopped before payment #{announced_sequence}. If your records show that it has processed all of \
-                 them, pass --first-sequence {next_sequence}. Otherwise pass --first-sequence {announced_sequence}, which parks \
-                 the remaining ones for review"
-            ),
-            false => format!("Then pass --first-sequence {next_sequence} to continue after them"),
-        }
-    )]
-    Superseded {
-        /// The other copy was about to process the payments from this one on, and can have stopped before it did.
-        announced_sequence: u64,
-        /// The first payment that the other copy had not processed.
-        next_sequence: u64,
-    },
-    /// The database is new or newly converted, and a gateway claims to know another consumer of its lane.
-    #[error(
-        "this database is new or newly converted, and a gateway knows another consumer of lane {0}. Both would act on each payment, so pass an \
-         unused --lane. If the other one has stopped for good, pass --first-sequence with the first payment that it has not \
-         processed, which is 1 if no consumer has processed any"
-    )]
-    OtherConsumer(tilbury_types::Lane),
-    /// An authenticated claim shows that another consumer has taken over the lane since this one did.
-    #[error(
-        "the gateways report that another database or sink has taken over this lane, and both would act on each payment. If that \
-         one has stopped for good, pass --first-sequence with the first payment that neither has processed: {next_sequence} if \
-         it has processed no later one"
+        "payment #{assignment_sequence} has assigned this lane to another store, which pays all later ones. To return the lane \
+         to this store, run `tilbury lane assign --store {store_id}`, and start it again"
     )]
     Replaced {
-        /// The first payment that this consumer has not processed.
-        next_sequence: u64,
-    },
-    /// A process on this machine holds the lock of the lane.
-    #[error("another consumer of this lane is running on this machine, and holds {}; stop it first", .0.display())]
-    LaneInUse(PathBuf),
-    /// A sink has taken over the lane.
-    #[error(
-        "a sink has taken over this lane: {} shows payouts up to payment #{}. To leave the sink, stop all its bridges, delete \
-         that file, and start a new database with --first-sequence",
-        marker_path.display(),
-        next_sequence - 1
-    )]
-    TakenOver {
-        /// The sink's marker.
-        marker_path: PathBuf,
-        /// The sink's cursor when this machine last read it.
-        next_sequence: u64,
+        /// The ID of the replaced store.
+        store_id: tilbury_types::StoreId,
+        /// The sequence number of its successor's assignment.
+        assignment_sequence: u64,
     },
     /// No gap starts at this sequence number.
     #[error("no gap starts at payment #{0}")]
     UnknownGap(u64),
-}
-
-fn describe_first_sequence(marked_sequence: u64, is_latest: bool) -> String {
-    if is_latest {
-        return format!("{marked_sequence} to continue after them");
-    }
-    format!(
-        "with the first payment that no database has processed. That marker can be outdated too, as in a backup, so take \
-         the number from your own records; it is at least {marked_sequence}"
-    )
-}
-
-fn describe_marked_gaps(missing_count: u64, keeps_gaps: bool) -> String {
-    match (missing_count, keeps_gaps) {
-        (0, _) => String::new(),
-        (_, true) => format!(". {missing_count} of them were in gaps, which then stay open"),
-        (_, false) => format!(
-            ". {missing_count} of them were in gaps, which are then given up, because another database may have filled \
-             them: settle those by other means"
-        ),
-    }
 }
 
 #[cfg(feature = "database")]

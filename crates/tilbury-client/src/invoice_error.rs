@@ -11,7 +11,7 @@ pub enum InvoiceError {
     Paid {
         /// The reference.
         reference: String,
-        /// The payment that released the goods.
+        /// The payment that settled it.
         sequence: u64,
     },
     /// The invoice has ended without a payment.
@@ -22,9 +22,44 @@ pub enum InvoiceError {
         /// `cancelled` or `expired`.
         status: &'static str,
     },
-    /// The invoice is open, and only one of it and the request has an expiry.
-    #[error("invoice \"{0}\" is already open with another expiry")]
-    ExpiryConflict(String),
+    /// The invoice is open as a sale, and the request is for one without a nonce.
+    #[error("invoice \"{0}\" is already open with a nonce")]
+    NonceConflict(String),
+    /// The reference of a new sale leaves no room for the nonce.
+    #[error(
+        "the reference has {length} bytes, above the limit of {max_length} for a sale; shorten it, or pass --no-nonce"
+    )]
+    ReferenceTooLong {
+        /// Its number of bytes.
+        length: usize,
+        /// The limit.
+        max_length: usize,
+    },
+    /// The reference of a new invoice already has the form of a sale's payment reference.
+    #[error("the reference \"{0}\" ends with ~ and 13 characters, which is the form of a sale's nonce; choose another")]
+    ReservedReference(String),
+    /// The validity of a new invoice exceeds the limit.
+    #[error("an invoice must expire within {0} s, or two customers could both pay it")]
+    ValidityTooLong(u64),
+    /// The terminal could still skip the payment of a new invoice.
+    #[error(
+        "the terminal has not verified its --first-sequence yet; open the invoice once it has printed `subscribed`"
+    )]
+    UnverifiedStart,
+    /// The payment is for a sale that the database does not have.
+    #[error(
+        "payment #{0} is for a sale that this database does not have, so another copy may have released its goods. Check your \
+         records, and settle it with `tilbury sale deliver` or `tilbury sale refund`"
+    )]
+    UnknownSale(u64),
+    /// The payment cannot be marked as delivered or be refunded.
+    #[error("payment #{sequence} awaits no settlement: it is {status}")]
+    Settled {
+        /// The payment.
+        sequence: u64,
+        /// What it is instead.
+        status: &'static str,
+    },
     /// A payment cannot settle the invoice.
     #[error("payment #{0} is not parked in the invoice's asset, or is already accepted or refunded")]
     Unacceptable(u64),

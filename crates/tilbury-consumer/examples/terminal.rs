@@ -1,6 +1,6 @@
 //! A terminal on lane 0 of an account, which runs one sale of 12.50 USD.
 //!
-//! `cargo run -p tilbury-client --example terminal -- GENESIS_FILE DATABASE_FILE ADDRESS GATEWAY_URL...`
+//! `cargo run -p tilbury-consumer --example terminal -- GENESIS_FILE DATABASE_FILE ADDRESS GATEWAY_URL...`
 
 use std::path::Path;
 use std::time::Duration;
@@ -21,10 +21,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let genesis: Genesis = serde_json::from_slice(&std::fs::read(genesis_path)?)?;
     let settings = Settings { operator_key: Some(genesis.authority), ..Settings::default() };
     let light_client = LightClient::from_genesis(&genesis)?.with_settings(settings);
-    // Without `first_sequence`, a new database refuses payments that are older than itself.
     let setup = ConsumerSetup { light_client, address: address.parse()?, lane: Lane(0), first_sequence: None };
     let database = ConsumerDatabase::open_or_create::<Terminal>(Path::new(database_path), &setup)?;
 
+    // Only a sale that is opened while `database` is open can be released. Any other is `recorded`.
     let asset = find_asset(&genesis.assets, "USD").ok_or("the chain has no asset USD")?;
     let invoice = Invoice { reference: generate_reference(), asset, amount: Amount(1250) };
     let mut checkout = Checkout::open(Path::new(database_path))?;
@@ -39,8 +39,12 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             result = consumer.process_event() => drop(result?),
             state = checkout.wait_until(&invoice.reference, |state| state.status.is_outcome()) => {
                 println!("{}", state?.status.get_name());
-                return Ok(());
+                break;
             }
         }
     }
+    if checkout.confirm_release(&invoice.reference)? {
+        println!("hand over the goods");
+    }
+    Ok(())
 }

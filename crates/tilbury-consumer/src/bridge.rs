@@ -3,12 +3,13 @@
 use std::path::Path;
 
 use rusqlite::{Connection, OptionalExtension, params};
-use tilbury_types::{Amount, AssetId, Reference, Transfer};
-
-use crate::consumer::open_shared_database;
-use crate::{Outcome, Payment, PaymentHandler, add_to_checksum};
 use tilbury_client::StorageError;
 use tilbury_client::database::read_amount;
+use tilbury_types::{Amount, AssetId, Reference, Transfer};
+
+use crate::database::access::open_shared_database;
+use crate::payment::{ASSIGNMENT_REASON, Outcome, Payment, PaymentHandler};
+use crate::tables::checksum::add_to_checksum;
 
 /// The balance of one account of the partner ledger in one asset.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,19 +28,6 @@ pub struct PartnerBalance {
 pub struct Bridge;
 
 impl Bridge {
-    /// Stores in `marker_directory` that a sink has every payment of `lane_id` below `next_sequence`. A bridge's database
-    /// with [that directory](crate::ConsumerDatabase::open_with_marker_directory) then processes no further payment.
-    ///
-    /// # Errors
-    /// Returns the system's error if `marker_directory` is not writable.
-    pub fn record_sink_position(
-        marker_directory: &Path,
-        lane_id: crate::LaneId,
-        next_sequence: u64,
-    ) -> std::io::Result<()> {
-        crate::SinkMarker::new(marker_directory, lane_id).write_position(next_sequence)
-    }
-
     /// Returns the partner ledger in the database at `path`, in order of address and asset. The bridge can be running.
     ///
     /// # Errors
@@ -57,6 +45,9 @@ impl Bridge {
 
 /// Returns the partner address that `payment` names, or the reason to park it.
 pub(crate) fn parse_partner_address(payment: &Payment) -> Result<&str, &'static str> {
+    if payment.get_assigned_store().is_some() {
+        return Err(ASSIGNMENT_REASON);
+    }
     let Reference::PartnerAddress(address) = &payment.transfer.reference else { return Err("no_partner_address") };
     let is_valid = |address: &&str| !address.is_empty() && address.bytes().all(|byte| matches!(byte, b' '..=b'~'));
     str::from_utf8(address.as_slice()).ok().filter(is_valid).ok_or("invalid_partner_address")
@@ -68,6 +59,7 @@ impl PaymentHandler for Bridge {
         CREATE TABLE partner_balances (
             address TEXT, asset INTEGER, amount TEXT NOT NULL, PRIMARY KEY (address, asset)
         ) STRICT, WITHOUT ROWID;";
+    const NEEDS_ASSIGNMENT: bool = true;
 
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
         let Transfer { asset, amount, .. } = &payment.transfer;

@@ -4,20 +4,30 @@
 /// A rule that a test can disable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Guard {
-    /// A new or copied database processes no payment that is older than itself.
-    OldPayment,
-    /// The age of a database does not depend on the local clock at its creation.
-    ChainTime,
-    /// A file with another creation time is a copy.
-    FileIdentity,
-    /// A database that is behind its marker is refused.
-    Marker,
-    /// A copy does not fill gaps that its original can have filled.
-    CopiedGap,
-    /// A position above the lane's proven counter is refused.
-    CounterAhead,
-    /// The counter must agree with the stored payments and gaps.
-    Coverage,
+    /// The nonce of a sale is random.
+    Nonce,
+    /// Only the run during which a sale was opened releases it.
+    Run,
+    /// A checkout releases a sale of the database's latest run only while that run lasts.
+    RunLock,
+    /// A checkout releases a recorded sale only if it has opened that sale itself.
+    Opener,
+    /// An acceptance releases goods only for payments that have the nonce of a sale of the present run.
+    AcceptedNonce,
+    /// A run stops if a backup has replaced its file.
+    CommitCount,
+    /// No sale is opened while the terminal can still skip its payment.
+    UnverifiedStart,
+    /// A store pays nothing before it has found its assignment.
+    Assignment,
+    /// A store stops at the assignment of its successor.
+    Successor,
+    /// Only the lane's account can send an assignment.
+    AssignmentSender,
+    /// A store that needs an assignment passes no gap.
+    BridgeGap,
+    /// A converted bridge inherits no payment if the lane was assigned to another store first.
+    Inheritance,
     /// A consumer with a gap is not current.
     OpenGap,
     /// A payment does not release the goods of a cancelled invoice.
@@ -28,20 +38,8 @@ pub(crate) enum Guard {
     BlockTime,
     /// An invoice does not expire while a payment since its opening is missing.
     ExpiryAfterGap,
-    /// A marker outside the database's directory reveals a restore of that directory.
-    SecondMarker,
-    /// The gaps of a lost database stay open.
-    MarkedGap,
-    /// The gaps in a copy of a marker can have been filled.
-    CopiedMarker,
-    /// The markers count acceptances, cancellations and expiries.
-    Revision,
-    /// A copy accepts no payment that its original can have accepted.
-    UnknownAcceptance,
     /// The application's tables must agree with their checksum.
     Checksum,
-    /// The last payment that the operator skips must precede the start.
-    SkippedPayment,
     /// Outgoing receipts are examined, and their refunds kept, while a payment is missing.
     RefundBesideGap,
     /// A payment is not accepted while an unexamined receipt can refund it.
@@ -52,16 +50,10 @@ pub(crate) enum Guard {
     ClockStep,
     /// Pruning keeps the records that a webhook has yet to deliver.
     UndeliveredRecord,
-    /// A restored database releases nothing for an invoice that was open in its backup.
-    RestoredInvoice,
     /// The capture of a hold settles no invoice.
     Capture,
-    /// A gateway's position reveals a rollback of the whole disk.
-    PublishedPosition,
     /// A recovered database processes the payments that have the sequence numbers of an abandoned fork's.
     Rewind,
-    /// A replaced terminal releases nothing for the invoices that are open at its restart.
-    Succession,
 }
 
 impl Guard {

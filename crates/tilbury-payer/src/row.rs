@@ -107,7 +107,12 @@ pub(crate) fn get_debit(leg: &Leg) -> Amount {
 }
 
 pub(crate) fn get_refunded_id(leg: &Leg) -> Option<TransactionId> {
-    if let Reference::Refund(id) = leg.get_transfer()?.reference { Some(id) } else { None }
+    let reference = &leg.get_transfer()?.reference;
+    match reference {
+        // A lane assignment only borrows the variant.
+        Reference::Refund(id) if tilbury_types::StoreId::from_reference(reference).is_none() => Some(*id),
+        _ => None,
+    }
 }
 
 /// Returns whether the receipt of `leg` omits its arguments.

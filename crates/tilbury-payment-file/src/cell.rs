@@ -109,7 +109,11 @@ pub(super) fn parse_lane(cell: &str) -> Result<Lane, String> {
 }
 
 pub(super) fn parse_reference(row: &Row) -> Result<Reference, RowProblem> {
-    let parse_refund = |cell: &str| cell.parse().map(Reference::Refund).map_err(|_| "is not a transaction ID");
+    let parse_refund = |cell: &str| {
+        // Only `tilbury lane assign` may send the reference of an assignment.
+        let is_refund = |reference: &Reference| tilbury_types::StoreId::from_reference(reference).is_none();
+        cell.parse().ok().map(Reference::Refund).filter(is_refund).ok_or("is not a transaction ID")
+    };
     let references = [
         parse_cell(row, Column::Invoice, "reference", |cell| parse_reference_text(cell).map(Reference::Invoice)),
         parse_cell(row, Column::PartnerAddress, "partner_address", |cell| {

@@ -13,6 +13,8 @@ pub mod clock;
 pub mod gaps;
 pub mod hold;
 pub mod invoice;
+pub mod ownership;
 pub mod position;
 pub mod refunds;
+pub mod sale;
 pub mod start;

@@ -65,6 +65,8 @@ pub enum EventKind {
     /// Only from a `Consumer`, instead of [`EventKind::Audited`]: it has asked every gateway for its recorded
     /// gaps, and these remain. No other payment is missing.
     Incomplete(Vec<RangeInclusive<u64>>),
+    /// Only from a bridge's consumer, instead of an audit: the lane is not assigned to the store with this ID, which pays nothing.
+    Unassigned(tilbury_types::StoreId),
     /// The gateway failed. The next call of [`crate::Subscription::receive_event`] connects to the next gateway.
     Disconnected(GatewayError),
 }

@@ -26,10 +26,6 @@ impl ChainClock {
         &mut self.0
     }
 
-    pub(super) fn compute_lower_bound_ms(&self) -> u64 {
-        self.0.compute_lower_bound_ms(read_local_time())
-    }
-
     pub(super) fn record_final_block(&mut self, block: &VerifiedHeader) {
         self.get_guarded_clock().record_final_block(block.get_timestamp_ms(), read_local_time());
     }

@@ -1,86 +1,42 @@
 //! Exactly-once processing of a lane's payments.
 
-mod audit_record;
 mod chain_clock;
-mod database;
-mod effects;
+mod fork_check;
 #[cfg(test)]
 mod model;
 mod notices;
-mod operator_keys;
-mod payment;
-mod position;
-mod ranges;
 mod recorder;
-mod records;
-mod recovery;
-mod refunds;
-mod schema;
 mod search;
-mod shared_writer;
-mod skipped;
-mod start;
 
 use std::time::Duration;
 
-pub(crate) use audit_record::{read_audit_record, read_clock_error_ms, request_later_audit};
-pub use database::{ConsumerDatabase, ConsumerSetup};
-pub use effects::add_to_checksum;
-pub(crate) use effects::{is_acceptance_unknown, raise_revision};
-use futures_util::future::{BoxFuture, OptionFuture, try_join};
+use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt};
-pub(crate) use payment::list_payments;
-pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund, RepeatRule};
-pub(crate) use position::Progress;
-pub(crate) use position::identity::is_bound_to_file;
-pub(crate) use position::marker::{MarkerRecord, read_marker_directory};
-pub(crate) use position::publisher::PositionPublisher;
-use position::succession::Succession;
-pub(crate) use position::succession::{Claim, ClaimRegister, report_unauthenticated_claim};
-pub use position::takeover::SinkMarker;
-use ranges::Range;
-pub(crate) use ranges::{
-    MISSING, SKIPPED, insert_range, read_first_complete_sequence, read_first_unprocessed_sequence,
-    read_last_skipped_sequence, read_ranges,
-};
-use recorder::Recorder;
-pub use records::{
-    AssetTotals, PaymentFilter, Total, prune_payment_records, read_abandoned_records, read_payment_records,
-};
-pub(crate) use records::{read_record_page, read_refundable_payments, read_unrefunded_payments};
-pub(crate) use recovery::{has_refusal, is_abandoned};
-pub(crate) use refunds::{
-    create_query_client, is_refund_of, read_next_outgoing_sequence, read_refund_gaps, restart_refund_search,
-    update_refunded_flag,
-};
-pub(crate) use schema::{
-    check_role, has_invoices, open_any_database, open_shared_database, read_lane_id, read_light_client,
-    read_stored_client,
-};
-use schema::{read_confirmed_client, write_confirmed_client};
-pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges};
-use search::{Finding, HeadRequests, compare_start_state, request_heads, search_receipts, wait_for_later_block};
-pub(crate) use shared_writer::{ConsumerState, commit_repeatable_write, commit_shared_write, store_conflict};
-use skipped::SkippedPayments;
+use recorder::{Commit, Recorder};
+use search::{Finding, HeadRequests, compare_start_state, request_heads, search_receipts};
 use tilbury_api::{ErrorCode, ReceiptStream};
-use tilbury_light::{LightClient, VerifiedHeader, VerifiedReceipts};
-use tilbury_types::Term;
-use tokio::time::{Instant, sleep_until};
-
 use tilbury_client::{
     ClientError, Event, EventKind, GatewayError, GatewayPool, PositionError, QueryClient, StateStore, StorageError,
     Subscription, SubscriptionConfig, get_unix_time_ms,
 };
+use tilbury_light::LightClient;
+use tilbury_terminal::ownership::{LaneStatus, Ownership};
+use tilbury_types::Term;
+use tokio::time::{Instant, sleep_until};
 
-/// Maximum number of events in one commit. An event has at most 64 payments.
-pub(crate) const MAX_GROUP_EVENT_COUNT: usize = 64;
+use crate::database::ConsumerDatabase;
+use crate::payment::{MAX_GROUP_EVENT_COUNT, PaymentHandler, PaymentRecord};
+use crate::queries::{check_gap, is_temporary, prove_first_sequence};
+use crate::tables::consumer_row::{read_confirmed_client, read_pending_first_sequence, write_confirmed_client};
+use crate::tables::ranges::{self, Range};
+use crate::tables::{audit_record, recovery};
+
 /// Time after which a consumer notices an invoice that another process has opened.
 const DEMAND_INTERVAL: Duration = Duration::from_millis(200);
 /// Minimum time between two searches for missing hold notices. A new terminal of an old account can lack some for good.
 const NOTICE_SEARCH_INTERVAL: Duration = Duration::from_secs(60);
-
-/// An event, the client that has waited for a later block, and that block unless the chain has stalled.
-type DelayedEvent = (Event, QueryClient, Result<Option<VerifiedHeader>, ClientError>);
+/// Time between two requests for a first payment or a gap that no gateway has served.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The verified input of one commit.
 enum Input {
@@ -91,29 +47,27 @@ enum Input {
     Notice(Box<Event>),
 }
 
-/// An input, the client that has fetched the skipped payments that it can repeat, and those payments.
-type DelayedInput = (Input, QueryClient, Result<SkippedPayments, ClientError>);
-
 /// Applies each final payment of one lane to a [`PaymentHandler`] exactly once, across crashes.
 ///
 /// Payments that no reachable gateway retains are recorded as a gap, and later ones flow. After every audit the consumer
-/// asks all gateways for its gaps, and for the refunds of its parked payments.
+/// asks all gateways for its gaps, and for the refunds of its parked payments. A handler that
+/// [needs an assignment](PaymentHandler::NEEDS_ASSIGNMENT) waits at a gap instead.
 pub struct Consumer<H> {
     recorder: Recorder<H>,
     subscription: Subscription,
     pool: GatewayPool,
     config: SubscriptionConfig,
-    publisher: PositionPublisher,
-    succession: Succession,
-    /// The next input, while it waits for [`Self::publisher`].
-    unpublished_input: Option<Input>,
-    /// Whether the last records can be of an abandoned fork.
-    needs_fork_check: bool,
+    /// Whether the stored cursor is checked against abandoned forks and the operator's first sequence number.
+    is_started: bool,
+    /// The subscription is not polled before this time.
+    resume_time: Instant,
+    /// The first input, while it waits for [`Self::start_comparison`].
+    first_input: Option<Input>,
     /// The trusted state of the previous process, until the first input starts [`Self::start_comparison`].
     start_client: Option<Box<QueryClient>>,
     start_comparison: Option<BoxFuture<'static, Option<QueryClient>>>,
     follows_notices: bool,
-    /// The subscription to hold notices. It starts once the position is proven, so that the validator sets are downloaded once.
+    /// The subscription to hold notices. It starts once the lane's has caught up, so that the validator sets are downloaded once.
     notices: Option<Box<Subscription>>,
     /// The term of the stored copy of the subscription's confirmed state.
     confirmed_term: Term,
@@ -122,15 +76,10 @@ pub struct Consumer<H> {
     refund_search: Option<BoxFuture<'static, Finding>>,
     notice_search: Option<BoxFuture<'static, Finding>>,
     next_notice_search_time: Instant,
-    /// Yields the subscription's latest event, which is not committed yet, once a later block has dated it.
-    delayed_event: Option<BoxFuture<'static, DelayedEvent>>,
-    /// They date the first start of a new or copied database, and any start at a gateway whose block is old.
-    /// `None` before they are sent.
+    /// They tell a lagging gateway from a local clock that is ahead, if the first block is old. `None` before that block.
     head_requests: Option<HeadRequests>,
-    /// The event with the first payment, while it waits for [`Self::head_requests`].
-    undated_payment: Option<Event>,
-    /// Yields the next input, once the skipped payments that it can repeat are fetched.
-    delayed_input: Option<BoxFuture<'static, DelayedInput>>,
+    /// Whether the subscription has delivered a payment or an audit, and so has the validator sets.
+    has_verified_block: bool,
     /// An error that followed the payments of the last returned event.
     deferred_error: Option<ClientError>,
     is_always_expecting: bool,
@@ -152,23 +101,22 @@ impl<H: PaymentHandler> Consumer<H> {
         let light_client = database.load_light_client()?;
         let urls: Vec<_> = pool.get_gateways().iter().map(ToString::to_string).collect();
         database.connection.execute("UPDATE consumer SET gateway_urls = ?", [urls.join("\n")])?;
-        let (recorder, next_sequence) = Recorder::new(database, handler)?;
-        let config = SubscriptionConfig { skips_gaps: true, refills_gaps: true, ..config };
-        let mut subscription = Subscription::new(pool.clone(), light_client, stream, next_sequence, config);
+        let recorder = Recorder::new(database, handler)?;
+        let config = SubscriptionConfig { skips_gaps: true, refills_gaps: !H::NEEDS_ASSIGNMENT, ..config };
+        let mut subscription =
+            Subscription::new(pool.clone(), light_client, stream, recorder.read_next_sequence()?, config);
         match read_confirmed_client(&recorder.database.connection)? {
             Some(client) if client.check_usable(get_unix_time_ms()).is_ok() => {
                 subscription.set_confirmed_client(client)
             }
             _ => write_confirmed_client(&recorder.database.connection, Some(subscription.get_confirmed_client()))?,
         }
-        let (deferred_error, next_demand_time) = (None, Instant::now());
         let mut consumer = Self {
-            publisher: PositionPublisher::new(&recorder.database.connection, pool.clone(), config)?,
-            succession: Succession::new(&recorder.database.connection, pool.clone(), config)?,
-            needs_fork_check: recovery::needs_fork_check(&recorder.database.connection)?,
             pool,
             config,
-            unpublished_input: None,
+            is_started: !recovery::needs_fork_check(&recorder.database.connection)? && !recorder.needs_start_proof()?,
+            resume_time: Instant::now(),
+            first_input: None,
             start_client: Some(subscription.create_query_client().into()),
             start_comparison: None,
             follows_notices: false,
@@ -177,17 +125,15 @@ impl<H: PaymentHandler> Consumer<H> {
             confirmed_term: subscription.get_confirmed_client().get_term(),
             subscription,
             stream,
-            delayed_event: None,
             head_requests: None,
-            undated_payment: None,
-            delayed_input: None,
+            has_verified_block: false,
             gap_search: None,
             refund_search: None,
             notice_search: None,
             next_notice_search_time: Instant::now(),
-            deferred_error,
+            deferred_error: None,
             is_always_expecting: false,
-            next_demand_time,
+            next_demand_time: Instant::now(),
         };
         consumer.update_demand()?;
         Ok(consumer)
@@ -195,7 +141,8 @@ impl<H: PaymentHandler> Consumer<H> {
 
     /// Makes the consumer expect a payment whatever its handler says, for a caller that waits for one itself.
     pub fn set_always_expecting(&mut self, is_always_expecting: bool) {
-        (self.is_always_expecting, self.next_demand_time) = (is_always_expecting, Instant::now());
+        self.is_always_expecting = is_always_expecting;
+        self.next_demand_time = Instant::now();
     }
 
     /// Makes the consumer store the notices of its lane's holds for a [`crate::HoldWebhook`].
@@ -248,7 +195,7 @@ impl<H: PaymentHandler> Consumer<H> {
     }
 
     fn start_notices(&mut self) -> Result<(), StorageError> {
-        if self.follows_notices && self.notices.is_none() && self.recorder.is_position_proven() {
+        if self.follows_notices && self.notices.is_none() && self.has_verified_block {
             self.notices = notices::subscribe_to_notices(
                 &self.recorder.database,
                 &self.subscription,
@@ -265,19 +212,18 @@ impl<H: PaymentHandler> Consumer<H> {
         copy.map_or(Ok(()), |copy| self.compare_state(&copy)).and(result)
     }
 
-    /// Returns whether the database is new or a copy, and no final block follows its start yet. A block's timestamp can precede
-    /// its proposal, so meanwhile a new payment can look older than the database, and stop the consumer.
-    pub fn is_starting(&self) -> bool {
-        self.recorder.is_first_start() && !self.recorder.is_position_proven()
-    }
-
     /// Makes the consumer process no payment after `last_sequence`. Its subscription can pass them, and the next consumer of
     /// the database receives them again.
+    pub fn set_last_sequence(&mut self, last_sequence: u64) {
+        self.recorder.last_sequence = last_sequence;
+    }
+
+    /// Returns the database's cursor. Every payment below it is processed, skipped or in a gap.
     ///
     /// # Errors
     /// Returns [`StorageError`] if the database is unreadable.
-    pub fn set_last_sequence(&mut self, last_sequence: u64) -> Result<(), StorageError> {
-        self.recorder.set_last_sequence(last_sequence)
+    pub fn read_next_sequence(&self) -> Result<u64, StorageError> {
+        self.recorder.read_next_sequence()
     }
 
     /// Returns the subscription, whose trusted state equals the stored one.
@@ -285,7 +231,7 @@ impl<H: PaymentHandler> Consumer<H> {
         &self.subscription
     }
 
-    /// Returns the sequence numbers below the subscription's next that are not processed yet.
+    /// Returns the sequence numbers below the cursor that are not processed yet.
     ///
     /// # Errors
     /// Returns [`StorageError`] if the database is unreadable.
@@ -305,114 +251,82 @@ impl<H: PaymentHandler> Consumer<H> {
     /// fsyncs. The result is then the last event, with the records of all.
     ///
     /// # Errors
-    /// Returns [`ClientError`] if the trusted state is expired or frozen, the consumer could repeat or skip a payment,
-    /// or the commit fails. Drop the consumer then.
+    /// Returns [`ClientError`] if the trusted state is expired or frozen, the consumer could skip a payment, the lane is
+    /// assigned to a successor, or the commit fails. Drop the consumer then.
     pub async fn process_event(&mut self) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
         if let Some(error) = self.deferred_error.take() {
             return Err(error);
         }
-        if self.needs_fork_check {
-            Box::pin(self.leave_abandoned_fork()).await?;
-        }
-        let delayed_input = match &mut self.delayed_input {
-            Some(delayed_input) => delayed_input,
-            None => {
-                let input = self.receive_published_input().await?;
-                let ranges = self.recorder.list_unexamined_ranges(&self.list_blocks(&input))?;
-                if ranges.is_empty() {
-                    return self.commit_input(input);
+        while !self.is_started {
+            match Box::pin(self.prepare_cursor()).await {
+                Err(error) if is_temporary(&error) => {
+                    tracing::warn!(%error, "cannot verify the first payment yet");
+                    tokio::time::sleep(RETRY_INTERVAL).await;
                 }
-                let delayed_input = self.fetch_skipped_payments(input, ranges);
-                self.delayed_input.insert(delayed_input)
+                result => result?,
             }
-        };
-        let (input, client, result) = delayed_input.await;
-        self.delayed_input = None;
-        self.compare_copy(&client)?;
-        self.recorder.skipped_payments = result?;
+        }
+        let input = self.receive_compared_input().await?;
         self.commit_input(input)
     }
 
-    async fn leave_abandoned_fork(&mut self) -> Result<(), ClientError> {
+    /// Leaves any abandoned fork, and proves the first payment if the database needs that. It is safe to cancel and to repeat.
+    async fn prepare_cursor(&mut self) -> Result<(), ClientError> {
         let mut client = self.subscription.create_query_client();
-        let result = recovery::leave_abandoned_fork(&mut self.recorder.database, &mut client).await;
+        let result = self.commit_start(&mut client).await;
         self.compare_copy(&client).and(result)?;
-        if self.recorder.follow_rewind()? {
-            let (database, light_client) =
-                (&self.recorder.database.connection, self.subscription.get_light_client().clone());
-            let next_sequence = read_first_unprocessed_sequence(database).map_err(StorageError::from)?;
-            self.subscription =
-                Subscription::new(self.pool.clone(), light_client, self.stream, next_sequence, self.config);
-            self.publisher = PositionPublisher::new(database, self.pool.clone(), self.config)?;
-        }
-        self.needs_fork_check = false;
+        self.subscribe_at_cursor()?;
+        self.is_started = true;
         Ok(())
     }
 
-    /// Returns the next input, once a gateway knows that this database processes its payments.
-    async fn receive_published_input(&mut self) -> Result<Input, ClientError> {
-        if self.unpublished_input.is_none() {
+    async fn commit_start(&mut self, client: &mut QueryClient) -> Result<(), ClientError> {
+        if recovery::needs_fork_check(&self.recorder.database.connection).map_err(StorageError::from)? {
+            fork_check::leave_abandoned_fork(&mut self.recorder.database, client).await?;
+        }
+        if !self.recorder.needs_start_proof()? {
+            return Ok(());
+        }
+        let stated_sequence =
+            read_pending_first_sequence(&self.recorder.database.connection).map_err(StorageError::from)?;
+        let first_sequence = prove_first_sequence(client, self.stream, stated_sequence).await?;
+        // An active store can only have been told to give up a gap.
+        if let Some(Ownership { status: LaneStatus::Active { .. }, .. }) = self.recorder.database.read_ownership()? {
+            let next_sequence = self.recorder.read_next_sequence()?;
+            check_gap(client, self.stream, next_sequence, first_sequence).await?;
+        }
+        Ok(self.recorder.database.commit_start::<H>(first_sequence, client.get_light_client().get_finalized())?)
+    }
+
+    /// Replaces the subscription with one that starts at the stored cursor.
+    fn subscribe_at_cursor(&mut self) -> Result<(), StorageError> {
+        let next_sequence = self.recorder.return_to_cursor()?;
+        let light_client = self.subscription.get_light_client().clone();
+        let confirmed_client = self.subscription.get_confirmed_client().clone();
+        self.subscription = Subscription::new(self.pool.clone(), light_client, self.stream, next_sequence, self.config);
+        self.subscription.set_confirmed_client(confirmed_client);
+        self.next_demand_time = Instant::now();
+        Ok(())
+    }
+
+    /// Returns the next input. The first one waits until its gateway has been compared with the state of the previous process.
+    async fn receive_compared_input(&mut self) -> Result<Input, ClientError> {
+        if self.first_input.is_none() {
             let input = self.receive_input().await?;
-            // No gateway may be reachable, and such an input has no effect.
-            let is_failure = |event: &Event| matches!(event.kind, EventKind::Disconnected(_));
-            if matches!(&input, Input::Group(events, _) if events.iter().all(is_failure)) {
+            let is_catching_up = |event: &Event| matches!(event.kind, EventKind::Advanced | EventKind::Disconnected(_));
+            if matches!(&input, Input::Group(events, _) if events.iter().all(is_catching_up)) {
                 return Ok(input);
             }
-            // A published payment that the commit refuses would count as processed for every other copy of the database.
-            if let Input::Group(events, _) = &input {
-                self.recorder.check_payments(events, self.subscription.get_light_client())?;
-            }
-            let is_advance = |event: &Event| event.kind == EventKind::Advanced;
-            let is_catching_up = matches!(&input, Input::Group(events, _) if events.iter().all(is_advance));
-            let compare_states = |client| compare_start_state(client, self.subscription.create_query_client()).boxed();
-            self.start_comparison = self.start_client.take_if(|_| !is_catching_up).map(compare_states);
-            self.unpublished_input = Some(input);
+            let Some(start_client) = self.start_client.take() else { return Ok(input) };
+            self.start_comparison =
+                Some(compare_start_state(start_client, self.subscription.create_query_client()).boxed());
+            self.first_input = Some(input);
         }
-        let next_sequence =
-            self.unpublished_input.as_ref().and_then(|it| self.recorder.find_next_sequence(&self.list_blocks(it)));
         if let Some(result) = OptionFuture::from(self.start_comparison.as_mut()).await {
             self.start_comparison = None;
             result.map_or(Ok(()), |frozen_client| self.compare_copy(&frozen_client))?;
         }
-        let is_start_valid = match &self.unpublished_input {
-            Some(Input::Group(events, _)) => self.recorder.confirms_first_sequence(events),
-            _ => self.recorder.is_position_proven(),
-        };
-        let (database, handler) = (&mut self.recorder.database.connection, &self.recorder.handler);
-        // The checks overlap, so that a silent gateway delays a start once. A rollback has the more specific error.
-        let check_claim = self.succession.wait_for_check().map(Ok);
-        try_join(self.publisher.check_position(database), check_claim).await?;
-        self.succession
-            .prepare_commit(database, |database| Ok(is_start_valid && handler.read_demand(database)?.is_expecting))
-            .await?;
-        self.publisher.prepare_commit(database, next_sequence).await?;
-        Ok(self.unpublished_input.take().expect("the input is stored above"))
-    }
-
-    /// Returns the lane's payments in `input`.
-    fn list_blocks<'a>(&self, input: &'a Input) -> Vec<&'a VerifiedReceipts> {
-        let get_block =
-            |event: &'a Event| if let EventKind::Receipts(block) = &event.kind { Some(block) } else { None };
-        match input {
-            Input::Group(events, _) => events.iter().filter_map(get_block).collect(),
-            Input::Finding(finding) => {
-                finding.page.iter().flatten().filter(|_| finding.stream == self.stream).collect()
-            }
-            Input::Notice(_) => Vec::new(),
-        }
-    }
-
-    fn fetch_skipped_payments(&mut self, input: Input, ranges: Vec<Range>) -> BoxFuture<'static, DelayedInput> {
-        let mut client = self.subscription.create_query_client().with_default_retries();
-        let (mut payments, stream) = (std::mem::take(&mut self.recorder.skipped_payments), self.stream);
-        Box::pin(async move {
-            for range in ranges {
-                if let Err(error) = payments.fetch_range(&mut client, stream, range).await {
-                    return (input, client, Err(error));
-                }
-            }
-            (input, client, Ok(payments))
-        })
+        Ok(self.first_input.take().expect("the input is stored above"))
     }
 
     fn commit_input(&mut self, input: Input) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
@@ -428,21 +342,13 @@ impl<H: PaymentHandler> Consumer<H> {
 
     async fn receive_input(&mut self) -> Result<Input, ClientError> {
         loop {
-            if !self.has_pending_heads()
-                && let Some(event) = self.undated_payment.take()
-            {
-                if !self.recorder.needs_later_block(&event.kind)? {
-                    return self.collect_group(Ok(event));
-                }
-                self.delay_event(event);
-            }
-            let is_delaying = self.delayed_event.is_some() || self.undated_payment.is_some();
+            let is_resumed = Instant::now() >= self.resume_time;
             tokio::select! {
                 biased;
                 () = sleep_until(self.next_demand_time) => self.update_demand()?,
                 Some(Some(client)) = OptionFuture::from(self.head_requests.as_mut().map(StreamExt::next)) => {
                     self.compare_copy(&client)?;
-                    self.record_later_block(Some(client.get_light_client().get_finalized().clone()))?;
+                    self.recorder.record_final_block(client.get_light_client().get_finalized());
                     if !self.has_pending_heads() {
                         self.subscription.request_audit(Duration::ZERO);
                     }
@@ -459,23 +365,12 @@ impl<H: PaymentHandler> Consumer<H> {
                     self.notice_search = None;
                     return Ok(Input::Finding(finding.into()));
                 }
-                Some(result) = OptionFuture::from(self.delayed_event.as_mut()) => {
-                    self.delayed_event = None;
-                    let (event, client, result) = result;
-                    self.compare_copy(&client)?;
-                    self.record_later_block(result?)?;
-                    return self.collect_group(Ok(event));
+                () = sleep_until(self.resume_time), if !is_resumed => {}
+                result = self.subscription.receive_event(), if is_resumed => {
+                    let result = result.inspect(|event| self.start_head_requests(&event.kind));
+                    return self.collect_group(result);
                 }
-                result = self.subscription.receive_event(), if !is_delaying => {
-                    self.recorder.clock_error_ms = self.pool.estimate_clock_error_ms();
-                    match result.inspect(|event| self.start_head_requests(&event.kind)) {
-                        Ok(event) if self.needs_heads(&event.kind) => self.undated_payment = Some(event),
-                        Ok(event) if self.recorder.needs_later_block(&event.kind)? => self.delay_event(event),
-                        Ok(event) if self.recorder.refutes_position(&event.kind) => self.delay_audit(event),
-                        result => return self.collect_group(result),
-                    }
-                }
-                Some(result) = OptionFuture::from(self.notices.as_mut().map(|it| it.receive_event())), if !is_delaying => {
+                Some(result) = OptionFuture::from(self.notices.as_mut().map(|it| it.receive_event())) => {
                     return Ok(Input::Notice(self.check_notice(result)?.into()));
                 }
             }
@@ -485,9 +380,10 @@ impl<H: PaymentHandler> Consumer<H> {
     /// Starts [`Self::head_requests`] once an event's `kind` shows that the subscription has caught up, so that they are small.
     fn start_head_requests(&mut self, kind: &EventKind) {
         let has_block = kind.get_audit().is_some() || matches!(kind, EventKind::Receipts(_));
-        let is_needed = self.recorder.is_first_start() || matches!(kind, EventKind::Stalled(..));
+        let is_needed = matches!(kind, EventKind::Stalled(..));
+        self.has_verified_block |= has_block;
         if has_block && self.head_requests.is_none() {
-            // A recent audit dates the process, so a later stall of the chain makes no terminal ask all gateways.
+            // A recent audit confirms the clock, so a later stall of the chain makes no terminal ask all gateways.
             self.head_requests = match is_needed {
                 true => Some(request_heads(&self.subscription.create_query_client())),
                 false => kind.get_audit().map(|_| HeadRequests::new()),
@@ -497,37 +393,6 @@ impl<H: PaymentHandler> Consumer<H> {
 
     fn has_pending_heads(&self) -> bool {
         self.head_requests.as_ref().is_some_and(|requests| !requests.is_empty())
-    }
-
-    /// Returns whether the event `kind` is a first payment that a pending head request can still date before this database.
-    fn needs_heads(&self, kind: &EventKind) -> bool {
-        matches!(kind, EventKind::Receipts(_)) && self.recorder.is_first_start() && self.has_pending_heads()
-    }
-
-    fn delay_event(&mut self, event: Event) {
-        let mut client = self.subscription.create_query_client();
-        self.delayed_event = Some(Box::pin(async {
-            let result = wait_for_later_block(&mut client).await;
-            (event, client, result)
-        }));
-    }
-
-    /// Holds the audit `event` until the highest finalized block of all gateways has dated the start of this process. By a
-    /// local clock that is behind, a lagging gateway's block from before that start appears to follow it.
-    fn delay_audit(&mut self, event: Event) {
-        let (mut client, address) = (self.subscription.create_query_client(), self.stream.get_address());
-        self.delayed_event = Some(Box::pin(async move {
-            // Only the state of `client` is needed, which also has any conflict. If no gateway answers, the audit decides.
-            let _ = client.fetch_later_account(&address, 0, Duration::ZERO).await;
-            let block = client.get_light_client().get_finalized().clone();
-            (event, client, Ok(Some(block)))
-        }));
-    }
-
-    /// Dates the start of this process by `block`, which is `None` in a stall.
-    fn record_later_block(&mut self, block: Option<VerifiedHeader>) -> Result<(), StorageError> {
-        let next_sequence = ranges::read_next_sequence(&self.recorder.database.connection)?;
-        Ok(self.recorder.record_later_block(&block.ok_or(PositionError::Unconfirmed { next_sequence })?)?)
     }
 
     /// Stores the conflict and fails, if the state of `client` is frozen or contradicts that of the subscription.
@@ -549,7 +414,6 @@ impl<H: PaymentHandler> Consumer<H> {
             self.subscription.request_audit(Duration::ZERO);
         }
         let (demand, chain_time_ms) = self.recorder.read_demand()?;
-        self.publisher.poll_gateways(&self.recorder.database.connection)?;
         self.start_notices()?;
         for subscription in self.notices.as_deref_mut().into_iter().chain([&mut self.subscription]) {
             subscription.set_expecting(self.is_always_expecting || demand.is_expecting);
@@ -584,44 +448,68 @@ impl<H: PaymentHandler> Consumer<H> {
         mut events: Vec<Event>,
         error: Option<ClientError>,
     ) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
-        let records = match events.first().map(|event| &event.kind) {
-            Some(EventKind::Subscribed | EventKind::Disconnected(_)) => Vec::new(),
-            _ => self.commit_events(&events)?,
+        let (records, is_interrupted) = match events.first().map(|event| &event.kind) {
+            Some(EventKind::Subscribed | EventKind::Disconnected(_)) => (Vec::new(), false),
+            _ => self.commit_events(&events).map(|commit| (commit.records, commit.is_interrupted))?,
         };
         let Some(mut event) = events.pop() else {
             return Err(error.expect("the first result is an event or an error"));
         };
         self.deferred_error = error;
-        if event.kind.get_audit().is_some() && self.recorder.is_position_proven() {
-            self.start_searches()?;
-        }
-        event.kind = match event.kind {
-            EventKind::Audited(_) if !self.confirm_audit()? => EventKind::Advanced,
-            kind => self.recorder.restrict_event(kind),
+        event.kind = match is_interrupted {
+            true => self.handle_interruption(event.kind)?,
+            false => self.report_event(event.kind)?,
         };
         Ok((event, records))
     }
 
-    fn commit_events(&mut self, events: &[Event]) -> Result<Vec<PaymentRecord>, StorageError> {
+    /// Returns to the stored cursor after the recorder has stopped within a group that ends with the event `kind`.
+    fn handle_interruption(&mut self, kind: EventKind) -> Result<EventKind, StorageError> {
+        let previous_ownership = self.recorder.get_unassigned_ownership();
+        self.subscribe_at_cursor()?;
+        // A change of the ownership is an earlier stop than the gap.
+        if !matches!(kind, EventKind::Gap(_)) || previous_ownership != self.recorder.get_unassigned_ownership() {
+            return Ok(EventKind::Advanced);
+        }
+        self.resume_time = Instant::now() + RETRY_INTERVAL;
+        Ok(self.recorder.restrict_event(kind))
+    }
+
+    /// Returns what the subscription's committed event `kind` means for the database.
+    fn report_event(&mut self, kind: EventKind) -> Result<EventKind, StorageError> {
+        let is_audit = kind.get_audit().is_some();
+        if let Some(Ownership { store_id, status }) = self.recorder.get_unassigned_ownership() {
+            return match kind {
+                _ if is_audit && status == LaneStatus::Replaced => {
+                    Err(PositionError::Replaced { store_id, assignment_sequence: self.read_next_sequence()? }.into())
+                }
+                _ if is_audit => Ok(EventKind::Unassigned(store_id)),
+                EventKind::Subscribed | EventKind::Receipts(_) => Ok(EventKind::Advanced),
+                kind => Ok(kind),
+            };
+        }
+        if is_audit {
+            self.start_searches()?;
+        }
+        let is_complete = |consumer: &Self| -> Result<bool, StorageError> {
+            Ok(consumer.recorder.is_complete()?
+                && consumer.read_next_sequence()? == consumer.subscription.get_next_sequence())
+        };
+        Ok(match kind {
+            EventKind::Audited(_) if !is_complete(self)? => EventKind::Advanced,
+            kind => self.recorder.restrict_event(kind),
+        })
+    }
+
+    fn commit_events(&mut self, events: &[Event]) -> Result<Commit, StorageError> {
         let confirmed_client = self.subscription.get_confirmed_client();
         if confirmed_client.get_term() != self.confirmed_term {
             write_confirmed_client(&self.recorder.database.connection, Some(confirmed_client))?;
             self.confirmed_term = confirmed_client.get_term();
         }
         self.recorder.clock_error_ms = self.pool.estimate_clock_error_ms();
-        self.recorder.has_pending_heads = self.has_pending_heads();
-        self.recorder.is_local_clock_confirmed = self.subscription.get_pool().confirms_local_clock();
+        self.recorder.is_lag_possible = self.has_pending_heads() || self.pool.confirms_local_clock();
         self.recorder.commit_events(events, self.subscription.get_light_client(), self.subscription.get_next_sequence())
-    }
-
-    /// Returns whether the latest audit shows that no payment is missing.
-    fn confirm_audit(&mut self) -> Result<bool, StorageError> {
-        if !self.recorder.is_position_proven() {
-            let slot_duration_ms = self.subscription.get_light_client().get_parameters().slot_duration_ms;
-            self.subscription.request_audit(Duration::from_millis(slot_duration_ms));
-        }
-        let next_sequence = ranges::read_next_sequence(&self.recorder.database.connection)?;
-        Ok(self.recorder.is_complete()? && next_sequence == self.subscription.get_next_sequence())
     }
 
     fn start_searches(&mut self) -> Result<(), StorageError> {

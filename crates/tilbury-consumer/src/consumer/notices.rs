@@ -10,8 +10,8 @@ use tilbury_light::VerifiedReceipts;
 use tilbury_terminal::gaps::subtract_range;
 use tilbury_types::{HoldNotice, HoldStep, derive_notice_address, encode};
 
-use super::ConsumerDatabase;
-use super::ranges::Range;
+use crate::database::ConsumerDatabase;
+use crate::tables::ranges::Range;
 
 /// Subscribes to the notices that `database` lacks, with the trusted state of the lane's `subscription`. Returns `None` for an
 /// account that can have no notices.

@@ -1,20 +1,15 @@
 //! The requests that a consumer makes beside its subscription.
 
-use std::time::Duration;
-
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use tilbury_api::ReceiptStream;
-use tilbury_light::{VerifiedHeader, VerifiedReceipts};
-
-use super::ranges::Range;
-use super::start::MAX_UNFINALIZED_COUNT;
-use tilbury_client::internal::{MAX_CROSS_CHECK_COUNT, check_age, create_backoff};
+use tilbury_client::internal::MAX_CROSS_CHECK_COUNT;
 use tilbury_client::{ClientError, QueryClient, ReceiptsResult};
+use tilbury_light::VerifiedReceipts;
 
-/// Time beyond the normal finality lag for which a consumer waits for a later block.
-const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+use crate::queries::is_abandoned;
+use crate::tables::ranges::Range;
 
 /// The result of a search, and the client that verified it.
 pub(super) struct Finding {
@@ -91,27 +86,6 @@ pub(super) fn request_heads(client: &QueryClient) -> HeadRequests {
     indices.map(|index| request_head(client.clone_for_gateway(index)).boxed()).collect()
 }
 
-/// Returns a final block that was proposed after the finalized block of `client` had become final, or `None` if the
-/// chain has stalled.
-pub(super) async fn wait_for_later_block(client: &mut QueryClient) -> Result<Option<VerifiedHeader>, ClientError> {
-    let start_time = tokio::time::Instant::now();
-    let last_height = client.get_light_client().get_finalized_height().0 + MAX_UNFINALIZED_COUNT;
-    let mut delays = create_backoff(Duration::from_millis(200), Duration::from_secs(2));
-    while client.get_light_client().get_finalized_height().0 <= last_height {
-        if check_age(client.get_light_client().get_parameters(), start_time.elapsed().as_millis() as u64, STALL_TIMEOUT)
-            .is_err()
-        {
-            return Ok(None);
-        }
-        tokio::time::sleep(delays.next().unwrap_or_default()).await;
-        match client.catch_up().await {
-            Ok(()) | Err(ClientError::Unavailable(_)) => client.select_gateway(client.get_gateway_index() + 1),
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(Some(client.get_light_client().get_finalized().clone()))
-}
-
 /// Returns a copy of `start_client` that has compared its finalized block with the gateway of `client`, if that gateway has
 /// another block at its height. A catch-up does not show whether it continues the fork of the state from which it starts.
 pub(super) async fn compare_start_state(start_client: Box<QueryClient>, client: QueryClient) -> Option<QueryClient> {
@@ -119,7 +93,7 @@ pub(super) async fn compare_start_state(start_client: Box<QueryClient>, client: 
     // `client` has caught up, so this request downloads no validator set.
     if block.height.0 == 0
         || matches!(
-            super::is_abandoned(&mut client.clone_for_gateway(index), block).await,
+            is_abandoned(&mut client.clone_for_gateway(index), block).await,
             Ok(false) | Err(ClientError::Unavailable(_))
         )
     {

@@ -6,7 +6,7 @@ use rusqlite::Connection;
 use tilbury_client::StorageError;
 use tilbury_client::database::Database;
 
-use super::{FORMAT, has_old_format};
+use super::format::{FORMAT, has_old_format};
 
 /// A database whose consumer can be running, and can be of an earlier release.
 pub(crate) struct DatabaseReader {

@@ -2,12 +2,13 @@
 
 use rusqlite::Connection;
 use tilbury_client::StorageError;
-use tilbury_types::ProtocolRules;
+use tilbury_client::database::read_amount;
+use tilbury_types::{ProtocolRules, Receipt, decode};
 
-use crate::consumer::{
-    SKIPPED, has_invoices, insert_range, read_last_skipped_sequence, read_light_client, read_ranges,
-    read_refundable_payments, restart_refund_search, update_refunded_flag,
-};
+use crate::tables::consumer_row::read_light_client;
+use crate::tables::invoices::has_invoices;
+use crate::tables::ranges::{SKIPPED, insert_range, read_last_skipped_sequence, read_ranges};
+use crate::tables::refunds::restart_refund_search;
 
 pub(super) fn create_version_1(database: &Connection) -> Result<(), StorageError> {
     Ok(database.execute_batch(
@@ -70,7 +71,7 @@ pub(super) fn migrate_to_version_2(database: &Connection) -> Result<(), StorageE
 /// must follow `creation_time_ms` too.
 /// `confirmed_light_client` is the latest trusted state that all gateways have confirmed, or else the oldest usable one.
 /// `gateway_urls` has a line for each gateway of the latest start, without credentials. The
-/// modules `effects`, `operator_keys` and `refunds` describe the tables.
+/// modules `checksum`, `consumer_row`, `records` and `refunds` describe the tables.
 pub(super) fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
     database.execute_batch(
         "ALTER TABLE consumer ADD COLUMN marker_directory BLOB;
@@ -122,8 +123,16 @@ pub(super) fn migrate_to_version_4(database: &Connection) -> Result<(), StorageE
         CREATE INDEX refundable_payments ON payments (timestamp_ms) WHERE parked_reason IS NOT NULL AND NOT is_fully_refunded;",
     )?;
     let mut has_partial_refund = false;
-    for record in read_refundable_payments(database)?.iter().filter(|record| !record.refunds.is_empty()) {
-        has_partial_refund |= !update_refunded_flag(database, &record.payment)?;
+    let mut statement = database
+        .prepare("SELECT sequence, receipt, amount FROM refunds JOIN payments ON sequence = payment_sequence")?;
+    let rows = statement.query_map([], |row| Ok((row.get(0)?, row.get(1)?, read_amount(row, 2)?)))?;
+    for (sequence, bytes, refund_amount) in rows.collect::<Result<Vec<(u64, Vec<u8>, _)>, _>>()? {
+        let receipt: Receipt = decode(&bytes)?;
+        if receipt.get_payment().is_some_and(|(transfer, _)| refund_amount >= transfer.amount) {
+            database.execute("UPDATE payments SET is_fully_refunded = TRUE WHERE sequence = ?", [sequence])?;
+        } else {
+            has_partial_refund = true;
+        }
     }
     // Format 3 discarded every refund of a payment but the first. Payers send several only with idempotency keys.
     if has_partial_refund
@@ -135,7 +144,8 @@ pub(super) fn migrate_to_version_4(database: &Connection) -> Result<(), StorageE
     Ok(())
 }
 
-/// The modules `position::published`, `recovery`, `notices` and `audit_record` describe the tables.
+/// `published_position` has the position that the gateways were sent, or another copy's if it `is_superseded`. The modules
+/// `recovery`, `notices` and `audit_record` describe the other tables.
 pub(super) fn migrate_to_version_5(database: &Connection) -> Result<(), StorageError> {
     database.execute_batch(
         "CREATE TABLE published_position (
@@ -162,9 +172,41 @@ pub(super) fn migrate_to_version_5(database: &Connection) -> Result<(), StorageE
             sequence INTEGER PRIMARY KEY, receipt BLOB NOT NULL, height INTEGER NOT NULL, timestamp_ms INTEGER NOT NULL
         ) STRICT;",
     )?;
-    let insert = "INSERT INTO published_position \
-                  VALUES (?, 0, 0, 1, 0, FALSE, FALSE, FALSE, 0, FALSE, FALSE, (SELECT file_id FROM consumer), FALSE)";
-    Ok(database.execute(insert, [rand::random::<[u8; 32]>()]).map(drop)?)
+    Ok(())
+}
+
+/// `run_id` names the latest run, which has made `commit_count` commits. `ownership` is the text of an `Ownership`. The module
+/// `invoices` describes its columns. [`drop_obsolete_columns`] completes this format.
+pub(super) fn migrate_to_version_6(database: &Connection) -> Result<(), StorageError> {
+    database.execute_batch(
+        "ALTER TABLE consumer ADD COLUMN run_id BLOB;
+        ALTER TABLE consumer ADD COLUMN commit_count INTEGER NOT NULL DEFAULT 0;
+        ALTER TABLE consumer ADD COLUMN ownership TEXT;
+        ALTER TABLE payments ADD COLUMN is_recorded INTEGER NOT NULL DEFAULT FALSE;
+        ALTER TABLE abandoned_payments ADD COLUMN is_recorded INTEGER NOT NULL DEFAULT FALSE;",
+    )?;
+    if has_invoices(database)? {
+        database.execute_batch(
+            "ALTER TABLE invoices ADD COLUMN nonce BLOB;
+            ALTER TABLE invoices ADD COLUMN run_id BLOB;
+            ALTER TABLE invoices ADD COLUMN opener_id BLOB;
+            CREATE INDEX unsettled_invoices ON invoices (paid_by_sequence) WHERE status IN ('recorded', 'refunding');",
+        )?;
+    }
+    Ok(())
+}
+
+/// Deletes what formats 2 to 5 stored to detect a restore. The conversion reads it first.
+pub(crate) fn drop_obsolete_columns(database: &Connection) -> Result<(), StorageError> {
+    Ok(database.execute_batch(
+        "DROP TABLE published_position;
+        ALTER TABLE consumer_effects DROP COLUMN revision;
+        ALTER TABLE consumer DROP COLUMN file_id;
+        ALTER TABLE consumer DROP COLUMN is_confirmed;
+        ALTER TABLE consumer DROP COLUMN creation_time_ms;
+        ALTER TABLE consumer DROP COLUMN undated_start_time_ms;
+        ALTER TABLE consumer DROP COLUMN marker_directory;",
+    )?)
 }
 
 /// Stores whether a list of invoices has followed the latest skip, in a database that had the format `previous_version`.

@@ -10,8 +10,10 @@ use std::path::{Path, PathBuf};
 use rusqlite::Connection;
 use tilbury_client::{StorageError, get_unix_time_ms};
 
-use crate::LaneId;
-use crate::consumer::{is_bound_to_file, read_first_unprocessed_sequence, read_lane_id, read_marker_directory};
+use super::side_files::read_marker_directory;
+use crate::payment::LaneId;
+use crate::tables::consumer_row::read_lane_id;
+use crate::tables::ranges::read_first_unprocessed_sequence;
 
 #[derive(serde::Deserialize)]
 struct OffsetRecord {
@@ -38,7 +40,12 @@ fn read_optional_file<T>(
 }
 
 /// Copies the position and the IDs of the webhook into `database`, whose file `path` had the format `previous_version`.
-pub(super) fn import_files(database: &Connection, path: &Path, previous_version: usize) -> Result<(), StorageError> {
+pub(super) fn import_files(
+    database: &Connection,
+    path: &Path,
+    previous_version: usize,
+    is_copied_file: bool,
+) -> Result<(), StorageError> {
     let LaneId { chain_id, address, lane } = read_lane_id(database)?;
     let (lane_name, first_unprocessed) =
         (format!("{chain_id} {address} {lane}"), read_first_unprocessed_sequence(database)?);
@@ -55,7 +62,7 @@ pub(super) fn import_files(database: &Connection, path: &Path, previous_version:
     };
     let id_offset = record.as_ref().and_then(|record| record.id_offset);
     let has_webhook = next_sequence.is_some() || id_offset.is_some();
-    let unknown_id_end_ms = if !is_bound_to_file(database, path)? && (has_webhook || record.is_none()) {
+    let unknown_id_end_ms = if is_copied_file && (has_webhook || record.is_none()) {
         // The original can have delivered later payments with either release, and a copy can lack the webhook's files.
         get_unix_time_ms()
     } else if previous_version == 2 && !has_webhook {
@@ -78,7 +85,7 @@ fn read_offset_record(
     let read_record = |path: PathBuf| read_optional_file(&path, |text| Ok(serde_json::from_str::<OffsetRecord>(text)?));
     let first_record = read_record(tilbury_files::get_lock_path(path).with_file_name(file_name))?;
     let second_record = match read_marker_directory(database)?.map(|directory| read_record(directory.join(file_name))) {
-        // That directory belongs to the consumer's user, and a cashier's command can convert the database.
+        // That directory belongs to the consumer's user, and another user can convert the database.
         Some(Err(StorageError::Io { cause, .. })) if cause.kind() == ErrorKind::PermissionDenied => None,
         result => result.transpose()?.flatten(),
     };

@@ -9,11 +9,12 @@ use tilbury_client::{
     SubscriptionConfig,
 };
 use tilbury_light::LightClient;
-use tokio::task::JoinSet;
+use tilbury_terminal::ownership::{AssignmentSearch, LaneStatus, Ownership};
 
-use super::{LaneId, PaymentSink, SinkCursor, SinkError, SinkSetup};
-use crate::consumer::{MAX_GROUP_EVENT_COUNT, has_refusal, is_abandoned, list_payments};
-use crate::{Payment, PaymentRecord, SinkMarker};
+use super::interface::{PaymentSink, SinkCursor, SinkError};
+use super::setup::SinkSetup;
+use crate::payment::{LaneId, MAX_GROUP_EVENT_COUNT, Payment, PaymentRecord, list_payments, report_foreign_payments};
+use crate::queries::{self, has_refusal, is_abandoned};
 
 /// Time between two attempts at an unavailable sink, or at payments that no gateway has served.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,14 +22,10 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CURSOR_LEAD: u64 = 16_384;
 
 /// Commits each final payment of one lane to a [`PaymentSink`] exactly once and in order, beside any number of other
-/// consumers of that sink.
+/// consumers of that sink. It commits only the payments that the lane's account has assigned to the sink.
 pub struct SinkConsumer<S> {
     sink: S,
     setup: SinkSetup,
-    /// The arguments of [`Self::set_takeover`].
-    takeover: Option<(SinkMarker, bool)>,
-    is_new_sink: bool,
-    claim_tasks: JoinSet<()>,
     lane_id: LaneId,
     store: Box<dyn StateStore>,
     /// The content of `store`.
@@ -37,6 +34,8 @@ pub struct SinkConsumer<S> {
     config: SubscriptionConfig,
     /// `None` until the cursor is known, and after it has turned out to be far from the subscription's position.
     subscription: Option<Subscription>,
+    /// It exists while the sink waits for an assignment. The subscription then runs ahead of the cursor.
+    search: Option<AssignmentSearch>,
     /// The events that the subscription has yielded, and whose payments the sink may lack.
     pending_events: Vec<Event>,
     /// The sink's cursor when it was last read or written.
@@ -61,36 +60,21 @@ impl<S: PaymentSink> SinkConsumer<S> {
         let stored_client = store.load_light_client()?;
         let lane_id = LaneId { chain_id: *stored_client.get_chain_id(), address: setup.address, lane: setup.lane };
         let config = SubscriptionConfig { skips_gaps: true, ..config };
-        let (subscription, pending_events, cursor) = Default::default();
         Ok(Self {
             sink,
             setup,
-            takeover: None,
-            is_new_sink: false,
-            claim_tasks: JoinSet::new(),
             lane_id,
             store,
             stored_client,
             pool,
             config,
-            subscription,
-            pending_events,
-            cursor,
+            subscription: None,
+            search: None,
+            pending_events: Vec::new(),
+            cursor: None,
             last_sequence: u64::MAX,
             max_commit_length: usize::MAX,
         })
-    }
-
-    /// Makes the creation of the cursor stop the lane's previous [`crate::Bridge`] for good, through `marker`. That bridge must be
-    /// on this machine, and exactly at [`SinkSetup::first_sequence`], unless the operator states that it `is_lost`.
-    pub fn set_takeover(&mut self, marker: SinkMarker, is_lost: bool) {
-        self.takeover = Some((marker, is_lost));
-    }
-
-    /// States that the sink replaces the lane's earlier consumer, which rules out [`SinkError::LostCursor`] and
-    /// [`SinkError::Replaced`].
-    pub fn set_new_sink(&mut self, is_new_sink: bool) {
-        self.is_new_sink = is_new_sink;
     }
 
     /// Makes the consumer commit no payment after `last_sequence`.
@@ -109,8 +93,8 @@ impl<S: PaymentSink> SinkConsumer<S> {
     /// The cursor never passes an [`EventKind::Gap`]: the consumer requests its payments again, until a gateway serves them.
     ///
     /// # Errors
-    /// Returns [`SinkError`] if the sink is unusable, its cursor contradicts the setup or the chain, or the trusted state is
-    /// expired or frozen. Drop the consumer then.
+    /// Returns [`SinkError`] if the sink is unusable, its cursor contradicts the setup or the chain, the lane is assigned to a
+    /// successor, or the trusted state is expired or frozen. Drop the consumer then.
     pub async fn process_event(&mut self) -> Result<(Event, Vec<PaymentRecord>), SinkError> {
         loop {
             match self.try_process_event().await {
@@ -133,9 +117,16 @@ impl<S: PaymentSink> SinkConsumer<S> {
         // A frozen state holds the evidence, and the pending payments can be on either side of its conflict.
         self.save_light_client(light_client)?;
         result?;
-        let payments = self.list_pending_payments();
+        if let Some(search) = self.search {
+            return Ok((self.continue_search(search).await?, Vec::new()));
+        }
+        let mut payments = self.list_pending_payments();
+        payments.retain(|payment| payment.sequence <= self.last_sequence);
         let (records, cursor) = self.commit_next_payments(&payments).await?;
         self.cursor = Some(cursor);
+        if !is_active(cursor) {
+            return Ok((self.unsubscribe(), records));
+        }
         if find_payment(&payments, cursor).is_some() {
             return Ok((Event::new(EventKind::Advanced, self.pending_events[0].gateway_index), records));
         }
@@ -145,6 +136,53 @@ impl<S: PaymentSink> SinkConsumer<S> {
         }
         event.kind = self.restrict_event(event.kind, cursor)?;
         Ok((event, records))
+    }
+
+    /// Makes the next call start from the sink's cursor, and returns an event for the present one.
+    fn unsubscribe(&mut self) -> Event {
+        self.subscription = None;
+        let gateway_index = self.pending_events.drain(..).next_back().map_or(0, |event| event.gateway_index);
+        Event::new(EventKind::Advanced, gateway_index)
+    }
+
+    /// Continues `search` with the pending events, and activates the sink at its assignment.
+    async fn continue_search(&mut self, mut search: AssignmentSearch) -> Result<Event, SinkError> {
+        let cursor = self.cursor.expect("a search starts at a cursor");
+        for payment in self.list_pending_payments() {
+            let Some(activation) = search.examine_payment(payment.get_assigned_store()) else { continue };
+            let new_cursor = SinkCursor {
+                next_sequence: activation.next_sequence,
+                height: payment.block.height.max(cursor.height),
+                ownership: Some(activation.ownership),
+            };
+            let is_committed = self.sink.commit_payments(self.lane_id, cursor, new_cursor, &[]).await?.is_some();
+            if is_committed && new_cursor.next_sequence > cursor.next_sequence {
+                report_foreign_payments(cursor.next_sequence, new_cursor.next_sequence);
+            }
+            return Ok(self.unsubscribe());
+        }
+        let is_audit = self.pending_events.last().is_some_and(|event| event.kind.get_audit().is_some());
+        // Another process or a restore can have changed the cursor.
+        if is_audit && self.read_cursor().await? != cursor {
+            return Ok(self.unsubscribe());
+        }
+        self.search = Some(search);
+        let mut event = self.pending_events.drain(..).next_back().expect("a group has an event");
+        let Ownership { store_id, status } = search.get_ownership();
+        event.kind = match event.kind {
+            _ if is_audit && status == LaneStatus::Replaced => {
+                return Err(PositionError::Replaced { store_id, assignment_sequence: cursor.next_sequence }.into());
+            }
+            _ if is_audit => EventKind::Unassigned(store_id),
+            EventKind::Subscribed | EventKind::Receipts(_) => EventKind::Advanced,
+            // The gap can have an assignment.
+            EventKind::Gap(range) => {
+                self.subscription = None;
+                EventKind::Gap(range)
+            }
+            kind => kind,
+        };
+        Ok(event)
     }
 
     fn save_light_client(&mut self, light_client: LightClient) -> Result<(), SinkError> {
@@ -170,17 +208,14 @@ impl<S: PaymentSink> SinkConsumer<S> {
         };
         let (pool, light_client, stream) = (self.pool.clone(), self.stored_client.clone(), self.setup.get_stream());
         self.subscription = Some(Subscription::new(pool, light_client, stream, cursor.next_sequence, self.config));
+        self.search = cursor.ownership.ok_or(SinkError::NeedsUpgrade)?.start_search(cursor.next_sequence);
         self.cursor = Some(cursor);
         Ok(())
     }
 
     /// Returns the cursor at which this process starts, unless the payment before it is from another fork.
     async fn prepare_cursor(&mut self, client: &mut QueryClient) -> Result<SinkCursor, SinkError> {
-        let cursor;
-        (cursor, self.claim_tasks) = self
-            .setup
-            .prepare_cursor(&mut self.sink, self.lane_id, client, self.takeover.as_ref(), self.is_new_sink)
-            .await?;
+        let cursor = self.setup.prepare_cursor(&mut self.sink, self.lane_id, client).await?;
         let sequence = cursor.next_sequence - 1;
         let Some(block) = self.sink.read_block(self.lane_id, sequence).await? else { return Ok(cursor) };
         // A stalled chain proves an old block too.
@@ -213,7 +248,7 @@ impl<S: PaymentSink> SinkConsumer<S> {
             EventKind::Receipts(verified) => Some(verified),
             _ => None,
         });
-        blocks.flat_map(list_payments).filter(|payment| payment.sequence <= self.last_sequence).collect()
+        blocks.flat_map(list_payments).collect()
     }
 
     /// Makes at most one commit of `payments`, from the sink's cursor on. Returns its records, and the cursor after that.
@@ -221,39 +256,49 @@ impl<S: PaymentSink> SinkConsumer<S> {
         &mut self,
         payments: &[Payment],
     ) -> Result<(Vec<PaymentRecord>, SinkCursor), SinkError> {
-        if let Some(cursor) = self.cursor.filter(|cursor| find_payment(payments, *cursor).is_some()) {
-            self.compare_committed_payment(payments, cursor).await?;
-        }
         // The first attempt assumes that no other consumer was faster.
-        let mut first_index = self.cursor.and_then(|cursor| find_payment(payments, cursor)).unwrap_or(0);
+        let mut cursor = self.cursor.expect("a subscription starts at a cursor");
+        let mut is_read = false;
         loop {
-            if let Some(chunk) = payments[first_index..].chunks(self.max_commit_length).next()
-                && let Some(result) = self.commit_chunk(chunk).await?
-            {
-                return Ok(result);
+            if is_read || find_payment(payments, cursor).is_some() {
+                self.compare_committed_payment(payments, cursor).await?;
             }
-            let cursor = self.read_cursor().await?;
-            self.compare_committed_payment(payments, cursor).await?;
-            match find_payment(payments, cursor) {
-                Some(index) => first_index = index,
-                None => return Ok((Vec::new(), cursor)),
+            match find_payment(payments, cursor).filter(|_| is_active(cursor)) {
+                Some(index) => {
+                    if let Some(result) = self.commit_chunk(cursor, &payments[index..]).await? {
+                        return Ok(result);
+                    }
+                }
+                None if is_read => return Ok((Vec::new(), cursor)),
+                None => {}
             }
+            cursor = self.read_cursor().await?;
+            is_read = true;
         }
     }
 
-    /// Commits `chunk`, which is not empty, if the sink's cursor is at its first payment.
-    async fn commit_chunk(&mut self, chunk: &[Payment]) -> Result<Option<(Vec<PaymentRecord>, SinkCursor)>, SinkError> {
-        let last = &chunk[chunk.len() - 1];
-        let cursor = SinkCursor { next_sequence: last.sequence + 1, height: last.block.height };
-        let result = self.sink.commit_payments(self.lane_id, chunk[0].sequence, cursor, chunk).await;
+    /// Commits the first of `payments` and some that follow it, if the sink still has the active `cursor`, which is at that payment.
+    async fn commit_chunk(
+        &mut self,
+        cursor: SinkCursor,
+        payments: &[Payment],
+    ) -> Result<Option<(Vec<PaymentRecord>, SinkCursor)>, SinkError> {
+        let ownership = cursor.ownership.ok_or(SinkError::NeedsUpgrade)?;
+        let is_own = |payment: &&Payment| !ownership.is_replaced_by(payment.sequence, payment.get_assigned_store());
+        let chunk = &payments[..payments.iter().take(self.max_commit_length).take_while(is_own).count()];
+        let new_cursor = match chunk.last() {
+            Some(last) => SinkCursor { next_sequence: last.sequence + 1, height: last.block.height, ..cursor },
+            None => SinkCursor { ownership: Some(ownership.with_status(LaneStatus::Replaced)), ..cursor },
+        };
+        let result = self.sink.commit_payments(self.lane_id, cursor, new_cursor, chunk).await;
         match result {
-            Err(SinkError::Timeout(_)) => self.max_commit_length = chunk.len().div_ceil(2),
+            Err(SinkError::Timeout(_)) => self.max_commit_length = chunk.len().div_ceil(2).max(1),
             Ok(Some(_)) if chunk.len() == self.max_commit_length => self.max_commit_length += chunk.len().div_ceil(8),
             _ => {}
         }
         let Some(outcomes) = result? else { return Ok(None) };
         let records = chunk.iter().zip(outcomes).map(|(payment, outcome)| PaymentRecord::new(payment.clone(), outcome));
-        Ok(Some((records.collect(), cursor)))
+        Ok(Some((records.collect(), new_cursor)))
     }
 
     /// Returns what the subscription's event `kind` means for a sink at `cursor`.
@@ -278,10 +323,14 @@ impl<S: PaymentSink> SinkConsumer<S> {
 
 fn is_temporary(error: &SinkError) -> bool {
     match error {
-        SinkError::Unavailable(_) | SinkError::Timeout(_) | SinkError::Client(ClientError::Unavailable(_)) => true,
-        SinkError::Client(error) => error.find_temporary_checkpoint_error().is_some(),
+        SinkError::Unavailable(_) | SinkError::Timeout(_) => true,
+        SinkError::Client(error) => queries::is_temporary(error),
         _ => false,
     }
+}
+
+fn is_active(cursor: SinkCursor) -> bool {
+    matches!(cursor.ownership, Some(Ownership { status: LaneStatus::Active { .. }, .. }))
 }
 
 /// Returns the index of the payment at `cursor` in `payments`.

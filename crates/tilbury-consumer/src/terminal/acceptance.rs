@@ -5,49 +5,72 @@ use std::time::Duration;
 
 use rusqlite::Connection;
 use tilbury_api::ReceiptStream;
+use tilbury_client::{GatewayPool, InvoiceError, QueryClient, ReceiptsResult, StorageError, get_unix_time_ms};
 use tilbury_terminal::audit::MAX_AUDIT_AGE_MS;
 use tilbury_terminal::clock::MIN_CLOCK_OFFSET_MS;
 use tilbury_terminal::invoice::{self, AssetAmount, SelectionError, UnresolvedPayment};
+use tilbury_terminal::sale::{UNKNOWN_SALE_REASON, can_release, split_reference};
 use tilbury_types::{Address, Height, Reference};
 
-use super::invoices::Invoice;
-use crate::Payment;
-use crate::consumer::create_query_client;
-use crate::consumer::{
-    is_acceptance_unknown, is_refund_of, read_audit_record, read_lane_id, read_next_outgoing_sequence,
-    read_refund_gaps, read_unrefunded_payments,
-};
+use super::invoice_state::names_invoice;
 use crate::guard::Guard;
-use tilbury_client::{GatewayPool, InvoiceError, QueryClient, ReceiptsResult, StorageError, get_unix_time_ms};
+use crate::payment::{Outcome, Payment, PaymentRecord};
+use crate::queries::create_query_client;
+use crate::tables::audit_record::read_audit_record;
+use crate::tables::consumer_row::read_lane_id;
+use crate::tables::invoices::{StoredInvoice, read_invoice};
+use crate::tables::records::{is_acceptance_unknown, read_unrefunded_payments};
+use crate::tables::refunds::{is_refund_of, read_next_outgoing_sequence, read_refund_gaps};
 
-/// Returns the parked payments `sequences`, or all that name `invoice` if that is empty. They cover its price.
+/// Returns the parked payments `sequences`, or all that name the invoice `stored` if that is empty. They cover its price.
 pub(super) fn select_payments(
     database: &Connection,
-    invoice: &Invoice,
+    stored: &StoredInvoice,
     sequences: &[u64],
 ) -> Result<Vec<Payment>, StorageError> {
-    let records = read_unrefunded_payments(database)?.into_iter().filter(|record| record.accepted_reference.is_none());
-    let mut payments: Vec<_> = records.map(|record| record.payment).collect();
-    let reference = Reference::Invoice(invoice.reference.clone());
-    let candidates = payments.iter().map(|Payment { sequence, transfer, .. }| UnresolvedPayment {
-        sequence: *sequence,
-        value: AssetAmount { asset: transfer.asset, base_units: transfer.amount.0 },
-        names_invoice: transfer.reference == reference,
+    let mut records = read_unrefunded_payments(database)?;
+    records.retain(|record| record.accepted_reference.is_none());
+    let candidates = records.iter().map(|PaymentRecord { payment, .. }| UnresolvedPayment {
+        sequence: payment.sequence,
+        value: AssetAmount { asset: payment.transfer.asset, base_units: payment.transfer.amount.0 },
+        names_invoice: names_invoice(payment, stored),
     });
     let selected =
-        invoice::select_payments(&invoice.get_price(), candidates, sequences).map_err(|error| match error {
+        invoice::select_payments(&stored.invoice.get_price(), candidates, sequences).map_err(|error| match error {
             SelectionError::Unacceptable(sequence) => InvoiceError::Unacceptable(sequence),
             SelectionError::Underpaid(parked_amount) => {
-                InvoiceError::Underpaid { parked_amount, amount: invoice.amount.0 }
+                InvoiceError::Underpaid { parked_amount, amount: stored.invoice.amount.0 }
             }
         })?;
-    payments.retain(|payment| selected.contains(&payment.sequence));
-    for Payment { sequence, .. } in &payments {
-        if is_acceptance_unknown(database, *sequence)? {
-            return Err(InvoiceError::UnknownAcceptance(*sequence).into());
+    records.retain(|record| selected.contains(&record.payment.sequence));
+    for PaymentRecord { payment, outcome, .. } in &records {
+        if *outcome == Outcome::Parked(UNKNOWN_SALE_REASON.into()) {
+            return Err(InvoiceError::UnknownSale(payment.sequence).into());
+        }
+        if is_acceptance_unknown(database, payment.sequence)? {
+            return Err(InvoiceError::UnknownAcceptance(payment.sequence).into());
         }
     }
-    Ok(payments)
+    Ok(records.into_iter().map(|record| record.payment).collect())
+}
+
+/// Returns whether accepting `payments` for the invoice `stored` releases its goods. Otherwise a backup can lack an earlier
+/// acceptance of one of them, or the end of that invoice.
+pub(super) fn is_release(
+    database: &Connection,
+    stored: &StoredInvoice,
+    payments: &[Payment],
+    is_terminal_running: bool,
+) -> rusqlite::Result<bool> {
+    for payment in payments.iter().filter(|_| Guard::AcceptedNonce.is_enabled()) {
+        let Reference::Invoice(reference) = &payment.transfer.reference else { return Ok(false) };
+        let (name, nonce) = split_reference(reference.as_slice());
+        let own_sale = read_invoice(database, name)?.map(|invoice| invoice.to_named_sale(is_terminal_running));
+        if !own_sale.is_some_and(|sale| can_release(nonce, &sale)) {
+            return Ok(false);
+        }
+    }
+    Ok(can_release(stored.nonce, &stored.to_named_sale(is_terminal_running)))
 }
 
 /// Checks that the terminal knows every refund of `payment` among the outgoing receipts below `end_sequence`, and has

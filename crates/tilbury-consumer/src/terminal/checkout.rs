@@ -3,24 +3,31 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rusqlite::{Connection, params};
+use rusqlite::Connection;
+use tilbury_client::{GatewayPool, InvoiceError, PaymentRequest, StorageError, get_unix_time_ms};
 use tilbury_terminal::audit::MAX_AUDIT_AGE_MS;
 use tilbury_terminal::invoice::{Phase, compute_expiry_ms};
-use tilbury_types::{Address, Lane, Reference, ShortBytes};
+use tilbury_terminal::sale::{DEFAULT_VALIDITY_MS, MAX_NAME_LENGTH, MAX_VALIDITY_MS, can_release, encode_nonce};
+use tilbury_types::ShortBytes;
 use tokio::time::Instant;
 
-use super::Terminal;
-use super::acceptance::{RefundCheck, check_unrefunded, correct_min_time_ms, select_payments};
-use super::invoices::{Invoice, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
-use crate::consumer::{
-    PositionPublisher, add_to_checksum, commit_shared_write, create_query_client, open_shared_database, raise_revision,
-    read_audit_record, read_clock_error_ms, read_first_complete_sequence, read_first_unprocessed_sequence,
-    read_light_client, read_next_outgoing_sequence, read_unrefunded_payments, request_later_audit, store_conflict,
-};
+use super::acceptance::{RefundCheck, check_unrefunded, correct_min_time_ms, is_release, select_payments};
+use super::handler::Terminal;
+use super::invoice_state::{InvoiceState, InvoiceStatus, find_invoice, read_state};
+use crate::database::access::{commit_shared_write, open_shared_database, store_conflict};
+use crate::database::run_lock::is_consumer_running;
+use crate::guard::Guard;
 use crate::migrations::DatabaseReader;
-use crate::{Payment, PaymentRecord};
-use tilbury_client::internal::try_lock_file;
-use tilbury_client::{GatewayPool, InvoiceError, PaymentRequest, StorageError, SubscriptionConfig, get_unix_time_ms};
+use crate::payment::Payment;
+use crate::tables::audit_record::{read_audit_record, read_clock_error_ms, request_later_audit};
+use crate::tables::consumer_row::{read_light_client, read_pending_first_sequence};
+use crate::tables::invoices::{
+    Invoice, ProcessId, Settlement, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_nonce,
+    set_phase, set_settlement,
+};
+use crate::tables::ranges::read_next_sequence;
+use crate::tables::records::{mark_accepted, read_record_page};
+use crate::tables::refunds::read_next_outgoing_sequence;
 
 /// Time in which a terminal that was idle notices a new invoice, connects and audits.
 const FIRST_AUDIT_TIMEOUT_MS: u64 = 3_000;
@@ -28,72 +35,24 @@ const FIRST_AUDIT_TIMEOUT_MS: u64 = 3_000;
 const REFUND_AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
-/// What is known of an invoice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum InvoiceStatus {
-    /// No block before this Unix time has paid it, and the terminal is following the chain.
-    Open {
-        /// The time of the latest audited block.
-        unpaid_until_ms: u64,
-    },
-    /// The goods are released.
-    Paid {
-        /// The payment that released them, or the last of those that were accepted.
-        sequence: u64,
-    },
-    /// It was cancelled before the terminal processed a payment for it.
-    Cancelled,
-    /// The lane is proven complete up to a block after the expiry, and no payment settled it.
-    Expired,
-    /// It may be paid: the terminal is not running, has no current proof, or lacks payments since the invoice was opened.
-    Unknown,
-}
-
-impl InvoiceStatus {
-    /// Returns `open`, `paid`, `cancelled`, `expired` or `unknown`.
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Open { .. } => "open",
-            Self::Paid { .. } => "paid",
-            Self::Cancelled => "cancelled",
-            Self::Expired => "expired",
-            Self::Unknown => "unknown",
-        }
-    }
-
-    /// Returns whether the status never changes again.
-    pub fn is_outcome(self) -> bool {
-        !matches!(self, Self::Open { .. } | Self::Unknown)
-    }
-}
-
-/// An invoice with its status.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct InvoiceState {
-    /// Its price, reference and expiry, and where to pay.
-    pub request: PaymentRequest,
-    /// What is known of it.
-    pub status: InvoiceStatus,
-    /// The parked payments with its reference that are neither accepted nor refunded.
-    pub parked_payments: Vec<PaymentRecord>,
-}
-
 /// Returns a reference of 80 random bits, which a spreadsheet does not take for a number.
 pub fn generate_reference() -> ShortBytes {
     let text = format!("INV-{:020X}", rand::random::<u128>() >> 48);
     ShortBytes::new(text.as_bytes()).expect("24 bytes fit in a reference")
 }
 
-/// Opens, follows and ends the invoices of a [`Terminal`], which can be running in this process or in another.
+/// Opens, follows and ends the invoices of a [`Terminal`], which can be running in this process or in another. Each method takes
+/// an invoice's name or its payment reference.
 pub struct Checkout {
-    reader: DatabaseReader,
+    pub(super) reader: DatabaseReader,
     path: PathBuf,
-    marker_directory: Option<PathBuf>,
+    /// It is stored with the sales that this value opens. No other process has it in memory.
+    opener_id: ProcessId,
     gateways: Option<GatewayPool>,
 }
 
 impl Checkout {
-    /// Opens the database at `path`, which a terminal has created. Only the methods that write change its format.
+    /// Opens the database at `path`, which a terminal has created. One of an earlier release can only be read.
     ///
     /// # Errors
     /// Returns [`StorageError`] if `path` is not a writable database of a terminal.
@@ -102,51 +61,116 @@ impl Checkout {
         Ok(Self {
             reader: DatabaseReader::new(open_shared_database::<Terminal>(&path)?),
             path,
-            marker_directory: None,
+            opener_id: rand::random(),
             gateways: None,
         })
     }
 
-    /// Sets the absolute directory of [`crate::ConsumerDatabase::open_with_marker_directory`], for a database that does not
-    /// name one, such as a restored backup of an earlier release.
-    #[must_use]
-    pub fn with_marker_directory(self, marker_directory: Option<PathBuf>) -> Self {
-        Self { marker_directory, ..self }
-    }
-
-    /// Sets the gateways that an acceptance or a cancellation asks instead of the terminal's, whose credentials the database does not store.
+    /// Sets the gateways that an acceptance asks instead of the terminal's, whose credentials the database does not store.
     /// Those block their thread, so they must share no connection with a client on that thread.
     #[must_use]
     pub fn with_gateways(self, gateways: Option<GatewayPool>) -> Self {
         Self { gateways, ..self }
     }
 
-    fn commit_write<T>(&self, write: impl FnOnce(&Connection) -> Result<T, StorageError>) -> Result<T, StorageError> {
-        commit_shared_write(&self.reader.stored, &self.path, self.marker_directory.as_deref(), write)
+    pub(super) fn commit_write<T>(
+        &self,
+        write: impl FnOnce(&Connection) -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        commit_shared_write(&self.reader.stored, write)
     }
 
-    /// Opens `invoice` for a new sale, and returns the request that pays it. With a `validity`, it expires that long
-    /// after the chain's present time. Repeating an open invoice returns its first request.
+    /// Call it before reading the database, whose latest run is then the one that holds the lock, or a later one.
+    fn is_terminal_running(&self) -> Result<bool, StorageError> {
+        is_consumer_running(&self.path).map_err(StorageError::from_io(&self.path))
+    }
+
+    /// Opens `invoice` as a sale, and returns the request that pays it, whose reference has a random nonce. It expires `validity`
+    /// after the chain's present time, by default 15 minutes. Repeating an open invoice returns its first request.
     ///
     /// # Errors
-    /// Returns [`StorageError`] if the reference belongs to an invoice that has ended, or that has other terms.
+    /// Returns [`StorageError`] if the reference has more than 50 bytes, or belongs to an invoice that has ended or has another
+    /// price, or if `validity` exceeds 14 days.
     pub fn open_invoice(&self, invoice: &Invoice, validity: Option<Duration>) -> Result<PaymentRequest, StorageError> {
+        let length = invoice.reference.as_slice().len();
+        if length > MAX_NAME_LENGTH {
+            return Err(InvoiceError::ReferenceTooLong { length, max_length: MAX_NAME_LENGTH }.into());
+        }
+        self.commit_invoice(invoice, validity.unwrap_or(Duration::from_millis(DEFAULT_VALIDITY_MS)), true)
+    }
+
+    /// As [`Self::open_invoice`], for a reference that the payer types by hand. An older payment can have it, so the invoice is
+    /// only ever [recorded](InvoiceStatus::Recorded). The default `validity` is 14 days.
+    ///
+    /// # Errors
+    /// As [`Self::open_invoice`]. The reference can have 64 bytes.
+    pub fn open_invoice_without_nonce(
+        &self,
+        invoice: &Invoice,
+        validity: Option<Duration>,
+    ) -> Result<PaymentRequest, StorageError> {
+        self.commit_invoice(invoice, validity.unwrap_or(Duration::from_millis(MAX_VALIDITY_MS)), false)
+    }
+
+    fn commit_invoice(
+        &self,
+        invoice: &Invoice,
+        validity: Duration,
+        is_sale: bool,
+    ) -> Result<PaymentRequest, StorageError> {
+        if validity > Duration::from_millis(MAX_VALIDITY_MS) {
+            return Err(InvoiceError::ValidityTooLong(MAX_VALIDITY_MS / 1000).into());
+        }
         self.commit_write(|transaction| {
             check_unfrozen(transaction)?;
-            if let Some(stored) = read_invoice(transaction, &invoice.reference)? {
+            if read_pending_first_sequence(transaction)?.is_some() && Guard::UnverifiedStart.is_enabled() {
+                return Err(InvoiceError::UnverifiedStart.into());
+            }
+            if let Some(stored) = read_invoice(transaction, invoice.reference.as_slice())? {
                 check_open(&stored)?;
-                if stored.lifetime.expiry_ms.is_some() != validity.is_some() {
-                    return Err(InvoiceError::ExpiryConflict(describe_reference(&invoice.reference)).into());
+                if stored.nonce.is_some() && !is_sale {
+                    return Err(InvoiceError::NonceConflict(describe_reference(&invoice.reference)).into());
                 }
             }
             let time_ms = read_audit_record(transaction)?.estimate_chain_time_ms(get_unix_time_ms());
-            let expiry_ms = validity.map(|validity| compute_expiry_ms(time_ms, validity.as_millis() as u64));
-            insert_invoice(transaction, invoice, expiry_ms, read_first_unprocessed_sequence(transaction)?)?;
+            let expiry_ms = compute_expiry_ms(time_ms, validity.as_millis() as u64);
+            if insert_invoice(transaction, invoice, Some(expiry_ms), read_next_sequence(transaction)?)? && is_sale {
+                let random_bits = if Guard::Nonce.is_enabled() { rand::random() } else { 0 };
+                set_nonce(transaction, &invoice.reference, encode_nonce(random_bits), self.opener_id)?;
+            }
             Ok(read_state(transaction, &invoice.reference)?.request)
         })
     }
 
-    /// Returns the state of the invoice `reference`.
+    /// Returns whether the caller may hand over the goods of the paid sale `reference`: this value has opened it, or the terminal
+    /// that has released it is still running. No backup gives that permission. Call it once for each sale.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if the invoice does not exist.
+    pub fn confirm_release(&self, reference: &ShortBytes) -> Result<bool, StorageError> {
+        let is_terminal_running = self.is_terminal_running()?;
+        let stored = self.reader.read_snapshot(|database| find_invoice(database, reference))?;
+        let is_opener = stored.opener_id == Some(self.opener_id) || !Guard::Opener.is_enabled();
+        match (stored.phase, stored.settlement) {
+            (Phase::Paid(_), None) => {
+                Ok(is_opener || can_release(stored.nonce, &stored.to_named_sale(is_terminal_running)))
+            }
+            // The terminal has restarted since the sale was opened, and this process has not.
+            (Phase::Paid(sequence), Some(Settlement::Pending)) if is_opener => self.commit_write(|transaction| {
+                // An accepted payment can be older than the sale.
+                let is_accepted =
+                    read_record_page(transaction, sequence, 1)?.iter().any(|it| it.accepted_reference.is_some());
+                if is_accepted || find_invoice(transaction, reference)?.settlement != Some(Settlement::Pending) {
+                    return Ok(false);
+                }
+                set_settlement(transaction, &stored.invoice.reference, None)?;
+                Ok(true)
+            }),
+            _ => Ok(false),
+        }
+    }
+
+    /// Returns the stored state of the invoice `reference`. A restored backup repeats it, so see [`Self::confirm_release`].
     ///
     /// # Errors
     /// Returns [`StorageError`] if it does not exist.
@@ -191,47 +215,13 @@ impl Checkout {
 
     /// Cancels the invoice `reference` unless it has ended, and returns its state. A later payment for it is parked.
     ///
-    /// It blocks until a gateway has a later position, which would reveal a rollback past the cancellation, or for a few seconds
-    /// if none answers. At a stopped terminal, it first asks them whether the database was rolled back.
-    ///
     /// # Errors
-    /// Returns [`InvoiceError::Paid`] if a payment came first, and [`tilbury_client::PositionError`] after a rollback.
+    /// Returns [`InvoiceError::Paid`] if a payment came first.
     pub fn cancel_invoice(&self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
-        let (is_open, client) = self.commit_write(|transaction| {
-            let is_open = find_invoice(transaction, reference)?.phase == Phase::Open;
-            Ok((is_open, create_query_client(transaction, self.gateways.as_ref())?))
-        })?;
-        let Some(client) = client.filter(|_| is_open) else { return self.commit_cancellation(reference) };
-        let pool = client.get_pool().clone();
-        self.run_on_own_thread(async |checkout| checkout.cancel_and_publish(reference, pool).await)
-    }
-
-    async fn cancel_and_publish(
-        &mut self,
-        reference: &ShortBytes,
-        pool: GatewayPool,
-    ) -> Result<InvoiceState, StorageError> {
-        let (is_running, config) = (try_lock_file(&self.path).is_err(), SubscriptionConfig::default());
-        let mut publisher = PositionPublisher::for_checkout(&self.reader.stored, pool, is_running)?;
-        publisher.check_position(&mut self.reader.stored).await?;
-        let state = self.commit_cancellation(reference)?;
-        if publisher.is_checked() {
-            let publication = publisher.prepare_commit(&mut self.reader.stored, Some(0));
-            tokio::time::timeout(config.silence_timeout, publication).await.unwrap_or(Ok(()))?;
-        } else {
-            tracing::warn!(
-                "no gateway has answered, so until the terminal's next start, a rollback would reopen the invoice"
-            );
-        }
-        Ok(state)
-    }
-
-    fn commit_cancellation(&self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
         self.commit_write(|transaction| {
-            match check_open(&find_invoice(transaction, reference)?) {
-                Ok(()) => {
-                    set_phase(transaction, reference, Phase::Cancelled).and_then(|()| raise_revision(transaction))?
-                }
+            let stored = find_invoice(transaction, reference)?;
+            match check_open(&stored) {
+                Ok(()) => set_phase(transaction, &stored.invoice.reference, Phase::Cancelled)?,
                 Err(InvoiceError::Ended { .. }) => {}
                 Err(error) => return Err(error.into()),
             }
@@ -240,7 +230,9 @@ impl Checkout {
     }
 
     /// Settles the open invoice `reference` with the parked payments `sequences`, whatever their references are, or with
-    /// all that have its reference if `sequences` is empty. The caller releases the goods if it succeeds.
+    /// all that have its reference if `sequences` is empty. The result is [`InvoiceStatus::Paid`], and the caller releases
+    /// the goods, if the running terminal has seen the opening of the invoice and of each payment's sale. Otherwise it is
+    /// [`InvoiceStatus::Recorded`], because a backup can lack an earlier acceptance.
     ///
     /// It blocks for a few slots, while it searches for refunds up to the time of the call. The terminal can be on the
     /// blocked thread, so it asks that terminal's gateways itself, and waits for the terminal only if they do not serve it.
@@ -249,22 +241,15 @@ impl Checkout {
     /// Returns [`InvoiceError`] if the invoice is not open, or the payments are unusable, below its price or possibly
     /// refunded.
     pub fn accept_payments(&self, reference: &ShortBytes, sequences: &[u64]) -> Result<InvoiceState, StorageError> {
-        self.run_on_own_thread(async |checkout| checkout.search_and_accept(reference, sequences, true).await)
-    }
-
-    /// Runs `action` with another connection to the database. The caller's thread can be within a runtime, which forbids a second one.
-    fn run_on_own_thread(
-        &self,
-        action: impl AsyncFnOnce(&mut Self) -> Result<InvoiceState, StorageError> + Send,
-    ) -> Result<InvoiceState, StorageError> {
-        let mut checkout = Self::open(&self.path)?
-            .with_marker_directory(self.marker_directory.clone())
-            .with_gateways(self.gateways.clone());
-        let run_action = move || {
+        // The caller's thread can be within a runtime, which forbids a second one.
+        let mut checkout = Self::open(&self.path)?.with_gateways(self.gateways.clone());
+        let run_acceptance = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            runtime.map_err(StorageError::from_io(&checkout.path))?.block_on(action(&mut checkout))
+            runtime
+                .map_err(StorageError::from_io(&checkout.path))?
+                .block_on(checkout.search_and_accept(reference, sequences, true))
         };
-        let result = std::thread::scope(|scope| scope.spawn(run_action).join());
+        let result = std::thread::scope(|scope| scope.spawn(run_acceptance).join());
         result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
@@ -305,7 +290,8 @@ impl Checkout {
         let sequences: Vec<_> = payments.iter().map(|payment| payment.sequence).collect();
         let slot_duration =
             Duration::from_millis(read_light_client(&self.reader.stored)?.get_parameters().slot_duration_ms);
-        let (timeout, is_stopped) = (REFUND_AUDIT_TIMEOUT + 4 * slot_duration, try_lock_file(&self.path).is_ok());
+        let timeout = REFUND_AUDIT_TIMEOUT + 4 * slot_duration;
+        let is_stopped = !self.is_terminal_running()?;
         let mut search = None;
         if is_stopped || is_blocking {
             let snapshot = self.reader.stored.unchecked_transaction()?;
@@ -316,12 +302,6 @@ impl Checkout {
             store_conflict(&self.path, search.client.get_light_client())?;
             if !matches!(result, Err(InvoiceError::NoCurrentAudit(_))) {
                 result?;
-                // A stopped terminal has not asked the gateways whether this database was rolled back.
-                let pool = search.client.get_pool().clone();
-                let mut publisher = PositionPublisher::for_checkout(&self.reader.stored, pool, false)?;
-                let publication =
-                    tokio::time::timeout(timeout, publisher.prepare_commit(&mut self.reader.stored, Some(0)));
-                publication.await.map_err(|_| InvoiceError::NoCurrentAudit(sequences[0]))??;
                 return self.commit_acceptance(reference, &sequences, |_, _| Ok(()));
             }
         }
@@ -354,16 +334,19 @@ impl Checkout {
         sequences: &[u64],
         check_payment: impl Fn(&Connection, &Payment) -> Result<(), StorageError>,
     ) -> Result<InvoiceState, StorageError> {
+        let is_terminal_running = self.is_terminal_running()?;
         self.commit_write(|transaction| {
-            let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
+            let stored = find_payable_invoice(transaction, reference)?;
+            let name = &stored.invoice.reference;
+            let payments = select_payments(transaction, &stored, sequences)?;
             for payment in &payments {
                 check_payment(transaction, payment)?;
-                let update = "UPDATE payments SET accepted_reference = ? WHERE sequence = ?";
-                transaction.prepare_cached(update)?.execute(params![reference.as_slice(), payment.sequence])?;
+                mark_accepted(transaction, payment.sequence, name)?;
             }
-            add_to_checksum(transaction, payments.len() as u64)?;
-            set_phase(transaction, reference, Phase::Paid(payments[payments.len() - 1].sequence))?;
-            raise_revision(transaction)?;
+            set_phase(transaction, name, Phase::Paid(payments[payments.len() - 1].sequence))?;
+            if !is_release(transaction, &stored, &payments, is_terminal_running)? {
+                set_settlement(transaction, name, Some(Settlement::Pending))?;
+            }
             read_state(transaction, reference)
         })
     }
@@ -373,14 +356,10 @@ fn check_unfrozen(database: &Connection) -> Result<(), StorageError> {
     if read_light_client(database)?.get_conflict().is_some() { Err(InvoiceError::Frozen.into()) } else { Ok(()) }
 }
 
-fn find_payable_invoice(database: &Connection, reference: &ShortBytes) -> Result<Invoice, StorageError> {
+fn find_payable_invoice(database: &Connection, reference: &ShortBytes) -> Result<StoredInvoice, StorageError> {
     check_unfrozen(database)?;
     let stored = find_invoice(database, reference)?;
-    Ok(check_open(&stored).map(|()| stored.invoice)?)
-}
-
-fn find_invoice(database: &Connection, reference: &ShortBytes) -> Result<StoredInvoice, StorageError> {
-    Ok(read_invoice(database, reference)?.ok_or_else(|| InvoiceError::NotFound(describe_reference(reference)))?)
+    Ok(check_open(&stored).map(|()| stored)?)
 }
 
 fn check_open(stored: &StoredInvoice) -> Result<(), InvoiceError> {
@@ -390,31 +369,4 @@ fn check_open(stored: &StoredInvoice) -> Result<(), InvoiceError> {
         Phase::Paid(sequence) => Err(InvoiceError::Paid { reference, sequence }),
         phase => Err(InvoiceError::Ended { reference, status: phase.get_name() }),
     }
-}
-
-fn read_status(database: &Connection, stored: &StoredInvoice) -> Result<InvoiceStatus, StorageError> {
-    Ok(match stored.phase {
-        Phase::Paid(sequence) => InvoiceStatus::Paid { sequence },
-        Phase::Cancelled => InvoiceStatus::Cancelled,
-        Phase::Expired => InvoiceStatus::Expired,
-        Phase::Open => {
-            let (first_sequence, audit) = (read_first_complete_sequence(database)?, read_audit_record(database)?);
-            let time_ms = stored.lifetime.find_unpaid_time_ms(first_sequence, audit, get_unix_time_ms());
-            time_ms.map_or(InvoiceStatus::Unknown, |unpaid_until_ms| InvoiceStatus::Open { unpaid_until_ms })
-        }
-    })
-}
-
-fn read_state(database: &Connection, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
-    let stored = find_invoice(database, reference)?;
-    let (status, Invoice { reference, asset, amount }) = (read_status(database, &stored)?, stored.invoice);
-    let (recipient, lane) = database
-        .query_row("SELECT address, lane FROM consumer", [], |row| Ok((Address(row.get(0)?), Lane(row.get(1)?))))?;
-    let mut parked_payments = read_unrefunded_payments(database)?;
-    parked_payments.retain(|record| {
-        record.accepted_reference.is_none()
-            && record.payment.transfer.reference == Reference::Invoice(reference.clone())
-    });
-    let request = PaymentRequest { recipient, lane, asset, amount, reference, expiry_ms: stored.lifetime.expiry_ms };
-    Ok(InvoiceState { request, status, parked_payments })
 }

@@ -11,14 +11,33 @@ use sha2::{Digest, Sha256};
 use tilbury_client::{StorageError, create_http_client_builder, get_unix_time_ms};
 use tilbury_types::{ChainId, TransactionId};
 
-use super::WebhookError;
-use crate::describe_error;
+use crate::error_text::describe_error;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The minimum that Standard Webhooks specifies.
-pub(super) const MIN_SECRET_SIZE: usize = 24;
+const MIN_SECRET_SIZE: usize = 24;
+
+/// A webhook cannot start or continue. A failed delivery is no such error, because it is retried.
+#[derive(Debug, thiserror::Error)]
+pub enum WebhookError {
+    /// The URL is invalid.
+    #[error("the webhook's URL must start with http:// or https://")]
+    Url,
+    /// The secret is invalid.
+    #[error("the webhook's secret must be at least {MIN_SECRET_SIZE} bytes in Base64, optionally after whsec_")]
+    Secret,
+    /// The payment with this sequence number needs [`crate::Webhook::set_last_numeric_sequence`].
+    #[error(
+        "this database does not show whether version 0.2.0 or 0.3.0 has delivered payment #{0} with a numeric webhook-id. \
+         Pass --webhook-numeric-until with the highest `sequence` that the receiver got with such an ID, or with 0 if it got none"
+    )]
+    UnknownId(u64),
+    /// The database failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
 
 #[derive(Clone)]
 pub(super) struct Endpoint {

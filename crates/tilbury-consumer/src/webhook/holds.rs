@@ -9,8 +9,9 @@ use tilbury_client::StorageError;
 use tilbury_client::database::Database;
 use tilbury_types::{Height, HoldNotice, decode};
 
-use super::{Endpoint, Webhook};
-use crate::consumer::open_any_database;
+use super::endpoint::Endpoint;
+use super::payments::Webhook;
+use crate::database::access::open_any_database;
 
 /// A verified step of a hold.
 #[derive(Clone, Debug, PartialEq, Eq)]

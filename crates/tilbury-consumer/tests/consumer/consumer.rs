@@ -1,19 +1,19 @@
 mod abandoned_forks;
 mod acceptance;
+mod assignments;
 mod forks;
 mod hold_notices;
 mod lagging_gateways;
 mod links;
 mod migrations;
-mod published_positions;
 mod recovery;
 mod restores;
+mod sales;
 mod sinks;
-mod skipped_payments;
-mod succession;
+mod upgrades;
 mod webhook;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tilbury_client::{
     ClientError, EventKind, GatewayPool, StateStore, StorageError, SubscriptionConfig, get_unix_time_ms,
@@ -37,6 +37,28 @@ fn build_setup(chain: &MockChain) -> ConsumerSetup {
     ConsumerSetup { light_client, address: get_address(1), lane: Lane(0), first_sequence: Some(1) }
 }
 
+/// Opens the database at `path`. A new bridge has the lane from the genesis on, so its payments are numbered from 1.
+fn open_database<H: PaymentHandler>(path: &Path, setup: &ConsumerSetup) -> ConsumerDatabase {
+    let is_new = !path.exists();
+    let database = ConsumerDatabase::open_or_create::<H>(path, setup).unwrap();
+    if is_new && H::NEEDS_ASSIGNMENT {
+        database.assume_genesis_assignment().unwrap();
+    }
+    database
+}
+
+/// Returns a consumer of `database` that accepts blocks of any age from `gateway`.
+fn create_consumer<H: PaymentHandler + Default>(database: ConsumerDatabase, gateway: &MockGateway) -> Consumer<H> {
+    let config = SubscriptionConfig { max_staleness: tilbury_test_support::TEST_TIMEOUT, ..Default::default() };
+    Consumer::new(database, H::default(), create_pool([gateway]), config).unwrap()
+}
+
+fn copy_fixture(name: &str, directory: &Path) -> PathBuf {
+    let path = directory.join(Path::new(name).file_name().unwrap());
+    std::fs::copy(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name), &path).unwrap();
+    path
+}
+
 pub(crate) fn open_consumer<H: PaymentHandler>(
     path: &Path,
     chain: &MockChain,
@@ -54,7 +76,7 @@ fn open_with_min_gateways<H: PaymentHandler>(
     handler: H,
     min_gateway_count: Option<usize>,
 ) -> Consumer<H> {
-    let database = ConsumerDatabase::open_or_create::<H>(path, &build_setup(chain)).unwrap();
+    let database = open_database::<H>(path, &build_setup(chain));
     let config = SubscriptionConfig {
         is_cross_checked: true,
         min_gateway_count,
@@ -83,6 +105,7 @@ pub(crate) async fn process_until_audit<H: PaymentHandler>(
 pub(crate) fn list_outcomes(records: &[PaymentRecord]) -> Vec<(u64, &str)> {
     let outcomes = records.iter().map(|record| match &record.outcome {
         Outcome::Fulfilled => (record.payment.sequence, "fulfilled"),
+        Outcome::Recorded => (record.payment.sequence, "recorded"),
         Outcome::Parked(reason) => (record.payment.sequence, reason.as_str()),
     });
     outcomes.collect()
@@ -100,7 +123,7 @@ pub(crate) fn build_payout(amount: u64, partner_address: &[u8]) -> Transfer {
 }
 
 #[tokio::test]
-async fn terminal_releases_each_invoice_once_across_restarts() {
+async fn terminal_records_each_imported_invoice_once_across_restarts() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("till.db"));
     let mut terminal = open_consumer(&path, &chain, create_pool([&gateway]), Terminal::default());
@@ -126,9 +149,9 @@ async fn terminal_releases_each_invoice_once_across_restarts() {
         (3, "wrong_asset"),
         (4, "unknown_invoice"),
         (5, "no_invoice_reference"),
-        (6, "fulfilled"),
+        (6, "recorded"),
         (7, "invoice_already_paid"),
-        (8, "fulfilled"),
+        (8, "recorded"),
     ];
     assert_eq!(list_outcomes(&records), expected_outcomes);
     assert_eq!(read_payment_records::<Terminal>(&path, 1, u32::MAX).unwrap(), records);
@@ -168,6 +191,7 @@ struct FailingBridge;
 impl PaymentHandler for FailingBridge {
     const ROLE: &str = Bridge::ROLE;
     const SCHEMA: &str = Bridge::SCHEMA;
+    const NEEDS_ASSIGNMENT: bool = Bridge::NEEDS_ASSIGNMENT;
 
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
         let outcome = Bridge.handle_payment(database, payment)?;
@@ -240,7 +264,7 @@ fn database_belongs_to_one_process_role_account_and_lane() {
     Connection::open(&path).unwrap().pragma_update(None, "user_version", 99).unwrap();
     assert_eq!(
         get_message(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup)),
-        "stored format version is 99, expected 1 to 5"
+        "stored format version is 99, expected 1 to 6"
     );
 }
 
@@ -276,6 +300,7 @@ fn opens_the_terminal_state_of_format_version_1() {
     assert_eq!(list_outcomes(&records), [(1, "fulfilled"), (2, "wrong_amount")]);
     let transfers: Vec<_> = records.into_iter().map(|record| record.payment.transfer).collect();
     assert_eq!(transfers, [build_transfer(100, "A"), build_transfer(199, "B")]);
+    tilbury_consumer::upgrade_database::<Terminal>(&path, None, None).unwrap();
     assert!(matches!(Terminal::add_invoices(&path, &[build_invoice("B", 199)]), Err(StorageError::InvoiceConflict(_))));
 
     let checkout = Checkout::open(&path).unwrap();

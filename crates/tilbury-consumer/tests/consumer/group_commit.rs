@@ -25,6 +25,9 @@ const PAYMENT_COUNT: u64 = BLOCK_COUNT * BLOCK_PAYMENT_COUNT;
 
 /// A handler with payments whose effects show a repeated or skipped sequence number.
 trait TestHandler: PaymentHandler + Default {
+    /// The outcome of each payment, as [`list_outcomes`] names it.
+    const OUTCOME: &str;
+
     fn build_payment(sequence: u64) -> Transfer;
 
     /// Fills the handler's tables in the new database at `path`.
@@ -35,6 +38,8 @@ trait TestHandler: PaymentHandler + Default {
 }
 
 impl TestHandler for Bridge {
+    const OUTCOME: &str = "fulfilled";
+
     fn build_payment(sequence: u64) -> Transfer {
         build_payout(1 << (sequence - 1), b"A")
     }
@@ -46,6 +51,8 @@ impl TestHandler for Bridge {
 }
 
 impl TestHandler for Terminal {
+    const OUTCOME: &str = "recorded";
+
     fn build_payment(sequence: u64) -> Transfer {
         build_transfer(100, &sequence.to_string())
     }
@@ -73,6 +80,7 @@ struct HookedHandler<H, F> {
 impl<H: PaymentHandler, F: Fn(u64) -> rusqlite::Result<()>> PaymentHandler for HookedHandler<H, F> {
     const ROLE: &str = H::ROLE;
     const SCHEMA: &str = H::SCHEMA;
+    const NEEDS_ASSIGNMENT: bool = H::NEEDS_ASSIGNMENT;
 
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
         let outcome = self.handler.handle_payment(database, payment)?;
@@ -132,7 +140,7 @@ impl Fixture {
 #[track_caller]
 fn assert_stored_payments<H: TestHandler>(path: &Path, payment_count: u64) -> Vec<PaymentRecord> {
     let records = read_payment_records::<H>(path, 1, u32::MAX).unwrap();
-    assert_eq!(list_outcomes(&records), Vec::from_iter((1..=payment_count).map(|sequence| (sequence, "fulfilled"))));
+    assert_eq!(list_outcomes(&records), Vec::from_iter((1..=payment_count).map(|sequence| (sequence, H::OUTCOME))));
     H::assert_effects(path, payment_count);
     let database = Connection::open(path).unwrap();
     assert_eq!(database.query_row("SELECT next_sequence FROM consumer", [], |row| row.get(0)), Ok(payment_count + 1));
@@ -223,13 +231,9 @@ async fn check_crashes<H: TestHandler>() {
     copy_database(&path, &committed_path);
 
     for sequence in 1..=PAYMENT_COUNT {
-        // Unlike a crash, a copy makes the open invoices unknown.
-        H::initialize_tables(&get_copy_path(sequence));
         fixture.assert_rollback_and_recovery::<H>(&get_copy_path(sequence)).await;
     }
     assert_eq!(read_light_client(&committed_path).unwrap(), *consumer.get_subscription().get_light_client());
-    // A copy is current once a block after its first start shows no unprocessed payment.
-    fixture.chain.clone().start_blocks();
     assert_eq!(process_until_audit(&mut fixture.open_consumer(&committed_path, H::default())).await.unwrap(), []);
     assert_eq!(records, assert_stored_payments::<H>(&committed_path, PAYMENT_COUNT));
 }

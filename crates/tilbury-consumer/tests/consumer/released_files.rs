@@ -30,6 +30,7 @@ fn database_of_a_killed_bridge_opens_with_every_payout_and_becomes_one_file() {
     let (light_client, address) =
         (LightClient::from_genesis(&read_genesis()).unwrap(), BRIDGE_ADDRESS.parse().unwrap());
     let setup = ConsumerSetup { light_client, address, lane: Lane(0), first_sequence: None };
+    tilbury_consumer::upgrade_database::<Bridge>(&path, Some(4), None).unwrap();
     drop(ConsumerDatabase::open_or_create::<Bridge>(&path, &setup).unwrap());
     std::fs::copy(&path, &copy_path).unwrap();
     let records = read_payment_records::<Bridge>(&copy_path, 1, u32::MAX).unwrap();

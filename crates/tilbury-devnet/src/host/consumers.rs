@@ -8,8 +8,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tilbury_consumer::{Bridge, Outcome, PaymentRecord, Terminal, read_payment_records};
-use tilbury_types::{Address, TransactionId, encode};
+use tilbury_consumer::{
+    Bridge, ConsumerDatabase, ConsumerSetup, Outcome, PaymentRecord, Terminal, read_payment_records,
+};
+use tilbury_light::LightClient;
+use tilbury_types::{Address, Lane, TransactionId, encode};
 
 use crate::accounts::AccountKey;
 use crate::clock::get_time_us;
@@ -60,7 +63,6 @@ pub(super) fn build_consumer_arguments(
     add_option("--genesis", cluster.directory.join(GENESIS_FILE_NAME).into());
     add_option("--state", get_state_file(cluster, name).into());
     add_option("--address", get_address(plan, name).to_string().into());
-    add_option("--first-sequence", "1".into());
     add_option("--finality", plan.workload.finality.to_string().into());
     let authorize_url = plan.cluster.create_url_authorizer(Customer::Merchant(get_address(plan, name)));
     for url in server_urls {
@@ -73,6 +75,16 @@ pub(super) fn build_consumer_arguments(
         arguments.push("--min-gateways=1".into());
     }
     arguments
+}
+
+/// Creates the bridge's database as the store of its lane. An assignment would be a transaction that the load has not planned.
+fn create_bridge_database(cluster: &Cluster) -> Result<()> {
+    let light_client = LightClient::from_genesis(&cluster.plan.genesis)?;
+    let address = AccountKey::derive(BRIDGE_ACCOUNT).address;
+    let setup = ConsumerSetup { light_client, address, lane: Lane(0), first_sequence: Some(1) };
+    create_directory(&cluster.get_process_directory(ProcessName::Bridge))?;
+    let database = ConsumerDatabase::open_or_create::<Bridge>(&get_state_file(cluster, ProcessName::Bridge), &setup)?;
+    Ok(database.assume_genesis_assignment()?)
 }
 
 /// Follows the standard output of one consumer, and notes when each payment appears there.
@@ -92,6 +104,9 @@ pub(super) struct ConsumerMonitor {
 impl ConsumerMonitor {
     /// Call this before the consumer starts.
     pub(super) fn open(cluster: &Cluster, name: ProcessName) -> Result<Self> {
+        if name == ProcessName::Bridge && !get_state_file(cluster, name).exists() {
+            create_bridge_database(cluster)?;
+        }
         let stdout_file = cluster.get_handle(name).stdout_file;
         open_for_append(&stdout_file)?;
         let mut output = BufReader::new(File::open(&stdout_file)?);
@@ -150,9 +165,11 @@ impl ConsumerMonitor {
         }
         let group = plan.get_recipient_group(get_account(plan, name));
         let mut receipt_ids = ReceiptIds::default();
+        // The load pays no sale of a terminal, so a terminal only records it.
+        let expected_outcome = if name == ProcessName::Bridge { Outcome::Fulfilled } else { Outcome::Recorded };
         for (sequence, PaymentRecord { payment, outcome, .. }) in (1..).zip(&records) {
             let label = TransferLabel::from_reference(&payment.transfer.reference, group);
-            let Some(label) = label.filter(|_| payment.sequence == sequence && *outcome == Outcome::Fulfilled) else {
+            let Some(label) = label.filter(|_| payment.sequence == sequence && *outcome == expected_outcome) else {
                 let message =
                     format!("{name} stored {payment:?} with the outcome {outcome:?} as its payment {sequence}");
                 deliveries.violations.add_violation(Promise::P5, message);

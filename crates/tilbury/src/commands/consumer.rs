@@ -1,12 +1,13 @@
 //! The arguments and the main loop that `terminal` and `bridge` share.
 
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tilbury_api::FinalityMode;
-use tilbury_client::{EventKind, GatewayPool, QueryClient, QueryConfig, SubscriptionConfig};
+use tilbury_client::{
+    ClientError, EventKind, GatewayPool, PositionError, QueryClient, QueryConfig, StorageError, SubscriptionConfig,
+};
 use tilbury_consumer::{
     Consumer, ConsumerDatabase, ConsumerSetup, PaymentHandler, Terminal, open_state_store, read_light_client,
 };
@@ -21,10 +22,9 @@ use super::client_arguments::{
     parse_operator,
 };
 use super::consumer_assets::ConsumerAssets;
-use super::consumer_events::EventPrinter;
+use super::consumer_events::{EventPrinter, describe_missing_assignment};
 use super::cross_check_arguments::CrossCheckArguments;
 use super::record_view::print_gap;
-use super::trust_arguments::find_state_directory;
 use super::webhook::{WebhookArguments, deliver_notices, deliver_records};
 use crate::output::Output;
 
@@ -43,7 +43,7 @@ pub(super) struct ConsumerArguments {
     /// The account that receives the payments.
     #[arg(long)]
     pub(super) address: Address,
-    /// The account's lane. Each lane must have one consumer, or one sink.
+    /// The account's lane. Give each terminal its own, because it parks the payments of another terminal's sales.
     #[arg(long, default_value = "0", value_parser = create_lane_parser())]
     pub(super) lane: Lane,
     /// The certificates that count as proof of finality.
@@ -55,11 +55,12 @@ pub(super) struct ConsumerArguments {
     /// it, and a later run replaces it for good. The default is the genesis document's authority.
     #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
     pub(super) operator: Option<Address>,
-    /// States that exactly the payments below N have been processed. A database that is new, or a copy, needs it if the
-    /// lane has older payments. Pass it once, and keep it out of restart scripts.
+    /// The first payment of a new store. By default a terminal starts at 1, and a bridge at its assignment. For a bridge, it states
+    /// that no other store pays the payments from N to that assignment. A restart or a restore does not need it.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 62))]
     pub(super) first_sequence: Option<u64>,
-    /// Give up the gap that starts at payment N, after you have settled its payments by other means.
+    /// Give up the gap that starts at payment N, after you have settled its payments by other means. A bridge also needs
+    /// --first-sequence with the payment after the gap, and then a new assignment.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 62))]
     pub(super) skip_gap: Vec<u64>,
     /// State that the account's outgoing transactions up to number N, which no gateway retains, refund no parked payment.
@@ -109,12 +110,14 @@ impl ConsumerArguments {
     ) -> anyhow::Result<ConsumerDatabase> {
         let light_client = self.create_initial_client(genesis)?;
         let Self { address, lane, first_sequence, .. } = *self;
+        // A bridge waits at a gap instead of recording it.
+        let bridge_gap = match (&self.skip_gap[..], first_sequence) {
+            (&[gap_sequence], Some(first_sequence)) if H::NEEDS_ASSIGNMENT => Some((gap_sequence, first_sequence)),
+            _ => None,
+        };
+        let first_sequence = first_sequence.filter(|_| bridge_gap.is_none());
         let setup = ConsumerSetup { light_client, address, lane, first_sequence };
-        let marker_directory = find_state_directory().context(
-            "the user has no home directory for the second position marker. Set XDG_STATE_HOME to the absolute path of a \
-             persistent directory that is never restored with the database",
-        )?;
-        let database = ConsumerDatabase::open_with_marker_directory::<H>(&self.state, &setup, Some(&marker_directory))
+        let database = ConsumerDatabase::open_or_create::<H>(&self.state, &setup)
             .with_context(|| format!("cannot open --state {}", self.state.display()))?;
         if let Some(key) = self.operator
             && !database.pin_operator_key(key)?
@@ -122,7 +125,10 @@ impl ConsumerArguments {
             warn_of_replaced_key(key, output);
         }
         self.skip_refund_gaps.map_or(Ok(()), |last_sequence| database.skip_refund_gaps(last_sequence))?;
-        self.skip_gap.iter().try_for_each(|first_sequence| database.skip_gap(*first_sequence))?;
+        match bridge_gap {
+            Some((gap_sequence, first_sequence)) => database.skip_gap_until::<H>(gap_sequence, first_sequence)?,
+            None => self.skip_gap.iter().try_for_each(|first_sequence| database.skip_gap(*first_sequence))?,
+        }
         Ok(database)
     }
 
@@ -148,14 +154,18 @@ impl ConsumerArguments {
     ) -> anyhow::Result<()> {
         let pool = self.gateways.create_pool()?;
         let mut consumer = Consumer::new(database, handler, pool.clone(), config)?;
-        self.until_sequence.map_or(Ok(()), |last_sequence| consumer.set_last_sequence(last_sequence))?;
+        consumer.set_last_sequence(self.until_sequence.unwrap_or(u64::MAX));
         consumer.set_always_expecting(self.until_current || self.until_sequence.is_some());
         if H::ROLE == Terminal::ROLE && self.webhook.is_enabled() {
             consumer.follow_hold_notices();
         }
-        self.run_event_loop::<H>(genesis, &pool, output, async move |printer| {
-            self.process_events(consumer, printer, output).await
-        })
+        let mut replacement = None;
+        self.run_event_loop::<H>(genesis, &pool, output, async |printer| {
+            // The webhook delivers the last payments before the process reports its successor.
+            replacement = self.process_events(consumer, printer, output).await?;
+            Ok(())
+        })?;
+        replacement.map_or(Ok(()), |error| Err(error.into()))
     }
 
     /// Runs `process_events` beside the webhook, until it ends or a signal arrives. It must own the lock of `--state`.
@@ -217,53 +227,53 @@ impl ConsumerArguments {
         Ok(create_runtime()?.block_on(client.collect_evidence())?)
     }
 
+    /// Runs `consumer` until it may exit. Returns [`PositionError::Replaced`] if that is the cause.
     async fn process_events<H: PaymentHandler>(
         &self,
         mut consumer: Consumer<H>,
         mut printer: EventPrinter<'_>,
         output: Output,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Option<PositionError>> {
         consumer.read_gaps()?.iter().try_for_each(|gap| print_gap(gap, output))?;
-        // Callers pay after `subscribed`, so it is printed once a new payment cannot stop the consumer.
-        let mut subscribed_event = None;
         while !self.has_reached_sequence(&consumer)? {
-            let (event, records) =
-                consumer.process_event().await.map_err(|error| explain_error(error, Some(&self.state)))?;
-            let next_sequence = consumer.get_subscription().get_next_sequence();
-            if consumer.is_starting() && event.kind == EventKind::Subscribed {
-                subscribed_event = Some((event, next_sequence));
-                continue;
-            }
-            if let Some((event, next_sequence)) = subscribed_event.take_if(|_| !consumer.is_starting()) {
-                printer.print_event(&event, &[], next_sequence)?;
-            }
-            printer.print_event(&event, &records, next_sequence)?;
-            if let EventKind::Incomplete(gaps) = &event.kind {
-                self.check_exit_is_possible(gaps)?;
-            }
+            let (event, records) = match consumer.process_event().await {
+                Err(ClientError::Storage(StorageError::Position(error @ PositionError::Replaced { .. }))) => {
+                    return Ok(Some(error));
+                }
+                result => result.map_err(|error| explain_error(error, Some(&self.state)))?,
+            };
+            printer.print_event(&event, &records, consumer.read_next_sequence()?)?;
+            self.check_exit_is_possible::<H>(&event.kind)?;
             if self.until_current && printer.is_current() && !consumer.is_searching() {
                 break;
             }
         }
-        consumer.finish_hold_notices().await.map_err(|error| explain_error(error, Some(&self.state)))
+        consumer.finish_hold_notices().await.map_err(|error| explain_error(error, Some(&self.state)))?;
+        Ok(None)
     }
 
     fn has_reached_sequence<H: PaymentHandler>(&self, consumer: &Consumer<H>) -> anyhow::Result<bool> {
         let Some(last_sequence) = self.until_sequence else { return Ok(false) };
-        Ok(consumer.get_subscription().get_next_sequence() > last_sequence
+        Ok(consumer.read_next_sequence()? > last_sequence
             && consumer.read_gaps()?.iter().all(|gap| *gap.start() > last_sequence))
     }
 
-    /// Fails if the process would have to wait for one of `gaps` before it exits.
-    fn check_exit_is_possible(&self, gaps: &[RangeInclusive<u64>]) -> anyhow::Result<()> {
-        let is_required = |gap: &&RangeInclusive<u64>| self.until_current || self.until_sequence >= Some(*gap.start());
-        match gaps.iter().find(is_required).map(|gap| (gap.start(), gap.end())) {
-            Some((first, last)) => bail!(
-                "payments #{first} to #{last} are missing, and no gateway served them. Add a --gateway that retains \
-                 them, or settle them by other means and pass --skip-gap {first}"
-            ),
-            None => Ok(()),
+    /// Fails if the event `kind` shows that the process would have to wait for a gap or an assignment before it exits.
+    pub(super) fn check_exit_is_possible<H: PaymentHandler>(&self, kind: &EventKind) -> anyhow::Result<()> {
+        if !self.until_current && self.until_sequence.is_none() {
+            return Ok(());
         }
+        let (gap, next_option) = match kind {
+            EventKind::Unassigned(store_id) => bail!(describe_missing_assignment(self.lane, *store_id)),
+            EventKind::Gap(gap) if H::NEEDS_ASSIGNMENT => (gap, format!(" --first-sequence {}", gap.end() + 1)),
+            EventKind::Incomplete(gaps) if !gaps.is_empty() => (&gaps[0], String::new()),
+            _ => return Ok(()),
+        };
+        let (first, last) = gap.clone().into_inner();
+        bail!(
+            "payments #{first} to #{last} are missing, and no gateway served them. Add a --gateway that retains them, or settle \
+             them by other means and pass --skip-gap {first}{next_option}"
+        )
     }
 }
 

@@ -2,9 +2,9 @@
 
 use serde_json::json;
 use tilbury_client::{Event, EventKind};
-use tilbury_consumer::{Bridge, PaymentHandler, PaymentRecord};
+use tilbury_consumer::{Bridge, Outcome, PaymentHandler, PaymentRecord};
 use tilbury_light::VerifiedAccount;
-use tilbury_types::{AssetId, Lane};
+use tilbury_types::{AssetId, Lane, StoreId};
 use tokio::sync::watch;
 
 use super::consumer_assets::ConsumerAssets;
@@ -16,6 +16,15 @@ enum LaneState {
     Unknown,
     Current,
     Stalled,
+    Unassigned,
+}
+
+/// Returns what the operator of the store `store_id` must do so that it pays the payments of `lane`.
+pub(super) fn describe_missing_assignment(lane: Lane, store_id: StoreId) -> String {
+    format!(
+        "this store pays nothing until its account runs `tilbury lane assign --lane {lane} --store {store_id}`. If it must also \
+         pay earlier payments, as those of a lost store, first restart it with --first-sequence"
+    )
 }
 
 pub(super) struct EventPrinter<'a> {
@@ -28,6 +37,7 @@ pub(super) struct EventPrinter<'a> {
     /// The first number of the last gap that was printed. A sink reports a gap at each attempt.
     reported_gap_sequence: u64,
     reported_lanes: Vec<(Lane, u64)>,
+    has_explained_recording: bool,
 }
 
 impl<'a> EventPrinter<'a> {
@@ -37,8 +47,16 @@ impl<'a> EventPrinter<'a> {
         assets: &'a ConsumerAssets<'a>,
         change_sender: watch::Sender<AssetId>,
     ) -> Self {
-        let (state, reported_lanes) = (LaneState::Unknown, Vec::new());
-        Self { role, lane, assets, change_sender, state, reported_gap_sequence: 0, reported_lanes }
+        Self {
+            role,
+            lane,
+            assets,
+            change_sender,
+            state: LaneState::Unknown,
+            reported_gap_sequence: 0,
+            reported_lanes: Vec::new(),
+            has_explained_recording: false,
+        }
     }
 
     pub(super) fn is_current(&self) -> bool {
@@ -57,6 +75,14 @@ impl<'a> EventPrinter<'a> {
         for record in records {
             let view = self.assets.create_view(self.role, record);
             output.print_result(&view, &view)?;
+            // A program that reads only `released` lines would otherwise miss such payments without a trace in the log.
+            if record.outcome == Outcome::Recorded && !std::mem::replace(&mut self.has_explained_recording, true) {
+                output.print_warning(format_args!(
+                    "payment #{} is `recorded`, not `released`, because it is not for a sale that was opened during this run. Act \
+                     on such payments once per `id`, or settle them with `tilbury sale`",
+                    record.payment.sequence
+                ));
+            }
         }
         let assets = records.iter().map(|record| record.payment.transfer.asset);
         self.change_sender.send_modify(|max_asset| *max_asset = assets.fold(*max_asset, Ord::max));
@@ -82,6 +108,14 @@ impl<'a> EventPrinter<'a> {
             EventKind::Gap(gap) if *gap.start() != self.reported_gap_sequence => {
                 (self.state, self.reported_gap_sequence) = (LaneState::Unknown, *gap.start());
                 print_gap(gap, output)
+            }
+            EventKind::Unassigned(store_id) if self.state != LaneState::Unassigned => {
+                self.state = LaneState::Unassigned;
+                output.print_warning(describe_missing_assignment(self.lane, *store_id));
+                output.print_result(
+                    &json!({ "event": "unassigned", "store_id": store_id, "next_sequence": next_sequence }),
+                    format_args!("unassigned: the ID of this store is {store_id}"),
+                )
             }
             EventKind::Audited(account) if !self.is_current() => {
                 self.state = LaneState::Current;

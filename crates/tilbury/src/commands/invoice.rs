@@ -11,23 +11,28 @@ use qrcode::{EcLevel, QrCode};
 use serde_json::{Value, json};
 use tilbury_api::AmountView;
 use tilbury_client::{PaymentRequest, parse_reference_text};
-use tilbury_consumer::{Checkout, Invoice, InvoiceState, InvoiceStatus, PaymentHandler, Terminal, generate_reference};
+use tilbury_consumer::{
+    Checkout, Invoice, InvoiceState, InvoiceStatus, PaymentHandler, Settlement, Terminal, generate_reference,
+    split_reference,
+};
 use tilbury_types::{AssetRecord, ChainId, ShortBytes};
 
 use super::client_arguments::{GenesisArguments, RefundGatewayArguments, check_chain, create_runtime};
 use super::record_view::RecordView;
 use super::suspension::{allow_suspension, defer_suspension};
 use super::time_arguments::format_time;
-use super::trust_arguments::find_state_directory;
 use crate::output::{ExitError, Output};
 
-const MAX_VALIDITY_S: u64 = 10 * 366 * 24 * 60 * 60;
 /// Time for which `--status` waits for a locked database.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time beyond `--timeout-s` for opening the database and the invoice.
 const MAX_OPENING_TIME: Duration = Duration::from_secs(5);
 const TIMEOUT_ERROR: ExitError =
     ExitError { code: 5, message: "the invoice has no outcome after --timeout-s, and can still be paid" };
+const RECORDED_ERROR: ExitError = ExitError {
+    code: 6,
+    message: "the invoice is paid, and its goods may have been handed over; check your records, and see `tilbury sale`",
+};
 
 /// Open, follow or end an invoice of a terminal, which can be running.
 #[derive(clap::Args)]
@@ -37,7 +42,8 @@ const TIMEOUT_ERROR: ExitError =
   tilbury invoice --genesis genesis.json --state till.db --amount 12.50 --asset USD --expires-in-s 120 --wait
   tilbury invoice --genesis genesis.json --state till.db --reference INV-1 --status
 
-With --wait, the exit code is 0 if the invoice is paid, 3 if it is cancelled, 4 if it has expired, and 5 after --timeout-s."
+With --wait, the exit code is 0 if you can hand over the goods, 3 if the invoice is cancelled, 4 if it has expired, 5 after
+--timeout-s, and 6 if it is paid and its goods may have been handed over. --accept also exits with 0 or 6."
 )]
 pub(crate) struct Arguments {
     #[command(flatten)]
@@ -45,7 +51,7 @@ pub(crate) struct Arguments {
     /// The terminal's database.
     #[arg(long, value_name = "FILE")]
     state: PathBuf,
-    /// The identifier that the payer passes to `transfer --reference`. A new invoice without it gets a unique one.
+    /// The invoice's name, of at most 50 bytes. The payment request adds a nonce to it. A new invoice without it gets a unique one.
     #[arg(long, value_name = "TEXT", value_parser = parse_reference_text, required_unless_present = "amount")]
     reference: Option<ShortBytes>,
     /// Open an invoice with this price, such as 12.50, and print its payment request.
@@ -54,10 +60,13 @@ pub(crate) struct Arguments {
     /// The asset's code. It is optional if the genesis document has one asset.
     #[arg(long, value_name = "CODE", requires = "amount")]
     asset: Option<String>,
-    /// The time after which no block can pay the new invoice. The default is never.
-    #[arg(long, value_name = "SECONDS", requires = "amount", value_parser = clap::value_parser!(u64).range(1..=MAX_VALIDITY_S))]
+    /// The time after which no block can pay the new invoice. The default is 15 minutes, and the limit 14 days.
+    #[arg(long, value_name = "SECONDS", requires = "amount", value_parser = clap::value_parser!(u64).range(1..))]
     expires_in_s: Option<u64>,
-    /// Print the status: open, paid, cancelled, expired or unknown.
+    /// Add no nonce, for a payer who types the reference. The payment is then only recorded, and the default expiry is 14 days.
+    #[arg(long, requires = "amount")]
+    no_nonce: bool,
+    /// Print the stored status, such as open, paid, recorded, cancelled, expired or unknown.
     #[arg(long, conflicts_with = "wait")]
     status: bool,
     /// Cancel the invoice. It fails if a payment came first.
@@ -107,21 +116,24 @@ fn run_action(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let ((genesis, assets), state) = (arguments.genesis.read_chain()?, arguments.state.display());
     ensure!(arguments.state.exists(), "--state {state} does not exist; the first run of `terminal` creates it");
     check_chain(&arguments.state, &genesis)?;
-    let mut checkout = Checkout::open(&arguments.state)?
-        .with_marker_directory(find_state_directory())
-        .with_gateways(arguments.gateways.create_pool()?);
+    let mut checkout = Checkout::open(&arguments.state)?.with_gateways(arguments.gateways.create_pool()?);
     let printer = Printer { chain_id: genesis.compute_chain_id(), assets: &assets.records, output };
     let reference = arguments.reference.unwrap_or_else(generate_reference);
     if let Some(amount) = &arguments.amount {
         ensure!(!reference.as_slice().is_empty(), "--reference is empty");
         let (asset, amount) = assets.parse_price(arguments.asset.as_deref(), amount)?;
         let invoice = Invoice { reference: reference.clone(), asset, amount };
-        printer.print_request(&checkout.open_invoice(&invoice, arguments.expires_in_s.map(Duration::from_secs))?)?;
+        let open_invoice =
+            if arguments.no_nonce { Checkout::open_invoice_without_nonce } else { Checkout::open_invoice };
+        printer.print_request(&open_invoice(&checkout, &invoice, arguments.expires_in_s.map(Duration::from_secs))?)?;
     }
     if arguments.cancel {
         printer.print_state(&checkout.cancel_invoice(&reference)?)
     } else if let Some(sequences) = &arguments.accept {
-        printer.print_state(&create_runtime()?.block_on(checkout.audit_and_accept_payments(&reference, sequences))?)
+        let state = create_runtime()?.block_on(checkout.audit_and_accept_payments(&reference, sequences))?;
+        printer.print_state(&state)?;
+        ensure!(matches!(state.status, InvoiceStatus::Paid { .. }), RECORDED_ERROR);
+        Ok(())
     } else if arguments.status {
         printer.print_state(&create_runtime()?.block_on(checkout.wait_for_first_audit(&reference))?)
     } else if arguments.wait {
@@ -129,6 +141,7 @@ fn run_action(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         let wait = async { tokio::time::timeout(timeout, wait_for_outcome(&mut checkout, &reference, &printer)).await };
         let (code, message) = match create_runtime()?.block_on(wait).ok().transpose()? {
             Some(InvoiceStatus::Paid { .. }) => return Ok(()),
+            Some(InvoiceStatus::Recorded { .. }) => return Err(RECORDED_ERROR.into()),
             Some(InvoiceStatus::Cancelled) => (3, "the invoice is cancelled"),
             Some(_) => (4, "the invoice has expired unpaid"),
             None => return Err(TIMEOUT_ERROR.into()),
@@ -146,6 +159,15 @@ async fn wait_for_outcome(
 ) -> anyhow::Result<InvoiceStatus> {
     let mut state = checkout.wait_for_first_audit(reference).await?;
     loop {
+        if let InvoiceStatus::Paid { sequence }
+        | InvoiceStatus::Recorded { sequence, settlement: Settlement::Pending } = state.status
+        {
+            // The stored status can be that of a backup, so only a process that has run since the opening decides.
+            state.status = match checkout.confirm_release(reference)? {
+                true => InvoiceStatus::Paid { sequence },
+                false => InvoiceStatus::Recorded { sequence, settlement: Settlement::Pending },
+            };
+        }
         printer.print_state(&state)?;
         if state.status.is_outcome() {
             return Ok(state.status);
@@ -179,15 +201,17 @@ struct Printer<'a> {
 impl Printer<'_> {
     /// Returns the JSON fields and the text of an invoice's terms.
     fn describe_request(&self, request: &PaymentRequest) -> (Value, String) {
-        let reference = String::from_utf8_lossy(request.reference.as_slice());
+        let payment_reference = String::from_utf8_lossy(request.reference.as_slice());
+        let reference = String::from_utf8_lossy(split_reference(request.reference.as_slice()).0);
         let AmountView { asset, value } = AmountView::new(self.assets, request.asset, request.amount);
         let expiry = request.expiry_ms.map(|time_ms| format!(", until {}", format_time(time_ms))).unwrap_or_default();
         let text = format!("invoice {reference:?}: {value} {asset}{expiry}");
         let uri = request.format_uri(self.chain_id, self.assets);
-        (
-            json!({ "reference": reference, "asset": asset, "amount": value, "expires_ms": request.expiry_ms, "request": uri }),
-            text,
-        )
+        let fields = json!({
+            "reference": reference, "payment_reference": payment_reference, "asset": asset, "amount": value,
+            "expires_ms": request.expiry_ms, "request": uri,
+        });
+        (fields, text)
     }
 
     fn print_request(&self, request: &PaymentRequest) -> anyhow::Result<()> {
@@ -202,7 +226,7 @@ impl Printer<'_> {
                 fields["unpaid_until_ms"] = unpaid_until_ms.into();
                 format!("; no payment before {}", format_time(unpaid_until_ms))
             }
-            InvoiceStatus::Paid { sequence } => {
+            InvoiceStatus::Paid { sequence } | InvoiceStatus::Recorded { sequence, .. } => {
                 fields["sequence"] = sequence.into();
                 format!("; by payment #{sequence}")
             }

@@ -31,6 +31,7 @@ mod hold;
 mod invoice;
 mod issuer;
 mod key;
+mod lane;
 mod light;
 mod node;
 mod operator_arguments;
@@ -42,6 +43,7 @@ mod payments;
 mod record_view;
 mod relay;
 mod replay;
+mod sale;
 mod seats;
 mod sender_arguments;
 mod serve;
@@ -57,6 +59,7 @@ mod token;
 mod transaction;
 mod transfer;
 mod trust_arguments;
+mod upgrade;
 mod webhook;
 
 pub(crate) use payer_outcome::classify_error;
@@ -87,8 +90,11 @@ pub(crate) enum Command {
     Replay(replay::Arguments),
     Terminal(terminal::Arguments),
     Invoice(invoice::Arguments),
+    Sale(Box<sale::Arguments>),
     Bridge(bridge::Arguments),
+    Lane(Box<lane::Arguments>),
     Payments(payments::Arguments),
+    Upgrade(upgrade::Arguments),
     Relay(Box<relay::Arguments>),
     Governance(governance::Arguments),
     Authority(Box<authority::Arguments>),
@@ -144,6 +150,9 @@ impl Command {
             Self::Invoice(arguments) => invoice::run_command(arguments, output),
             Self::Bridge(arguments) => bridge::run_command(arguments, output),
             Self::Payments(arguments) => payments::run_command(arguments, output),
+            Self::Sale(arguments) => sale::run_command(*arguments, output),
+            Self::Lane(arguments) => lane::run_command(*arguments, output),
+            Self::Upgrade(arguments) => upgrade::run_command(arguments, output),
             Self::Relay(arguments) => relay::run_command(*arguments, output),
             Self::Governance(arguments) => governance::run_command(arguments, output),
             Self::Authority(arguments) => authority::run_command(*arguments, output),

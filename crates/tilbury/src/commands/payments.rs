@@ -16,7 +16,7 @@ use super::suspension::{allow_suspension, defer_suspension};
 use super::time_arguments::{PeriodArguments, parse_time_ms};
 use crate::output::Output;
 
-/// List what a terminal or the bridge has released, paid or parked, after any gaps. It can be running.
+/// List what a terminal or the bridge has released, recorded, paid or parked, after any gaps. It can be running.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tilbury payments --genesis genesis.json --state till.db

@@ -6,8 +6,8 @@ use std::ops::RangeInclusive;
 use serde::Serialize;
 use serde_json::json;
 use tilbury_api::{AmountView, Purpose, ReferenceView};
-use tilbury_consumer::{Outcome, PaymentHandler, PaymentRecord, Refund, Terminal};
-use tilbury_types::{Address, AssetRecord, Hash, Height, ResultCode, TransactionId};
+use tilbury_consumer::{Outcome, PaymentHandler, PaymentRecord, Refund, Terminal, split_reference};
+use tilbury_types::{Address, AssetRecord, Hash, Height, Reference, ResultCode, ShortBytes, TransactionId};
 
 use super::time_arguments::format_time;
 use crate::output::Output;
@@ -29,7 +29,10 @@ pub(super) struct RecordView<'a> {
     sender: Address,
     asset: String,
     amount: String,
+    /// At a terminal it is the invoice's name, by which the merchant's programs find their order.
     reference: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nonce: Option<String>,
     height: Height,
     block_hash: Hash,
     timestamp_ms: Option<u64>,
@@ -67,11 +70,21 @@ impl<'a> RecordView<'a> {
         let (event, reason) = match outcome {
             Outcome::Fulfilled if role == Terminal::ROLE => ("released", None),
             Outcome::Fulfilled => ("paid", None),
+            Outcome::Recorded => ("recorded", None),
             Outcome::Parked(reason) if accepted_reference.is_some() => ("accepted", Some(reason.as_str())),
             Outcome::Parked(reason) => ("parked", Some(reason.as_str())),
         };
         let AmountView { asset, value } = AmountView::new(assets, payment.transfer.asset, payment.transfer.amount);
         let (purpose, related_id) = Purpose::classify_receipt(&payment.id, ResultCode::SUCCESS, &payment.transfer);
+        let mut reference = payment.transfer.reference.clone();
+        let mut nonce = None;
+        if let Reference::Invoice(bytes) = &payment.transfer.reference
+            && let (name, Some(characters)) = split_reference(bytes.as_slice())
+            && role == Terminal::ROLE
+        {
+            reference = Reference::Invoice(ShortBytes::new(name).expect("a name is shorter than its reference"));
+            nonce = Some(String::from_utf8_lossy(&characters).into());
+        }
         Self {
             event,
             purpose,
@@ -81,7 +94,8 @@ impl<'a> RecordView<'a> {
             sender: payment.sender,
             asset,
             amount: value,
-            reference: ReferenceView::new(&payment.transfer.reference).map(|view| view.text.unwrap_or(view.hex)),
+            reference: ReferenceView::new(&reference).map(|view| view.text.unwrap_or(view.hex)),
+            nonce,
             height: payment.block.height,
             block_hash: payment.block.hash,
             timestamp_ms: payment.timestamp_ms,
@@ -92,6 +106,13 @@ impl<'a> RecordView<'a> {
             refund_amount: first_refund.map(|_| format_amount(record.sum_refunds())),
             refunds: refunds.iter().map(create_view).collect(),
         }
+    }
+}
+
+impl RecordView<'_> {
+    /// Returns the view that a webhook sends. Its receiver acts once per ID, so a recorded payment is one to release too.
+    pub(super) fn into_webhook_body(self) -> Self {
+        Self { event: if self.event == "recorded" { "released" } else { self.event }, ..self }
     }
 }
 

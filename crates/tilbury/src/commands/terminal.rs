@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use tilbury_consumer::{Invoice, Terminal};
+use tilbury_consumer::{Checkout, Invoice, Terminal};
 use tilbury_payment_file::ReadOptions;
 use tilbury_types::Reference;
 
@@ -11,7 +11,7 @@ use super::consumer::ConsumerArguments;
 use super::file_arguments::FileArguments;
 use crate::output::Output;
 
-/// Run a merchant terminal, which releases goods exactly once for each final payment that matches an invoice.
+/// Run a merchant terminal, which records each final payment once, and releases the goods of the sales that open while it runs.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tilbury terminal --genesis genesis.json --gateway http://127.0.0.1:7402 --state till.db --address til1...
@@ -19,15 +19,15 @@ use crate::output::Output;
 pub(crate) struct Arguments {
     #[command(flatten)]
     consumer: ConsumerArguments,
-    /// A CSV file in the format of `transfer --file`. Each row for this address and lane is an invoice.
+    /// A CSV file in the format of `transfer --file`. Each row for this address and lane is an invoice, whose payment is `recorded`.
     #[arg(id = "file", long = "invoices", value_name = "FILE")]
     invoices: Option<PathBuf>,
-    /// States that no earlier database has settled or cancelled a row of --invoices. Pass it once, after a restore.
+    /// States that no payment below --first-sequence has paid a row of --invoices.
     #[arg(long, requires = "file")]
     invoices_unpaid: bool,
     #[command(flatten)]
     layout: FileArguments,
-    /// Release goods for a payment that names no stored invoice, too. This is for load tests.
+    /// Record a payment that names no stored invoice, instead of parking it. This is for load tests.
     #[arg(long)]
     accept_any_invoice: bool,
 }
@@ -45,6 +45,12 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     if let Some(invoices) = invoices {
         let add_invoices = if invoices_unpaid { Terminal::add_unpaid_invoices } else { Terminal::add_invoices };
         add_invoices(&consumer.state, &invoices)?;
+    }
+    let unsettled_count = Checkout::open(&consumer.state)?.list_unsettled_payments()?.len();
+    if unsettled_count > 0 {
+        output.print_warning(format_args!(
+            "{unsettled_count} paid sales are not known to be delivered or refunded; `tilbury sale list` shows them"
+        ));
     }
     consumer.run_consumer(&genesis, database, Terminal { accepts_any_invoice: accept_any_invoice }, config, output)
 }

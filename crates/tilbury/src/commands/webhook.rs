@@ -1,5 +1,6 @@
 //! The webhook of `terminal` and `bridge`.
 
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -21,6 +22,10 @@ pub(super) struct WebhookArguments {
     /// The private file with the Base64 secret that signs those requests, such as from `openssl rand -base64 32`.
     #[arg(long, value_name = "FILE", requires = "webhook")]
     webhook_secret: Option<PathBuf>,
+    /// Send up to N payments per request, as {"event":"batch","items":[{"webhook_id":...,"body":...}]}. No payment waits for a batch
+    /// to fill.
+    #[arg(long, value_name = "N", requires = "webhook")]
+    webhook_batch: Option<NonZeroU16>,
     /// The last payment that version 0.2.0 or 0.3.0 has delivered, or 0. An error asks for it if the database cannot tell.
     #[arg(long, value_name = "SEQUENCE", requires = "webhook")]
     webhook_numeric_until: Option<u64>,
@@ -40,6 +45,9 @@ impl WebhookArguments {
         if genesis.is_exported() {
             webhook.set_exported_chain(genesis.compute_chain_id());
         }
+        if let Some(max_length) = self.webhook_batch {
+            webhook.enable_batches(max_length);
+        }
         self.webhook_numeric_until.map_or(Ok(()), |sequence| webhook.set_last_numeric_sequence(sequence))?;
         Ok(Some(webhook))
     }
@@ -54,7 +62,7 @@ pub(super) async fn deliver_records<H: PaymentHandler>(
     let Some(webhook) = webhook else { return Ok(()) };
     let prepare_body = |record: PaymentRecord| async move {
         assets.wait_for_asset(record.payment.transfer.asset).await;
-        serde_json::to_string(&assets.create_view(H::ROLE, &record)).expect("every key is a string")
+        serde_json::to_string(&assets.create_view(H::ROLE, &record).into_webhook_body()).expect("every key is a string")
     };
     Ok(webhook.deliver_prepared_records::<H, _>(prepare_body, |message| output.print_warning(message)).await?)
 }

@@ -11,20 +11,12 @@ use serde_json::{Value, json};
 use tilbury_consumer::rusqlite::Connection;
 use tilbury_types::Genesis;
 
+use crate::assignments::{FUNDING_LANE, create_used_bridge};
 use crate::sender::Sender;
 use crate::workspace::{Process, wait_until};
 
 fn list_events<'a>(lines: &'a [Value], event: &str) -> Vec<&'a Value> {
     lines.iter().filter(|line| line["event"] == event).collect()
-}
-
-/// Starts a bridge on `partner.db`, pays it once, and waits until it has paid out.
-fn create_used_bridge() -> Sender {
-    let sender = Sender::create();
-    let _bridge = sender.start_consumer("bridge --state partner.db", "bridge.out");
-    sender.run_transfer("--to TO --amount 5 --partner-address A");
-    wait_until("the bridge has paid", || !list_events(&sender.workspace.read_output("bridge.out"), "paid").is_empty());
-    sender
 }
 
 #[track_caller]
@@ -37,46 +29,10 @@ fn assert_bridge_is_refused(sender: &Sender, arguments: &str, expected_text: &st
 }
 
 #[test]
-fn mistyped_lost_copied_or_restored_database_pays_nothing_until_it_is_told_where_to_start() {
-    let sender = create_used_bridge();
-    let run_bridge = |arguments: &str| {
-        let lines = sender.workspace.run_command(&sender.format_consumer(&format!("bridge {arguments}")));
-        list_events(&lines, "paid").iter().map(|line| line["sequence"].as_u64().unwrap()).collect::<Vec<_>>()
-    };
-    sender.copy_file("partner.db", "copy.db");
-    sender.run_transfer("--to TO --amount 6 --partner-address A");
-    assert_eq!(run_bridge("--state partner.db --until-sequence 2"), [2]);
-    assert_bridge_is_refused(&sender, "--state mistyped.db", "pass --first-sequence");
-    assert_bridge_is_refused(&sender, "--state copy.db", "pass --first-sequence");
-    sender.copy_file("copy.db", "partner.db");
-    assert_bridge_is_refused(&sender, "--state partner.db", "pass --first-sequence 3");
-    std::fs::remove_file(sender.workspace.get_path("partner.db")).unwrap();
-    assert_bridge_is_refused(&sender, "--state partner.db --first-sequence 1", "pass --first-sequence 3");
-    sender.run_transfer("--to TO --amount 7 --partner-address A");
-    assert_eq!(run_bridge("--state partner.db --first-sequence 3 --until-sequence 3"), [3]);
-}
-
-#[test]
-fn restored_directory_pays_nothing_again_and_lists_what_it_skips() {
-    let (sender, file_names) = (create_used_bridge(), ["partner.db", "partner.db.position"]);
-    sender.workspace.run_command(&sender.format_consumer("bridge --state partner.db --until-sequence 1"));
-    let backups = file_names.map(|name| sender.workspace.read_file(name));
-    sender.run_transfer("--to TO --amount 6 --partner-address A");
-    sender.workspace.run_command(&sender.format_consumer("bridge --state partner.db --until-sequence 2"));
-    file_names.iter().zip(backups).for_each(|(name, bytes)| sender.workspace.write_file(name, bytes));
-    assert_bridge_is_refused(&sender, "--state partner.db", "pass --first-sequence 3");
-    sender
-        .workspace
-        .run_command(&sender.format_consumer("bridge --state partner.db --first-sequence 3 --until-current"));
-    let lines = sender.workspace.run_command("payments --genesis genesis.json --state partner.db");
-    assert_eq!(lines[0], json!({ "event": "skipped", "first_sequence": 2, "last_sequence": 2 }));
-}
-
-#[test]
 fn first_sequence_beyond_the_lane_or_against_the_database_is_an_error() {
     let sender = create_used_bridge();
-    assert_bridge_is_refused(&sender, "--state new.db --lane 1 --first-sequence 100", "the lane has 0 payments");
-    assert_bridge_is_refused(&sender, "--state partner.db --first-sequence 100", "continues at payment #2");
+    assert_bridge_is_refused(&sender, "--state new.db --lane 1 --first-sequence 100", "is too high");
+    assert_bridge_is_refused(&sender, "--state partner.db --first-sequence 100", "continues at payment #3");
 }
 
 #[test]
@@ -91,10 +47,10 @@ fn flipped_bit_in_the_stored_counter_is_an_error() {
 #[test]
 fn bridge_reports_a_payment_on_a_lane_that_it_does_not_watch() {
     let sender = Sender::create();
-    sender.run_transfer("--to TO --amount 5 --partner-address A --lane 3");
+    sender.create_bridge("--state partner.db");
     sender.fetch_balance();
     let lines = sender.workspace.run_command(&sender.format_consumer("bridge --state partner.db --until-current"));
-    let expected = json!({ "event": "unwatched_lane", "lane": 3, "payment_count": 1 });
+    let expected = json!({ "event": "unwatched_lane", "lane": FUNDING_LANE, "payment_count": 1 });
     assert_eq!(list_events(&lines, "unwatched_lane"), [&expected]);
 }
 
@@ -150,8 +106,8 @@ fn invoice_with_a_paid_reference_is_refused() {
     let sender = Sender::create();
     let _terminal = sender.start_consumer("terminal --state till.db", "terminal.out");
     let invoice = "invoice --genesis genesis.json --state till.db --reference A --amount 5 --asset USD";
-    sender.workspace.run_command(invoice);
-    sender.run_transfer("--to TO --amount 5 --reference A");
+    let request = sender.workspace.run_command(invoice).remove(0)["request"].take();
+    sender.run_transfer(&format!("--request {}", request.as_str().unwrap()));
     let is_released = || !list_events(&sender.workspace.read_output("terminal.out"), "released").is_empty();
     wait_until("the goods are released", is_released);
     assert!(sender.workspace.run_failing_command(invoice).contains("already paid"));

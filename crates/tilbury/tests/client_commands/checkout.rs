@@ -22,6 +22,12 @@ fn run_invoice(sender: &Sender, arguments: &str) -> Value {
     sender.workspace.run_command(&format!("{INVOICE} {arguments}")).pop().unwrap()
 }
 
+/// Opens the invoice `name`, and returns the arguments of a transfer with its reference.
+fn open_sale(sender: &Sender, name: &str, amount: u64) -> String {
+    let invoice = run_invoice(sender, &format!("--reference {name} --amount {amount} --asset USD"));
+    format!("--to TO --reference {}", invoice["payment_reference"].as_str().unwrap())
+}
+
 fn wait_for_exit_code(sender: &Sender, arguments: &str) -> Option<i32> {
     sender.workspace.build_command(&format!("{INVOICE} {arguments} --wait")).output().unwrap().status.code()
 }
@@ -68,15 +74,17 @@ fn scanned_code_pays_the_invoice_for_which_the_till_waits() {
 #[test]
 fn cancelled_and_expired_invoices_release_nothing_and_their_refunds_are_shown() {
     let (sender, _terminal) = start_till();
-    run_invoice(&sender, "--reference A --amount 5 --asset USD");
+    open_sale(&sender, "A", 5);
     assert_eq!(run_invoice(&sender, "--reference A --cancel")["status"], "cancelled");
     assert_eq!(wait_for_exit_code(&sender, "--reference A"), Some(3));
     assert_eq!(wait_for_exit_code(&sender, "--reference B --amount 5 --asset USD --expires-in-s 1"), Some(4));
     assert_eq!(wait_for_exit_code(&sender, "--reference C --amount 5 --asset USD --timeout-s 1"), Some(5));
     let error = sender.workspace.run_failing_command(&format!("{INVOICE} --reference B --amount 5 --asset USD"));
     assert!(error.contains("is expired; a new sale needs a new reference"), "{error}");
-    let ids =
-        ["A", "B"].map(|name| sender.run_transfer(&format!("--to TO --amount 5 --reference {name}"))["id"].take());
+    let ids = ["A", "B"].map(|name| {
+        let reference = run_invoice(&sender, &format!("--reference {name} --status"))["payment_reference"].take();
+        sender.run_transfer(&format!("--to TO --amount 5 --reference {}", reference.as_str().unwrap()))["id"].take()
+    });
     let expected = json!([["parked", "invoice_cancelled"], ["parked", "invoice_expired"]]);
     assert_eq!(list_payments(&sender, 2, &["event", "reason"]), expected);
 
@@ -92,14 +100,14 @@ fn cancelled_and_expired_invoices_release_nothing_and_their_refunds_are_shown() 
 #[test]
 fn parts_are_accepted_totalled_and_pruned_without_a_second_release() {
     let (sender, terminal) = start_till();
-    run_invoice(&sender, "--reference A --amount 10 --asset USD");
-    sender.run_transfer("--to TO --amount 4 --reference A");
+    let sale = open_sale(&sender, "A", 10);
+    sender.run_transfer(&format!("{sale} --amount 4"));
     list_payments(&sender, 1, &[]);
     assert_eq!(run_invoice(&sender, "--reference A --status")["parked_payments"][0]["amount"], "4.00");
     assert!(
         sender.workspace.run_failing_command(&format!("{INVOICE} --reference A --accept")).contains("below the price")
     );
-    sender.run_transfer("--to TO --amount 7 --reference A");
+    sender.run_transfer(&format!("{sale} --amount 7"));
     sender.run_transfer("--to TO --amount 1 --reference other");
     let last_time = list_payments(&sender, 3, &["time"])[2][0].as_str().unwrap().to_owned();
     assert_eq!(run_invoice(&sender, "--reference A --accept")["status"], "paid");
@@ -115,7 +123,7 @@ fn parts_are_accepted_totalled_and_pruned_without_a_second_release() {
     assert!(sender.workspace.run_failing_command(&format!("{PAYMENTS} --since 2020-01-01")).contains("are pruned"));
     assert_eq!(list_totals(&format!("--since {last_time}")), json!(["USD", "0.00", "1.00"]));
     drop(terminal);
-    sender.run_transfer("--to TO --amount 10 --reference A");
+    sender.run_transfer(&format!("{sale} --amount 10"));
     sender.workspace.run_command(&sender.format_consumer("terminal --state till.db --until-sequence 4"));
     let expected = json!([["pruned", null], ["parked", "unknown_invoice"], ["parked", "invoice_already_paid"]]);
     assert_eq!(list_payments(&sender, 3, &["event", "reason"]), expected);
@@ -162,10 +170,13 @@ fn payment_is_not_accepted_right_after_its_refund() {
     refund_payment(1);
     assert_refused(2, "already accepted or refunded");
     // With its lock held, the terminal counts as running, and answers no request for an audit.
-    let lock = tilbury_files::FileLock::acquire(&sender.workspace.get_path("till.db.lock")).unwrap();
+    let lock = tilbury_files::FileLock::acquire(&sender.workspace.get_path("till.db.run")).unwrap();
     assert_refused(3, "no current proof");
     drop(lock);
-    assert_eq!(run_invoice(&sender, "--reference A --accept 3")["status"], "paid");
+    // The terminal has stopped, and the payment has no nonce, so the acceptance is no order to release goods.
+    let output = sender.workspace.build_command(&format!("{INVOICE} --reference A --accept 3")).output().unwrap();
+    assert_eq!(output.status.code(), Some(6), "{output:?}");
+    assert_eq!(run_invoice(&sender, "--reference A --status")["status"], "recorded");
 }
 
 #[test]
@@ -194,25 +205,10 @@ fn local_time_needs_a_time_zone_that_can_be_loaded() {
 }
 
 #[test]
-fn restored_directory_of_an_earlier_release_cancels_no_paid_invoice() {
-    let ((sender, terminal), file_names) = (start_till(), ["till.db", "till.db.position"]);
-    run_invoice(&sender, "--reference A --amount 5 --asset USD");
-    drop(terminal);
-    let database = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("till.db")).unwrap();
-    database.execute("UPDATE consumer SET marker_directory = NULL", []).unwrap();
-    let backups = file_names.map(|name| sender.workspace.read_file(name));
-    sender.run_transfer("--to TO --amount 5 --reference A");
-    sender.workspace.run_command(&sender.format_consumer("terminal --state till.db --until-sequence 1"));
-    file_names.iter().zip(backups).for_each(|(name, bytes)| sender.workspace.write_file(name, bytes));
-    let error = sender.workspace.run_failing_command(&format!("{INVOICE} --reference A --cancel"));
-    assert!(error.contains("restored from an older copy"), "{error}");
-}
-
-#[test]
 fn totals_count_the_refund_of_a_sale() {
     let (sender, terminal) = start_till();
-    run_invoice(&sender, "--reference A --amount 5 --asset USD");
-    let ids = ["5 --reference A", "2"].map(|it| sender.run_transfer(&format!("--to TO --amount {it}"))["id"].take());
+    let payments = [format!("{} --amount 5", open_sale(&sender, "A", 5)), "--to TO --amount 2".into()];
+    let ids = payments.map(|arguments| sender.run_transfer(&arguments)["id"].take());
     for (id, amount) in ids.iter().zip([4, 1]) {
         let (payer, id) = (&sender.address, id.as_str().unwrap());
         sender.run_transfer(&format!("--key recipient.key --to {payer} --amount {amount} --refund {id}"));

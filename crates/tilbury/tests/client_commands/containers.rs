@@ -27,11 +27,11 @@ fn container_command_without_a_signal_handler_ends_at_sigterm() {
 
 #[test]
 #[ignore = "needs unshare and user namespaces"]
-fn container_bridge_with_a_read_only_home_needs_a_state_volume_and_then_detects_a_restore() {
+fn container_bridge_with_a_read_only_home_needs_only_its_data_volume_and_continues_after_a_restore() {
     let sender = Sender::create();
     let run_bridge = |script: &str, arguments: &str| {
         let script = format!(
-            "mkdir -p home data state && mount --bind -o ro home home && export HOME=$PWD/home && {script} && exec \"$0\" {}",
+            "mkdir -p home data && mount --bind -o ro home home && export HOME=$PWD/home && {script} && exec \"$0\" {}",
             sender.format_consumer(&format!("bridge --state data/partner.db {arguments}"))
         );
         let mut command = Command::new("unshare");
@@ -39,14 +39,15 @@ fn container_bridge_with_a_read_only_home_needs_a_state_volume_and_then_detects_
         let output = command.env_remove("XDG_STATE_HOME").current_dir(sender.workspace.get_path("")).output().unwrap();
         if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
     };
+    std::fs::create_dir(sender.workspace.get_path("data")).unwrap();
+    sender.create_bridge("--state data/partner.db");
     for amount in [1, 2] {
         sender.run_transfer(&format!("--to TO --amount {amount} --partner-address A"));
     }
-    let error = run_bridge("true", "--first-sequence 1 --until-sequence 1").unwrap_err();
-    assert!(error.contains("Read-only file system") && error.contains("XDG_STATE_HOME"), "{error}");
-    let export = "export XDG_STATE_HOME=$PWD/state";
-    run_bridge(export, "--first-sequence 1 --until-sequence 1").unwrap();
-    run_bridge(&format!("{export} && cp -a data backup"), "--until-sequence 2").unwrap();
-    let error = run_bridge(&format!("{export} && cp -a backup/. data"), "--until-sequence 2").unwrap_err();
-    assert!(error.contains("--first-sequence 3"), "{error}");
+    run_bridge("true", "--until-sequence 2").unwrap();
+    for script in ["cp -a data backup", "cp -a backup/. data"] {
+        run_bridge(script, "--until-sequence 3").unwrap();
+        let command = "payments --genesis genesis.json --state data/partner.db --partner-balances";
+        assert_eq!(sender.workspace.run_command(command)[0]["amount"], "3.00");
+    }
 }

@@ -64,11 +64,11 @@ fn rerun_until_success(workspace: &Workspace, arguments: &str, random: &mut StdR
     });
 }
 
-/// Checks that every payment has one record with `expected_event`, and that no process printed one twice.
-fn check_records(workspace: &Workspace, database_name: &str, output_name: &str, expected_event: &str) {
+/// Checks that the payments have records with `expected_events`, and that no process printed one twice.
+fn check_records(workspace: &Workspace, database_name: &str, output_name: &str, expected_events: &[&str]) {
     let records = workspace.run_command(&format!("payments --genesis genesis.json --state {database_name}"));
     let outcomes: Vec<_> = records.iter().map(|record| json!([record["sequence"], record["event"]])).collect();
-    assert_eq!(outcomes, (1..=PAYMENT_COUNT).map(|sequence| json!([sequence, expected_event])).collect::<Vec<_>>());
+    assert_eq!(outcomes, (1..).zip(expected_events).map(|outcome| json!(outcome)).collect::<Vec<_>>());
     let mut printed_sequences = BTreeSet::new();
     for line in workspace.read_output(output_name) {
         if let Some(sequence) = line["sequence"].as_u64() {
@@ -89,7 +89,8 @@ fn each_row_is_paid_and_fulfilled_once_while_clients_and_gateways_are_killed() {
         "terminal {chain} --state till.db --address {} --invoices invoices.csv --first-sequence 1",
         cluster.get_address(2)
     );
-    let bridge = format!("bridge {chain} --state partner.db --address {} --first-sequence 1", cluster.get_address(3));
+    let bridge = format!("bridge {chain} --state partner.db --address {}", cluster.get_address(3));
+    cluster.create_bridge(3, &bridge);
     let payer = format!("transfer {chain} --key payer.key --file payroll.csv");
 
     let is_stopped = AtomicBool::new(false);
@@ -118,8 +119,9 @@ fn each_row_is_paid_and_fulfilled_once_while_clients_and_gateways_are_killed() {
         let mut process = workspace.spawn_command(&format!("{arguments} --until-current"), output_name);
         wait_until("the consumer is current", || process.poll_success() == Some(true));
     }
-    check_records(workspace, "till.db", "terminal.out", "released");
-    check_records(workspace, "partner.db", "bridge.out", "paid");
+    check_records(workspace, "till.db", "terminal.out", &["recorded"; PAYMENT_COUNT]);
+    // The bridge's first payment is its assignment.
+    check_records(workspace, "partner.db", "bridge.out", &[&["parked"][..], &["paid"; PAYMENT_COUNT]].concat());
     let balances = workspace.run_command("payments --genesis genesis.json --state partner.db --partner-balances");
     assert_eq!(
         balances,

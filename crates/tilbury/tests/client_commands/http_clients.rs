@@ -70,12 +70,12 @@ fn missing_certificate_file_is_named() {
 }
 
 #[test]
-fn terminal_releases_goods_through_a_proxy_that_drops_upgrades() {
+fn terminal_records_a_payment_through_a_proxy_that_drops_upgrades() {
     let sender = Sender::create();
     sender.run_transfer("--to TO --amount 5");
     let proxy = sender.start_proxy(ProxyFault::DroppedUpgrade);
     let terminal = "terminal --state till.db --accept-any-invoice --first-sequence 1 --until-current";
     let lines =
         sender.workspace.run_command(&sender.format_consumer(terminal).replace(&sender.get_gateway_url(), &proxy.url));
-    assert_eq!(lines.iter().filter(|line| line["event"] == "released").count(), 1);
+    assert_eq!(lines.iter().filter(|line| line["event"] == "recorded").count(), 1);
 }

@@ -1,6 +1,7 @@
 //! The commands of payers and verifiers, run as processes.
 
 mod acting_once;
+mod assignments;
 mod checkout;
 mod cluster;
 mod compound_receipts;
@@ -32,8 +33,8 @@ mod service;
 mod shared_accounts;
 mod signature_checks;
 mod sink;
-mod state_directory;
 mod statement;
+mod store_id;
 mod suspended_reader;
 mod webhook;
 mod webhook_receiver;

@@ -23,8 +23,10 @@ fn single_payments_reach_every_kind_of_verifier() {
         format!("terminal {chain} --state till.db --address {merchant} --lane 7 --finality commit --cross-check");
     let mut terminal = workspace.spawn_command(&format!("{terminal} --until-sequence 2"), "terminal.out");
     workspace.wait_for_consumer("terminal.out");
-    workspace.run_command("invoice --genesis genesis.json --state till.db --reference INV-1 --amount 12.5 --asset USD");
-    let pay_invoice = format!("{transfer} --to {merchant} --lane 7 --amount 12.50 --reference INV-1");
+    let invoice = "invoice --genesis genesis.json --state till.db --reference INV-1 --amount 12.5 --asset USD";
+    let reference = workspace.run_command(invoice).remove(0)["payment_reference"].take();
+    let reference = reference.as_str().unwrap();
+    let pay_invoice = format!("{transfer} --to {merchant} --lane 7 --amount 12.50 --reference {reference}");
     let first = workspace.run_command(&format!("{pay_invoice} --batch order-1 --proof payment.proof")).remove(0);
     let repeated = workspace.run_command(&format!("{pay_invoice} --batch order-1")).remove(0);
     assert_eq!((&repeated["id"], &repeated["is_from_earlier_run"]), (&first["id"], &json!(true)));
@@ -62,9 +64,9 @@ fn single_payments_reach_every_kind_of_verifier() {
         workspace.run_command(&format!("{transfer} --to {bridge} --amount 5 --partner-address DE-1")).remove(0);
     let id = payout["id"].as_str().unwrap();
     workspace.run_command(&format!("light fetch-proof --state light.state {gateways} --output payout.proof {id}"));
-    workspace.run_command(&format!(
-        "bridge {chain} --state partner.db --address {bridge} --first-sequence 1 --until-sequence 1"
-    ));
+    let bridge = format!("bridge {chain} --state partner.db --address {bridge} --first-sequence 1");
+    cluster.create_bridge(3, &bridge);
+    workspace.run_command(&format!("{bridge} --until-sequence 1"));
     let balances = workspace.run_command("payments --genesis genesis.json --state partner.db --partner-balances");
     assert_eq!(balances, [json!({ "partner_address": "DE-1", "asset": "USD", "amount": "5.00" })]);
     assert_eq!(cluster.fetch_balance(1), "999970.00");

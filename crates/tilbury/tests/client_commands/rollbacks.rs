@@ -1,10 +1,13 @@
 //! Restores and rollbacks of a terminal, and a second terminal on its lane.
 
-use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::process::Command;
+
+use serde_json::{Value, json};
 
 use crate::sender::Sender;
 use crate::workspace::{Process, wait_until};
+
+const INVOICE: &str = "invoice --genesis genesis.json --state till.db --reference A";
 
 fn run_script(sender: &Sender, script: &str) {
     assert!(
@@ -12,65 +15,96 @@ fn run_script(sender: &Sender, script: &str) {
     );
 }
 
-fn run_invoice(sender: &Sender, arguments: &str) {
-    sender.workspace.run_command(&format!("invoice --genesis genesis.json --state till.db --reference A {arguments}"));
+/// Runs `invoice` for the sale A, and returns its exit code.
+fn run_invoice(sender: &Sender, arguments: &str) -> Option<i32> {
+    sender.workspace.build_command(&format!("{INVOICE} {arguments}")).output().unwrap().status.code()
+}
+
+fn pay_sale(sender: &Sender, amount: u64) -> Value {
+    let reference = sender.workspace.run_command(&format!("{INVOICE} --status")).remove(0)["payment_reference"].take();
+    sender.run_transfer(&format!("--to TO --amount {amount} --reference {}", reference.as_str().unwrap()))
+}
+
+fn list_outcomes(lines: &[Value]) -> Value {
+    let records = lines.iter().filter(|line| line["sequence"].is_u64());
+    records
+        .map(|line| line.get("reason").filter(|reason| !reason.is_null()).unwrap_or(&line["event"]).clone())
+        .collect()
+}
+
+/// Runs the terminal until it has processed `last_sequence`, and returns the outcomes that it prints.
+fn run_terminal(sender: &Sender, last_sequence: u64) -> Value {
+    list_outcomes(&sender.workspace.run_command(&format_terminal(sender, &format!("--until-sequence {last_sequence}"))))
 }
 
 fn format_terminal(sender: &Sender, arguments: &str) -> String {
     sender.format_consumer(&format!("terminal --state till.db {arguments}"))
 }
 
-/// Returns an account whose recipient has a stopped terminal with the open invoice A of 100 USD.
-fn create_till() -> Sender {
+/// Returns an account whose recipient has a running terminal with the open sale A of 100 USD.
+fn start_till() -> (Sender, Process) {
     let sender = Sender::create();
-    sender.workspace.run_command(&format_terminal(&sender, "--until-current"));
-    run_invoice(&sender, "--amount 100 --asset USD");
-    sender
+    let terminal = sender.start_consumer("terminal --state till.db", "till.out");
+    assert_eq!(run_invoice(&sender, "--amount 100 --asset USD"), Some(0));
+    (sender, terminal)
+}
+
+/// Copies the terminal's files and the state directory to `snapshot`, between two commits.
+fn take_snapshot(sender: &Sender) {
+    let reader = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("till.db")).unwrap();
+    reader.execute_batch("BEGIN IMMEDIATE").unwrap();
+    run_script(sender, "mkdir -p snapshot state; cp -r till.db* state snapshot");
 }
 
 #[test]
-fn gateway_reveals_a_rollback_of_the_database_and_both_markers() {
-    let sender = create_till();
-    run_script(&sender, "mkdir snapshot; cp -r till.db* state snapshot");
-    sender.run_transfer("--to TO --amount 100 --reference A");
-    sender.workspace.run_command(&format_terminal(&sender, "--until-sequence 1"));
+fn rollback_of_the_whole_disk_releases_nothing_again_and_the_sale_is_settled_once() {
+    let (sender, terminal) = start_till();
+    take_snapshot(&sender);
+    pay_sale(&sender, 100);
+    sender.workspace.wait_for_event("till.out", "released");
+    drop(terminal);
     run_script(&sender, "cp -r snapshot/. .");
-    let error = sender.workspace.run_failing_command(&format_terminal(&sender, "--until-sequence 1"));
-    assert!(error.contains("rolled back") && error.contains("--first-sequence 2"), "{error}");
+    assert_eq!(run_terminal(&sender, 1), json!(["recorded"]));
+    assert_eq!(run_invoice(&sender, "--wait"), Some(6));
+    let run_sale = |arguments: &str| {
+        sender.workspace.run_command(&format!("sale {arguments} --genesis genesis.json --state till.db"))
+    };
+    assert_eq!(run_sale("list")[0]["reference"], "A");
+    run_sale("deliver 1");
+    assert_eq!(run_sale("list"), [] as [Value; 0]);
+    assert_eq!(run_invoice(&sender, "--wait"), Some(6));
 }
 
 #[test]
-fn second_terminal_of_a_lane_is_refused_on_another_machine() {
-    let sender = create_till();
-    run_script(&sender, "rm -r till.db* state");
-    let error = sender.workspace.run_failing_command(&format_terminal(&sender, "--until-current"));
-    assert!(error.contains("another consumer of lane 0"), "{error}");
+fn second_terminal_of_a_lane_releases_no_sale_of_the_first() {
+    let (sender, _terminal) = start_till();
+    let _second_terminal = sender.start_consumer("terminal --state second.db", "second.out");
+    sender.workspace.run_command(&format!("{} --amount 100 --asset USD", INVOICE.replace("till.db", "second.db")));
+    pay_sale(&sender, 100);
+    sender.workspace.wait_for_event("till.out", "released");
+    sender.workspace.wait_for_event("second.out", "parked");
+    assert_eq!(list_outcomes(&sender.workspace.read_output("second.out")), json!(["unknown_sale"]));
 }
 
 #[test]
-fn restored_terminal_parks_the_payment_of_an_invoice_that_partial_payments_have_settled() {
-    let sender = create_till();
-    for (sequence, amount) in [(1, 60), (2, 40)] {
-        sender.copy_file("till.db", "backup.db");
-        sender.run_transfer(&format!("--to TO --amount {amount} --reference A"));
-        sender.workspace.run_command(&format_terminal(&sender, &format!("--until-sequence {sequence}")));
-    }
-    run_invoice(&sender, "--accept");
-    sender.copy_file("backup.db", "till.db");
-    sender.run_transfer("--to TO --amount 100 --reference A");
-    let events = sender.workspace.run_command(&format_terminal(&sender, "--first-sequence 3 --until-sequence 3"));
-    assert!(events.iter().any(|event| event["reason"] == "invoice_possibly_paid"), "{events:?}");
+fn restored_terminal_does_not_release_a_sale_that_partial_payments_have_settled() {
+    let (sender, terminal) = start_till();
+    take_snapshot(&sender);
+    pay_sale(&sender, 60);
+    pay_sale(&sender, 40);
+    wait_until("the payments are accepted", || run_invoice(&sender, "--accept") == Some(0));
+    drop(terminal);
+    run_script(&sender, "cp -r snapshot/. .");
+    pay_sale(&sender, 100);
+    assert_eq!(run_terminal(&sender, 3), json!(["wrong_amount", "wrong_amount", "recorded"]));
 }
 
 #[test]
 fn terminal_lists_the_refund_of_an_accepted_overpayment() {
-    let sender = create_till();
-    let _terminal = sender.start_consumer("terminal --state till.db", "till.out");
-    let payment = sender.run_transfer("--to TO --amount 125 --reference A");
-    wait_until("the payment is parked", || {
-        sender.workspace.read_output("till.out").iter().any(|it| it["event"] == "parked")
-    });
-    run_invoice(&sender, "--accept");
+    let (sender, _terminal) = start_till();
+    let payment = pay_sale(&sender, 125);
+    sender.workspace.wait_for_event("till.out", "parked");
+    assert_eq!(run_invoice(&sender, "--accept"), Some(0));
     sender.run_transfer(&format!(
         "--key recipient.key --to {} --amount 25 --refund {}",
         sender.address,
@@ -81,25 +115,36 @@ fn terminal_lists_the_refund_of_an_accepted_overpayment() {
 }
 
 #[test]
-fn new_terminal_reports_subscribed_only_with_its_proven_position() {
-    let sender = Sender::create();
-    let mut command = sender.workspace.build_command(&format_terminal(&sender, ""));
-    let mut terminal = Process(command.stdout(Stdio::piped()).spawn().unwrap());
-    let mut lines = BufReader::new(terminal.0.stdout.take().unwrap()).lines();
-    assert!(lines.any(|line| line.unwrap().contains("subscribed")));
-    let database = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("till.db")).unwrap();
-    assert_eq!(database.query_row("SELECT is_confirmed FROM consumer", [], |row| row.get(0)), Ok(true));
+fn acceptance_releases_nothing_again_after_a_rollback() {
+    let (sender, terminal) = start_till();
+    pay_sale(&sender, 125);
+    sender.workspace.wait_for_event("till.out", "parked");
+    take_snapshot(&sender);
+    assert_eq!(run_invoice(&sender, "--accept"), Some(0));
+    drop(terminal);
+    run_script(&sender, "cp -r snapshot/. .");
+    assert_eq!(run_invoice(&sender, "--accept"), Some(6));
+    run_script(&sender, "cp -r snapshot/. .");
+    let _terminal = sender.start_consumer("terminal --state till.db", "restored.out");
+    assert_eq!(run_invoice(&sender, "--accept"), Some(6));
 }
 
 #[test]
-fn stopped_terminal_accepts_no_payment_again_after_a_rollback() {
-    let sender = create_till();
-    sender.run_transfer("--to TO --amount 125 --reference A");
-    sender.workspace.run_command(&format_terminal(&sender, "--until-sequence 1"));
-    run_script(&sender, "mkdir snapshot; cp -r till.db* state snapshot");
-    run_invoice(&sender, "--accept");
-    run_script(&sender, "cp -r snapshot/. .");
-    let error =
-        sender.workspace.run_failing_command("invoice --genesis genesis.json --state till.db --reference A --accept");
-    assert!(error.contains("may have been accepted"), "{error}");
+fn sale_that_was_paid_during_a_restart_is_refunded_once_and_not_delivered() {
+    let (sender, terminal) = start_till();
+    drop(terminal);
+    pay_sale(&sender, 100);
+    sender.run_transfer("--to TO --amount 500 --lane 1");
+    assert_eq!(run_terminal(&sender, 1), json!(["recorded"]));
+    let format_refund = |key| sender.format_command(&format!("sale refund --key {key} --terminal till.db 1"));
+    assert!(sender.workspace.run_failing_command(&format_refund("payer.key")).contains("the terminal's account is"));
+    sender.copy_file("till.db", "backup.db");
+    for _ in 0..2 {
+        sender.copy_file("backup.db", "till.db");
+        sender.workspace.run_command(&format_refund("recipient.key"));
+        assert_eq!(sender.fetch_balance(), "500.00");
+    }
+    assert_eq!(sender.workspace.run_command(&format!("{INVOICE} --status"))[0]["status"], "refunded");
+    let error = sender.workspace.run_failing_command("sale deliver --genesis genesis.json --state till.db 1");
+    assert!(error.contains("refunded"), "{error}");
 }

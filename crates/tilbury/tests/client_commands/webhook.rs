@@ -1,5 +1,6 @@
 //! Delivery of a consumer's payments to a webhook.
 
+use crate::assignments::wait_for_store_id;
 use crate::cluster::Cluster;
 use crate::faulty_proxy::{FaultyProxy, ProxyFault};
 use crate::webhook_receiver::{WEBHOOK_SECRET, WebhookReceiver};
@@ -20,15 +21,15 @@ fn failing_receiver_acts_on_each_payment_once_and_in_order_across_a_crash() {
     workspace.write_secret_file("secret", WEBHOOK_SECRET);
 
     let process = workspace.spawn_command(&bridge, "bridge.out");
-    workspace.wait_for_consumer("bridge.out");
+    cluster.assign_lane(2, &wait_for_store_id(workspace, "bridge.out"));
     workspace.run_command(&format!("transfer {chain} --key payer.key --asset USD --file rows.csv"));
     wait_until("three payments are delivered", || receiver.read_state().1.len() >= 3);
     drop(process);
-    workspace.run_command(&format!("{bridge} --until-sequence 12"));
+    workspace.run_command(&format!("{bridge} --until-sequence 13"));
     let (request_count, payments) = receiver.read_state();
     let mut records = workspace.run_command("payments --genesis genesis.json --state bridge.db");
-    records.retain(|record| record["event"] == "paid");
-    assert_eq!((payments.len(), payments), (12, records));
+    records.retain(|record| record["sequence"].is_u64());
+    assert_eq!((payments.len(), payments), (13, records));
 
     workspace.run_command(&format!("{bridge} --until-current"));
     assert_eq!(receiver.read_state().0, request_count);

@@ -25,8 +25,8 @@ fn printed_commands_work_and_payment_survives_down_and_up() {
     workspace.run_command(down);
     assert_eq!(workspace.count_processes(), 0);
     workspace.run_command("devnet up --dir net");
-    let releases = workspace.run_command(&format!("{terminal} --until-sequence 1"));
-    assert!(releases.contains("released #1: 12.50 USD"), "{releases}");
+    let lines = workspace.run_command(&format!("{terminal} --until-sequence 1"));
+    assert!(lines.contains("recorded #1: 12.50 USD"), "{lines}");
     workspace.run_command(light_init);
     workspace.run_command(light_sync);
     wait_until(|| fetch_node(&workspace, "validator-4")["seat"].is_u64());

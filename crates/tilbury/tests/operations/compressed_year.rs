@@ -49,14 +49,14 @@ fn rotate_vote_key(network: &mut Network, index: usize) {
     node.wait_for_vote();
 }
 
-/// Runs the terminal of `arguments` up to payment `sequence`, and returns the payments that it has released.
+/// Runs the terminal of `arguments` up to payment `sequence`, and returns the payments that it has recorded.
 fn run_terminal(network: &Network, gateway: &Node, arguments: &str, sequence: u64) -> Vec<Value> {
     let (url, merchant) = (gateway.get_gateway_url(), &network.merchant);
     let lines = network.workspace.run_command(&format!(
         "terminal --genesis genesis.json --gateway {url} --address {merchant} --accept-any-invoice {arguments} \
          --until-sequence {sequence}"
     ));
-    lines.into_iter().filter(|line| line["event"] == "released").map(|line| line["sequence"].clone()).collect()
+    lines.into_iter().filter(|line| line["event"] == "recorded").map(|line| line["sequence"].clone()).collect()
 }
 
 #[test]

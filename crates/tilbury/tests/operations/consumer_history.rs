@@ -14,8 +14,8 @@ fn format_terminal(network: &Network, arguments: &str) -> String {
     format!("terminal {chain} --address {merchant} --accept-any-invoice {arguments}")
 }
 
-fn list_released_sequences(lines: &[Value]) -> Vec<u64> {
-    lines.iter().filter(|line| line["event"] == "released").map(|line| line["sequence"].as_u64().unwrap()).collect()
+fn list_recorded_sequences(lines: &[Value]) -> Vec<u64> {
+    lines.iter().filter(|line| line["event"] == "recorded").map(|line| line["sequence"].as_u64().unwrap()).collect()
 }
 
 #[test]
@@ -37,8 +37,8 @@ fn pruned_payment_is_a_reported_gap_that_another_gateway_fills_once() {
 
     let process = workspace.spawn_command(&terminal, "terminal.out");
     network.pay_merchant("2");
-    wait_until("the later payment is released", || {
-        list_released_sequences(&workspace.read_output("terminal.out")) == [2]
+    wait_until("the later payment is recorded", || {
+        list_recorded_sequences(&workspace.read_output("terminal.out")) == [2]
     });
     drop(process);
     let lines = workspace.read_output("terminal.out");
@@ -48,8 +48,8 @@ fn pruned_payment_is_a_reported_gap_that_another_gateway_fills_once() {
     assert!(error.starts_with("payments #1 to #1 are missing"), "{error}");
 
     let command = format!("{terminal} --gateway {} --until-current", archive.get_gateway_url());
-    assert_eq!(list_released_sequences(&workspace.run_command(&command)), [1]);
-    assert_eq!(list_released_sequences(&workspace.run_command(&command)), [0; 0]);
+    assert_eq!(list_recorded_sequences(&workspace.run_command(&command)), [1]);
+    assert_eq!(list_recorded_sequences(&workspace.run_command(&command)), [0; 0]);
 }
 
 /// Returns the command that signs and publishes a checkpoint of `block`.
@@ -87,9 +87,9 @@ fn old_and_new_terminals_work_after_a_halt_that_outlasts_the_trusting_period() {
     assert!(error.contains(&format!("the block at height {} has hash {}", block.height, block.hash)), "{error}");
 
     let lines = run_after_checkpoint(&network, &[&format!("{import} old.db"), &old_terminal]);
-    assert_eq!(list_released_sequences(&lines), [1]);
+    assert_eq!(list_recorded_sequences(&lines), [1]);
     run_after_checkpoint(&network, &[&format!("{transfer} second")]);
     let new_terminal = format_terminal(&network, "--state new.db --first-sequence 2 --until-sequence 2");
     let lines = run_after_checkpoint(&network, &[&new_terminal]);
-    assert_eq!(list_released_sequences(&lines), [2]);
+    assert_eq!(list_recorded_sequences(&lines), [2]);
 }

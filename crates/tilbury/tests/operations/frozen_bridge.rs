@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use crate::network::{Network, generate_account, select_ports};
 use crate::node::{GATEWAY_CONFIG, Node, VALIDATOR_CONFIG, send_request};
+use crate::store_id::read_store_id;
 use crate::workspace::{Workspace, wait_until};
 
 /// Starts validators 0 to 2 with the gateway, and separately validator 3 with twins of validators 0 and 1 and another
@@ -45,12 +46,18 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     let mut network = Network::assemble_traced(&workspace, "parameters.epoch_length = 10000", "");
     let fork_nodes = start_fork(&mut network);
     let (url, fork_url) = (network.gateway.get_gateway_url(), fork_nodes[2].get_gateway_url());
-    let (address, operator) = (&network.merchant, generate_account(&workspace, "operator.key"));
-    let pay_bridge = |url: &str, arguments: &str| {
+    let [address, operator] = ["bridge.key", "operator.key"].map(|name| generate_account(&workspace, name));
+    let run_payer = |url: &str, key_name: &str, arguments: &str| {
         // A payer that saw both chains would freeze too.
         let name = if url == fork_url { "fork" } else { "main" };
-        let chain = format!("--genesis genesis.json --gateway {url} --state {name}.state --journal {name}.journal");
-        workspace.run_command(&format!("transfer {chain} --key payer.key --to {address} --asset USD {arguments}"));
+        let chain =
+            format!("--genesis genesis.json --gateway {url} --state {name}.state --journal {name}-{key_name}.journal");
+        workspace.run_command(&format!("{arguments} {chain} --key {key_name}.key --asset USD"));
+    };
+    let pay_bridge = |url, arguments| run_payer(url, "payer", &format!("transfer --to {address} {arguments}"));
+    let assign_lane = |url, bridge: &str| {
+        let store_id = read_store_id(workspace.build_command(&format!("{bridge} --gateway {url} --first-sequence 1")));
+        run_payer(url, "bridge", &format!("lane assign --store {store_id}"));
     };
     for name in ["main", "fork"] {
         workspace.run_command(&format!("light init --state {name}.state --genesis genesis.json"));
@@ -58,7 +65,8 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     pay_bridge(&url, "--amount 1 --partner-address DE-1");
     (0..2).for_each(|_| pay_bridge(&fork_url, "--amount 500 --partner-address DE-2"));
     let bridge = format!("bridge --genesis genesis.json --state partner.db --address {address} --operator {operator}");
-    workspace.run_command(&format!("{bridge} --gateway {fork_url} --first-sequence 1 --until-sequence 2"));
+    assign_lane(&fork_url, &bridge);
+    workspace.run_command(&format!("{bridge} --gateway {fork_url} --until-sequence 2"));
     let error = workspace.run_failing_command(&format!("{bridge} --gateway {fork_url},{url} --cross-check"));
     // The cross-check or the bridge's second connection sees the conflict first.
     assert!(error.contains("client is frozen") && error.contains("export-evidence"), "{error}");
@@ -96,12 +104,14 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     workspace.run_command("light import-checkpoint --state partner.db today.checkpoint");
     assert!(!asset_path.exists(), "the cached assets can be those of the abandoned chain");
 
-    // Step 6.
+    // Step 6: the assignment is the continuing chain's payment 2.
+    read_store_id(workspace.build_command(&format!("{bridge} --gateway {url}")));
+    assign_lane(&url, &bridge);
     let lines = workspace.run_command(&format!("{bridge} --gateway {url} --until-current"));
     assert_eq!(select_events(&lines, "paid"), [json!([1, "1.00"])]);
     pay_bridge(&url, "--amount 3 --partner-address DE-3");
-    let lines = workspace.run_command(&format!("{bridge} --gateway {url} --until-sequence 2"));
-    assert_eq!(select_events(&lines, "paid"), [json!([2, "3.00"])]);
+    let lines = workspace.run_command(&format!("{bridge} --gateway {url} --until-sequence 3"));
+    assert_eq!(select_events(&lines, "paid"), [json!([3, "3.00"])]);
 
     // Step 8.
     let lines = workspace.run_command("payments --genesis genesis.json --state partner.db");

@@ -35,6 +35,8 @@ mod snapshot_sync;
 mod staking;
 mod startup;
 mod statements;
+#[path = "../client_commands/store_id.rs"]
+mod store_id;
 mod stored_formats;
 mod unfinalized_export;
 #[path = "../client_commands/webhook_receiver.rs"]

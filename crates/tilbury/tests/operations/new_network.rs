@@ -7,6 +7,7 @@ use serde_json::json;
 
 use crate::network::{Network, generate_account};
 use crate::node::Node;
+use crate::store_id::read_store_id;
 use crate::workspace::{Workspace, wait_until};
 
 const TERMINAL_ROW_COUNT: usize = 49_000;
@@ -51,12 +52,12 @@ fn operators_start_a_chain_that_elects_a_newcomer_and_pays_a_payroll() {
     assert_eq!(summary["paid_count"], TERMINAL_ROW_COUNT + BRIDGE_ROW_COUNT);
     wait_until("the terminal has exited", || terminal.poll_success().is_some());
     assert_eq!(terminal.poll_success(), Some(true));
-    let releases = workspace.read_output("till.out").into_iter().filter(|line| line["event"] == "released");
-    assert!(releases.map(|line| line["sequence"].as_u64().unwrap()).eq(1..=TERMINAL_ROW_COUNT as u64));
-    let payout = format!(
-        "bridge {chain} --state partner.db --address {bridge} --first-sequence 1 --until-sequence {BRIDGE_ROW_COUNT}"
-    );
-    workspace.run_command(&payout);
+    let records = workspace.read_output("till.out").into_iter().filter(|line| line["event"] == "recorded");
+    assert!(records.map(|line| line["sequence"].as_u64().unwrap()).eq(1..=TERMINAL_ROW_COUNT as u64));
+    let payout = format!("bridge {chain} --state partner.db --address {bridge} --first-sequence 1");
+    let store_id = read_store_id(workspace.build_command(&payout));
+    workspace.run_command(&format!("lane assign {chain} --key bridge.key --asset USD --store {store_id}"));
+    workspace.run_command(&format!("{payout} --until-sequence {BRIDGE_ROW_COUNT}"));
     let balances = workspace.run_command("payments --genesis genesis.json --state partner.db --partner-balances");
     assert_eq!(balances, [json!({ "partner_address": "DE-1", "asset": "USD", "amount": "2500.00" })]);
     network.wait_for_balance(merchant, "USD", "61250.00", "");

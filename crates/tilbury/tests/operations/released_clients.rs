@@ -52,6 +52,12 @@ impl<'a> Fixture<'a> {
         self.workspace.run_command(&self.add_chain_options(command)).pop().unwrap()
     }
 
+    #[track_caller]
+    fn assert_needs_upgrade(&self, command: &str) {
+        let error = self.workspace.run_failing_command(&self.add_chain_options(command));
+        assert!(error.contains("tilbury upgrade"), "{error}");
+    }
+
     /// Takes the chain from the release's protocol version to the latest.
     fn switch_to_latest_version(&self) {
         let status = format!("staking status --gateway {}", self.gateway.get_gateway_url());
@@ -81,7 +87,10 @@ fn check_till(fixture: &Fixture) {
     let released_payments = expected["payments"].as_array().unwrap();
     let late_sequence = released_payments.len() + 1;
     let terminal = format!("terminal --state till.db --address {}", fixture.get_address("merchant"));
-    fixture.run_command(&format!("{terminal} --first-sequence {late_sequence} --until-current"));
+    let terminal = format!("{terminal} --until-current");
+    fixture.assert_needs_upgrade(&terminal);
+    assert_eq!(fixture.workspace.run_command(&format!("upgrade {TILL_OPTIONS}"))[0]["next_sequence"], late_sequence);
+    fixture.run_command(&terminal);
 
     let payments = fixture.workspace.run_command(&format!("payments {TILL_OPTIONS}"));
     assert_eq!(payments.len(), late_sequence);
@@ -107,16 +116,23 @@ fn check_bridge(fixture: &Fixture) {
     let receiver = WebhookReceiver::start();
     let webhook = format!("--webhook {} --webhook-secret webhook.secret", receiver.url);
     let command = fixture.add_chain_options(&format!("{bridge} --state partner.db {webhook}"));
+    fixture.assert_needs_upgrade(&format!("{bridge} --state partner.db"));
     // A checkout of the fixture is a copy, as a restored backup is.
-    let error = fixture.workspace.run_failing_command(&command);
+    let upgrade = "upgrade --genesis genesis.json --state partner.db";
+    let error = fixture.workspace.run_failing_command(upgrade);
     assert!(error.contains("--first-sequence"), "{error}");
+    let store_id = fixture.workspace.run_command(&format!("{upgrade} --first-sequence 3"))[0]["store_id"].take();
+    let error =
+        fixture.workspace.run_failing_command(&fixture.add_chain_options(&format!("{bridge} --state partner.db")));
+    assert!(error.contains("tilbury lane assign"), "{error}");
+    fixture.run_command(&format!("lane assign --key partner.key --asset USD --store {}", store_id.as_str().unwrap()));
     let delivered_count = fixture.expected["bridge"]["delivered_count"].as_u64().unwrap();
     // These releases have sent numeric webhook IDs, and their databases do not show how many.
     let numeric_option = match fixture.minor_version {
         2 | 3 => format!("--webhook-numeric-until {delivered_count}"),
         _ => String::new(),
     };
-    let events = fixture.workspace.run_command(&format!("{command} --first-sequence 3 {numeric_option}"));
+    let events = fixture.workspace.run_command(&format!("{command} {numeric_option}"));
     let payouts = events.iter().filter(|event| event["event"] == "paid");
     assert_eq!(Value::from_iter(payouts.map(|event| event["sequence"].clone())), json!([3]));
 

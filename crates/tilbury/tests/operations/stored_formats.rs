@@ -50,9 +50,12 @@ pub(crate) fn start_nodes<'a>(validator: &mut Node<'a>, gateway: &mut Node<'a>) 
 fn pay_invoice(workspace: &Workspace, gateway: &Node, merchant: &str, sequence: u64, options: &str) -> Value {
     let chain = format!("--genesis genesis.json --gateway {}", gateway.get_gateway_url());
     let terminal = format!("terminal {chain} --state till.db --address {merchant}");
+    if workspace.get_path("till.db").exists() {
+        workspace.run_command("upgrade --genesis genesis.json --state till.db");
+    }
     workspace.run_command(&format!("{terminal} --until-current"));
     let payment = format!("--asset USD --amount 12.50 --reference INV-{sequence}");
-    workspace.run_command(&format!("invoice --genesis genesis.json --state till.db {payment}"));
+    workspace.run_command(&format!("invoice --genesis genesis.json --state till.db --no-nonce {payment}"));
     let transfer = format!("transfer {chain} --key payer.key --to {merchant} {payment} {options}");
     let result = workspace.run_command(&transfer).remove(0);
     workspace.run_command(&format!("{terminal} --until-sequence {sequence}"));
@@ -161,7 +164,7 @@ fn assert_opens_and_continues(fixture_name: &str) {
     let second = pay_invoice(&workspace, &gateway, merchant, 2, "");
     let records = workspace.run_command("payments --genesis genesis.json --state till.db");
     let outcomes: Vec<_> = records.iter().map(|record| json!([record["event"], record["id"]])).collect();
-    assert_eq!(outcomes, [json!(["released", id]), json!(["released", second["id"]])]);
+    assert_eq!(outcomes, [json!(["released", id]), json!(["recorded", second["id"]])]);
 }
 
 /// The seats hold votes of protocol version 1 for blocks that are not final. The quorum continues without one of them.

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::Devnet;
 use crate::cluster::Version::{self, Current, Released};
-use crate::consumers::start_chain;
+use crate::consumers::{UPGRADE_TILL, start_chain};
 
 const TILL: &str = "--genesis net/genesis.json --state till.db";
 const REFERENCES: [&str; 4] = ["paid", "accepted", "cancelled", "open"];
@@ -54,6 +54,7 @@ fn till_and_journal_keep_their_invoices_holds_refunds_and_batches() {
     assert_eq!((released_payments.len(), &released_payments[2]["refund_amount"]), (4, &json!("2.00")));
     assert_eq!(statuses[..3], ["paid", "paid", "cancelled"]);
 
+    devnet.run_command(Current, UPGRADE_TILL);
     devnet.run_command(Current, &format!("{terminal} --until-current"));
     let (payments, current_statuses) = read_till(&devnet, Current);
     assert_eq!((payments.len(), &current_statuses[..3]), (4, &statuses[..3]));
@@ -68,5 +69,6 @@ fn till_and_journal_keep_their_invoices_holds_refunds_and_batches() {
     devnet.run_command(Current, &format!("transfer {payer} --amount 5 --reference open --batch fifth --allow-repeat"));
     devnet.run_command(Current, &format!("{terminal} --until-sequence 5"));
     let (payments, statuses) = read_till(&devnet, Current);
-    assert_eq!((payments.len(), &payments[4]["event"], &statuses[3]), (5, &json!("released"), &json!("paid")));
+    // The previous release has opened that invoice, so it has no nonce.
+    assert_eq!((payments.len(), &payments[4]["event"], &statuses[3]), (5, &json!("recorded"), &json!("recorded")));
 }

@@ -9,6 +9,8 @@ use crate::cluster::Version::{Current, Released};
 use crate::cluster::{Devnet, Process, read_lines, wait_until};
 use crate::webhook_receiver::{WEBHOOK_SECRET, WebhookReceiver};
 
+pub(crate) const UPGRADE_TILL: &str = "upgrade --genesis net/genesis.json --state till.db";
+
 fn list_payouts(lines: impl IntoIterator<Item: AsRef<str>>) -> Vec<u64> {
     let events = lines.into_iter().map(|line| serde_json::from_str::<Value>(line.as_ref()).unwrap());
     events.filter(|event| event["event"] == "paid").map(|event| event["sequence"].as_u64().unwrap()).collect()
@@ -56,13 +58,24 @@ fn released_bridge_continues_and_its_backup_does_not() {
     copy_database();
     devnet.run_command(Current, &transfer);
 
-    let mut command = format!("{bridge} partner.db --until-sequence 3 {current_webhook}");
+    let command = format!("{bridge} partner.db --until-sequence 3 {current_webhook}");
+    assert!(devnet.run_failing_command(&command).contains("tilbury upgrade"));
+    let mut upgrade = String::from("upgrade --genesis net/genesis.json --state partner.db");
     // Version 0.1.0 has no marker, so its database equals a backup.
     if !devnet.get_path("partner.db.position").exists() {
-        let error = devnet.run_failing_command(&command);
-        assert!(error.contains("3 if this one has all"), "{error}");
-        command += " --first-sequence 3";
+        let error = devnet.run_failing_command(&upgrade);
+        assert!(error.contains("--first-sequence"), "{error}");
+        upgrade += " --first-sequence 3";
     }
+    let store_id = devnet.run_command(Current, &upgrade)["store_id"].take();
+    // The previous release refuses both the converted database and its backup.
+    for path in ["partner.db", "backup/partner.db"] {
+        let output = devnet.build_command(Released, &format!("{bridge} {path} --until-sequence 3")).output().unwrap();
+        assert!(!output.status.success() && !String::from_utf8_lossy(&output.stdout).contains("paid"), "{output:?}");
+    }
+    assert!(devnet.run_failing_command(&command).contains("tilbury lane assign"));
+    let assignment = format!("--key net/keys/account-1.key --asset USD --store {}", store_id.as_str().unwrap());
+    devnet.run_command(Current, &format!("lane assign {chain} {assignment}"));
     let output = devnet.build_command(Current, &command).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_eq!(list_payouts(String::from_utf8(output.stdout).unwrap().lines()), [3]);
@@ -71,7 +84,7 @@ fn released_bridge_continues_and_its_backup_does_not() {
     let balance =
         devnet.run_command(Current, "payments --genesis net/genesis.json --state partner.db --partner-balances");
     assert_eq!(balance["amount"], "3.00");
-    let error = devnet.run_failing_command(&format!("{bridge} backup/partner.db --until-sequence 3"));
+    let error = devnet.run_failing_command("upgrade --genesis net/genesis.json --state backup/partner.db");
     assert!(error.contains("--first-sequence"), "{error}");
     assert!(devnet.run_command(Current, &sync)["finalized_height"].as_u64().unwrap() > released_height);
 }
@@ -84,10 +97,9 @@ pub(crate) fn start_chain() -> (Devnet, String, [String; 2]) {
     (devnet, chain, [0, 1].map(|index| status["accounts"][index]["address"].as_str().unwrap().into()))
 }
 
-/// The stored header of such a database is older than its file, as that of a copy is. Only a file identity tells them apart.
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
-fn database_of_one_short_run_needs_a_flag_only_without_a_file_identity() {
+fn till_of_one_short_run_is_converted_without_a_flag() {
     let (devnet, chain, [_, merchant]) = start_chain();
     let terminal = format!("terminal {chain} --address {merchant} --state till.db");
     devnet.run_command(Released, &format!("{terminal} --until-current"));
@@ -95,13 +107,8 @@ fn database_of_one_short_run_needs_a_flag_only_without_a_file_identity() {
         Current,
         &format!("transfer {chain} --key net/keys/account-0.key --to {merchant} --asset USD --amount 1"),
     );
-    // Version 0.2.0 introduced the marker together with the file identity.
-    let has_file_id = devnet.get_path("till.db.position").exists();
-    let output = devnet.build_command(Current, &format!("{terminal} --until-sequence 1")).output().unwrap();
-    if !output.status.success() {
-        assert!(!has_file_id && format!("{output:?}").contains("1 if this one has all"), "{output:?}");
-        devnet.run_command(Current, &format!("{terminal} --until-sequence 1 --first-sequence 1"));
-    }
+    devnet.run_command(Current, UPGRADE_TILL);
+    devnet.run_command(Current, &format!("{terminal} --until-sequence 1"));
     assert_eq!(devnet.run_command(Current, "payments --genesis net/genesis.json --state till.db")["sequence"], 1);
 }
 
@@ -118,9 +125,9 @@ fn upgraded_till_finds_the_refunds_that_its_release_passed_over() {
     let terminal = format!("terminal {chain} --address {merchant} --state till.db --first-sequence 1 --until-current");
     // A statement waits until a proven state counts both refunds.
     devnet.run_command(Current, &format!("statement {chain} {merchant} --output statement.json"));
-    for version in [Released, Current] {
-        devnet.run_command(version, &terminal);
-    }
+    devnet.run_command(Released, &terminal);
+    devnet.run_command(Current, UPGRADE_TILL);
+    devnet.run_command(Current, &terminal);
     assert_eq!(
         devnet.run_command(Current, "payments --genesis net/genesis.json --state till.db")["refund_amount"],
         "3.00"

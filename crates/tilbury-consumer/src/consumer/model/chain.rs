@@ -1,6 +1,7 @@
 //! A chain on which one lane receives payments, and the messages that gateways build from it.
 
 use tilbury_api::ServerMessage;
+use tilbury_client::internal::SIMULATED_TIMES_MS;
 use tilbury_light::test_chain::{Churn, TestChain};
 use tilbury_types::fixtures::{FEE, derive_account_key};
 use tilbury_types::{
@@ -40,6 +41,16 @@ impl Chain {
         self.blocks.get_time_ms()
     }
 
+    /// Sets this thread's clocks. The local one is ahead of the chain by `offset_ms`.
+    pub(super) fn set_clock(&self, offset_ms: i64) {
+        SIMULATED_TIMES_MS.set(Some((self.get_time_ms().saturating_add_signed(offset_ms), self.get_time_ms())));
+    }
+
+    /// Returns a transfer to the lane.
+    pub(super) fn build_transfer(&self, amount: u64, reference: Reference) -> Transfer {
+        Transfer { recipient: self.address, lane: LANE, asset: AssetId(0), amount: Amount(amount), reference }
+    }
+
     pub(super) fn get_payment_count(&self) -> u64 {
         self.payment_heights.len() as u64
     }
@@ -68,10 +79,14 @@ impl Chain {
 
     /// As [`Self::append_payment`], for the receipt `id`.
     pub(super) fn append_receipt(&mut self, id: TransactionId, transfer: Transfer) {
+        self.append_receipt_from(derive_account_key(0).get_address(), id, transfer);
+    }
+
+    /// As [`Self::append_receipt`], for a payment of `sender`. It does not count among the outgoing receipts of the lane's account.
+    pub(super) fn append_receipt_from(&mut self, sender: Address, id: TransactionId, transfer: Transfer) {
         let sequence = self.get_payment_count() + 1;
         let detail = ReceiptDetail::Transfer { transfer, incoming_sequence: sequence };
-        let (sender, code) = (derive_account_key(0).get_address(), ResultCode::SUCCESS);
-        let receipt = Receipt { id, sender, outgoing_sequence: sequence, fee: FEE, code, detail };
+        let receipt = Receipt { id, sender, outgoing_sequence: sequence, fee: FEE, code: ResultCode::SUCCESS, detail };
         self.payment_heights.push(self.blocks.append_block(vec![receipt]));
         self.finalize_receipt();
     }

@@ -9,18 +9,21 @@ use tilbury_api::{ReceiptStream, ServerMessage};
 
 use super::chain::{Chain, LANE};
 use crate::consumer::recorder::Recorder;
+use crate::tables::consumer_row::read_pending_first_sequence;
 use crate::{Completeness, ConsumerDatabase, ConsumerSetup, Outcome, Payment, PaymentHandler, PaymentRecord, Terminal};
 use tilbury_client::internal::{AcceptedMessage, Cursor, DEFAULT_MAX_STALENESS, check_age};
 use tilbury_client::{Event, EventKind, StateStore, StorageError, get_unix_time_ms};
 
 /// A terminal whose write fails after it has applied a payment, while `is_failing` is set.
+#[derive(Default)]
 pub(super) struct FallibleTerminal {
-    is_failing: Rc<Cell<bool>>,
+    pub(super) is_failing: Rc<Cell<bool>>,
 }
 
 impl PaymentHandler for FallibleTerminal {
     const ROLE: &str = Terminal::ROLE;
     const SCHEMA: &str = Terminal::SCHEMA;
+    const NEEDS_ASSIGNMENT: bool = Terminal::NEEDS_ASSIGNMENT;
 
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
         let outcome = Terminal::default().handle_payment(database, payment)?;
@@ -34,26 +37,75 @@ impl PaymentHandler for FallibleTerminal {
     fn handle_audit(&self, database: &Connection, completeness: Completeness) -> rusqlite::Result<()> {
         Terminal::default().handle_audit(database, completeness)
     }
+
+    fn compute_checksum(database: &Connection) -> rusqlite::Result<Option<u64>> {
+        Terminal::compute_checksum(database)
+    }
 }
 
-pub(super) struct Process {
-    pub(super) recorder: Recorder<FallibleTerminal>,
+pub(super) struct Process<H> {
+    pub(super) recorder: Recorder<H>,
     pub(super) cursor: Cursor,
-    pub(super) is_write_failing: Rc<Cell<bool>>,
 }
 
-impl Process {
-    pub(super) fn start(chain: &Chain, path: &Path, first_sequence: Option<u64>) -> Result<Self, StorageError> {
-        let (address, light_client) = (chain.address, chain.blocks.create_client());
-        let setup = ConsumerSetup { light_client, address, lane: LANE, first_sequence };
-        let marker_directory = Some(path.with_file_name("state")).filter(|path| !path.is_file());
-        let database =
-            ConsumerDatabase::open_with_marker_directory::<Terminal>(path, &setup, marker_directory.as_deref())?;
-        let (light_client, is_write_failing) = (database.load_light_client()?, Rc::default());
-        let handler = FallibleTerminal { is_failing: Rc::clone(&is_write_failing) };
-        let (recorder, next_sequence) = Recorder::new(database, handler)?;
-        let cursor = Cursor::new(light_client, ReceiptStream::Incoming { address, lane: LANE }, next_sequence);
-        Ok(Self { recorder, cursor, is_write_failing })
+impl Process<Terminal> {
+    pub(super) fn start_terminal(
+        chain: &Chain,
+        path: &Path,
+        first_sequence: Option<u64>,
+    ) -> Result<Self, StorageError> {
+        Self::start(chain, path, first_sequence, Terminal::default())
+    }
+}
+
+impl<H: PaymentHandler> Process<H> {
+    pub(super) fn start(
+        chain: &Chain,
+        path: &Path,
+        first_sequence: Option<u64>,
+        handler: H,
+    ) -> Result<Self, StorageError> {
+        let address = chain.address;
+        let setup = ConsumerSetup { light_client: chain.blocks.create_client(), address, lane: LANE, first_sequence };
+        let database = ConsumerDatabase::open_or_create::<H>(path, &setup)?;
+        let light_client = database.load_light_client()?;
+        let recorder = Recorder::new(database, handler)?;
+        let stream = ReceiptStream::Incoming { address, lane: LANE };
+        Ok(Self { cursor: Cursor::new(light_client, stream, recorder.read_next_sequence()?), recorder })
+    }
+
+    /// Commits the first payment, if the database needs one and a gateway that has `proven_count` payments proves it. Returns
+    /// whether the process can follow the lane.
+    pub(super) fn prove_start(&mut self, chain: &Chain, proven_count: u64) -> bool {
+        if !self.recorder.needs_start_proof().unwrap() {
+            return true;
+        }
+        let stated_sequence = read_pending_first_sequence(&self.recorder.database.connection).unwrap();
+        if stated_sequence > Some(proven_count + 1) {
+            return false;
+        }
+        let proof = chain.blocks.prove_finality(chain.get_finalized_height());
+        let block = chain.blocks.create_client().verify_finality(&proof, chain.get_time_ms()).unwrap();
+        self.recorder.database.commit_start::<H>(stated_sequence.unwrap_or(proven_count + 1), &block).unwrap();
+        self.cursor.next_sequence = self.recorder.return_to_cursor().unwrap();
+        true
+    }
+
+    /// Verifies and commits `message`, unless the subscription refuses it.
+    pub(super) fn deliver_message(&mut self, message: ServerMessage) -> Result<Vec<PaymentRecord>, StorageError> {
+        self.verify_message(message).map_or(Ok(Vec::new()), |kind| self.commit_event(kind))
+    }
+
+    /// Commits the claim of all gateways that they have pruned the next payment, if that exists.
+    pub(super) fn deliver_gap(&mut self, chain: &Chain) {
+        let sequence = self.cursor.next_sequence;
+        if sequence <= chain.get_payment_count() {
+            // A subscription reports a gap only after a proof of a later block.
+            let proof = chain.blocks.prove_finality(chain.get_finalized_height());
+            self.verify_message(ServerMessage::Finality(proof));
+            self.cursor.next_sequence += 1;
+            self.commit_event(EventKind::Gap(sequence..=sequence)).unwrap();
+        }
     }
 
     /// Returns the event that `message` causes, or `None` if the subscription refuses it.
@@ -73,7 +125,12 @@ impl Process {
     }
 
     pub(super) fn commit_event(&mut self, kind: EventKind) -> Result<Vec<PaymentRecord>, StorageError> {
-        self.recorder.commit_events(&[Event::new(kind, 0)], &self.cursor.light_client, self.cursor.next_sequence)
+        let events = [Event::new(kind, 0)];
+        let commit = self.recorder.commit_events(&events, &self.cursor.light_client, self.cursor.next_sequence)?;
+        if commit.is_interrupted {
+            self.cursor.next_sequence = self.recorder.return_to_cursor()?;
+        }
+        Ok(commit.records)
     }
 
     /// Commits the account's outgoing receipt `sequence`.

@@ -10,7 +10,8 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::errors::convert_error;
-use crate::{SinkError, describe_error};
+use crate::error_text::describe_error;
+use crate::sink::interface::SinkError;
 
 /// Time in which a host must accept a TCP connection, unless the URL has a `connect_timeout`.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);

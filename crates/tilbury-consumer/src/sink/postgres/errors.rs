@@ -2,7 +2,8 @@
 
 use tokio_postgres::Error;
 
-use crate::{SinkError, describe_error};
+use crate::error_text::describe_error;
+use crate::sink::interface::SinkError;
 
 /// Converts `error`. If a statement `has_succeeded` with the same settings, a missing object means that it is being restored.
 pub(super) fn convert_error(error: &Error, has_succeeded: bool) -> SinkError {

@@ -6,6 +6,7 @@
 mod connection;
 mod errors;
 
+use std::collections::HashMap;
 use std::num::NonZeroU64;
 use std::str::FromStr;
 
@@ -15,9 +16,9 @@ use serde_json::{Value, json};
 use tilbury_types::{BlockId, Height};
 use tokio_postgres::SimpleQueryRow;
 
-use super::{LaneId, PaymentSink, SinkCursor, SinkError};
+use super::interface::{PaymentSink, SinkCursor, SinkError};
 use crate::bridge::parse_partner_address;
-use crate::{Outcome, Payment};
+use crate::payment::{LaneId, Outcome, Payment};
 
 /// An SQL condition that is false during a restore, from before the triggers are dropped until they exist again.
 const HAS_FOREIGN_KEY: &str = "EXISTS (SELECT FROM pg_constraint \
@@ -80,9 +81,11 @@ impl PaymentSink for PostgresLedger {
         if !self.check_schema().await? {
             return Ok(None);
         }
-        // One statement reads the cursor and the foreign key, because a restore can start or end between two.
+        // One statement reads the cursor and the foreign key, because a restore can start or end between two. The tables of an
+        // earlier release lack the column `ownership`.
         let query = format!(
-            "SELECT next_sequence, height FROM (SELECT WHERE {HAS_FOREIGN_KEY}) AS complete_schema \
+            "SELECT next_sequence, height, to_jsonb(tilbury_cursors) ->> 'ownership' AS ownership \
+             FROM (SELECT WHERE {HAS_FOREIGN_KEY}) AS complete_schema \
              LEFT JOIN tilbury_cursors ON (chain_id, address, lane) = ({})",
             format_lane(lane_id)
         );
@@ -95,7 +98,8 @@ impl PaymentSink for PostgresLedger {
             return Ok(None);
         }
         let next_sequence = parse_column::<NonZeroU64>(&row, "next_sequence")?.get();
-        Ok(Some(SinkCursor { next_sequence, height: Height(parse_column(&row, "height")?) }))
+        let ownership = row.get("ownership").map(|_| parse_column(&row, "ownership")).transpose()?;
+        Ok(Some(SinkCursor { next_sequence, height: Height(parse_column(&row, "height")?), ownership }))
     }
 
     async fn read_block(&mut self, lane_id: LaneId, sequence: u64) -> Result<Option<BlockId>, SinkError> {
@@ -111,10 +115,14 @@ impl PaymentSink for PostgresLedger {
     async fn create_cursor(&mut self, lane_id: LaneId, cursor: SinkCursor) -> Result<(), SinkError> {
         // A role that may only change rows cannot run CREATE TABLE IF NOT EXISTS.
         let schema = if self.check_schema().await? { "" } else { include_str!("schema.sql") };
-        let (lane_values, SinkCursor { next_sequence, height }) = (format_lane(lane_id), cursor);
         let script = format!(
-            "{schema} INSERT INTO tilbury_cursors (chain_id, address, lane, next_sequence, height) \
-             VALUES ({lane_values}, {next_sequence}, {height}) ON CONFLICT DO NOTHING"
+            "{schema} {} INSERT INTO tilbury_cursors (chain_id, address, lane, next_sequence, max_sequence, height, ownership) \
+             VALUES ({}, {next_sequence}, {next_sequence}, {height}, {ownership}) ON CONFLICT DO NOTHING",
+            include_str!("upgrade.sql"),
+            format_lane(lane_id),
+            next_sequence = cursor.next_sequence,
+            height = cursor.height,
+            ownership = format_ownership(cursor),
         );
         self.connector.run_script(&script).await.map(drop)
     }
@@ -122,7 +130,7 @@ impl PaymentSink for PostgresLedger {
     async fn commit_payments(
         &mut self,
         lane_id: LaneId,
-        expected_sequence: u64,
+        expected_cursor: SinkCursor,
         cursor: SinkCursor,
         payments: &[Payment],
     ) -> Result<Option<Vec<Outcome>>, SinkError> {
@@ -130,19 +138,29 @@ impl PaymentSink for PostgresLedger {
             include_str!("commit.sql"),
             chain_id = lane_id.chain_id,
             lane_values = format_lane(lane_id),
-            expected_sequence = expected_sequence,
+            expected_sequence = expected_cursor.next_sequence,
+            expected_ownership = format_ownership(expected_cursor),
+            ownership = format_ownership(cursor),
             next_sequence = cursor.next_sequence,
             height = cursor.height,
             rows = escape_literal(&payments.iter().map(format_row).collect::<Value>().to_string()),
             has_foreign_key = HAS_FOREIGN_KEY,
         );
-        let is_committed = self.connector.run_script(&statement).await?.is_some();
-        let get_outcome = |payment| match parse_partner_address(payment) {
-            Ok(_) => Outcome::Fulfilled,
-            Err(reason) => Outcome::Parked(reason.into()),
+        let upgrade = if expected_cursor.ownership.is_none() { include_str!("upgrade.sql") } else { "" };
+        let Some(row) = self.connector.run_script(&[upgrade, &statement].concat()).await? else { return Ok(None) };
+        // A trigger can have parked a payment.
+        let parked_reasons: HashMap<u64, String> = serde_json::from_str(row.get("parked_reasons").unwrap_or("{}"))
+            .map_err(|_| SinkError::Unusable("a stored parked_reason is invalid".into()))?;
+        let get_outcome = |payment: &Payment| {
+            parked_reasons.get(&payment.sequence).cloned().map_or(Outcome::Fulfilled, Outcome::Parked)
         };
-        Ok(is_committed.then(|| payments.iter().map(get_outcome).collect()))
+        Ok(Some(payments.iter().map(get_outcome).collect()))
     }
+}
+
+/// Returns the SQL value of the column `ownership`. It has only letters, digits and spaces.
+fn format_ownership(cursor: SinkCursor) -> String {
+    cursor.ownership.map_or("NULL".into(), |ownership| format!("'{ownership}'"))
 }
 
 /// Returns the row of `payment` in `tilbury_payments`.

@@ -1,6 +1,7 @@
 -- Two bridges can start at once, and concurrent CREATE TABLE IF NOT EXISTS statements conflict.
 SELECT pg_advisory_xact_lock(x'54494c43'::bigint);
 
+-- upgrade.sql adds the columns ownership and max_sequence.
 CREATE TABLE IF NOT EXISTS tilbury_cursors (
     cursor_id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     chain_id text NOT NULL,
@@ -11,7 +12,7 @@ CREATE TABLE IF NOT EXISTS tilbury_cursors (
     UNIQUE (chain_id, address, lane)
 );
 
--- A row has either a partner_address or a parked_reason. Amounts are in base units of the asset with that index.
+-- A row without a parked_reason is a payout. Amounts are in base units of the asset with that index.
 CREATE TABLE IF NOT EXISTS tilbury_payments (
     -- A restore drops foreign keys before triggers, and creates them afterwards. Bridges commit only while this one exists.
     cursor_id integer NOT NULL REFERENCES tilbury_cursors,

@@ -2,17 +2,20 @@
 
 use std::path::Path;
 
-use tilbury_client::{SubscriptionConfig, get_unix_time_ms};
+use tilbury_client::get_unix_time_ms;
 use tilbury_consumer::rusqlite::Connection;
 use tilbury_consumer::{
-    Bridge, Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceStatus, PaymentHandler, PaymentRecord,
-    Terminal, open_state_store, read_abandoned_records, read_payment_records,
+    Bridge, Checkout, ConsumerDatabase, ConsumerSetup, InvoiceStatus, PaymentHandler, PaymentRecord, Terminal,
+    open_state_store, read_abandoned_records, read_payment_records,
 };
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_types::{KeyedReceiptId, Transfer};
 
-use super::{build_invoice, build_payout, build_setup, list_outcomes, open_consumer, process_until_audit};
+use super::{
+    build_invoice, build_payout, build_setup, create_consumer, list_outcomes, open_consumer, open_database,
+    process_until_audit,
+};
 
 fn list_amounts(records: Vec<PaymentRecord>) -> Vec<u64> {
     records.iter().map(|record| record.payment.transfer.amount.0).collect()
@@ -61,6 +64,7 @@ async fn recover_from_fork<H: PaymentHandler + Default>(
     build_payment: fn(u64) -> Transfer,
 ) {
     follow_abandoned_fork::<H>(path, chain, build_payment).await;
+    leave_fork::<H>(path, chain).await;
     assert_eq!(run_consumer::<H>(path, chain).await, [32]);
     chain.execute_transfers([build_payment(64)]);
     assert_eq!(run_consumer::<H>(path, chain).await, [64]);
@@ -84,36 +88,40 @@ async fn recovered_till_renumbers_the_payment_of_an_invoice() {
     let checkout = Checkout::open(&path).unwrap();
     let abandoned_invoice = build_invoice("B", 2);
     for invoice in [&invoice, &abandoned_invoice] {
-        checkout.open_invoice(invoice, None).unwrap();
+        checkout.open_invoice_without_nonce(invoice, None).unwrap();
     }
     recover_from_fork::<Terminal>(&path, &chain, |amount| build_transfer(amount, if amount == 2 { "B" } else { "A" }))
         .await;
     assert_eq!(checkout.read_invoice(&abandoned_invoice.reference).unwrap().status, InvoiceStatus::Unknown);
-    assert_eq!(checkout.read_invoice(&invoice.reference).unwrap().status, InvoiceStatus::Paid { sequence: 2 });
+    let expected_status = InvoiceStatus::Recorded { sequence: 2, settlement: tilbury_consumer::Settlement::Pending };
+    assert_eq!(checkout.read_invoice(&invoice.reference).unwrap().status, expected_status);
 }
 
 #[tokio::test]
-async fn recovered_bridge_parks_the_payments_that_were_listed_for_manual_settlement() {
+async fn recovered_bridge_pays_nothing_until_it_is_assigned_again() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
-    let ([path, listing_path], marker_directory) =
-        (["partner.db", "unpaid.db"].map(|name| directory.path().join(name)), Some(directory.path()));
+    let path = directory.path().join("partner.db");
     follow_abandoned_fork::<Bridge>(&path, &chain, |amount| build_payout(amount, b"A")).await;
-    tilbury_test_support::wait_until(|| get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
     let gateway = MockGateway::start(&chain, Fault::None);
-    let config = SubscriptionConfig { max_staleness: tilbury_test_support::TEST_TIMEOUT, ..Default::default() };
-    let setup = ConsumerSetup { first_sequence: Some(2), ..build_setup(&chain) };
-    let database =
-        ConsumerDatabase::open_with_marker_directory::<Terminal>(&listing_path, &setup, marker_directory).unwrap();
-    process_until_audit(&mut Consumer::new(database, Terminal::default(), create_pool([&gateway]), config).unwrap())
-        .await
-        .unwrap();
+    let mut bridge = open_consumer(&path, &chain, create_pool([&gateway]), Bridge);
+    super::assignments::wait_until_unassigned(&mut bridge).await;
+    assert_eq!(bridge.read_next_sequence().unwrap(), 2);
+    assert_eq!(Bridge::read_balances(&path).unwrap()[0].amount.0, 31);
+}
 
-    chain.execute_transfers([build_payout(64, b"A")]);
-    let database =
-        ConsumerDatabase::open_with_marker_directory::<Bridge>(&path, &build_setup(&chain), marker_directory).unwrap();
-    let records =
-        process_until_audit(&mut Consumer::new(database, Bridge, create_pool([&gateway]), config).unwrap()).await;
-    assert_eq!(list_outcomes(&records.unwrap()), [(3, "possibly_processed"), (4, "fulfilled")]);
+/// Lets the consumer at `path` leave the abandoned fork. A bridge then gets the lane from its cursor on, as with
+/// `--first-sequence` and a new assignment.
+async fn leave_fork<H: PaymentHandler + Default>(path: &Path, chain: &MockChain) {
+    if H::NEEDS_ASSIGNMENT {
+        let gateway = MockGateway::start(chain, Fault::None);
+        let setup = ConsumerSetup { first_sequence: None, ..build_setup(chain) };
+        super::assignments::wait_until_unassigned(&mut create_consumer::<H>(
+            open_database::<H>(path, &setup),
+            &gateway,
+        ))
+        .await;
+        open_database::<H>(path, &setup).assume_genesis_assignment().unwrap();
+    }
 }
 
 #[tokio::test]
@@ -163,6 +171,7 @@ async fn recovered_bridge_parks_the_payments_whose_numbers_it_has_pruned_on_the_
         follow_abandoned_fork::<Bridge>(&path, &chain, |amount| build_payout(amount, b"A")).await;
         let payment = read_payment_records::<Bridge>(&path, last_pruned_sequence, 1).unwrap().remove(0).payment;
         tilbury_consumer::prune_payment_records::<Bridge>(&path, payment.timestamp_ms.unwrap() + 1).unwrap();
+        leave_fork::<Bridge>(&path, &chain).await;
         run_consumer::<Bridge>(&path, &chain).await;
         chain.execute_transfers([build_payout(64, b"A")]);
         assert_eq!(run_consumer::<Bridge>(&path, &chain).await, [64]);
@@ -182,16 +191,12 @@ async fn recovered_bridge_parks_the_payments_whose_numbers_it_has_skipped_on_the
     }
     tilbury_test_support::wait_until(|| get_unix_time_ms() > fork.lock().get_finalized_time_ms()).await;
     chain.append_blocks(6);
-    let run_bridge = async |chain, first_sequence| {
-        let (gateway, setup) =
-            (MockGateway::start(chain, Fault::None), ConsumerSetup { first_sequence, ..build_setup(chain) });
-        let database = ConsumerDatabase::open_or_create::<Bridge>(&path, &setup).unwrap();
-        let config = SubscriptionConfig { max_staleness: tilbury_test_support::TEST_TIMEOUT, ..Default::default() };
-        process_until_audit(&mut Consumer::new(database, Bridge, create_pool([&gateway]), config).unwrap())
-            .await
-            .unwrap()
-    };
-    assert_eq!(run_bridge(&fork, Some(2)).await, []);
+    let gateway = MockGateway::start(&fork, Fault::None);
+    let setup = ConsumerSetup { first_sequence: Some(2), ..build_setup(&chain) };
+    let database = ConsumerDatabase::open_or_create::<Bridge>(&path, &setup).unwrap();
+    super::assignments::wait_until_unassigned(&mut create_consumer::<Bridge>(database, &gateway)).await;
     replace_frozen_state(&path, &chain);
-    assert_eq!(list_outcomes(&run_bridge(&chain, None).await), [(1, "possibly_processed")]);
+    leave_fork::<Bridge>(&path, &chain).await;
+    run_consumer::<Bridge>(&path, &chain).await;
+    assert_eq!(list_outcomes(&read_payment_records::<Bridge>(&path, 1, 1).unwrap()), [(1, "possibly_processed")]);
 }

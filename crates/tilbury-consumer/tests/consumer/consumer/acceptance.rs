@@ -192,8 +192,12 @@ async fn totals_count_refunds_across_pages_and_report_an_incomplete_search() {
     let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
     let mut terminal = Consumer::new(database, Terminal::default(), create_pool([&gateway]), config).unwrap();
     let sales = ["A", "B"].map(|reference| {
-        Checkout::open(&path).unwrap().open_invoice(&build_invoice(reference, 5), None).unwrap();
-        Transfer { recipient: get_address(0), ..build_transfer(5, reference) }
+        let request = Checkout::open(&path).unwrap().open_invoice(&build_invoice(reference, 5), None).unwrap();
+        Transfer {
+            recipient: get_address(0),
+            reference: Reference::Invoice(request.reference),
+            ..build_transfer(5, "")
+        }
     });
     chain.execute_transfers(vec![build_transfer(1, ""); 2]);
     chain.execute_transfers(sales);

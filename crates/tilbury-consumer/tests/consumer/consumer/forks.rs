@@ -6,7 +6,8 @@ use std::time::Duration;
 use tilbury_api::{ApiError, ErrorCode, ReceiptStream, ServerMessage};
 use tilbury_client::{ClientError, InvoiceError, QueryClient, QueryConfig, StorageError, SubscriptionConfig};
 use tilbury_consumer::{
-    Bridge, Checkout, Consumer, ConsumerDatabase, ConsumerSetup, Terminal, open_state_store, read_light_client,
+    Bridge, Checkout, Consumer, ConsumerSetup, PaymentHandler, Terminal, open_state_store, read_light_client,
+    read_payment_records,
 };
 use tilbury_types::{Lane, Stake};
 
@@ -105,12 +106,12 @@ async fn assert_bridge_freezes(path: &Path, chain: &MockChain, gateways: &[MockG
     assert_freeze(path, open_consumer(path, chain, create_pool(gateways), Bridge)).await;
 }
 
-async fn assert_freeze(path: &Path, mut bridge: Consumer<Bridge>) {
-    while let Ok((_, records)) = limit_time(bridge.process_event()).await {
+async fn assert_freeze<H: PaymentHandler>(path: &Path, mut consumer: Consumer<H>) {
+    while let Ok((_, records)) = limit_time(consumer.process_event()).await {
         assert_eq!(records, []);
     }
     assert!(read_light_client(path).unwrap().get_conflict().is_some());
-    assert_eq!(Bridge::read_balances(path).unwrap(), []);
+    assert_eq!(read_payment_records::<H>(path, 1, 1).unwrap(), []);
 }
 
 #[tokio::test]
@@ -158,13 +159,15 @@ async fn payment_that_a_fork_puts_in_a_gap_is_not_paid() {
     let gateways = gateways.map(|(chain, fault)| MockGateway::start(chain, fault));
     gateways[0]
         .coalesce_next_backlog(|backlog| *backlog = vec![ServerMessage::Error(ApiError::new(ErrorCode::Pruned, ""))]);
-    let mut bridge = open_consumer(&path, &chain, create_pool(&gateways[..1]), Bridge);
-    while bridge.read_gaps().unwrap().is_empty() {
-        limit_time(bridge.process_event()).await.unwrap();
+    // A bridge passes no gap.
+    let mut terminal = open_consumer(&path, &chain, create_pool(&gateways[..1]), Terminal::default());
+    while terminal.read_gaps().unwrap().is_empty() {
+        limit_time(terminal.process_event()).await.unwrap();
     }
-    drop(bridge);
+    drop(terminal);
     // The fork's gateway proves no block, so no event would get a majority.
-    assert_freeze(&path, open_with_min_gateways(&path, &chain, create_pool(&gateways), Bridge, Some(1))).await;
+    let terminal = open_with_min_gateways(&path, &chain, create_pool(&gateways), Terminal::default(), Some(1));
+    assert_freeze(&path, terminal).await;
 }
 
 #[tokio::test]
@@ -244,10 +247,9 @@ async fn payout_waits_until_a_majority_of_the_gateways_prove_its_block() {
     chain.execute_transfers([build_payout(1000, b"B")]);
     let gateways = [(&chain, Fault::None), (&chain, Fault::UnansweredFinalityProofs), (&lagging_chain, Fault::None)]
         .map(|(chain, fault)| MockGateway::start(chain, fault));
-    let database =
-        ConsumerDatabase::open_or_create::<Bridge>(&directory.path().join("partner.db"), &super::build_setup(&chain));
+    let database = super::open_database::<Bridge>(&directory.path().join("partner.db"), &super::build_setup(&chain));
     let config = SubscriptionConfig { is_cross_checked: true, max_staleness: TEST_TIMEOUT, ..Default::default() };
-    let mut bridge = Consumer::new(database.unwrap(), Bridge, create_pool(&gateways), config).unwrap();
+    let mut bridge = Consumer::new(database, Bridge, create_pool(&gateways), config).unwrap();
     let mut wait_for_payout = async || while bridge.process_event().await.unwrap().1.is_empty() {};
     // A comparison gives a gateway two response timeouts.
     let timeout = 2 * config.response_timeout + Duration::from_secs(2);
@@ -269,7 +271,7 @@ async fn genesis_block_or_checkpoint_verifies_a_fork_that_no_stored_state_does()
         let mut client = QueryClient::new(create_pool(&gateways[..1]), setup.light_client.clone(), QUERY_CONFIG);
         client.catch_up().await.unwrap();
         let setup = ConsumerSetup { light_client: client.get_light_client().clone(), ..setup };
-        drop(ConsumerDatabase::open_or_create::<Bridge>(&path, &setup).unwrap());
+        drop(super::open_database::<Bridge>(&path, &setup));
         fork.execute_transfers([build_payout(1000, b"B")]);
         assert_bridge_freezes(&path, &chain, &gateways).await;
     }

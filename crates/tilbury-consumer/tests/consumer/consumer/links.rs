@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
 use tilbury_api::{ReceiptStream, paths};
 use tilbury_client::{GatewayPool, QueryClient, QueryConfig, ReceiptsResult, Subscription, SubscriptionConfig};
-use tilbury_consumer::{Bridge, Consumer, ConsumerDatabase};
+use tilbury_consumer::{Bridge, Consumer, ConsumerDatabase, Terminal};
 use tilbury_types::Lane;
 
 use super::{build_payout, build_setup, list_outcomes, open_consumer, process_until_audit};
@@ -248,16 +248,16 @@ async fn consumer_passes_and_fills_a_gap_when_every_audit_is_old() {
     wait_until(|| tilbury_client::get_unix_time_ms() > chain.lock().get_finalized_time_ms() + 200).await;
     let pool = GatewayPool::new([start_proxy(&gateway, |_| ProxyAction::Forward).await]).unwrap();
     let database =
-        ConsumerDatabase::open_or_create::<Bridge>(&directory.path().join("partner.db"), &build_setup(&chain));
+        ConsumerDatabase::open_or_create::<Terminal>(&directory.path().join("till.db"), &build_setup(&chain));
     let config = SubscriptionConfig {
         max_staleness: Duration::ZERO,
         audit_interval: Some(Duration::from_millis(100)),
         ..Default::default()
     };
-    let mut bridge = Consumer::new(database.unwrap(), Bridge, pool, config).unwrap();
+    let mut terminal = Consumer::new(database.unwrap(), Terminal { accepts_any_invoice: true }, pool, config).unwrap();
     for sequence in [2, 1] {
         limit_time(async {
-            while list_outcomes(&bridge.process_event().await.unwrap().1) != [(sequence, "fulfilled")] {}
+            while list_outcomes(&terminal.process_event().await.unwrap().1) != [(sequence, "recorded")] {}
         })
         .await;
         gateway.set_fault(Fault::None);

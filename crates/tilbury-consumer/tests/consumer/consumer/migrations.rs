@@ -5,17 +5,15 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use tilbury_client::{PositionError, StorageError};
 use tilbury_consumer::rusqlite::Connection;
 use tilbury_consumer::{
     Checkout, ConsumerDatabase, ConsumerSetup, InvoiceStatus, Terminal, Webhook, WebhookError, read_light_client,
-    read_payment_records,
+    read_payment_records, upgrade_database,
 };
 use tilbury_types::{Amount, Lane};
 
-use super::restores::copy_fixture;
 use super::webhook::IdReceiver;
-use super::{build_invoice, list_outcomes};
+use super::{build_invoice, copy_fixture, list_outcomes};
 
 fn copy_till(name: &str, directory: &Path) -> (PathBuf, ConsumerSetup) {
     let [path, ..] =
@@ -34,44 +32,16 @@ fn write_id_offset(directory: &Path, setup: &ConsumerSetup, id_offset: &str) {
 }
 
 #[test]
-fn format_3_keeps_its_records_its_refund_and_its_marker() {
+fn format_3_keeps_its_records_and_its_refund() {
     let directory = tempfile::tempdir().unwrap();
     let (path, setup) = copy_till("terminal-v3", directory.path());
     let records = read_payment_records::<Terminal>(&path, 1, u32::MAX).unwrap();
     assert_eq!(list_outcomes(&records), [(2, "fulfilled"), (3, "unknown_invoice")]);
     assert_eq!(records[1].sum_refunds(), Amount(200));
+    upgrade_database::<Terminal>(&path, None, None).unwrap();
     drop(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap());
     assert_eq!(read_payment_records::<Terminal>(&path, 1, u32::MAX).unwrap(), records);
-    let mut names: Vec<_> = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().file_name()).collect();
-    names.sort();
-    assert_eq!(names, ["till.db", "till.db.lock", "till.db.position"]);
-
-    fs::remove_file(&path).unwrap();
-    copy_fixture("terminal-v3/till.db.position", directory.path());
-    let error = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).err().unwrap();
-    assert!(
-        matches!(error, StorageError::Position(PositionError::Outdated { processed_next_sequence: 4, .. })),
-        "{error}"
-    );
-}
-
-#[test]
-fn second_marker_of_format_3_absorbs_its_start_file() {
-    let (directory, marker_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let (path, setup) = copy_till("terminal-v3", directory.path());
-    let open_till = || {
-        ConsumerDatabase::open_with_marker_directory::<Terminal>(&path, &setup, Some(marker_directory.path())).unwrap();
-        let paths = fs::read_dir(marker_directory.path()).unwrap().map(|entry| entry.unwrap().path());
-        Vec::from_iter(paths.filter(|path| path.extension().unwrap() != "lock"))
-    };
-    // The name of a second marker depends on the path of its database.
-    let marker_paths = open_till();
-    for extension in ["position", "start"] {
-        let fixture_path = copy_fixture(&format!("terminal-v3/second.{extension}"), directory.path());
-        fs::copy(fixture_path, marker_paths[0].with_extension(extension)).unwrap();
-    }
-    assert_eq!(open_till(), marker_paths);
-    assert!(fs::read(&marker_paths[0]).unwrap().ends_with(&2_u64.to_le_bytes()));
+    assert!(!path.with_added_extension("webhook").exists());
 }
 
 #[tokio::test]
@@ -118,6 +88,7 @@ fn list_after_an_upgrade_is_checked_against_skipped_payments_only_if_it_is_the_f
         let directory = tempfile::tempdir().unwrap();
         let (path, _) = copy_till(name, directory.path());
         Connection::open(&path).unwrap().execute_batch(script).unwrap();
+        upgrade_database::<Terminal>(&path, None, None).unwrap();
         Terminal::add_invoices(&path, &[build_invoice("N", 1)]).unwrap();
         let query = "SELECT first_sequence FROM invoices WHERE reference = CAST('N' AS BLOB)";
         let first_sequence = Connection::open(&path).unwrap().query_row(query, [], |row| row.get(0));
@@ -139,7 +110,7 @@ fn reader_follows_the_commits_of_a_running_earlier_release() {
 }
 
 /// Stores the identity of the file `path` in it, as its release would have.
-fn bind_fixture(path: &Path) {
+pub(super) fn bind_fixture(path: &Path) {
     let creation_time = path.metadata().unwrap().created().unwrap().duration_since(std::time::UNIX_EPOCH).unwrap();
     let file_id = format!("created {}", creation_time.as_nanos());
     Connection::open(path).unwrap().execute("UPDATE consumer SET file_id = ?", [file_id]).unwrap();
@@ -193,23 +164,6 @@ async fn backup_in_format_3_asks_for_the_id_of_a_later_payment() {
         path
     };
     assert_id_needs_confirmation(3, create_till).await;
-}
-
-#[test]
-fn format_2_counts_as_a_copy_once_its_directory_is_overwritten() {
-    for (script, is_original) in [("true", true), ("cp -a backup/. .", false), ("cp backup/* .", false)] {
-        let directory = tempfile::tempdir().unwrap();
-        fs::write(directory.path().join("till.db.lock"), []).unwrap();
-        let (path, setup) = copy_till("terminal-v2", directory.path());
-        bind_fixture(&path);
-        let mut command = std::process::Command::new("sh");
-        command.args(["-c", &format!("mkdir backup && cp -a till.* backup && sleep 0.05 && {script}")]);
-        assert!(command.current_dir(directory.path()).status().unwrap().success());
-        drop(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap());
-        let is_confirmed =
-            Connection::open(&path).unwrap().query_row("SELECT is_confirmed FROM consumer", [], |row| row.get(0));
-        assert_eq!(is_confirmed, Ok(is_original), "{script}");
-    }
 }
 
 /// This till equals one whose webhook has delivered every payment, and whose position file was deleted.

@@ -5,18 +5,23 @@ use std::time::Duration;
 
 use tilbury_client::{ClientError, EventKind, GatewayPool, PositionError, StateFile, SubscriptionConfig};
 use tilbury_consumer::{
-    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, LaneId, Outcome, Payment, PaymentSink, SinkConsumer, SinkCursor,
-    SinkError, SinkSetup,
+    LaneId, LaneStatus, Outcome, Ownership, Payment, PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup,
+    upgrade_sink,
 };
 use tilbury_test_support::mock_chain::{MockChain, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
-use tilbury_test_support::token_proxy::start_token_proxy;
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
-use tilbury_types::{Height, Lane};
+use tilbury_types::{Height, Lane, StoreId};
 
+use super::assignments::{build_assignment, build_own_payout};
 use super::links::{ProxyAction, start_proxy};
-use super::published_positions::{start_balancer, start_position_store};
-use super::{build_payout, process_until_audit};
+
+/// The ownership of a sink that has had the lane since the genesis, so that its payments are numbered from 1.
+const GENESIS_OWNERSHIP: Option<Ownership> = Some(Ownership {
+    store_id: StoreId::ZERO,
+    status: LaneStatus::Active { first_sequence: 1, assignment_sequence: 0 },
+});
+const GENESIS_CURSOR: SinkCursor = SinkCursor { next_sequence: 1, height: Height(0), ownership: GENESIS_OWNERSHIP };
 
 #[derive(Clone, Default)]
 struct Ledger {
@@ -31,6 +36,10 @@ struct Ledger {
 struct FaultySink(Arc<Mutex<Ledger>>);
 
 impl FaultySink {
+    fn with_cursor(cursor: SinkCursor) -> Self {
+        Self(Arc::new(Mutex::new(Ledger { cursor: Some(cursor), ..Ledger::default() })))
+    }
+
     fn read_ledger(&self) -> Ledger {
         self.0.lock().unwrap().clone()
     }
@@ -50,19 +59,20 @@ impl PaymentSink for FaultySink {
     async fn commit_payments(
         &mut self,
         _: LaneId,
-        expected_sequence: u64,
+        expected_cursor: SinkCursor,
         cursor: SinkCursor,
         payments: &[Payment],
     ) -> Result<Option<Vec<Outcome>>, SinkError> {
         tokio::time::sleep(Duration::from_millis(2)).await;
         let mut ledger = self.0.lock().unwrap();
-        if ledger.cursor.unwrap().next_sequence != expected_sequence {
+        if ledger.cursor != Some(expected_cursor) {
             return Ok(None);
         }
         ledger.attempt_count += 1;
         if ledger.attempt_count % 3 != 1 {
             ledger.cursor = Some(cursor);
-            ledger.paid_sequences.extend(payments.iter().map(|payment| payment.sequence));
+            let payouts = payments.iter().filter(|payment| payment.get_assigned_store().is_none());
+            ledger.paid_sequences.extend(payouts.map(|payment| payment.sequence));
         }
         match ledger.attempt_count % 3 {
             0 => Ok(Some(vec![Outcome::Fulfilled; payments.len()])),
@@ -87,7 +97,7 @@ impl Scenario {
             chain,
             pool: create_pool(&gateways),
             gateways,
-            sink: FaultySink::default(),
+            sink: FaultySink::with_cursor(GENESIS_CURSOR),
             directory: tempfile::tempdir().unwrap(),
         };
         scenario.send_payments(payment_count);
@@ -95,7 +105,7 @@ impl Scenario {
     }
 
     fn send_payments(&self, payment_count: usize) {
-        self.chain.execute_transfers(vec![build_payout(1, b"A"); payment_count]);
+        self.chain.execute_transfers(vec![build_own_payout(1); payment_count]);
     }
 
     /// Returns a consumer with an empty disk.
@@ -104,9 +114,13 @@ impl Scenario {
         first_sequence: Option<u64>,
         skipped_gap_sequence: Option<u64>,
     ) -> SinkConsumer<FaultySink> {
+        let setup = SinkSetup { first_sequence, skipped_gap_sequence, ..build_sink_setup() };
+        self.create_consumer_of(&self.sink, setup)
+    }
+
+    fn create_consumer_of(&self, sink: &FaultySink, setup: SinkSetup) -> SinkConsumer<FaultySink> {
         let path = self.directory.path().join(format!("{}.state", rand::random::<u64>()));
         let store = Box::new(StateFile::create(&path, &super::build_setup(&self.chain).light_client).unwrap());
-        let setup = SinkSetup { address: get_address(1), lane: Lane(0), first_sequence, skipped_gap_sequence };
         let audit_interval = Some(Duration::from_millis(200));
         let config = SubscriptionConfig {
             is_cross_checked: true,
@@ -114,14 +128,26 @@ impl Scenario {
             audit_interval,
             ..Default::default()
         };
-        SinkConsumer::new(self.sink.clone(), setup, store, self.pool.clone(), config).unwrap()
+        SinkConsumer::new(sink.clone(), setup, store, self.pool.clone(), config).unwrap()
     }
 }
 
-/// Runs `consumer` until it is current or meets a gap, and returns that event.
+fn build_sink_setup() -> SinkSetup {
+    SinkSetup {
+        address: get_address(0),
+        lane: Lane(0),
+        is_new: false,
+        first_sequence: None,
+        skipped_gap_sequence: None,
+    }
+}
+
+/// Runs `consumer` until it is current, unassigned or at a gap, and returns that event.
 async fn wait_for_verdict(consumer: &mut SinkConsumer<FaultySink>) -> Result<EventKind, SinkError> {
     loop {
-        if let kind @ (EventKind::Audited(_) | EventKind::Gap(_)) = limit_time(consumer.process_event()).await?.0.kind {
+        if let kind @ (EventKind::Audited(_) | EventKind::Gap(_) | EventKind::Unassigned(_)) =
+            limit_time(consumer.process_event()).await?.0.kind
+        {
             return Ok(kind);
         }
     }
@@ -183,22 +209,6 @@ async fn running_consumer_completes_a_sink_that_was_restored_from_a_backup() {
 }
 
 #[tokio::test]
-async fn empty_sink_needs_a_proven_first_sequence_unless_its_lane_is_unused() {
-    let unused_lane = Scenario::start(0);
-    wait_for_verdict(&mut unused_lane.create_consumer(None, None)).await.unwrap();
-
-    let scenario = Scenario::start(3);
-    let result = wait_for_verdict(&mut scenario.create_consumer(None, None)).await;
-    assert!(matches!(result, Err(SinkError::MissingCursor { payment_count: 3 })), "{result:?}");
-    let result = wait_for_verdict(&mut scenario.create_consumer(Some(5), None)).await;
-    assert!(matches!(result, Err(SinkError::UnprovenFirstSequence(5))), "{result:?}");
-    for first_sequence in [Some(3), Some(3), Some(1), None] {
-        wait_for_verdict(&mut scenario.create_consumer(first_sequence, None)).await.unwrap();
-        assert_eq!(scenario.sink.read_ledger().paid_sequences, [3]);
-    }
-}
-
-#[tokio::test]
 async fn cursor_waits_at_a_gap_until_a_gateway_serves_it_or_the_operator_skips_it() {
     let mut scenario = Scenario::start(4);
     // The mock prunes only its HTTP answers, and this proxy passes no WebSocket.
@@ -211,6 +221,12 @@ async fn cursor_waits_at_a_gap_until_a_gateway_serves_it_or_the_operator_skips_i
     assert_eq!(wait_for_verdict(&mut consumer).await.unwrap(), EventKind::Gap(3..=3));
     assert_eq!(scenario.sink.read_ledger().paid_sequences, [0; 0]);
     scenario.gateways[0].set_fault(Fault::None);
+    // The skipped payments can have been an assignment to another store.
+    limit_time(async {
+        while wait_for_verdict(&mut consumer).await.unwrap() != EventKind::Unassigned(StoreId::ZERO) {}
+    })
+    .await;
+    scenario.chain.execute_transfers([build_assignment(StoreId::ZERO)]);
     wait_for_cursor(&mut consumer, &scenario.sink, 5).await;
     assert_eq!(scenario.sink.read_ledger().paid_sequences, [3, 4]);
 }
@@ -219,7 +235,7 @@ async fn cursor_waits_at_a_gap_until_a_gateway_serves_it_or_the_operator_skips_i
 async fn cursor_above_the_counter_stops_a_consumer_unless_its_block_is_later() {
     let scenario = Scenario::start(1);
     for (height, is_refuted) in [(Height(1 << 40), false), (Height(1), true)] {
-        scenario.sink.0.lock().unwrap().cursor = Some(SinkCursor { next_sequence: 3, height });
+        scenario.sink.0.lock().unwrap().cursor = Some(SinkCursor { next_sequence: 3, height, ..GENESIS_CURSOR });
         let result = wait_for_verdict(&mut scenario.create_consumer(None, None)).await;
         assert_eq!(
             matches!(result, Err(SinkError::Position(PositionError::CounterAhead { .. }))),
@@ -233,13 +249,13 @@ async fn cursor_above_the_counter_stops_a_consumer_unless_its_block_is_later() {
 async fn fork_freezes_the_state_file_before_any_commit() {
     let chain = MockChain::new();
     let fork = chain.create_fork();
-    fork.execute_transfers([build_payout(1000, b"B")]);
+    fork.execute_transfers([build_own_payout(1000)]);
     let gateways: Vec<_> = [&fork, &chain].map(|chain| MockGateway::start(chain, Fault::None)).into();
     let scenario = Scenario {
         chain,
         pool: create_pool(&gateways),
         gateways,
-        sink: FaultySink::default(),
+        sink: FaultySink::with_cursor(GENESIS_CURSOR),
         directory: tempfile::tempdir().unwrap(),
     };
     scenario.send_payments(1);
@@ -255,12 +271,10 @@ async fn fork_freezes_the_state_file_before_any_commit() {
 async fn operator_cannot_skip_a_payment_that_a_gateway_serves() {
     for (fault, expected_text) in [(Fault::None, "serves payment #1"), (Fault::PrunedBelow(3), "serves payment #3")] {
         let scenario = Scenario::start(4);
-        let cursor = Some(SinkCursor { next_sequence: 1, height: Height(0) });
-        scenario.sink.0.lock().unwrap().cursor = cursor;
         scenario.gateways[0].set_fault(fault);
         let error = wait_for_verdict(&mut scenario.create_consumer(Some(4), Some(1))).await.unwrap_err();
         assert!(error.to_string().contains(expected_text), "{error}");
-        assert_eq!(scenario.sink.read_ledger().cursor, cursor);
+        assert_eq!(scenario.sink.read_ledger().cursor, Some(GENESIS_CURSOR));
     }
 }
 
@@ -269,7 +283,8 @@ async fn new_consumer_of_an_old_chain_waits_for_a_gateway() {
     let mut scenario = Scenario::start(0);
     scenario.pool = GatewayPool::new(["http://127.0.0.1:0"]).unwrap();
     tilbury_client::internal::SIMULATED_TIMES_MS.set(Some((scenario.chain.create_client().get_expiry_ms() + 1, 0)));
-    let mut consumer = scenario.create_consumer(None, None);
+    scenario.sink = FaultySink::default();
+    let mut consumer = scenario.create_consumer_of(&scenario.sink, SinkSetup { is_new: true, ..build_sink_setup() });
     tokio::select! {
         result = consumer.process_event() => panic!("the consumer has returned {result:?}"),
         () = tilbury_test_support::wait_until(|| scenario.sink.read_ledger().read_count > 1) => {}
@@ -277,24 +292,85 @@ async fn new_consumer_of_an_old_chain_waits_for_a_gateway() {
     tilbury_client::internal::SIMULATED_TIMES_MS.set(None);
 }
 
-#[tokio::test]
-async fn claim_of_its_predecessor_at_a_gateway_that_missed_the_takeover_refuses_no_sink() {
-    // Without a payment between their starts, only the other gateway shows which of them is later.
-    for (payment_count, gateway_count) in [(0, 2), (1, 1)] {
-        let mut scenario = Scenario::start(payment_count);
-        let urls = [(); 2].map(|()| {
-            let store_url = start_position_store(0, |_| {});
-            start_token_proxy(start_balancer(&scenario.gateways[0], move || store_url.clone()))
-        });
-        let setup = ConsumerSetup { first_sequence: Some(1), ..super::build_setup(&scenario.chain) };
-        let database = ConsumerDatabase::open_or_create::<Bridge>(&scenario.directory.path().join("bridge.db"), &setup);
-        let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
-        let mut bridge = Consumer::new(database.unwrap(), Bridge, GatewayPool::new(&urls).unwrap(), config).unwrap();
-        process_until_audit(&mut bridge).await.unwrap();
-        for urls in [&urls[1..], &urls[..gateway_count]] {
-            scenario.pool = GatewayPool::new(urls).unwrap();
-            let mut consumer = scenario.create_consumer(Some(payment_count as u64 + 1), None);
-            limit_time(consumer.process_event()).await.unwrap();
-        }
+/// Creates the cursor of the empty `sink`, and returns its ID.
+async fn create_sink(
+    scenario: &Scenario,
+    sink: &FaultySink,
+    first_sequence: Option<u64>,
+) -> Result<StoreId, SinkError> {
+    let setup = SinkSetup { is_new: true, first_sequence, ..build_sink_setup() };
+    match wait_for_verdict(&mut scenario.create_consumer_of(sink, setup)).await? {
+        EventKind::Unassigned(store_id) => Ok(store_id),
+        kind => panic!("a new sink has {kind:?}"),
     }
+}
+
+#[tokio::test]
+async fn empty_sink_starts_only_on_request_and_adopts_only_proven_payments() {
+    let scenario = Scenario::start(3);
+    let sink = FaultySink::default();
+    let result = wait_for_verdict(&mut scenario.create_consumer_of(&sink, build_sink_setup())).await;
+    assert!(matches!(result, Err(SinkError::MissingCursor)), "{result:?}");
+    let result = create_sink(&scenario, &sink, Some(5)).await;
+    assert!(matches!(result, Err(SinkError::Position(PositionError::UnprovenFirstSequence(5)))), "{result:?}");
+    let store_id = create_sink(&scenario, &sink, Some(3)).await.unwrap();
+    scenario.chain.execute_transfers([build_assignment(store_id)]);
+    for first_sequence in [Some(3), Some(3), None] {
+        let setup = SinkSetup { first_sequence, ..build_sink_setup() };
+        wait_for_verdict(&mut scenario.create_consumer_of(&sink, setup)).await.unwrap();
+        assert_eq!(sink.read_ledger().paid_sequences, [3]);
+    }
+}
+
+/// Runs `consumer` until it reports its successor, and returns the number of that assignment.
+async fn wait_for_replacement(consumer: &mut SinkConsumer<FaultySink>) -> u64 {
+    let wait = async {
+        loop {
+            match consumer.process_event().await {
+                Err(SinkError::Position(PositionError::Replaced { assignment_sequence, .. })) => {
+                    return assignment_sequence;
+                }
+                result => drop(result.unwrap()),
+            }
+        }
+    };
+    limit_time(wait).await
+}
+
+#[tokio::test]
+async fn replaced_sink_pays_up_to_the_assignment_whether_it_runs_restarts_or_is_restored() {
+    let scenario = Scenario::start(1);
+    let [mut first, mut second] = [(); 2].map(|()| scenario.create_consumer(None, None));
+    wait_for_cursor(&mut first, &scenario.sink, 2).await;
+    let backup = scenario.sink.read_ledger();
+    let successor = FaultySink::default();
+    let store_id = create_sink(&scenario, &successor, None).await.unwrap();
+    scenario.chain.execute_transfers([build_own_payout(1), build_assignment(store_id), build_own_payout(1)]);
+    assert_eq!(tokio::join!(wait_for_replacement(&mut first), wait_for_replacement(&mut second)), (3, 3));
+    *scenario.sink.0.lock().unwrap() = backup;
+    assert_eq!(wait_for_replacement(&mut scenario.create_consumer(None, None)).await, 3);
+    wait_for_cursor(&mut scenario.create_consumer_of(&successor, build_sink_setup()), &successor, 5).await;
+    assert_eq!(scenario.sink.read_ledger().paid_sequences, [1, 2]);
+    assert_eq!(successor.read_ledger().paid_sequences, [4]);
+}
+
+/// The second sink is a backup from before the upgrade.
+#[tokio::test]
+async fn only_the_first_assigned_conversion_of_a_sink_inherits_its_payments() {
+    let scenario = Scenario::start(2);
+    let sinks =
+        [(); 2].map(|()| FaultySink::with_cursor(SinkCursor { next_sequence: 2, height: Height(0), ownership: None }));
+    let lane_id =
+        LaneId { chain_id: *scenario.chain.create_client().get_chain_id(), address: get_address(0), lane: Lane(0) };
+    for sink in &sinks {
+        let result = wait_for_verdict(&mut scenario.create_consumer_of(sink, build_sink_setup())).await;
+        assert!(matches!(result, Err(SinkError::NeedsUpgrade)), "{result:?}");
+        // The sink fails most commits.
+        while upgrade_sink(&mut sink.clone(), lane_id).await.is_err() {}
+        let store_id = sink.read_ledger().cursor.unwrap().ownership.unwrap().store_id;
+        scenario.chain.execute_transfers([build_assignment(store_id), build_own_payout(1)]);
+    }
+    let [mut first, mut second] = sinks.each_ref().map(|sink| scenario.create_consumer_of(sink, build_sink_setup()));
+    tokio::join!(wait_for_replacement(&mut first), wait_for_cursor(&mut second, &sinks[1], 7));
+    assert_eq!(sinks.map(|sink| sink.read_ledger().paid_sequences), [vec![2, 4], vec![6]]);
 }

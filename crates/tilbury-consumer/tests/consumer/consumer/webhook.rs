@@ -5,11 +5,10 @@ use std::collections::HashSet;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use tilbury_consumer::{
-    Checkout, ConsumerDatabase, ConsumerSetup, PaymentRecord, Terminal, Webhook, prune_payment_records,
-};
+use serde_json::json;
+use tilbury_consumer::{Checkout, PaymentRecord, Terminal, Webhook, prune_payment_records};
 
-use super::{build_invoice, build_setup, open_consumer, process_until_audit};
+use super::{build_invoice, open_consumer, process_until_audit};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_test_support::wait_until;
@@ -42,6 +41,7 @@ async fn create_used_till(path: &Path) -> Vec<PaymentRecord> {
     chain.execute_transfers([build_transfer(6, "A"), build_transfer(7, "B")]);
     let records = process_until_audit(&mut terminal).await.unwrap();
     checkout.accept_payments(&invoice.reference, &[]).unwrap();
+    checkout.mark_delivered(1).unwrap();
     records
 }
 
@@ -102,6 +102,7 @@ impl IdReceiver {
         path: &Path,
         last_numeric_sequence: Option<u64>,
     ) -> Result<Vec<String>, tilbury_consumer::WebhookError> {
+        tilbury_consumer::upgrade_database::<Terminal>(path, None, None)?;
         let mut webhook = Webhook::open(path, &self.url, &"A".repeat(32))?;
         last_numeric_sequence.map_or(Ok(()), |sequence| webhook.set_last_numeric_sequence(sequence))?;
         webhook.deliver_records::<Terminal>(|_| String::new(), drop).await?;
@@ -181,10 +182,8 @@ async fn capture_has_another_id_on_each_exported_chain() {
     assert!([capture.id, ids[1]].iter().all(|id| distinct_ids.contains(&id.to_string())));
 }
 
-/// The restored database equals one whose original has delivered every payment.
 #[tokio::test]
-#[should_panic(expected = "known issue: the payment is never delivered")]
-async fn known_issue_restore_drops_undelivered_webhooks() {
+async fn restored_database_delivers_the_payments_after_its_backup() {
     let (chain, directory, receiver) =
         (MockChain::new(), tempfile::tempdir().unwrap(), IdReceiver::start_server(usize::MAX).await);
     let path = directory.path().join("till.db");
@@ -193,7 +192,39 @@ async fn known_issue_restore_drops_undelivered_webhooks() {
     let backup = std::fs::read(&path).unwrap();
     let ids = store_payments(&path, &chain, 1).await;
     std::fs::write(&path, backup).unwrap();
-    let setup = ConsumerSetup { first_sequence: Some(3), ..build_setup(&chain) };
-    drop(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap());
-    assert_eq!(receiver.deliver_payments(&path).await, ids[1..], "known issue: the payment is never delivered");
+    store_payments(&path, &chain, 0).await;
+    assert_eq!(receiver.deliver_payments(&path).await, ids[1..]);
+}
+
+#[tokio::test]
+async fn batches_have_each_payment_in_order_and_a_refused_batch_is_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("till.db");
+    let chain = MockChain::start();
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let mut terminal = open_consumer(&path, &chain, create_pool([&gateway]), Terminal::default());
+    chain.execute_transfers((1..=7).map(|amount| build_transfer(amount, "A")));
+    let records = process_until_audit(&mut terminal).await.unwrap();
+
+    let bodies = Arc::new(Mutex::new(Vec::<serde_json::Value>::new()));
+    let received_bodies = bodies.clone();
+    let router = axum::Router::new().fallback(async move |body: String| {
+        let mut bodies = received_bodies.lock().unwrap();
+        bodies.push(serde_json::from_str(&body).unwrap());
+        if bodies.len() == 2 { axum::http::StatusCode::BAD_GATEWAY } else { axum::http::StatusCode::OK }
+    });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let mut webhook = Webhook::open(&path, &url, &"A".repeat(32)).unwrap();
+    webhook.enable_batches(3.try_into().unwrap());
+    for _ in 0..2 {
+        webhook.deliver_records::<Terminal>(|record| record.payment.sequence.to_string(), drop).await.unwrap();
+    }
+    let build_batch = |records: &[PaymentRecord]| {
+        let items =
+            records.iter().map(|it| json!({ "webhook_id": it.payment.id.to_string(), "body": it.payment.sequence }));
+        json!({ "event": "batch", "items": Vec::from_iter(items) })
+    };
+    assert_eq!(*bodies.lock().unwrap(), [0..3, 3..6, 3..6, 6..7].map(|range| build_batch(&records[range])));
 }

@@ -132,7 +132,9 @@ impl RestrictedEdge {
         let refund = format!("--to {alice} --asset KES --amount 20 --refund {}", get_text(&second, "id"));
         self.run_as("bob", &format!("transfer --key bob.key {refund}")).unwrap();
         self.assert_error("bob", "invoice --state till.db --reference A --accept 2", "refund");
-        assert_eq!(self.run_as("bob", "invoice --state till.db --reference A --accept 1").unwrap()["status"], "paid");
+        // The terminal has stopped, so the acceptance exits with the code of `recorded`.
+        self.run_as("bob", "invoice --state till.db --reference A --accept 1").unwrap_err();
+        assert_eq!(self.run_as("bob", "invoice --state till.db --reference A --status").unwrap()["status"], "recorded");
         let totals = self.run_as("bob", "payments --state till.db --totals").unwrap();
         assert_eq!(json!([totals["refunded_amount"], totals["refund_error"]]), json!(["20.00", null]));
     }

@@ -126,6 +126,10 @@ impl Workload<'_> {
         for receipt in &receipts {
             *count_differences.entry(receipt["transfer"]["amount"]["value"].as_str().unwrap().into()).or_default() += 1;
         }
+        if index == BRIDGE_INDEX {
+            // The assignment of the lane.
+            *count_differences.entry("0.01".into()).or_default() -= 1;
+        }
         let mut expected_balance = INITIAL_BALANCE;
         for (sender_index, recipient_index, amount) in reported_payments {
             if *recipient_index == index {
@@ -180,6 +184,7 @@ fn answers_of_services_and_consumers_match_the_ledger_during_faults() {
                 )
             },
         );
+    cluster.create_bridge(BRIDGE_INDEX, &consumers[1].1);
     let start_consumers =
         || consumers.each_ref().map(|(index, command)| workspace.spawn_command(command, &format!("{index}.out")));
     let mut processes = start_consumers();

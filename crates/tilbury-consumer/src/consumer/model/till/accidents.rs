@@ -4,27 +4,16 @@ use std::fs;
 use std::path::Path;
 
 use rand::RngExt;
-use tilbury_types::{Amount, AssetId};
 
-use super::{PRICE, Process, Sale, Till, Verdict, get_reference};
-use crate::consumer::open_any_database;
-use crate::webhook::read_webhook_position;
-use crate::{Checkout, Invoice, Outcome, PaymentRecord, Terminal, read_payment_records};
-use tilbury_client::{PositionError, StorageError};
+use super::{Process, Till, Verdict, create_directory, get_reference};
+use crate::database::access::open_any_database;
+use crate::tables::consumer_row::read_webhook_position;
+use crate::{Checkout, Outcome, PaymentRecord, Terminal, read_payment_records};
 
 const PAGE_SIZE: usize = 4096;
 
 fn read_records(path: &Path) -> Vec<PaymentRecord> {
     read_payment_records::<Terminal>(path, 1, u32::MAX).unwrap()
-}
-
-/// Opens the sale `sale_index`, and returns whether the payment `sequence` settles it.
-fn accept_payment(checkout: &Checkout, sale_index: usize, sequence: u64) -> bool {
-    let invoice = Invoice { reference: get_reference(sale_index), asset: AssetId(0), amount: Amount(PRICE) };
-    checkout
-        .open_invoice(&invoice, None)
-        .and_then(|_| checkout.accept_audited_payments(&invoice.reference, &[sequence]))
-        .is_ok()
 }
 
 impl Till {
@@ -50,7 +39,7 @@ impl Till {
     pub(super) fn check_refunds(&mut self) -> Verdict {
         (0..self.refunded_sequences.len()).for_each(|_| self.examine_refund());
         let is_wrong = |record: &PaymentRecord| {
-            record.outcome != Outcome::Fulfilled
+            matches!(record.outcome, Outcome::Parked(_))
                 && record.refunds.is_empty() == self.refunded_sequences.contains(&record.payment.sequence)
         };
         let record = read_records(&self.path).into_iter().find(is_wrong);
@@ -65,8 +54,8 @@ impl Till {
 
     fn accept_audited_payment(&mut self, checkout: &Checkout, sequence: u64) -> Result<bool, String> {
         let sale_index = self.sales.len();
-        self.sales.push(Sale::default());
-        if !accept_payment(checkout, sale_index, sequence) {
+        self.open_sale(checkout)?;
+        if checkout.accept_audited_payments(&get_reference(sale_index), &[sequence]).is_err() {
             return Ok(false);
         }
         self.log.push(format!("payment {sequence} accepted for sale {sale_index}"));
@@ -111,33 +100,6 @@ impl Till {
         self.open_sale(checkout)
     }
 
-    /// Restores a backup from before an acceptance, tries to accept that payment again, and returns to the latest files.
-    pub(super) fn restore_database(&mut self, checkout: &Checkout) -> Verdict {
-        self.audit_next_block()?;
-        (self.process, self.is_clock_confirmed) = (None, false);
-        let (backup, Some(sequence)) = (fs::read(&self.path).unwrap(), self.select_recent_payment()) else {
-            return Ok(());
-        };
-        if !self.accept_audited_payment(checkout, sequence)? {
-            return Ok(());
-        }
-        let marker_paths = fs::read_dir(self.path.with_file_name("state")).unwrap().map(|entry| entry.unwrap().path());
-        let paths = marker_paths.chain([self.path.clone(), self.path.with_added_extension("position")]);
-        let latest_files: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
-        fs::write(&self.path, backup).unwrap();
-        if let Err(StorageError::Position(PositionError::Outdated { processed_next_sequence, .. })) =
-            Process::start(&self.chain, &self.path, None)
-            && self.random.random()
-        {
-            Process::start(&self.chain, &self.path, Some(processed_next_sequence)).unwrap();
-        }
-        if accept_payment(&Checkout::open(&self.path).unwrap(), self.sales.len(), sequence) {
-            return Err(format!("payment {sequence} was accepted again after a restore"));
-        }
-        latest_files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-        Ok(())
-    }
-
     /// Starts a terminal on each file that a kill between two page writes of the next payment's commit leaves.
     pub(super) fn copy_within_commit(&mut self) -> Verdict {
         let sequence = self.get_process().cursor.next_sequence;
@@ -147,15 +109,15 @@ impl Till {
         let new_bytes = fs::read(&self.path).unwrap();
         let is_changed = |end: &usize| old_bytes[end - PAGE_SIZE..*end] != new_bytes[end - PAGE_SIZE..*end];
         for size in (PAGE_SIZE..old_bytes.len()).step_by(PAGE_SIZE).filter(is_changed) {
-            let directory = super::super::create_directory();
+            let directory = create_directory();
             let path = directory.path().join("copy.db");
             fs::write(&path, [&new_bytes[..size], &old_bytes[size..]].concat()).unwrap();
-            if Process::start(&self.chain, &path, None).is_ok() {
+            if Process::start_terminal(&self.chain, &path, None).is_ok() {
                 let state =
                     Checkout::open(&path).unwrap().read_invoice(&get_reference(self.payments[sequence as usize - 1].0));
                 let is_released = read_records(&path)
                     .iter()
-                    .any(|it| (it.payment.sequence, &it.outcome) == (sequence, &Outcome::Fulfilled));
+                    .any(|it| it.payment.sequence == sequence && !matches!(it.outcome, Outcome::Parked(_)));
                 if is_released && !state.unwrap().status.is_outcome() {
                     return Err(format!("a copy has released payment {sequence}, and its invoice is open"));
                 }

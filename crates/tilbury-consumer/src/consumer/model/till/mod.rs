@@ -3,21 +3,22 @@
 
 mod accidents;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rayon::prelude::*;
 use tilbury_api::ServerMessage;
-use tilbury_types::{Amount, AssetId, Height, Reference, ShortBytes, Transfer};
+use tilbury_types::{Amount, AssetId, Height, Reference, ShortBytes};
 
-use super::chain::{Chain, LANE};
-use super::process::Process;
+use super::chain::Chain;
+use super::process::{FallibleTerminal, Process};
+use super::seeds::{DEFAULT_SEED_COUNT, assert_no_violation, create_directory};
 use crate::guard::Guard;
-use crate::{Checkout, Invoice, InvoiceStatus, Outcome, PaymentRecord, Terminal, prune_payment_records};
-use tilbury_client::EventKind;
+use crate::{Checkout, Invoice, InvoiceStatus, Outcome, PaymentRecord, Settlement, Terminal, prune_payment_records};
 use tilbury_client::internal::SIMULATED_TIMES_MS;
 use tilbury_test_support::guard::assert_guards_are_needed;
 
@@ -30,6 +31,9 @@ type Verdict = Result<(), String>;
 
 #[derive(Default)]
 struct Sale {
+    payment_reference: Reference,
+    /// The value of [`Till::run_count`] at its opening.
+    run_count: usize,
     expiry_ms: Option<u64>,
     /// The payments of the exact price, in sequence order.
     exact_sequences: Vec<u64>,
@@ -42,7 +46,10 @@ struct Till {
     random: StdRng,
     chain: Chain,
     path: PathBuf,
-    process: Option<Process>,
+    process: Option<Process<FallibleTerminal>>,
+    /// Number of processes that have started.
+    run_count: usize,
+    is_write_failing: Rc<Cell<bool>>,
     /// The time by which the local clock is ahead.
     clock_offset_ms: i64,
     sales: Vec<Sale>,
@@ -62,13 +69,11 @@ fn get_reference(sale_index: usize) -> ShortBytes {
 
 impl Till {
     fn update_clock(&self) {
-        let time_ms = self.chain.get_time_ms();
-        SIMULATED_TIMES_MS.set(Some((time_ms.saturating_add_signed(self.clock_offset_ms), time_ms)));
+        self.chain.set_clock(self.clock_offset_ms);
     }
 
     fn run_steps(&mut self) -> Verdict {
-        self.update_clock();
-        self.process = Some(Process::start(&self.chain, &self.path, Some(1)).unwrap());
+        self.get_process();
         let checkout = Checkout::open(&self.path).unwrap();
         self.open_sale(&checkout)?;
         self.deliver_records(0)?;
@@ -90,7 +95,7 @@ impl Till {
                 110..116 => self.examine_refund(),
                 116..124 => self.accept_for_new_sale(&checkout)?,
                 124..127 => self.follow_lagging_gateway(&checkout)?,
-                127..130 => self.restore_database(&checkout)?,
+                127..130 => self.stop_process(),
                 130..133 => self.copy_within_commit()?,
                 133..139 => self.deliver_records(4)?,
                 _ => self.clock_offset_ms = [0, -50_000, 5_000, 3_600_000][self.random.random_range(0..4)],
@@ -119,9 +124,15 @@ impl Till {
     fn open_sale(&mut self, checkout: &Checkout) -> Verdict {
         let invoice = Invoice { reference: get_reference(self.sales.len()), asset: AssetId(0), amount: Amount(PRICE) };
         let validity = self.random.random_bool(0.8).then(|| Duration::from_secs(self.random.random_range(1..20)));
-        let expiry_ms = checkout.open_invoice(&invoice, validity).unwrap().expiry_ms;
+        let request = checkout.open_invoice(&invoice, validity).unwrap();
+        let expiry_ms = request.expiry_ms;
         self.log.push(format!("sale {} expires at {expiry_ms:?}", self.sales.len()));
-        self.sales.push(Sale { expiry_ms, ..Sale::default() });
+        self.sales.push(Sale {
+            payment_reference: Reference::Invoice(request.reference),
+            run_count: self.run_count,
+            expiry_ms,
+            ..Sale::default()
+        });
         match expiry_ms.zip(validity).filter(|_| self.is_clock_confirmed) {
             Some((expiry_ms, validity))
                 if expiry_ms.abs_diff(self.chain.get_time_ms() + validity.as_millis() as u64) > MAX_EXPIRY_ERROR_MS =>
@@ -134,14 +145,7 @@ impl Till {
 
     fn pay_sale(&mut self, sale_index: usize) {
         let amount = [PRICE, PRICE, PRICE / 2, PRICE + 1][self.random.random_range(0..4)];
-        let (recipient, reference) = (self.chain.address, Reference::Invoice(get_reference(sale_index)));
-        self.chain.append_payment(Transfer {
-            recipient,
-            lane: LANE,
-            asset: AssetId(0),
-            amount: Amount(amount),
-            reference,
-        });
+        self.chain.append_payment(self.chain.build_transfer(amount, self.sales[sale_index].payment_reference.clone()));
         self.payments.push((sale_index, amount));
         let sequence = self.payments.len() as u64;
         self.sales[sale_index].exact_sequences.extend((amount == PRICE).then_some(sequence));
@@ -151,9 +155,18 @@ impl Till {
         ));
     }
 
-    fn get_process(&mut self) -> &mut Process {
+    fn get_process(&mut self) -> &mut Process<FallibleTerminal> {
         self.update_clock();
-        self.process.get_or_insert_with(|| Process::start(&self.chain, &self.path, None).unwrap())
+        self.process.get_or_insert_with(|| {
+            self.run_count += 1;
+            let handler = FallibleTerminal { is_failing: self.is_write_failing.clone() };
+            Process::start(&self.chain, &self.path, None, handler).unwrap()
+        })
+    }
+
+    fn stop_process(&mut self) {
+        self.process = None;
+        self.is_clock_confirmed = false;
     }
 
     /// Kills the process while it writes the next payment.
@@ -161,17 +174,17 @@ impl Till {
         let next_sequence = self.get_process().cursor.next_sequence;
         let mut process = self.process.take().unwrap();
         self.is_clock_confirmed = false;
-        process.is_write_failing.set(true);
+        self.is_write_failing.set(true);
         if let Some(kind) = self.chain.prove_payment(next_sequence).and_then(|message| process.verify_message(message))
         {
             process.commit_event(kind).unwrap_err();
         }
+        self.is_write_failing.set(false);
     }
 
     fn deliver_message(&mut self, message: ServerMessage) -> Verdict {
-        let process = self.get_process();
-        let records = process.verify_message(message).map(|kind| process.commit_event(kind).unwrap());
-        self.check_records(records.unwrap_or_default())
+        let records = self.get_process().deliver_message(message).unwrap();
+        self.check_records(records)
     }
 
     fn follow_gateway(&mut self) -> Verdict {
@@ -191,18 +204,18 @@ impl Till {
 
     /// Claims that the next payment is pruned.
     fn pass_payment(&mut self) -> Verdict {
-        let (payment_count, process) = (self.chain.get_payment_count(), self.get_process());
-        let sequence = process.cursor.next_sequence;
-        if sequence <= payment_count {
-            process.cursor.next_sequence += 1;
-            process.commit_event(EventKind::Gap(sequence..=sequence)).unwrap();
-            self.log.push(format!("gap {sequence}"));
+        let sequence = self.get_process().cursor.next_sequence;
+        let process = self.process.as_mut().unwrap();
+        process.deliver_gap(&self.chain);
+        self.log.push(format!("gap {sequence}"));
+        if process.cursor.next_sequence > sequence && process.recorder.is_complete().unwrap() {
+            return Err(format!("the till is complete without payment {sequence}"));
         }
         Ok(())
     }
 
     fn fill_gap(&mut self) -> Verdict {
-        let Some(process) = self.process.as_mut().filter(|it| it.recorder.is_position_proven()) else { return Ok(()) };
+        let Some(process) = self.process.as_mut() else { return Ok(()) };
         let Some(gap) = process.recorder.read_gaps().unwrap().pop() else { return Ok(()) };
         let records = process.fill_payment(&self.chain, *gap.start()).unwrap();
         self.check_records(records)
@@ -219,7 +232,9 @@ impl Till {
             self.reports.entry(sequence).or_default().0 += 1;
             let sale = &self.sales[sale_index];
             let is_due = amount == PRICE && sale.outcome.is_none() && self.is_in_time(sale, sequence);
-            if is_due != (outcome == Outcome::Fulfilled) {
+            let valid_outcome = if sale.run_count == self.run_count { Outcome::Fulfilled } else { Outcome::Recorded };
+            let is_expected = if is_due { outcome == valid_outcome } else { matches!(outcome, Outcome::Parked(_)) };
+            if !is_expected {
                 return Err(format!(
                     "payment {sequence} for sale {sale_index}, which is {:?}, is {outcome:?}",
                     sale.outcome
@@ -243,6 +258,11 @@ impl Till {
     }
 
     fn record_outcome(&mut self, sale_index: usize, status: InvoiceStatus) -> Verdict {
+        // The model `sales` checks which paid sales are released.
+        let status = match status {
+            InvoiceStatus::Recorded { sequence, settlement: Settlement::Pending } => InvoiceStatus::Paid { sequence },
+            status => status,
+        };
         let sale = &mut self.sales[sale_index];
         let is_paid = matches!(status, InvoiceStatus::Paid { .. });
         match *sale.outcome.get_or_insert(status) {
@@ -291,22 +311,21 @@ impl Till {
 }
 
 fn find_violation(seed: u64) -> Option<String> {
-    let directory = super::create_directory();
-    let (process, clock_offset_ms, sales, payments, reports, refunded_sequences, is_clock_confirmed, log) =
-        Default::default();
-    let (random, chain, path) = (StdRng::seed_from_u64(seed), Chain::new(), directory.path().join("till.db"));
+    let directory = create_directory();
     let mut till = Till {
-        random,
-        chain,
-        path,
-        process,
-        clock_offset_ms,
-        sales,
-        payments,
-        reports,
-        refunded_sequences,
-        is_clock_confirmed,
-        log,
+        random: StdRng::seed_from_u64(seed),
+        chain: Chain::new(),
+        path: directory.path().join("till.db"),
+        process: None,
+        run_count: 0,
+        is_write_failing: Rc::default(),
+        clock_offset_ms: 0,
+        sales: Vec::new(),
+        payments: Vec::new(),
+        reports: BTreeMap::new(),
+        refunded_sequences: BTreeSet::new(),
+        is_clock_confirmed: false,
+        log: Vec::new(),
     };
     let result = till.run_steps();
     SIMULATED_TIMES_MS.set(None);
@@ -315,9 +334,7 @@ fn find_violation(seed: u64) -> Option<String> {
 
 #[test]
 fn each_invoice_has_one_true_outcome_and_each_payment_is_accounted_for_once() {
-    if let Some(violation) = (0..super::get_seed_count()).into_par_iter().find_map_first(find_violation) {
-        panic!("{violation}");
-    }
+    assert_no_violation(find_violation);
 }
 
 #[test]
@@ -328,8 +345,7 @@ fn disabling_any_guard_causes_a_violation() {
         LatePayment,
         BlockTime,
         ExpiryAfterGap,
-        Revision,
-        UnknownAcceptance,
+        OpenGap,
         Checksum,
         RefundBesideGap,
         UnexaminedRefund,
@@ -337,5 +353,5 @@ fn disabling_any_guard_causes_a_violation() {
         ClockStep,
         UndeliveredRecord,
     ];
-    assert_guards_are_needed(&guards, super::DEFAULT_SEED_COUNT, find_violation);
+    assert_guards_are_needed(&guards, DEFAULT_SEED_COUNT, find_violation);
 }

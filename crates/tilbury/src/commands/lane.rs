@@ -1,0 +1,50 @@
+//! `tilbury lane`
+
+use tilbury_types::{Amount, Lane, Leg, StoreId, Transfer};
+
+use super::client_arguments::create_lane_parser;
+use super::sender_arguments::SenderArguments;
+use crate::output::Output;
+
+/// Decide which bridge pays out the payments to a lane of your account.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Assign a lane to a bridge's store. The previous store pays every earlier payment, and this one every later payment.
+    #[command(after_help = "Example:
+  tilbury lane assign --genesis genesis.json --gateway http://127.0.0.1:7402 --key bridge.key --lane 0 --store 9f2c...
+
+The assignment is a payment of one base unit from the account to that lane, so it costs one fee. Repeating it is harmless.")]
+    Assign {
+        #[command(flatten)]
+        sender: SenderArguments,
+        /// The lane of the sender's account.
+        #[arg(long, default_value = "0", value_parser = create_lane_parser())]
+        lane: Lane,
+        /// The ID that the bridge, or `tilbury upgrade`, has printed.
+        #[arg(long, value_name = "ID")]
+        store: StoreId,
+        /// The asset of the fee. It is optional if the genesis document has one asset.
+        #[arg(long, value_name = "CODE")]
+        asset: Option<String>,
+    },
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let Command::Assign { sender, lane, store, asset } = arguments.command;
+    sender.execute_action(output, |_, assets, account| {
+        let asset = assets.require_asset(asset.as_deref())?;
+        Ok(Leg::Transfer(Transfer {
+            recipient: account,
+            lane,
+            asset,
+            amount: Amount(1),
+            reference: store.to_reference(),
+        }))
+    })
+}
