@@ -75,7 +75,7 @@ export function reuseRecord(store, payment) {
   abandonPayments(store, (table) => [table.getRow(payment.sequence)]);
   abandonPayments(store, (table) => table.findRows("id", payment.id));
   // The ID of a payment with an idempotency key omits its content.
-  const match = progress.abandonedPayments?.find((it) => ["id", "sender", "asset", "amount", "reference"].every((name) => it[name] === payment[name]));
+  const match = progress.abandonedPayments?.find((it) => ["id", "sender", "asset", "amount", "reference", "nonce"].every((name) => it[name] === payment[name]));
   if (!match) return false;
   progress.abandonedPayments = progress.abandonedPayments.filter((it) => it !== match);
   const { isPruned, ...record } = match;

@@ -14,6 +14,12 @@ export function migrateState(storedState) {
   return { ...storedState, payments, ...(hasIncompleteSearch && { ...createRefundSearch(), unmatchedRefunds: [] }) };
 }
 
+/** The fields with which release 0.5.0 detected restored records and other tills. */
+const OBSOLETE_FIELD_NAMES = ["published", "creationTimeMs", "hasUncheckedSecret", "hasUncheckedLane", "sharesLane", "hasUnpublishedChange"];
+
+/** @param {import("./store.js").Progress} progress */
+export const removeObsoleteFields = (progress) => Object.fromEntries(Object.entries(progress).filter(([name]) => !OBSOLETE_FIELD_NAMES.includes(name)));
+
 /**
  * Converts the records that release 0.2.0 stored in base units, under the index of an asset that it did not know.
  * @param {import("./store.js").TillStore} store

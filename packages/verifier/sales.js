@@ -5,7 +5,7 @@ import { applyRule } from "./index.js";
 import { countOutgoingReceipts, createRefundSearch, deleteAbandonedRefunds, matchRefunds } from "./refunds.js";
 import { isUnresolved } from "./store.js";
 
-/** The reason for parking a payment on which lost records or another till may have acted. */
+/** The reason for parking a payment that release 0.5.0 has attributed to lost records. */
 const POSSIBLY_RELEASED_REASON = "possibly_released";
 
 export class InvoiceError extends Error {
@@ -74,18 +74,6 @@ export function recordFreeze(store, sinceMs) {
   Object.assign(store.progress, createRefundSearch());
 }
 
-/**
- * Newer records have processed the payments below `nextSequence`, or can have processed those before `timeMs`. They can have settled or cancelled any open invoice.
- * @param {import("./store.js").TillStore} store
- * @param {{ nextSequence?: number, timeMs?: number }} bound
- */
-export function recordRestore({ progress, invoices, payments }, { nextSequence = 0, timeMs = 0 }) {
-  progress.restoreEndTimeMs = Math.max(progress.restoreEndTimeMs ?? 0, timeMs);
-  progress.restoreEndSequence = Math.max(progress.restoreEndSequence ?? 0, nextSequence);
-  for (const invoice of invoices.listRows()) if (invoice.status === "open") invoices.putRow({ ...invoice, firstSequence: 0 });
-  for (const payment of payments.listRows().filter(isUnresolved)) payments.putRow({ ...payment, precedesRestore: true });
-}
-
 const getAssetAmount = ({ asset, amount }) => ({ asset, baseUnits: String(toBaseUnits(amount)) });
 const getLifetime = ({ firstSequence, expiresMs }) => ({ firstSequence, expiresMs });
 
@@ -102,22 +90,30 @@ export function findExpiredInvoices({ invoices, progress }, untilMs) {
  * Returns the new record, or `null` if the till has processed that payment before a freeze.
  * @param {import("./store.js").TillStore} store
  * @param {import("./index.js").Receipt} receipt
+ * @param {Set<string>} ownNonces The nonces of the sales that this `Till` has opened.
  */
-export function applyPayment(store, { id, sender, purpose, timestamp_ms: timestampMs, transfer }) {
+export function applyPayment(store, { id, sender, purpose, timestamp_ms: timestampMs, transfer }, ownNonces) {
   const hasInvoiceReference = transfer.reference?.kind === "invoice";
-  const reference = hasInvoiceReference ? transfer.reference.text : null;
+  const text = hasInvoiceReference ? transfer.reference.text : null;
+  const [reference, nonce] = typeof text === "string" ? applyRule("split_reference", text) : [text, null];
   const { asset, value: amount } = transfer.amount;
-  const payment = { sequence: transfer.incoming_sequence, id, sender, asset, amount, reference, timestampMs, refunds: [] };
+  const payment = { sequence: transfer.incoming_sequence, id, sender, asset, amount, reference, ...(nonce && { nonce }), timestampMs, refunds: [] };
   if (reuseRecord(store, payment)) return null;
   const invoice = store.invoices.getRow(reference);
   const incoming = { value: getAssetAmount(payment), timestampMs, hasInvoiceReference, isCapture: purpose === "capture" };
   const phase = invoice?.status === "paid" ? { paid: invoice.sequence } : invoice?.status;
-  payment.parkedReason = applyRule("find_parked_reason", incoming, invoice && { price: getAssetAmount(invoice), phase, lifetime: getLifetime(invoice) });
-  const { restoreEndSequence = 0, restoreEndTimeMs = 0, creationTimeMs = 0, sharesLane } = store.progress;
-  // Earlier records and other tills have no invoice with a reference that these records have generated.
-  const hasOtherReader = (timestampMs < creationTimeMs || sharesLane) && !invoice?.isGenerated;
-  if (payment.sequence < restoreEndSequence || timestampMs < restoreEndTimeMs || hasOtherReader) payment.parkedReason = POSSIBLY_RELEASED_REASON;
-  if (invoice && payment.parkedReason === null) store.invoices.putRow({ ...invoice, status: "paid", sequence: payment.sequence });
+  const sale = invoice && {
+    invoice: { price: getAssetAmount(invoice), phase, lifetime: getLifetime(invoice) },
+    nonce: invoice.nonce,
+    isOfCurrentRun: ownNonces.has(invoice.nonce),
+  };
+  const [parkedReason, isReleased] = applyRule("decide_payment", incoming, nonce, sale);
+  const { restoreEndSequence = 0, restoreEndTimeMs = 0 } = store.progress;
+  payment.parkedReason = payment.sequence < restoreEndSequence || timestampMs < restoreEndTimeMs ? POSSIBLY_RELEASED_REASON : parkedReason;
+  if (payment.parkedReason === null && !isReleased) payment.isRecorded = true;
+  if (incoming.isCapture) payment.isCapture = true;
+  // A valid capture has at most the name of an invoice.
+  if (payment.parkedReason === null && invoice && !incoming.isCapture) store.invoices.putRow({ ...invoice, status: "paid", sequence: payment.sequence });
   store.payments.putRow(payment);
   matchRefunds(store, id);
   return store.payments.getRow(payment.sequence);

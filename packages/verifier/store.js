@@ -1,31 +1,27 @@
 // The state of a till, and its transactions. It is internal to the package.
-import { migrateState } from "./migrations.js";
+import { migrateState, removeObsoleteFields } from "./migrations.js";
 import { createRefundSearch, isRefundable } from "./refunds.js";
 import { Table } from "./table.js";
 
 /**
  * @typedef {object} Progress The part of the state that does not grow with the number of sales.
- * @property {string} identity The chain, the account and the lane.
+ * @property {string} identity The format, the chain, the account and the lane.
  * @property {import("./watch.js").Position} position
  * @property {number} listedSinceMs The time after the last pruned payment.
  * @property {number} nextOutgoingSequence The first outgoing receipt that no audit has counted.
  * @property {[number, number, number][]} unexaminedRanges The first and last of counted receipts that no gateway has
  *   proven yet, and the latest time that their blocks can have.
- * @property {import("./rollback.js").PublishedPosition} [published] The first transaction of a process creates it, if it is absent.
- * @property {number} [creationTimeMs] A payment of an earlier block was final before the first record. Releases up to 0.4.0 stored none.
- * @property {number} [restoreEndSequence] Lost records have processed the payments below it.
- * @property {number} [restoreEndTimeMs] Lost records can have processed the payments of earlier blocks.
+ * @property {number} [restoreEndSequence] Release 0.5.0 has found that lost records have processed the payments below it.
+ * @property {number} [restoreEndTimeMs] The same for the payments of earlier blocks.
  * @property {number} [minRewindTimeMs] Each later payment is in `payments` or `prunedPayments`. Without it, that is `listedSinceMs`.
  * @property {true} [hasFrozen] The client was frozen once, so a transfer can arrive a second time.
  * @property {true} [isRewound] A freeze has moved `position` below stored payments.
  * @property {(import("./till.js").Payment & { isPruned?: true })[]} [abandonedPayments] Those that the chain has lacked since a freeze.
- * @property {true} [hasUncheckedSecret] The records are older than `published`, and no gateway has answered it yet.
- * @property {true} [hasUncheckedLane] The records were created with `published`, and no gateway has answered it yet.
- * @property {true} [sharesLane] The lane had another consumer at the first start, and no caller has passed `replacesOtherTill`.
- * @property {true} [hasUnpublishedChange] An invoice was closed before the rollback check, so `published` does not cover that.
  */
 
 const PROGRESS_KEY = "progress";
+/** Earlier releases refuse an identity with this prefix. They would release the open invoices of restored records. */
+const FORMAT_PREFIX = "format-2/";
 const TABLE_NAMES = ["invoices", "payments", "unmatchedRefunds", "prunedPayments"];
 
 export class TillStore {
@@ -37,6 +33,7 @@ export class TillStore {
     id: ({ id }) => id,
     unresolvedReference: (payment) => isUnresolved(payment) && payment.reference,
     refundable: isRefundable,
+    unsettled: isUnsettled,
     refundedBeforeFreeze: ({ refunds }) => refunds.some((refund) => refund.precedesFreeze),
     inBaseUnits: ({ asset }) => asset.startsWith("#"),
   });
@@ -51,8 +48,6 @@ export class TillStore {
    * @type {import("./till.js").StoredRecord[]}
    */
   #unsavedRecords = [];
-  /** Whether the till has started without records and without a state. */
-  isNew;
 
   /**
    * @param {string} identity
@@ -63,10 +58,11 @@ export class TillStore {
     [this.#saveState, this.#saveRecords] = [saveState, saveRecords];
     this.progress = { identity, position: { fromSequence: 1, gaps: [] }, listedSinceMs: 0, ...createRefundSearch() };
     const storedRecords = new Map(records);
-    this.isNew = storedRecords.size === 0 && !state;
     if (storedRecords.size > 0) this.#loadRecords(storedRecords);
     else if (state) this.#importState(migrateState(state));
-    if (this.progress.identity !== identity) throw new RangeError(`state is of ${this.progress.identity}, expected ${identity}`);
+    const storedIdentity = this.progress.identity.replace(FORMAT_PREFIX, "");
+    if (storedIdentity !== identity) throw new RangeError(`state is of ${storedIdentity}, expected ${identity}`);
+    this.progress = { ...removeObsoleteFields(this.progress), identity: FORMAT_PREFIX + identity };
   }
 
   /** @param {Map<string, object>} records */
@@ -125,8 +121,18 @@ export class TillStore {
   }
 }
 
+/**
+ * Returns whether `payment` is for a sale that is neither released, nor marked as delivered, nor refunded in full.
+ * @param {import("./till.js").Payment} payment
+ */
+export function isUnsettled(payment) {
+  const isUnknownSale = payment.parkedReason === "unknown_sale" && !payment.acceptedFor;
+  const isRecordedSale = payment.isRecorded === true && (!payment.isCapture || payment.acceptedFor !== undefined);
+  return (isRecordedSale || isUnknownSale) && !payment.isDelivered && isRefundable(payment);
+}
+
 /** @param {import("./till.js").Payment} payment */
-export const isUnresolved = (payment) => payment.parkedReason !== null && !payment.acceptedFor && payment.refunds.length === 0;
+export const isUnresolved = (payment) => payment.parkedReason !== null && !payment.acceptedFor && !payment.isDelivered && payment.refunds.length === 0;
 
 /**
  * @param {Record<string, [string | number, object | undefined][]>} rowsByTable

@@ -1,40 +1,63 @@
 // Runs the sales of one lane. till.d.ts documents it, and docs/checkout.md has the rules.
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
-import { ChainClock, readCorrectedTime, readLocalTime } from "./clock.js";
+import { ChainClock, readCorrectedTime } from "./clock.js";
 import { deletePayments, hasAbandonedPayment } from "./forks.js";
 import { waitForHold } from "./hold.js";
 import { VerifierError, applyRule, loadModule } from "./index.js";
 import { convertBaseUnits } from "./migrations.js";
 import { examinePage, findUnexaminedRange, isRefundable, pruneRefundSearch, removeExaminedRange, sumProvenRefunds, sumRefunds } from "./refunds.js";
-import { CHECK_RETRY_DELAY_MS, PositionPublisher, advancePosition, createPublishedPosition } from "./rollback.js";
 import { InvoiceError, applyAudit, applyPayment, compareSequences, findExpiredInvoices, findInvoice, findOpenInvoice, recordFreeze, selectPayments } from "./sales.js";
 import { ReceiptSearch, isGatewayError, mergeShortRanges, sleep, tryGateways } from "./search.js";
-import { TillStore } from "./store.js";
+import { TillStore, isUnsettled } from "./store.js";
 import { watchPayments } from "./watch.js";
 
 const MAX_REFERENCE_SIZE = 64;
+const NONCE_RANDOM_SIZE = 8;
 /** Time for which an acceptance waits for the proof that its payments are not refunded. */
 const ACCEPTANCE_TIMEOUT_MS = 15_000;
 /** Time for which an acceptance waits for each gateway's newest block. */
 const NEWEST_BLOCK_TIMEOUT_MS = 3_000;
-/** Time after the start of `followLane` for which a new invoice waits for a count of the lane's payments, or for the check of the lane. */
+/** Time after the start of `followLane` for which a new invoice waits for a count of the lane's payments. */
 const FIRST_COUNT_TIMEOUT_MS = 5_000;
 /** Two blocks after a final one can have commit certificates, and an audit omits its own block. */
 const SETTLEMENT_BLOCK_COUNT = 3;
-/** Number of slots from the time of a block to its finality. */
-const FINALITY_SLOT_COUNT = 2;
 const DEFAULT_HOLD_REQUEST_LIFETIME_S = 120;
 const POLL_INTERVAL_MS = 25;
 const FROZEN_MESSAGE = "two conflicting proofs have frozen the client";
-const SHARED_LANE_MESSAGE = "another till has used this lane: omit reference, use another lane, or stop that till and pass replacesOtherTill";
+const UPGRADE_MESSAGE = 'a till needs the option handlesRecordedSales: since 0.6.0, a capture and the sale of an earlier Till are "recorded", not released';
 
 export { InvoiceError };
 
-/** Returns the public form of the stored `payment`. */
-const copyPayment = (payment) => ({ ...structuredClone(payment), ...(payment.refunds.length > 0 && { refund: sumRefunds(payment) }) });
+/** Returns the public form of the stored `payment`. Only a released payment has the `parkedReason` null. */
+function copyPayment(payment) {
+  const { isRecorded, ...fields } = structuredClone(payment);
+  if (isRecorded) fields.parkedReason ??= "recorded";
+  return payment.refunds.length > 0 ? { ...fields, refund: sumRefunds(payment) } : fields;
+}
 
 /** @param {import("./search.js").Range} range */
 const describeUnexaminedRange = ([first, last]) => `no gateway has proven the account's outgoing receipts ${first} to ${last}`;
+
+/**
+ * Returns the validity of a new invoice in milliseconds, unless its terms are invalid.
+ * @param {string} reference
+ * @param {number | undefined} expiresInS
+ * @param {boolean} hasNonce
+ */
+function checkTerms(reference, expiresInS, hasNonce) {
+  const [maxNameSize, defaultValidityMs, maxValidityMs] = applyRule("get_sale_limits");
+  const size = new TextEncoder().encode(reference).length;
+  const maxSize = hasNonce ? maxNameSize : MAX_REFERENCE_SIZE;
+  if (size === 0 || size > maxSize || /[\p{Cc}\p{Cs}\uFFFD]/u.test(reference)) {
+    throw new InvoiceError(`reference must have 1 to ${maxSize} bytes, and no control character`);
+  }
+  if (applyRule("split_reference", reference)[1]) throw new InvoiceError(`reference "${reference}" already ends with a nonce`);
+  if (expiresInS === undefined) return hasNonce ? defaultValidityMs : maxValidityMs;
+  if (!Number.isSafeInteger(expiresInS) || expiresInS <= 0 || expiresInS * 1000 > maxValidityMs) {
+    throw new InvoiceError(`expiresInS ${expiresInS} is not a positive integer up to ${maxValidityMs / 1000}`);
+  }
+  return expiresInS * 1000;
+}
 
 export class Till {
   #client;
@@ -54,27 +77,28 @@ export class Till {
   #provenCount = 0;
   /** The monotonic time until which `#provenCount` is awaited. */
   #firstCountDeadline = 0;
-  #publisher;
-  #replacesOtherTill;
-  #minCreationTimeMs = 0;
-  #constructionTime = readLocalTime();
+  #handlesRecordedSales;
+  /** The nonces of the sales that this object has opened. It releases no others, and no copy of its records has this set. */
+  #ownNonces = new Set();
 
   constructor(client, options) {
-    const { genesis, address, lane, replacesOtherTill } = options;
-    this.#replacesOtherTill = replacesOtherTill === true;
+    const { genesis, address, lane, handlesRecordedSales } = options;
+    this.#handlesRecordedSales = handlesRecordedSales === true;
     [this.#client, this.#lane] = [client, { address: address.toLowerCase(), lane }];
     this.#assets = this.#genesisAssets = JSON.parse(genesis).assets;
     this.#store = new TillStore(`${client.getStatus().chain_id}/${this.#lane.address}/${lane}`, options);
-    this.#publisher = new PositionPublisher(client, this.#lane, this.#store, (change) => this.#changeState(change), () => this.#estimateCreationTimeMs());
     this.#lastChange = loadModule().then(() => (this.#clock = new ChainClock(client.getStatus().slot_duration_ms)));
   }
 
+  /** A program of an earlier release would neither deliver nor report a recorded sale. */
+  #checkUpgrade() {
+    if (!this.#handlesRecordedSales) throw new TypeError(UPGRADE_MESSAGE);
+  }
+
   /** Runs `change` in a transaction of the store. Changes run one at a time. */
-  #changeState(change) {
+  async #changeState(change) {
+    this.#checkUpgrade();
     const applyChange = () => {
-      if (!this.#store.progress.published) createPublishedPosition(this.#store);
-      if (this.#store.isNew) this.#store.progress.creationTimeMs = this.#estimateCreationTimeMs();
-      if (this.#replacesOtherTill) for (const name of ["hasUncheckedLane", "sharesLane"]) delete this.#store.progress[name];
       const value = change(this.#store);
       if (this.#client.getStatus().is_frozen) {
         recordFreeze(this.#store, this.#computeRewindTimeMs());
@@ -93,78 +117,30 @@ export class Till {
     return timeMs - (expiryMs - timeMs);
   }
 
-  /** Returns the time of the first block that was not final at the construction. Audits and final blocks correct the local clock. */
-  #estimateCreationTimeMs() {
-    const { finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: slotDurationMs } = this.#client.getStatus();
-    const elapsedMs = readLocalTime().monotonicMs - this.#constructionTime.monotonicMs;
-    const timeMs = Math.min(this.#constructionTime.unixMs, this.#clock.estimateTimeMs() - elapsedMs);
-    // The monotonic clock can stop in a suspension, after which a block bounds that time no longer.
-    if (Date.now() - this.#constructionTime.unixMs < elapsedMs + slotDurationMs) this.#minCreationTimeMs = finalizedTimeMs - elapsedMs;
-    return Math.max(timeMs - FINALITY_SLOT_COUNT * slotDurationMs, this.#minCreationTimeMs);
-  }
-
-  /**
-   * Learns from the gateways whether the records are restored, and tells them that the till processes `payments`. It yields their
-   * errors until one has answered, and returns the published counter.
-   * @param {(string | URL)[]} gatewayUrls
-   * @param {import("./index.js").Receipt[]} payments
-   */
-  async *#publishPayments(gatewayUrls, payments) {
-    while (!(await this.#publisher.checkPosition(gatewayUrls))) {
-      yield { payments: [], error: this.#publisher.lastError };
-      await sleep(CHECK_RETRY_DELAY_MS);
-    }
-    return this.#publisher.publishPayments(gatewayUrls, payments.at(-1).transfer.incoming_sequence + 1);
-  }
-
-  /**
-   * Runs `change`, which closes an invoice, and publishes a position, so that a restore of the open invoice is detected.
-   * @param {(store: TillStore) => void} change
-   */
-  async #closeInvoice(change) {
-    await this.#changeState((store) => {
-      change(store);
-      if (this.#publisher.isChecked) advancePosition(store);
-      else store.progress.hasUnpublishedChange = true;
-    });
-    this.#publishSavedPosition();
-  }
-
-  /** It does not wait, because the change is saved, and `followLane` repeats a publication that fails. */
-  #publishSavedPosition() {
-    this.#publisher.publishPosition(this.#gatewayUrls ?? []).catch((error) => this.#activeTask.errors.push(error));
-  }
-
   async *followLane(gatewayUrls) {
+    this.#checkUpgrade();
     const isAuditDue = () => this.#waitingAcceptanceCount > 0 || findExpiredInvoices(this.#store, this.#clock.estimateTimeMs()).length > 0;
     const search = new ReceiptSearch(this.#client, gatewayUrls, { address: this.#lane.address });
     const task = { search, errors: [], isRunning: false, isStopped: false };
     [this.#gatewayUrls, this.#activeTask] = [gatewayUrls, task];
     this.#firstCountDeadline = performance.now() + FIRST_COUNT_TIMEOUT_MS;
-    const startPublication = () => void this.#publisher.publishChanges(gatewayUrls).catch((error) => task.errors.push(error));
     let updateCount = 0;
     try {
       await this.#lastChange;
-      startPublication();
       for await (const update of watchPayments(this.#client, gatewayUrls, { ...this.#lane, ...this.#store.progress.position, isAuditDue })) {
         const { payments, position, provenCount, audit, error } = update;
         [this.#provenCount, updateCount] = [provenCount ?? 0, updateCount + 1];
         // Each update before the first count is the failure of a gateway.
         if (provenCount !== undefined || updateCount === gatewayUrls.length) this.#firstCountDeadline = 0;
-        const counter = payments.length > 0 ? yield* this.#publishPayments(gatewayUrls, payments) : null;
-        if (payments.length === 0 && !error) startPublication();
         const records = await this.#changeState((store) => {
           if (this.#client.getStatus().is_frozen) throw new VerifierError({ message: FROZEN_MESSAGE, recovery: "import_checkpoint" });
           if (this.#activeTask !== task) throw new Error("a later call of followLane has replaced this one");
           store.progress.position = position;
-          const newRecords = payments.flatMap((receipt) => applyPayment(store, receipt) ?? []);
-          // Records from between the announcement and this change would otherwise have the latest position.
-          if (store.progress.published.counter === counter) advancePosition(store);
+          const newRecords = payments.flatMap((receipt) => applyPayment(store, receipt, this.#ownNonces) ?? []);
           if (audit) applyAudit(store, audit);
           pruneRefundSearch(store);
           return newRecords;
         });
-        if (payments.length > 0) this.#publishSavedPosition();
         if (audit) this.#clock.recordGatewayClocks(this.#client, gatewayUrls);
         this.#clock.recordUpdate(update, gatewayUrls.length);
         this.#auditedHeight = Math.max(this.#auditedHeight, audit?.height ?? 0);
@@ -226,52 +202,43 @@ export class Till {
     return { asset: record.code, amount: formatAmount(baseUnits, record.decimals) };
   }
 
-  /** Waits until a new till's gateways have answered whether its lane has another till, or have failed. */
-  async #waitForLaneCheck() {
-    const { published, hasUncheckedLane } = this.#store.progress;
-    if (this.#replacesOtherTill || !this.#gatewayUrls || !(published ? hasUncheckedLane : this.#store.isNew)) return;
-    let deadline = performance.now() + FIRST_COUNT_TIMEOUT_MS;
-    // `followLane` reports the errors.
-    Promise.allSettled([this.#publisher.checkPosition(this.#gatewayUrls)]).then(() => (deadline = 0));
-    while (performance.now() < deadline) await sleep(POLL_INTERVAL_MS);
-  }
-
-  async openInvoice({ asset, amount, reference, expiresInS }) {
-    // No earlier payment can have a generated reference, so those that a proof counts do not keep it from expiring.
+  async openInvoice({ asset, amount, reference, expiresInS, hasNonce = true }) {
     const isGenerated = reference === undefined;
     if (isGenerated) reference = `INV-${crypto.randomUUID()}`;
-    else await this.#waitForLaneCheck();
     while (isGenerated && performance.now() < this.#firstCountDeadline) await sleep(POLL_INTERVAL_MS);
     if (!this.#findAsset(asset) && this.#gatewayUrls) await this.#fetchAssets().catch(() => {});
     const terms = { reference: reference.normalize("NFC"), ...this.#parseAmount(asset, amount) };
-    const size = new TextEncoder().encode(terms.reference).length;
-    if (size === 0 || size > MAX_REFERENCE_SIZE || /[\p{Cc}\p{Cs}\uFFFD]/u.test(reference)) {
-      throw new InvoiceError(`reference must have 1 to ${MAX_REFERENCE_SIZE} bytes, and no control character`);
-    }
-    if (expiresInS !== undefined && !(Number.isSafeInteger(expiresInS) && expiresInS > 0)) {
-      throw new InvoiceError(`expiresInS ${expiresInS} is not a positive integer`);
-    }
     await this.#changeState((store) => {
       this.#checkUnfrozen();
-      const expiresMs = expiresInS ? applyRule("compute_expiry", this.#clock.estimateTimeMs(), expiresInS * 1000) : null;
+      const validityMs = checkTerms(terms.reference, expiresInS, hasNonce);
       if (!store.invoices.getRow(terms.reference)) {
-        if (store.progress.sharesLane && !isGenerated) throw new InvoiceError(SHARED_LANE_MESSAGE);
-        const firstSequence = Math.max(store.progress.position.fromSequence, isGenerated ? this.#provenCount + 1 : 1);
-        store.invoices.putRow({ ...terms, expiresMs, status: "open", firstSequence, isGenerated });
+        const expiresMs = applyRule("compute_expiry", this.#clock.estimateTimeMs(), validityMs);
+        // No earlier payment can have a random reference, so those that a proof counts do not keep it from expiring.
+        const firstSequence = Math.max(store.progress.position.fromSequence, hasNonce || isGenerated ? this.#provenCount + 1 : 1);
+        const nonce = hasNonce && applyRule("encode_nonce", [...crypto.getRandomValues(new Uint8Array(NONCE_RANDOM_SIZE))]);
+        if (nonce) this.#ownNonces.add(nonce);
+        store.invoices.putRow({ ...terms, ...(nonce && { nonce }), expiresMs, status: "open", firstSequence });
       }
       const invoice = findOpenInvoice(store, reference);
-      if (invoice.asset !== terms.asset || invoice.amount !== terms.amount || !invoice.expiresMs !== !expiresMs) {
-        throw new InvoiceError(`invoice "${reference}" is already open with other terms`);
-      }
+      if (invoice.asset !== terms.asset || invoice.amount !== terms.amount) throw new InvoiceError(`invoice "${reference}" is already open with other terms`);
     });
     return this.getInvoice(reference);
   }
 
+  /** Returns the public status of the stored `invoice`, which is paid. */
+  #getPaidStatus({ nonce, sequence }) {
+    const payment = this.#store.payments.getRow(sequence) ?? this.#store.prunedPayments.getRow(sequence);
+    if (payment?.isDelivered) return "delivered";
+    // The records can be a backup from between the payment and the handover of its goods.
+    return this.#ownNonces.has(nonce) && !payment?.isRecorded ? "paid" : "recorded";
+  }
+
   getInvoice(text) {
-    const { firstSequence, ...invoice } = findInvoice(this.#store, text);
+    const { firstSequence, nonce, ...invoice } = findInvoice(this.#store, text);
     const { reference, asset, amount, expiresMs } = invoice;
     delete invoice.isGenerated;
-    const fields = { chain: this.#client.getStatus().chain_id, lane: this.#lane.lane, asset, amount, reference };
+    invoice.paymentReference = nonce ? `${reference}~${nonce}` : reference;
+    const fields = { chain: this.#client.getStatus().chain_id, lane: this.#lane.lane, asset, amount, reference: invoice.paymentReference };
     const entries = Object.entries(expiresMs === null ? fields : { ...fields, expires_ms: expiresMs });
     invoice.request = `tilbury:${this.#lane.address}?${entries.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
     invoice.parkedPayments = this.#store.payments.findRows("unresolvedReference", reference).sort(compareSequences).map(copyPayment);
@@ -279,6 +246,7 @@ export class Till {
       delete invoice.sequence;
       invoice.status = "unknown";
     }
+    if (invoice.status === "paid") invoice.status = this.#getPaidStatus({ nonce, sequence: invoice.sequence });
     if (invoice.status !== "open") return invoice;
     const [lifetime, { position }] = [{ firstSequence, expiresMs }, this.#store.progress];
     const unpaidUntilMs = this.#clock && applyRule("find_unpaid_time", lifetime, position, this.#clock.auditRecord, Date.now());
@@ -286,6 +254,7 @@ export class Till {
   }
 
   async waitForOutcome(reference, { signal } = {}) {
+    this.#checkUpgrade();
     while (findInvoice(this.#store, reference).status === "open") {
       signal?.throwIfAborted();
       await sleep(POLL_INTERVAL_MS);
@@ -309,7 +278,7 @@ export class Till {
   }
 
   async cancelInvoice(reference) {
-    await this.#closeInvoice((store) => {
+    await this.#changeState((store) => {
       if (["cancelled", "expired"].includes(findInvoice(store, reference).status)) return;
       store.invoices.putRow({ ...findOpenInvoice(store, reference), status: "cancelled" });
     });
@@ -360,16 +329,30 @@ export class Till {
     } finally {
       this.#waitingAcceptanceCount -= 1;
     }
-    const isChecked = await this.#publisher.checkPosition(this.#gatewayUrls ?? []);
-    await this.#closeInvoice((store) => {
+    await this.#changeState((store) => {
       const refusal = findRefusal(store);
       if (refusal) throw new InvoiceError(`the payments may be refunded: ${refusal}`);
-      if (!isChecked) throw new InvoiceError(`no gateway has answered whether the records are restored: ${this.#publisher.lastError?.message}`);
       const [invoice, payments] = [findOpenInvoice(store, reference), selectPayments(store, reference, sequences)];
       for (const payment of payments) store.payments.putRow({ ...payment, acceptedFor: invoice.reference });
+      // Another copy of the records can have accepted a payment that was not made for this object's sales.
+      const isReleased = [invoice, ...payments].every(({ nonce }) => this.#ownNonces.has(nonce));
+      if (!isReleased) store.payments.putRow({ ...store.payments.getRow(payments.at(-1).sequence), isRecorded: true });
       store.invoices.putRow({ ...invoice, status: "paid", sequence: payments.at(-1).sequence });
     });
     return this.getInvoice(reference);
+  }
+
+  listUnsettledPayments() {
+    return this.#store.payments.findRows("unsettled").sort(compareSequences).map(copyPayment);
+  }
+
+  markDelivered(sequence) {
+    return this.#changeState(({ payments }) => {
+      const payment = payments.getRow(sequence);
+      if (payment?.isDelivered) return;
+      if (!payment || !isUnsettled(payment)) throw new InvoiceError(`payment ${sequence} is not a recorded sale, or is refunded`);
+      payments.putRow({ ...payment, isDelivered: true });
+    });
   }
 
   skipOutgoingReceipts(firstSequence, lastSequence) {
@@ -398,9 +381,9 @@ export class Till {
   computeTotals(period) {
     const [totals, refundableTimesMs] = [{}, new Map()];
     for (const payment of this.listPayments(period)) {
-      const { asset, amount, parkedReason, acceptedFor, timestampMs } = payment;
+      const { asset, amount, parkedReason, acceptedFor, isDelivered, timestampMs } = payment;
       const total = (totals[asset] ??= { released: "0", parked: "0", refunded: "0" });
-      const amounts = { [parkedReason === null || acceptedFor ? "released" : "parked"]: toBaseUnits(amount), refunded: sumProvenRefunds(payment) };
+      const amounts = { [[null, "recorded"].includes(parkedReason) || acceptedFor || isDelivered ? "released" : "parked"]: toBaseUnits(amount), refunded: sumProvenRefunds(payment) };
       for (const name of Object.keys(total)) {
         total[name] = formatAmount(toBaseUnits(total[name]) + (amounts[name] ?? 0n), amount.split(".")[1]?.length ?? 0);
       }
@@ -415,8 +398,8 @@ export class Till {
 
   prunePayments(beforeMs) {
     return this.#changeState((store) => {
-      const isSettled = (payment) => payment.parkedReason === null || payment.acceptedFor || !isRefundable(payment);
-      const isPruned = (payment) => payment.timestampMs < beforeMs && isSettled(payment);
+      const isSettled = (payment) => payment.parkedReason === null || payment.acceptedFor || payment.isDelivered || !isRefundable(payment);
+      const isPruned = (payment) => payment.timestampMs < beforeMs && isSettled(payment) && !isUnsettled(payment);
       const pruned = store.payments.listRows().filter(isPruned);
       deletePayments(store, pruned, this.#computeRewindTimeMs());
       return pruned.length;

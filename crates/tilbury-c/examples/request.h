@@ -18,7 +18,7 @@
 #endif
 
 enum { HTTP_STATUS_OK = 200, HTTP_STATUS_NOT_FOUND = 404, HTTP_STATUS_TIMEOUT = 408, HTTP_STATUS_PRUNED = 410 };
-enum { HTTP_STATUS_RATE_LIMITED = 429, HTTP_STATUS_INTERNAL = 500, HTTP_STATUS_NOT_IMPLEMENTED = 501 };
+enum { HTTP_STATUS_RATE_LIMITED = 429, HTTP_STATUS_INTERNAL = 500 };
 
 /* An HTTP request. Pending ones progress while the program waits for any. */
 typedef struct {

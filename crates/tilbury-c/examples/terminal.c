@@ -1,14 +1,15 @@
-/* A terminal that prints each final payment to lane 0 of an account once, and resumes after a restart.
+/* A terminal that records each final payment to lane 0 of an account once, and resumes after a restart.
  *
  *   terminal init STATE_FILE GENESIS_FILE ADDRESS FIRST_SEQUENCE [OPERATOR_ADDRESS]
  *   terminal import STATE_FILE CHECKPOINT_FILE [NEW_OPERATOR_ADDRESS]
  *   terminal recover STATE_FILE GENESIS_FILE CHECKPOINT_FILE FIRST_SEQUENCE OPERATOR_ADDRESS
- *   terminal run STATE_FILE GATEWAY_URL...
+ *   terminal record STATE_FILE GATEWAY_URL...
+ *   terminal sell STATE_FILE ASSET_INDEX BASE_UNITS GATEWAY_URL...
  *
- * Only `init` creates the state file, so a lost file never makes `run` act on old payments again. Payments that no
- * gateway serves become a gap, and are printed when one does. `run` leaves its position with the gateways, signed with
- * STATE_FILE.secret, and exits if one of them proves that the state file is an older copy. After a fork, only `recover`
- * continues, from the lane's first payment after the last block that both chains have.
+ * `record` prints a `payment` line for each payment. A restored state file prints them again, so they release no goods.
+ * `sell` also opens one sale, prints its reference, and exits after a `released` line for its payment. The sale is only
+ * in memory, so no restart or copy releases it. Payments that no gateway serves become a gap, and are printed when one
+ * does. After a fork, only `recover` continues, from the lane's first payment after the last block of both chains.
  */
 #define _DEFAULT_SOURCE
 #include <err.h>
@@ -28,11 +29,11 @@
 #include "tilbury_verifier.h"
 
 enum { PAYMENT_CAPACITY = 16, MAX_STALENESS_MS = 27000 };
-enum { MAX_SEARCH_INTERVAL_MS = 640000, POLL_INTERVAL_MS = 250, POSITION_ATTEMPT_COUNT = 3, SAMPLE_COUNT = 32 };
+enum { MAX_SEARCH_INTERVAL_MS = 640000, POLL_INTERVAL_MS = 250, SALE_VALIDITY_MS = 900000 };
 /* The requests for the earlier block after whose failure the terminal follows a gateway nevertheless. */
 enum { COMPARISON_ATTEMPT_COUNT = 4 };
-/* The bits of a position's counter that count the announcements of one payment. */
-enum { ATTEMPT_BIT_COUNT = 20 };
+/* Release 0.5.0 could start the state file with a record of this size, whose first bytes are ANNOUNCEMENT_TAG. */
+enum { ANNOUNCEMENT_SIZE = 32 };
 /* A Date header has whole seconds, can be cached for one more, and has travelled to the terminal. */
 enum { MAX_CLOCK_DIFFERENCE_MS = 3000 };
 /* The time for one response, and after which the next gateway continues a catch-up, a backlog or a search. */
@@ -41,9 +42,6 @@ enum { MAX_CLOCK_DIFFERENCE_MS = 3000 };
 #endif
 #ifndef COMPARISON_TIMEOUT_MS
 #define COMPARISON_TIMEOUT_MS 1000
-#endif
-#ifndef POSITION_TIMEOUT_MS
-#define POSITION_TIMEOUT_MS 5000
 #endif
 #ifndef AUDIT_INTERVAL_MS
 #define AUDIT_INTERVAL_MS 10000
@@ -54,17 +52,10 @@ enum { MAX_CLOCK_DIFFERENCE_MS = 3000 };
 /* The state file has as many blocks of this length as its gaps need. It divides GAP_CAPACITY. */
 #define GAP_BLOCK_LENGTH MIN(GAP_CAPACITY, 64)
 
-static const char SECRET_SUFFIX[] = ".secret", UNCHECKED_SECRET_SUFFIX[] = ".unchecked-secret";
-static const char FORK_SUFFIX[] = ".forked", ANNOUNCEMENT_TAG[8] = "pending";
+static const char FORK_SUFFIX[] = ".forked", ANNOUNCEMENT_TAG[8] = "pending", SALE_NAME[] = "SALE";
 static const char FIRST_SEQUENCE_KEY[] = "\"first_sequence\":";
 
-/* The position that precedes the processing of a page. Until that ends, the state file starts with it. */
-typedef struct {
-    char tag[sizeof ANNOUNCEMENT_TAG];
-    uint64_t attempt_count, nonce, next_sequence;
-} Announcement;
-
-/* The next part of the state file. The blocks of gaps follow, and then the client's state. */
+/* The start of the state file. The blocks of gaps follow, and then the client's state. */
 typedef struct {
     char address_text[64];
     uint64_t next_sequence;
@@ -74,14 +65,6 @@ typedef struct {
 
 typedef struct {
     const char *url;
-    Request position_request;
-    /* The counters of the position in that request, if its answer is unread, and of the last answered one. */
-    uint64_t sent_counter, answered_counter;
-    uint64_t failure_count, retry_time_ms;
-    /* The number of replies, up to SAMPLE_COUNT. A load balancer has passed each position to only one backend. */
-    uint64_t sample_count;
-    /* Whether it stores positions. */
-    bool has_reply;
     /* The time of its clock when the uptime was zero, or 0 without a Date header. */
     uint64_t clock_offset_ms;
 } Gateway;
@@ -99,7 +82,6 @@ typedef struct {
 } Search;
 
 static const char *state_path;
-static Announcement announcement;
 static Progress progress;
 /* The first gap_count are in use, in ascending order. */
 static TilburyGap gaps[GAP_CAPACITY];
@@ -110,10 +92,9 @@ static uint8_t buffer[TILBURY_MAX_INPUT_SIZE];
 static size_t buffer_size;
 static Search search;
 static TilburyStartCheck *start_check;
-static bool is_position_proven, is_rollback_checked, has_announced;
-static TilburySecret secret;
-/* Whether the state is older than the secret, and no gateway has answered a position yet. */
-static bool has_unchecked_secret;
+static bool is_position_proven;
+/* It is open only in `sell`. */
+static TilburySale sale;
 static Gateway *gateways;
 static int gateway_count;
 /* The request for which the program waits. */
@@ -160,34 +141,10 @@ static void save_state(void) {
     memcpy(buffer + sizeof progress, gaps, offset - sizeof progress);
     check_code(tilbury_export_state(client, buffer + offset, sizeof buffer - offset));
     int file = open_sibling(".new", O_TRUNC, path);
-    if (announcement.attempt_count > 0 && write(file, &announcement, sizeof announcement) != sizeof announcement)
-        err(1, "%s", path);
     if (write(file, buffer, size) != (ssize_t)size || fsync(file) || close(file) || rename(path, state_path))
         err(1, "%s", path);
     int directory = open(dirname(path), O_RDONLY);
     if (directory < 0 || fsync(directory) || close(directory)) err(1, "%s", path);
-}
-
-/* Reads the secret, or creates it if is_new or there is none. The next save_state makes its directory entry durable. */
-static void load_secret(bool is_new) {
-    char path[PATH_MAX];
-    snprintf(path, sizeof path, "%s%s", state_path, SECRET_SUFFIX);
-    has_unchecked_secret = !is_new && access(path, F_OK) != 0;
-    int file = open_sibling(has_unchecked_secret ? UNCHECKED_SECRET_SUFFIX : SECRET_SUFFIX, is_new ? O_TRUNC : 0, path);
-    read_file(path);
-    if (buffer_size == sizeof secret) memcpy(&secret, buffer, sizeof secret);
-    else if (getentropy(&secret, sizeof secret) || write(file, &secret, sizeof secret) != sizeof secret)
-        err(1, "%s", path);
-    if (fsync(file) || close(file)) err(1, "%s", path);
-}
-
-/* From now on, other consumers of the lane do not stop the terminal. */
-static void confirm_secret(void) {
-    char old_path[PATH_MAX], path[PATH_MAX];
-    snprintf(old_path, sizeof old_path, "%s%s", state_path, UNCHECKED_SECRET_SUFFIX);
-    snprintf(path, sizeof path, "%s%s", state_path, SECRET_SUFFIX);
-    if (has_unchecked_secret && rename(old_path, path)) err(1, "%s", path);
-    has_unchecked_secret = false;
 }
 
 /* A frozen state holds the evidence. */
@@ -199,10 +156,9 @@ static void exit_if_unusable(TilburyCode code) {
 
 static void load_state(void) {
     read_file(state_path);
-    if (buffer_size >= sizeof announcement && memcmp(buffer, ANNOUNCEMENT_TAG, sizeof ANNOUNCEMENT_TAG) == 0) {
-        memcpy(&announcement, buffer, sizeof announcement);
-        buffer_size -= sizeof announcement;
-        memmove(buffer, buffer + sizeof announcement, buffer_size);
+    if (buffer_size >= ANNOUNCEMENT_SIZE && memcmp(buffer, ANNOUNCEMENT_TAG, sizeof ANNOUNCEMENT_TAG) == 0) {
+        buffer_size -= ANNOUNCEMENT_SIZE;
+        memmove(buffer, buffer + ANNOUNCEMENT_SIZE, buffer_size);
     }
     memcpy(&progress, buffer, sizeof progress);
     size_t offset = sizeof progress, length = 0;
@@ -221,13 +177,15 @@ static void load_state(void) {
     check_code(tilbury_restore_client(buffer + offset, buffer_size - offset, &client));
 }
 
-static uint64_t parse_sequence(const char *text) {
+static uint64_t parse_number(const char *name, const char *text, uint64_t min_value, uint64_t max_value) {
     char *end;
-    uint64_t sequence = strtoull(text, &end, 10);
-    if (*end != '\0' || *text == '-' || sequence == 0 || sequence >> (63 - ATTEMPT_BIT_COUNT) != 0)
-        errx(1, "FIRST_SEQUENCE must be a number from 1 to 2^%d - 1", 63 - ATTEMPT_BIT_COUNT);
-    return sequence;
+    uint64_t value = strtoull(text, &end, 10);
+    if (end == text || *end != '\0' || *text == '-' || value < min_value || value > max_value)
+        errx(1, "%s must be a number from %" PRIu64 " to %" PRIu64, name, min_value, max_value);
+    return value;
 }
+
+static uint64_t parse_sequence(const char *text) { return parse_number("FIRST_SEQUENCE", text, 1, INT64_MAX); }
 
 static void create_client(const char *genesis_path, const char *operator_address) {
     TilburySettings settings = {.max_clock_drift_ms = TILBURY_DEFAULT_MAX_CLOCK_DRIFT_MS,
@@ -277,107 +235,6 @@ static TilburyCode catch_up(const char *gateway, bool *is_current) {
     *is_current =
         is_complete && new_status.known_term > known_term && is_block_recent(new_status.finalized, start_time_ms);
     return code;
-}
-
-/* Returns a number that rises with each announcement and each processed payment. */
-static uint64_t compute_position_counter(void) {
-    uint64_t counter = lane.next_sequence;
-    for (const TilburyGap *gap = gaps; gap < gaps + gap_count; gap++)
-        counter -= gap->last_sequence - gap->first_sequence + 1;
-    return (counter << ATTEMPT_BIT_COUNT) + announcement.attempt_count;
-}
-
-static TilburyPosition sign_position(void) {
-    TilburyPosition position;
-    TilburyLane cursor = lane;
-    cursor.next_sequence = MAX(lane.next_sequence, announcement.next_sequence);
-    check_code(
-        tilbury_sign_position(client, &secret, &cursor, compute_position_counter(), announcement.nonce, &position));
-    return position;
-}
-
-/* Returns whether request shows a gateway that stores no positions, as one of release 0.4.0, or such a proxy. */
-static bool is_permanent_refusal(const Request *request) {
-    long status = request->http_status;
-    const char *body = (const char *)request->body;
-    /* Such a gateway can have a position, and serves no payments either. */
-    if (strstr(body, "\"code\":\"unauthorized\"") || strstr(body, "\"code\":\"forbidden\"")) return false;
-    if (status == HTTP_STATUS_INTERNAL) return strstr(body, "\"code\":\"internal\"") != NULL;
-    return status >= 400 && status <= HTTP_STATUS_NOT_IMPLEMENTED && status != HTTP_STATUS_TIMEOUT &&
-           status != HTTP_STATUS_RATE_LIMITED;
-}
-
-/* Reads the gateway's answer to a position, and exits if it has a later one. */
-static void read_position_answer(Gateway *gateway) {
-    const Request *request = &gateway->position_request;
-    TilburyPosition position = sign_position();
-    uint64_t later_sequence = 0;
-    bool has_other_consumer = false;
-    bool is_reply = tilbury_check_position(client, request->body, request->size, &position, &later_sequence,
-                                           &has_other_consumer) == TILBURY_CODE_OK;
-    if (has_other_consumer && has_unchecked_secret)
-        errx(1,
-             "%s has no secret, and another terminal has used its lane, so it can be an older copy. Run `init` with a "
-             "new file and the first payment that no terminal has processed, which is at least %" PRIu64,
-             state_path, lane.next_sequence);
-    if (later_sequence != 0)
-        errx(1,
-             "%s is an older copy: a newer one has reached payment %" PRIu64
-             ", and can have stopped before it printed its last page. Run `init` with a new file and FIRST_SEQUENCE "
-             "%" PRIu64,
-             state_path, later_sequence - 1, later_sequence);
-    if (request->http_status == HTTP_STATUS_OK || is_permanent_refusal(request)) {
-        gateway->answered_counter = gateway->sent_counter;
-        gateway->failure_count = 0;
-        gateway->has_reply = is_reply;
-        gateway->sample_count = is_reply ? MIN(gateway->sample_count + 1, SAMPLE_COUNT) : SAMPLE_COUNT;
-    } else {
-        bool is_frequent = ++gateway->failure_count < POSITION_ATTEMPT_COUNT || !is_rollback_checked;
-        gateway->retry_time_ms = get_uptime_ms() + (is_frequent ? POLL_INTERVAL_MS : POSITION_TIMEOUT_MS);
-    }
-    gateway->sent_counter = 0;
-}
-
-/* Reads the answers that have arrived, and sends the position to each gateway that lacks it. It waits for none. */
-static void publish_position(void) {
-    uint64_t counter = compute_position_counter();
-    for (Gateway *gateway = gateways; gateway < gateways + gateway_count; gateway++) {
-        if (gateway->position_request.is_pending) continue;
-        if (gateway->sent_counter != 0) read_position_answer(gateway);
-        bool is_sample = gateway->sample_count < SAMPLE_COUNT;
-        if ((gateway->answered_counter == counter && !is_sample) || get_uptime_ms() < gateway->retry_time_ms) continue;
-        curl_easy_setopt(gateway->position_request.curl, CURLOPT_FORBID_REUSE, (long)is_sample);
-        TilburyPosition position = sign_position();
-        curl_easy_setopt(gateway->position_request.curl, CURLOPT_COPYPOSTFIELDS, position.bytes);
-        start_request(&gateway->position_request, "%s/v1/positions", gateway->url);
-        gateway->sent_counter = counter;
-    }
-}
-
-/* Tells the gateways that the terminal processes the payments below next_sequence. It exits if a running copy has been
- * first at any of them, and waits for one answer, and for a while for the gateways that have not failed. */
-static void announce_payments(uint64_t next_sequence) {
-    memcpy(announcement.tag, ANNOUNCEMENT_TAG, sizeof announcement.tag);
-    announcement.attempt_count++;
-    announcement.next_sequence = MAX(announcement.next_sequence, next_sequence);
-    if (getentropy(&announcement.nonce, sizeof announcement.nonce)) err(1, "getentropy");
-    save_state();
-    /* A new copy must find the backend of a load balancer to which the other has sent its position. */
-    for (Gateway *gateway = gateways; gateway < gateways + gateway_count && !has_announced; gateway++)
-        if (gateway->has_reply) gateway->sample_count = 0;
-    has_announced = true;
-    uint64_t deadline_ms = get_uptime_ms() + COMPARISON_TIMEOUT_MS;
-    for (;; run_requests(POLL_INTERVAL_MS)) {
-        bool has_answer = false, is_complete = true;
-        publish_position();
-        for (const Gateway *gateway = gateways; gateway < gateways + gateway_count; gateway++) {
-            bool is_answered = gateway->answered_counter == compute_position_counter();
-            has_answer |= is_answered;
-            if (gateway->failure_count == 0 && (!is_answered || gateway->sample_count < SAMPLE_COUNT))
-                is_complete = false;
-        }
-        if (has_answer && (is_complete || get_uptime_ms() >= deadline_ms)) return;
-    }
 }
 
 static Request *request_ranges(Request *request, const char *gateway) {
@@ -452,21 +309,22 @@ static TilburyCode process_page(TilburyClient *verifier, const char *gateway, co
     exit_if_unusable(code);
     if (*count == 0) return code;
     compare_gateways(gateway);
-    announce_payments(range.first_sequence + *count);
-    announcement = (Announcement){0};
     if (range.first_sequence > lane.next_sequence) search.start_time_ms = search.interval_ms = 0;
     check_code(tilbury_record_payments(&lane, gaps, MIN(gap_count + 1, GAP_CAPACITY), range.first_sequence, *count));
     count_gaps();
-    /* A real terminal stores its release of the goods in this same write. */
+    /* A real terminal stores the payments in this same write. */
     save_state();
     for (size_t index = 0; index < *count; index++) {
         const TilburyPayment *payment = &payments[index];
         printf("payment %" PRIu64 ": %" PRIu64 " base units of asset %u\n", payment->sequence, payment->amount,
                (unsigned)payment->asset);
+        bool is_released;
+        check_code(tilbury_settle_sale(&sale, payment, &is_released));
+        if (is_released) printf("released %" PRIu64 "\n", payment->sequence);
     }
     if (fflush(stdout) || ferror(stdout))
         err(1, "cannot print payments %" PRIu64 " to %" PRIu64, range.first_sequence, payments[*count - 1].sequence);
-    publish_position();
+    if (sale.reference_size > 0 && !sale.is_open) exit(0);
     return code;
 }
 
@@ -547,11 +405,10 @@ static void advance_search(void) {
     request_page(&search.request, gateways[search.gateway_index].url, search.sequence);
 }
 
-/* Continues the publication of the position and the search for duration_ms. */
+/* Continues the search for duration_ms. */
 static void run_background_tasks(uint64_t duration_ms) {
     for (uint64_t time_ms = get_uptime_ms(), end_ms = time_ms + duration_ms; time_ms < end_ms;
          time_ms = get_uptime_ms()) {
-        publish_position();
         if (is_position_proven) advance_search();
         run_requests((int)(end_ms - time_ms));
     }
@@ -641,27 +498,7 @@ static TilburyCode audit_gateway(const char *gateway, bool may_skip, bool *is_cu
     return code;
 }
 
-/* Waits for one gateway's answer to the position, and for a while for the others, because one can lack positions. */
-static void check_rollback(void) {
-    uint64_t deadline_ms = get_uptime_ms() + POSITION_TIMEOUT_MS;
-    for (;; run_requests(POLL_INTERVAL_MS)) {
-        bool has_answer = false, has_reply = false, has_failure = false, is_pending = false;
-        publish_position();
-        for (const Gateway *gateway = gateways; gateway < gateways + gateway_count; gateway++) {
-            has_answer |= gateway->sample_count > 0;
-            has_reply |= gateway->has_reply;
-            if (gateway->failure_count >= POSITION_ATTEMPT_COUNT) has_failure = true;
-            else if (gateway->sample_count < SAMPLE_COUNT) is_pending = true;
-        }
-        /* A gateway that stores no positions says nothing about those of a failing one. */
-        is_rollback_checked =
-            has_answer && ((!is_pending && (has_reply || !has_failure)) || get_uptime_ms() >= deadline_ms);
-        if (is_rollback_checked) return;
-    }
-}
-
 static void create_gateways(char **urls, int url_count) {
-    struct curl_slist *headers = curl_slist_append(NULL, "Content-Type: application/octet-stream");
     /* An edge then waits for no gateway that is down, because the search asks for each gap again. */
     struct curl_slist *read_headers = curl_slist_append(NULL, "Prefer: reachable");
     gateway_count = url_count;
@@ -670,14 +507,19 @@ static void create_gateways(char **urls, int url_count) {
     create_request(&search.request, GATEWAY_TIMEOUT_MS);
     curl_easy_setopt(response.curl, CURLOPT_HTTPHEADER, read_headers);
     curl_easy_setopt(search.request.curl, CURLOPT_HTTPHEADER, read_headers);
-    if (headers == NULL || read_headers == NULL || gateways == NULL) errx(1, "cannot initialize libcurl");
-    for (int index = 0; index < url_count; index++) {
-        Request *request = &gateways[index].position_request;
-        gateways[index].url = urls[index];
-        create_request(request, MIN(POSITION_TIMEOUT_MS, GATEWAY_TIMEOUT_MS));
-        curl_easy_setopt(request->curl, CURLOPT_HTTPHEADER, headers);
-        curl_easy_setopt(request->curl, CURLOPT_POSTFIELDSIZE, (long)TILBURY_POSITION_SIZE);
-    }
+    if (read_headers == NULL || gateways == NULL) errx(1, "cannot initialize libcurl");
+    for (int index = 0; index < url_count; index++) gateways[index].url = urls[index];
+}
+
+static void open_sale(const char *asset, const char *amount) {
+    TilburySaleTerms terms = {.amount = parse_number("BASE_UNITS", amount, 1, INT64_MAX),
+                              .asset = (uint16_t)parse_number("ASSET_INDEX", asset, 0, UINT16_MAX),
+                              .expiry_ms = get_time_ms() + SALE_VALIDITY_MS};
+    uint64_t random_bits;
+    if (getentropy(&random_bits, sizeof random_bits)) err(1, "getentropy");
+    check_code(tilbury_open_sale((const uint8_t *)SALE_NAME, strlen(SALE_NAME), &terms, random_bits, &sale));
+    printf("reference %.*s\n", (int)sale.reference_size, (const char *)sale.reference);
+    if (fflush(stdout)) err(1, "cannot print the reference");
 }
 
 static void run_terminal(char **urls, int url_count) {
@@ -685,8 +527,6 @@ static void run_terminal(char **urls, int url_count) {
     check_code(
         tilbury_create_start_check(client, lane.next_sequence, (uint64_t)gateway_count, get_uptime_ms(), &start_check));
     is_position_proven = lane.next_sequence == 1;
-    check_rollback();
-    confirm_secret();
     /* A payment is skipped only after every gateway has failed to serve it. */
     uint64_t audit_time_ms = 0, failure_count = 0, comparison_failure_count = 0;
     /* A new gateway is asked for this block, because the much later headers of a fork would not contradict it. */
@@ -741,7 +581,6 @@ static void rewind_lane(uint64_t sequence) {
         lane.next_sequence = MIN(lane.next_sequence, gaps[gap_count - 1].first_sequence);
         gaps[gap_count - 1] = (TilburyGap){0};
     }
-    announcement = (Announcement){0};
 }
 
 int main(int argc, char **argv) {
@@ -749,7 +588,10 @@ int main(int argc, char **argv) {
     const char *command = argc >= 4 ? argv[1] : "";
     bool is_init = strcmp(command, "init") == 0 && (argc == 6 || argc == 7),
          is_import = strcmp(command, "import") == 0 && (argc == 4 || argc == 5),
-         is_recovery = strcmp(command, "recover") == 0 && argc == 7, is_run = strcmp(command, "run") == 0;
+         is_recovery = strcmp(command, "recover") == 0 && argc == 7,
+         is_sale = strcmp(command, "sell") == 0 && argc >= 6, is_run = is_sale || strcmp(command, "record") == 0;
+    if (strcmp(command, "run") == 0)
+        errx(2, "`run` is now `record`, whose lines a restored state file repeats. Only `sell` releases goods");
     if (!is_init && !is_import && !is_recovery && !is_run) errx(2, "usage: see the top of terminal.c");
     state_path = argv[2];
     if (flock(open_sibling(".lock", 0, lock_path), LOCK_EX | LOCK_NB)) err(1, "%s is in use", state_path);
@@ -774,11 +616,11 @@ int main(int argc, char **argv) {
         read_file(argv[is_import ? 3 : 4]);
         check_code(tilbury_import_checkpoint(client, buffer, buffer_size, get_time_ms()));
     }
-    /* The gateways have higher positions of the secret from before a recovery. */
-    load_secret(is_init || is_recovery);
     save_state();
     if (is_init || is_recovery) unlink(fork_path);
-    if (is_run) run_terminal(argv + 3, argc - 3);
+    if (is_sale) open_sale(argv[3], argv[4]);
+    int url_index = is_sale ? 5 : 3;
+    if (is_run) run_terminal(argv + url_index, argc - url_index);
     tilbury_destroy_client(client);
     return 0;
 }

@@ -20,16 +20,6 @@
 #define TILBURY_MAX_REQUEST_SIZE 512
 
 /**
- * The size of a terminal's secret.
- */
-#define TILBURY_SECRET_SIZE 32
-
-/**
- * The size of a signed position.
- */
-#define TILBURY_POSITION_SIZE 154
-
-/**
  * Maximum size of any input. No answer of a gateway is larger.
  */
 #define TILBURY_MAX_INPUT_SIZE 2097152
@@ -97,6 +87,28 @@ typedef enum TilburyHoldStatus {
 } TilburyHoldStatus;
 
 /**
+ * What a payment's reference is.
+ */
+typedef enum TilburyReferenceKind {
+  /**
+   * The payment has none.
+   */
+  TILBURY_REFERENCE_KIND_NONE = 0,
+  /**
+   * The merchant's invoice identifier.
+   */
+  TILBURY_REFERENCE_KIND_INVOICE = 1,
+  /**
+   * An address on the bridge's partner ledger.
+   */
+  TILBURY_REFERENCE_KIND_PARTNER_ADDRESS = 2,
+  /**
+   * The ID of the refunded transfer.
+   */
+  TILBURY_REFERENCE_KIND_REFUND = 3,
+} TilburyReferenceKind;
+
+/**
  * The state of a backlog.
  */
 typedef enum TilburyBacklogStatus {
@@ -157,28 +169,6 @@ typedef enum TilburyStartVerdict {
    */
   TILBURY_START_VERDICT_REFUTED = 3,
 } TilburyStartVerdict;
-
-/**
- * What a payment's reference is.
- */
-typedef enum TilburyReferenceKind {
-  /**
-   * The payment has none.
-   */
-  TILBURY_REFERENCE_KIND_NONE = 0,
-  /**
-   * The merchant's invoice identifier.
-   */
-  TILBURY_REFERENCE_KIND_INVOICE = 1,
-  /**
-   * An address on the bridge's partner ledger.
-   */
-  TILBURY_REFERENCE_KIND_PARTNER_ADDRESS = 2,
-  /**
-   * The ID of the refunded transfer.
-   */
-  TILBURY_REFERENCE_KIND_REFUND = 3,
-} TilburyReferenceKind;
 
 /**
  * A verifier of proofs from untrusted gateways.
@@ -345,14 +335,86 @@ typedef struct TilburyHoldVerdict {
 } TilburyHoldVerdict;
 
 /**
- * Random bytes that a terminal creates with its state, and stores beside it. They control no funds.
+ * What a customer must pay.
  */
-typedef struct TilburySecret {
+typedef struct TilburySaleTerms {
   /**
-   * The bytes.
+   * The price, in base units of `asset`.
    */
-  uint8_t bytes[TILBURY_SECRET_SIZE];
-} TilburySecret;
+  uint64_t amount;
+  /**
+   * The asset's index in the genesis document.
+   */
+  uint16_t asset;
+  /**
+   * The latest time of a block that can pay it. Keep it within 14 days, and put it in the payment request.
+   */
+  uint64_t expiry_ms;
+} TilburySaleTerms;
+
+/**
+ * The permission to release the goods of one sale. Keep it in memory only: a stored one would release them again after a restore.
+ */
+typedef struct TilburySale {
+  /**
+   * Its terms.
+   */
+  struct TilburySaleTerms terms;
+  /**
+   * Whether no payment has released it yet. Clear it to cancel the sale.
+   */
+  bool is_open;
+  /**
+   * The number of bytes of `reference` that are used.
+   */
+  size_t reference_size;
+  /**
+   * The reference for the payment request: the sale's name and a nonce. It is not terminated.
+   */
+  uint8_t reference[TILBURY_MAX_REFERENCE_SIZE];
+} TilburySale;
+
+/**
+ * A final, successful transfer to the watched lane.
+ */
+typedef struct TilburyPayment {
+  /**
+   * Its position in the lane.
+   */
+  uint64_t sequence;
+  /**
+   * The amount, in base units of `asset`.
+   */
+  uint64_t amount;
+  /**
+   * The asset's index in the genesis document.
+   */
+  uint16_t asset;
+  /**
+   * The transaction's ID.
+   */
+  uint8_t id[32];
+  /**
+   * The payer.
+   */
+  struct TilburyAddress sender;
+  /**
+   * The block that executed it.
+   */
+  struct TilburyBlock block;
+  /**
+   * What `reference` is.
+   */
+  enum TilburyReferenceKind reference_kind;
+  /**
+   * The number of bytes of `reference` that are used.
+   */
+  size_t reference_size;
+  /**
+   * Bytes that the payer chose. They are not terminated, and need not be text.
+   */
+  uint8_t reference[TILBURY_MAX_REFERENCE_SIZE];
+} TilburyPayment;
 
 /**
  * The lane that a terminal watches, and its progress.
@@ -371,16 +433,6 @@ typedef struct TilburyLane {
    */
   uint64_t next_sequence;
 } TilburyLane;
-
-/**
- * The body of `POST /v1/positions`.
- */
-typedef struct TilburyPosition {
-  /**
-   * The encoding.
-   */
-  uint8_t bytes[TILBURY_POSITION_SIZE];
-} TilburyPosition;
 
 /**
  * Payments that exist, and that the terminal has not processed. An unused entry is zero.
@@ -443,48 +495,6 @@ typedef struct TilburyStartAudit {
    */
   uint64_t payment_time_ms;
 } TilburyStartAudit;
-
-/**
- * A final, successful transfer to the watched lane.
- */
-typedef struct TilburyPayment {
-  /**
-   * Its position in the lane.
-   */
-  uint64_t sequence;
-  /**
-   * The amount, in base units of `asset`.
-   */
-  uint64_t amount;
-  /**
-   * The asset's index in the genesis document.
-   */
-  uint16_t asset;
-  /**
-   * The transaction's ID.
-   */
-  uint8_t id[32];
-  /**
-   * The payer.
-   */
-  struct TilburyAddress sender;
-  /**
-   * The block that executed it.
-   */
-  struct TilburyBlock block;
-  /**
-   * What `reference` is.
-   */
-  enum TilburyReferenceKind reference_kind;
-  /**
-   * The number of bytes of `reference` that are used.
-   */
-  size_t reference_size;
-  /**
-   * Bytes that the payer chose. They are not terminated, and need not be text.
-   */
-  uint8_t reference[TILBURY_MAX_REFERENCE_SIZE];
-} TilburyPayment;
 
 #ifdef __cplusplus
 extern "C" {
@@ -590,34 +600,25 @@ enum TilburyCode tilbury_verify_hold(struct TilburyClient *client,
                                      struct TilburyHoldVerdict *verdict);
 
 /**
- * Writes the `position` of `lane`, signed with `secret`. `counter` must rise with each position that differs from the last.
- *
- * Before it processes payments, a terminal stores and sends a position with a random `nonce`. A copy of its state that reaches the
- * same `counter` then finds that position at the gateways.
- */
-enum TilburyCode tilbury_sign_position(const struct TilburyClient *client,
-                                       const struct TilburySecret *secret,
-                                       const struct TilburyLane *lane,
-                                       uint64_t counter,
-                                       uint64_t nonce,
-                                       struct TilburyPosition *position);
-
-/**
- * Verifies a gateway's answer to `position`, which must be the terminal's latest. If it proves that a newer copy of the state
- * has existed, it writes that copy's next sequence number to `later_sequence`, and otherwise 0.
- *
- * `has_other_consumer` is the gateway's claim that the lane has a position with another secret. Heed it only if the state is
- * older than its secret: it can then be a backup from before an upgrade.
+ * Writes a `sale` whose reference starts with `name`, of at most 50 bytes. `random_bits` must come from a secure generator, so that
+ * no earlier payment has that reference.
  *
  * # Safety
- * `data` must point to `size` bytes.
+ * `name` must point to `name_size` bytes.
  */
-enum TilburyCode tilbury_check_position(const struct TilburyClient *client,
-                                        const uint8_t *data,
-                                        size_t size,
-                                        const struct TilburyPosition *position,
-                                        uint64_t *later_sequence,
-                                        bool *has_other_consumer);
+enum TilburyCode tilbury_open_sale(const uint8_t *name,
+                                   size_t name_size,
+                                   const struct TilburySaleTerms *terms,
+                                   uint64_t random_bits,
+                                   struct TilburySale *sale);
+
+/**
+ * Writes whether the verified `payment` releases the goods of `sale`, which is then closed. A payment that releases no sale in memory
+ * is only recorded: an earlier run can have acted on it.
+ */
+enum TilburyCode tilbury_settle_sale(struct TilburySale *sale,
+                                     const struct TilburyPayment *payment,
+                                     bool *is_released);
 
 /**
  * Records `count` verified payments from `first_sequence` in `lane` and `gaps`. The payments that they pass become a gap.

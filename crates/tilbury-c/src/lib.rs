@@ -8,7 +8,7 @@
 mod boundary;
 mod client;
 mod hold;
-mod position;
+mod sale;
 mod terminal;
 mod values;
 mod verification;
@@ -16,7 +16,7 @@ mod verification;
 pub use boundary::{TilburyCode, tilbury_get_error_message};
 pub use client::*;
 pub use hold::*;
-pub use position::*;
+pub use sale::*;
 pub use terminal::*;
 pub use values::*;
 pub use verification::*;

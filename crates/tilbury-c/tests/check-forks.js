@@ -1,14 +1,11 @@
 // Runs the example terminal against gateways of two forks. Usage: node check-forks.js TERMINAL RESPONSE_DIRECTORY
 // The directory has the files of the example write_test_files.
 import assert from "node:assert/strict";
-import { Buffer } from "node:buffer";
 import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
-import { buffer } from "node:stream/consumers";
-import { test } from "node:test";
 import { promisify } from "node:util";
 
 const [terminal, directory] = process.argv.slice(2);
@@ -22,7 +19,6 @@ const GATEWAYS = {
   "shorter-fork": (kind, height) => kind === "finality" && height <= FORK_HEIGHT && "conflicting-proof",
   "longer-fork": (kind) => ({ receipts: "fork-receipt-page", finality: "conflicting-proof" })[kind],
   "continuing-fork": (kind) => kind === "receipts" && "fork-receipt-page",
-  "shared-lane": (kind) => kind === "receipts" && "receipt-page",
 };
 
 GATEWAYS["failing-fork"] = GATEWAYS["longer-fork"];
@@ -30,8 +26,6 @@ let failureCount = 0;
 
 const server = createServer((request, response) => {
   const { pathname, searchParams } = new URL(request.url, "http://localhost");
-  // It replies with the request's position, and that the lane has another consumer.
-  if (pathname === "/shared-lane/v1/positions") return buffer(request).then((body) => response.end(Buffer.from([...body, 1])), () => response.destroy());
   const [, name, , , kind] = pathname.split("/");
   if (name === "failing-fork" && kind === "finality" && (failureCount += 1) === 1) return response.writeHead(502).end();
   const fileName = GATEWAYS[name](kind, Number(searchParams.get("height")));
@@ -48,7 +42,7 @@ for (const [checkpointName, gatewayNames, expectedMessage] of [
   execFileSync(terminal, ["init", statePath, join(directory, "genesis.json"), merchant, "1", operator]);
   execFileSync(terminal, ["import", statePath, join(directory, checkpointName)]);
   const urls = gatewayNames.map((name) => `http://127.0.0.1:${server.address().port}/${name}`);
-  await assert.rejects(promisify(execFile)(terminal, ["run", statePath, ...urls], { timeout: 60_000 }), { stdout: "", stderr: expectedMessage });
+  await assert.rejects(promisify(execFile)(terminal, ["record", statePath, ...urls], { timeout: 60_000 }), { stdout: "", stderr: expectedMessage });
   assert.throws(() => execFileSync(terminal, ["import", statePath, join(directory, "fork-checkpoint-file")], { stdio: "pipe" }), /Run `recover`/);
 }
 
@@ -58,7 +52,7 @@ for (const [checkpointName, gatewayNames, expectedMessage] of [
  * @param {string} gatewayName
  */
 async function readPayments(statePath, gatewayName) {
-  const child = spawn(terminal, ["run", statePath, `http://127.0.0.1:${server.address().port}/${gatewayName}`], { timeout: 60_000 });
+  const child = spawn(terminal, ["record", statePath, `http://127.0.0.1:${server.address().port}/${gatewayName}`], { timeout: 60_000 });
   const closure = once(child, "close");
   const [output] = await Promise.race([once(child.stdout, "data"), closure]);
   child.kill();
@@ -71,16 +65,9 @@ const [statePath, genesisPath] = [join(directory, "recovered.state"), join(direc
 execFileSync(terminal, ["init", statePath, genesisPath, merchant, "1", operator]);
 execFileSync(terminal, ["import", statePath, join(directory, "checkpoint-file")]);
 assert.match(await readPayments(statePath, "chain"), /^payment 1: 1250 /);
-await assert.rejects(promisify(execFile)(terminal, ["run", statePath, `http://127.0.0.1:${server.address().port}/longer-fork`], { timeout: 60_000 }), /conflicts with/);
+await assert.rejects(promisify(execFile)(terminal, ["record", statePath, `http://127.0.0.1:${server.address().port}/longer-fork`], { timeout: 60_000 }), /conflicts with/);
 const recoverState = (sequence) => execFileSync(terminal, ["recover", statePath, genesisPath, join(directory, "fork-checkpoint-file"), sequence, operator], { stdio: "pipe" });
 assert.throws(() => recoverState("4"), /above the next payment, 3/);
 recoverState("1");
 assert.match(await readPayments(statePath, "continuing-fork"), /^payment 1: 1 /);
-
-await test("known_issue_two_c_terminals_of_one_lane_print_one_payment", async () => {
-  const secondPath = join(directory, "second.state");
-  execFileSync(terminal, ["init", secondPath, genesisPath, merchant, "1", operator]);
-  execFileSync(terminal, ["import", secondPath, join(directory, "checkpoint-file")]);
-  assert.match(await readPayments(secondPath, "shared-lane"), /^payment 1:/, "the known issue no longer shows");
-});
 server.close();

@@ -2,7 +2,6 @@
 // the fault; any other name selects none. Usage: node withholding-gateway.js GATEWAY_URL MERCHANT_ADDRESS
 import { Buffer } from "node:buffer";
 import { createServer } from "node:http";
-import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
 /** The tags of the proof and of its header proof, the header, and the tag of the certificate precede it. */
@@ -34,28 +33,13 @@ async function fetchOldAnswers() {
   }
 }
 
-/** @type {Map<string, number>} */
-const positionCounts = new Map();
-/** @type {(name: string) => number} Returns the number of positions for that fault, with the present one. */
-const countPosition = (name) => positionCounts.set(name, (positionCounts.get(name) ?? 0) + 1).get(name);
 const oldAnswers = await fetchOldAnswers();
 
 /** @type {import("node:http").RequestListener} */
 async function answerRequest(request, response) {
   const { url } = request;
-  // The first backends have no position, and reply with the request's.
-  if (url === "/balancer/v1/positions") {
-    if (countPosition("balancer") > 3) return response.writeHead(307, { location: `${process.argv[2]}/v1/positions` }).end();
-    return response.end(Buffer.concat([await buffer(request), Buffer.alloc(1)]));
-  }
-  if (/^\/copy-\d\/v1\/positions/.test(url)) return response.writeHead(307, { location: `${process.argv[2]}/v1/positions` }).end();
-  // It refuses the first positions with the status in its name, and then redirects them.
-  const [, transientStatus] = /^\/transient-(\d+)\/v1\/positions/.exec(url) ?? [];
-  if (transientStatus) {
-    return response.writeHead(countPosition(transientStatus) > 3 ? 307 : Number(transientStatus), { location: `${process.argv[2]}/v1/positions` }).end();
-  }
-  // A terminal sends these to all its gateways, so they do not show which one it follows.
-  if (/\/v1\/(positions|proofs\/finality)/.test(url)) {
+  // A terminal sends this to all its gateways, so it does not show which one it follows.
+  if (url.includes("/v1/proofs/finality")) {
     if (url.startsWith("/spare/")) console.log(url);
     return response.writeHead(404).end();
   }

@@ -10,7 +10,6 @@ mod comparison;
 mod error;
 mod offers;
 mod payment;
-mod position;
 mod rules;
 mod session;
 mod state;

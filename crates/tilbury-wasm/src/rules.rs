@@ -1,8 +1,8 @@
 //! The functions of `tilbury-terminal`. The input is a JSON array of the arguments. The caller holds all state, so a
 //! function that changes its first argument returns it.
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tilbury_terminal::audit::{AuditRecord, Backlog, DEFAULT_MAX_STALENESS_MS, compute_max_block_age_ms};
 use tilbury_terminal::clock::{ChainClock, TimeSample};
 use tilbury_terminal::gaps::Position;
@@ -10,6 +10,7 @@ use tilbury_terminal::invoice::{
     AssetAmount, IncomingPayment, Lifetime, NamedInvoice, UnresolvedPayment, compute_expiry_ms, select_payments,
 };
 use tilbury_terminal::refunds::RefundSearch;
+use tilbury_terminal::sale::{self, Decision, NamedSale, Nonce};
 use tilbury_terminal::start::StartCheck;
 
 use crate::error::CallError;
@@ -24,7 +25,7 @@ fn call_with_json<A: DeserializeOwned, R: Serialize>(input: &[u8], function: fn(
 
 /// Runs the function `name`, if there is one.
 pub(crate) fn apply_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallError>> {
-    [apply_clock_rule, apply_lane_rule, apply_invoice_rule, apply_refund_rule]
+    [apply_clock_rule, apply_lane_rule, apply_invoice_rule, apply_sale_rule, apply_refund_rule]
         .into_iter()
         .find_map(|apply| apply(name, input))
 }
@@ -94,17 +95,59 @@ fn apply_invoice_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallE
                 lifetime.find_unpaid_time_ms(position.get_first_complete_sequence(), record, now_ms)
             })
         }
-        b"find_parked_reason" => {
-            call_with_json(input, |(payment, invoice): (IncomingPayment<AssetCode>, Option<NamedInvoice<_>>)| {
-                payment.find_parked_reason(invoice.as_ref())
-            })
-        }
         b"select_payments" => call_with_json(
             input,
             |(price, candidates, sequences): (AssetAmount<AssetCode>, Vec<UnresolvedPayment<_>>, Vec<_>)| {
                 select_payments(&price, candidates, &sequences)
             },
         ),
+        _ => return None,
+    })
+}
+
+/// A [`NamedSale`] whose nonce is text.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct SaleFields {
+    invoice: NamedInvoice<AssetCode>,
+    nonce: Option<String>,
+    is_of_current_run: bool,
+}
+
+fn parse_nonce(text: Option<String>) -> Option<Nonce> {
+    text?.as_bytes().try_into().ok()
+}
+
+fn format_text(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).into_owned()
+}
+
+fn apply_sale_rule(name: &[u8], input: &[u8]) -> Option<Result<Vec<u8>, CallError>> {
+    Some(match name {
+        b"get_sale_limits" => call_with_json(input, |[]: [(); 0]| {
+            (sale::MAX_NAME_LENGTH, sale::DEFAULT_VALIDITY_MS, sale::MAX_VALIDITY_MS)
+        }),
+        b"encode_nonce" => {
+            call_with_json(input, |(bytes,)| format_text(&sale::encode_nonce(u64::from_le_bytes(bytes))))
+        }
+        b"split_reference" => call_with_json(input, |(reference,): (String,)| {
+            let (name, nonce) = sale::split_reference(reference.as_bytes());
+            (format_text(name), nonce.map(|nonce| format_text(&nonce)))
+        }),
+        // The result is the parked reason, and whether the payment releases goods.
+        b"decide_payment" => {
+            call_with_json(input, |(payment, nonce, fields): (IncomingPayment<AssetCode>, _, Option<SaleFields>)| {
+                let named_sale = fields.map(|SaleFields { invoice, nonce, is_of_current_run }| NamedSale {
+                    invoice,
+                    nonce: parse_nonce(nonce),
+                    is_of_current_run,
+                });
+                match sale::decide_payment(&payment, parse_nonce(nonce), named_sale.as_ref()) {
+                    Decision::Park(reason) => (Some(reason), false),
+                    decision => (None, decision == Decision::Release),
+                }
+            })
+        }
         _ => return None,
     })
 }

@@ -10,7 +10,6 @@ use crate::comparison::compare_claims;
 use crate::error::CallError;
 use crate::offers;
 use crate::payment::{build_payment, format_address};
-use crate::position::describe_position;
 use crate::state::{decode_state, encode_state};
 
 /// A client, and the assets of its genesis document, which give amounts their precision.
@@ -77,7 +76,6 @@ pub(crate) fn call_method(
         b"build_exchange" => offers::build_exchange(chain_id, &session.assets, input)?,
         b"verify_hold" => offers::verify_hold(&mut session.client, &session.assets, input, now_ms)?,
         b"verify_holder" => offers::describe_holder(&mut session.client, input, now_ms)?,
-        b"describe_position" => describe_position(&chain_id, input)?,
         b"list_assets" => session.assets.iter().map(|record| record.code.as_str()).collect(),
         _ => return Err(CallError::from_input("unknown method")),
     };

@@ -42,7 +42,7 @@ try {
   for await (const update of watchPayments(client, gatewayUrls, { address, lane: 0, ...position })) {
     const hasNewGap = update.position.gaps.length > position.gaps.length;
     position = update.position;
-    // A real terminal stores the release of goods in this same write.
+    // A real program stores the payments in this same write. A restored file repeats them, so only a `Till` releases goods.
     saveState();
     if (update.payments.length > 0) await printPayments(update.payments);
     if (hasNewGap) console.error(`no gateway retains the payments ${JSON.stringify(position.gaps)}`);

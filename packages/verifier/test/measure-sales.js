@@ -20,15 +20,18 @@ const client = {
   getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: timestampMs, slot_duration_ms: 60_000 }),
   getState: () => new Uint8Array(),
   startFromCheckpoint() {},
+  estimateGatewayTimeMs: () => NaN,
+  confirmsLocalClock: () => false,
+  fetchClaim: (_, height) => ({ height }),
   fetchAccount: () => ({ height: 1, timestamp_ms: Date.now() - 5_000, account: { outgoing_sequence: 0, lanes: [{ lane: 0, incoming_sequence: historyLength }] } }),
   fetchPayments(_, { fromSequence }) {
-    const transfer = { incoming_sequence: fromSequence, amount: { asset: "USD", value: "5.00" }, reference: { kind: "invoice", text: `INV-${fromSequence}` } };
+    const transfer = { incoming_sequence: fromSequence, amount: { asset: "USD", value: "5.00" }, reference: { kind: "invoice", text: till.getInvoice(`INV-${fromSequence}`).paymentReference } };
     return [{ id: formatId(fromSequence), sender: "til1payer", timestamp_ms: timestampMs, transfer }];
   },
 };
 let savedSize = 0;
 const storage = { [method]: (value) => void (savedSize += JSON.stringify(value).length), ...(method === "saveRecords" && { records: [] }) };
-const till = new Till(client, { genesis: '{"assets":[{"code":"USD","decimals":2}]}', address: "til1shop", lane: 0, state, ...storage });
+const till = new Till(client, { genesis: '{"assets":[{"code":"USD","decimals":2}]}', address: "til1shop", lane: 0, state, handlesRecordedSales: true, ...storage });
 const updates = till.followLane(["scripted"]);
 
 async function runSale(sequence) {

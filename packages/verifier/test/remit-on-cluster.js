@@ -18,7 +18,7 @@ const runCommand = (text) => JSON.parse(execFileSync(tilburyPath, `--json ${text
 
 /** @param {import("node:test").TestContext} context */
 async function checkRequestedHold(context) {
-  const till = new Till(await LightClient.create({ genesis }), { genesis, address: bob, lane: 7, records: [], saveRecords() {} });
+  const till = new Till(await LightClient.create({ genesis }), { genesis, address: bob, lane: 7, records: [], saveRecords() {}, handlesRecordedSales: true });
   const updates = till.followLane(urls);
   await updates.next();
   const terms = { asset: "KES", amount: "90", holdForS: 600 };

@@ -13,9 +13,6 @@ import { Till } from "@tilbury/verifier/till";
  * @property {number} [pageLength]
  * @property {number[]} [missingIncoming]
  * @property {number[]} [missingOutgoing]
- * @property {{ httpStatus: number, code?: string }} [positionRefusal] Its answer to each position.
- * @property {Map<string, object>[]} [backends] The positions of each backend of a load balancer, which takes them in turn.
- * @property {number} [positionCount] The number of positions that it has received.
  * @property {boolean} [claimsNextReceipt] It claims to retain the receipt after any that it refuses.
  */
 
@@ -45,18 +42,7 @@ function createClient(lane) {
     getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: lane.chainSlotDurationMs, is_frozen: lane.isFrozen, expiry_ms: finalizedTimeMs + TRUSTING_PERIOD_MS }),
     getState: () => new Uint8Array(),
     startFromCheckpoint: async () => {},
-    sendPosition: answer((gateway, position) => {
-      const { positionRefusal, backends = [lane.positions] } = gateway;
-      if (positionRefusal) throw Object.assign(new VerifierError({ message: "position is refused", recovery: "change_gateway" }), positionRefusal);
-      const positions = backends[(gateway.positionCount = (gateway.positionCount ?? 0) + 1) % backends.length];
-      if (!(positions.get(position.secret)?.counter >= position.counter)) positions.set(position.secret, position);
-      return { latest: positions.get(position.secret), hasOtherConsumer: positions.size > 1 };
-    }),
     estimateGatewayTimeMs: ({ sendsDate = false, clockErrorMs = 0 }) => (sendsDate ? lane.timeMs - (lane.timeMs % 1_000) + clockErrorMs : NaN),
-    readPositionReply(own, { latest, hasOtherConsumer }) {
-      const isSuperseded = latest.counter > own.counter || (latest.counter === own.counter && latest.nonce !== own.nonce);
-      return { successor: isSuperseded ? latest : null, hasOtherConsumer };
-    },
     fetchClaim: async (_, height) => ({ height }),
     confirmsLocalClock: ({ sendsDate = false, clockErrorMs = 0 }) => sendsDate && lane.clockErrorMs === clockErrorMs,
     fetchGovernance: answer(() => ({ governance: { assets: [...JSON.parse(genesis).assets, { code: "EUR", decimals: 2 }] } })),
@@ -89,7 +75,7 @@ function createClient(lane) {
  * @param {number} [jitterSeed]
  */
 export function createLane(context, jitterSeed = 0) {
-  const lane = { timeMs: 1_800_000_000_000, chainSlotDurationMs: SLOT_DURATION_MS, clockErrorMs: 0, suspendedMs: 0, incoming: [], outgoing: [], positions: new Map() };
+  const lane = { timeMs: 1_800_000_000_000, chainSlotDurationMs: SLOT_DURATION_MS, clockErrorMs: 0, suspendedMs: 0, incoming: [], outgoing: [], paymentReferences: new Map() };
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(Date, "now", () => lane.timeMs + lane.clockErrorMs);
   context.mock.method(performance, "now", () => lane.timeMs - lane.suspendedMs);
@@ -105,12 +91,15 @@ export function createLane(context, jitterSeed = 0) {
   return {
     lane,
     advanceTime,
-    /** @param {Gateway[]} gateways @param {object} [state] @param {(error: Error) => void} [onError] @param {object} [options]
-     * `replacesOtherTill` defaults to true only without stored records, so that a new till's first invoice needs no time. */
+    /** @param {Gateway[]} gateways @param {object} [state] @param {(error: Error) => void} [onError] @param {object} [options] */
     startTill(gateways, state, onError, options) {
       const saveState = (value) => void (lane.savedState = JSON.parse(JSON.stringify(value)));
-      const replacesOtherTill = !state && !options?.state && [...(options?.records ?? [])].length === 0;
-      const till = new Till(createClient(lane), { genesis, address: "til1shop", lane: 0, state, replacesOtherTill, ...(!options?.saveRecords && { saveState }), ...options });
+      const till = new Till(createClient(lane), { genesis, address: "til1shop", lane: 0, state, handlesRecordedSales: true, ...(!options?.saveRecords && { saveState }), ...options });
+      till.openInvoice = async (terms) => {
+        const invoice = await Till.prototype.openInvoice.call(till, terms);
+        lane.paymentReferences.set(invoice.reference, invoice.paymentReference);
+        return invoice;
+      };
       (async (updates) => {
         while (!(await updates.next()).done);
       })(till.followLane(gateways)).catch(onError);
@@ -123,8 +112,9 @@ export function createLane(context, jitterSeed = 0) {
       while (!isSettled) await advanceTime(STEP_MS);
       return promise;
     },
-    /** @param {string} text @param {string} value */
-    payInvoice(text, value) {
+    /** Pays the latest request for the invoice `name`, or else uses `name` as the reference. @param {string} name @param {string} value */
+    payInvoice(name, value) {
+      const text = lane.paymentReferences.get(name) ?? name;
       const sequence = lane.incoming.length + 1;
       const transfer = { incoming_sequence: sequence, amount: { asset: "USD", value }, reference: { kind: "invoice", text } };
       lane.incoming.push({ id: `id${sequence}`, sender: "til1payer", timestamp_ms: lane.timeMs - 1_500, transfer });

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createLane } from "./scripted-lane.js";
 
-test("a capture is released without an invoice, and is compared with one that it names", async (context) => {
+test("a capture is recorded without an invoice, and is compared with one that it names", async (context) => {
   const { lane, startTill, payInvoice, advanceTime } = createLane(context);
   const till = startTill([{}]);
   await till.openInvoice({ asset: "USD", amount: "5", reference: "A" });
@@ -11,7 +11,7 @@ test("a capture is released without an invoice, and is compared with one that it
   for (const receipt of lane.incoming) receipt.purpose = "capture";
   lane.incoming[1].transfer.reference = null;
   await advanceTime(1_000);
-  assert.deepEqual(till.listPayments().map(({ parkedReason }) => parkedReason), [null, null, "wrong_amount"]);
+  assert.deepEqual(till.listPayments().map(({ parkedReason }) => parkedReason), ["recorded", "recorded", "wrong_amount"]);
 });
 
 test("an invoice reference that is not text names an unknown invoice", async (context) => {
@@ -25,7 +25,7 @@ test("an invoice reference that is not text names an unknown invoice", async (co
 test("amounts above 53 bits are compared exactly", async (context) => {
   const { startTill, payInvoice, advanceTime } = createLane(context);
   const till = startTill([{}]);
-  await till.openInvoice({ asset: "USD", amount: "184467440737095516.15", reference: "A", expiresInS: Number.MAX_SAFE_INTEGER });
+  await till.openInvoice({ asset: "USD", amount: "184467440737095516.15", reference: "A" });
   for (const cents of [14, 15]) payInvoice("A", `184467440737095516.${cents}`);
   await advanceTime(1_000);
   assert.deepEqual(till.listPayments().map(({ parkedReason }) => parkedReason), ["wrong_amount", null]);

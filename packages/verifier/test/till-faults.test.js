@@ -24,6 +24,8 @@ async function runSeed(context, seed) {
     return reference;
   };
   const chooseOverpayment = () => choose(lane.incoming.filter((it) => it.transfer.amount.value === "9.00"))?.transfer.incoming_sequence;
+  // A payment that precedes the first invoice has no nonce.
+  const getPaidStatus = (sequence) => (lane.incoming[sequence - 1].transfer.reference.text === "none" ? "recorded" : "paid");
   const actions = [
     openInvoice,
     async () => payInvoice(await openInvoice(), choose(["5.00", "9.00"])),
@@ -31,7 +33,7 @@ async function runSeed(context, seed) {
     (sequence = chooseOverpayment()) => sequence && refundedSequences.add(sequence) && refundPayment(sequence, "9.00"),
     async (sequence = chooseOverpayment() ?? 0) => {
       const result = await waitForResult(till.acceptPayments(await openInvoice(), [sequence])).catch((error) => error);
-      assert.ok(result.name === "InvoiceError" || (result.status === "paid" && !refundedSequences.has(sequence)), `payment ${sequence}`);
+      assert.ok(result.name === "InvoiceError" || (result.status === getPaidStatus(sequence) && !refundedSequences.has(sequence)), `payment ${sequence}`);
     },
     () => (lane.clockErrorMs = choose([0, 0, -40_000, 6_000, 300_000])),
   ];
@@ -52,9 +54,9 @@ async function runSeed(context, seed) {
   const payments = till.listPayments().sort((first, second) => first.sequence - second.sequence);
   const expectedPayments = lane.incoming.map((_, index) => [index + 1, refundedSequences.has(index + 1)]);
   assert.deepEqual(payments.map(({ sequence, refund }) => [sequence, Boolean(refund)]), expectedPayments);
-  for (const { reference, status, expiresMs } of references.map((it) => till.getInvoice(it))) {
+  for (const { reference, status, expiresMs, sequence } of references.map((it) => till.getInvoice(it))) {
     const settlesInvoice = (it) => it.acceptedFor === reference || (it.reference === reference && it.amount === "5.00" && it.timestampMs <= expiresMs);
-    assert.equal(status, payments.some(settlesInvoice) ? "paid" : "expired", reference);
+    assert.equal(status, payments.some(settlesInvoice) ? getPaidStatus(sequence) : "expired", reference);
   }
 }
 

@@ -83,10 +83,10 @@ for (const isPruned of [false, true]) {
     payInvoice("other", "1.00");
     await advanceTime(2_000);
     const describeInvoice = (reference) => [recoveredTill.getInvoice(reference).status, recoveredTill.getInvoice(reference).sequence];
-    assert.deepEqual(["moved", "abandoned"].map(describeInvoice), [["paid", 2], ["unknown", undefined]]);
+    assert.deepEqual(["moved", "abandoned"].map(describeInvoice), [["recorded", 2], ["unknown", undefined]]);
     lane.incoming.push({ ...forkPayments[1], transfer: { ...forkPayments[1].transfer, incoming_sequence: 4 } });
     await advanceTime(2_000);
-    assert.deepEqual([describeInvoice("abandoned"), recoveredTill.listAbandonedPayments()], [["paid", 4], []]);
+    assert.deepEqual([describeInvoice("abandoned"), recoveredTill.listAbandonedPayments()], [["recorded", 4], []]);
   });
 
   test(`a ${kind} payment of a fork hides none with the same ID and amount for another invoice`, async (context) => {
@@ -116,7 +116,7 @@ for (const isPruned of [false, true]) {
     await advanceTime(2_000);
     const recoveredTill = startTill([{ missingIncoming: [1] }], lane.savedState);
     await advanceTime(10_000);
-    assert.deepEqual(describePayments(recoveredTill.listPayments()), isPruned ? [] : [[2, "moved", null]]);
+    assert.deepEqual(describePayments(recoveredTill.listPayments()), isPruned ? [] : [[2, "moved", "recorded"]]);
   });
 }
 

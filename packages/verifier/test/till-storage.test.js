@@ -83,7 +83,7 @@ test("a state of release e9de842 keeps its invoices, totals, gap and unmatched r
   await openInvoice(startTill(gateways, state, undefined, database.openStorage()), "new");
   const till = startTill(gateways, undefined, undefined, database.openStorage());
   const statuses = ["paid", "cancelled", "expired", "open"].map((reference) => till.getInvoice(reference).status);
-  assert.deepEqual([statuses, till.computeTotals(), till.listGaps()], [["paid", "cancelled", "expired", "unknown"], totals, [[1, 1]]]);
+  assert.deepEqual([statuses, till.computeTotals(), till.listGaps()], [["recorded", "cancelled", "expired", "unknown"], totals, [[1, 1]]]);
   assert.deepEqual(till.getInvoice("open").parkedPayments.map(({ amount }) => amount), ["7.00"]);
   assert.ok(database.values.has("unmatchedRefunds/refund"));
 });
@@ -97,7 +97,7 @@ test("a save that commits and then rejects leaves records from which the till st
   await advanceTime(2_000);
   const till = startTill([{}], undefined, undefined, database.openStorage());
   await advanceTime(2_000);
-  assert.deepEqual([errors, till.getInvoice("A").status], [["connection terminated during COMMIT"], "paid"]);
+  assert.deepEqual([errors, till.getInvoice("A").status], [["connection terminated during COMMIT"], "recorded"]);
 });
 
 test("restored or lost records release no payment again, and none for a cancelled invoice", async (context) => {
@@ -116,8 +116,11 @@ test("restored or lost records release no payment again, and none for a cancelle
   const tills = [startTill([{}], backup), startTill([{}])];
   await openInvoice(tills[1], "A");
   await advanceTime(2_000);
-  for (const restartedTill of tills) await openInvoice(restartedTill, "C");
-  for (const reference of ["B", "C"]) payInvoice(reference, "5.00");
+  payInvoice("B", "5.00");
+  for (const restartedTill of tills) {
+    await openInvoice(restartedTill, "C");
+    payInvoice("C", "5.00");
+  }
   await advanceTime(2_000);
   const listReleased = (it) => it.listPayments().filter(({ parkedReason }) => parkedReason === null).map(({ reference }) => reference);
   assert.deepEqual(tills.map(listReleased), [["C"], ["C"]]);
@@ -128,35 +131,6 @@ test("the records of release adb43b4a keep their invoices, payments and totals",
   const till = createLane(context).startTill([{ isDown: true }], undefined, undefined, { records, saveRecords() {} });
   assert.deepEqual([till.listPayments(), till.computeTotals()], [payments, totals]);
   const statuses = invoices.map(({ reference }) => till.getInvoice(reference).status);
-  assert.deepEqual(statuses, ["paid", "paid", "cancelled", "expired", "unknown"]);
+  assert.deepEqual(statuses, ["recorded", "recorded", "cancelled", "expired", "unknown"]);
   assert.deepEqual(till.getInvoice("open").parkedPayments, invoices.at(-1).parkedPayments);
-});
-
-test("restored records accept no payment again", async (context) => {
-  const [{ lane, startTill, payInvoice, advanceTime, waitForResult }, gateway] = [createLane(context), {}];
-  const till = startTill([gateway]);
-  await openInvoice(till, "A");
-  payInvoice("A", "6.00");
-  await advanceTime(2_000);
-  const backup = lane.savedState;
-  await waitForResult(till.acceptPayments("A"));
-  await advanceTime(1_000);
-  gateway.isDown = true;
-  await assert.rejects(waitForResult(startTill([{}], backup).acceptPayments("A")), /before a restore/);
-});
-
-test("known_issue_restored_npm_till_needs_a_gateway_with_its_position", async (context) => {
-  const [{ lane, startTill, payInvoice, advanceTime }, gateway] = [createLane(context), {}];
-  const till = startTill([gateway]);
-  await openInvoice(till, "A");
-  const backup = lane.savedState;
-  payInvoice("A", "5.00");
-  await advanceTime(2_000);
-  assert.equal(till.getInvoice("A").status, "paid");
-  gateway.isDown = true;
-  lane.positions.clear();
-  const restoredTill = startTill([{}], backup);
-  await advanceTime(2_000);
-  const [{ parkedReason }] = restoredTill.listPayments();
-  assert.throws(() => assert.equal(parkedReason, "possibly_released"), { actual: null }, "the known issue no longer shows");
 });

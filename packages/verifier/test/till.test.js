@@ -21,8 +21,8 @@ test("each invoice has one outcome, and expires only once the lane is complete",
   const [{ startTill, payInvoice, advanceTime }, gateway] = [createLane(context), {}];
   const [till, references] = [startTill([gateway]), ["a b", "late", "cancelled"]];
   const openInvoice = (reference) => till.openInvoice({ asset: "usd", amount: "5", reference, expiresInS: 60 });
-  const [{ request, expiresMs, status }] = await Promise.all(references.map(openInvoice));
-  assert.equal(request, `tilbury:til1shop?chain=c1&lane=0&asset=USD&amount=5.00&reference=a%20b&expires_ms=${expiresMs}`);
+  const [{ request, paymentReference, expiresMs, status }] = await Promise.all(references.map(openInvoice));
+  assert.equal(request, `tilbury:til1shop?chain=c1&lane=0&asset=USD&amount=5.00&reference=a%20b~${paymentReference.slice(-13)}&expires_ms=${expiresMs}`);
   await advanceTime(1_000);
   assert.deepEqual([status, till.getInvoice("late").status], ["unknown", "open"]);
   await till.cancelInvoice("cancelled");
@@ -216,7 +216,7 @@ test("parked payments are accepted or refunded, and pruning releases nothing aga
   assert.deepEqual(restartedTill.listPayments().map((it) => [it.sequence, it.parkedReason]), [[4, "invoice_already_paid"]]);
 });
 
-/** Returns a till that has parked payment 2, an overpayment of its open invoice A. Payment 1 names no invoice. */
+/** Returns a till that has parked payment 2, an overpayment of its open invoice A. Payment 1 names no invoice, so its acceptance is only recorded. */
 async function parkOverpayment(context, gateways, clockErrorMs = 0, onError = undefined) {
   const fixture = createLane(context);
   fixture.lane.clockErrorMs = clockErrorMs;
@@ -254,7 +254,7 @@ test("an unexamined receipt prevents an acceptance until a gateway serves it, or
   await assert.rejects(acceptPayment(2), /is resolved/);
   await assert.rejects(acceptPayment(1), /outgoing receipts 2 to 2/);
   await till.skipOutgoingReceipts(2, 2);
-  assert.equal((await acceptPayment(1)).status, "paid");
+  assert.equal((await acceptPayment(1)).status, "recorded");
 });
 
 test("a refund applies to a payment that later fills a gap, and an older missing receipt blocks no later payment", async (context) => {
@@ -333,7 +333,7 @@ for (const lagMs of [5_000, 30_000]) {
     const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs }, {}], -40_000);
     refundPayment(2, "100.00");
     await assert.rejects(acceptPayment(2), /is resolved/);
-    assert.equal((await acceptPayment(1)).status, "paid");
+    assert.equal((await acceptPayment(1)).status, "recorded");
   });
 }
 
