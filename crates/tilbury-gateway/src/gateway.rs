@@ -217,8 +217,12 @@ impl Gateway {
             chain_id,
             prover: Arc::new(prover),
             checkpoints: self.checkpoints.clone(),
-            positions: PositionStore::start(self.receipt_directory.with_file_name("positions.db"), chain_id)
-                .map_err(GatewayError::Thread)?,
+            positions: PositionStore::start(
+                self.receipt_directory.with_file_name("positions.db"),
+                chain_id,
+                config.tokens.is_some(),
+            )
+            .map_err(GatewayError::Thread)?,
             damaged_files: DamagedFiles::new(self.receipt_directory.parent().expect("it is in the data directory")),
             limits: limits.clone(),
             queues,

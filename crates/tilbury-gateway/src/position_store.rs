@@ -1,4 +1,4 @@
-//! The latest position of each terminal and bridge (`tilbury_terminal::position`).
+//! The latest position of each terminal and bridge that leaves one, as those of release 0.5.0 do (`tilbury_terminal::position`).
 //!
 //! Nothing else depends on this file, and every consumer writes its row again at its next start or payment. So it is opened at
 //! the first request, a failure refuses only that request, a corrupt file is rebuilt, and a commit does not wait for the disk.
@@ -12,12 +12,15 @@ use rusqlite::{Connection, OptionalExtension, params};
 use tilbury_api::ErrorCode;
 use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::{ChainId, decode, encode};
+use tokio::sync::oneshot;
 
 use crate::failure::{Failure, Result};
 use crate::read_queue::ReadQueue;
 
 /// Number of consumers above which the one that was silent for longest is deleted.
 const MAX_ROW_COUNT: u64 = 1 << 21;
+/// Number of consumers of one account above which a restricted gateway deletes one of that account. It is four per lane.
+const MAX_ACCOUNT_ROW_COUNT: u64 = 1024;
 /// A replaced row gets a new `rowid`, so the lowest is the least recently written.
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
@@ -27,25 +30,29 @@ const SCHEMA: &str = "
         UNIQUE (lane_id, consumer_key)
     ) STRICT;";
 
+type Request = (SignedPosition, oneshot::Sender<Result<PositionReply>>);
+
 struct PositionTable {
     connection: Connection,
     row_count: u64,
     max_row_count: u64,
+    /// It is `None` on an open gateway, where a stranger could use that limit to delete the positions of any account.
+    max_account_row_count: Option<u64>,
 }
 
 impl PositionTable {
     fn new(connection: Connection, max_row_count: u64) -> rusqlite::Result<Self> {
         connection.execute_batch(SCHEMA)?;
         let row_count = connection.query_row("SELECT count(*) FROM positions", [], |row| row.get(0))?;
-        Ok(Self { connection, row_count, max_row_count })
+        Ok(Self { connection, row_count, max_row_count, max_account_row_count: None })
     }
 
     /// Stores `signed` unless its consumer has a valid position with at least that `counter`, and returns the latest.
     fn store_position(&mut self, chain_id: &ChainId, signed: &SignedPosition) -> rusqlite::Result<PositionReply> {
         let SignedPosition { position, consumer_key, .. } = signed;
         // The write follows a read in this transaction, so it does not wait for another process's lock.
-        let (transaction, lane_id) =
-            (self.connection.transaction()?, encode(&(chain_id, position.address, position.lane)));
+        let transaction = self.connection.savepoint()?;
+        let lane_id = encode(&(chain_id, position.address, position.lane));
         let key = params![lane_id, consumer_key];
         let select = "SELECT encoding FROM positions WHERE lane_id = ? AND consumer_key = ?";
         let encoding: Option<Vec<u8>> =
@@ -53,12 +60,20 @@ impl PositionTable {
         let has_other_consumer = transaction
             .prepare_cached("SELECT 1 FROM positions WHERE lane_id = ? AND consumer_key != ?")?
             .exists(key)?;
-        let row_count = self.row_count + u64::from(encoding.is_none());
+        let is_new = encoding.is_none();
+        let mut row_count = self.row_count + u64::from(is_new);
         let stored = encoding
             .and_then(|encoding| decode::<SignedPosition>(&encoding).ok())
             .filter(|stored| stored == signed || signed.is_superseded_by(stored, chain_id));
         let latest = stored.as_ref().unwrap_or(signed);
         let write_row = || {
+            if let Some(max_count) = self.max_account_row_count.filter(|_| is_new) {
+                let delete = "DELETE FROM positions WHERE rowid IN (\
+                    SELECT rowid FROM positions WHERE lane_id BETWEEN ? AND ? ORDER BY rowid DESC LIMIT 1 OFFSET ?)";
+                let [first_id, last_id] = [0, u16::MAX].map(|lane| encode(&(chain_id, position.address, lane)));
+                row_count -=
+                    transaction.prepare_cached(delete)?.execute(params![first_id, last_id, max_count - 1])? as u64;
+            }
             if row_count > self.max_row_count {
                 transaction.execute("DELETE FROM positions WHERE rowid = (SELECT min(rowid) FROM positions)", [])?;
             }
@@ -73,6 +88,20 @@ impl PositionTable {
             Err(error) => return Err(error),
         }
         Ok(PositionReply { latest: latest.clone(), has_other_consumer })
+    }
+
+    /// Stores the positions of `requests` with one commit. After an error, each must be stored again.
+    fn store_group(&mut self, chain_id: &ChainId, requests: &[Request]) -> rusqlite::Result<Vec<PositionReply>> {
+        let row_count = self.row_count;
+        self.connection.execute_batch("BEGIN")?;
+        let replies =
+            requests.iter().map(|(signed, _)| self.store_position(chain_id, signed)).collect::<rusqlite::Result<_>>();
+        let result = replies.and_then(|replies| self.connection.execute_batch("COMMIT").map(|()| replies));
+        if result.is_err() && !self.connection.is_autocommit() {
+            self.row_count = row_count;
+            self.connection.execute_batch("ROLLBACK")?;
+        }
+        result
     }
 }
 
@@ -107,13 +136,23 @@ pub(crate) struct PositionStore {
     path: PathBuf,
     chain_id: ChainId,
     table: Mutex<Option<PositionTable>>,
+    is_restricted: bool,
+    /// The first job that runs commits all of them.
+    pending_requests: Mutex<Vec<Request>>,
     queue: ReadQueue,
 }
 
 impl PositionStore {
-    pub(crate) fn start(path: PathBuf, chain_id: ChainId) -> std::io::Result<Arc<Self>> {
+    pub(crate) fn start(path: PathBuf, chain_id: ChainId, is_restricted: bool) -> std::io::Result<Arc<Self>> {
         let queue = ReadQueue::start("gateway-position", 1, || {})?;
-        Ok(Arc::new(Self { path, chain_id, table: Mutex::new(None), queue }))
+        Ok(Arc::new(Self {
+            path,
+            chain_id,
+            table: Mutex::new(None),
+            is_restricted,
+            pending_requests: Mutex::default(),
+            queue,
+        }))
     }
 
     pub(crate) async fn exchange_position(self: &Arc<Self>, signed: SignedPosition) -> Result<PositionReply> {
@@ -127,14 +166,43 @@ impl PositionStore {
             ));
         }
         let store = self.clone();
-        self.queue.run_read(move || store.write_position(&signed)).await
+        let (reply_sender, mut reply) = oneshot::channel();
+        {
+            let mut requests = self.pending_requests.lock();
+            // Requests whose jobs were refused must not accumulate while a commit hangs.
+            if requests.len() == requests.capacity() {
+                requests.retain(|(_, reply_sender)| !reply_sender.is_closed());
+            }
+            requests.push((signed, reply_sender));
+        }
+        let result = self.queue.run_read(move || {
+            store.write_pending_requests();
+            Ok(())
+        });
+        let result = result.await;
+        reply.try_recv().unwrap_or_else(|_| result.and(Err(Failure::new_internal("the position's commit has failed"))))
+    }
+
+    fn write_pending_requests(&self) {
+        let mut requests = std::mem::take(&mut *self.pending_requests.lock());
+        requests.retain(|(_, reply_sender)| !reply_sender.is_closed());
+        if requests.is_empty() {
+            return;
+        }
+        let replies = self.table.lock().as_mut().and_then(|table| table.store_group(&self.chain_id, &requests).ok());
+        let mut replies = replies.into_iter().flatten();
+        for (signed, reply_sender) in requests {
+            // A single write opens or rebuilds the file, and reports its own error.
+            let _ = reply_sender.send(replies.next().map_or_else(|| self.write_position(&signed), Ok));
+        }
     }
 
     fn write_position(&self, signed: &SignedPosition) -> Result<PositionReply> {
         let (mut guard, path) = (self.table.lock(), self.path.display());
         let store_position = |table: &mut Option<PositionTable>| {
             let open_table = || PositionTable::new(Connection::open(&self.path)?, MAX_ROW_COUNT);
-            let opened = table.take().map_or_else(open_table, Ok)?;
+            let mut opened = table.take().map_or_else(open_table, Ok)?;
+            opened.max_account_row_count = self.is_restricted.then_some(MAX_ACCOUNT_ROW_COUNT);
             table.insert(opened).store_position(&self.chain_id, signed)
         };
         let mut result = store_position(&mut guard);
@@ -174,7 +242,7 @@ mod tests {
     #[tokio::test]
     async fn first_position_with_the_highest_counter_survives_a_restart() {
         let directory = tempfile::tempdir().unwrap();
-        let start_store = || PositionStore::start(directory.path().join("positions.db"), CHAIN_ID).unwrap();
+        let start_store = || PositionStore::start(directory.path().join("positions.db"), CHAIN_ID, false).unwrap();
         let latest = sign_position(1, 0, 5, 0);
         let forged = SignedPosition { position: sign_position(1, 0, 9, 0).position, ..latest.clone() };
         assert_eq!(start_store().exchange_position(forged).await.unwrap_err().0.code, ErrorCode::InvalidSignature);
@@ -197,5 +265,34 @@ mod tests {
         let counters =
             [(1, 7), (2, 7), (1, 7), (3, 7), (1, 0), (2, 0)].map(|(byte, counter)| store_counter(byte, counter));
         assert_eq!(counters, [7, 7, 7, 7, 7, 0]);
+    }
+
+    #[test]
+    fn account_at_its_limit_deletes_only_its_own_positions() {
+        let mut table = PositionTable::new(Connection::open_in_memory().unwrap(), 4).unwrap();
+        table.max_account_row_count = Some(2);
+        let sign_other_position = |counter| {
+            Position { address: Address([3; 32]), ..sign_position(1, 0, counter, 0).position }.sign(&CHAIN_ID, [1; 32])
+        };
+        let mut store_counter = |signed| table.store_position(&CHAIN_ID, &signed).unwrap().latest.position.counter;
+        store_counter(sign_other_position(7));
+        for secret_byte in 1..=10 {
+            store_counter(sign_position(secret_byte, u16::from(secret_byte) * 255, 7, 0));
+        }
+        assert_eq!(store_counter(sign_other_position(0)), 7);
+        assert_eq!([10, 9, 8].map(|byte| store_counter(sign_position(byte, u16::from(byte) * 255, 0, 0))), [7, 7, 0]);
+        assert_eq!(table.row_count, 3);
+    }
+
+    #[tokio::test]
+    async fn concurrent_positions_get_their_own_replies_and_survive_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        for counter_factor in [1, 0] {
+            let store = PositionStore::start(directory.path().join("positions.db"), CHAIN_ID, true).unwrap();
+            store.exchange_position(sign_position(0, 0, 0, 0)).await.unwrap();
+            let positions = (1..=50).map(|byte| sign_position(byte, 0, counter_factor * u64::from(byte), 0));
+            let replies = futures_util::future::join_all(positions.map(|signed| store.exchange_position(signed))).await;
+            assert!(replies.into_iter().map(|reply| reply.unwrap().latest.position.counter).eq(1..=50));
+        }
     }
 }
