@@ -90,7 +90,7 @@ impl From<SubmitError> for Failure {
             SubmitError::Refused(_) => Self::new(ErrorCode::InvalidTransaction, error),
             SubmitError::UnknownSender => Self::new(ErrorCode::NotFinal, error),
             SubmitError::InvalidEvidence(_) => Self::new(ErrorCode::InvalidEvidence, error),
-            SubmitError::Overloaded => Self::new(ErrorCode::Overloaded, error),
+            SubmitError::Overloaded | SubmitError::TooManyInvalidSignatures => Self::new(ErrorCode::Overloaded, error),
             SubmitError::NotCaughtUp => Self::new(ErrorCode::NotCaughtUp, error),
         }
     }

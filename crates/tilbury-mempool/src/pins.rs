@@ -168,6 +168,11 @@ impl PinnedBlocks {
         std::iter::successors(self.0.get(hash), |pinned| self.0.get(&pinned.block.header.parent_hash))
     }
 
+    /// Returns the results of the block `hash` and its pinned ancestors, the newest first.
+    pub(crate) fn list_executed_branch(&self, hash: &Hash) -> Vec<Arc<ExecutedBlock>> {
+        self.iterate_branch(hash).filter_map(|pinned| pinned.executed.clone()).collect()
+    }
+
     /// Returns the digests that the block `hash` and its unfinalized ancestors name.
     pub(crate) fn collect_branch_digests(&self, hash: &Hash) -> HashSet<Hash> {
         self.iterate_branch(hash).flat_map(|pinned| &pinned.held).copied().collect()

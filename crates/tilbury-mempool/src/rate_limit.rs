@@ -14,8 +14,6 @@ pub(crate) struct RateLimit {
 pub(crate) struct TokenBucket {
     /// Millionths of a token that were missing at `update_us`.
     deficit: u64,
-    /// The part of `deficit` that [`Self::borrow_tokens`] took beyond the available tokens.
-    debt: u64,
     update_us: u64,
 }
 
@@ -23,7 +21,7 @@ impl TokenBucket {
     fn compute_deficit(&self, limit: RateLimit, now_us: u64) -> u64 {
         let refill = now_us.saturating_sub(self.update_us).saturating_mul(limit.tokens_per_second as u64);
         // The bound keeps a deficit that arose under a higher limit from blocking a lower one for long.
-        self.deficit.min(2 * limit.burst_count as u64 * MICROSECONDS_PER_SECOND + self.debt).saturating_sub(refill)
+        self.deficit.min(2 * limit.burst_count as u64 * MICROSECONDS_PER_SECOND).saturating_sub(refill)
     }
 
     pub(crate) fn count_available(&self, limit: RateLimit, now_us: u64) -> usize {
@@ -37,14 +35,7 @@ impl TokenBucket {
     /// Removes `count` tokens. Up to one further burst beyond the available ones is owed.
     pub(crate) fn take_tokens(&mut self, limit: RateLimit, now_us: u64, count: usize) {
         let deficit = self.compute_deficit(limit, now_us) + count as u64 * MICROSECONDS_PER_SECOND;
-        *self = Self { deficit, debt: self.debt.min(deficit), update_us: now_us };
-    }
-
-    /// Removes `count` tokens. All beyond the available ones are owed.
-    pub(crate) fn borrow_tokens(&mut self, limit: RateLimit, now_us: u64, count: usize) {
-        let debt = count.saturating_sub(self.count_available(limit, now_us)) as u64 * MICROSECONDS_PER_SECOND;
-        self.take_tokens(limit, now_us, count);
-        self.debt = self.debt.max(debt);
+        *self = Self { deficit, update_us: now_us };
     }
 }
 
@@ -68,13 +59,5 @@ mod tests {
         let mut bucket = TokenBucket::default();
         bucket.take_tokens(RateLimit { tokens_per_second: 200_000, burst_count: 150_000 }, 0, 150_000);
         assert_eq!([199_999, 200_000].map(|now_us| bucket.is_full(LIMIT, now_us)), [false, true]);
-    }
-
-    #[test]
-    fn borrowed_tokens_are_owed_in_full() {
-        let mut bucket = TokenBucket::default();
-        bucket.borrow_tokens(LIMIT, 0, 1000);
-        bucket.borrow_tokens(LIMIT, 100_000, 0);
-        assert_eq!([999_999, 1_000_000].map(|now_us| bucket.is_full(LIMIT, now_us)), [false, true]);
     }
 }

@@ -8,12 +8,8 @@ use tilbury_types::{
 };
 
 use crate::fees::{FeeCheck, FinalView, Quote};
-use crate::interface::SubmitError;
+use crate::interface::{MAX_INVALID_SIGNATURE_COUNT, SubmitError};
 use crate::signatures::{EntryList, ListVerdict, verify_lists};
-
-/// Number of invalid signatures after which the rest of a submission is refused unverified. A payer with a few damaged
-/// transactions gets exact results, and a submission of nothing but forgeries costs about twice as much as a valid one.
-const MAX_INVALID_COUNT: usize = 8;
 
 /// Checks signatures. The simulator replaces it, to charge its cost in virtual time.
 pub trait Verifier {
@@ -166,17 +162,17 @@ fn check_submissions(
     let mut checked: Vec<_> = submissions.into_iter().map(check_submission).collect();
     let lists = checked.iter().map(|(_, entries)| {
         let unrefused = entries.iter().filter(|(_, result)| result.is_ok());
-        EntryList::new(unrefused.map(|(entry, _)| entry), MAX_INVALID_COUNT)
+        EntryList::new(unrefused.map(|(entry, _)| entry), MAX_INVALID_SIGNATURE_COUNT)
     });
     let verdicts = verifier.verify_lists(&Vec::from_iter(lists));
     for ((_, entries), ListVerdict { invalid_indices, .. }) in checked.iter_mut().zip(verdicts) {
-        let last_verified_index = invalid_indices.get(MAX_INVALID_COUNT - 1).copied().unwrap_or(usize::MAX);
+        let last_verified_index = invalid_indices.get(MAX_INVALID_SIGNATURE_COUNT - 1).copied().unwrap_or(usize::MAX);
         for (index, (_, result)) in entries.iter_mut().filter(|(_, result)| result.is_ok()).enumerate() {
             if invalid_indices.contains(&index) {
                 *result = Err(TransactionError::InvalidSignature.into());
             } else if index > last_verified_index {
                 // Its signature may be valid, so the refusal must let the client send it again.
-                *result = Err(SubmitError::Overloaded);
+                *result = Err(SubmitError::TooManyInvalidSignatures);
             }
         }
     }

@@ -90,11 +90,6 @@ impl AcceptedTransactions {
         self.commitments.get(holding).copied().unwrap_or_default()
     }
 
-    /// Returns the weight of the funded transactions that pay from the same holding as `entry`.
-    pub(super) fn count_siblings(&self, entry: &BatchEntry) -> usize {
-        self.get_commitment(&get_fee_holding(entry)).weight
-    }
-
     /// Returns the amounts that `entry` would reserve, or `None` if it must wait.
     fn find_costs(&self, entry: &BatchEntry, quote: Option<Quote>) -> Option<Costs> {
         let quote = quote.filter(|_| !self.reservations.contains_key(entry.get_id()))?;
@@ -155,7 +150,7 @@ impl AcceptedTransactions {
         entries.filter_map(|entry| self.readmit_entry(view, entry)).collect()
     }
 
-    /// Removes the waiting transactions that `view` funds, and returns them.
+    /// Checks the waiting transactions whose turn it is, and removes and returns those that `view` funds.
     pub(super) fn take_funded(&mut self, view: &FinalView) -> Vec<BatchEntry> {
         self.waiting.take_entries().into_iter().filter_map(|entry| self.readmit_entry(view, entry)).collect()
     }

@@ -16,7 +16,7 @@ const SHORT_INTERVAL_COUNT: u64 = 14;
 /// The distance from the deadline to which the geometric series converges.
 const MIN_LEAD_MS: f64 = 10.0;
 /// Longest time between batches.
-pub(super) const MAX_INTERVAL_MS: u64 = 64;
+const MAX_INTERVAL_MS: u64 = 64;
 /// Shortest time between batches.
 const MIN_INTERVAL_MS: u64 = 3;
 

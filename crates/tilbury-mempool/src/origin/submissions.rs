@@ -5,12 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hashbrown::HashMap;
 use tilbury_types::BatchEntry;
 
-use super::sum_weights;
+use super::usage::RankTotals;
 use crate::environment::Environment;
-use crate::fees::{Holding, get_fee_holding};
 use crate::interface::SubmitResult;
 use crate::verification::{SubmissionId, Task};
 
@@ -33,17 +31,15 @@ fn compute_cost(entries: &[BatchEntry]) -> usize {
 
 #[derive(Debug, Default)]
 pub(super) struct Submissions {
-    /// The weight and the results of each submission. A transaction that needs verification has `None`.
-    results: BTreeMap<SubmissionId, (usize, Vec<Option<SubmitResult>>)>,
+    /// The weights and the results of each submission. A transaction that needs verification has `None`.
+    results: BTreeMap<SubmissionId, (RankTotals, Vec<Option<SubmitResult>>)>,
     /// Each with its cost. IDs ascend with the time of arrival.
     waiting: BTreeMap<SubmissionId, (usize, Vec<BatchEntry>)>,
     /// The cost of each waiting submission.
     waiting_sizes: BTreeSet<(usize, SubmissionId)>,
     waiting_count: usize,
-    /// The weight of the transactions that wait or are in a job.
-    pub(super) unverified_count: usize,
-    /// The same by the holding that pays their fees.
-    sibling_counts: HashMap<Holding, usize>,
+    /// The weights of the transactions that wait or are in a job, by the rank of the senders that they name.
+    pub(super) unverified_weights: RankTotals,
     running_job_count: usize,
     next_job_us: u64,
 }
@@ -54,18 +50,8 @@ impl Submissions {
             .then_some(self.next_job_us)
     }
 
-    /// Returns the weight of the unverified transactions that pay from the same holding as `entry`.
-    pub(super) fn count_siblings(&self, entry: &BatchEntry) -> usize {
-        self.sibling_counts.get(&get_fee_holding(entry)).copied().unwrap_or(0)
-    }
-
-    pub(super) fn add_sibling(&mut self, entry: &BatchEntry) {
-        *self.sibling_counts.entry(get_fee_holding(entry)).or_default() += entry.get_weight();
-    }
-
-    pub(super) fn remove_sibling(&mut self, entry: &BatchEntry) {
-        let subtract = |_: &_, count| Some(count - entry.get_weight()).filter(|count| *count > 0);
-        self.sibling_counts.entry(get_fee_holding(entry)).and_replace_entry_with(subtract);
+    pub(super) fn is_empty(&self) -> bool {
+        self.results.is_empty()
     }
 
     pub(super) fn add_submission(
@@ -73,11 +59,12 @@ impl Submissions {
         id: SubmissionId,
         results: Vec<Option<SubmitResult>>,
         entries: Vec<BatchEntry>,
+        weights: RankTotals,
     ) {
-        let (weight, cost) = (sum_weights(&entries), compute_cost(&entries));
+        let cost = compute_cost(&entries);
         self.waiting_count += cost;
-        self.unverified_count += weight;
-        self.results.insert(id, (weight, results));
+        self.unverified_weights.add_totals(&weights);
+        self.results.insert(id, (weights, results));
         self.waiting.insert(id, (cost, entries));
         self.waiting_sizes.insert((cost, id));
     }
@@ -127,8 +114,8 @@ impl Submissions {
 
     /// Removes the submission `id`, whose job has ended, and returns its results.
     pub(super) fn take_results(&mut self, id: SubmissionId) -> Vec<Option<SubmitResult>> {
-        let (weight, results) = self.results.remove(&id).expect("submission IDs are unique");
-        self.unverified_count -= weight;
+        let (weights, results) = self.results.remove(&id).expect("submission IDs are unique");
+        self.unverified_weights.subtract_totals(&weights);
         results
     }
 }

@@ -1,9 +1,10 @@
 //! The accepted transactions that cannot enter a batch yet.
 //!
-//! They pay nothing while they wait, and each finalization checks all of them, so their number has a small limit. A large
-//! transaction counts as several. A submission displaces nothing.
+//! They pay nothing while they wait, so their number is limited. A large transaction counts as several. A submission
+//! displaces nothing. Instead, the longer the list is, the fewer transactions one holding may have in it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use tilbury_types::{BatchEntry, MAX_TRANSACTION_SIZE, TransactionId};
 
@@ -12,8 +13,13 @@ use crate::fees::{Holding, get_fee_holding};
 
 /// Maximum number of transactions that have lost their funds after their acceptance.
 const MAX_DEFUNDED_COUNT: usize = 4096;
-/// Maximum number of those that were submitted without funds. Neither kind takes the other's room.
-const MAX_ADMITTED_COUNT: usize = 3328;
+/// Maximum number of transactions that one holding can submit without funds. Neither kind takes the other's room.
+const MAX_HOLDING_COUNT: usize = 1664;
+/// Maximum number of those of all holdings, which is about 40 MB. Half of it is only for each holding's first one, so it
+/// takes over 65,000 accounts to exclude another.
+const MAX_ADMITTED_COUNT: usize = 1 << 17;
+/// Number of transactions that one finalization checks, in about 10 ms. The holdings of a longer list take turns.
+const MAX_CHECKED_COUNT: usize = 8192;
 
 #[derive(Debug)]
 pub(super) struct WaitingEntry {
@@ -39,6 +45,8 @@ pub(super) struct WaitingTransactions {
     defunded_count: usize,
     admitted_count: usize,
     copy_keys: BTreeSet<(TransactionId, u64)>,
+    /// The holding whose turn was the last one.
+    last_checked_holding: Option<Holding>,
 }
 
 fn compute_copy_key(entry: &BatchEntry) -> (TransactionId, u64) {
@@ -61,10 +69,15 @@ impl WaitingTransactions {
         self.copy_keys.range((*id, 0)..=(*id, u64::MAX)).next().is_some()
     }
 
-    /// Returns whether the newly submitted `entry` may wait. A holding gets half of the room that the others leave.
+    /// Returns whether the newly submitted `entry` may wait. A holding's limit is inversely proportional to the length of
+    /// the list.
     pub(super) fn has_capacity(&self, entry: &BatchEntry) -> bool {
-        let holding_count = self.queues.get(&get_fee_holding(entry)).map_or(0, |queue| queue.total_count);
-        self.admitted_count + holding_count + count_equivalent_transactions(entry) <= MAX_ADMITTED_COUNT
+        let added_count = count_equivalent_transactions(entry);
+        let holding_count = added_count + self.queues.get(&get_fee_holding(entry)).map_or(0, |queue| queue.total_count);
+        let admitted_count = added_count + self.admitted_count;
+        let max_admitted_count = if holding_count == 1 { MAX_ADMITTED_COUNT } else { MAX_ADMITTED_COUNT / 2 };
+        admitted_count <= max_admitted_count
+            && holding_count * admitted_count.max(holding_count) <= MAX_HOLDING_COUNT.pow(2)
     }
 
     /// Adds `waiting`. A full list drops the newest defunded transactions of the holding that has the most of those.
@@ -100,8 +113,21 @@ impl WaitingTransactions {
         self.defunded_counts.extend((queue.defunded_count > 0).then_some((queue.defunded_count, holding)));
     }
 
-    /// Removes all transactions. Those of one holding are in the order of their arrival.
+    /// Removes the transactions of the holdings whose turn it is. Those of one holding are in the order of their arrival.
     pub(super) fn take_entries(&mut self) -> Vec<WaitingEntry> {
-        std::mem::take(self).queues.into_values().flat_map(|queue| queue.entries).collect()
+        let mut entries = Vec::new();
+        while entries.len() < MAX_CHECKED_COUNT {
+            let start = self.last_checked_holding.map_or(Bound::Unbounded, Bound::Excluded);
+            let next_queue = self.queues.range((start, Bound::Unbounded)).next().or(self.queues.first_key_value());
+            let Some((&holding, _)) = next_queue else { break };
+            let queue = self.queues.remove(&holding).expect("the holding has just been found");
+            self.last_checked_holding = Some(holding);
+            self.defunded_counts.remove(&(queue.defunded_count, holding));
+            self.defunded_count -= queue.defunded_count;
+            self.admitted_count -= queue.total_count - queue.defunded_count;
+            queue.entries.iter().for_each(|waiting| _ = self.copy_keys.remove(&compute_copy_key(&waiting.entry)));
+            entries.extend(queue.entries);
+        }
+        entries
     }
 }

@@ -6,11 +6,6 @@ use tilbury_types::{Address, BatchEntry, Transaction, TransactionError};
 
 use crate::node::*;
 
-/// Returns how many transactions of successive senders of 1,000 each fit `backlog_limit`. A sender gets 8/9 of the room.
-fn count_admitted(backlog_limit: usize, sender_count: usize) -> usize {
-    (0..sender_count).fold(0, |count, _| count + (8 * (backlog_limit - count)).div_ceil(9).min(1000))
-}
-
 #[test]
 fn each_transaction_of_a_submission_gets_its_own_result() {
     let (mut node, valid) = (Node::start_gateway(), build_entries(1, 0..2));
@@ -35,7 +30,7 @@ fn submission_is_not_verified_beyond_its_eighth_forgery() {
     let entries = Vec::from_iter([valid[0].clone()].into_iter().chain(forged).chain([valid[1].clone()]));
     let mut expected = vec![Ok(*valid[0].get_id())];
     expected.extend(vec![Err(TransactionError::InvalidSignature.into()); 8]);
-    expected.extend(vec![Err(SubmitError::Overloaded); 2]);
+    expected.extend(vec![Err(SubmitError::TooManyInvalidSignatures); 2]);
     assert_eq!(node.submit_entries(&entries), expected);
     assert_eq!(node.take_sent_entries(), valid[..1]);
     assert_eq!(node.submit_entries(&valid[1..]), [Ok(*valid[1].get_id())]);
@@ -116,10 +111,16 @@ fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes
     node.advance_time(SLOT_MS * 8 / 10);
     let entries: Vec<_> = (0..4).flat_map(|sender_index| build_entries(sender_index, 0..1000)).collect();
     let accepted_count = node.submit_entries(&entries).iter().flatten().count();
-    assert_eq!(accepted_count, count_admitted(BLOCK_LIMIT * 160 / 100, 4));
-    assert_eq!((node.submit_entries(&entries[3999..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 1));
+    assert_eq!(accepted_count, BLOCK_LIMIT * 130 / 100);
     let batches = node.take_sent_batches();
-    assert_eq!(batches.iter().map(|batch| batch.get_weight()).sum::<usize>(), accepted_count);
+    let sent_count: usize = batches.iter().map(|batch| batch.get_weight()).sum();
+    assert_eq!(sent_count, accepted_count);
+    // The queue behind the window takes three quarters of what the gateway has sent in a slot.
+    let further_count = node.submit_entries(&build_entries(3, 1000..5000)).iter().flatten().count();
+    assert_eq!(further_count, sent_count * 3 / 4);
+    // The first ones were those of a small sender, and have left.
+    node.submit_entries(&build_entries(3, 5000..5100));
+    assert_eq!((node.submit_entries(&entries[3999..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 3));
     let first_block = node.ledger.filter_batches(&node.head.hash, batches);
     node.extend_head(&first_block);
     assert_eq!(node.submit_entries(&entries[3999..]), [Ok(*entries[3999].get_id())]);
@@ -128,13 +129,27 @@ fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes
 #[test]
 fn largest_sender_is_refused_first() {
     let mut node = Node::start_gateway();
-    // The submissions take another 60 ms, after which the limit is 1.6 blocks.
-    node.advance_time(SLOT_MS * 8 / 10 - 60);
-    let flood = build_entries(1, 0..4000);
-    flood[..2000].chunks(100).for_each(|chunk| assert!(node.submit_entries(chunk).iter().all(Result::is_ok)));
-    node.submit_entries(&build_entries(2, 0..1100));
-    assert_eq!(node.submit_entries(&flood[2000..2001]), [Err(SubmitError::Overloaded)]);
+    let flood = build_entries(1, 0..8000);
+    let count_accepted = |chunk| node.submit_entries(chunk).iter().flatten().count();
+    let accepted_count: usize = flood.chunks(100).map(count_accepted).sum();
+    assert!(accepted_count < 8000 && node.now_ms < SLOT_MS, "{accepted_count} in {} ms", node.now_ms);
+    assert!(node.submit_entries(&build_entries(2, 0..500)).iter().all(Result::is_ok));
+    assert_eq!(node.submit_entries(&flood[7999..]), [Err(SubmitError::Overloaded)]);
     assert!(node.submit_entries(&build_entries(3, 0..100)).iter().all(Result::is_ok));
+}
+
+#[test]
+fn forged_transactions_count_neither_as_backlog_nor_against_the_sender_that_they_name() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..500));
+    node.held_jobs = Some(Vec::new());
+    for index in 0..20 {
+        let forged = (0..512).map(|salt| forge_entry(&entries[0], 1000 * (index + 1) + salt)).collect();
+        node.submit_input(MempoolInput::Submit(SubmissionId(index), forged));
+    }
+    node.submit_input(MempoolInput::Submit(SubmissionId(20), entries.clone()));
+    node.release_jobs();
+    node.advance_time(100);
+    assert_eq!(node.take_sent_entries(), entries);
 }
 
 #[test]
@@ -182,14 +197,11 @@ fn concurrent_submissions_accumulate_for_longer_while_the_next_batch_is_far_away
 #[test]
 fn backlog_limit_grows_with_the_age_of_the_newest_block() {
     let entries: Vec<_> = (0..6).flat_map(|sender_index| build_entries(sender_index, 0..1000)).collect();
-    for (age_ms, expected_percent) in [(0, 110), (SLOT_MS, 180), (3 * SLOT_MS, 260)] {
+    for (age_ms, expected_percent) in [(0, 100), (SLOT_MS, 150), (3 * SLOT_MS, 260)] {
         let mut node = Node::start_gateway();
         node.extend_head(&[]);
         node.advance_time(age_ms);
-        assert_eq!(
-            node.submit_entries(&entries).iter().flatten().count(),
-            count_admitted(BLOCK_LIMIT * expected_percent / 100, 6)
-        );
+        assert_eq!(node.submit_entries(&entries).iter().flatten().count(), BLOCK_LIMIT * expected_percent / 100);
     }
 }
 

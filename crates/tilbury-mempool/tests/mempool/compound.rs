@@ -116,12 +116,13 @@ fn transaction_waits_if_earlier_legs_spend_its_second_fee_asset() {
 #[test]
 fn backlog_counts_legs() {
     let mut node = Node::start_with_genesis(&GENESIS, false);
-    let entries = [1, 2, 3].map(|sender_index| sign_legs(sender_index, MAX_LEG_COUNT));
+    // Two fill the window, and as many may wait behind it.
+    let entries = [1, 2, 3, 4, 5].map(|sender_index| sign_legs(sender_index, MAX_LEG_COUNT));
     assert_eq!(
         entries.each_ref().map(|it| submit_entry(&mut node, it)),
-        [Ok(()), Ok(()), Err(SubmitError::Overloaded)]
+        [Ok(()), Ok(()), Ok(()), Ok(()), Err(SubmitError::Overloaded)]
     );
-    node.advance_time(SLOT_MS);
+    node.advance_time(SLOT_MS / 2);
     assert_eq!(node.count_sent_transactions(), 2);
 }
 
@@ -184,12 +185,13 @@ fn transaction_above_a_lowered_block_limit_excludes_no_other_from_a_proposal() {
 #[test]
 fn transactions_above_a_lowered_block_limit_leave_the_backlog_until_the_limit_is_raised() {
     let mut node = Node::start_with_genesis(&GENESIS, false);
-    let compound = Compound::new(None, vec![build_leg(PAYMENT_ASSET, 1); 3000]);
-    let oversized = [0, 1, 2].map(|salt| sign_compound(1, salt, compound.clone()));
+    let oversized = [4000, 3000, 3001].map(|leg_count| sign_legs(1, leg_count));
     let limit_change = to_batch(&[sign_block_limit(2048)]);
     node.extend_head(&[limit_change]);
+    // Four other origins leave this gateway a fifth of the window.
+    (0..4).for_each(|index| node.receive_batch(index, &to_batch(&[sign_legs(3 + usize::from(index), 4000)])));
     assert!(node.submit_entries(&oversized).iter().all(Result::is_ok));
-    assert_eq!(node.count_sent_transactions(), 1, "the sender's rate limit must delay the other transactions");
+    assert_eq!(node.count_sent_transactions(), 1, "the send window must delay the other transactions");
     node.finalize_head();
     let transfer = sign_legs(2, 1);
     assert_eq!(submit_entry(&mut node, &transfer), Ok(()));

@@ -4,6 +4,7 @@ mod admission;
 mod blocks;
 mod compound;
 mod dissemination;
+mod fairness;
 mod floods;
 mod hints;
 mod node;

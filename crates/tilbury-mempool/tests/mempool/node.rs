@@ -9,7 +9,7 @@ use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key}
 use tilbury_ledger::{ExecutedBlock, Ledger};
 use tilbury_mempool::{
     CryptoVerifier, Gossip, Mempool, MempoolConfig, MempoolEffect, MempoolInput, SubmissionId, SubmitResult,
-    VerificationJob,
+    VerificationJob, Verifier,
 };
 use tilbury_types::{
     Action, Address, Allocation, Amount, Batch, BatchEntry, Block, BlockId, BlockTemplate, ChainId, Genesis, Hash,
@@ -93,6 +93,7 @@ pub(crate) struct Node {
     pub(crate) head: BlockId,
     /// While this is `Some`, jobs wait in it.
     pub(crate) held_jobs: Option<Vec<VerificationJob>>,
+    pub(crate) verifier: Box<dyn Verifier>,
     /// Whether each relay returns its echo at once.
     pub(crate) has_timely_relays: bool,
     /// Number of batch jobs, submission jobs and operation jobs that were run.
@@ -134,6 +135,7 @@ impl Node {
             protocol_version,
             head,
             held_jobs,
+            verifier: Box::new(CryptoVerifier(chain_id)),
             has_timely_relays: true,
             job_count,
             sent,
@@ -178,7 +180,7 @@ impl Node {
 
     pub(crate) fn run_job(&mut self, job: VerificationJob) {
         self.job_count += 1;
-        self.submit_input(MempoolInput::Verified { result: job.run(&CryptoVerifier(self.chain_id)), duration_us: 0 });
+        self.submit_input(MempoolInput::Verified { result: job.run(&*self.verifier), duration_us: 0 });
     }
 
     pub(crate) fn release_jobs(&mut self) {

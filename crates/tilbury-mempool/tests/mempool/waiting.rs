@@ -222,8 +222,7 @@ fn sender_without_an_account_is_refused_until_its_funding_is_final_whatever_othe
 }
 
 #[test]
-#[should_panic(expected = "known issue: other accounts have filled the waiting list")]
-fn known_issue_accounts_without_funds_fill_the_waiting_list() {
+fn accounts_without_funds_leave_room_in_the_waiting_list() {
     let (mut node, sender_indices) = (Node::start_gateway(), Vec::from_iter(100..114));
     let fundings = sender_indices.iter().map(|index| sign_transfer(2, *index as u64, get_address(*index), 1));
     node.import_block(&[to_batch(&Vec::from_iter(fundings))]);
@@ -231,9 +230,12 @@ fn known_issue_accounts_without_funds_fill_the_waiting_list() {
     for index in sender_indices {
         build_entries(index, 0..2048).chunks(16).for_each(|chunk| _ = node.submit_entries(chunk));
     }
-    let results = node.submit_entries(&build_entries(1, 0..50));
-    assert!(
-        !results.contains(&Err(SubmitError::Overloaded)),
-        "known issue: other accounts have filled the waiting list"
-    );
+    let entries = build_entries(1, 0..50);
+    assert!(node.submit_entries(&entries).iter().all(Result::is_ok));
+    // The list is longer than one finalization checks.
+    node.sent.clear();
+    node.import_block(&[to_batch(&[sign_transfer(2, 0, get_address(1), 100)])]);
+    node.import_block(&[]);
+    let sent_entries = node.take_sent_entries();
+    assert!(entries.iter().all(|entry| sent_entries.contains(entry)));
 }
