@@ -13,6 +13,9 @@ use crate::ApiError;
 /// The header in which the answer to a submission over HTTP has [`crate::Status::delivery_delay_ms`].
 pub const DELIVERY_DELAY_HEADER: &str = "tilbury-delivery-delay-ms";
 
+/// The header in which such an answer has the time after which to retry the transactions that are refused as `overloaded`.
+pub const RETRY_DELAY_HEADER: &str = "tilbury-retry-after-ms";
+
 /// The header and the value with which a look-up accepts the state `queued` (RFC 7240). Other look-ups get `unknown`.
 pub const QUEUED_PREFERENCE: (&str, &str) = ("prefer", "queued");
 

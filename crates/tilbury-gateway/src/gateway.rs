@@ -37,6 +37,7 @@ use crate::receipts::store_identity::{check_chain, record_chain};
 use crate::receipts::unarchived_stores::UnarchivedStores;
 use crate::receipts::writer::{WRITER_QUEUE_CAPACITY, run_writer};
 use crate::service::ApiService;
+use crate::signature_screen::SignatureScreen;
 use crate::terminal_list::TerminalList;
 use crate::{ChainNode, GatewayConfig, GatewayError, http};
 
@@ -229,7 +230,9 @@ impl Gateway {
         });
         let (genesis, tips, subscribers) = (self.genesis.clone(), self.tips.clone(), self.subscribers.clone());
         let (terminals, tokens) = (self.terminals.clone(), config.tokens.clone());
-        let service = ApiService { genesis, chain_id, tips, subscribers, limits, terminals, tokens, backend };
+        let signature_screen = SignatureScreen::start().map_err(GatewayError::Thread)?;
+        let service =
+            ApiService { genesis, chain_id, tips, subscribers, limits, signature_screen, terminals, tokens, backend };
         let runtime = BackgroundRuntime::start("gateway-http", thread_count).map_err(GatewayError::Thread)?;
         let address = http::start_server(self.server.insert(runtime), &config, service)
             .map_err(|error| GatewayError::Listen(config.listen_address, error))?;

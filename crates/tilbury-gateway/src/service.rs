@@ -12,6 +12,7 @@ use crate::chain_tips::ChainTips;
 use crate::failure::Result;
 use crate::limits::Limits;
 use crate::push::SubscriberRegistry;
+use crate::signature_screen::SignatureScreen;
 use crate::terminal_list::TerminalList;
 
 pub(crate) struct ApiService {
@@ -21,6 +22,7 @@ pub(crate) struct ApiService {
     pub(crate) subscribers: Arc<SubscriberRegistry>,
     pub(crate) terminals: Arc<TerminalList>,
     pub(crate) limits: Arc<Limits>,
+    pub(crate) signature_screen: SignatureScreen,
     /// It is `None` if access is open.
     pub(crate) tokens: Option<Arc<TokenVerifier>>,
     pub(crate) backend: Arc<dyn Backend>,

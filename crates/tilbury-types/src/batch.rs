@@ -123,10 +123,7 @@ impl Batch {
         let (mut layouts, mut messages) = (Vec::with_capacity(count), MessageList::with_capacity(count));
         for _ in 0..count {
             let (layout, length) = EntryLayout::parse_bytes(chain_id, remainder)?;
-            messages.push_message(Domain::TransactionId, |message| {
-                message.extend_from_slice(&chain_id.0);
-                message.extend_from_slice(layout.get_body(&remainder[..length]));
-            });
+            layout.push_id_message(&mut messages, chain_id, &remainder[..length]);
             remainder = &remainder[length..];
             layouts.push((layout, length));
         }

@@ -12,7 +12,7 @@ use reqwest::{Client, Method, Request, RequestBuilder, Response, StatusCode, Url
 use serde::de::DeserializeOwned;
 use tilbury_api::{
     ApiError, BINARY_MEDIA_TYPE, CHAIN_ID_HEADER, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE,
-    REACHABLE_PREFERENCE, ReceiptPage, ReceiptStream, RetentionScope, Status, paths,
+    REACHABLE_PREFERENCE, RETRY_DELAY_HEADER, ReceiptPage, ReceiptStream, RetentionScope, Status, paths,
 };
 use tilbury_light::MAX_PAGE_SIZE;
 use tilbury_types::{ChainId, Height, Term, decode, encode};
@@ -94,6 +94,8 @@ pub struct Gateway {
     min_handshake_time_us: AtomicU64,
     /// The latest [`Status::delivery_delay_ms`], or zero.
     delivery_delay_ms: AtomicU32,
+    /// The latest [`RETRY_DELAY_HEADER`], or zero.
+    retry_delay_ms: AtomicU32,
     /// The total size of all response bodies, complete or not.
     received_size: AtomicU64,
     /// The number of receipts that the link to this gateway carries within a timeout.
@@ -134,6 +136,7 @@ impl Gateway {
             min_response_time_us,
             min_handshake_time_us,
             delivery_delay_ms: AtomicU32::new(0),
+            retry_delay_ms: AtomicU32::new(0),
             received_size: AtomicU64::new(0),
             page_length: AtomicU64::new(MAX_PAGE_LENGTH),
             throttle: Throttle::default(),
@@ -158,6 +161,11 @@ impl Gateway {
     /// Returns the time that the gateway's transactions take to reach the validators, as it last reported it.
     pub(crate) fn get_delivery_delay(&self) -> Duration {
         Duration::from_millis(self.delivery_delay_ms.load(Ordering::Relaxed).into())
+    }
+
+    /// Returns the time to retry that the gateway stated when it last refused a transaction as overloaded.
+    pub(crate) fn get_retry_delay(&self) -> Duration {
+        Duration::from_millis(self.retry_delay_ms.load(Ordering::Relaxed).into())
     }
 
     /// Returns the shortest time in which the gateway has accepted a WebSocket.
@@ -458,6 +466,9 @@ impl Gateway {
         self.clock.record_date(response.headers());
         if let Some(delay_ms) = parse_header(&response, DELIVERY_DELAY_HEADER) {
             self.delivery_delay_ms.store(delay_ms, Ordering::Relaxed);
+        }
+        if let Some(delay_ms) = parse_header(&response, RETRY_DELAY_HEADER) {
+            self.retry_delay_ms.store(delay_ms, Ordering::Relaxed);
         }
         let error = match read_response(&mut response, max_size, &self.received_size).await {
             Err(error @ (GatewayError::Refused(_) | GatewayError::HttpStatus(_))) => error,

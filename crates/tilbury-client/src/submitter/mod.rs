@@ -7,6 +7,7 @@
 
 mod hedging;
 mod monitor;
+pub(crate) mod retries;
 mod send_window;
 
 use std::collections::{HashMap, VecDeque};
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tilbury_api::{ApiError, ErrorCode};
 use tilbury_types::{ChainParameters, MAX_TRANSACTION_SIZE, Transaction, encode};
@@ -22,6 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::hedging::{Role, Timeliness};
+use self::retries::{RetryBudget, compute_retry_delay};
 use self::send_window::SendWindow;
 use crate::error::describe_refusal;
 use crate::gateway::{Gateway, GatewayPool, encode_submission};
@@ -29,8 +32,6 @@ use crate::{GatewayError, get_unix_time_ms};
 
 /// Minimum time between two partly filled requests to one gateway. A transaction after a longer gap is sent at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(1);
-/// Time before a retry once every gateway has refused a transaction, or when none is available.
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Time between two checks whether a gateway with a full window has become slow.
 const DIVERSION_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -95,8 +96,9 @@ struct Submission {
     tag: u64,
     valid_until_ms: u64,
     was_accepted: bool,
-    /// Number of refusals of any kind.
+    /// Number of gateways that have refused it before its first delayed retry.
     attempt_count: usize,
+    delayed_retry_count: u32,
     overload_count: u32,
     refusal_count: usize,
     role: Role,
@@ -129,6 +131,7 @@ struct Shared {
     parameters: ChainParameters,
     config: SubmitterConfig,
     pending_count: AtomicUsize,
+    retry_budget: RetryBudget,
     report_refusal: Box<dyn Fn(Refusal) + Send + Sync>,
     cancellation: CancellationToken,
 }
@@ -166,6 +169,7 @@ impl Submitter {
             parameters,
             config,
             pending_count,
+            retry_budget: RetryBudget::default(),
             report_refusal,
             cancellation,
         });
@@ -198,6 +202,7 @@ impl Submitter {
             valid_until_ms: transaction.body.valid_until_ms,
             was_accepted: false,
             attempt_count: 0,
+            delayed_retry_count: 0,
             overload_count: 0,
             refusal_count: 0,
             role: Role::Single,
@@ -248,7 +253,8 @@ impl Shared {
         let shared = self.clone();
         self.spawn_task(async move {
             let next_index = (failed_index + 1) % shared.routes.len();
-            sleep(if shared.pool.find_available_index(next_index).is_some() { delay } else { RETRY_DELAY }).await;
+            let is_any_available = shared.pool.find_available_index(next_index).is_some();
+            sleep(if is_any_available { delay } else { compute_retry_delay(1, delay) }).await;
             let index = shared.pool.find_available_index(next_index).unwrap_or(next_index);
             submissions.into_iter().for_each(|submission| shared.enqueue_submission(index, submission));
         });
@@ -341,6 +347,7 @@ impl Shared {
             }
         };
         let (mut accepted, mut retried) = (Vec::with_capacity(submissions.len()), Vec::new());
+        let mut failed_retry_count = 0;
         for (submission_index, mut submission) in submissions.into_iter().enumerate() {
             if !submission.finish_attempt(!refusals.contains_key(&submission_index)) {
                 continue;
@@ -350,7 +357,10 @@ impl Shared {
                 accepted.push(submission);
                 continue;
             };
-            submission.attempt_count += 1;
+            if submission.delayed_retry_count == 0 {
+                failed_retry_count += usize::from(submission.attempt_count > 0);
+                submission.attempt_count += 1;
+            }
             // One gateway's refusal can be false, so every gateway gets an attempt.
             let is_exhausted = if is_overload(&error) {
                 submission.overload_count = submission.overload_count.saturating_add(1);
@@ -365,12 +375,27 @@ impl Shared {
                 retried.push(submission);
             }
         }
+        self.retry_budget.record_response(accepted.len(), failed_retry_count);
         if !accepted.is_empty() {
             route.unsettled.lock().push_back((get_unix_time_ms(), accepted));
         }
         self.check_delivery_delay(index);
-        let (immediate, delayed) = retried.into_iter().partition(|it| it.attempt_count < self.routes.len());
+        self.retry_transactions(index, retried);
+    }
+
+    /// Submits again what the gateway at `index` has refused: at once while there is a gateway that has not refused it and
+    /// the budget allows that, and otherwise with exponential backoff.
+    fn retry_transactions(self: &Arc<Self>, index: usize, submissions: Vec<Submission>) {
+        let has_budget = self.retry_budget.allows_retry(submissions.len());
+        let is_immediate =
+            |it: &Submission| has_budget && it.delayed_retry_count == 0 && it.attempt_count < self.routes.len();
+        let (immediate, mut delayed): (_, Vec<_>) = submissions.into_iter().partition(is_immediate);
         self.resubmit_transactions(index, immediate, Duration::ZERO);
-        self.resubmit_transactions(index, delayed, RETRY_DELAY);
+        delayed.iter_mut().for_each(|it| it.delayed_retry_count = it.delayed_retry_count.saturating_add(1));
+        // A new transaction must not inherit the backoff of an old one.
+        for (retry_count, group) in delayed.into_iter().into_group_map_by(|it| it.delayed_retry_count) {
+            let delay = compute_retry_delay(retry_count, self.routes[index].gateway.get_retry_delay());
+            self.resubmit_transactions(index, group, delay);
+        }
     }
 }

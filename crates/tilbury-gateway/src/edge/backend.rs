@@ -1,6 +1,7 @@
 //! The [`Backend`] of an edge: its gateways.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::extract::Request;
@@ -11,7 +12,7 @@ use tilbury_light::CatchUpPage;
 use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::state::StatePath;
 use tilbury_types::{
-    Address, AncestryProof, ChainId, FinalityProof, Genesis, HandoffProof, Height, SignerSet, Term, Transaction,
+    Address, AncestryProof, BatchEntry, ChainId, FinalityProof, Genesis, HandoffProof, Height, SignerSet, Term,
 };
 
 use super::backlog::BacklogQuery;
@@ -46,7 +47,8 @@ impl EdgeBackend {
         limits: Arc<Limits>,
     ) -> Self {
         let chain_id = proofs.verifier.chain_id;
-        let submissions = Submissions::start(upstream.clone(), chain_id, limits.request_buffers.get_limit());
+        let submissions =
+            Submissions::start(upstream.clone(), genesis.parameters, chain_id, limits.request_buffers.get_limit());
         let forwarder = Forwarder::new(upstream.clone(), proofs.clone(), limits);
         let positions = PositionForwarder::new(upstream.clone(), chain_id);
         Self { positions, genesis: genesis.clone(), chain_id, upstream, proofs, submissions, forwarder }
@@ -162,7 +164,11 @@ impl Backend for EdgeBackend {
         BacklogQuery { stream, from_sequence, anchor_height, scope }.read_page(&self.upstream, &self.proofs).await
     }
 
-    async fn submit_transactions(&self, transactions: Vec<Transaction>) -> Result<Vec<Refusal>> {
+    fn get_retry_delay(&self) -> Duration {
+        self.upstream.get_retry_delay()
+    }
+
+    async fn submit_transactions(&self, transactions: Vec<BatchEntry>) -> Result<Vec<Refusal>> {
         self.submissions.submit_transactions(transactions).await
     }
 

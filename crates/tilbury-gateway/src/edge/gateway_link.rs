@@ -7,7 +7,8 @@ use axum::http::{HeaderMap, HeaderValue, Method, header};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tilbury_api::{
-    BINARY_MEDIA_TYPE, BLOCK_FEED_HEARTBEAT_MS, HeightRange, MAX_RESPONSE_BODY_SIZE, RetentionScope, Status,
+    BINARY_MEDIA_TYPE, BLOCK_FEED_HEARTBEAT_MS, HeightRange, MAX_RESPONSE_BODY_SIZE, RETRY_DELAY_HEADER,
+    RetentionScope, Status,
 };
 use tilbury_client::{Gateway, GatewayError};
 use tilbury_types::Height;
@@ -20,6 +21,8 @@ pub(super) const LAG_TIMEOUT: Duration = Duration::from_secs(2);
 /// A backlog of the chain looks like lost submissions, so the first penalty is short.
 const MIN_SUBMISSION_PENALTY: Duration = Duration::from_secs(30);
 const MAX_SUBMISSION_PENALTY: Duration = Duration::from_secs(3600);
+/// Time after a refusal for which a gateway counts as overloaded. Its queue can last that long.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct LinkState {
@@ -29,9 +32,27 @@ pub(super) struct LinkState {
     pub(super) failure_time: Option<Instant>,
     /// The start and the length of the latest period in which the gateway ranked last for submissions.
     submission_penalty: Option<(Instant, Duration)>,
+    /// When the gateway last refused a transaction as `overloaded`, and the time to retry that it stated.
+    overload: Option<(Instant, Duration)>,
 }
 
 impl LinkState {
+    /// Records the `headers` of an answer to a submission.
+    pub(super) fn record_retry_delay(&mut self, headers: &HeaderMap) {
+        if let Some(delay_ms) = headers.get(RETRY_DELAY_HEADER).and_then(|value| value.to_str().ok()?.parse().ok()) {
+            self.overload = Some((Instant::now(), Duration::from_millis(delay_ms)));
+        }
+    }
+
+    /// Returns the gateway's time to retry, while it is overloaded.
+    pub(super) fn get_retry_delay(&self) -> Option<Duration> {
+        self.overload.filter(|(time, _)| time.elapsed() < OVERLOAD_DURATION).map(|(_, delay)| delay)
+    }
+
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.get_retry_delay().is_some()
+    }
+
     /// Records that a transaction which the gateway had accepted executed only after its submission to another.
     pub(super) fn record_lost_submission(&mut self) {
         let length = match self.submission_penalty {

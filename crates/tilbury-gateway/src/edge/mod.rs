@@ -46,6 +46,7 @@ use crate::chain_tips::ChainTips;
 use crate::limits::Limits;
 use crate::push::{Dispatcher, SubscriberRegistry};
 use crate::service::ApiService;
+use crate::signature_screen::SignatureScreen;
 use crate::terminal_list::TerminalList;
 
 /// One thread can verify a certificate while the other receives the next block.
@@ -116,7 +117,9 @@ impl Edge {
         let (chain_id, limits) =
             (genesis.compute_chain_id(), Arc::new(Limits::new(&server_config, UPSTREAM_SOCKET_COUNT)));
         let backend = Arc::new(EdgeBackend::start(&genesis, upstream, proofs, limits.clone()));
-        let service = ApiService { genesis, chain_id, tips, subscribers, limits, terminals, tokens, backend };
+        let signature_screen = SignatureScreen::start().map_err(EdgeError::Thread)?;
+        let service =
+            ApiService { genesis, chain_id, tips, subscribers, limits, signature_screen, terminals, tokens, backend };
         let address = crate::http::start_server(&runtime, &server_config, service)
             .map_err(|error| EdgeError::Listen(config.listen_address, error))?;
         drop(runtime_context);

@@ -17,7 +17,9 @@ use super::response::{buffer_response, forbid_shared_caching};
 use crate::access::VerifiedGrant;
 use crate::failure::Result;
 use crate::limits::RateKey;
+use crate::read_queue::Flow;
 use crate::service::{ApiService, SharedService};
+use crate::signature_screen::SignatureCredit;
 use crate::terminal_list::{Contact, SharedContact};
 
 /// The client of one connection, which counts against the connection limit while any clone exists.
@@ -30,12 +32,20 @@ pub(crate) struct Client {
     exclusion_count: u32,
     /// The entry of the lane that it subscribes to.
     contact: Option<SharedContact>,
+    pub(super) credit: Arc<SignatureCredit>,
     _permit: Arc<OwnedSemaphorePermit>,
 }
 
 impl Client {
     pub(super) fn new(address: IpAddr, permit: OwnedSemaphorePermit) -> Self {
-        Self { address, grant: None, exclusion_count: 0, contact: None, _permit: Arc::new(permit) }
+        Self {
+            address,
+            grant: None,
+            exclusion_count: 0,
+            contact: None,
+            credit: Arc::default(),
+            _permit: Arc::new(permit),
+        }
     }
 
     /// Lists the client as a terminal of this lane until it is dropped.
@@ -108,7 +118,7 @@ pub(super) async fn admit_request(
     }
     client.admit_message(&service)?;
     let start_time = Instant::now();
-    let mut response = next.run(request).await;
+    let mut response = Flow::new(client.get_rate_key(), 1).charge_reads(next.run(request)).await;
     if service.tokens.is_some() {
         forbid_shared_caching(&mut response);
     }

@@ -75,6 +75,7 @@ pub(crate) fn start_server(
 async fn run_maintenance(service: Arc<ApiService>) {
     loop {
         service.limits.prune_request_rates();
+        service.signature_screen.prune_clients();
         crate::telemetry::sample_gauges(&service);
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;
     }

@@ -18,6 +18,7 @@ mod retention;
 mod router;
 mod status_page;
 mod submission;
+mod submitted;
 mod subscription;
 mod transactions;
 mod upgrade;

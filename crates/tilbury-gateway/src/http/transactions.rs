@@ -17,6 +17,7 @@ use crate::failure::{Failure, Result};
 use crate::limits::check_item_count;
 use crate::node_backend::{NodeBackend, NodeState};
 use crate::prover::read_header;
+use crate::read_queue::Flow;
 use crate::searched_heights::{SearchStart, build_searched_header};
 
 /// Number of IDs per turn on a reader thread, so that a large look-up delays other requests only briefly.
@@ -186,7 +187,8 @@ async fn look_up_states(
     let _reservation = body.into_read_reservation(&state.limits)?;
     let (mut states, mut searched) = (Vec::with_capacity(selectors.len()), None);
     for chunk in selectors.chunks(LOOKUP_CHUNK_SIZE) {
-        let (outcomes, heights) = find_transactions(state, client, chunk.to_vec(), from_height, reports_queued).await?;
+        let lookup = find_transactions(state, client, chunk.to_vec(), from_height, reports_queued);
+        let (outcomes, heights) = Flow::new(client.get_rate_key(), selectors.len()).charge_reads(lookup).await?;
         let common_heights = searched.get_or_insert(heights);
         common_heights.first_height = common_heights.first_height.max(heights.first_height);
         states.extend(outcomes.into_iter().map(|outcome| match outcome {

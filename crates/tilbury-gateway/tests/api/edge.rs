@@ -211,8 +211,7 @@ async fn submission_is_repeated_if_its_gateway_discards_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a request ignores a gateway that has connected after its start")]
-async fn known_issue_edge_waits_for_a_paused_gateway_although_another_has_connected() {
+async fn request_that_waits_for_a_paused_gateway_uses_another_that_has_connected() {
     let mut chain = ScriptedChain::start();
     let paused = LyingProxy::start(&chain.address, |path, answer| match path {
         paths::TRANSACTIONS => Vec::new(),
@@ -228,10 +227,6 @@ async fn known_issue_edge_waits_for_a_paused_gateway_although_another_has_connec
     returning.set_paused(false);
     let result = submission.await.unwrap().map_err(|error| error.code);
     assert_eq!(submit_payment().await, Ok(vec![0; 4]));
-    assert!(
-        result != Err(ErrorCode::Overloaded),
-        "known issue: a request ignores a gateway that has connected after its start"
-    );
     assert_eq!(result, Ok(vec![0; 4]));
 }
 

@@ -9,6 +9,7 @@ mod bad_input;
 mod checkpoints;
 mod confidentiality;
 mod edge;
+mod edge_deliveries;
 mod edge_denials;
 mod faulty_gateways;
 mod forks;

@@ -1,7 +1,7 @@
 //! A gateway whose node executes, commits and finalizes blocks when the test says so.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
@@ -48,6 +48,11 @@ pub(crate) struct ScriptedNode {
     pub(crate) state: Mutex<(FinalizedState, Option<Arc<FinalityProof>>)>,
     pub(crate) is_caught_up: AtomicBool,
     pub(crate) is_seat_reachable: AtomicBool,
+    /// Whether it refuses every transaction as overloaded, and the number that it has refused so.
+    pub(crate) is_overloaded: AtomicBool,
+    pub(crate) overload_count: AtomicUsize,
+    /// Number of transactions whose signatures it has checked.
+    pub(crate) verified_count: AtomicUsize,
     pub(crate) clock_offset_ms: Mutex<Option<i64>>,
     pub(crate) accepted_transactions: Mutex<Vec<Transaction>>,
 }
@@ -60,6 +65,9 @@ impl ScriptedNode {
             state: Mutex::new(state),
             is_caught_up: AtomicBool::new(true),
             is_seat_reachable: AtomicBool::new(true),
+            is_overloaded: AtomicBool::new(false),
+            overload_count: AtomicUsize::new(0),
+            verified_count: AtomicUsize::new(0),
             clock_offset_ms: Mutex::default(),
             accepted_transactions: Mutex::default(),
         })
@@ -113,11 +121,15 @@ impl ChainNode for ScriptedNode {
         (0..SEAT_COUNT).map(build_health).collect()
     }
 
-    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<TransactionId, SubmitError>>> {
-        let accept_transaction = |transaction: Transaction| {
-            let entry = BatchEntry::new(&self.chain_id, transaction.clone())?;
+    fn submit(&self, transactions: Vec<BatchEntry>) -> BoxFuture<'_, Vec<Result<TransactionId, SubmitError>>> {
+        let accept_transaction = |entry: BatchEntry| {
+            if self.is_overloaded.load(Ordering::Relaxed) {
+                self.overload_count.fetch_add(1, Ordering::Relaxed);
+                return Err(SubmitError::Overloaded);
+            }
+            self.verified_count.fetch_add(1, Ordering::Relaxed);
             entry.verify_signature()?;
-            self.accepted_transactions.lock().push(transaction);
+            self.accepted_transactions.lock().push(entry.to_transaction());
             Ok(*entry.get_id())
         };
         Box::pin(std::future::ready(transactions.into_iter().map(accept_transaction).collect()))
@@ -234,6 +246,7 @@ impl ScriptedChain {
     pub(crate) fn spawn_edge(&mut self, gateway_addresses: &[&str]) {
         let gateways = gateway_addresses.iter().map(|address| format!("http://{address}")).collect();
         let config = EdgeConfig {
+            max_buffered_bytes: self.config.max_buffered_bytes,
             gateways,
             listen_address: self.config.listen_address,
             access: self.config.access.clone(),

@@ -58,6 +58,24 @@ async fn binary_submission_lists_only_the_refusals() {
 }
 
 #[tokio::test]
+async fn invalid_signatures_of_an_address_reach_the_node_once_and_exclude_none_of_its_other_users() {
+    let mut chain = expose_chain(ScriptedChain::start());
+    let mut forged = chain.sign_payments(100);
+    forged.iter_mut().for_each(|transaction| transaction.body.salt += 1000);
+    let valid = chain.sign_payments(100);
+    let submit_transactions = async |transactions: &[Transaction]| {
+        let request = chain.build_binary_post(paths::TRANSACTIONS, encode(&transactions)).header("connection", "close");
+        list_codes(&decode::<Vec<Refusal>>(&send_request(request).await.unwrap()).unwrap())
+    };
+    assert_eq!(submit_transactions(&forged[..1]).await, [(0, ErrorCode::InvalidSignature)]);
+    let get_code = |index| (index, if index < 8 { ErrorCode::InvalidSignature } else { ErrorCode::Overloaded });
+    assert_eq!(submit_transactions(&forged).await, Vec::from_iter((0..100).map(get_code)));
+    assert_eq!(chain.node.verified_count.load(std::sync::atomic::Ordering::Relaxed), 1);
+    assert_eq!(submit_transactions(&[&forged[..1], &valid].concat()).await, [(0, ErrorCode::InvalidSignature)]);
+    assert!(chain.node.accepted_transactions.lock().starts_with(&valid));
+}
+
+#[tokio::test]
 async fn submission_stream_answers_every_message_and_survives_bad_ones() {
     let mut chain = expose_chain(ScriptedChain::start());
     let mut socket = open_socket(&chain, paths::SUBMISSION_STREAM).await.unwrap();

@@ -120,7 +120,7 @@ pub(crate) async fn start_with_recovery(
     let is_mesh_closed = config.has_closed_mesh(&genesis);
     let view =
         Arc::new(NodeView::new(genesis, &finalized, trusted_height, network_key.get_network_key(), public_vote_key));
-    let (submitter, client_requests) = Submitter::create_channel(chain_id);
+    let (submitter, client_requests) = Submitter::create_channel();
     let events = EventSender { events, stop_token: supervisor.stop_token.clone() };
     let stores = writer.stores.clone();
     network.start_sessions(Arc::new(ForkCheck {
@@ -297,6 +297,7 @@ impl Launcher {
             random_seed: rand::random(),
         };
         let replica = Replica::new(replica_config, consensus, sync, RestoredChain { state, blocks, stored });
+        node.submitter.gate.get_or_init(|| replica.get_mempool().get_admission_gate());
 
         let snapshots = SnapshotWorker::new(&self.config, &self.writer, self.events);
         let mut storage = StorageWorker::new(self.writer, signer_file, &self.config.storage, self.faults.clone());
