@@ -1,16 +1,14 @@
 //! The queue of accepted transactions that this gateway has not yet put in a batch.
 //!
-//! Transactions leave in the order of their [`Rank`], so a sender's backlog delays no smaller sender. No rate is fixed:
-//! while the send window has room, everything leaves at once.
+//! Half of what leaves is chosen by [`Rank`], so a sender's backlog delays no smaller sender. The other half is the oldest
+//! transactions, so an accepted one waits at most twice as long as in the order of arrival. No rate is fixed: while the
+//! send window has room, everything leaves at once.
 
 use std::collections::VecDeque;
 
 use tilbury_types::BatchEntry;
 
 use super::usage::{RANK_COUNT, Rank, RankTotals};
-
-/// One part in this many of the sent weight goes to the oldest transactions, so that an accepted one never starves.
-const OLDEST_SHARE_DIVISOR: isize = 8;
 
 /// Accepted transactions, in the order in which they enter batches.
 #[derive(Debug, Default)]
@@ -39,8 +37,7 @@ impl SendQueue {
 
     /// Returns the weight that [`Self::take_entries`] must take to include the transactions up to `rank`.
     pub(super) fn measure_turn(&self, rank: Rank) -> usize {
-        let weight = self.weights.sum_through(rank);
-        weight + weight.div_ceil(OLDEST_SHARE_DIVISOR as usize - 1)
+        2 * self.weights.sum_through(rank)
     }
 
     pub(super) fn push_entry(&mut self, entry: BatchEntry, rank: Rank) {
@@ -87,7 +84,7 @@ impl SendQueue {
             let weight = entry.get_weight();
             self.weights.0[index] -= weight;
             self.total_weight -= weight;
-            self.oldest_credit += weight as isize * if is_turn_of_oldest { 1 - OLDEST_SHARE_DIVISOR } else { 1 };
+            self.oldest_credit += if is_turn_of_oldest { -(weight as isize) } else { weight as isize };
             entries.push(entry);
         }
         if self.is_empty() {
@@ -137,12 +134,12 @@ mod tests {
     }
 
     #[test]
-    fn oldest_transactions_get_an_eighth_while_smaller_senders_could_fill_the_window() {
+    fn oldest_transactions_get_half_while_smaller_senders_could_fill_the_window() {
         let mut queue = SendQueue::default();
         let oldest = push_copies(&mut queue, 9, 1000);
         push_copies(&mut queue, 12, 1000);
         push_copies(&mut queue, 0, 10_000);
-        let entries = Vec::from_iter((0..80).flat_map(|_| queue.take_entries(100)));
+        let entries = Vec::from_iter((0..20).flat_map(|_| queue.take_entries(100)));
         assert_eq!(entries.iter().filter(|entry| **entry == oldest).count(), 1000);
         assert_eq!(queue.get_weights().0[12], 1000);
     }

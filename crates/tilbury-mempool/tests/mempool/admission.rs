@@ -118,9 +118,7 @@ fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes
     // The queue behind the window takes three quarters of what the gateway has sent in a slot.
     let further_count = node.submit_entries(&build_entries(3, 1000..5000)).iter().flatten().count();
     assert_eq!(further_count, sent_count * 3 / 4);
-    // The first ones were those of a small sender, and have left.
-    node.submit_entries(&build_entries(3, 5000..5100));
-    assert_eq!((node.submit_entries(&entries[3999..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 3));
+    assert_eq!((node.submit_entries(&entries[3999..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 2));
     let first_block = node.ledger.filter_batches(&node.head.hash, batches);
     node.extend_head(&first_block);
     assert_eq!(node.submit_entries(&entries[3999..]), [Ok(*entries[3999].get_id())]);
