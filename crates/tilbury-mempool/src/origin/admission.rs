@@ -21,9 +21,8 @@ use crate::verification::{CheckedEntry, SubmissionId};
 /// The queue's limit, in percent of what the gateway sends per slot. It must outlast the pauses of the send window, and
 /// it is the time that the senders at the limit wait.
 const QUEUE_LIMIT_PERCENT: usize = 75;
-/// A gateway that has sent nothing has no measurement. Its queue may then hold this fraction of a block, unless its links
-/// take less at once.
-const MIN_QUEUE_LIMIT_DIVISOR: usize = 16;
+/// A gateway that has sent nothing has no measured share, and is assumed to have this fraction of a block.
+const MIN_SHARE_DIVISOR: usize = 16;
 /// Factor by which the queue's limit is higher after verification. A refusal then would waste that work, so it only
 /// bounds what concurrent submissions add.
 const VERIFIED_LIMIT_FACTOR: usize = 2;
@@ -61,8 +60,8 @@ impl Origin {
     fn measure_allowance(&mut self, environment: &Environment, pool: &BatchPool, capacity: &Capacity) -> Allowance {
         let occupancy = self.measure_occupancy(environment, pool);
         let delivery_limit = &self.unsettled.relays.limit;
-        let min_queue_limit =
-            capacity.get_block_limit().div_ceil(MIN_QUEUE_LIMIT_DIVISOR).min(delivery_limit.get_weight());
+        // Slow links would need many slots for the share that a gateway is assumed to have.
+        let min_queue_limit = capacity.get_block_limit().div_ceil(MIN_SHARE_DIVISOR).min(delivery_limit.get_weight());
         Allowance {
             free_weight: self.window.compute_admissible_weight(environment, capacity, delivery_limit, occupancy),
             preceding_weights: *self.queue.get_weights(),

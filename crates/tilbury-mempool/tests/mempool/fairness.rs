@@ -80,16 +80,16 @@ impl Cluster {
         builder.parameters.max_block_transaction_count = BLOCK_LIMIT as u32;
         builder.account_balance = Amount(BALANCE);
         let genesis = builder.build();
-        let build_seat = |index| PeerInfo {
+        let build_peer = |index| PeerInfo {
             key: get_peer(index),
-            stake: Stake(1),
+            stake: Stake(u64::from(index < SEAT_COUNT)),
             round_trip_us: Some(0),
             version: PeerVersion::LATEST,
         };
         let start_gateway = |_| {
             let mut node = Node::start_with_genesis(&genesis, false);
             node.verifier = Box::new(LenientVerifier);
-            node.submit_input(MempoolInput::Peers((0..SEAT_COUNT).map(build_seat).collect()));
+            node.submit_input(MempoolInput::Peers((0..SEAT_COUNT + gateway_count as u8 - 1).map(build_peer).collect()));
             node
         };
         Self {
@@ -227,7 +227,7 @@ fn payers_are_served_from_the_start_of_a_flood_of_many_accounts() {
 #[test]
 fn payers_are_served_once_final_blocks_show_a_flood_that_is_small_at_each_gateway() {
     for flood_percent in [150, 1000] {
-        check_flood(Cluster::start(10, MANY_ACCOUNT_COUNT), flood_percent, 12, 3);
+        check_flood(Cluster::start(10, MANY_ACCOUNT_COUNT), flood_percent, 16, 1);
     }
 }
 
