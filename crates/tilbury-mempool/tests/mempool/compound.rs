@@ -149,6 +149,14 @@ fn batch_is_not_proposed_if_most_of_its_legs_cannot_pay() {
 }
 
 #[test]
+fn batch_is_not_proposed_if_its_sender_can_pay_for_each_transaction_but_not_for_most_legs() {
+    let mut node = Node::start_with_genesis(&GENESIS, true);
+    let sign_transaction = |salt| sign_compound(1, salt, Compound::new(None, vec![build_leg(STAKING_ASSET, 1); 10]));
+    node.receive_batch(4, &to_batch(&Vec::from_iter((0..STAKING_BALANCE).map(sign_transaction))));
+    assert_eq!(node.select_batches(), []);
+}
+
+#[test]
 fn transaction_above_the_proposal_limit_is_proposed_once_it_is_the_oldest_and_excludes_no_other() {
     let mut node = Node::start_with_genesis(&GENESIS, true);
     (0..3).for_each(|peer_index| node.receive_message(peer_index, tilbury_mempool::Gossip::Capacity(4096)));
