@@ -205,7 +205,7 @@ impl LightClient {
         if height <= finalized_height {
             return Err(CheckpointFileError::HeightNotAbove { height, finalized_height });
         }
-        let imported = Self { trusted, conflict: None, ..*self };
+        let imported = Self { trusted, conflict: None, shared_results: self.shared_results.clone(), ..*self };
         (imported.get_rules(now_ms, None))
             .and_then(|rules| rules.check_timestamp(imported.get_finalized().get_header()))
             .map_err(CheckpointFileError::NotCurrent)?;

@@ -11,6 +11,7 @@ use tilbury_types::{
 
 use crate::conflict::are_conflicting;
 use crate::rules::{Rules, check_ancestry, check_receipts};
+use crate::shared_results::SharedResults;
 use crate::trusted_state::{TrustedState, Update};
 use crate::{
     Conflict, FinalityClaim, Settings, Verified, VerifiedAccount, VerifiedClaim, VerifiedGovernance, VerifiedHeader,
@@ -27,6 +28,7 @@ pub struct LightClient {
     pub(crate) settings: Settings,
     pub(crate) trusted: TrustedState,
     pub(crate) conflict: Option<Arc<Conflict>>,
+    pub(crate) shared_results: SharedResults,
 }
 
 impl LightClient {
@@ -50,7 +52,14 @@ impl LightClient {
             next_set: None,
         };
         let chain_id = genesis.compute_chain_id();
-        Ok(Self { chain_id, parameters, settings: Settings::default(), trusted, conflict: None })
+        Ok(Self {
+            chain_id,
+            parameters,
+            settings: Settings::default(),
+            trusted,
+            conflict: None,
+            shared_results: SharedResults::default(),
+        })
     }
 
     /// Creates a client that trusts `root`, the root of the term that `set` serves, with default settings.
@@ -95,6 +104,7 @@ impl LightClient {
             settings: Settings::default(),
             trusted,
             conflict: None,
+            shared_results: SharedResults::default(),
         })
     }
 
@@ -373,6 +383,7 @@ impl LightClient {
             parameters: &self.parameters,
             settings: &self.settings,
             trusted: &self.trusted,
+            shared_results: &self.shared_results,
             now_ms,
             batch,
         })

@@ -22,6 +22,7 @@ mod error;
 mod planner;
 mod rules;
 mod settings;
+mod shared_results;
 mod state_encoding;
 #[cfg(feature = "test-chain")]
 pub mod test_chain;
@@ -37,6 +38,8 @@ pub use error::{Recovery, VerifyError};
 pub use planner::{CatchUpPlanner, PlanError, SignedRoot, TermSource};
 pub use rules::check_receipts;
 pub use settings::{DEFAULT_MAX_CLOCK_DRIFT_MS, FinalityRule, Settings};
+#[cfg(feature = "shared-results")]
+pub use shared_results::ResultStore;
 pub use state_encoding::{STATE_FORMAT_VERSION, StateError};
 pub use trusted_state::FinalityClaim;
 pub use verified::{Verified, VerifiedAccount, VerifiedGovernance, VerifiedHeader, VerifiedReceipts};

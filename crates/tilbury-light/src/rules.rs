@@ -7,9 +7,10 @@ use tilbury_types::merkle::{compute_root_from_path, hash_history_leaf};
 use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{
     ChainId, ChainParameters, Checkpoint, CheckpointCertificate, FinalityCertificate, FinalityProof, HandoffProof,
-    Hash, Header, PaymentProof, QuorumError, SetDifference, Statement, ValidatorSet,
+    Hash, Header, PaymentProof, QuorumError, SetDifference, Statement, ValidatorSet, encode,
 };
 
+use crate::shared_results::SharedResults;
 use crate::trusted_state::{QuorumStatement, SetChange, TrustedState, Update, Witness};
 use crate::{FinalityRule, Settings, VerifiedHeader, VerifyError};
 
@@ -19,6 +20,7 @@ pub(crate) struct Rules<'a> {
     pub(crate) parameters: &'a ChainParameters,
     pub(crate) settings: &'a Settings,
     pub(crate) trusted: &'a TrustedState,
+    pub(crate) shared_results: &'a SharedResults,
     pub(crate) now_ms: u64,
     /// If present, pairings are deferred to this batch, and no result is valid until the batch verifies.
     pub(crate) batch: Option<&'a mut SignatureBatch>,
@@ -66,7 +68,7 @@ impl Rules<'_> {
         if header.height < election_height {
             return Err(VerifyError::HandoffBeforeElection { height: header.height, election_height });
         }
-        let elected_set = build_elected_set(signer_set, &proof.difference, header)?;
+        let elected_set = self.build_elected_set(signer_set, &proof.difference, header)?;
         Ok(Update { set_change: Some(SetChange::Elected(elected_set)), ..self.check_finality(&proof.finality)? })
     }
 
@@ -83,7 +85,7 @@ impl Rules<'_> {
             return Err(VerifyError::InvalidCheckpointRoot { signer_term: *signer_term, height: root.height });
         }
         let proven = self.check_timestamp(root)?;
-        let set_change = Some(SetChange::Opened(term, build_elected_set(signer_set, difference, root)?));
+        let set_change = Some(SetChange::Opened(term, self.build_elected_set(signer_set, difference, root)?));
         let statement = Statement::Checkpoint(Checkpoint::from_root(term, root));
         let signed = QuorumStatement { signer_term: *signer_term, statement, signature: signature.clone() };
         Ok(Update { proven, descendant: None, witness: self.check_signature(signer_set, signed)?, set_change })
@@ -107,7 +109,13 @@ impl Rules<'_> {
         }
         let QuorumStatement { statement, signature, .. } = &signed;
         match self.batch {
-            None => signer_set.verify_quorum(chain_id, statement, signature)?,
+            None => {
+                let build_key = || encode(&("quorum", signer_set.get_hash(), chain_id, &signed));
+                self.shared_results.reuse_result(build_key, || {
+                    signer_set.verify_quorum(chain_id, statement, signature)?;
+                    Ok(signer_set.clone())
+                })?;
+            }
             Some(batch) => {
                 let signer_keys = signer_set.check_quorum(&signature.signers)?;
                 (batch.add_signature(&statement.to_message(chain_id), signer_keys, &signature.aggregate))
@@ -115,6 +123,21 @@ impl Rules<'_> {
             }
         }
         Ok(Witness { signed, signer_set: signer_set.clone(), signer_expiry_ms: trusted.get_expiry_ms(parameters) })
+    }
+
+    fn build_elected_set(
+        &self,
+        base: &ValidatorSet,
+        difference: &SetDifference,
+        header: &Header,
+    ) -> Result<Arc<ValidatorSet>, VerifyError> {
+        let build_key = || encode(&("difference", base.get_hash(), difference));
+        let set = self.shared_results.reuse_result(build_key, || Ok(Arc::new(base.apply_difference(difference)?)))?;
+        let (computed_hash, expected_hash) = (set.get_hash(), header.elected_set_hash);
+        if computed_hash != expected_hash {
+            return Err(VerifyError::SetHashMismatch { computed_hash, expected_hash });
+        }
+        Ok(set)
     }
 }
 
@@ -144,17 +167,4 @@ pub fn check_receipts(proof: &PaymentProof) -> Result<(), VerifyError> {
         }
     }
     Ok(())
-}
-
-fn build_elected_set(
-    base: &ValidatorSet,
-    difference: &SetDifference,
-    header: &Header,
-) -> Result<Arc<ValidatorSet>, VerifyError> {
-    let set = base.apply_difference(difference)?;
-    let (computed_hash, expected_hash) = (set.get_hash(), header.elected_set_hash);
-    if computed_hash != expected_hash {
-        return Err(VerifyError::SetHashMismatch { computed_hash, expected_hash });
-    }
-    Ok(Arc::new(set))
 }

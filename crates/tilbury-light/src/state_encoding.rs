@@ -9,6 +9,7 @@ use tilbury_types::{
     hash_bytes,
 };
 
+use crate::shared_results::SharedResults;
 use crate::trusted_state::{QuorumStatement, TrustedState, Witness};
 use crate::{Conflict, LightClient, Settings, VerifiedHeader};
 
@@ -122,7 +123,7 @@ impl LightClient {
             let signer_set = signer_set.ok_or(StateError::Inconsistent)?;
             trusted.witness = Some(Witness { signed, signer_set, signer_expiry_ms });
         }
-        Ok(Self { chain_id, parameters, settings, trusted, conflict })
+        Ok(Self { chain_id, parameters, settings, trusted, conflict, shared_results: SharedResults::default() })
     }
 }
 

@@ -4,6 +4,7 @@
 mod acquirer;
 mod connections;
 mod payments;
+mod result_cache;
 mod sales;
 mod terminal;
 
@@ -26,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::acquirer::Acquirer;
 use self::payments::PaymentCounter;
+use self::result_cache::ResultCache;
 use self::sales::Sales;
 use self::terminal::{FirstConnection, FleetTerminal};
 use crate::accounts::AccountKey;
@@ -118,7 +120,10 @@ pub(crate) fn derive_addresses(plan: &Plan, terminal_indices: &[u32]) -> Vec<Add
 
 fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> Result<Vec<FleetTerminal>> {
     let regions = &plan.cluster.regions;
-    let light_client = LightClient::from_genesis(&plan.cluster.genesis)?;
+    let mut light_client = LightClient::from_genesis(&plan.cluster.genesis)?;
+    if plan.workload.shared_verification {
+        light_client = light_client.with_result_store(Arc::new(ResultCache::default()));
+    }
     let has_standing_connection = !plan.workload.single_subscription;
     let config =
         SubscriptionConfig { has_standing_connection, ..SubscriptionConfig::for_consumer(plan.workload.finality) };

@@ -196,6 +196,12 @@ pub struct WorkloadOptions {
     #[arg(long)]
     #[serde(default)]
     pub single_subscription: bool,
+    /// Let the terminals of a fleet shard reuse each other's check of an identical certificate. It saves about 1 ms of CPU
+    /// for each paid terminal, gateway and block, and is off because the latency then omits that time. Turn it on when
+    /// the terminals would queue for the fleet's cores, as separate devices never do (journal/full-size-harness.md).
+    #[arg(long)]
+    #[serde(default)]
+    pub shared_verification: bool,
     /// Follow all terminals' accounts with one multiplexed subscription per fleet shard, as an acquirer does.
     #[arg(long, conflicts_with_all = ["single_subscription", "reconnect_terminals", "idle_terminals"])]
     #[serde(default)]

@@ -142,6 +142,9 @@ pub struct HarnessFigures {
     pub load_cpu_cores: f64,
     /// The cores of all fleet shards.
     pub fleet_cpu_cores: f64,
+    /// From the genesis time until the last node had first loaded its state. If it is negative, `--genesis-delay-s` can be
+    /// that much shorter.
+    pub last_node_start_ms: Option<i64>,
     /// Number of scheduled repetitions of a transfer's bytes.
     pub retry_count: u64,
     /// Number of repetitions of transfers that no gateway knew long after the SDK had stopped sending them.
@@ -246,12 +249,14 @@ fn compute_median_usage(measurements: &Measurements, role: &str) -> (f64, u64) {
     cores.into_iter().zip(&rss_bytes).nth(rss_bytes.len() / 2).map_or((0.0, 0), |(cores, bytes)| (cores, *bytes))
 }
 
-fn compute_harness_figures(Measurements { loads, fleets, .. }: &Measurements) -> HarnessFigures {
+fn compute_harness_figures(Measurements { loads, fleets, nodes, parameters, .. }: &Measurements) -> HarnessFigures {
+    let last_start_us = nodes.values().filter_map(|summary| summary.starts.first()).map(|start| start.time_us).max();
     HarnessFigures {
         send_lateness_ms: merge_quantiles(loads.iter().map(|load| &load.send_lateness)),
         verification_queueing_ms: merge_quantiles(fleets.iter().map(|fleet| &fleet.queueing_delay)),
         load_cpu_cores: loads.iter().map(|load| load.cpu_cores).sum(),
         fleet_cpu_cores: fleets.iter().map(|fleet| fleet.cpu_cores).sum(),
+        last_node_start_ms: last_start_us.map(|time_us| (time_us / 1000) as i64 - parameters.genesis_time_ms as i64),
         retry_count: loads.iter().map(|load| load.retry_count).sum(),
         timeout_resubmission_count: loads.iter().map(|load| load.timeout_resubmission_count).sum(),
         terminal_disconnection_count: fleets.iter().map(|fleet| fleet.disconnection_count).sum(),

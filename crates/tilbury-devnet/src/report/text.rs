@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{FaultFigures, PhaseFigures, Report, TransferFigures, WithoutTerminalFigures};
+use super::{FaultFigures, HarnessFigures, PhaseFigures, Report, TransferFigures, WithoutTerminalFigures};
 use crate::histogram::{INFINITE_MS, Quantiles};
 
 /// Further warnings and faults are only in the JSON report.
@@ -111,6 +111,11 @@ impl Report {
         ]);
         let edge_usage = format!("{:.3} cores, {} MiB", self.edge_cpu_cores, self.edge_rss_bytes / MIB);
         rows.extend((self.cluster.edges > 0).then_some(("per edge", edge_usage)));
+        let HarnessFigures { load_cpu_cores, fleet_cpu_cores, .. } = self.harness;
+        let [lateness, queueing] =
+            [self.harness.send_lateness_ms.p99, self.harness.verification_queueing_ms.p99].map(format_duration);
+        rows.push(("load generator", format!("{load_cpu_cores:.2} cores, p99 of its lateness {lateness}")));
+        rows.push(("fleet", format!("{fleet_cpu_cores:.2} cores, p99 of its queueing {queueing}")));
         rows.extend(self.burst.iter().map(|burst| ("burst", format!("{burst}; {}", burst.latency_ms))));
         rows.extend(self.status_queries.iter().map(|it| {
             ("status queries", format!("{} verified, {} failed; {}", it.verified_count, it.failed_count, it.latency_ms))
