@@ -176,11 +176,13 @@ impl FleetTerminal {
     }
 
     fn record_payments(&mut self, event: &Event, receipts: &VerifiedReceipts) {
+        // The event's `verified_time` precedes the comparison of gateways, for which a release waits.
+        let verified_us = get_time_us();
         let payments = Vec::from_iter(
             receipts.get_receipts().iter().filter_map(|it| self.counter.count_payment(it, &self.recorder)),
         );
         let (block, start_us) = (receipts.get_block(), self.recorder.start_us.load(Ordering::Relaxed));
-        let (received_us, verified_us) = (to_unix_time_us(event.received_time), to_unix_time_us(event.verified_time));
+        let received_us = to_unix_time_us(event.received_time);
         let (count, arrival_us) = (payments.len() as u64, received_us.saturating_sub(start_us));
         self.recorder.record_payments(ProcessName::Terminal(self.index), block, payments, verified_us);
         let mut result = self.recorder.result.lock();

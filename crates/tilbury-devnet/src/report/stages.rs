@@ -25,7 +25,7 @@ pub struct Stages {
     /// Until a terminal reads the proof: the mean of each block and gateway, weighted by its number of payments. For an
     /// edge, it starts when the first of its gateways can prove the block.
     pub final_to_received: Quantiles,
-    /// Until the terminal has verified the proof, per payment.
+    /// Until the terminal has verified the proof and compared its block with the other gateways, per payment.
     pub received_to_verified: Quantiles,
     /// As `final_to_received`, but for the last terminal of each block and gateway.
     pub final_to_last_received: Quantiles,

@@ -115,7 +115,8 @@ impl Report {
         let [lateness, queueing] =
             [self.harness.send_lateness_ms.p99, self.harness.verification_queueing_ms.p99].map(format_duration);
         rows.push(("load generator", format!("{load_cpu_cores:.2} cores, p99 of its lateness {lateness}")));
-        rows.push(("fleet", format!("{fleet_cpu_cores:.2} cores, p99 of its queueing {queueing}")));
+        let mode = if self.workload.shared_verification { ", with --shared-verification" } else { "" };
+        rows.push(("fleet", format!("{fleet_cpu_cores:.2} cores, p99 of its queueing {queueing}{mode}")));
         rows.extend(self.burst.iter().map(|burst| ("burst", format!("{burst}; {}", burst.latency_ms))));
         rows.extend(self.status_queries.iter().map(|it| {
             ("status queries", format!("{} verified, {} failed; {}", it.verified_count, it.failed_count, it.latency_ms))

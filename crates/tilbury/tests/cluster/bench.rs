@@ -19,6 +19,8 @@ fn verifies_every_transfer_across_handoffs() {
     assert_eq!(report["handoff_count"], report["handoffs"].as_array().unwrap().len());
     // A quorum of 3 seats spans both regions, and needs the proposal, the acks and the votes.
     assert!(report["stages_ms"]["proposed_to_justified"]["p50"].as_f64().unwrap() >= 40.0);
+    // A terminal compares each block with the gateway of the other region.
+    assert!(report["stages_ms"]["received_to_verified"]["p99"].as_f64().unwrap() >= 40.0);
     let recipients = report["recipients"].as_object().unwrap();
     let verified_counts = recipients.values().map(|figures| figures["verified_count"].as_u64().unwrap());
     assert!(verified_counts.clone().all(|count| count > 0), "{recipients:?}");

@@ -30,6 +30,8 @@ const MIN_PHASE_DURATION_S: u64 = 3;
 pub struct TimeTable {
     /// The times of nodes that need no time, on the network of the run.
     pub limits: Limits,
+    /// Whether the fleet ran with `--shared-verification`.
+    pub has_shared_verification: bool,
     /// One for each phase of `--rate-schedule` that lasts at least 3 s, or one for the whole measurement.
     pub columns: Vec<TimeColumn>,
 }
@@ -131,6 +133,7 @@ pub(super) fn build_time_table(plan: &Plan, measurements: &Measurements, windows
     }
     TimeTable {
         limits: network.compute_limits(plan.workload.finality),
+        has_shared_verification: plan.workload.shared_verification,
         columns: phases.into_iter().map(build_column).collect(),
     }
 }

@@ -161,7 +161,11 @@ impl fmt::Display for TimeTable {
         rows.add_resource_rows("gateway", true, |column| &column.gateways);
         rows.add_resource_rows("client machine", false, |column| &column.client_machines);
         rows.write_rows(formatter)?;
-        writeln!(formatter, "\n{LEGEND}\n")?;
+        writeln!(formatter, "\n{LEGEND}")?;
+        if self.has_shared_verification {
+            writeln!(formatter, "The fleet's terminals shared their checks of certificates. The real ones did not.")?;
+        }
+        writeln!(formatter)?;
         for column in &self.columns {
             column
                 .last_nodes
