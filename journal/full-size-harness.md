@@ -79,7 +79,7 @@ the comparison and the bridge's wait for a majority. **Latencies of this harness
 What the fleet still omits is the database's fsync, and the handshake of an HTTP connection that has been idle, because its terminals share those connections.
 
 **10,000 terminals per block.** A Zipf exponent of 1 over 60,000 terminals pays about 8,000 at 100,000/s and 15,000 at 250,000/s (calculated). A round-robin would be exact, but even, and
-needs coordination between shards. So the plan chooses the exponent for each rate. At 40,000/s a block has only 8,800 payments beside the largest payee's, so `full-40000` gives 85% of the recipients a terminal, not 70%.
+needs coordination between shards. So the plan chooses the exponent for each rate. At 40,000/s a block has only 8,300 payments beside the largest payee's, so `full-40000` gives 85% of the recipients a terminal, not 70%.
 
 ## Rehearsal
 

@@ -4,12 +4,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Exp1};
 
-use crate::plan::{Plan, SigningTime};
-
-/// In every period of this length, one interval of `BURST_LENGTH_US` has `BURST_FACTOR` times the rate of the rest.
-const BURST_PERIOD_US: u64 = 5_000_000;
-const BURST_LENGTH_US: u64 = 250_000;
-const BURST_FACTOR: f64 = 2.0;
+use crate::plan::{BURST_FACTOR, BURST_LENGTH_US, BURST_PERIOD_US, MEAN_RATE_FACTOR, Plan, SigningTime};
 
 /// Poisson arrivals with bursts. All shards have their bursts at the same times.
 pub(super) struct Arrivals {
@@ -36,11 +31,10 @@ impl Arrivals {
     /// Draws arrivals at the rate of a burst of the busiest phase, and drops a share of those at other times.
     pub(super) fn draw_arrival_us(&mut self, plan: &Plan, random_source: &mut Xoshiro256PlusPlus) -> Option<u64> {
         let select_rate = |rate| f64::from(plan.workload.select_rate(rate, self.signing_time));
-        let burst_share = BURST_LENGTH_US as f64 / BURST_PERIOD_US as f64;
         let peak_rate = select_rate(plan.workload.get_peak_rate());
         let class_count = plan.cluster.regions.get_external_count() as u32;
         let mean_rate = peak_rate / f64::from(plan.load_shard_count / class_count);
-        let burst_rate = mean_rate * BURST_FACTOR / (1.0 + (BURST_FACTOR - 1.0) * burst_share);
+        let burst_rate = mean_rate * BURST_FACTOR / MEAN_RATE_FACTOR;
         loop {
             let unit_gap: f64 = Exp1.sample(random_source);
             self.time_us += unit_gap * 1e6 / burst_rate;

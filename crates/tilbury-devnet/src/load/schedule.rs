@@ -214,9 +214,13 @@ mod tests {
                 planned.legs.iter().map(|leg| leg.recipient).filter(|account| (1..=3000).contains(account));
             terminals_by_block[planned.at_us as usize / 1_000_000].extend(recipients);
         }
-        let mean_counts = terminals_by_block.chunks(5).map(|blocks| blocks.iter().map(HashSet::len).sum::<usize>() / 5);
-        // The first rate has only 293 payments per block for the terminals other than the largest payee.
-        assert_eq!(Vec::from_iter(mean_counts.map(|count| (count + 50) / 100)), [3, 10, 10]);
+        let find_median_count = |blocks: &[HashSet<u32>]| {
+            let mut counts = Vec::from_iter(blocks.iter().map(HashSet::len));
+            *counts.select_nth_unstable(2).1
+        };
+        let hundreds = terminals_by_block.chunks(5).map(|blocks| (find_median_count(blocks) + 50) / 100);
+        // The first rate has only 280 payments per block for the terminals other than the largest payee.
+        assert_eq!(Vec::from_iter(hundreds), [3, 10, 10]);
     }
 
     #[test]

@@ -36,6 +36,7 @@ pub use self::options::{ClusterOptions, HostOptions, StakeDistribution, Workload
 pub use self::process_name::{NameError, ProcessName};
 use self::random_faults::generate_faults;
 pub use self::rate_schedule::RateStep;
+pub(crate) use self::rate_schedule::{BURST_FACTOR, BURST_LENGTH_US, BURST_PERIOD_US, MEAN_RATE_FACTOR};
 pub(crate) use self::regions::Regions;
 pub(crate) use self::replay_file::{ReplayRow, compute_replay_hash, read_replay_file};
 pub(crate) use self::terminals::ZIPF_EXPONENT;

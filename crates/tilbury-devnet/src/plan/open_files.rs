@@ -79,10 +79,14 @@ impl Plan {
                 let Some(&first_server) = servers.next() else { continue };
                 counts[first_server] += 1.0;
                 if index < paid_count {
-                    // The second subscription is at one of the others, or else at the first too.
-                    let other_count = servers.clone().count();
-                    counts[first_server] += if other_count == 0 { selling_share } else { 0.0 };
-                    servers.for_each(|server| counts[*server] += selling_share / other_count as f64 + comparing_share);
+                    // The second subscription is at the nearest server of another region, if one is listed.
+                    let regions = &self.cluster.regions;
+                    let get_rank = |server: &usize| {
+                        let is_in_same_region = regions.get_name(*server) == regions.get_name(first_server);
+                        (is_in_same_region, regions.get_delay_ms(index as usize, *server) as u64)
+                    };
+                    counts[servers.clone().copied().min_by_key(get_rank).unwrap_or(first_server)] += selling_share;
+                    servers.for_each(|server| counts[*server] += comparing_share);
                 }
             }
         }

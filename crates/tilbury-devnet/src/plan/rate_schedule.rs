@@ -11,6 +11,13 @@ use super::WorkloadOptions;
 /// Maximum of `--rate`, and of each rate in `--rate-schedule`.
 pub(crate) const MAX_RATE: u32 = 10_000_000;
 
+/// In every period of this length, one interval of `BURST_LENGTH_US` has `BURST_FACTOR` times the rate of the rest.
+pub(crate) const BURST_PERIOD_US: u64 = 5_000_000;
+pub(crate) const BURST_LENGTH_US: u64 = 250_000;
+pub(crate) const BURST_FACTOR: f64 = 2.0;
+/// The mean rate, divided by the rate between the bursts.
+pub(crate) const MEAN_RATE_FACTOR: f64 = 1.0 + (BURST_FACTOR - 1.0) * (BURST_LENGTH_US as f64 / BURST_PERIOD_US as f64);
+
 /// One entry of `--rate-schedule`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RateStep {

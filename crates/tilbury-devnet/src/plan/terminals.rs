@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 
-use super::{BRIDGE_ACCOUNT, Plan, ProcessName, SigningTime};
+use super::{BRIDGE_ACCOUNT, MEAN_RATE_FACTOR, Plan, ProcessName, SigningTime};
 use crate::label::RecipientGroup;
 
 /// The exponent of the popularity of senders and assets, and by default of terminals.
@@ -41,13 +41,13 @@ impl Plan {
     }
 
     /// Returns the expected number of distinct terminals that are paid within `duration_ms` at the offered `rate`, if
-    /// their popularity has `exponent`.
+    /// their popularity has `exponent`. It leaves out the bursts, which most blocks lack.
     pub(super) fn estimate_paid_count(&self, rate: u32, exponent: f64, duration_ms: u64) -> f64 {
         let shares = self.workload.get_shares(SigningTime::Live);
         let transfer_count =
             f64::from(self.workload.select_rate(rate, SigningTime::Live)) * duration_ms as f64 / 1000.0;
         let zipf_share = (1.0 - shares.without_terminal) * (1.0 - shares.bridge) - shares.largest_terminal;
-        let payment_count = transfer_count * zipf_share.max(0.0) * (1.0 - shares.overdraft);
+        let payment_count = transfer_count / MEAN_RATE_FACTOR * zipf_share.max(0.0) * (1.0 - shares.overdraft);
         // A largest payee with a share of its own is paid in every block.
         let fixed_count = u32::from(shares.largest_terminal > 0.0);
         let weights = (fixed_count + 1..=self.workload.terminals).map(|rank| f64::from(rank).powf(-exponent));
