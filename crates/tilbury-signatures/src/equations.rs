@@ -9,13 +9,13 @@ use std::ops::Range;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use hashbrown::HashMap;
 use rand::RngExt;
-use sha2::{Digest, Sha512};
 
+use crate::challenges::Challenges;
 use crate::decompression::{DecodedPoints, Decompression, HintedPair};
 use crate::field::{Arithmetic, Element};
 use crate::multiscalar::{MultiscalarSum, Term};
 use crate::point::Point;
-use crate::scalars::{ProductSum, Words, fold_digest, is_canonical, to_words};
+use crate::scalars::{ProductSum, Words, is_canonical, to_words};
 use crate::{Backend, Hint, SignedMessage};
 
 /// The coefficients of one signature.
@@ -45,7 +45,8 @@ impl Equations {
         let mut equations = Vec::with_capacity(messages.len());
         let mut pairs = Vec::new();
         let mut random_source = rand::rng();
-        for (index, message) in messages.iter().enumerate() {
+        let challenges = backend.run_kernel(Challenges(messages));
+        for (index, (message, challenge)) in messages.iter().zip(challenges).enumerate() {
             let key_index = *key_indices.entry(&message.key).or_insert_with(|| {
                 encodings.push(&message.key);
                 encodings.len() - 1
@@ -55,7 +56,7 @@ impl Equations {
             }
             equations.push(Equation {
                 weight: random_source.random(),
-                challenge: fold_digest(&compute_digest(message)),
+                challenge,
                 response: is_canonical(message.get_response()).then(|| to_words(message.get_response())),
                 key_index: u32::try_from(key_index).expect("a group has fewer than 2^30 messages"),
             });
@@ -112,9 +113,4 @@ impl Equations {
         // The base point never has a hint.
         self.points.root_count - 1
     }
-}
-
-fn compute_digest(message: &SignedMessage) -> [u8; 64] {
-    let hasher = Sha512::new().chain_update(message.get_commitment()).chain_update(message.key);
-    hasher.chain_update(message.message).finalize().into()
 }

@@ -34,6 +34,7 @@
 //! All code runs in variable time, so it is for public data only. `journal/signature-back-ends.md` has the measurements.
 
 mod backend;
+mod challenges;
 mod decompression;
 mod equations;
 mod field;
