@@ -3,8 +3,6 @@
 use alloc::vec::Vec;
 
 use bytes::Bytes;
-use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
-use rand_core::CryptoRng;
 
 use crate::batch_entry::EntryLayout;
 use crate::{
@@ -18,23 +16,6 @@ const COUNT_SIZE: usize = size_of::<u32>();
 pub const MAX_BATCH_TRANSACTION_COUNT: usize = 2048;
 /// Maximum encoded size of a batch.
 pub const MAX_BATCH_SIZE: usize = COUNT_SIZE + MAX_BATCH_TRANSACTION_COUNT * crate::MAX_TRANSACTION_SIZE;
-
-/// Verifies the signatures of all `entries` at once. It agrees with [`BatchEntry::verify_signature`] (ZIP-215).
-///
-/// # Errors
-/// Returns [`TransactionError::InvalidSignature`] if any signature is invalid.
-pub fn verify_signatures<'a>(
-    entries: impl IntoIterator<Item = &'a BatchEntry>,
-    random_source: impl CryptoRng,
-) -> Result<(), TransactionError> {
-    let mut verifier = batch::Verifier::new();
-    for entry in entries {
-        for (key, signature) in entry.iterate_signatures() {
-            verifier.queue((VerificationKeyBytes::from(key.0), Signature::from(signature.0), &entry.id.to_message()));
-        }
-    }
-    verifier.verify(random_source).map_err(|_| TransactionError::InvalidSignature)
-}
 
 /// Bytes are not a batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

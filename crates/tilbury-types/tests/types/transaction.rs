@@ -1,6 +1,4 @@
 use proptest::prelude::*;
-use rand::SeedableRng;
-use rand::rngs::StdRng;
 use tilbury_types::*;
 
 use crate::{CHAIN_ID, build_seeded_config};
@@ -85,7 +83,6 @@ fn accepts_small_order_points_singly_and_in_batches() {
         let body = TransactionBody { sender: Address(public_key), ..sign_transfer(0, 0).body };
         let entry = build_entry(Transaction { body, authorization: Authorization::Ed25519(signature) });
         assert_eq!(entry.verify_signature(), Ok(()));
-        assert_eq!(verify_signatures([&entry], StdRng::seed_from_u64(0)), Ok(()));
     }
 }
 
@@ -93,7 +90,7 @@ proptest! {
     #![proptest_config(build_seeded_config(200))]
 
     #[test]
-    fn batch_and_single_verification_agree(flipped_bits in prop::collection::vec(prop::option::weighted(0.2, 0_usize..512), 1..5)) {
+    fn signature_with_a_flipped_bit_is_invalid(flipped_bits in prop::collection::vec(prop::option::weighted(0.2, 0_usize..512), 1..5)) {
         let entries = Vec::from_iter(flipped_bits.iter().enumerate().map(|(sender_index, flipped_bit)| {
             let mut transaction = sign_transfer(sender_index, 0);
             let Authorization::Ed25519(signature) = &mut transaction.authorization else { unreachable!() };
@@ -102,6 +99,5 @@ proptest! {
         }));
         let is_expected_valid = flipped_bits.iter().all(Option::is_none);
         prop_assert_eq!(entries.iter().all(|entry| entry.verify_signature().is_ok()), is_expected_valid);
-        prop_assert_eq!(verify_signatures(&entries, StdRng::seed_from_u64(0)).is_ok(), is_expected_valid);
     }
 }
