@@ -42,3 +42,5 @@ validators. Two tests compare the libraries on every changed byte, and on small-
 | 140,000/s, cores of the verifier threads in `top` | 1.84 | 0.60 |
 
 On CPUs without IFMA nothing is gained, and a validator needs about 0.18 cores at 3,000/s.
+
+Release 0.6.0 replaced this library with [our own back ends](signature-back-ends.md).
