@@ -52,3 +52,9 @@ they set `min_gateway_count` to 1, with which a gateway that is silent for 10 s 
 - In one run, the clients of three tests made no progress for 14 to 20 s while their chains kept finalizing.
 - An edge answered `pruned` or `unknown`, and not a retryable error, apparently while the feed of the only gateway with that receipt was late.
 - A validator that pauses for longer than its lease while a second process has its key stays fenced, as does that process.
+
+## Release 0.6.0
+
+A run of 0.5.0 took 24 minutes. CI now builds [one release instead of four](end-of-old-programs.md), and runs 12 upgrade tests instead of one set per release.
+Their gain was not measured alone. The longest chain is `scripts/check-programs`: the build, the libraries with sockets in turn, the three cluster executables in turn, the tests with
+external servers, the upgrades and the checked history. Overlapping those needs their time limits to leave the tests, so the order is unchanged.
