@@ -49,6 +49,10 @@ A program of 0.5.0 fails loudly: the commands need `tilbury upgrade`, the npm ti
 | lines of `tilbury-consumer`, without tests and models | 8,190 | 6,721 |
 | lines of the C example | 784 | 626 |
 | words on backup and restore | about 1,500 | 270 |
+| webhook payments/s to a server that answers in 50 ms | 19 | 3,458 with `--webhook-batch 256`; 9,750 with 1000 |
+
+The webhook rates are one run each of a new terminal that reads 30,000 payments from a local devnet, in the `test` profile, on three cores that it shared with
+the devnet and other work. The server checked the order.
 
 ## What remains
 
