@@ -25,6 +25,7 @@ const MAX_ACCOUNT_ROW_COUNT: u64 = 1024;
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
+    PRAGMA journal_size_limit = 16777216;
     CREATE TABLE IF NOT EXISTS positions (
         lane_id BLOB NOT NULL, consumer_key BLOB NOT NULL, counter INTEGER NOT NULL, encoding BLOB NOT NULL,
         UNIQUE (lane_id, consumer_key)
