@@ -26,6 +26,7 @@ The seeded tests and the process tests forced these additions:
 | After a fork, a capture of both chains settled a later invoice with its name. | A repeated payment settles an invoice again only if it has that invoice's nonce, and is no capture. |
 | A gap can hide an assignment. | A bridge passes no gap. After `--skip-gap`, and after a fork, it needs a new assignment. |
 | Two copies of one database of 0.5.0 are converted. | They get different IDs, and only the first that is assigned inherits the payments since its cursor. |
+| An operator passes `--first-sequence` for a takeover, as in 0.5.0, and the previous store restarts. | A bridge refuses that flag without `--adopt`. |
 | A bridge of 0.5.0 runs on a converted sink. | A `CHECK` on `max_sequence`, which only the new release raises, fails its commit. |
 | A backup of 0.5.0 is restored after the conversion. | The conversion makes the old markers unreadable for that release, on the same machine. |
 

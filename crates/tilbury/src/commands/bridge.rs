@@ -33,15 +33,25 @@ pub(crate) struct Arguments {
     /// for a restore instead.
     #[arg(long, requires = "sink")]
     new_sink: bool,
+    /// State that no other store has paid, or will pay, the payments from --first-sequence to this store's assignment. Do not pass it
+    /// to replace a store that still exists: that one pays them.
+    #[arg(long, requires = "first_sequence")]
+    adopt: bool,
     /// Pay out on the first gateway's proof. By default, a bridge with several gateways works as with --cross-check.
     #[arg(long, conflicts_with_all = ["cross_check", "min_gateways"])]
     no_cross_check: bool,
 }
 
 pub(crate) fn run_command(
-    Arguments { consumer, sink, new_sink, no_cross_check }: Arguments,
+    Arguments { consumer, sink, new_sink, adopt, no_cross_check }: Arguments,
     output: Output,
 ) -> anyhow::Result<()> {
+    // Release 0.5.0 needed --first-sequence for each takeover. The previous store would now pay the same payments.
+    ensure!(
+        adopt || consumer.first_sequence.is_none() || !consumer.skip_gap.is_empty(),
+        "remove --first-sequence: a restart needs no flag, and a previous store pays every payment before this one's assignment. \
+         Add --adopt only if no such store exists, or it is lost"
+    );
     let (genesis, mut config) = (consumer.genesis.read_genesis()?, consumer.build_config(!no_cross_check)?);
     config.comparison_timeout = None;
     match sink {

@@ -55,8 +55,8 @@ pub(super) struct ConsumerArguments {
     /// it, and a later run replaces it for good. The default is the genesis document's authority.
     #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
     pub(super) operator: Option<Address>,
-    /// The first payment of a new store. By default a terminal starts at 1, and a bridge at its assignment. For a bridge, it states
-    /// that no other store pays the payments from N to that assignment. A restart or a restore does not need it.
+    /// The first payment of a new store. By default a terminal starts at 1, and a bridge at its assignment. A bridge also needs
+    /// --adopt or --skip-gap. A restart or a restore does not need it.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 62))]
     pub(super) first_sequence: Option<u64>,
     /// Give up the gap that starts at payment N, after you have settled its payments by other means. A bridge also needs

@@ -23,7 +23,7 @@ enum LaneState {
 pub(super) fn describe_missing_assignment(lane: Lane, store_id: StoreId) -> String {
     format!(
         "this store pays nothing until its account runs `tilbury lane assign --lane {lane} --store {store_id}`. If it must also \
-         pay earlier payments, as those of a lost store, first restart it with --first-sequence"
+         pay earlier payments, as those of a lost store, first restart it with --adopt --first-sequence N"
     )
 }
 

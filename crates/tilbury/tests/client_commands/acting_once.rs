@@ -31,8 +31,8 @@ fn assert_bridge_is_refused(sender: &Sender, arguments: &str, expected_text: &st
 #[test]
 fn first_sequence_beyond_the_lane_or_against_the_database_is_an_error() {
     let sender = create_used_bridge();
-    assert_bridge_is_refused(&sender, "--state new.db --lane 1 --first-sequence 100", "is too high");
-    assert_bridge_is_refused(&sender, "--state partner.db --first-sequence 100", "continues at payment #3");
+    assert_bridge_is_refused(&sender, "--state new.db --lane 1 --adopt --first-sequence 100", "is too high");
+    assert_bridge_is_refused(&sender, "--state partner.db --adopt --first-sequence 100", "continues at payment #3");
 }
 
 #[test]
@@ -147,7 +147,8 @@ fn ctrl_z_suspends_payments_only_outside_a_transaction() {
     let sender = Sender::create();
     sender.run_transfer("--to TO --amount 1");
     let workspace = &sender.workspace;
-    workspace.run_command(&sender.format_consumer("terminal --state till.db --first-sequence 1 --until-sequence 1"));
+    workspace
+        .run_command(&sender.format_consumer("terminal --state till.db --adopt --first-sequence 1 --until-sequence 1"));
     // A writer keeps the command within its first read.
     let writer = Connection::open(workspace.get_path("till.db")).unwrap();
     writer.execute_batch("BEGIN EXCLUSIVE").unwrap();

@@ -84,8 +84,8 @@ fn mistyped_or_lost_database_pays_nothing_until_the_lane_is_assigned_to_it() {
     sender.read_store_id("--state mistyped.db");
     std::fs::remove_file(sender.workspace.get_path("partner.db")).unwrap();
     sender.send_payout(6);
-    sender.read_store_id("--state partner.db --first-sequence 1");
-    sender.create_bridge("--state partner.db --first-sequence 3");
+    sender.read_store_id("--state partner.db --adopt --first-sequence 1");
+    sender.create_bridge("--state partner.db --adopt --first-sequence 3");
     sender.send_payout(7);
     assert_eq!(sender.run_bridge("--state partner.db --until-sequence 5"), [3, 5]);
     let lines = sender.workspace.run_command("payments --genesis genesis.json --state partner.db");
@@ -109,6 +109,8 @@ fn replaced_bridge_that_keeps_running_stops_at_the_assignment_and_after_its_roll
     let sender = create_used_bridge();
     sender.copy_file("partner.db", "backup.db");
     let mut previous_bridge = sender.start_consumer("bridge --state partner.db", "previous.out");
+    let command = sender.format_consumer("bridge --state successor.db --first-sequence 3");
+    assert!(sender.workspace.run_failing_command(&command).contains("remove --first-sequence"));
     let store_id = sender.read_store_id("--state successor.db");
     sender.send_payout(6);
     sender.assign_lane(&store_id);
@@ -126,7 +128,7 @@ fn replaced_bridge_that_keeps_running_stops_at_the_assignment_and_after_its_roll
 #[test]
 fn bridge_of_a_stranger_neither_pays_nor_blocks_the_first_start() {
     let sender = Sender::create();
-    sender.read_store_id("--state stranger.db --first-sequence 1");
+    sender.read_store_id("--state stranger.db --adopt --first-sequence 1");
     sender.create_bridge("--state partner.db");
     sender.send_payout(5);
     assert_eq!(sender.run_bridge("--state partner.db --until-sequence 2"), [2]);

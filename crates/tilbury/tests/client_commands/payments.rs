@@ -64,7 +64,7 @@ fn single_payments_reach_every_kind_of_verifier() {
         workspace.run_command(&format!("{transfer} --to {bridge} --amount 5 --partner-address DE-1")).remove(0);
     let id = payout["id"].as_str().unwrap();
     workspace.run_command(&format!("light fetch-proof --state light.state {gateways} --output payout.proof {id}"));
-    let bridge = format!("bridge {chain} --state partner.db --address {bridge} --first-sequence 1");
+    let bridge = format!("bridge {chain} --state partner.db --address {bridge} --adopt --first-sequence 1");
     cluster.create_bridge(3, &bridge);
     workspace.run_command(&format!("{bridge} --until-sequence 1"));
     let balances = workspace.run_command("payments --genesis genesis.json --state partner.db --partner-balances");

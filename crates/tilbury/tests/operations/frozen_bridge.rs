@@ -56,7 +56,8 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     };
     let pay_bridge = |url, arguments| run_payer(url, "payer", &format!("transfer --to {address} {arguments}"));
     let assign_lane = |url, bridge: &str| {
-        let store_id = read_store_id(workspace.build_command(&format!("{bridge} --gateway {url} --first-sequence 1")));
+        let store_id =
+            read_store_id(workspace.build_command(&format!("{bridge} --gateway {url} --adopt --first-sequence 1")));
         run_payer(url, "bridge", &format!("lane assign --store {store_id}"));
     };
     for name in ["main", "fork"] {

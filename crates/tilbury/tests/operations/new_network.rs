@@ -54,7 +54,7 @@ fn operators_start_a_chain_that_elects_a_newcomer_and_pays_a_payroll() {
     assert_eq!(terminal.poll_success(), Some(true));
     let records = workspace.read_output("till.out").into_iter().filter(|line| line["event"] == "recorded");
     assert!(records.map(|line| line["sequence"].as_u64().unwrap()).eq(1..=TERMINAL_ROW_COUNT as u64));
-    let payout = format!("bridge {chain} --state partner.db --address {bridge} --first-sequence 1");
+    let payout = format!("bridge {chain} --state partner.db --address {bridge} --adopt --first-sequence 1");
     let store_id = read_store_id(workspace.build_command(&payout));
     workspace.run_command(&format!("lane assign {chain} --key bridge.key --asset USD --store {store_id}"));
     workspace.run_command(&format!("{payout} --until-sequence {BRIDGE_ROW_COUNT}"));

@@ -68,7 +68,7 @@ fn postgres_bridge_that_starts_before_a_restore_creates_no_tables() {
 #[ignore = "needs PostgreSQL"]
 fn postgres_sink_that_replaces_lost_tables_pays_nothing_without_an_assignment() {
     let (sender, server, _) = lose_tables();
-    assert_refused(run_bridge(&sender, &server, "--first-sequence 1 --new-sink"), "tilbury lane assign");
+    assert_refused(run_bridge(&sender, &server, "--adopt --first-sequence 1 --new-sink"), "tilbury lane assign");
     assert_eq!(server.run_query("TABLE tilbury_payments").unwrap(), "");
 }
 
