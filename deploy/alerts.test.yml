@@ -396,3 +396,16 @@ tests:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
               summary: At the present rate, this disk is full within two weeks. Enlarge it, or move the archive.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_key_table_entries{asset="USD",kind="permanent"}', values: 81x10 }
+      - { series: 'tilbury_key_table_limit_entries{asset="USD",kind="permanent"}', values: 100x10 }
+      - { series: 'tilbury_key_table_entries{asset="USD",kind="long"}', values: 81x10 }
+      - { series: 'tilbury_key_table_limit_entries{asset="USD",kind="long"}', values: 300x10 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: TilburyKeyQuotaFilling
+        exp_alerts:
+          - exp_labels: { asset: USD, kind: permanent, severity: warning }
+            exp_annotations:
+              summary: 'USD uses over 80% of its limit for permanent keys. See "Full key quota" in the runbook.'

@@ -152,6 +152,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Transactions arrive faster than blocks include them.
+      - alert: TilburyKeyQuotaFilling
+        expr: tilbury_key_table_entries > 0.8 * tilbury_key_table_limit_entries
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.asset }} uses over 80% of its limit for {{ $labels.kind }} keys. See "Full key quota" in the runbook.'
       - alert: TilburyGatewayOverloaded
         expr: rate(tilbury_gateway_refusals_total{code="overloaded"}[5m]) > 0
         for: 5m

@@ -50,6 +50,8 @@ const GAUGES: &[(&str, &str)] = &[
     ("total_stake", "Stake of all seats, in base units."),
     ("largest_seat_stake", "Stake of the largest seat, in base units."),
     ("clock_offset_seconds", "The local clock minus the other validators' clocks."),
+    ("key_table_entries", "An asset's entries in the key table that count towards one of its limits."),
+    ("key_table_limit_entries", "The number of those entries at which the ledger refuses the asset's new keys."),
     ("mempool_backlog_transactions", "Transactions that wait for a block."),
     ("mempool_queued_transactions", "Accepted transactions that this gateway has not sent yet."),
     ("mempool_block_limit_transactions", "The transactions that blocks can currently take per slot."),

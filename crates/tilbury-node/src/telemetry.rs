@@ -5,8 +5,9 @@ use std::sync::LazyLock;
 use metrics::{counter, gauge};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use tilbury_consensus::SigningStatus;
+use tilbury_ledger::FinalizedState;
 use tilbury_replica::Warning;
-use tilbury_types::{NetworkKey, SeatIndex};
+use tilbury_types::{AssetId, NetworkKey, SeatIndex};
 
 use crate::NodeHandle;
 use crate::view::ReplicaSample;
@@ -87,12 +88,23 @@ fn record_sample(ReplicaSample { consensus: status, mempool, clock_offset_ms }: 
     }
 }
 
+fn record_key_usage(state: &FinalizedState) {
+    for (index, asset) in (0..).zip(&state.get_governance().assets) {
+        for usage in state.list_key_usage(AssetId(index)) {
+            let labels = [("asset", asset.code.clone()), ("kind", usage.kind.to_owned())];
+            gauge!("tilbury_key_table_entries", &labels).set(usage.entry_count as f64);
+            gauge!("tilbury_key_table_limit_entries", &labels).set(usage.limit as f64);
+        }
+    }
+}
+
 /// Samples the node's gauges, and returns all metrics in the Prometheus text format.
 pub(crate) fn render_metrics(node: &NodeHandle) -> String {
     let sample = *node.view.sample.lock();
     let network = node.network.get_metrics();
     sample.into_iter().for_each(|sample| record_sample(sample, network.has_duplicate_key));
     let status = node.view.get_status();
+    node.view.get_finalized_state().iter().for_each(record_key_usage);
     let staking = node.view.get_finalized_state().map(|state| state.get_staking_view());
     // After `rotate-key`, the candidate lists its new key, and its seat keeps the old one until an election.
     let candidate = staking.as_ref().and_then(|view| {

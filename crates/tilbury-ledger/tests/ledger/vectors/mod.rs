@@ -16,7 +16,7 @@ use borsh::BorshSerialize;
 use serde_json::Value;
 
 use crate::test_chain::TestChain;
-use crate::{version_3, version_5};
+use crate::{version_3, version_5, version_6};
 
 fn encode_hex<T: BorshSerialize + ?Sized>(value: &T) -> String {
     hex::encode(tilbury_types::encode(value))
@@ -95,4 +95,9 @@ fn version_5_chain_vectors_are_unchanged() {
     version_5::release_as_frozen_recipient(&mut scenario);
     version_5::pay_after_a_lowered_quota(&mut scenario);
     assert_matches_file("chain-version-5.json", &chain::build_vectors(&scenario));
+}
+
+#[test]
+fn version_6_chain_vectors_are_unchanged() {
+    assert_matches_file("chain-version-6.json", &chain::build_vectors(&version_6::run_vector_scenario()));
 }
