@@ -26,7 +26,7 @@ async function makePayment() {
   const genesisFile = `${directory}/served-genesis.json`;
   writeFileSync(genesisFile, JSON.stringify(await (await fetch(`${gatewayUrl}/v1/genesis`)).json()));
   const chain = ["--genesis", genesisFile, "--gateway", gatewayUrl, "--key", accounts[0].key_file];
-  return runCommand("transfer", ...chain, "--to", recipient, "--asset", "USD", "--amount", "1").id;
+  return runCommand("transfer", ...chain, "--to", recipient, "--asset", "USD", "--amount", "1", "--new-order").id;
 }
 
 /** Checks the OpenAPI document against its standard, and each JSON answer against the document. */

@@ -1,4 +1,4 @@
-// Times 1, 100 and 10,000 keyed payments through each interface on the reference network, and prints one JSON line per run.
+// Times 1, 100 and 100,000 keyed payments through each interface on the reference network, and prints one JSON line per run.
 // All payments of a run are offered at its start. The command's time includes its start and catch-up; the other clients are running.
 // Usage: node interfaces.js TILBURY_BINARY PAYOUTS_BENCHMARK_BINARY [RUN_COUNT]
 import assert from "node:assert/strict";
@@ -14,7 +14,12 @@ import { importKeyFile, settlePayments, signPayments } from "../../packages/veri
 const [[tilburyPath, payoutsPath], runCount] = [process.argv.slice(2, 4).map((path) => resolve(path)), Number(process.argv[4] ?? 3)];
 const directory = (process.env.XDG_STATE_HOME = mkdtempSync(join(tmpdir(), "tilbury-payers-")));
 const runProgram = (path, ...words) => JSON.parse(String(execFileSync(path, words, { maxBuffer: 1 << 28, stdio: "pipe" })).trim().split("\n").at(-1));
-const computeDeadlineMs = () => Math.floor(Date.now() / 1000 + 840) * 1000;
+
+/** Returns a UUIDv7 with the present time. */
+function generateTimedId() {
+  const timeDigits = Date.now().toString(16).padStart(12, "0");
+  return `${timeDigits.slice(0, 8)}-${timeDigits.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+}
 
 process.chdir(directory);
 const networkPath = fileURLToPath(new URL("../scenarios/reference-network.json", import.meta.url));
@@ -38,14 +43,14 @@ async function timeBatch(count, payAll) {
 const interfaces = {
   command(count) {
     writeFileSync("rows.csv", `recipient,amount,reference\n${Array.from({ length: count }, (_, index) => `${recipient},0.01,row-${index}\n`).join("")}`);
-    const options = ["--asset", "USD", "--file", "rows.csv", "--batch", crypto.randomUUID(), "--deadline", new Date(computeDeadlineMs()).toISOString()];
+    const options = ["--asset", "USD", "--file", "rows.csv", "--batch", generateTimedId()];
     return timeBatch(count, () => runProgram(tilburyPath, "--json", "transfer", ...payerArguments, ...options));
   },
   sdk: (count) => runProgram(payoutsPath, ...payerArguments, "--to", recipient, "--count", count),
   async npm(count) {
     const [client, signer] = [await LightClient.create({ genesis: readFileSync("net/genesis.json", "utf8") }), await importKeyFile(readFileSync(keyPath, "utf8"))];
     await client.catchUp(urls[0]);
-    const createOrder = () => ({ recipient, asset: "USD", amount: "0.01", idempotencyKey: crypto.randomUUID(), deadlineMs: computeDeadlineMs() });
+    const createOrder = () => ({ recipient, asset: "USD", amount: "0.01", idempotencyKey: generateTimedId() });
     return timeBatch(count, async () => {
       const results = await settlePayments(client, urls, await signPayments(client, urls, signer, Array.from({ length: count }, createOrder)));
       assert(results.every(({ status }) => status === "paid"));
@@ -65,7 +70,7 @@ const interfaces = {
 
 try {
   for (let runIndex = 0; runIndex < runCount; runIndex += 1) {
-    for (const count of [1, 100, 10_000]) {
+    for (const count of [1, 100, 100_000]) {
       for (const [name, runPayments] of Object.entries(interfaces)) {
         // The previous run has ended with a block, so this gives the next one a random phase in its slot.
         await new Promise((resume) => setTimeout(resume, 750 * Math.random()));

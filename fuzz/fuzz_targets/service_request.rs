@@ -10,7 +10,7 @@ use std::time::Duration;
 use reqwest::{Client, Method};
 use serde_json::Value;
 use tilbury_fuzz::select_item;
-use tilbury_payer::{OrderClient, PayerConfig};
+use tilbury_payer::{Payer, PayerConfig, PayerSetup};
 use tilbury_service::{ServiceConfig, serve_requests};
 use tilbury_test_support::mock_chain::MockChain;
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
@@ -41,7 +41,8 @@ static SERVICE: LazyLock<(Runtime, Client, String, MockGateway)> = LazyLock::new
     let address = runtime.block_on(async {
         let pool = tilbury_client::GatewayPool::without_proxy([gateway.get_url()]).unwrap();
         let signer = derive_account_key(0).into();
-        let connection = OrderClient::connect(pool, chain.create_client(), signer, PayerConfig::default());
+        let setup = PayerSetup::new(chain.lock().blocks.get_genesis(), signer, None, PayerConfig::default());
+        let connection = Payer::connect(pool, chain.create_client(), setup);
         let (client, driver) = connection.await.unwrap();
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, timeout) = (listener.local_addr().unwrap(), Duration::from_millis(5));

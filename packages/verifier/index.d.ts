@@ -90,7 +90,7 @@ export interface PaymentFields {
   validUntilMs: number;
   /** Makes the payment a hold. The times are Unix seconds. */
   hold?: { expiryS: number; hashLock?: string; requestExpiryS?: number };
-  /** An idempotency key, with its deadline in Unix seconds. `partIndex` is 0, except for the command line's retries of a failure. */
+  /** An idempotency key, with its deadline in Unix seconds. `signPayment` derives it from an order's ID. */
   key?: { name: string; deadlineS: number; partIndex?: number };
   /** In hexadecimal. */
   signature?: string;

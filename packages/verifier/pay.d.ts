@@ -7,11 +7,18 @@ export interface Signer {
   sign(message: Uint8Array): Promise<Bytes>;
 }
 
-export interface PaymentOptions extends Pick<PaymentFields, "recipient" | "asset" | "amount" | "reference" | "lane"> {
-  /** A name, such as an order's ID, under which the account pays at most once. It needs `deadlineMs` and protocol version 4. */
+export interface KeyOptions {
+  /** The order's ID, which the chain executes once. A UUIDv7 can execute for ten minutes from its own time, and any other name at any time. */
   idempotencyKey?: string;
-  /** The Unix time after which no attempt executes, at most 15 days ahead. Pass the same one on every attempt. */
+  /** The Unix time after which this attempt cannot execute. Attempts need not agree on it. */
   deadlineMs?: number;
+  /** The text of the file from `tilbury account change-over`. On a chain that release 0.5.0 has used, a name needs it. */
+  changeover?: string;
+}
+
+export interface PaymentOptions extends Pick<PaymentFields, "recipient" | "asset" | "amount" | "reference" | "lane">, KeyOptions {
+  /** Pay the asset's account price for an `idempotencyKey` that is no UUIDv7. By default that is refused as `key_price`. */
+  acceptsKeyPrice?: boolean;
   /** For how long the payment can execute. The default is 30,000, and the maximum 240,000. */
   validityMs?: number;
   /**
@@ -19,10 +26,7 @@ export interface PaymentOptions extends Pick<PaymentFields, "recipient" | "asset
    * By default that is refused as `high_fee`.
    */
   acceptsHighFee?: boolean;
-  /**
-   * Confirms that the chain from which this one was exported has not paid `idempotencyKey`. By default, a `deadlineMs` within 15 days of that
-   * export is refused as `history_gap`.
-   */
+  /** @deprecated It has no effect. */
   acceptsHistoryGap?: boolean;
 }
 
@@ -37,7 +41,9 @@ export interface SignedPayment {
   fromSequence: number;
   /** What the receipt must say, if the payment has an idempotency key. */
   keyedTransfer?: PaymentContent;
-  /** The fields of a payment or a hold with a key, from which the receipt IDs of the command line's retries follow. */
+  /** Whether the ledger refuses every repetition of its ID. That is false before the account's changeover. */
+  isIdEnforced?: boolean;
+  /** Set only by release 0.5.0, whose keys the command line of 0.4.0 could retry. */
   keyedFields?: PaymentFields;
   /** The ID of the hold that it places. */
   holdId?: string;
@@ -48,11 +54,9 @@ export interface SignedPayment {
 /**
  * `paid` (for a hold, `held`), `failed` and `expired` are proven and final; only after the last two is it safe to sign the payment anew.
  * `held` means that the hold is open, and `ended` that it was placed, and has since been captured, released or has expired.
- * The exception is a key that the command line of 0.4.0 retries: `failed` describes its latest attempt, so stop such retries before you use another key.
  * `unknown` means that no gateway proved a result in time: call `settlePayment` again.
- * `conflict` means that the idempotency key has executed with another payment or deadline, or that the command line has placed its hold
- * under another ID. A payment with a key is never
- * `expired`, because an earlier attempt can have executed: after `unknown`, sign it anew with the same key and deadline.
+ * `conflict` means that the idempotency key has executed with other content, or in a run of the command line that can be retried.
+ * A payment with a key is never `expired`, because an earlier attempt can have executed: after `unknown`, sign it anew with the same key.
  */
 export type PaymentResult = { status: "paid" | "held" | "ended" | "failed" | "conflict"; receipt: Receipt } | { status: "expired" | "unknown" };
 
@@ -138,11 +142,11 @@ export interface QuoteView {
 /** Checks the signatures in the text of a quote file, and returns its content. The dealer wrote it, so compare it with the order. */
 export function reviewQuote(client: LightClient, gatewayUrls: (string | URL)[], quote: string): Promise<QuoteView>;
 
-/** Signs `quote` as its customer, if it has the key and the deadline of `order`. Of all quotes for an order, at most one is `paid`. */
+/** Signs `quote` as its customer, if it has the key of `order`. Of all quotes for an order, at most one is `paid`. */
 export function signQuote(
   client: LightClient,
   gatewayUrls: (string | URL)[],
   signer: Signer,
   quote: string,
-  order: { idempotencyKey: string; deadlineMs: number; acceptsHistoryGap?: boolean },
+  order: KeyOptions & { idempotencyKey: string; acceptsHistoryGap?: boolean },
 ): Promise<SignedPayment>;

@@ -3,12 +3,12 @@ import { parseAmount, toBaseUnits } from "./amounts.js";
 import { VerifierError, decodeHex, encodeHex } from "./index.js";
 import { reviewHoldRequest } from "./hold.js";
 import { fetchAssets, isGatewayError, tryGateways } from "./search.js";
-import { MAX_KEY_LIFETIME_MS } from "./settlement.js";
 
 export { settlePayment, settlePayments } from "./settlement.js";
 export { reviewHoldRequest };
 
-const OPTION_NAMES = ["recipient", "asset", "amount", "reference", "lane", "idempotencyKey", "deadlineMs", "validityMs", "acceptsHighFee", "acceptsHistoryGap"];
+const KEY_OPTION_NAMES = ["idempotencyKey", "deadlineMs", "acceptsKeyPrice", "changeover", "acceptsHistoryGap"];
+const OPTION_NAMES = ["recipient", "asset", "amount", "reference", "lane", "validityMs", "acceptsHighFee", ...KEY_OPTION_NAMES];
 const DEFAULT_VALIDITY_MS = 30_000;
 const MAX_VALIDITY_MS = 240_000;
 /** Time from the block that publishes a higher fee to the first that charges it. */
@@ -64,29 +64,35 @@ function checkFee(assets, { asset, amount }) {
   throw new VerifierError({ message, recovery: null, code: "high_fee" });
 }
 
+/** Refuses a permanent key in `asset` if it has a price. */
+function checkKeyPrice(assets, asset) {
+  const record = assets.find(({ code }) => code === asset.toUpperCase());
+  if (!record || toBaseUnits(record.account_price) === 0n) return;
+  const cause = `an idempotencyKey that is no UUIDv7 is remembered for ever, which costs ${record.account_price} ${record.code} in addition to the fee`;
+  throw new VerifierError({ message: `${cause}; use a UUIDv7, or pass acceptsKeyPrice`, recovery: null, code: "key_price" });
+}
+
 /**
- * Returns the fields that give a payment the key of `options`, if it has one.
+ * Returns the key of each of `orders` of `account`, or `undefined` for one without an ID.
  * @param {import("./index.js").LightClient} client
- * @param {import("./pay.js").PaymentOptions} options
- * @param {number} validUntilMs
+ * @param {string} account
+ * @param {import("./pay.js").KeyOptions[]} orders
+ * @returns {({ deadlineS: number, isPermanent: boolean, isEnforced: boolean } | undefined)[]}
  */
-function buildKeyFields(client, { idempotencyKey, deadlineMs, acceptsHistoryGap }, validUntilMs) {
-  if (idempotencyKey === undefined && deadlineMs === undefined) return {};
-  if (!idempotencyKey || typeof idempotencyKey !== "string" || !Number.isSafeInteger(deadlineMs)) {
-    throw new TypeError("idempotencyKey, a non-empty string, and deadlineMs, a Unix time in ms, must be passed together");
+function deriveKeys(client, account, orders) {
+  const keyedOrders = orders.filter(({ idempotencyKey, deadlineMs }) => idempotencyKey !== undefined || deadlineMs !== undefined);
+  for (const { idempotencyKey, deadlineMs, changeover } of keyedOrders) {
+    if (!idempotencyKey || typeof idempotencyKey !== "string") throw new TypeError("idempotencyKey must be a non-empty string");
+    if (deadlineMs !== undefined && !Number.isSafeInteger(deadlineMs)) throw new TypeError(`deadlineMs ${deadlineMs} is not a Unix time in ms`);
+    if (changeover !== keyedOrders[0].changeover) throw new TypeError("the orders of one call must have the same changeover");
   }
-  const { protocol_version: version, finalized_timestamp_ms: timeMs, export_time_ms: exportTimeMs } = client.getStatus();
-  if (version < 4) {
-    const message = `idempotencyKey needs protocol version 4, but the chain has version ${version}`;
-    throw new VerifierError({ message, recovery: null, code: "unsupported_version" });
-  }
-  if (deadlineMs > timeMs + MAX_KEY_LIFETIME_MS) throw new RangeError(`deadlineMs ${deadlineMs} is over 15 days after the latest block`);
-  if (exportTimeMs > deadlineMs - MAX_KEY_LIFETIME_MS && !acceptsHistoryGap) {
-    const message = `the chain from which this one was exported at Unix time ${exportTimeMs} ms can have paid this idempotencyKey`;
-    throw new VerifierError({ message: `${message}; acceptsHistoryGap confirms that it has not`, recovery: null, code: "history_gap" });
-  }
-  const deadlineS = Math.floor(deadlineMs / 1000);
-  return { key: { name: idempotencyKey, deadlineS }, validUntilMs: Math.min(validUntilMs, deadlineS * 1000) };
+  const { protocol_version: protocolVersion, finalized_timestamp_ms: blockTimeMs } = client.getStatus();
+  const ids = keyedOrders.map(({ idempotencyKey }) => idempotencyKey);
+  const keys = client.deriveKeys({ account, ids, changeover: keyedOrders[0]?.changeover, protocolVersion, blockTimeMs });
+  const refusal = keys.find(({ code }) => code);
+  if (refusal) throw new VerifierError({ ...refusal, recovery: null });
+  const keysById = new Map(ids.map((id, index) => [id, keys[index]]));
+  return orders.map(({ idempotencyKey }) => keysById.get(idempotencyKey));
 }
 
 /**
@@ -129,21 +135,26 @@ async function signOrders(client, gatewayUrls, signer, orders, hold) {
   const validitiesMs = orders.map(checkOptions);
   const { account, assets, timeMs } = await requestTerms(client, gatewayUrls, signer, validitiesMs.reduce((max, it) => Math.max(max, it), 0));
   const [sender, fromSequence] = [client.formatAddress(signer.publicKey), account.outgoing_sequence + 1];
+  const keys = deriveKeys(client, sender, orders);
   const drafts = orders.map((options, index) => {
-    const { recipient, asset, amount, reference, lane } = options;
-    const validUntilMs = Math.min(timeMs + validitiesMs[index], 1000 * (hold?.requestExpiryS ?? Infinity));
+    const { recipient, asset, amount, reference, lane, idempotencyKey, deadlineMs } = options;
+    const key = keys[index];
+    const limitsMs = [1000 * (hold?.requestExpiryS ?? Infinity), 1000 * (key?.deadlineS ?? Infinity), deadlineMs ?? Infinity];
+    const validUntilMs = Math.min(timeMs + validitiesMs[index], ...limitsMs);
     // The 53 bits of a safe integer never have the prefix of a single-use salt.
     const salt = Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);
     const payment = { recipient, asset, amount, lane, reference: reference?.normalize("NFC") };
-    const fields = { ...payment, sender, salt, validUntilMs, hold, ...buildKeyFields(client, options, validUntilMs) };
+    const fields = { ...payment, sender, salt, validUntilMs, hold, key: key && { name: idempotencyKey, deadlineS: key.deadlineS } };
     const { message } = client.buildPayment(fields);
     if (!options.acceptsHighFee) checkFee(assets, payment);
-    return { fields, message };
+    if (key?.isPermanent && !options.acceptsKeyPrice) checkKeyPrice(assets, asset);
+    return { fields, message, key };
   });
-  const signDraft = async ({ fields, message }) => {
+  const signDraft = async ({ fields, message, key }) => {
     const signature = encodeHex(await signer.sign(new Uint8Array(message)));
     const { id, transaction, transfer, holdId, witness } = client.buildPayment({ ...fields, signature });
-    const optionalFields = { ...(fields.key && { keyedTransfer: transfer, keyedFields: fields }), ...(holdId && { holdId }), ...(witness && { witness }) };
+    const keyFields = key && { keyedTransfer: transfer, isIdEnforced: key.isEnforced };
+    const optionalFields = { ...keyFields, ...(holdId && { holdId }), ...(witness && { witness }) };
     return { id, transaction, sender, validUntilMs: fields.validUntilMs, fromSequence, ...optionalFields };
   };
   return Promise.all(drafts.map(signDraft));
@@ -192,14 +203,16 @@ async function checkDealer(client, gatewayUrls, dealer, fields) {
   throw errors.find((error) => !isGatewayError(error)) ?? errors[0];
 }
 
-export async function signQuote(client, gatewayUrls, signer, quote, { idempotencyKey, deadlineMs, acceptsHistoryGap }) {
+export async function signQuote(client, gatewayUrls, signer, quote, { idempotencyKey, deadlineMs, changeover }) {
   const { account } = await requestTerms(client, gatewayUrls, signer, 0);
   const { order, dealer, expires_ms: validUntilMs } = client.describeQuote(quote);
   if (order !== idempotencyKey) throw new VerifierError({ message: "the quote's order is not idempotencyKey", recovery: null });
-  const { deadlineS } = buildKeyFields(client, { idempotencyKey, deadlineMs, acceptsHistoryGap }, validUntilMs).key;
+  const [{ deadlineS, isEnforced }] = deriveKeys(client, account.address, [{ idempotencyKey, deadlineMs, changeover }]);
+  if (validUntilMs > deadlineMs) throw new VerifierError({ message: "the quote expires after deadlineMs", recovery: null });
   const fields = { quote, customer: account.address, deadlineS };
   fields.controls = await checkDealer(client, gatewayUrls, dealer, fields);
   const signature = encodeHex(await signer.sign(new Uint8Array(client.buildExchange(fields).message)));
   const { id, transaction, transfer, witness } = client.buildExchange({ ...fields, signature });
-  return { id, transaction, sender: account.address, validUntilMs, fromSequence: account.outgoing_sequence + 1, keyedTransfer: transfer, witness };
+  const fromSequence = account.outgoing_sequence + 1;
+  return { id, transaction, sender: account.address, validUntilMs, fromSequence, keyedTransfer: transfer, isIdEnforced: isEnforced, witness };
 }

@@ -14,8 +14,11 @@ import { KEY_PREFIX_LENGTH, VerifierError } from "./index.js";
  * @property {number} sinceMs The earliest time of a block that describes the present.
  */
 
-/** The results after which the command line of 0.4.0 does not retry a key's name. */
+/** The results after which the command line of 0.4.0 did not retry the key of a payment that an earlier release has stored. */
 export const FINAL_RESULTS = ["success", "held", "cancelled"];
+/** What the receipt ID of a single leg with a permanent key ends with: its `deadline_s`, `leg_count` and `leg_index`. */
+const FINAL_ID_SUFFIX = /ffff000000010000$/;
+const RETRYABLE_ID_SUFFIX = "fffe000000010000";
 /** Number of hexadecimal digits that the IDs of a transaction's receipts share, unless they have used a key. */
 const TRANSACTION_PREFIX_LENGTH = 56;
 /** Number of a sender's receipts up to which they are read without first asking every gateway for a denial. */
@@ -33,7 +36,9 @@ const describeTransfer = (transfer) =>
 export function deriveStatus({ id, keyedTransfer, holdId }, receipt) {
   const hasOtherContent = keyedTransfer && receipt.result !== "cancelled" && describeTransfer(receipt.transfer) !== describeTransfer(keyedTransfer);
   const status = { success: "paid", held: "held" }[receipt.result] ?? "failed";
-  return receipt.id !== id || hasOtherContent || status === (holdId ? "paid" : "held") ? "conflict" : status;
+  // The command line's key differs in the bit that makes a failure final, so only its success answers this payment.
+  const isSameKey = receipt.id === id || (status === "paid" && receipt.id === id.replace(FINAL_ID_SUFFIX, RETRYABLE_ID_SUFFIX));
+  return !isSameKey || hasOtherContent || status === (holdId ? "paid" : "held") ? "conflict" : status;
 }
 
 /**

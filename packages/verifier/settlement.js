@@ -29,7 +29,7 @@ const MAX_SUBMISSION_LENGTH = 1024;
 const PROGRESS_TIMEOUT_MS = 4_000;
 /** Number of payments that `settlePayments` settles singly at a time. */
 const MAX_SINGLE_SETTLEMENT_COUNT = 32;
-export const MAX_KEY_LIFETIME_MS = 15 * 24 * 3_600_000;
+const MAX_KEY_LIFETIME_MS = 15 * 24 * 3_600_000;
 /** Number of hexadecimal digits of the chain ID with which a transaction starts. */
 const CHAIN_PREFIX_LENGTH = 8;
 
@@ -67,7 +67,8 @@ async function prepareClient({ client, gatewayUrls }, gatewayUrl, { keyedTransfe
 }
 
 /**
- * Searches for a receipt of the key of `payment` before its submission, because the ledger forgets a key after its deadline.
+ * Searches for a receipt of the key of `payment` before its submission. Without `isIdEnforced`, an earlier release can have used
+ * that key, and the ledger can have forgotten it.
  * @param {Settlement} settlement
  * @param {SignedPayment} payment
  * @param {(gatewayUrl: string | URL) => Promise<void>} [lookUpOtherKeys] It ends before that gateway's denial counts.
@@ -133,7 +134,11 @@ async function pollGateway(settlement, gateway, attempt) {
   const [{ client, gatewayUrls, reportError }, { payment }] = [settlement, attempt];
   await prepareClient(settlement, gateway.url, payment);
   let keyReceipt, refusal;
-  if (!attempt.isKeyChecked && Date.now() <= payment.validUntilMs) {
+  if (!attempt.isKeyChecked && payment.isIdEnforced) {
+    // The ledger refuses a repetition, so this look-up only saves its fee.
+    keyReceipt = await client.fetchKeyReceipt(gateway.url, payment.id).catch((error) => (reportError(error), null));
+    attempt.isKeyChecked ||= keyReceipt === null;
+  } else if (!attempt.isKeyChecked && Date.now() <= payment.validUntilMs) {
     keyReceipt = await (attempt.keySearch ??= searchKey(settlement, payment));
     if (keyReceipt === undefined) attempt.keySearch = undefined;
     attempt.isKeyChecked ||= keyReceipt === null;
@@ -219,6 +224,12 @@ async function selectUnusedKeys(settlement, payments) {
       (await settlement.client.lookUpKeys(gatewayUrl, ids)).forEach((isUsed, index) => isUsed && usedIds.add(ids[index]));
     }
   };
+  if (keyedPayments.every(({ isIdEnforced }) => isIdEnforced)) {
+    // The ledger refuses a repetition, so the first answer suffices, and no answer stops no payment.
+    const lookUps = settlement.gatewayUrls.map((gatewayUrl) => lookUpKeys(gatewayUrl));
+    await Promise.any(lookUps).catch(({ errors }) => errors.forEach(settlement.reportError));
+    return payments.filter(({ id }) => !usedIds.has(id));
+  }
   for (const payment of keyedPayments) {
     if (usedIds.has(payment.id)) continue;
     const receipt = await searchKey(settlement, payment, lookUpKeys);

@@ -1,14 +1,19 @@
-//! What the payer needs from the chain. Everything that an implementation returns is proven.
+//! What the engine needs from the chain. Every receipt and audit that an implementation returns is proven, and every
+//! absence is only a claim.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use tilbury_client::ClientError;
+use tilbury_light::{VerifiedAccount, VerifiedHeader, VerifiedReceipts};
+use tilbury_orders::EarlierOrders;
 use tilbury_types::{
-    AccountRecord, Address, GovernanceState, Hash, Height, HoldId, KeyId, Receipt, Transaction, TransactionBody,
-    TransactionId,
+    AccountRecord, Address, ChainId, Hash, Height, IdempotencyKey, KeyId, KeyedReceiptId, Leg, Receipt, ResultCode,
+    Transaction, TransactionId,
 };
 
-use tilbury_client::{ClientError, HoldState};
-use tilbury_light::VerifiedHeader;
-
-use crate::clock::ClockReading;
+use crate::error::PayError;
+use crate::outcome::Progress;
 
 /// A verified receipt, with its final block.
 #[derive(Clone, Debug)]
@@ -33,115 +38,166 @@ impl FinalReceipt {
             timestamp_ms: block.get_timestamp_ms(),
         }
     }
+
+    /// Returns the fields of the receipt's ID, which are meaningful only if its instruction has used a key.
+    pub(crate) fn parse_id(&self) -> KeyedReceiptId {
+        KeyedReceiptId::from_id(&self.receipt.id)
+    }
 }
 
-/// The sender's account before a final block.
+impl AsRef<Receipt> for FinalReceipt {
+    fn as_ref(&self) -> &Receipt {
+        &self.receipt
+    }
+}
+
+pub(crate) fn iterate_receipts(verified: &VerifiedReceipts) -> impl Iterator<Item = FinalReceipt> {
+    verified.get_receipts().iter().map(|receipt| FinalReceipt::new(receipt.clone(), verified.get_block()))
+}
+
+pub(crate) fn get_first_receipt(verified: &VerifiedReceipts) -> FinalReceipt {
+    iterate_receipts(verified).next().expect("a payment proof has a receipt")
+}
+
+/// The receipts of all legs of one instruction. There is at least one.
+pub(crate) type Part = Arc<[FinalReceipt]>;
+
+/// The account before a final block.
 #[derive(Clone, Debug)]
-pub(super) struct Audit {
-    pub(super) record: AccountRecord,
-    pub(super) height: Height,
-    pub(super) timestamp_ms: u64,
-    pub(super) protocol_version: u16,
+pub(crate) struct Audit {
+    pub(crate) record: AccountRecord,
+    pub(crate) height: Height,
+    pub(crate) timestamp_ms: u64,
+    pub(crate) protocol_version: u16,
+}
+
+impl Audit {
+    pub(crate) fn from_account(account: &VerifiedAccount) -> Self {
+        let block = account.get_block();
+        Self {
+            record: account.get_record().cloned().unwrap_or_default(),
+            height: block.get_height(),
+            timestamp_ms: block.get_timestamp_ms(),
+            protocol_version: block.get_header().protocol_version,
+        }
+    }
 }
 
 /// The answer to a request for consecutive receipts.
-pub(super) enum ReceiptPage {
-    /// The first of them, or none if the first is not final.
+pub(crate) enum ReceiptPage {
+    /// The first of them, or none if the gateways withhold the first.
     Receipts(Vec<FinalReceipt>),
     /// No gateway has a receipt below this sequence number.
     Pruned { first_retained_sequence: u64 },
 }
 
-/// What a settlement sends and waits for.
-#[derive(Clone)]
-pub(super) struct Submission {
-    pub(super) transaction: Option<Transaction>,
-    /// A receipt with one of these IDs ends an update.
-    pub(super) awaited_ids: Vec<TransactionId>,
-    /// Whether another transaction waits for this one. A commit certificate then suffices, which exists a slot earlier.
-    /// It needs the same honest stake, and the proof of the last transaction finalizes its block too.
-    pub(super) has_successor: bool,
+/// One attempt to execute a part.
+pub(crate) enum Submission {
+    /// A part with one leg, which can share its transaction with those of other orders.
+    Packed {
+        key: IdempotencyKey,
+        leg: Leg,
+        /// The transaction must not execute after this Unix time.
+        valid_until_ms: u64,
+        /// The key whose use revokes the transaction.
+        unless_key: Option<KeyId>,
+    },
+    /// A transaction that has the part.
+    Signed {
+        transaction: Box<Transaction>,
+        key: Option<IdempotencyKey>,
+        /// The index of the part's first leg among those of the transaction.
+        position: usize,
+        leg_count: usize,
+    },
 }
 
-/// What a settlement has proven since its previous update.
-#[derive(Default)]
-pub(super) struct Update {
-    pub(super) receipts: Vec<FinalReceipt>,
-    /// Awaited receipts that were found by their IDs, so earlier ones can be missing.
-    pub(super) isolated_receipts: Vec<FinalReceipt>,
-    /// An audit that counts no receipt after those of this update and the earlier ones.
-    pub(super) audit: Option<Audit>,
-    /// Whether the gateways have refused the transaction with the claim that its key is used.
-    pub(super) is_key_used: bool,
-    /// Whether they have refused it because its sender has exceeded a quota.
-    pub(super) is_rate_limited: bool,
-    pub(super) warnings: Vec<String>,
-}
-
-/// The chain as one sender sees it: through gateways, or in the model-based test.
-pub(super) trait Chain {
-    /// Returns the Unix time of the local clock.
-    fn get_time_ms(&self) -> u64;
-
-    /// Returns the local clocks.
-    fn read_clocks(&self) -> ClockReading;
-
-    /// Returns the gateways, for claims that can only cause a refusal.
-    fn get_pool(&self) -> Option<&tilbury_client::GatewayPool> {
-        None
+impl Submission {
+    pub(crate) fn get_leg_count(&self) -> usize {
+        match self {
+            Self::Packed { .. } => 1,
+            Self::Signed { leg_count, .. } => *leg_count,
+        }
     }
 
-    /// Announces a likely call of [`Self::fetch_receipts`] from `first_sequence` on without a limit, so that it need not
-    /// add a round trip to that of the audit.
-    fn prefetch_receipts(&mut self, _first_sequence: u64) {}
+    /// Returns the ID that the receipt of the part's first leg has if the part of `account` executes.
+    pub(crate) fn compute_first_id(&self, chain_id: &ChainId, account: &Address) -> TransactionId {
+        match self {
+            Self::Packed { key, .. } | Self::Signed { key: Some(key), .. } => KeyedReceiptId {
+                prefix: key.id.compute_receipt_prefix(chain_id, account),
+                deadline_s: key.deadline_s,
+                leg_count: self.get_leg_count() as u16,
+                leg_index: 0,
+            }
+            .to_id(),
+            Self::Signed { transaction, position, .. } => {
+                transaction.body.compute_id(chain_id).to_receipt_id(*position)
+            }
+        }
+    }
+}
 
-    /// Returns the sender's account. With `is_settled`, it includes the effects of every block that is final now.
-    async fn fetch_audit(&mut self, is_settled: bool) -> Result<Audit, ClientError>;
+/// How a [`Submission`] has ended.
+#[derive(Clone)]
+pub(crate) enum AttemptResult {
+    /// Its key has these receipts, from this attempt or from another one.
+    Executed(Part),
+    /// The ledger has refused it, with this receipt.
+    Refused(TransactionId, ResultCode),
+    /// A gateway claims that its key is used.
+    KeyClaimed,
+    /// The signer or a gateway has not taken it, for this reason.
+    NotSent(String),
+    /// The access token does not permit it.
+    Forbidden(String),
+    /// No receipt has arrived in the time for which it was sent.
+    Unanswered,
+}
 
-    /// Returns whether a final block that is `age_ms` old shows that its gateway lags.
-    fn is_lagging(&self, age_ms: u64) -> bool;
+/// What does not change while a payer runs.
+pub(crate) struct Account {
+    pub(crate) chain_id: ChainId,
+    pub(crate) address: Address,
+    pub(crate) earlier_orders: EarlierOrders,
+    /// See [`crate::PayerSetup::export_time_ms`].
+    pub(crate) export_time_ms: Option<u64>,
+    /// See [`crate::PayerSetup::refusal`].
+    pub(crate) refusal: Option<String>,
+    pub(crate) validity: Duration,
+    pub(crate) timeout: Option<Duration>,
+    pub(crate) gateway_count: usize,
+}
 
-    /// Returns the published fees, or `None` on a chain of protocol version 1, whose fees are those of genesis.
-    async fn fetch_governance(&mut self) -> Result<Option<GovernanceState>, ClientError>;
+/// The chain as one account sees it: through gateways, or in the model-based test.
+pub(crate) trait Chain: Sync {
+    fn get_account_settings(&self) -> &Account;
 
-    /// Returns the number of `addresses` that have no account.
-    async fn count_new_accounts(&mut self, addresses: &[Address]) -> Result<usize, ClientError>;
+    /// Returns the Unix time of the local clock. It decides when to stop trying, and never a result.
+    fn get_local_time_ms(&self) -> u64;
 
-    /// Returns the sender's receipts from `first_sequence` on, up to `last_sequence` at most.
-    async fn fetch_receipts(
-        &mut self,
-        first_sequence: u64,
-        last_sequence: Option<u64>,
-    ) -> Result<ReceiptPage, ClientError>;
+    /// Returns the latest audit that the payer has.
+    fn get_audit(&self) -> Arc<Audit>;
 
-    /// Returns the hash and the Unix time of the final block at `height`, whose receipts can be pruned.
-    async fn fetch_block(&mut self, height: Height) -> Result<(Hash, u64), ClientError>;
+    /// Returns an audit that includes every block which is final now, and makes it the latest one.
+    fn fetch_settled_audit(&self) -> impl Future<Output = Result<Arc<Audit>, PayError>> + Send;
 
-    /// Returns the receipt of any sender's transaction `id`.
-    async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<FinalReceipt, ClientError>;
-
-    /// Returns the receipt at `position` of the transaction `body`, if the block at `height` or any other has it.
-    async fn find_leg_receipt(
-        &mut self,
-        body: &TransactionBody,
-        position: usize,
-        height: Height,
-    ) -> Result<Option<FinalReceipt>, ClientError>;
-
-    /// Returns the present state of the hold `id`, unless it is not open and no gateway serves the receipt of its end.
-    async fn fetch_hold(&mut self, id: HoldId) -> Result<Option<HoldState>, ClientError>;
-
-    /// Returns all receipts of an execution of the key `key_id` of `owner`. Their absence is only a claim.
-    async fn fetch_key_receipts(
-        &mut self,
-        owner: &Address,
+    /// Returns the part with the key `key_id`. With `is_thorough`, it asks every gateway and its archive.
+    fn find_part(
+        &self,
         key_id: &KeyId,
-    ) -> Result<Option<Vec<FinalReceipt>>, ClientError>;
+        is_thorough: bool,
+    ) -> impl Future<Output = Result<Option<Part>, PayError>> + Send;
 
-    /// Sends the transaction of `submission` until it has a receipt or has expired, and follows the sender's receipts
-    /// from `first_sequence` on. It replaces the previous settlement, which every request ends too.
-    fn start_settlement(&mut self, first_sequence: u64, submission: Submission);
+    /// Returns the account's receipts from `first_sequence` on, up to `last_sequence` at most.
+    fn fetch_receipts(
+        &self,
+        first_sequence: u64,
+        last_sequence: u64,
+    ) -> impl Future<Output = Result<ReceiptPage, ClientError>> + Send;
 
-    /// Returns the settlement's next update, or `None` after the timeout without a receipt of its transaction.
-    async fn receive_update(&mut self) -> Result<Option<Update>, ClientError>;
+    /// Sends `submission` until it has a result, first to the gateway at `gateway_index`.
+    fn submit_part(&self, submission: Submission, gateway_index: usize) -> impl Future<Output = AttemptResult> + Send;
+
+    /// Reports the result of `build_progress`, if anyone listens.
+    fn report_progress(&self, build_progress: impl FnOnce() -> Progress);
 }

@@ -1,9 +1,10 @@
 //! Finds a freeze, a missing admission or missing funds before anything is signed.
 //!
-//! The ledger skips a transaction whose sender it excludes, so no receipt would name the cause, and its fate would be
-//! proven only by its expiry. The check relies on claims, and therefore refuses only if every answering gateway agrees.
+//! The ledger skips a transaction whose sender it excludes, so no receipt would name the cause. The check relies on claims,
+//! and therefore refuses only if every answering gateway agrees.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -14,6 +15,12 @@ use tilbury_client::{ClientError, GatewayPool, QueryConfig, limit_response_time}
 use tilbury_types::{Address, Amount, AssetId, AssetRecord, Leg, Transfer};
 use tokio::time::{Instant, timeout_at};
 
+use crate::gateways::Payer;
+
+/// Time for which a claim can let further orders pass. It is below the time in which a transaction becomes final.
+const CLAIM_LIFETIME: Duration = Duration::from_millis(500);
+/// Number of accounts whose claims are kept. Only those that take part in many orders, such as dealers, gain from it.
+const CACHED_CLAIM_COUNT: usize = 1024;
 /// Time after which a gateway counts as having no answer.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time before a refusal is confirmed. The block that ends its cause can be final for its sender, and not yet here.
@@ -83,8 +90,45 @@ pub(crate) async fn fetch_signer_claims(
     Ok(claims)
 }
 
+/// Recent claims about accounts. They can only spare a request, because a refusal needs fresh ones.
+pub(crate) struct ControlCache(quick_cache::sync::Cache<Address, (Instant, Arc<ControlsView>)>);
+
+impl ControlCache {
+    pub(crate) fn new() -> Self {
+        Self(quick_cache::sync::Cache::new(CACHED_CLAIM_COUNT))
+    }
+
+    /// Returns one gateway's recent claim about `account`, or `None` if it does not answer.
+    pub(crate) async fn fetch_claim(&self, pool: &GatewayPool, account: Address) -> Option<Arc<ControlsView>> {
+        if let Some((_, claim)) = self.0.get(&account).filter(|(time, _)| time.elapsed() < CLAIM_LIFETIME) {
+            return Some(claim);
+        }
+        let request_time = Instant::now();
+        let gateway = pool.get_gateway(pool.find_available_index(0)?);
+        let path = paths::fill_path(paths::ACCOUNT_CONTROLS, account);
+        let claim: Arc<ControlsView> =
+            Arc::new(limit_response_time(CLAIM_TIMEOUT, gateway.fetch_json(&path)).await.ok()?);
+        self.0.insert(account, (request_time, claim.clone()));
+        Some(claim)
+    }
+}
+
+/// Returns the amount of `asset` in `views`, in base units.
+fn find_amount(views: &[AmountView], asset: &AssetRecord) -> u64 {
+    let view = views.iter().find(|view| view.asset == asset.code);
+    view.and_then(|view| parse_amount(&view.value, asset.decimals).ok()).map_or(0, |amount| amount.0)
+}
+
+impl Payer {
+    /// Returns one gateway's recent claim about the account's available balance in `asset`, if it makes one.
+    pub(crate) async fn fetch_claimed_balance(&self, asset: &AssetRecord) -> Option<u64> {
+        let claim = self.0.controls.fetch_claim(&self.0.pool, self.get_account()).await?;
+        (!claim.hides_amounts).then(|| find_amount(&claim.available, asset))
+    }
+}
+
 /// The assets that each account uses in a transaction, with the amount that it needs of each.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Requirements {
     amounts: BTreeMap<Address, BTreeMap<AssetId, u64>>,
     /// Whether the caller checks proven balances, so that only a shortage which holds cause is reported here.
@@ -102,23 +146,28 @@ impl Requirements {
         self.add_debit(transfer.recipient, transfer.asset, Amount(0));
     }
 
-    /// Checks every account on a chain with `assets`.
-    pub(crate) async fn check_accounts(&self, pool: &GatewayPool, assets: &[AssetRecord]) -> Result<(), ControlError> {
-        let check_all = || try_join_all(self.amounts.keys().map(|account| self.check_account(pool, assets, *account)));
-        if check_all().await.is_err() {
-            tokio::time::sleep(CONFIRMATION_DELAY).await;
-            check_all().await?;
+    /// Checks every account. With `needs_confirmation`, it repeats a failed check after the next block.
+    pub(crate) async fn check_accounts(&self, payer: &Payer, needs_confirmation: bool) -> Result<(), ControlError> {
+        let fees = payer.get_fees();
+        let check_all =
+            || try_join_all(self.amounts.keys().map(|it| self.check_account(payer, fees.get_assets(), *it)));
+        match check_all().await {
+            Err(_) if needs_confirmation => {
+                tokio::time::sleep(CONFIRMATION_DELAY).await;
+                check_all().await.map(drop)
+            }
+            result => result.map(drop),
         }
-        Ok(())
     }
 
-    async fn check_account(
-        &self,
-        pool: &GatewayPool,
-        assets: &[AssetRecord],
-        account: Address,
-    ) -> Result<(), ControlError> {
-        let (path, mut result) = (paths::fill_path(paths::ACCOUNT_CONTROLS, account), Ok(()));
+    async fn check_account(&self, payer: &Payer, assets: &[AssetRecord], account: Address) -> Result<(), ControlError> {
+        let pool = payer.get_pool();
+        let first_claim = payer.0.controls.fetch_claim(pool, account).await;
+        if first_claim.is_some_and(|claim| self.check_claim(assets, account, &claim).is_ok()) {
+            return Ok(());
+        }
+        let path = paths::fill_path(paths::ACCOUNT_CONTROLS, account);
+        let mut result = Ok(());
         let mut claims = FuturesUnordered::new();
         for gateway in pool.get_gateways() {
             claims.push(limit_response_time(CLAIM_TIMEOUT, gateway.fetch_json::<ControlsView>(&path)));
@@ -135,18 +184,14 @@ impl Requirements {
 
     fn check_claim(&self, assets: &[AssetRecord], account: Address, view: &ControlsView) -> Result<(), ControlError> {
         for (asset, &required) in &self.amounts[&account] {
-            let Some(AssetRecord { code, decimals, .. }) = assets.get(usize::from(asset.0)) else { continue };
+            let Some(record @ AssetRecord { code, decimals, .. }) = assets.get(usize::from(asset.0)) else { continue };
             if view.frozen_assets.contains(code) {
                 return Err(ControlError::Frozen(account, code.clone()));
             }
             if view.unadmitted_assets.contains(code) {
                 return Err(ControlError::NotAdmitted(account, code.clone()));
             }
-            let find_amount = |views: &[AmountView]| {
-                let view = views.iter().find(|view| view.asset == *code);
-                view.and_then(|view| parse_amount(&view.value, *decimals).ok()).map_or(0, |amount| amount.0)
-            };
-            let (available, held) = (find_amount(&view.available), find_amount(&view.held));
+            let (available, held) = (find_amount(&view.available, record), find_amount(&view.held, record));
             if required > available && !view.hides_amounts && (held > 0 || !self.checks_only_held_balances) {
                 let [required, available, held] =
                     [required, available, held].map(|units| format_amount(Amount(units), *decimals).into());

@@ -1,9 +1,9 @@
-//! The CSV file that lists the fate of each row.
+//! The CSV file that lists the outcome of each row.
 
 use tilbury_api::{AmountView, ReferenceView};
 use tilbury_types::AssetRecord;
 
-use super::outcome::{Fate, RowResult};
+use super::outcome::{RowOutcome, RowResult};
 use tilbury_payment_file::PaymentRow;
 
 const COLUMN_NAMES: [&str; 10] =
@@ -24,8 +24,8 @@ pub fn format_results(assets: &[AssetRecord], rows: &[PaymentRow], results: &[Ro
             amount.value,
             escape_formulas(&reference.unwrap_or_default()),
             result.get_status().to_owned(),
-            format_optional(result.fate.and_then(Fate::get_code)),
-            format_optional(result.fate.map(Fate::get_height)),
+            format_optional(result.outcome.and_then(RowOutcome::get_code)),
+            format_optional(result.outcome.map(RowOutcome::get_height)),
             format_optional(result.id),
         ]
     });

@@ -3,49 +3,54 @@
 use serde::{Deserialize, Serialize};
 use tilbury_payment_file::PaymentRow;
 use tilbury_types::{
-    Amount, AssetId, AssetRecord, GovernanceAction, GovernanceRequest, Leg, Reference, TransactionId, Transfer,
+    Amount, AssetId, GovernanceAction, GovernanceRequest, Leg, Reference, StakingAction, TransactionId, Transfer,
+    is_small_order_key,
 };
 
-/// The identity of a list of rows across runs, journals, signers and machines.
+use crate::error::PayError;
+
+/// The identity of a list of rows across runs, signers and machines.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BatchName {
-    /// The user chose the name. The batch can repeat the payments of earlier batches.
+    /// The user's ID: a UUIDv7, or a name. In the signed files of releases up to 0.5.0, it can be the path of a file.
+    #[serde(alias = "derived")]
     Explicit(String),
-    /// The name comes from the path of a file, which can be a copy of an earlier file. The batch is refused if a row
-    /// matches an earlier payment.
-    Derived(String),
     /// The payment of a request, with the result of [`tilbury_client::PaymentRequest::derive_batch_name`].
     Request(String),
     /// The atomic mint and transfer of the deposit with this reference.
     Deposit(String),
-    /// A refund or the redemption of a payment. All those of one payment are one batch.
+    /// A refund or the redemption of a payment. All those of one payment are parts of one name.
     Refund {
         /// The payment.
         original_id: TransactionId,
-        /// The position among its refunds, starting at 1. It is 1 for a redemption.
-        number: usize,
+        /// The position among its refunds, starting at 1. It is 1 for a redemption, and 0 for [`Self::for_whole_refund`].
+        number: u32,
     },
-    /// Every run is a new batch, except that it continues the journal's latest run if that has the same rows and
-    /// stopped without a result.
+    /// Every run is a new order.
     Unnamed,
 }
 
 impl BatchName {
-    /// Returns whether the name is the user's own, or the path of a file.
-    pub(crate) fn is_chosen(&self) -> bool {
-        matches!(self, Self::Explicit(_) | Self::Derived(_))
+    /// Returns the name of a refund of the whole payment `original_id`. Only one can succeed, so it takes the first number
+    /// that no failed refund has used.
+    pub fn for_whole_refund(original_id: TransactionId) -> Self {
+        Self::Refund { original_id, number: 0 }
     }
 
-    /// Returns the text from which the batch's idempotency keys are derived. An unnamed batch has no keys.
+    /// Returns the text from which the batch's idempotency keys are derived.
     pub(crate) fn to_key_name(&self) -> Option<String> {
         match self {
-            Self::Explicit(name) | Self::Derived(name) | Self::Request(name) => Some(name.clone()),
-            Self::Deposit(reference) => Some(format!("tilbury:deposit:{reference}")),
+            Self::Explicit(name) | Self::Request(name) => Some(name.clone()),
+            Self::Deposit(reference) => Some(format_deposit_name(reference)),
             Self::Refund { original_id, .. } => Some(format_refund_name(original_id)),
             Self::Unnamed => None,
         }
     }
+}
+
+pub(crate) fn format_deposit_name(reference: &str) -> String {
+    format!("tilbury:deposit:{reference}")
 }
 
 /// Returns the name from which the keys of the refunds of the payment `original_id` are derived.
@@ -90,7 +95,7 @@ pub fn build_deposit_rows(transfer: Transfer) -> Vec<Row> {
     vec![mint.into(), Leg::Transfer(transfer).into()]
 }
 
-pub(crate) fn build_issuer_leg(fee_asset: AssetId, action: GovernanceAction) -> Leg {
+fn build_issuer_leg(fee_asset: AssetId, action: GovernanceAction) -> Leg {
     Leg::Governance(Box::new(GovernanceRequest { fee_asset, action }))
 }
 
@@ -115,29 +120,26 @@ pub(crate) fn get_refunded_id(leg: &Leg) -> Option<TransactionId> {
     }
 }
 
-/// Returns whether the receipt of `leg` omits its arguments.
-pub(crate) fn has_opaque_receipt(leg: &Leg) -> bool {
-    matches!(leg, Leg::Staking(_) | Leg::SetKeyQuota { .. } | Leg::Configure { .. })
+/// Returns whether a repetition of `leg` moves funds again. Other actions set a state, or fail the second time.
+pub fn changes_balance(leg: &Leg) -> bool {
+    use GovernanceAction::{Burn, Mint};
+    matches!(get_governance_action(leg), Some(Mint(..) | Burn(..)))
+        || matches!(leg, Leg::Transfer(_) | Leg::Staking(StakingAction::Bond(_) | StakingAction::Unbond(_)))
 }
 
-/// Returns whether `leg` sets a state that another action can reset, and has no further effect if it is repeated.
-pub(crate) fn is_setting(leg: &Leg) -> bool {
-    use GovernanceAction::{Freeze, SetBlockLimit, SetFees, SetSigners, Unfreeze};
-    matches!(
-        leg,
-        Leg::SetAdmission { .. } | Leg::SetRestriction { .. } | Leg::SetKeyQuota { .. } | Leg::Configure { .. }
-    ) || matches!(
-        get_governance_action(leg),
-        Some(Freeze(..) | Unfreeze(..) | SetFees(..) | SetBlockLimit(_) | SetSigners(_))
-    )
-}
-
-/// Returns `leg` as the object of a sentence.
-pub(crate) fn describe_leg(assets: &[AssetRecord], leg: &Leg) -> String {
-    match leg.get_transfer() {
-        Some(Transfer { recipient, asset, amount, .. }) => {
-            format!("{} to {recipient}", tilbury_api::describe_amount(assets, *asset, *amount))
+/// Refuses `leg`, the row at `line_number`, if it pays nothing, or gives funds or a right to an account for which anyone
+/// can sign.
+pub(crate) fn check_leg(line_number: u64, leg: &Leg) -> Result<(), PayError> {
+    use GovernanceAction::{AddAsset, SetAuthority, SetIssuer};
+    let transfer = if let Leg::Hold(hold) = leg { Some(&hold.transfer) } else { leg.get_transfer() };
+    let address = match (leg, transfer, get_governance_action(leg)) {
+        (_, Some(transfer), _) if transfer.amount.0 == 0 => {
+            return Err(PayError::Refused(format!("line {line_number}: amount is 0")));
         }
-        None => format!("the action \"{}\"", tilbury_api::describe_leg(assets, leg)),
-    }
+        (_, Some(transfer), _) => transfer.recipient,
+        (Leg::Staking(StakingAction::Admit(owner)), ..) => *owner,
+        (.., Some(SetIssuer(_, address) | SetAuthority(address) | AddAsset { issuer: address, .. })) => *address,
+        _ => return Ok(()),
+    };
+    if is_small_order_key(&address.0) { Err(PayError::SmallOrderKey(line_number, address)) } else { Ok(()) }
 }

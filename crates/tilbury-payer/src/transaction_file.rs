@@ -28,7 +28,7 @@ pub struct TransactionFile {
     pub account: Address,
     /// The account's batch. No signature covers it, but the idempotency keys are derived from it.
     pub batch: BatchName,
-    /// The lowest outgoing sequence number that a receipt of these transactions can have.
+    /// The lowest outgoing sequence number that a receipt of these transactions can have. Only release 0.5.0 reads it.
     pub(crate) first_sequence: u64,
     /// The rows that earlier runs of the batch have sent.
     pub sent_rows: Vec<Row>,

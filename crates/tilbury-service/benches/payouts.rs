@@ -1,4 +1,4 @@
-//! Offers keyed payouts open-loop to replicas of `tilbury serve`, or to the SDK, and prints their latency as JSON.
+//! Offers keyed payouts or exchanges open-loop to replicas of `tilbury serve`, or to the SDK, and prints their latency as JSON.
 //!
 //! Latency counts from each payout's intended send time, and is infinite for one that is not proven as paid.
 
@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::Parser;
+use reqwest::Method;
 use serde_json::{Value, json};
 use tilbury_client::{GatewayPool, create_http_client_builder, find_asset, get_unix_time_ms};
 use tilbury_light::LightClient;
-use tilbury_payer::{OrderClient, PayerConfig};
+use tilbury_payer::{OrderId, OrderOptions, Payer, PayerConfig, PayerSetup};
 use tilbury_types::{Address, Amount, Lane, Leg, Reference, ResultCode, Transfer};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -34,6 +35,12 @@ struct Arguments {
     /// The account that receives 0.01 USD per payout.
     #[arg(long)]
     to: Address,
+    /// The service of --to. Each order is then an exchange: it gets a quote there, and accepts it at --service.
+    #[arg(long, requires_all = ["service", "customer"])]
+    dealer: Option<reqwest::Url>,
+    /// The account of --service, which pays 0.01 USD per exchange and gets as much back.
+    #[arg(long, requires = "dealer")]
+    customer: Option<Address>,
     #[arg(long)]
     count: u32,
     /// Payouts per second.
@@ -44,43 +51,80 @@ struct Arguments {
     bench: bool,
 }
 
+/// The replicas of one account's service.
+struct Service {
+    connections: Vec<(reqwest::Url, reqwest::Client)>,
+    token: String,
+}
+
+impl Service {
+    fn connect(urls: &[reqwest::Url], token: &str) -> reqwest::Result<Self> {
+        let connections = (urls.iter().cycle().take(urls.len() * CONNECTION_COUNT))
+            .map(|url| create_http_client_builder(url).http2_prior_knowledge().build().map(|it| (url.clone(), it)));
+        Ok(Self { connections: connections.collect::<Result<_, _>>()?, token: token.into() })
+    }
+
+    async fn send_request(&self, index: usize, method: Method, path: &str, body: &Value) -> Option<Value> {
+        let (url, client) = &self.connections[index % self.connections.len()];
+        let request = client.request(method, format!("{url}v1/{path}")).bearer_auth(&self.token).json(body);
+        request.send().await.ok()?.json().await.ok()
+    }
+
+    /// Returns `Some` if the order at `path` is proven as paid.
+    async fn put_order(&self, index: usize, path: &str, body: &Value) -> Option<()> {
+        (self.send_request(index, Method::PUT, path, body).await?["status"] == "paid").then_some(())
+    }
+}
+
+fn build_transfer(recipient: Address) -> Value {
+    json!({ "to": recipient, "amount": "0.01", "asset": "USD" })
+}
+
 enum Interface {
-    Service { connections: Vec<(reqwest::Url, reqwest::Client)>, token: String },
-    Sdk(OrderClient),
+    Service(Service),
+    Exchange { service: Service, dealer: Service, customer: Address },
+    Sdk(Payer),
 }
 
 impl Interface {
     async fn connect(arguments: &Arguments) -> Result<Self, Box<dyn std::error::Error>> {
         let Some((key, genesis)) = arguments.key.as_ref().zip(arguments.genesis.as_ref()) else {
-            let urls = arguments.service.iter().cycle().take(arguments.service.len() * CONNECTION_COUNT);
-            let connections = urls
-                .map(|url| create_http_client_builder(url).http2_prior_knowledge().build().map(|it| (url.clone(), it)));
             let token =
                 tilbury_keys::read_secret_file(arguments.token_file.as_ref().ok_or("--token-file is required")?)?;
-            return Ok(Self::Service { connections: connections.collect::<Result<_, _>>()?, token });
+            let service = Service::connect(&arguments.service, &token)?;
+            return Ok(match arguments.customer {
+                Some(customer) => {
+                    Self::Exchange { service, dealer: Service::connect(arguments.dealer.as_slice(), &token)?, customer }
+                }
+                None => Self::Service(service),
+            });
         };
-        let light_client = LightClient::from_genesis(&serde_json::from_slice(&std::fs::read(genesis)?)?)?;
-        let (pool, signer) = (GatewayPool::new(&arguments.gateway)?, tilbury_keys::read_account_key(key)?.into());
-        let (client, driver) = OrderClient::connect(pool, light_client, signer, PayerConfig::default()).await?;
+        let genesis = serde_json::from_slice(&std::fs::read(genesis)?)?;
+        let setup =
+            PayerSetup::new(&genesis, tilbury_keys::read_account_key(key)?.into(), None, PayerConfig::default());
+        let (client, driver) =
+            Payer::connect(GatewayPool::new(&arguments.gateway)?, LightClient::from_genesis(&genesis)?, setup).await?;
         tokio::spawn(driver);
         Ok(Self::Sdk(client))
     }
 
-    /// Returns `Some` if the payout `key` is proven as paid.
-    async fn send_payout(&self, index: usize, key: &str, recipient: Address, deadline_s: u32) -> Option<()> {
+    /// Returns `Some` if the order `key` is proven as paid.
+    async fn send_order(&self, index: usize, key: &str, recipient: Address) -> Option<()> {
         match self {
-            Self::Service { connections, token } => {
-                let (url, client) = &connections[index % connections.len()];
-                let deadline = jiff::Timestamp::from_second(deadline_s.into()).ok()?.to_string();
-                let body = json!({ "to": recipient, "amount": "0.01", "asset": "USD", "deadline": deadline });
-                let response = client.put(format!("{url}v1/payouts/{key}")).bearer_auth(token).json(&body).send().await;
-                (response.ok()?.json::<Value>().await.ok()?["status"] == "paid").then_some(())
+            Self::Service(service) => {
+                service.put_order(index, &format!("payouts/{key}"), &build_transfer(recipient)).await
+            }
+            Self::Exchange { service, dealer, customer } => {
+                let [payment, payout] = [recipient, *customer].map(build_transfer);
+                let offer = json!({ "customer": customer, "order": key, "payment": payment, "payout": payout });
+                let quote = dealer.send_request(index, Method::POST, "quotes", &offer).await?["quote"].take();
+                service.put_order(index, &format!("exchanges/{key}"), &json!({ "quote": quote })).await
             }
             Self::Sdk(client) => {
                 let asset = find_asset(&client.get_governance().assets, "USD")?;
                 let transfer =
                     Transfer { recipient, lane: Lane(0), asset, amount: Amount(1), reference: Reference::None };
-                let receipt = client.execute_named_order(key, deadline_s, Leg::Transfer(transfer)).await.ok()?;
+                let receipt = client.execute_order(key, Leg::Transfer(transfer), OrderOptions::default()).await.ok()?;
                 (receipt.receipt.code == ResultCode::SUCCESS).then_some(())
             }
         }
@@ -90,9 +134,9 @@ impl Interface {
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
-    let (interface, start_ms, mut tasks) =
-        (Arc::new(Interface::connect(&arguments).await?), get_unix_time_ms(), JoinSet::new());
-    let (start_time, deadline_s) = (Instant::now(), u32::try_from(start_ms / 1000 + 15 * 60 - 10)?);
+    let interface = Arc::new(Interface::connect(&arguments).await?);
+    let mut tasks = JoinSet::new();
+    let start_time = Instant::now();
     for index in 0..arguments.count {
         let (send_time, interface) =
             (start_time + Duration::from_secs(index.into()) / arguments.rate, interface.clone());
@@ -100,8 +144,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             sleep_until(send_time).await;
         }
         tasks.spawn(async move {
-            let key = format!("{start_ms}-{index}");
-            let result = Box::pin(interface.send_payout(index as usize, &key, arguments.to, deadline_s)).await;
+            let id = OrderId::generate(get_unix_time_ms(), &rand::random());
+            let result = Box::pin(interface.send_order(index as usize, id.as_str(), arguments.to)).await;
             result.map_or(Duration::MAX, |()| send_time.elapsed())
         });
     }

@@ -7,7 +7,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tilbury_client::ClientError;
-use tilbury_payer::{OrderError, PayError};
+use tilbury_payer::PayError;
 use utoipa::ToSchema;
 
 pub(crate) type Result<T> = std::result::Result<T, ServiceError>;
@@ -41,25 +41,34 @@ impl ServiceError {
     }
 }
 
-impl From<OrderError> for ServiceError {
-    fn from(error: OrderError) -> Self {
+impl From<PayError> for ServiceError {
+    fn from(error: PayError) -> Self {
         let status = match error.get_code() {
-            "conflict" | "cancelled" | "hold_ended" | "history_gap" => StatusCode::CONFLICT,
-            "deadline_passed" | "quote_expired" => StatusCode::GONE,
+            "conflict" | "cancelled" | "hold_ended" | "earlier_order" => StatusCode::CONFLICT,
+            "deadline_passed" | "expired" | "quote_expired" => StatusCode::GONE,
             "unknown_hold" => StatusCode::NOT_FOUND,
-            "refused" | "small_order_key" | "distant_deadline" | "invalid_refund" | "high_fee" | "unknown_fee"
-            | "invalid_quote" | "invalid_expiry" | "frozen" | "not_admitted" | "insufficient_funds"
-            | "not_recipient" | "amount_above_hold" | "wrong_preimage" | "failed" => StatusCode::UNPROCESSABLE_ENTITY,
+            "refused"
+            | "small_order_key"
+            | "future_id"
+            | "key_price"
+            | "changeover_required"
+            | "unsupported_version"
+            | "invalid_refund"
+            | "high_fee"
+            | "unknown_fee"
+            | "invalid_quote"
+            | "invalid_expiry"
+            | "frozen"
+            | "not_admitted"
+            | "insufficient_funds"
+            | "not_recipient"
+            | "amount_above_hold"
+            | "wrong_preimage"
+            | "failed" => StatusCode::UNPROCESSABLE_ENTITY,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         // An order is the only row of its batch.
         Self::new(status, error.get_code(), error.to_string().trim_start_matches("line 1: "))
-    }
-}
-
-impl From<PayError> for ServiceError {
-    fn from(error: PayError) -> Self {
-        OrderError::from(error).into()
     }
 }
 

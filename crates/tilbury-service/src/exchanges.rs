@@ -5,12 +5,12 @@ use axum::extract::State;
 use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tilbury_client::get_unix_time_ms;
-use tilbury_payer::{OrderClient, OrderError, PayError, Quote, QuoteTerms, QuoteView};
-use tilbury_types::{Address, KeyedReceiptId, ResultCode, TransactionId};
+use tilbury_payer::{PayError, Payer, Quote, QuoteTerms, QuoteView};
+use tilbury_types::{Address, ResultCode, TransactionId};
 use utoipa::ToSchema;
 
 use crate::error::{Result, ServiceError};
-use crate::input::{Body, Path, check_key, load_asset, parse_time_s};
+use crate::input::{Body, Path, check_key, load_asset, parse_options};
 use crate::transfers::TransferFields;
 use crate::views::Status;
 
@@ -25,8 +25,8 @@ pub(crate) struct Offer {
     customer: Address,
     /// The customer's key.
     order: String,
-    /// The customer's deadline.
-    deadline: String,
+    /// The time after which the quote cannot execute, whatever `expires_in_s`.
+    deadline: Option<String>,
     /// The time for which the quote is firm. The default is 120.
     expires_in_s: Option<u32>,
     /// The customer's transfer, normally to the dealer.
@@ -66,8 +66,8 @@ pub(crate) struct QuoteBody {
 pub(crate) struct Acceptance {
     #[schema(value_type = Object)]
     quote: Quote,
-    /// The order's stored deadline. The quote must have it too.
-    deadline: String,
+    /// The time by which the quote must expire.
+    deadline: Option<String>,
 }
 
 /// The proven result of an exchange. With `failed`, no transfer has executed.
@@ -76,29 +76,28 @@ pub(crate) struct ExchangeOutcome {
     status: Status,
     /// `success`, or the cause of the failure.
     result: String,
-    /// The receipt of the payout, or of the leg that has failed.
-    #[schema(value_type = String)]
-    id: TransactionId,
+    /// The receipt of the payout, or of the leg that has failed. An order that has expired has none.
+    #[schema(value_type = Option<String>)]
+    id: Option<TransactionId>,
 }
 
 /// Signs a firm quote. It sends and reserves nothing.
 #[utoipa::path(post, path = "/v1/quotes", request_body = Offer,
     responses((status = 200, description = "The quote", body = DescribedQuote)))]
 pub(crate) async fn create_quote(
-    State(client): State<OrderClient>,
+    State(client): State<Payer>,
     Body(offer): Body<Offer>,
 ) -> Result<Json<DescribedQuote>> {
     let parse_optional = |leg: Option<QuoteLeg>| OptionFuture::from(leg.map(|it| it.transfer.parse_transfer(&client)));
-    let (deadline_s, lifetime_s) =
-        (parse_time_s("deadline", &offer.deadline)?, offer.expires_in_s.unwrap_or(DEFAULT_QUOTE_LIFETIME_S));
+    let lifetime_s = offer.expires_in_s.unwrap_or(DEFAULT_QUOTE_LIFETIME_S);
     let terms = QuoteTerms {
         customer: offer.customer,
         order: offer.order,
         payment: offer.payment.transfer.parse_transfer(&client).await?,
         payout: parse_optional(offer.payout).await.transpose()?,
         commission: parse_optional(offer.commission).await.transpose()?,
-        expiry_ms: (get_unix_time_ms() + u64::from(lifetime_s) * 1000).min(u64::from(deadline_s) * 1000),
-        deadline_s: Some(deadline_s),
+        expiry_ms: get_unix_time_ms() + u64::from(lifetime_s) * 1000,
+        deadline_s: parse_options(offer.deadline.as_deref())?.deadline_s,
     };
     let (quote, view) = client.create_quote(terms).await?;
     Ok(Json(DescribedQuote { quote, view }))
@@ -108,7 +107,7 @@ pub(crate) async fn create_quote(
 #[utoipa::path(post, path = "/v1/quote-reviews", request_body = QuoteBody,
     responses((status = 200, description = "The quote", body = DescribedQuote)))]
 pub(crate) async fn review_quote(
-    State(client): State<OrderClient>,
+    State(client): State<Payer>,
     Body(QuoteBody { quote }): Body<QuoteBody>,
 ) -> Result<Json<DescribedQuote>> {
     quote.verify(*client.get_light_client().get_chain_id()).map_err(PayError::from)?;
@@ -121,7 +120,7 @@ pub(crate) async fn review_quote(
 #[utoipa::path(put, path = "/v1/exchanges/{key}", params(("key" = String, Path)), request_body = Acceptance,
     responses((status = 200, description = "The result", body = ExchangeOutcome)))]
 pub(crate) async fn put_exchange(
-    State(client): State<OrderClient>,
+    State(client): State<Payer>,
     Path(key): Path<String>,
     Body(Acceptance { quote, deadline }): Body<Acceptance>,
 ) -> Result<Json<ExchangeOutcome>> {
@@ -129,13 +128,14 @@ pub(crate) async fn put_exchange(
     if order != check_key(&key)? {
         return Err(ServiceError::from_invalid_input(format_args!("the quote is for order {order:?}, not {key:?}")));
     }
-    let deadline_s = parse_time_s("deadline", &deadline)?;
-    let (id, code) = match client.accept_quote(&quote, deadline_s).await {
-        Err(OrderError::Payer(PayError::Cancelled(id))) if KeyedReceiptId::from_id(&id).deadline_s >= deadline_s => {
-            (id, ResultCode::CANCELLED)
+    let deadline_s = parse_options(deadline.as_deref())?.deadline_s;
+    let (id, code) = match client.accept_quote(&quote, deadline_s, None).await {
+        Err(PayError::Expired(_)) => {
+            return Ok(Json(ExchangeOutcome { status: Status::Expired, result: "expired".into(), id: None }));
         }
-        Err(OrderError::Payer(PayError::Failed(id, code))) => (id, code),
+        Err(PayError::Cancelled(id)) => (id, ResultCode::CANCELLED),
+        Err(PayError::Failed(id, code)) => (id, code),
         result => (result?.id, ResultCode::SUCCESS),
     };
-    Ok(Json(ExchangeOutcome { status: code.into(), result: code.to_string(), id }))
+    Ok(Json(ExchangeOutcome { status: code.into(), result: code.to_string(), id: Some(id) }))
 }

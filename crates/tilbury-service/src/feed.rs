@@ -13,7 +13,7 @@ use futures_util::future::{BoxFuture, Fuse, FusedFuture};
 use serde::{Deserialize, Serialize};
 use tilbury_api::{ReceiptStream, StreamStart};
 use tilbury_client::{MultiplexedConfig, MultiplexedEvent, MultiplexedSubscription};
-use tilbury_payer::{FinalReceipt, OrderClient};
+use tilbury_payer::{FinalReceipt, Payer};
 use tilbury_types::Address;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use utoipa::ToSchema;
@@ -67,7 +67,7 @@ enum FeedEvent {
 }
 
 struct Feed {
-    client: OrderClient,
+    client: Payer,
     subscription: MultiplexedSubscription,
     /// The feed ends when it is complete up to this Unix time.
     end_time_ms: u64,
@@ -152,7 +152,7 @@ fn list_starts(FeedRequest { mut accounts, mut positions, .. }: FeedRequest) -> 
 #[utoipa::path(post, path = "/v1/feed", request_body = FeedRequest,
     responses((status = 200, description = "One event per line", body = FeedEvent, content_type = "application/x-ndjson")))]
 pub(crate) async fn open_feed(
-    State(client): State<OrderClient>,
+    State(client): State<Payer>,
     Extension(permits): Extension<Arc<Semaphore>>,
     Body(request): Body<FeedRequest>,
 ) -> Result<impl IntoResponse> {

@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 use tilbury_client::{find_asset, parse_reference_text};
-use tilbury_payer::OrderClient;
+use tilbury_payer::{OrderOptions, Payer};
 use tilbury_types::{Amount, AssetId, ShortBytes};
 
 use crate::error::{Result, ServiceError};
@@ -63,12 +63,18 @@ pub(crate) fn parse_time_s(field: &str, text: &str) -> Result<u32> {
     })
 }
 
+/// Returns the options of an order whose request has `deadline`.
+pub(crate) fn parse_options(deadline: Option<&str>) -> Result<OrderOptions> {
+    let deadline_s = deadline.map(|text| parse_time_s("deadline", text)).transpose()?;
+    Ok(OrderOptions { deadline_s, ..OrderOptions::default() })
+}
+
 pub(crate) fn parse_text(field: &str, text: &str) -> Result<ShortBytes> {
     parse_reference_text(text).map_err(|error| ServiceError::from_invalid_input(format_args!("{field} {error}")))
 }
 
 /// Returns the asset with `code`, which can have been created since the assets were last proven.
-pub(crate) async fn resolve_asset(client: &OrderClient, code: &str) -> Result<AssetId> {
+pub(crate) async fn resolve_asset(client: &Payer, code: &str) -> Result<AssetId> {
     if let Some(asset) = find_asset(&client.get_governance().assets, code) {
         return Ok(asset);
     }
@@ -78,14 +84,14 @@ pub(crate) async fn resolve_asset(client: &OrderClient, code: &str) -> Result<As
 }
 
 /// Makes sure that `client` knows `asset`, which a proof has named.
-pub(crate) async fn load_asset(client: &OrderClient, asset: AssetId) -> Result<()> {
+pub(crate) async fn load_asset(client: &Payer, asset: AssetId) -> Result<()> {
     if usize::from(asset.0) >= client.get_governance().assets.len() {
         client.refresh_governance(true).await?;
     }
     Ok(())
 }
 
-pub(crate) fn parse_amount(client: &OrderClient, asset: AssetId, text: &str) -> Result<Amount> {
+pub(crate) fn parse_amount(client: &Payer, asset: AssetId, text: &str) -> Result<Amount> {
     let decimals = client.get_governance().assets.get(usize::from(asset.0)).map(|record| record.decimals);
     let decimals =
         decimals.ok_or_else(|| ServiceError::from_invalid_input(format_args!("the chain has no asset {asset}")))?;

@@ -1,6 +1,6 @@
 //! The HTTP service of `tilbury serve`. It pays from one account, and answers only with what it has verified.
 //!
-//! It stores nothing: the caller keeps each order's key and deadline, and the ledger executes a key once. So replicas
+//! It stores nothing: the caller keeps each order's key, and the ledger executes a key once. So replicas
 //! share nothing, and any request can be repeated at any of them.
 
 #![forbid(unsafe_code)]
@@ -33,7 +33,7 @@ use axum::{Extension, Router, middleware};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
-use tilbury_payer::OrderClient;
+use tilbury_payer::Payer;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
@@ -59,7 +59,7 @@ pub struct ServiceConfig {
 ///
 /// # Errors
 /// Returns the error of `listener`.
-pub async fn serve_requests(listener: TcpListener, client: OrderClient, config: ServiceConfig) -> io::Result<()> {
+pub async fn serve_requests(listener: TcpListener, client: Payer, config: ServiceConfig) -> io::Result<()> {
     let admission = Arc::new(Admission::new(&config));
     let metrics = admission.clone();
     let feed_limits =

@@ -3,12 +3,11 @@
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
-use tilbury_payer::OrderClient;
-use tilbury_types::Leg;
+use tilbury_payer::Payer;
 use utoipa::ToSchema;
 
 use crate::error::{Result, ServiceError};
-use crate::input::{Body, Path, check_key, parse_time_s, resolve_asset};
+use crate::input::{Body, Path, check_key, parse_options, resolve_asset};
 use crate::views::Outcome;
 
 /// The collections whose keys have these requests, beside `payouts`.
@@ -19,15 +18,15 @@ pub(crate) const OTHER_COLLECTIONS: [&str; 2] = ["authorizations", "exchanges"];
 pub(crate) struct Cancellation {
     /// The asset of the fee.
     asset: String,
-    /// The order's deadline.
-    deadline: String,
+    /// The time after which this request's transactions cannot execute.
+    deadline: Option<String>,
 }
 
 /// Returns the receipt of a key, and sends nothing. Status 404 does not prove that the key is unused.
 #[utoipa::path(get, path = "/v1/payouts/{key}", params(("key" = String, Path)),
     responses((status = 200, description = "The key's final receipt", body = Outcome)))]
-pub(crate) async fn get_order(State(client): State<OrderClient>, Path(key): Path<String>) -> Result<Json<Outcome>> {
-    let receipt = client.find_named_receipt(check_key(&key)?).await?.ok_or_else(ServiceError::from_absent_receipt)?;
+pub(crate) async fn get_order(State(client): State<Payer>, Path(key): Path<String>) -> Result<Json<Outcome>> {
+    let receipt = client.find_order(check_key(&key)?).await?.ok_or_else(ServiceError::from_absent_receipt)?;
     Outcome::describe_order(&client, &receipt, None).await
 }
 
@@ -35,12 +34,13 @@ pub(crate) async fn get_order(State(client): State<OrderClient>, Path(key): Path
 #[utoipa::path(put, path = "/v1/payouts/{key}/cancellation", params(("key" = String, Path)), request_body = Cancellation,
     responses((status = 200, description = "The key's final receipt", body = Outcome)))]
 pub(crate) async fn put_cancellation(
-    State(client): State<OrderClient>,
+    State(client): State<Payer>,
     Path(key): Path<String>,
     Body(Cancellation { asset, deadline }): Body<Cancellation>,
 ) -> Result<Json<Outcome>> {
-    let leg = Leg::Cancel { fee_asset: resolve_asset(&client, &asset).await? };
-    let deadline_s = parse_time_s("deadline", &deadline)?;
-    let receipt = client.execute_named_order(check_key(&key)?, deadline_s, leg).await?;
-    Outcome::describe_order(&client, &receipt, None).await
+    let options = parse_options(deadline.as_deref())?;
+    match client.cancel_order(check_key(&key)?, resolve_asset(&client, &asset).await?, options).await {
+        Ok(receipt) => Outcome::describe_order(&client, &receipt, None).await,
+        Err(error) => Outcome::describe_error(&client, error).await,
+    }
 }

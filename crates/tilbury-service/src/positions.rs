@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tilbury_api::ReceiptStream;
 use tilbury_client::QueryClient;
-use tilbury_payer::OrderClient;
+use tilbury_payer::Payer;
 use tilbury_types::{Address, Lane};
 use utoipa::ToSchema;
 
@@ -39,7 +39,7 @@ impl Position {
 }
 
 /// Returns the time of a block that follows every receipt which is final now, whatever the local clock says.
-pub(crate) async fn fetch_present_time_ms(client: &OrderClient) -> u64 {
+pub(crate) async fn fetch_present_time_ms(client: &Payer) -> u64 {
     let address = client.get_account();
     loop {
         let query = |mut client: QueryClient| async move { (client.fetch_settled_account(&address).await, client) };
@@ -53,7 +53,7 @@ pub(crate) async fn fetch_present_time_ms(client: &OrderClient) -> u64 {
 
 /// Proves that each of `positions` is that of a receipt. Otherwise the caller's database belongs to another chain or
 /// account, and the feed would skip payments.
-pub(crate) async fn check_positions(client: &OrderClient, mut positions: Vec<Position>) -> Result<()> {
+pub(crate) async fn check_positions(client: &Payer, mut positions: Vec<Position>) -> Result<()> {
     let mut present_time_ms = None;
     while !positions.is_empty() {
         let mut addresses = Vec::from_iter(positions.iter().map(|position| position.account));

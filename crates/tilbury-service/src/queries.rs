@@ -5,7 +5,7 @@ use axum::extract::State;
 use serde::Serialize;
 use tilbury_api::BalanceView;
 use tilbury_client::QueryClient;
-use tilbury_payer::{FinalReceipt, OrderClient};
+use tilbury_payer::{FinalReceipt, Payer};
 use tilbury_types::{Address, TransactionId, encode};
 use utoipa::ToSchema;
 
@@ -27,7 +27,7 @@ pub(crate) struct ServiceStatus {
 
 /// Returns the service's account and its latest verified block.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = ServiceStatus)))]
-pub(crate) async fn get_status(State(client): State<OrderClient>) -> Json<ServiceStatus> {
+pub(crate) async fn get_status(State(client): State<Payer>) -> Json<ServiceStatus> {
     let light_client = client.get_light_client();
     Json(ServiceStatus {
         account: client.get_account(),
@@ -37,27 +37,21 @@ pub(crate) async fn get_status(State(client): State<OrderClient>) -> Json<Servic
     })
 }
 
-pub(crate) async fn require_receipt(client: &OrderClient, id: &TransactionId) -> Result<FinalReceipt> {
+pub(crate) async fn require_receipt(client: &Payer, id: &TransactionId) -> Result<FinalReceipt> {
     client.find_any_receipt(id).await?.ok_or_else(ServiceError::from_absent_receipt)
 }
 
 /// Returns a receipt of any sender.
 #[utoipa::path(get, path = "/v1/receipts/{id}", params(("id" = String, Path)),
     responses((status = 200, description = "The final receipt", body = Outcome)))]
-pub(crate) async fn get_receipt(
-    State(client): State<OrderClient>,
-    Path(id): Path<TransactionId>,
-) -> Result<Json<Outcome>> {
+pub(crate) async fn get_receipt(State(client): State<Payer>, Path(id): Path<TransactionId>) -> Result<Json<Outcome>> {
     Outcome::describe_receipt(&client, &require_receipt(&client, &id).await?).await
 }
 
 /// Returns the verified proof of a receipt, for `tilbury light verify`.
 #[utoipa::path(get, path = "/v1/receipts/{id}/proof", params(("id" = String, Path)),
     responses((status = 200, description = "Borsh `Proof::Payment`", content_type = "application/octet-stream")))]
-pub(crate) async fn get_receipt_proof(
-    State(client): State<OrderClient>,
-    Path(id): Path<TransactionId>,
-) -> Result<Vec<u8>> {
+pub(crate) async fn get_receipt_proof(State(client): State<Payer>, Path(id): Path<TransactionId>) -> Result<Vec<u8>> {
     require_receipt(&client, &id).await?;
     let query = |mut client: QueryClient| async move { (client.fetch_receipt(&id).await, client) };
     Ok(encode(&client.run_query(query).await?.1))
@@ -67,7 +61,7 @@ pub(crate) async fn get_receipt_proof(
 #[utoipa::path(get, path = "/v1/accounts/{address}", params(("address" = String, Path)),
     responses((status = 200, description = "The account", body = BalanceView)))]
 pub(crate) async fn get_account(
-    State(client): State<OrderClient>,
+    State(client): State<Payer>,
     Path(address): Path<Address>,
 ) -> Result<Json<BalanceView>> {
     let query = |mut client: QueryClient| async move { (client.fetch_balances(&address).await, client) };
@@ -83,10 +77,7 @@ pub(crate) async fn get_account(
 /// Returns the verified proof of an account's balances, for `tilbury light verify`.
 #[utoipa::path(get, path = "/v1/accounts/{address}/proof", params(("address" = String, Path)),
     responses((status = 200, description = "Borsh `Proof::Account`", content_type = "application/octet-stream")))]
-pub(crate) async fn get_account_proof(
-    State(client): State<OrderClient>,
-    Path(address): Path<Address>,
-) -> Result<Vec<u8>> {
+pub(crate) async fn get_account_proof(State(client): State<Payer>, Path(address): Path<Address>) -> Result<Vec<u8>> {
     let query = |mut client: QueryClient| async move { (client.fetch_settled_account(&address).await, client) };
     Ok(encode(&client.run_query(query).await?.1))
 }

@@ -1,7 +1,7 @@
 //! The fields that payouts, holds and the legs of a quote share.
 
 use serde::Deserialize;
-use tilbury_payer::OrderClient;
+use tilbury_payer::Payer;
 use tilbury_types::{Address, Lane, Reference, Transfer};
 use utoipa::ToSchema;
 
@@ -28,7 +28,7 @@ pub(crate) struct TransferFields {
 }
 
 impl TransferFields {
-    pub(crate) async fn parse_transfer(self, client: &OrderClient) -> Result<Transfer> {
+    pub(crate) async fn parse_transfer(self, client: &Payer) -> Result<Transfer> {
         let reference = match (self.reference.filter(|text| !text.is_empty()), self.partner_address) {
             (None, None) => Reference::None,
             (Some(text), None) => Reference::Invoice(parse_text("reference", &text)?),

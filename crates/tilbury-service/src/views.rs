@@ -4,7 +4,7 @@ use axum::Json;
 use serde::Serialize;
 use tilbury_api::ReceiptView;
 use tilbury_client::HoldStatus;
-use tilbury_payer::{FinalReceipt, OrderClient};
+use tilbury_payer::{FinalReceipt, PayError, Payer};
 use tilbury_types::{HoldId, ResultCode};
 use utoipa::ToSchema;
 
@@ -25,7 +25,7 @@ pub(crate) enum Status {
     Captured,
     /// The order's hold was placed, and its recipient has released it.
     Released,
-    /// The order's hold was placed, and has expired.
+    /// The order's hold was placed, and has expired. Without a receipt: the key is a UUIDv7 that has not executed, and never can.
     Expired,
     /// The receipt records another step that pays nobody, such as the terms or the release of a hold. `result` names it.
     Recorded,
@@ -65,22 +65,23 @@ impl From<ResultCode> for Status {
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Outcome {
     status: Status,
-    /// The height of the receipt's block.
+    /// The height of the receipt's block, or of the one that proves an expiry.
     height: u64,
     /// The Unix time of that block.
-    timestamp_ms: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    timestamp_ms: Option<u64>,
     /// The hold that an authorization has placed.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     hold_id: Option<HoldId>,
     #[serde(flatten)]
-    receipt: ReceiptView,
+    receipt: Option<ReceiptView>,
 }
 
 impl Outcome {
     /// Describes the receipt of a key. If it has placed a hold, the status is `hold_status`, or else fetched.
     pub(crate) async fn describe_order(
-        client: &OrderClient,
+        client: &Payer,
         receipt: &FinalReceipt,
         hold_status: Option<HoldStatus>,
     ) -> Result<Json<Self>> {
@@ -97,12 +98,33 @@ impl Outcome {
         Ok(outcome)
     }
 
-    pub(crate) async fn describe_receipt(client: &OrderClient, receipt: &FinalReceipt) -> Result<Json<Self>> {
+    /// Describes an order that has ended with `error`, if that proves its result.
+    pub(crate) async fn describe_error(client: &Payer, error: PayError) -> Result<Json<Self>> {
+        match error {
+            PayError::Expired(height) => Ok(Json(Self {
+                status: Status::Expired,
+                height: height.0,
+                timestamp_ms: None,
+                hold_id: None,
+                receipt: None,
+            })),
+            PayError::Cancelled(id) => Self::describe_receipt(client, &client.fetch_receipt(&id).await?).await,
+            error => Err(error.into()),
+        }
+    }
+
+    pub(crate) async fn describe_receipt(client: &Payer, receipt: &FinalReceipt) -> Result<Json<Self>> {
         let &FinalReceipt { ref receipt, height, timestamp_ms, .. } = receipt;
         load_asset(client, receipt.get_fee_asset()).await?;
         let is_other_action = receipt.code == ResultCode::SUCCESS && receipt.get_payment().is_none();
         let status = if is_other_action { Status::Recorded } else { receipt.code.into() };
         let receipt = ReceiptView::new(&client.get_governance().assets, receipt);
-        Ok(Json(Self { status, height: height.0, timestamp_ms, hold_id: None, receipt }))
+        Ok(Json(Self {
+            status,
+            height: height.0,
+            timestamp_ms: Some(timestamp_ms),
+            hold_id: None,
+            receipt: Some(receipt),
+        }))
     }
 }

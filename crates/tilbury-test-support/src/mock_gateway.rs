@@ -24,8 +24,8 @@ use tilbury_client::GatewayPool;
 use tilbury_light::LightClient;
 use tilbury_types::fixtures::derive_authority_key;
 use tilbury_types::{
-    Address, Genesis, Hash, HeaderProof, Height, HoldingKey, HoldingValue, PaymentProof, Proof, ReceiptDetail, Term,
-    Transaction, TransactionId, decode, encode,
+    Address, Genesis, Hash, HeaderProof, Height, HoldingKey, HoldingValue, KeyedReceiptId, PaymentProof, Proof,
+    ReceiptDetail, ReceiptPrefix, Term, Transaction, TransactionId, decode, encode,
 };
 
 use crate::mock_chain::{ChainState, MockChain, PAGE_STEP_COUNT, get_address};
@@ -210,6 +210,7 @@ impl MockGateway {
             .route(paths::VALIDATOR_SET, get(serve_validator_set))
             .route(paths::SUBSCRIPTION, get(accept_subscription))
             .route(paths::PAYMENT_PROOF, get(serve_payment))
+            .route(paths::KEY_PROOF, get(serve_key))
             .route(paths::HOLD_PROOF, get(serve_holding))
             .route(paths::HOLDER_PROOF, get(serve_holding))
             .route(paths::ACCOUNT_CONTROLS, get(serve_controls))
@@ -267,12 +268,20 @@ async fn apply_outage(State(server): SharedServer, request: Request, next: Next)
 }
 
 async fn serve_payment(State(server): SharedServer, Path(id): Path<TransactionId>) -> Response {
+    prove_first_receipt(&server, |receipt_id| *receipt_id == id)
+}
+
+async fn serve_key(State(server): SharedServer, Path(prefix): Path<ReceiptPrefix>) -> Response {
+    prove_first_receipt(&server, |id| KeyedReceiptId::from_id(id).prefix == prefix)
+}
+
+fn prove_first_receipt(server: &Server, is_requested: impl Fn(&TransactionId) -> bool) -> Response {
     let (state, fault) = (server.lock_chain(), server.get_fault());
     let mut heights = HeightRange { first_height: Height(1), last_height: state.get_finalized_height() };
     for (height, index, receipt) in state.receipts.iter().filter(|entry| entry.0 <= state.get_finalized_height()) {
         if receipt.outgoing_sequence < fault.get_first_retained_sequence() {
             heights.first_height = height.next();
-        } else if receipt.id == id && !matches!(fault, Fault::WithheldReceipts | Fault::WithheldHolds) {
+        } else if is_requested(&receipt.id) && !matches!(fault, Fault::WithheldReceipts | Fault::WithheldHolds) {
             let proof = state.blocks.prove_payment(HeaderProof::Finality(state.prove_block(*height)), &[*index]);
             return encode(&Proof::Payment(proof)).into_response();
         }

@@ -9,6 +9,7 @@
 mod comparison;
 mod error;
 mod offers;
+mod order_keys;
 mod payment;
 mod rules;
 mod session;

@@ -123,9 +123,11 @@ pub(crate) fn describe_quote(chain_id: ChainId, assets: &[AssetRecord], input: &
 pub(crate) fn build_exchange(chain_id: ChainId, assets: &[AssetRecord], input: &[u8]) -> Result<Value, CallError> {
     let Acceptance { quote, customer, deadline_s, controls, signature } = parse_json(input)?;
     let quote: Quote = parse_json(quote.as_bytes())?;
-    let checks =
-        quote.check_customer(chain_id, customer, Some(deadline_s)).and_then(|()| quote.check_dealer(&controls));
+    let checks = quote.check_customer(chain_id, customer).and_then(|()| quote.check_dealer(&controls));
     checks.map_err(CallError::from_input)?;
+    if quote.derive_key().deadline_s != deadline_s {
+        return Err(CallError::from_input(tilbury_offer::QuoteError::OtherKey));
+    }
     let (id, terms) = (quote.compute_id(), quote.get_terms());
     Ok(json!({
         "id": quote.list_receipt_ids()[usize::from(terms.payout.is_some())],

@@ -24,6 +24,8 @@ pub(crate) struct Session {
     replaced_keys: Vec<Address>,
     /// The genesis time of a chain that starts from an exported state, and so lacks the earlier receipts.
     export_time_ms: Option<u64>,
+    /// See [`tilbury_types::Genesis::has_earlier_orders`].
+    has_earlier_orders: bool,
 }
 
 #[derive(Deserialize)]
@@ -69,6 +71,7 @@ pub(crate) fn call_method(
         b"verify_receipt_page" => session.verify_receipt_page(input, now_ms)?,
         b"verify_message" => session.verify_message(input, now_ms)?,
         b"format_address" => format_address(input)?,
+        b"derive_keys" => crate::order_keys::derive_keys(&chain_id, session.has_earlier_orders, input)?,
         b"build_payment" => build_payment(&chain_id, &session.assets, input)?,
         b"format_hold_request" => offers::format_hold_request(chain_id, &session.assets, input)?,
         b"parse_hold_request" => offers::parse_hold_request(chain_id, &session.assets, input)?,
@@ -100,6 +103,7 @@ impl Session {
         Ok(Self {
             client,
             export_time_ms: genesis.is_exported().then_some(genesis.parameters.genesis_time_ms),
+            has_earlier_orders: genesis.has_earlier_orders(),
             genesis_asset_count: genesis.assets.len(),
             assets: genesis.assets,
             operator_key: options.operator_key,

@@ -30,9 +30,3 @@ for (const [gatewayUrls, isConclusion, expectedResult] of [
     assert.equal(await searchGateways(settlement, (url, onDenial) => ANSWERS[url](onDenial), scope), expectedResult);
   });
 }
-
-test("known_issue_stopped_spare_gateway_blocks_keyed_npm_payments", async () => {
-  const [settlement, scope] = [{ gatewayUrls: ["pruned", "failing"], reportError() {} }, { firstHeight: 10, lastHeight: 20, isConclusion: false }];
-  const result = await searchGateways(settlement, (url, onDenial) => ANSWERS[url](onDenial), scope);
-  assert.throws(() => assert.equal(result, null), { actual: undefined }, "the known issue no longer shows");
-});

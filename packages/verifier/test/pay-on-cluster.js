@@ -129,14 +129,15 @@ test("pays with a clock that is behind by more than the validity", async (contex
 });
 
 test("a key pays once across concurrent attempts, changed orders and the command line", async (context) => {
-  const order = { idempotencyKey: "order-7", deadlineMs: Date.now() + 3_600_000 };
+  const order = { idempotencyKey: "order-7", deadlineMs: Date.now() + 3_600_000, acceptsKeyPrice: true };
   const payOrder = async (changes, url = gatewayUrl) => settlePayment(client, [url], await signDollars({ ...order, ...changes }));
   const results = [...(await Promise.all([payOrder(), payOrder()])), await payOrder()];
   assert.equal(results[0].status, "paid");
   assert.deepEqual(results, Array(3).fill(results[0]));
-  for (const changes of [{ amount: "2" }, { reference: "other" }, { lane: 1 }, { deadlineMs: order.deadlineMs + 1_000 }]) {
+  for (const changes of [{ amount: "2" }, { reference: "other" }, { lane: 1 }]) {
     assert.deepEqual(await payOrder(changes), { ...results[0], status: "conflict" });
   }
+  assert.deepEqual(await payOrder({ deadlineMs: undefined }), results[0]);
   const hidingUrl = await startProxy(context, (path) => (path.startsWith("/v1/proofs/key") ? null : path));
   // An attempt that was signed long after the first, so its audit does not reach that receipt.
   const laterAttempt = { ...(await signDollars({ ...order, validityMs: 1 })), fromSequence: results[0].receipt.outgoing_sequence + 1 };
@@ -146,22 +147,30 @@ test("a key pays once across concurrent attempts, changed orders and the command
   const command = `transfer --json --genesis genesis.json --gateway ${gatewayUrl} --key payer.key --to ${recipient} --asset USD --amount 1`;
   const output = execFileSync(tilburyPath, [...command.split(" "), "--batch", order.idempotencyKey, "--deadline", deadline, "--no-retry"]);
   assert.equal(JSON.parse(output).id, results[0].receipt.id);
+  const commandResult = JSON.parse(execFileSync(tilburyPath, [...command.split(" "), "--batch", "order-of-the-command"]));
+  const { status, receipt } = await payOrder({ idempotencyKey: "order-of-the-command" });
+  assert.deepEqual([status, receipt.id], ["paid", commandResult.id]);
 });
 
-test("a failed key has the result of the command line's retry, also at a gateway that denies it", async (context) => {
+test("a failed payment that release 0.5.0 has stored has the result of its retry, also at a gateway that denies it", async (context) => {
   const [issuer, sender] = [await importKeyFile(readFileSync("issuer.key", "utf8")), client.formatAddress(signer.publicKey)];
-  const order = { recipient, asset: "EUR", amount: "0.5", idempotencyKey: "order-8", deadlineMs: Date.now() + 3_600_000 };
   const fundSender = async (amount) => settlePayment(client, [gatewayUrl], await signPayment(client, [gatewayUrl], issuer, { recipient: sender, asset: "EUR", amount }));
-  const payOrder = async () => settlePayment(client, [gatewayUrl], await signPayment(client, [gatewayUrl], signer, order));
+  const deadlineS = Math.floor(Date.now() / 1000) + 3_600;
+  const signPart = async (partIndex) => {
+    const validUntilMs = Date.now() + 60_000;
+    const keyedFields = { sender, recipient, asset: "EUR", amount: "0.5", salt: partIndex, validUntilMs, key: { name: "order-8", deadlineS, partIndex } };
+    const signature = Buffer.from(await signer.sign(new Uint8Array(client.buildPayment(keyedFields).message))).toString("hex");
+    const { id, transaction, transfer } = client.buildPayment({ ...keyedFields, signature });
+    return { id, transaction, sender, validUntilMs, fromSequence: 1, keyedTransfer: transfer, keyedFields };
+  };
   await fundSender("0.4");
-  assert.equal((await payOrder()).status, "failed");
+  const payment = await signPart(0);
+  assert.equal((await settlePayment(client, [gatewayUrl], payment)).status, "failed");
   await fundSender("0.4");
   // Release 0.4.0 retries a failure with the name's next key.
-  const payment = await signPayment(client, [gatewayUrl], signer, order);
-  const fields = { ...payment.keyedFields, key: { ...payment.keyedFields.key, partIndex: 1 } };
-  const signature = Buffer.from(await signer.sign(new Uint8Array(client.buildPayment(fields).message))).toString("hex");
-  const { id, transaction } = client.buildPayment({ ...fields, signature });
-  assert.equal((await settlePayment(client, [gatewayUrl], { ...payment, id, transaction })).status, "paid");
+  const retry = await signPart(1);
+  const { id } = retry;
+  assert.equal((await settlePayment(client, [gatewayUrl], retry)).status, "paid");
   for (const url of [gatewayUrl, await startProxy(context, (path) => (path.includes(id.slice(0, 48)) ? null : path))]) {
     const { status, receipt } = await settlePayment(client, [url], payment);
     assert.deepEqual([status, receipt.id], ["paid", id]);
@@ -186,20 +195,30 @@ test("refuses invalid input before signing", async () => {
   await assert.rejects(signDollars({ memo: "rent" }), /unknown field `memo`/);
   await assert.rejects(signDollars({ salt: 7 }), /unknown field `salt`/);
   await assert.rejects(signDollars({ validUntilMs: Date.now() }), /unknown field `validUntilMs`/);
-  await assert.rejects(signDollars({ idempotencyKey: "order" }), /must be passed together/);
-  await assert.rejects(signDollars({ idempotencyKey: "order", deadlineMs: Date.now() + 16 * 86_400_000 }), /over 15 days/);
+  await assert.rejects(signDollars({ deadlineMs: Date.now() }), /idempotencyKey must be/);
   await assert.rejects(signDollars({ lane: 256 }), /lane/);
   await assert.rejects(importKeyFile('{"secret": x123'), /^TypeError: keyFileText is not an account key file$/);
 });
 
-test("an order whose key has lapsed is not sent under a new deadline", async (context) => {
-  const order = { idempotencyKey: "order-9", deadlineMs: Date.now() + 3_600_000 };
-  const { receipt } = await settlePayment(client, [gatewayUrl], await signDollars(order));
-  // The ledger would execute this transaction after the first deadline, so it must reach no gateway.
-  const payment = await signDollars({ ...order, deadlineMs: order.deadlineMs + 60_000 });
-  const submission = context.mock.method(client, "submitTransactions");
-  const results = [await settlePayment(client, [gatewayUrl], payment), ...(await settlePayments(client, [gatewayUrl], [payment]))];
-  assert.deepEqual([results, submission.mock.callCount()], [Array(2).fill({ status: "conflict", receipt }), 0]);
+test("an order is paid once under any deadline, although its look-up is denied", async (context) => {
+  const timeDigits = Date.now().toString(16).padStart(12, "0");
+  const timedId = `${timeDigits.slice(0, 8)}-${timeDigits.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+  for (const order of [{ idempotencyKey: timedId }, { idempotencyKey: "order-9", acceptsKeyPrice: true }]) {
+    const result = await settlePayment(client, [gatewayUrl], await signDollars({ ...order, deadlineMs: Date.now() + 30_000 }));
+    const payment = await signDollars({ ...order, deadlineMs: Date.now() + 3_600_000 });
+    context.mock.method(client, "fetchKeyReceipt", async () => null, { times: 1 });
+    context.mock.method(client, "lookUpKeys", async () => [false], { times: 1 });
+    const results = [await settlePayment(client, [gatewayUrl], payment), ...(await settlePayments(client, [gatewayUrl], [payment]))];
+    assert.deepEqual([result.status, results], ["paid", [result, result]]);
+  }
+});
+
+test("a keyed payment is sent although one gateway has pruned its receipts and a spare one is down", async (context) => {
+  const prunedUrl = await startProxy(context, (path) => (path.startsWith("/v1/proofs/key") ? null : path));
+  const payment = await signDollars({ idempotencyKey: "order-11", acceptsKeyPrice: true });
+  await settlePayment(client, [prunedUrl, "http://127.0.0.1:0"], payment, { timeoutMs: 2_000 });
+  // Without its transaction, this call can only find the receipt.
+  assert.equal((await settlePayment(client, [gatewayUrl], { ...payment, transaction: "" })).status, "paid");
 });
 
 test("a stored payment of another chain is not expired", async () => {
@@ -210,7 +229,7 @@ test("a stored payment of another chain is not expired", async () => {
 
 test("a restarted wallet settles a failed order in an asset that genesis lacks, although a spare gateway is down", async () => {
   const issuer = await importKeyFile(readFileSync("issuer.key", "utf8"));
-  const order = { recipient, asset: "EUR", amount: "5000", idempotencyKey: "order-10", deadlineMs: Date.now() + 3_600_000 };
+  const order = { recipient, asset: "EUR", amount: "5000", idempotencyKey: "order-10", acceptsKeyPrice: true };
   const payment = await signPayment(client, [gatewayUrl], issuer, order);
   const restartedClient = await LightClient.create({ genesis, state: client.getState() });
   assert.equal((await settlePayment(restartedClient, [gatewayUrl, "http://127.0.0.1:0"], payment)).status, "failed");

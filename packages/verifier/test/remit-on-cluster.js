@@ -55,24 +55,20 @@ async function checkRequestedHold(context) {
 }
 
 async function checkKeyedHold() {
-  const order = { recipient: bob, asset: "KES", amount: "5", idempotencyKey: "pick-up", deadlineMs };
+  const order = { recipient: bob, asset: "KES", amount: "5", idempotencyKey: "pick-up", acceptsKeyPrice: true, deadlineMs };
   const placeHold = (digit) => fetchStatus(pay.signHold(client, urls, signers[0], { ...order, holdUntilMs: deadlineMs, hashLock: digit.repeat(64) }));
   assert.deepEqual([await placeHold("1"), await placeHold("1"), await placeHold("2")], ["held", "held", "conflict"]);
   assert.equal(await fetchStatus(pay.signPayment(client, urls, signers[0], order)), "conflict");
 }
 
 async function checkRetriedHold() {
-  const order = { recipient: alice, asset: "KES", amount: "500", idempotencyKey: "retried", deadlineMs, holdUntilMs: deadlineMs };
+  const order = { recipient: alice, asset: "KES", amount: "500", idempotencyKey: "retried", acceptsKeyPrice: true, deadlineMs, holdUntilMs: deadlineMs };
   const fundHolder = (amount) => fetchStatus(pay.signPayment(client, urls, signers[2], { recipient: bob, asset: "KES", amount }));
   await fundHolder("5");
   assert.equal(await fetchStatus(pay.signHold(client, urls, signers[1], order)), "failed");
   await fundHolder("505");
-  // Release 0.4.0 retries a failure with the name's next key.
-  const payment = await pay.signHold(client, urls, signers[1], order);
-  const fields = { ...payment.keyedFields, key: { ...payment.keyedFields.key, partIndex: 1 } };
-  const signature = Buffer.from(await signers[1].sign(new Uint8Array(client.buildPayment(fields).message))).toString("hex");
-  assert.equal(await fetchStatus({ ...payment, ...client.buildPayment({ ...fields, signature }) }), "held");
-  assert.equal(await fetchStatus(pay.signHold(client, urls, signers[1], order)), "conflict");
+  // The failure is final, so the funds change nothing.
+  assert.equal(await fetchStatus(pay.signHold(client, urls, signers[1], order)), "failed");
 }
 
 /** @param {import("node:test").TestContext} context */
@@ -86,7 +82,7 @@ async function checkQuotes(context) {
   assert.deepEqual([legs[0].amount.value, legs[0].fee.value, customer_pays], ["19.00", "1.00", [{ asset: "KES", value: "20.00" }]]);
   const acceptQuote = (text, order) => fetchStatus(pay.signQuote(client, urls, signers[0], text, { idempotencyKey: "order", deadlineMs, ...order }));
   await assert.rejects(acceptQuote(quote, { idempotencyKey: "other" }), /order is not/);
-  await assert.rejects(acceptQuote(quote, { deadlineMs: deadlineMs + 1000 }), /deadline/);
+  await assert.rejects(acceptQuote(quote, { deadlineMs: Date.now() }), /deadline/);
   await assert.rejects(acceptQuote(JSON.stringify({ ...JSON.parse(quote), offer: JSON.parse(otherQuote).offer })), /signature does not match/);
   // Only the second gateway reveals that the dealer needs two signatures.
   const controls = await client.fetchControls(gatewayUrl, client.describeQuote(quote).dealer);
@@ -119,7 +115,7 @@ async function checkSponsoredQuotes(context) {
 }
 
 async function checkBulkPayments() {
-  const orders = Array.from({ length: 300 }, (_, index) => ({ recipient: bob, lane: 9, asset: "KES", amount: "1", idempotencyKey: `bulk-${index}`, deadlineMs }));
+  const orders = Array.from({ length: 300 }, (_, index) => ({ recipient: bob, lane: 9, asset: "KES", amount: "1", idempotencyKey: `bulk-${index}`, acceptsKeyPrice: true, deadlineMs }));
   const payOrders = async (list) => (await pay.settlePayments(client, urls, await pay.signPayments(client, urls, signers[2], list))).map((it) => it.status);
   assert.deepEqual(await payOrders([{ ...orders[0], amount: "999999" }, ...orders.slice(1, 299)]), ["failed", ...Array(298).fill("paid")]);
   assert.deepEqual(await payOrders([orders[0], ...orders.slice(297)]), ["conflict", "paid", "paid", "paid"]);

@@ -44,10 +44,12 @@ pub enum QuoteError {
     /// The caller has not confirmed it.
     #[error("the quote was not confirmed, so nothing was signed; pass --yes to accept it")]
     NotConfirmed,
-    /// Its deadline is not the caller's.
-    #[error("the quote must be created and accepted with the same --deadline, or both without one")]
+    /// Its key is not the one that the order's ID has.
+    #[error(
+        "the quote has another idempotency key than its order; ask for one of release 0.6.0 or later, or use a new order"
+    )]
     #[strum(serialize = "conflict")]
-    OtherDeadline,
+    OtherKey,
     /// The order's key has this receipt, and no gateway proves that it belongs to this quote.
     #[error("another quote has already executed this order, with the customer's transaction {0} and the result {1}")]
     #[strum(serialize = "conflict")]
@@ -73,7 +75,7 @@ pub struct QuoteTerms {
     pub commission: Option<Transfer>,
     /// Unix time of the latest block timestamp at which the quote can execute.
     pub expiry_ms: u64,
-    /// The deadline that the customer stores with the order, if it has one.
+    /// The `deadline_s` of the customer's key, which follows from `order`. Only a quote of release 0.4.0 or 0.5.0 can lack it.
     pub deadline_s: Option<u32>,
 }
 
@@ -115,9 +117,12 @@ impl Quote {
         let offer = Offer { dealer, terms, is_offline, max_fees: Vec::new() };
         let mut quote = Self { format_version: FORMAT_VERSION, chain_id, offer, signatures: BTreeMap::new() };
         let mut max_fees = BTreeMap::<_, Amount>::new();
-        for (index, (.., transfer)) in quote.iterate_legs().enumerate() {
+        let has_permanent_key = quote.derive_key().is_permanent();
+        for (index, (role, _, transfer)) in quote.iterate_legs().enumerate() {
             let (fee, account_price) = get_fees(transfer)?;
-            let prices = account_price.0.saturating_mul(1 + u64::from(index == 0 && is_offline));
+            let has_key_price = has_permanent_key && role == LegRole::Payment;
+            let price_count = 1 + u64::from(index == 0 && is_offline) + u64::from(has_key_price);
+            let prices = account_price.0.saturating_mul(price_count);
             let Amount(total) = max_fees.entry(transfer.asset).or_default();
             *total = total.saturating_add(fee.0).saturating_add(prices);
         }
@@ -182,7 +187,7 @@ impl Quote {
         [payout, Some((LegRole::Payment, terms.customer, &terms.payment)), commission].into_iter().flatten()
     }
 
-    /// Returns the customer's key. By default it outlasts every quote that was signed before this one has executed.
+    /// Returns the customer's key. Without `deadline_s`, it outlasts every quote that was signed before this one has executed.
     pub fn derive_key(&self) -> IdempotencyKey {
         let QuoteTerms { order, expiry_ms, deadline_s, .. } = self.get_terms();
         let default_deadline_s = expiry_ms.saturating_add(MAX_OFFLINE_VALIDITY_MS).div_ceil(1000) as u32;
@@ -269,20 +274,14 @@ impl Quote {
         terms.payout.iter().map(|_| self.compute_id()).chain((0..leg_count).map(to_id)).collect()
     }
 
-    /// Calls [`Self::verify`], and checks that the quote is for an order of `account` with `deadline_s`.
+    /// Calls [`Self::verify`], and checks that the quote is for an order of `account`.
     ///
     /// # Errors
-    /// Returns [`QuoteError`].
-    pub fn check_customer(
-        &self,
-        chain_id: ChainId,
-        account: Address,
-        deadline_s: Option<u32>,
-    ) -> Result<(), QuoteError> {
+    /// Returns [`QuoteError::InvalidQuote`].
+    pub fn check_customer(&self, chain_id: ChainId, account: Address) -> Result<(), QuoteError> {
         self.verify(chain_id)?;
-        let terms = self.get_terms();
-        check_condition(terms.customer == account, format!("its customer is {}, not {account}", terms.customer))?;
-        if terms.deadline_s == deadline_s { Ok(()) } else { Err(QuoteError::OtherDeadline) }
+        let customer = self.get_terms().customer;
+        check_condition(customer == account, format!("its customer is {customer}, not {account}"))
     }
 
     fn check_terms(&self) -> Result<(), QuoteError> {
@@ -304,7 +303,8 @@ impl Quote {
     pub fn check_expiry(&self, now_ms: u64) -> Result<(), QuoteError> {
         let expiry_ms = self.get_terms().expiry_ms;
         check_condition(expiry_ms <= now_ms + MAX_QUOTE_LIFETIME_MS, "its expiry is 7 days or more ahead")?;
-        let is_accepted = is_within_key_lifetime(self.derive_key().deadline_s.into(), now_ms);
+        let key = self.derive_key();
+        let is_accepted = key.is_permanent() || is_within_key_lifetime(key.deadline_s.into(), now_ms);
         check_condition(is_accepted, "its deadline is more than 15 days ahead")?;
         if expiry_ms > now_ms { Ok(()) } else { Err(QuoteError::QuoteExpired(expiry_ms)) }
     }

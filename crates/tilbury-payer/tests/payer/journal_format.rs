@@ -1,49 +1,41 @@
-//! Every later version opens `tests/fixtures/journal-v1`, which version 904d789 wrote.
-//!
-//! Its batch `payroll` paid 1.00 USD twice and failed to pay a third row. A second run replaced that row with 4.00 USD,
-//! and was killed after it had signed. That commit is only in the write-ahead log.
+//! Opens the journals and the signed file that releases 0.1.0 to 0.3.0 have written.
 
 use std::path::Path;
 
-use tilbury_client::{GatewayPool, find_asset};
-use tilbury_light::LightClient;
-use tilbury_payer::{BatchName, Journal, PayError, Payer, PayerConfig, RowResult};
-use tilbury_payment_file::{ReadOptions, read_payment_file};
-use tilbury_types::{Ed25519SecretKey, Genesis};
+use tilbury_payer::{BatchName, EarlierJournal, TransactionFile, TransactionFileError};
 
-const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/journal-v1");
-const SENDER: &str = "til17x8zyjdxacgqshufpnwashypscw5u82wl4huyrkj2r9ren4p4u4qax00z6";
-const RECIPIENT: &str = "til19ddtsjz9vf5msm2glnekwq7udu3wmedlxdugya383dwc8mwc3fmsa2ce4x";
-
-/// Returns the status of each row according to the journal at `path` alone.
-async fn list_statuses(path: &Path, amounts: &[&str]) -> Result<Vec<&'static str>, PayError> {
-    let genesis: Genesis =
-        serde_json::from_slice(&std::fs::read(format!("{FIXTURE_DIRECTORY}/genesis.json")).unwrap()).unwrap();
-    let text = amounts.iter().fold("to,amount\n".to_owned(), |text, amount| format!("{text}{RECIPIENT},{amount}\n"));
-    let options = ReadOptions { default_asset: find_asset(&genesis.assets, "USD"), decimal_separator: None };
-    let rows = read_payment_file(text.as_bytes(), &genesis.assets, options).unwrap().rows;
-    let journal = Journal::open(path, &genesis.compute_chain_id(), &SENDER.parse().unwrap())?;
-    let (pool, light_client) =
-        (GatewayPool::new(["http://127.0.0.1:0"]).unwrap(), LightClient::from_genesis(&genesis).unwrap());
-    let mut config = PayerConfig::default();
-    config.query.retry_timeout = std::time::Duration::ZERO;
-    // Nothing is signed, so any key will do.
-    let mut payer =
-        Payer::new(pool, light_client, genesis.assets, Ed25519SecretKey::from_seed([1; 32]), journal, config);
-    let results = payer.check_rows(&BatchName::Explicit("payroll".into()), &rows, drop).await?;
-    Ok(results.iter().map(RowResult::get_status).collect())
+#[test]
+fn journal_of_each_format_names_its_batch_and_no_other() {
+    for name in ["journal-v1", "journal-v2", "journal-v3"] {
+        let directory = tempfile::tempdir().unwrap();
+        // The first has its latest commits in a write-ahead log.
+        for entry in Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name).read_dir().unwrap() {
+            let entry = entry.unwrap();
+            std::fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+        }
+        let journal = EarlierJournal::open(&directory.path().join("payer.key.journal")).unwrap();
+        let contains_batch = |name: &str| journal.contains_batch(&BatchName::Explicit(name.into())).unwrap();
+        assert_eq!(["payroll", "other"].map(contains_batch), [true, false], "{name}");
+    }
 }
 
-#[tokio::test]
-async fn released_journal_opens_with_every_attempt_and_becomes_one_file() {
-    let directory = tempfile::tempdir().unwrap();
-    for name in ["payer.key.journal", "payer.key.journal-wal"] {
-        std::fs::copy(Path::new(FIXTURE_DIRECTORY).join(name), directory.path().join(name)).unwrap();
-    }
-    let [path, copy_path] = ["payer.key.journal", "copy"].map(|name| directory.path().join(name));
-    let (amounts, expected) =
-        (["1", "1", "1", "900000000000000", "4"], ["paid", "paid", "not_sent", "failed", "unknown"]);
-    assert_eq!(list_statuses(&path, &amounts).await.unwrap(), expected);
-    std::fs::copy(&path, &copy_path).unwrap();
-    assert_eq!(list_statuses(&copy_path, &amounts).await.unwrap(), expected);
+#[test]
+fn other_database_is_no_journal() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    assert_eq!(EarlierJournal::open(file.path()).err().map(|error| error.get_code()), Some("storage_failed"));
+}
+
+#[test]
+fn transaction_file_of_release_0_3_keeps_its_rows_and_signatures() {
+    let text = include_str!("../fixtures/journal-v3/payroll.json");
+    let chain_id =
+        serde_json::from_value(serde_json::from_str::<serde_json::Value>(text).unwrap()["chain_id"].take()).unwrap();
+    let file = TransactionFile::from_bytes(text.as_bytes(), chain_id).unwrap();
+    let rows =
+        Vec::from_iter(file.list_rows().iter().map(|row| (row.line_number, row.leg.get_transfer().unwrap().amount.0)));
+    assert_eq!(rows, [(2, 100), (3, 200), (4, 300)]);
+    assert_eq!((file.sent_rows.len(), file.list_signers()), (1, vec![file.account]));
+    let result =
+        TransactionFile::from_bytes(text.replace("\"is_sent\": false", "\"is_sent\": true").as_bytes(), chain_id);
+    assert!(matches!(result, Err(TransactionFileError::SignedSentRow(3))), "{result:?}");
 }

@@ -8,7 +8,7 @@ use super::authority::RequestArguments;
 use super::client_arguments::{GatewayArguments, create_runtime};
 use crate::output::Output;
 
-/// Share an account among several keys, or show who can sign for it.
+/// Share an account among several keys, show who can sign for it, or take it over from release 0.5.0.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tilbury account show til1... --gateway http://127.0.0.1:7402")]
 pub(crate) struct Arguments {
@@ -40,6 +40,12 @@ enum Command {
         #[command(flatten)]
         request: Box<RequestArguments>,
     },
+    /// List the IDs that releases up to 0.5.0 have used, so that no payer repeats one. An account needs this once, before it
+    /// pays under a name, unless its chain has started with protocol version 6.
+    #[command(after_help = "Example:
+  tilbury account change-over --confirm-stopped --accept-key-price \\
+      --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key")]
+    ChangeOver(Box<super::changeover::Arguments>),
 }
 
 fn print_controls(address: Address, gateways: &GatewayArguments, output: Output) -> anyhow::Result<()> {
@@ -57,6 +63,7 @@ fn print_controls(address: Address, gateways: &GatewayArguments, output: Output)
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     match arguments.command {
         Command::Show { address, gateways } => print_controls(address, &gateways, output),
+        Command::ChangeOver(arguments) => super::changeover::change_over(&arguments, output),
         Command::SetSigners { threshold, signers, request } => {
             request.execute_request(GovernanceAction::SetSigners(SignerSet::new(threshold, signers)?), output)
         }

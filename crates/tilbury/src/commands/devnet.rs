@@ -132,7 +132,8 @@ async fn start_devnet(UpArguments { location, cluster }: UpArguments, output: Ou
     let export = export.unwrap_or_default();
     let instructions = format!(
         "\n\nPay, receive and verify:{export}\n  \
-         tilbury transfer {network} --key {key_file} --to {recipient} --amount 12.50 --asset USD --reference order-1\n  \
+         tilbury transfer {network} --key {key_file} --to {recipient} --amount 12.50 --asset USD --reference order-1 \
+         --new-order\n  \
          tilbury terminal {network} --state {directory}/terminal.db --address {recipient} --first-sequence 1 \
          --accept-any-invoice\n  \
          tilbury light init --genesis {} --state {directory}/light.state\n  \

@@ -13,8 +13,8 @@ use super::assets::AssetList;
 use super::client_arguments::{GenesisArguments, create_lane_parser};
 use super::file_arguments::request_approval;
 use super::output_file::write_output_file;
-use super::payer_arguments::print_progress;
-use super::payer_outcome::report_run;
+use super::payer_arguments::RunEffect;
+use super::payer_outcome::check_report;
 use super::payment_arguments::PaymentArguments;
 use super::sender_arguments::OnlineSenderArguments;
 use super::time_arguments::format_time;
@@ -129,8 +129,8 @@ impl OfferArguments {
             }
             None => (transfer, None),
         };
-        let (expiry_ms, deadline_s) =
-            (get_unix_time_ms() + self.expires_in_s * 1000, self.sender.build_config().deadline_s);
+        let expiry_ms = get_unix_time_ms() + self.expires_in_s * 1000;
+        let deadline_s = self.sender.build_options().order.deadline_s;
         Ok(QuoteTerms {
             customer: self.customer,
             order,
@@ -147,8 +147,8 @@ impl OfferArguments {
         let mut sender = self.sender.load_sender(output)?;
         let dealer = sender.get_account()?;
         let terms = sender.parse_input(|_, assets| self.parse_terms(payout, dealer, assets))?;
-        let create_quote = async |payer: &mut Payer| payer.create_quote(terms).await;
-        let ((quote, view), _) = sender.run_payer((self.sender.build_config(), true), create_quote)?;
+        let create_quote = async |payer: &Payer| payer.create_quote(terms).await;
+        let ((quote, view), _) = sender.run_payer(self.sender.build_config(), RunEffect::None, create_quote)?;
         write_output_file("--output", &self.output, &quote.to_bytes())?;
         print_quote(&view, output)
     }
@@ -196,16 +196,15 @@ fn accept_quote(
         print_quote(view, output).is_ok()
             && (is_confirmed || request_approval("Accept this quote?", output).unwrap_or(false))
     };
-    let accept =
-        async |payer: &mut Payer| payer.accept_quote(&quote, confirm_quote, |it| print_progress(it, output)).await;
-    let (tilbury_payer::ExchangeResult { id, height, is_from_earlier_run }, payer) =
-        sender.run_payer((arguments.build_config(), false), accept)?;
-    report_run(payer, |_| {
-        output.print_result(
+    let deadline_s = arguments.build_options().order.deadline_s;
+    let accept = async |payer: &Payer| payer.accept_quote(&quote, deadline_s, Some(&confirm_quote)).await;
+    let (tilbury_payer::ExchangeResult { id, height, is_from_earlier_run }, _) =
+        sender.run_payer(arguments.build_config(), RunEffect::Retry, accept)?;
+    let origin = if is_from_earlier_run { " (sent by an earlier run)" } else { "" };
+    check_report(output.print_result(
         &json!({ "status": "paid", "order": order, "id": id, "height": height, "is_from_earlier_run": is_from_earlier_run }),
-        format_args!("Final at height {height}: {id}{}", if is_from_earlier_run { " (sent by an earlier run)" } else { "" }),
-    )
-    })
+        format_args!("Final at height {height}: {id}{origin}"),
+    ))
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {

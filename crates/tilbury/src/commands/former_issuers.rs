@@ -3,31 +3,33 @@
 
 use anyhow::bail;
 use tilbury_client::statement::{PaymentSearch, find_payment};
-use tilbury_payer::PrunedDeposits;
 use tilbury_types::{Address, Genesis, Receipt, Transfer};
 
 use super::client_arguments::create_runtime;
 use super::governance::ChainArguments;
 use crate::output::Output;
 
+/// The refusal of a deposit whose check lacks receipts.
+pub(super) const HISTORY_GAP_MESSAGE: &str = "cannot tell whether a former issuer has made this deposit: no reachable gateway \
+    has all of the depositor's receipts. Add a --gateway that retains them, or pass --accept-history-gap to confirm that \
+    no other issuer of this asset has made it";
+
 /// A deposit that `issuer` is about to send.
 pub(super) struct Deposit<'a> {
     pub(super) issuer: Address,
     pub(super) transfer: &'a Transfer,
-    /// Whether the payer compares it with the journals of the former issuers.
-    pub(super) has_former_journals: bool,
 }
 
 impl Deposit<'_> {
-    /// Fails if another account has paid the deposit's reference to the depositor. Returns a value if receipts are missing.
+    /// Fails if another account has paid the deposit's reference to the depositor. Returns whether it has seen all receipts.
     pub(super) fn check_other_issuers(
         &self,
         chain: &ChainArguments,
         genesis: &Genesis,
         output: Output,
-    ) -> anyhow::Result<Option<PrunedDeposits>> {
-        let (Self { issuer, transfer, has_former_journals }, state) =
-            (self, chain.trust.load_state(genesis, &chain.gateways.create_pool()?)?);
+    ) -> anyhow::Result<bool> {
+        let Self { issuer, transfer } = self;
+        let state = chain.trust.load_state(genesis, &chain.gateways.create_pool()?)?;
         let is_deposit = |receipt: &Receipt| {
             let has_reference = |(payment, _): (&Transfer, _)| {
                 (payment.asset, &payment.reference) == (transfer.asset, &transfer.reference)
@@ -48,16 +50,9 @@ impl Deposit<'_> {
                 receipt.id,
                 receipt.sender
             ),
-            // The depositor's receipts start at the export, and the genesis document names only the last issuer before it.
-            _ if genesis.is_exported() && !has_former_journals => {
-                Ok(Some(PrunedDeposits { asset: transfer.asset, is_first_issuer: false }))
-            }
-            PaymentSearch::Pruned => {
-                let record = genesis.assets.get(usize::from(transfer.asset.0));
-                let is_first_issuer = record.is_some_and(|record| record.issuer == *issuer);
-                Ok(Some(PrunedDeposits { asset: transfer.asset, is_first_issuer }))
-            }
-            PaymentSearch::Absent => Ok(None),
+            PaymentSearch::Pruned => Ok(false),
+            // The depositor's receipts start at the export.
+            PaymentSearch::Absent => Ok(!genesis.is_exported()),
         }
     }
 }

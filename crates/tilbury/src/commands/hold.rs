@@ -18,8 +18,8 @@ use super::assets::AssetList;
 use super::cross_check_arguments::CrossCheckArguments;
 use super::governance::{ChainArguments, Demand};
 use super::invoice::print_with_qr_code;
-use super::payer_arguments::print_progress;
-use super::payer_outcome::report_run;
+use super::payer_arguments::RunEffect;
+use super::payer_outcome::{OutcomeError, check_report};
 use super::payment_arguments::PaymentArguments;
 use super::sender_arguments::OnlineSenderArguments;
 use super::time_arguments::format_time;
@@ -232,7 +232,7 @@ fn fetch_state(
         if accepts_recent { fetch_hold_for_end(client, id).await } else { client.fetch_hold(id).await }?.into_result()
     });
     let state = result.map_err(|error| match error.downcast() {
-        Ok(error) => PayError::Client(error).into(),
+        Ok(error) => PayError::Client(std::sync::Arc::new(error)).into(),
         Err(error) => error,
     })?;
     let state = state.ok_or(PayError::from(HoldError::UnknownHold(id)))?;
@@ -243,15 +243,13 @@ fn fetch_state(
 }
 
 fn create_hold(arguments: &CreateArguments, output: Output) -> anyhow::Result<()> {
-    let (mut sender, settings) = (arguments.sender.load_sender(output)?, (arguments.sender.build_config(), false));
-    let report_progress = |progress| print_progress(progress, output);
-    let (HoldResult { state, is_from_earlier_run }, payer) = if let Some(uri) = &arguments.request {
+    let mut sender = arguments.sender.load_sender(output)?;
+    let config = arguments.sender.build_config();
+    let (HoldResult { state, is_from_earlier_run }, _) = if let Some(uri) = &arguments.request {
         let request = sender.parse_input(|genesis, assets| {
             HoldRequest::parse_uri(uri, genesis.compute_chain_id(), &assets.records).context("--request is refused")
         })?;
-        sender.run_payer(settings, async |payer: &mut Payer| {
-            payer.place_requested_hold(&request, report_progress).await
-        })?
+        sender.run_payer(config, RunEffect::Retry, async |payer: &Payer| payer.place_requested_hold(&request).await)?
     } else {
         let terms = arguments.payment.as_ref().zip(arguments.expires_in_s).zip(arguments.sender.batch.as_deref());
         let ((payment, lifetime_s), name) = terms.context("--to, --amount, --expires-in-s and --batch are required")?;
@@ -263,11 +261,13 @@ fn create_hold(arguments: &CreateArguments, output: Output) -> anyhow::Result<()
             (get_unix_time_ms().div_ceil(1000) as u32 + lifetime_s, arguments.hash_lock.or(secret_lock));
         let hold = Hold { transfer, expiry_s, hash_lock, request_expiry_s: None };
         let prepare_sending = || secret_file.as_ref().map_or(Ok(()), SecretFile::prepare_sending);
-        sender.run_payer(settings, async |payer: &mut Payer| {
-            payer.place_prepared_hold(name, &hold, prepare_sending, report_progress).await
+        let options = arguments.sender.build_options().order;
+        sender.run_payer(config, RunEffect::Retry, async |payer: &Payer| {
+            let (order, result) = payer.place_hold(name, &hold, options, &prepare_sending).await?;
+            result.ok_or(PayError::Failed(order.receipt.id, order.receipt.code))
         })?
     };
-    report_run(payer, |_| print_state(&state, Some(is_from_earlier_run), &sender.assets, output))?;
+    check_report(print_state(&state, Some(is_from_earlier_run), &sender.assets, output))?;
     let is_open = matches!(state.status, HoldStatus::Open { .. });
     ensure!(is_open, PayError::from(HoldError::HoldEnded(state.id, state.status.get_name())));
     Ok(())
@@ -277,8 +277,11 @@ impl EndArguments {
     /// Captures the hold with the amount and the preimage of `capture`, or releases it without one.
     fn end_hold(&self, capture: Option<(Option<String>, ShortBytes)>, output: Output) -> anyhow::Result<()> {
         let sender = self.sender.load_sender(output)?;
-        let (state, assets) = fetch_state(&self.sender.payer.chain, self.hold, true, output)
-            .map_err(|error| sender.mark_unresolved(error, |payer| payer.find_pending_hold_end(self.hold)))?;
+        let (state, assets) =
+            fetch_state(&self.sender.payer.chain, self.hold, true, output).map_err(|error| match error.downcast() {
+                Ok(error) => OutcomeError::from_pay_error(error, RunEffect::Retry, Into::into).into(),
+                Err(error) => error,
+            })?;
         let end = match capture {
             Some((amount, preimage)) => {
                 let amount = amount.map(|text| assets.parse_amount("--amount", state.transfer.asset, &text));
@@ -286,8 +289,8 @@ impl EndArguments {
             }
             None => HoldEnd::Release,
         };
-        let end_hold = async |payer: &mut Payer| payer.end_hold(state, &end, |it| print_progress(it, output)).await;
-        let (result, _) = sender.run_payer((self.sender.build_config(), false), end_hold)?;
+        let end_hold = async |payer: &Payer| payer.end_hold(state, &end).await;
+        let (result, _) = sender.run_payer(self.sender.build_config(), RunEffect::Retry, end_hold)?;
         print_state(&result.state, Some(result.is_from_earlier_run), &assets, output)
     }
 }

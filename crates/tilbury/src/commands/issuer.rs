@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
-use tilbury_client::parse_reference_text;
-use tilbury_payer::{BatchName, Row, build_deposit_rows};
+use anyhow::{Context, bail, ensure};
+use tilbury_client::{ClientError, GatewayError, parse_reference_text};
+use tilbury_payer::{BatchName, EarlierJournal, Row, build_deposit_rows};
 use tilbury_payment_file::read_holders_without_columns;
 use tilbury_types::{
     Address, Amount, AssetId, GovernanceAction, Lane, Leg, Reference, ShortBytes, TransactionId, Transfer,
@@ -13,8 +13,10 @@ use tilbury_types::{
 use super::assets::AssetList;
 use super::authority::{FeeArguments, build_request};
 use super::client_arguments::{create_lane_parser, create_runtime};
-use super::former_issuers::Deposit;
+use super::former_issuers::{Deposit, HISTORY_GAP_MESSAGE};
 use super::governance::Demand;
+use super::payer_arguments::RunEffect;
+use super::payer_outcome::OutcomeError;
 use super::sender_arguments::SenderArguments;
 use crate::output::Output;
 
@@ -65,6 +67,9 @@ struct HolderArguments {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("accept_history_gap", |argument| {
+    argument.hide(false).help("Confirm that no former issuer has made this deposit, if the depositor's receipts are incomplete")
+}))]
 struct DepositArguments {
     /// The depositor's account.
     #[arg(long, value_name = "ADDRESS")]
@@ -75,8 +80,7 @@ struct DepositArguments {
     /// The deposit's unique identifier, such as that of the bank transfer. The depositor sees it.
     #[arg(long, value_name = "TEXT", value_parser = parse_reference_text, conflicts_with_all = ["batch", "deadline_s"])]
     reference: ShortBytes,
-    /// The journal of a former issuer, whose deposits are then refused. Pass it on a chain from an exported state, which
-    /// has no earlier receipts. Repeat it for each journal.
+    /// The journal of a former issuer with release 0.5.0 or earlier, whose deposits are then refused. Repeat it for each.
     #[arg(long = "former-journal", value_name = "FILE")]
     former_journals: Vec<PathBuf>,
     #[command(flatten)]
@@ -197,7 +201,7 @@ impl HolderArguments {
             let issuer = sender.assets.records[index].issuer;
             sender.refusal = (issuer != account).then(|| format!("not_issuer: the issuer of the asset is {issuer}"));
         }
-        sender.complete_actions(arguments.get_explicit_batch().unwrap_or(BatchName::Unnamed), &rows)
+        sender.complete_actions(arguments.choose_batch_name(&rows, file.is_some(), output)?, &rows)
     }
 }
 
@@ -225,18 +229,21 @@ fn take_deposit(
     let (asset, amount) = sender.parse_input(|_, assets| arguments.parse_price(assets))?;
     let name = BatchName::Deposit(String::from_utf8_lossy(reference.as_slice()).into());
     let transfer = Transfer { recipient: to, lane, asset, amount, reference: Reference::Invoice(reference) };
-    if !arguments.issuer.sender.build_config().allows_repeats {
-        let deposit = Deposit {
-            issuer: sender.get_account()?,
-            transfer: &transfer,
-            has_former_journals: !former_journals.is_empty(),
-        };
-        match deposit.check_other_issuers(&arguments.issuer.sender.payer.chain, &sender.genesis, output) {
-            Ok(pruned_deposits) => sender.pruned_deposits = pruned_deposits,
+    let payer_arguments = &arguments.issuer.sender.payer;
+    if !payer_arguments.allow_repeat {
+        let deposit = Deposit { issuer: sender.get_account()?, transfer: &transfer };
+        match deposit.check_other_issuers(&payer_arguments.chain, &sender.genesis, output) {
+            Ok(false) if !payer_arguments.accept_history_gap => sender.history_gap = Some(HISTORY_GAP_MESSAGE.into()),
+            Ok(_) => {}
             Err(error) => sender.refusal = Some(format!("{error:#}")),
         }
+        for path in &former_journals {
+            if EarlierJournal::open(path)?.contains_batch(&name)? {
+                let cause = format!("--former-journal {} has this deposit", path.display());
+                sender.refusal = Some(format!("{cause}; pass --allow-repeat if it has not made it"));
+            }
+        }
     }
-    sender.former_journal_paths = &former_journals;
     sender.complete_actions(name, &build_deposit_rows(transfer))
 }
 
@@ -245,9 +252,18 @@ fn redeem_payment(id: TransactionId, arguments: &SenderArguments, output: Output
     let (issuer, state) =
         (sender.get_account()?, chain.trust.load_state(&sender.genesis, &chain.gateways.create_pool()?)?);
     let result = create_runtime()?.block_on(state.create_client().fetch_receipt(&id));
-    let result =
-        result.map_err(|error| state.explain_error(error)).with_context(|| format!("payment {id} is not proven"));
-    let (proven, _) = result.map_err(|error| sender.mark_unresolved(error, |payer| payer.find_pending_refund(id)))?;
+    let (proven, _) = match result {
+        // Without an answer, an earlier redemption can be in flight.
+        Err(ClientError::Unavailable(failures))
+            if !failures.iter().any(|it| matches!(it.1, GatewayError::Refused(_))) =>
+        {
+            let error = ClientError::Unavailable(failures).into();
+            bail!(OutcomeError::from_pay_error(error, RunEffect::Retry, |error| state.explain_error(error)))
+        }
+        result => {
+            result.map_err(|error| state.explain_error(error)).with_context(|| format!("payment {id} is not proven"))?
+        }
+    };
     let (payment, _) =
         proven.get_receipts()[0].get_payment().with_context(|| format!("{id} is not a successful payment"))?;
     ensure!(payment.recipient == issuer, "payment {id} went to {}, not to this issuer", payment.recipient);

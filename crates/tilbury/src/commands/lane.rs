@@ -36,7 +36,9 @@ The assignment is a payment of one base unit from the account to that lane, so i
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let Command::Assign { sender, lane, store, asset } = arguments.command;
+    let Command::Assign { mut sender, lane, store, asset } = arguments.command;
+    // A repetition moves no funds, so a script needs no --batch.
+    sender.new_order = true;
     sender.execute_action(output, |_, assets, account| {
         let asset = assets.require_asset(asset.as_deref())?;
         Ok(Leg::Transfer(Transfer {

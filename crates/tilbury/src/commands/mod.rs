@@ -11,6 +11,7 @@ mod bench;
 #[cfg(feature = "test-tools")]
 mod bench_catch_up;
 mod bridge;
+mod changeover;
 mod client_arguments;
 mod consumer;
 mod consumer_assets;

@@ -28,6 +28,9 @@ fn identify_content(bytes: &[u8]) -> Option<&'static str> {
         || (digits.len() == 64 && digits.iter().all(u8::is_ascii_hexdigit))
     {
         Some("a key")
+    } else if bytes.starts_with(b"{") && bytes.windows(14).take(512).any(|it| it == b"\"earlier_keys\"") {
+        // It can be larger than the inspected bytes, which are then no JSON.
+        Some("a changeover")
     } else if has_field("allocations_hash") {
         Some("a genesis document")
     } else {

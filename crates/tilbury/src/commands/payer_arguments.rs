@@ -1,67 +1,78 @@
 //! The arguments and the steps of every command that runs a payer.
 
-use std::io::Write;
-use std::path::PathBuf;
+use std::io::{IsTerminal, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::bail;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::json;
 use tilbury_api::{ControlsView, paths};
 use tilbury_client::{QueryConfig, fetch_claim};
-use tilbury_payer::{Journal, JournalLocation, PayError, Payer, PayerConfig, Progress, Signer};
+use tilbury_light::LightClient;
+use tilbury_payer::{PayError, Payer, PayerConfig, PayerSetup, Progress, Signer};
 use tilbury_types::{Address, Genesis};
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::assets::AssetList;
+use super::changeover::ChangeoverArguments;
 use super::client_arguments::create_runtime;
 use super::governance::ChainArguments;
 use super::payer_outcome::OutcomeError;
-use super::trust_arguments::find_state_directory;
 use crate::output::Output;
 
 #[derive(clap::Args)]
 pub(super) struct PayerArguments {
     #[command(flatten)]
     pub(super) chain: ChainArguments,
-    /// The sender's journal. The default is the path of the account's own key file with the suffix .journal, or else a
-    /// file beside the default --state.
-    #[arg(long, value_name = "FILE")]
-    pub(super) journal: Option<PathBuf>,
+    #[command(flatten)]
+    pub(super) changeover: ChangeoverArguments,
     /// The time without a new receipt after which unproven transactions are reported as unknown. The default is twice
     /// --validity-s plus 30.
     #[arg(long, value_name = "SECONDS")]
     timeout_s: Option<u32>,
-    /// Confirm that rows are to be sent although another batch may have paid them.
+    /// Send a failed row or a deposit although another transaction can have paid it.
     #[arg(long)]
-    allow_repeat: bool,
-    /// Confirm that receipts which are pruned, or precede an export, have not paid this batch. The journal keeps this for it.
-    #[arg(long)]
-    accept_history_gap: bool,
+    pub(super) allow_repeat: bool,
+    /// The option of `issuer deposit`. Scripts of release 0.5.0 can pass it to any command, where it has no effect.
+    #[arg(long, hide = true)]
+    pub(super) accept_history_gap: bool,
+    /// Scripts of release 0.5.0 can pass it. It has no effect.
+    #[arg(long, hide = true)]
+    journal: Option<PathBuf>,
 }
 
 /// What one run of a payer needs.
-pub(super) struct PayerSetup<'a> {
+pub(super) struct PayerRun<'a> {
     pub(super) genesis: &'a Genesis,
-    pub(super) assets: &'a AssetList,
     pub(super) signer: Signer,
-    /// The default of `--journal`.
-    pub(super) journal_path: Option<PathBuf>,
-    /// The journals of an asset's former issuers.
-    pub(super) former_journal_paths: &'a [PathBuf],
+    /// The account's only key file, beside which its changeover can be.
+    pub(super) key_path: Option<&'a Path>,
     pub(super) config: PayerConfig,
-    /// Whether the journal is neither created nor migrated.
-    pub(super) is_dry_run: bool,
-    /// The argument of [`Payer::refuse_signing`].
+    /// See [`PayerSetup::refusal`].
     pub(super) refusal: Option<String>,
+    pub(super) effect: RunEffect,
+}
+
+/// What a run can have caused when it ends without a result. It selects the exit code.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RunEffect {
+    /// It sends nothing.
+    None,
+    /// It sends an order that no earlier run can have sent.
+    NewOrder,
+    /// It can be the retry of an order that is paid or in flight.
+    Retry,
 }
 
 impl PayerArguments {
     pub(super) fn build_config(&self, validity: Duration) -> PayerConfig {
         PayerConfig {
             validity,
-            timeout: Duration::from_secs(self.timeout_s.map_or(2 * validity.as_secs() + 30, u64::from)),
-            allows_repeats: self.allow_repeat,
-            accepts_history_gap: self.accept_history_gap,
-            defers_report: true,
+            timeout: Some(Duration::from_secs(self.timeout_s.map_or(2 * validity.as_secs() + 30, u64::from))),
+            // The command prints the price, and an account of an earlier release has confirmed it in its changeover.
+            accepts_key_price: true,
             ..PayerConfig::default()
         }
     }
@@ -97,74 +108,105 @@ impl PayerArguments {
         })
     }
 
-    pub(super) fn open_journal(&self, setup: &PayerSetup) -> anyhow::Result<Journal> {
-        let (chain_id, sender) = (setup.genesis.compute_chain_id(), setup.signer.get_address());
-        let location = JournalLocation {
-            explicit_path: self.journal.clone(),
-            key_journal_path: setup.journal_path.clone(),
-            state_directory: find_state_directory(),
-            is_key_file: matches!(setup.signer, Signer::Key(_)),
-        };
-        let mut journal = match location.open_journal(&chain_id, &sender, setup.is_dry_run) {
-            Err(_) if setup.config.deadline_s.is_some() && self.journal.is_none() => {
-                Journal::open_in_memory(&chain_id, &sender)?
-            }
-            result => result.context("cannot open the journal")?,
-        };
-        for path in setup.former_journal_paths {
-            journal.attach_journal(path).with_context(|| format!("cannot read --former-journal {}", path.display()))?;
-        }
-        Ok(journal)
-    }
-
-    /// Passes the payer of `setup` to `use_payer`, and saves the trusted state afterwards. Returns the payer too,
-    /// for [`Payer::mark_reported`].
-    ///
-    /// SIGINT and SIGTERM end the run between two commits of the journal, so that its one file is complete.
+    /// Passes the payer of `run` to `use_payer`, and saves the trusted state afterwards. Returns that state too.
     pub(super) async fn run_payer<T>(
         &self,
-        setup: PayerSetup<'_>,
+        run: PayerRun<'_>,
         output: Output,
-        use_payer: impl AsyncFnOnce(&mut Payer) -> Result<T, PayError>,
-    ) -> anyhow::Result<(T, Payer)> {
+        use_payer: impl AsyncFnOnce(&Payer) -> Result<T, PayError>,
+    ) -> anyhow::Result<(T, LightClient)> {
+        let PayerRun { genesis, signer, key_path, config, refusal, effect } = run;
         self.timeout_s.inspect(|seconds| tilbury_files::set_lock_timeout(Duration::from_secs((*seconds).into())));
         let pool = self.chain.gateways.create_pool()?;
-        let state = self.chain.trust.load_state(setup.genesis, &pool)?;
-        let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let journal = self.open_journal(&setup)?;
-        let export_time_ms = setup.genesis.is_exported().then_some(setup.genesis.parameters.genesis_time_ms);
-        let mut payer = Payer::new(
-            pool,
-            state.light_client.clone(),
-            setup.assets.records.clone(),
-            setup.signer,
-            journal,
-            PayerConfig { export_time_ms, ..setup.config },
-        );
-        setup.refusal.into_iter().for_each(|reason| payer.refuse_signing(reason));
+        let state = self.chain.trust.load_state(genesis, &pool)?;
+        let mut interrupts = signal(SignalKind::interrupt())?;
+        let mut terminations = signal(SignalKind::terminate())?;
+        let changeover = self.changeover.load_changeover(genesis, &signer.get_address(), key_path)?;
+        let display = ProgressDisplay::new(output);
+        let setup = PayerSetup {
+            refusal,
+            listener: Some(Arc::new(move |progress| display.show_progress(progress))),
+            ..PayerSetup::new(genesis, signer, changeover, config)
+        };
+        let mut connected_payer = None;
+        let run_orders = async {
+            let (payer, driver) = Payer::connect(pool, state.light_client.clone(), setup).await?;
+            tokio::select! {
+                biased;
+                error = driver => Err(error.into()),
+                result = use_payer(connected_payer.insert(payer)) => result,
+            }
+        };
         let result = tokio::select! {
             biased;
             _ = interrupts.recv() => None,
             _ = terminations.recv() => None,
-            result = use_payer(&mut payer) => Some(result),
+            result = run_orders => Some(result),
         };
-        state.save_state(payer.get_light_client(), output);
+        let light_client = connected_payer.as_ref().map_or_else(|| state.light_client.clone(), Payer::get_light_client);
+        state.save_state(&light_client, output);
+        // Once the payer is connected, a failure of the trusted state can interrupt a transaction in flight.
+        let effect = if effect == RunEffect::NewOrder && connected_payer.is_some() { RunEffect::Retry } else { effect };
         match result {
-            Some(Ok(value)) => Ok((value, payer)),
-            Some(Err(error)) => bail!(OutcomeError::from_pay_error(error, |error| state.explain_error(error))),
-            None => bail!(OutcomeError::from_interruption(setup.is_dry_run)),
+            Some(Ok(value)) => Ok((value, light_client)),
+            Some(Err(error)) => bail!(OutcomeError::from_pay_error(error, effect, |error| state.explain_error(error))),
+            None => bail!(OutcomeError::from_interruption(effect)),
         }
     }
 }
 
-/// Prints what a user must know of `progress`, other than the counts.
-pub(super) fn print_progress(progress: Progress, output: Output) {
-    match progress {
-        // A deposit has two rows.
-        Progress::Signed(ids) if ids.len() <= 2 && !output.is_json => {
-            ids.iter().for_each(|id| _ = writeln!(std::io::stderr(), "sending transaction {id}"));
+/// Shows a payer's notifications. The number of rows with a result is a bar on a terminal, and otherwise a line between two parts.
+struct ProgressDisplay {
+    bar: ProgressBar,
+    output: Output,
+    printed_count: AtomicUsize,
+}
+
+impl ProgressDisplay {
+    fn new(output: Output) -> Self {
+        let style =
+            ProgressStyle::with_template("{wide_bar} {pos}/{len} proven, {elapsed}").expect("the template is valid");
+        let has_bar = !output.is_json && std::io::stderr().is_terminal();
+        let bar = if has_bar { ProgressBar::no_length() } else { ProgressBar::hidden() };
+        Self { bar: bar.with_style(style).with_finish(ProgressFinish::AndClear), output, printed_count: 0.into() }
+    }
+
+    fn print_line(&self, fields: serde_json::Value, text: String) {
+        let line = if self.output.is_json { fields.to_string() } else { text };
+        let _ = writeln!(std::io::stderr(), "{line}");
+    }
+
+    fn show_progress(&self, progress: Progress) {
+        let print_line = |fields, text| match self.bar.length() {
+            Some(_) => self.bar.suspend(|| self.print_line(fields, text)),
+            None => self.print_line(fields, text),
+        };
+        match progress {
+            Progress::Generated(id) => {
+                print_line(json!({ "order_id": id }), format!("new order; to retry it, pass --batch {id}"));
+            }
+            Progress::KeyPrice(price) => {
+                let text =
+                    format!("the chain remembers this name for ever, which costs {price} per transaction or refund");
+                print_line(json!({ "key_price": price }), text);
+            }
+            // A deposit has two rows.
+            Progress::Signed { first_id, row_count: 1 | 2 } if !self.output.is_json => {
+                print_line(json!(null), format!("sending transaction {first_id}"));
+            }
+            Progress::Signed { .. } => {}
+            Progress::Proven { count, total_count } if count == total_count => self.bar.finish_and_clear(),
+            Progress::Proven { count, total_count } if self.bar.is_hidden() => {
+                if count > self.printed_count.fetch_max(count, Ordering::Relaxed) {
+                    let fields = json!({ "progress": { "proven_count": count, "row_count": total_count } });
+                    print_line(fields, format!("{count} of {total_count} rows are proven"));
+                }
+            }
+            Progress::Proven { count, total_count } => {
+                self.bar.set_length(total_count as u64);
+                self.bar.set_position(count as u64);
+            }
+            Progress::Warning(message) => self.output.print_warning(message),
         }
-        Progress::Signed(_) | Progress::Proven { .. } => {}
-        Progress::Warning(message) => output.print_warning(message),
     }
 }

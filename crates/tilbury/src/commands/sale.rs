@@ -80,7 +80,7 @@ fn refund_sale(arguments: &SenderArguments, path: &Path, sequence: u64, output: 
     for Payment { id, sender: customer, transfer, .. } in payments {
         let refund = Transfer { recipient: customer, lane: Lane(0), reference: Reference::Refund(id), ..transfer };
         // `transfer --refund` has the same name, so the two commands cannot both return a payment.
-        sender.complete_actions(BatchName::Refund { original_id: id, number: 1 }, &[Leg::Transfer(refund).into()])?;
+        sender.complete_actions(BatchName::for_whole_refund(id), &[Leg::Transfer(refund).into()])?;
     }
     // An unsigned file has not paid anything yet.
     if arguments.unsigned.is_none() {

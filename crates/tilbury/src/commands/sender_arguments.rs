@@ -1,28 +1,33 @@
 //! The arguments and the steps of every command that makes a transaction: signed at once, or for offline signers.
 
 use std::cell::OnceCell;
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use tilbury_client::ClientError;
+use tilbury_light::LightClient;
 use tilbury_payer::{
-    BatchName, MAX_OFFLINE_DAY_COUNT, PayError, Payer, PayerConfig, PrunedDeposits, Row, RunStartId, Signer,
+    BatchName, BatchOptions, MAX_OFFLINE_DAY_COUNT, OrderOptions, PayError, Payer, PayerConfig, Row, Signer,
+    changes_balance,
 };
-use tilbury_types::{Address, Genesis, Leg, TransactionId};
+use tilbury_types::{Address, Genesis, Leg};
 
-use super::account_key::{AccountKey, build_signer, get_token_uri};
+use super::account_key::{AccountKey, build_signer};
 use super::assets::AssetList;
 use super::client_arguments::create_runtime;
 use super::governance::Demand;
 use super::output_file::{check_output_path, write_output_file};
-use super::payer_arguments::{PayerArguments, PayerSetup, print_progress};
+use super::payer_arguments::{PayerArguments, PayerRun, RunEffect};
 use super::payer_outcome::{OutcomeError, report_actions};
 use super::time_arguments::parse_time_ms;
 use super::transaction::print_file;
 use crate::output::Output;
 
+/// With the value 1, it has the effect of --new-order on each command of a script that has no --batch.
+const NEW_ORDER_VARIABLE: &str = "TILBURY_NEW_ORDER";
 /// Leaves a minute of the protocol's validity window for a local clock that is ahead.
 const MAX_VALIDITY_S: u64 = tilbury_types::MAX_VALIDITY_MS / 1000 - 60;
 
@@ -36,17 +41,17 @@ pub(super) struct SenderArguments {
     /// The sender. The default is the address of the only --key.
     #[arg(long, value_name = "ADDRESS")]
     account: Option<Address>,
-    /// An idempotency key: a run with the same name repeats nothing that has succeeded, on any machine, and sends what
-    /// has failed or expired again. Without a name, a run only continues the latest one if that is the same command and
-    /// stopped without a result.
-    #[arg(long, value_name = "NAME")]
+    /// The order's ID, which the chain executes once, whichever machine retries it. A UUIDv7 can execute for ten minutes.
+    /// Any other name lasts for ever, costs the asset's account price, and lets a retry send failed rows again.
+    #[arg(long, value_name = "ID")]
     pub(super) batch: Option<String>,
-    /// The time until which the batch can execute, such as 2027-02-01T12:00Z, at most 15 days ahead. A failure is then final.
-    /// With --batch, the run needs no journal, and compares with no other batch. Store it with the order, and pass the same
-    /// time on every attempt.
+    /// Make every run a new order, instead of naming one with --batch. TILBURY_NEW_ORDER=1 has the same effect.
+    #[arg(long, conflicts_with = "batch")]
+    pub(super) new_order: bool,
+    /// The time after which this run's transactions cannot execute, such as 2027-02-01T12:00Z. A failure is then final.
     #[arg(long = "deadline", value_name = "TIME", value_parser = parse_deadline)]
     deadline_s: Option<u32>,
-    /// Report a row that an earlier run of the batch has proven as failed, instead of sending it again.
+    /// Make failures final, so that no retry sends those rows again.
     #[arg(long)]
     no_retry: bool,
     /// The time for which a signed transaction can execute.
@@ -95,17 +100,14 @@ pub(super) struct Sender<'a> {
     pub(super) refusal: Option<String>,
     /// As `refusal`, if the input was read with definitions of assets that no gateway has proven.
     asset_error: Option<anyhow::Error>,
-    /// The value of [`PayerConfig::pruned_deposits`].
-    pub(super) pruned_deposits: Option<PrunedDeposits>,
-    /// The value of [`PayerSetup::former_journal_paths`].
-    pub(super) former_journal_paths: &'a [PathBuf],
+    /// As `refusal`, if receipts are missing that a check needs.
+    pub(super) history_gap: Option<String>,
     keys: OnceCell<anyhow::Result<Vec<Arc<AccountKey>>>>,
 }
 
 fn parse_deadline(text: &str) -> anyhow::Result<u32> {
-    // Machines in two time zones would give one batch two deadlines.
     ensure!(text.parse::<jiff::Timestamp>().is_ok(), "expected a time with an offset, such as 2027-02-01T12:00Z");
-    u32::try_from(parse_time_ms(text)? / 1000).context("the time is more than 15 days ahead")
+    u32::try_from(parse_time_ms(text)? / 1000).context("the time is after the year 2105")
 }
 
 impl SenderArguments {
@@ -120,29 +122,44 @@ impl SenderArguments {
             output,
             refusal: None,
             asset_error: None,
-            pruned_deposits: None,
-            former_journal_paths: &[],
+            history_gap: None,
             keys: OnceCell::new(),
         })
     }
 
-    pub(super) fn get_explicit_batch(&self) -> Option<BatchName> {
-        self.batch.clone().map(BatchName::Explicit)
+    /// Returns the name of a batch with `rows`. A repeated script or file must not move funds again by accident, so it needs
+    /// --batch or --new-order. A person at a terminal sees the ID that the run generates.
+    pub(super) fn choose_batch_name(&self, rows: &[Row], is_file: bool, output: Output) -> anyhow::Result<BatchName> {
+        if let Some(name) = &self.batch {
+            return Ok(BatchName::Explicit(name.clone()));
+        }
+        let is_interactive = std::io::stdin().is_terminal() && std::io::stderr().is_terminal() && !output.is_json;
+        let is_new_order = self.new_order || std::env::var_os(NEW_ORDER_VARIABLE).is_some_and(|value| value == "1");
+        // A signed transaction executes once, however often it is submitted.
+        let needs_id = is_file || !(is_interactive || self.unsigned.is_some());
+        if needs_id && !is_new_order && rows.iter().any(|row| changes_balance(&row.leg)) {
+            bail!(OutcomeError::from_missing_id(
+                "a script or a file needs --batch with an ID of this order, so that a retry cannot pay twice; pass --new-order \
+                 instead to pay on every run. Finish a run of release 0.5.0 that had no --batch with that release"
+            ));
+        }
+        Ok(BatchName::Unnamed)
     }
 
     pub(super) fn build_config(&self) -> PayerConfig {
         PayerConfig {
             accepts_high_fee: self.accept_high_fee,
-            deadline_s: self.deadline_s,
-            is_failure_final: self.no_retry,
             ..self.payer.build_config(Duration::from_secs(self.validity_s))
         }
     }
 
-    /// Returns the journal beside the only key file. Resolving symbolic links gives all its names the same journal.
-    fn get_key_journal_path(&self) -> Option<PathBuf> {
-        let [key] = &self.keys[..] else { return None };
-        Some(key.canonicalize().ok().filter(|_| get_token_uri(key).is_none())?.with_added_extension("journal"))
+    pub(super) fn build_options(&self) -> BatchOptions {
+        let order = OrderOptions {
+            deadline_s: self.deadline_s,
+            is_failure_final: self.no_retry || self.deadline_s.is_some(),
+            checks_accounts: true,
+        };
+        BatchOptions { order, allows_repeats: self.payer.allow_repeat, ..BatchOptions::default() }
     }
 
     /// Checks that `path`, the value of `option`, is none of the command's inputs, of which `payment_file` is one.
@@ -152,12 +169,7 @@ impl SenderArguments {
         path: &Path,
         payment_file: Option<&Path>,
     ) -> anyhow::Result<()> {
-        let journal_path = self.payer.journal.clone().or_else(|| self.get_key_journal_path());
-        let inputs = [
-            ("--file", payment_file),
-            ("--journal", journal_path.as_deref()),
-            ("--state", self.payer.chain.trust.get_explicit_path()),
-        ];
+        let inputs = [("--file", payment_file), ("--state", self.payer.chain.trust.get_explicit_path())];
         check_output_path(option, path, &inputs)
     }
 
@@ -182,7 +194,8 @@ impl SenderArguments {
         let account = sender.get_account()?;
         let action = sender.parse_input(|genesis, assets| build_action(genesis, assets, account))?;
         sender.refusal = check_state(&sender.genesis, account).err().map(|error| format!("{error:#}"));
-        sender.complete_actions(self.get_explicit_batch().unwrap_or(BatchName::Unnamed), &[action.into()])
+        let rows = [action.into()];
+        sender.complete_actions(self.choose_batch_name(&rows, false, output)?, &rows)
     }
 }
 
@@ -210,13 +223,16 @@ impl Sender<'_> {
         self.asset_error.as_ref().map(|error| format!("{error:#}"))
     }
 
-    /// Makes the refusal for unverified assets retryable, if its cause is that no gateway has answered.
-    fn restore_asset_error(&self, error: PayError) -> PayError {
+    /// Gives a refusal of this sender the error of its cause. That for unverified assets is retryable if no gateway has answered.
+    fn restore_cause(&self, error: PayError) -> PayError {
         match (&error, self.asset_error.as_ref().and_then(|cause| cause.downcast_ref())) {
             (PayError::Refused(reason), Some(ClientError::Unavailable(failures)))
                 if self.get_asset_refusal().as_ref() == Some(reason) =>
             {
                 ClientError::Unavailable(failures.clone()).into()
+            }
+            (PayError::Refused(reason), _) if self.history_gap.as_ref() == Some(reason) => {
+                PayError::HistoryGap(reason.clone())
             }
             _ => error,
         }
@@ -258,68 +274,36 @@ impl Sender<'_> {
         Ok((build_signer(account, keys), refusal))
     }
 
-    fn build_setup(&self, signer: Signer, config: PayerConfig) -> PayerSetup<'_> {
-        PayerSetup {
-            genesis: &self.genesis,
-            assets: &self.assets,
-            journal_path: self.arguments.get_key_journal_path().filter(|_| matches!(signer, Signer::Key(_))),
-            signer,
-            former_journal_paths: self.former_journal_paths,
-            config: PayerConfig { pruned_deposits: self.pruned_deposits, ..config },
-            is_dry_run: false,
-            refusal: None,
-        }
-    }
-
-    /// Calls [`tilbury_payer::Journal::record_start`], and asks no gateway.
-    pub(super) fn record_start(&self, config: PayerConfig, batch_name: &BatchName) -> anyhow::Result<RunStartId> {
-        let (account, keys) = (self.get_account()?, self.open_keys()?);
-        let signer = if keys.is_empty() { Signer::Offline(account) } else { build_signer(account, keys.to_vec()) };
-        Ok(self.arguments.payer.open_journal(&self.build_setup(signer, config))?.record_start(batch_name)?)
-    }
-
-    /// Passes the payer to `use_payer`. With `is_dry_run`, it creates no journal.
+    /// Passes the payer to `use_payer`, and returns its result and the trusted state.
     pub(super) fn run_payer<T>(
         &self,
-        (config, is_dry_run): (PayerConfig, bool),
-        use_payer: impl AsyncFnOnce(&mut Payer) -> Result<T, PayError>,
-    ) -> anyhow::Result<(T, Payer)> {
-        let (signer, refusal) = self.open_signer()?;
-        let refusal = refusal.or_else(|| self.get_asset_refusal()).or_else(|| self.refusal.clone());
-        let setup = PayerSetup { is_dry_run, refusal, ..self.build_setup(signer, config) };
-        let use_payer = async |payer: &mut Payer| use_payer(payer).await.map_err(|it| self.restore_asset_error(it));
-        create_runtime()?.block_on(self.arguments.payer.run_payer(setup, self.output, use_payer))
-    }
-
-    /// Gives `error`, which precedes the run of a payer, the exit code of an unknown result if `find_transaction` finds one in
-    /// the journal.
-    pub(super) fn mark_unresolved(
-        &self,
-        error: anyhow::Error,
-        find_transaction: impl FnOnce(&Payer) -> Result<Option<TransactionId>, PayError>,
-    ) -> anyhow::Error {
-        match self.run_payer((self.arguments.build_config(), true), async |payer| find_transaction(payer)) {
-            Ok((Some(id), _)) => error.context(OutcomeError::from_pay_error(PayError::UnknownFate(id), Into::into)),
-            _ => error,
-        }
+        config: PayerConfig,
+        effect: RunEffect,
+        use_payer: impl AsyncFnOnce(&Payer) -> Result<T, PayError>,
+    ) -> anyhow::Result<(T, LightClient)> {
+        let (signer, signer_refusal) = self.open_signer()?;
+        let refusals = [signer_refusal, self.get_asset_refusal(), self.refusal.clone(), self.history_gap.clone()];
+        let key_path = if let [path] = &self.arguments.keys[..] { Some(path.as_path()) } else { None };
+        let refusal = refusals.into_iter().flatten().next();
+        let run = PayerRun { genesis: &self.genesis, signer, key_path, config, refusal, effect };
+        let use_payer = async |payer: &Payer| use_payer(payer).await.map_err(|error| self.restore_cause(error));
+        create_runtime()?.block_on(self.arguments.payer.run_payer(run, self.output, use_payer))
     }
 
     /// Writes `rows` to the file `path` of `--unsigned`.
     pub(super) fn write_unsigned_file(
         &mut self,
         path: &Path,
-        config: PayerConfig,
-        batch_name: BatchName,
+        options: BatchOptions,
+        batch_name: &BatchName,
         rows: &[Row],
     ) -> anyhow::Result<()> {
         let SenderArguments { payer, valid_days, .. } = self.arguments;
-        let known_count = self.assets.records.len();
         payer.chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Required, self.output)?;
-        if let Some(asset) = self.assets.records.get(known_count).filter(|_| config.requires_all_assets) {
-            bail!(PayError::OutdatedAssets(asset.code.clone()));
-        }
-        let build_file = async |payer: &mut Payer| payer.build_file(batch_name, rows, *valid_days).await;
-        let (file, _) = self.run_payer((config, false), build_file)?;
+        let build_file = async |payer: &Payer| payer.build_file(batch_name, rows, options, *valid_days).await;
+        // The signers confirm each transaction's maximum fee.
+        let config = PayerConfig { accepts_high_fee: true, ..self.arguments.build_config() };
+        let (file, _) = self.run_payer(config, RunEffect::None, build_file)?;
         ensure!(!file.transactions.is_empty(), "nothing needs a signature: the batch has sent every row");
         write_output_file("--unsigned", path, &file.to_bytes())?;
         print_file(&file, &self.assets, self.output)
@@ -327,14 +311,18 @@ impl Sender<'_> {
 
     /// Executes `rows` as the batch `batch_name`, and prints their results. With `--unsigned`, it writes that file.
     pub(super) fn complete_actions(&mut self, batch_name: BatchName, rows: &[Row]) -> anyhow::Result<()> {
+        let options = self.arguments.build_options();
         if let Some(path) = &self.arguments.unsigned {
             self.arguments.check_output_path("--unsigned", path, None)?;
-            return self.write_unsigned_file(path, self.arguments.build_config(), batch_name, rows);
+            return self.write_unsigned_file(path, options, &batch_name, rows);
         }
-        let output = self.output;
-        let execute_rows =
-            async |payer: &mut Payer| payer.execute_rows(&batch_name, rows, |it| print_progress(it, output)).await;
-        let (results, payer) = self.run_payer((self.arguments.build_config(), false), execute_rows)?;
-        report_actions(payer, &results, output)
+        let execute_rows = async |payer: &Payer| payer.execute_rows(&batch_name, rows, options).await.into_result();
+        let (results, _) = self.run_payer(self.arguments.build_config(), get_effect(&batch_name), execute_rows)?;
+        report_actions(&results, self.output)
     }
+}
+
+/// Returns what a run that sends the batch `name` can have caused.
+pub(super) fn get_effect(name: &BatchName) -> RunEffect {
+    if *name == BatchName::Unnamed { RunEffect::NewOrder } else { RunEffect::Retry }
 }

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use tilbury_payer::{OrderClient, PayError, PayerConfig};
+use tilbury_payer::{IdError, Payer, PayerConfig, PayerSetup};
 use tilbury_service::{ServiceConfig, serve_requests};
-use tilbury_types::Address;
+use tilbury_types::{Address, ProtocolRules};
 use tokio::net::TcpSocket;
 
 use super::account_key::{AccountKey, build_signer};
+use super::changeover::ChangeoverArguments;
 use super::consumer::watch_signals;
 use super::governance::ChainArguments;
 use crate::output::Output;
@@ -58,6 +59,11 @@ pub(crate) struct Arguments {
     /// Confirm fees and account prices that together exceed 10 units, 1,000 base units and a tenth of the amount.
     #[arg(long)]
     accept_high_fee: bool,
+    /// Confirm the account price that each refund pays, and each order or quote whose key is no UUIDv7.
+    #[arg(long)]
+    accept_key_price: bool,
+    #[command(flatten)]
+    changeover: ChangeoverArguments,
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
@@ -79,7 +85,14 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         max_pending_count: arguments.max_pending.get() as usize,
         timeout: Duration::from_secs(arguments.timeout_s),
     };
-    let payer_config = PayerConfig { accepts_high_fee: arguments.accept_high_fee, ..PayerConfig::default() };
+    let payer_config = PayerConfig {
+        accepts_high_fee: arguments.accept_high_fee,
+        accepts_key_price: arguments.accept_key_price,
+        ..PayerConfig::default()
+    };
+    let key_path = if let [path] = &arguments.keys[..] { Some(path.as_path()) } else { None };
+    let changeover = arguments.changeover.load_changeover(&genesis, &account, key_path)?;
+    let setup = PayerSetup::new(&genesis, build_signer(account, keys), changeover, payer_config);
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit of open files")?;
     let runtime = tokio::runtime::Runtime::new()?;
     let mut signal = watch_signals(&runtime)?;
@@ -87,12 +100,10 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         let socket = if arguments.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(arguments.listen).with_context(|| format!("cannot listen on {}", arguments.listen))?;
-        let connection =
-            OrderClient::connect(pool, state.light_client.clone(), build_signer(account, keys), payer_config);
-        let (client, driver) = connection.await.map_err(|error| match error {
-            PayError::Client(error) => state.explain_error(error),
-            error => error.into(),
-        })?;
+        let connection = Payer::connect(pool, state.light_client.clone(), setup).await;
+        let (client, driver) = connection.map_err(|error| state.explain_error(error))?;
+        let version = client.get_protocol_version();
+        ensure!(ProtocolRules::for_version(version).has_compound_transactions, IdError::NeedsKeys(version));
         let listener = socket.listen(LISTEN_BACKLOG)?;
         let url = format!("http://{}", listener.local_addr()?);
         let report = json!({ "event": "listening", "url": url, "account": account });

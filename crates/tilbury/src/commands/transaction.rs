@@ -14,14 +14,14 @@ use tilbury_types::{Address, Amount, AssetId, AssetRecord, Genesis, IdempotencyK
 use super::account_key::AccountKey;
 use super::assets::AssetList;
 use super::client_arguments::{GenesisArguments, create_runtime};
-use super::former_issuers::Deposit;
+use super::former_issuers::{Deposit, HISTORY_GAP_MESSAGE};
 use super::governance::Demand;
 use super::output_file::{check_output_path, write_output_file};
-use super::payer_arguments::{PayerArguments, PayerSetup};
+use super::payer_arguments::{PayerArguments, PayerRun, RunEffect};
 use super::payer_outcome::report_actions;
 use super::staking::check_remaining_stake;
 use super::time_arguments::format_time;
-use super::transfer::{ProgressDisplay, report_file, write_partial_results};
+use super::transfer::{report_file, write_partial_results};
 use crate::output::Output;
 
 /// Maximum size of a transaction file. A row has at most 400 bytes, or 1 kB in the first format.
@@ -32,7 +32,7 @@ const MAX_TIME_MS: u64 = 253_402_300_799_000;
 /// Inspect, join, sign, combine or submit a file of transactions that another command has written with --unsigned.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  tilbury transfer --genesis genesis.json --gateway URL --account til1... --file payroll.csv --unsigned payroll.json
+  tilbury transfer --genesis genesis.json --gateway URL --account til1... --file payroll.csv --batch 2027-01 --unsigned payroll.json
   tilbury transaction inspect payroll.json --genesis genesis.json
   tilbury transaction sign payroll.json --genesis genesis.json --key alice.key
   tilbury transaction submit payroll.json --genesis genesis.json --gateway URL")]
@@ -130,6 +130,7 @@ fn describe_key(key: Option<IdempotencyKey>, unless_key: Option<KeyId>, batches:
         text.unwrap_or_else(|| hex::encode(id.0))
     };
     let text = match key {
+        Some(key) if key.is_permanent() => format!("idempotency key {}, for ever", describe_id(key.id)),
         Some(IdempotencyKey { id, deadline_s }) => {
             format!("idempotency key {}, until {}", describe_id(id), format_time(u64::from(deadline_s) * 1000))
         }
@@ -201,9 +202,7 @@ fn print_named_file(
     let (assets, mut totals) = (&assets.records, BTreeMap::new());
     let revocation_name = file.find_revocation_name();
     let describe_batch = |batch: BatchName| match &batch {
-        BatchName::Explicit(name) | BatchName::Derived(name) => {
-            Some((format!("batch {name:?}"), file.derive_key_indices(&batch)))
-        }
+        BatchName::Explicit(name) => Some((format!("batch {name:?}"), file.derive_key_indices(&batch))),
         _ => None,
     };
     let names = own_name.map(String::from).into_iter().chain(revocation_name.clone()).map(BatchName::Explicit);
@@ -267,7 +266,7 @@ impl FileArguments {
 fn submit_file(path: &Path, payer: &PayerArguments, allows_low_stake: bool, output: Output) -> anyhow::Result<()> {
     let (genesis, mut assets) = payer.chain.genesis.read_chain()?;
     let (mut file, results_path) = (read_file(path, &genesis)?, path.with_extension("results.csv"));
-    check_output_path("the results file", &results_path, &[("--journal", payer.journal.as_deref())])?;
+    check_output_path("the results file", &results_path, &[])?;
     // The signers and the stake can have changed since the file was built, also through the file itself.
     let check_stake = |row: Row| match row.leg {
         Leg::Staking(StakingAction::Unbond(stake)) if !allows_low_stake => {
@@ -279,54 +278,43 @@ fn submit_file(path: &Path, payer: &PayerArguments, allows_low_stake: bool, outp
     let result = (file.list_rows().into_iter().try_for_each(check_stake))
         .and_then(|()| file.list_parties().into_iter().map(select_signers).collect());
     let mut refusal = result.map(|signers| file.retain_signers(&signers)).err().map(|error| format!("{error:#}"));
-    // During an outage, only the journal can tell whether a transaction is in flight.
+    // An outage is reported by the payer, whose exit code says that an earlier submission can be in flight.
     let governance = payer.chain.fetch_governance(&genesis, &mut assets, Demand::Required, output);
     let rows = file.list_rows();
     if let Some(row) = rows.iter().find(|row| usize::from(row.leg.get_fee_asset().0) >= assets.records.len()) {
         governance?;
         bail!("line {}: asset {} does not exist", row.line_number, row.leg.get_fee_asset());
     }
-    let mut config = payer.build_config(PayerConfig::default().validity);
-    let is_unconfirmed_deposit = matches!(file.batch, BatchName::Deposit(_)) && !config.allows_repeats;
-    // The issuer can have changed since the build, which has covered the time before an export.
+    // The signers have confirmed the maximum fees.
+    let config = PayerConfig { accepts_high_fee: true, ..payer.build_config(PayerConfig::default().validity) };
+    let is_unconfirmed_deposit = matches!(file.batch, BatchName::Deposit(_)) && !payer.allow_repeat;
+    // The issuer can have changed since the build.
     if let Some(transfer) = rows.iter().find_map(|row| row.leg.get_transfer()).filter(|_| is_unconfirmed_deposit) {
-        match (Deposit { issuer: file.account, transfer, has_former_journals: true }).check_other_issuers(
-            &payer.chain,
-            &genesis,
-            output,
-        ) {
-            Ok(pruned_deposits) => config.pruned_deposits = pruned_deposits,
+        match (Deposit { issuer: file.account, transfer }).check_other_issuers(&payer.chain, &genesis, output) {
+            Ok(false) if !payer.accept_history_gap => refusal = refusal.or(Some(HISTORY_GAP_MESSAGE.into())),
+            Ok(_) => {}
             Err(error) => refusal = refusal.or(Some(format!("{error:#}"))),
         }
     }
-    let setup = PayerSetup {
-        genesis: &genesis,
-        assets: &assets,
-        signer: Signer::Offline(file.account),
-        journal_path: None,
-        former_journal_paths: &[],
-        config,
-        is_dry_run: false,
-        refusal,
-    };
+    let signer = Signer::Offline(file.account);
+    let run = PayerRun { genesis: &genesis, signer, key_path: None, config, refusal, effect: RunEffect::Retry };
     let to_payment =
         |row: &Row| Some(PaymentRow { line_number: row.line_number, transfer: row.leg.get_transfer()?.clone() });
     let payments = rows.iter().map(to_payment).collect::<Option<Vec<_>>>().filter(|rows| rows.len() > 1);
-    let execute_file = async |payer: &mut Payer| {
-        let mut display = ProgressDisplay::new(rows.len(), output);
-        let result = payer.execute_file(&file, |progress| display.show_progress(progress)).await;
-        payments.iter().for_each(|rows| write_partial_results(payer, (&assets.records, rows), &results_path, output));
-        result
+    let execute_file = async |payer: &Payer| {
+        let report = payer.execute_file(&file).await;
+        payments.iter().for_each(|rows| write_partial_results(&report, &assets.records, rows, &results_path, output));
+        report.into_result()
     };
-    let (results, payer) = create_runtime()?.block_on(payer.run_payer(setup, output, execute_file))?;
+    let (results, _) = create_runtime()?.block_on(payer.run_payer(run, output, execute_file))?;
     let Some(payments) = payments else {
-        return report_actions(payer, &results, output);
+        return report_actions(&results, output);
     };
     let mut entries: Vec<_> = payments.into_iter().zip(results).collect();
     entries.sort_by_key(|(row, _)| row.line_number);
     let (payments, results): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
-    let result = report_file(payer, (&assets.records, &payments, &results), &results_path, output);
-    match results.iter().any(|row| row.fate.is_some_and(|fate| !fate.is_paid())) {
+    let result = report_file(&assets.records, &payments, &results, &results_path, output);
+    match results.iter().any(|row| row.outcome.is_some() && !row.is_paid()) {
         true => result.context("a row that has failed or expired needs a new --unsigned file"),
         false => result,
     }

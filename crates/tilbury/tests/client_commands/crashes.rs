@@ -91,7 +91,7 @@ fn each_row_is_paid_and_fulfilled_once_while_clients_and_gateways_are_killed() {
     );
     let bridge = format!("bridge {chain} --state partner.db --address {}", cluster.get_address(3));
     cluster.create_bridge(3, &bridge);
-    let payer = format!("transfer {chain} --key payer.key --file payroll.csv");
+    let payer = format!("transfer {chain} --key payer.key --file payroll.csv --batch payroll");
 
     let is_stopped = AtomicBool::new(false);
     std::thread::scope(|scope| {

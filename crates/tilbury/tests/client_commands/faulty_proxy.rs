@@ -15,7 +15,7 @@ const LATER_HEIGHT: u64 = 1 << 40;
 pub(crate) enum ProxyFault {
     /// Closes the connection instead of passing a submission on.
     LostSubmissions,
-    /// Passes submissions on, and no subscription or request for one receipt.
+    /// Passes submissions on, and no subscription or request for one receipt. From the first submission, it proves no key.
     LostReceipts,
     /// Passes no request for the governance proof on.
     LostGovernance,
@@ -156,6 +156,12 @@ impl Shared {
                 _ if self.is_repaired.load(Ordering::SeqCst) => {}
                 ProxyFault::LostSubmissions if is_submission => return Ok(()),
                 ProxyFault::LostReceipts if is_subscription || bytes.starts_with(b"GET /v1/proofs/payment") => {
+                    return Ok(());
+                }
+                ProxyFault::LostReceipts
+                    if bytes.starts_with(b"GET /v1/proofs/key")
+                        && self.submitting_connection_count.load(Ordering::SeqCst) > 0 =>
+                {
                     return Ok(());
                 }
                 ProxyFault::LostGovernance if bytes.starts_with(b"GET /v1/proofs/governance") => {

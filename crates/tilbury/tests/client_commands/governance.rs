@@ -35,7 +35,7 @@ fn deposit_and_redemption_happen_once_across_a_crash_and_a_lost_journal() {
     let repeated_steps = workspace.run_command(&format!("{deposit} --amount 50 --journal second.journal"));
     assert_eq!([&repeated_steps[0]["id"], &repeated_steps[1]["id"]], [&steps[0]["id"], &steps[1]["id"]]);
     let error = workspace.run_failing_command(&format!("{deposit} --amount 60 --journal third.journal"));
-    assert!(error.contains("has already sent the action \"mint 50.00 EUR\""), "{error}");
+    assert!(error.contains("has already executed"), "{error}");
     assert_eq!(fetch_governance(&cluster)["assets"][2]["supply"], "51.00");
 
     // This payer has never seen the asset.

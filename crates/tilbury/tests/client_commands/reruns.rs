@@ -11,7 +11,6 @@ fn rerun_without_a_gateway_exits_with_4_while_a_transaction_is_in_flight() {
     let hold =
         run_command("hold create --key payer.key --to TO --amount 90 --asset USD --expires-in-s 3600 --batch pump");
     let payment = sender.run_transfer("--to TO --amount 5");
-    run_command("batch cancel --key recipient.key --batch setup --fee-asset USD");
     run_command(&format!(
         "transfer --account {} --to TO --amount 1 --asset USD --batch order --unsigned a.json",
         sender.address
@@ -46,60 +45,15 @@ fn cancellation_whose_deadline_passes_during_its_run_still_cancels() {
     assert_eq!(sender.workspace.read_output("cancel.out")[0]["paid_non_refund_count"], 0);
 }
 
-fn kill_transfer_at_first_request(sender: &Sender, arguments: &str) {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let command = sender.format_transfer_through(&format!("http://{}", listener.local_addr().unwrap()), arguments);
-    let process = sender.workspace.spawn_command(&command, "killed.out");
-    listener.set_nonblocking(true).unwrap();
-    crate::workspace::wait_until("the command connects", || listener.accept().map(std::mem::forget).is_ok());
-    drop(process);
-}
-
 #[test]
-fn row_that_was_paid_by_hand_after_a_kill_during_the_first_request_is_not_paid_again() {
-    let (sender, arguments) = (Sender::create(), "--file payroll.csv --batch january");
-    sender.write_payroll("payroll.csv", &[("10", "A-1"), ("20", "A-2")]);
-    kill_transfer_at_first_request(&sender, arguments);
-    sender.run_transfer("--to TO --amount 10 --reference A-1");
-    sender.assert_refused(arguments, "line 2 may already be paid");
-}
-
-#[test]
-fn outage_records_the_start_of_a_batch_whose_asset_is_not_known_yet() {
-    let sender = Sender::create();
-    let format_row = |asset| format!("recipient,amount,asset\n{},10,{asset}\n", sender.recipient);
-    sender.workspace.write_file("payroll.csv", format_row("NEW"));
-    let proxy = sender.start_proxy(crate::faulty_proxy::ProxyFault::LostGovernance);
-    let arguments = "--file payroll.csv --batch january";
-    sender.workspace.run_failing_command(&sender.format_transfer_through(&proxy.url, arguments));
-    sender.run_transfer("--to TO --amount 10");
-    sender.workspace.write_file("payroll.csv", format_row("USD"));
-    sender.assert_refused(arguments, "line 2 may already be paid");
-}
-
-#[test]
-fn expired_cancellation_does_not_report_a_paid_batch_as_never_executed() {
+fn expired_cancellation_does_not_report_a_paid_batch_as_unpaid() {
     let sender = Sender::create();
     sender.run_transfer("--to TO --amount 5 --batch order");
     let (command, proxy) =
         ("batch cancel --key payer.key --batch order", sender.start_proxy(ProxyFault::LostSubmissions));
-    let lost_command = sender.format_command(&format!("{command} --validity-s 2 --gateway {}", proxy.url));
+    let lost_command =
+        sender.format_command(&format!("{command} --validity-s 2 --timeout-s 6 --gateway {}", proxy.url));
     let (exit_code, error) = sender.workspace.run_until_error(&lost_command);
     assert_eq!((exit_code, error["code"].as_str()), (4, Some("unknown")), "{error}");
     assert_eq!(sender.workspace.run_command(&sender.format_command(command))[0]["paid_non_refund_count"], 1);
-}
-
-#[test]
-fn payment_by_hand_after_a_kill_during_the_check_of_an_asset_file_is_not_repeated() {
-    let (sender, arguments) =
-        (Sender::create(), "--to TO --amount 10 --reference A-1 --batch order --assets new.assets");
-    sender.workspace.run_command(&sender.format_command("governance --export-assets new.assets"));
-    let mut file: serde_json::Value = serde_json::from_slice(&sender.workspace.read_file("new.assets")).unwrap();
-    let mut new_asset = file["assets"][1].clone();
-    new_asset["code"] = "EUR".into();
-    file["assets"].as_array_mut().unwrap().push(new_asset);
-    sender.workspace.write_file("new.assets", file.to_string());
-    kill_transfer_at_first_request(&sender, arguments);
-    sender.run_transfer("--to TO --amount 10 --reference A-1");
-    sender.assert_refused(arguments, "may already be paid");
 }

@@ -148,3 +148,23 @@ fn sale_that_was_paid_during_a_restart_is_refunded_once_and_not_delivered() {
     let error = sender.workspace.run_failing_command("sale deliver --genesis genesis.json --state till.db 1");
     assert!(error.contains("refunded"), "{error}");
 }
+
+#[test]
+fn sale_is_refunded_once_after_its_first_refund_has_failed() {
+    let (sender, terminal) = start_till();
+    drop(terminal);
+    pay_sale(&sender, 100);
+    assert_eq!(run_terminal(&sender, 1), json!(["recorded"]));
+    let id = sender.workspace.run_command("payments --genesis genesis.json --state till.db").remove(0)["id"].take();
+    let to_customer = format!("--key recipient.key --to {}", sender.address);
+    sender.run_transfer(&format!("{to_customer} --amount 1"));
+    let refund = format!("{to_customer} --amount 100 --refund {} --skip-balance-check", id.as_str().unwrap());
+    sender.assert_refused(&refund, "failed with insufficient_funds");
+    sender.run_transfer("--to TO --amount 501 --lane 1");
+    sender.copy_file("till.db", "backup.db");
+    for _ in 0..2 {
+        sender.copy_file("backup.db", "till.db");
+        sender.workspace.run_command(&sender.format_command("sale refund --key recipient.key --terminal till.db 1"));
+        assert_eq!(sender.fetch_balance(), "500.00");
+    }
+}

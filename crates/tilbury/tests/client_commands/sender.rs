@@ -107,26 +107,18 @@ impl Sender {
         assert!(exit_code != 4 && error["error"].as_str().unwrap().contains(expected_text), "{exit_code}: {error}");
     }
 
-    /// Makes the account use its first idempotency key, so that the next batch starts with its own rows.
-    pub(crate) fn upgrade_account(&self) {
-        let chain = format!("--genesis genesis.json --gateway {}", self.get_gateway_url());
-        self.workspace.run_command(&format!("batch cancel {chain} --key payer.key --batch setup"));
-    }
-
     /// Runs a transfer that ends as `unknown`, and whose transactions never reach a gateway.
     pub(crate) fn lose_transfer(&self, arguments: &str) {
-        self.upgrade_account();
         let proxy = self.start_proxy(ProxyFault::LostSubmissions);
         let command = self.format_transfer_through(&proxy.url, &format!("{arguments} --validity-s 2 --timeout-s 1"));
         let error = self.workspace.run_failing_command(&command);
-        assert!(error.contains("no proven fate") || error.contains("timed out"), "{error}");
+        assert!(error.contains("no proven outcome"), "{error}");
         std::thread::sleep(std::time::Duration::from_secs(3));
         self.fetch_balance();
     }
 
     /// Starts a transfer that cannot get its receipts, and waits until the recipient has `expected_balance`.
     pub(crate) fn start_blind_transfer(&self, arguments: &str, expected_balance: &str) -> (Process, FaultyProxy) {
-        self.upgrade_account();
         let proxy = self.start_proxy(ProxyFault::LostReceipts);
         let process = self.workspace.spawn_command(&self.format_transfer_through(&proxy.url, arguments), "blind.out");
         wait_until("the transfer has executed", || self.fetch_balance() == expected_balance);

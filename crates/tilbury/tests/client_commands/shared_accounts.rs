@@ -35,8 +35,8 @@ fn payment_file_from_a_shared_account_is_signed_offline_and_paid_once() {
     workspace.run_command(&format!("{transfer} --unsigned payroll.json"));
     workspace.run_command(&format!("{transfer} --unsigned rebuilt.json --valid-days 5"));
     let lines = workspace.run_command(&format!("transaction inspect payroll.json {OFFLINE}"));
-    assert_eq!(lines[3]["action"], format!("pay 5.00 USD to {employee}, lane 0"));
-    assert_eq!((&lines[4]["totals"], &lines[4]["signers"]), (&json!(["25.00 USD"]), &json!([])));
+    assert_eq!(lines[2]["action"], format!("pay 5.00 USD to {employee}, lane 0"));
+    assert_eq!((&lines[3]["totals"], &lines[3]["signers"]), (&json!(["25.00 USD"]), &json!([])));
 
     // The account's own key is no signer any more.
     workspace.write_file("bob.json", workspace.read_file("payroll.json"));

@@ -50,19 +50,18 @@ fn one_honest_gateway_stops_a_quote_that_the_customer_would_complete() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the shared account has paid")]
-fn known_issue_only_gateway_can_misstate_the_signers_of_a_dealer() {
+fn only_gateway_that_misstates_the_signers_of_a_dealer_gets_no_payment() {
     let sender = create_shared_account();
     let proxy = write_incomplete_quote(&sender);
-    let command = format!("exchange accept quote.json --yes --key recipient.key --gateway {}", proxy.url);
+    let command =
+        format!("exchange accept quote.json --yes --key recipient.key --timeout-s 10 --gateway {}", proxy.url);
     sender.workspace.build_command(&sender.format_command(&command)).output().unwrap();
-    assert_ne!(sender.fetch_balance(), "5000.00", "known issue: the shared account has paid");
+    assert_ne!(sender.fetch_balance(), "5000.00");
 }
 
 #[test]
 fn signer_sees_and_can_require_the_idempotency_key() {
     let sender = Sender::create();
-    sender.upgrade_account();
     let (account, sign) =
         (format!("--account {}", sender.address), "transaction sign a.json --genesis genesis.json --key payer.key");
     for (batch, expected_text) in [

@@ -99,6 +99,7 @@ impl Workspace {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tilbury"));
         command.env("XDG_STATE_HOME", self.get_path("state")).env("SOFTHSM2_CONF", self.get_path("softhsm2.conf"));
         command.env("TILBURY_UNENCRYPTED_KEYS", "1");
+        command.env("TILBURY_NEW_ORDER", "1");
         command.current_dir(self.0.path()).arg("--json").args(arguments.split_whitespace());
         command
     }

@@ -52,7 +52,7 @@ impl Workspace {
     pub(crate) fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tilbury"));
         command.args(arguments.split_whitespace()).current_dir(self.get_path()).env("TMPDIR", self.get_path());
-        command.env("XDG_STATE_HOME", self.get_path());
+        command.env("XDG_STATE_HOME", self.get_path()).env("TILBURY_NEW_ORDER", "1");
         command
     }
 

@@ -39,39 +39,29 @@ fn commands_keep_their_state_and_start_from_a_checkpoint_on_an_old_chain() {
 }
 
 #[test]
-fn pruned_receipts_never_cause_a_second_payment_and_do_not_stop_other_rows() {
+fn pruned_receipts_never_cause_a_second_payment_and_do_not_stop_other_orders() {
     let workspace = Workspace::create();
     let mut network = Network::assemble_traced(&workspace, "", "");
     network.gateway.set_config("gateway = { receipt_retention_s = 10, segment_bytes = 1024 }");
     network.start_nodes();
     let (merchant, payer) =
         (&network.merchant, tilbury_keys::read_account_key(&workspace.get_path("payer.key")).unwrap());
-    std::fs::copy(workspace.get_path("payer.key"), workspace.get_path("copy.key")).unwrap();
-    let transfer = format!("transfer {} --asset USD --file payroll.csv", network.format_chain_arguments());
+    let transfer =
+        format!("transfer {} --asset USD --key payer.key --file payroll.csv --batch", network.format_chain_arguments());
     workspace.write_file("payroll.csv", format!("to,amount\n{merchant},1\n"));
-    workspace.run_command(&format!("batch cancel {} --key payer.key --batch setup", network.format_chain_arguments()));
-    // The journal is restored from a copy in which the transfer is pending.
-    let error = workspace.run_failing_command(&format!("{transfer} --key payer.key --validity-s 8 --timeout-s 0"));
-    assert!(error.contains("1 have no proven fate"), "{error}");
-    std::fs::copy(workspace.get_path("payer.key.journal"), workspace.get_path("backup")).unwrap();
-    workspace.run_command(&format!("{transfer} --key payer.key --journal backup"));
+    workspace.run_command(&format!("{transfer} january"));
     let url = format!(
-        "{}{}?address={}&from_sequence=2",
+        "{}{}?address={}&from_sequence=1",
         network.gateway.get_gateway_url(),
         paths::RECEIPT_PROOFS,
         payer.get_address()
     );
     wait_until("the receipt is pruned", || send_request(&url, None).unwrap().0 == 410);
 
-    workspace.write_file("payroll.csv", format!("to,amount\n{merchant},1\n{merchant},2\n"));
-    for (key, first_sequence) in [("copy.key", 1), ("payer.key", 2)] {
-        let error = workspace.run_failing_command(&format!("{transfer} --key {key}"));
-        assert!(error.contains(&format!("lacks the sender's receipts {first_sequence} to 2")), "{error}");
-    }
-    for flag in ["--accept-history-gap", ""] {
-        let error = workspace.run_failing_command(&format!("{transfer} --key payer.key {flag}"));
-        assert!(error.contains("1 have no proven fate yet and 0 were not sent"), "{error}");
-    }
+    let (exit_code, error) = workspace.run_until_error(&format!("{transfer} january"));
+    assert_eq!((exit_code, error["code"].as_str()), (4, Some("missing_receipts")));
+    workspace.write_file("payroll.csv", format!("to,amount\n{merchant},2\n"));
+    workspace.run_command(&format!("{transfer} february"));
     network.gateway.wait_for_blocks(2);
     network.wait_for_balance(merchant, "USD", "3.00", "");
 }
@@ -119,5 +109,5 @@ fn new_issuer_does_not_repeat_a_pruned_deposit() {
     let error = workspace.run_failing_command(&deposit);
     assert!(error.starts_with("cannot tell whether a former issuer has made this deposit"), "{error}");
     workspace.run_command(&format!("{deposit}0 --accept-history-gap"));
-    workspace.run_command(&format!("{deposit}1"));
+    assert_eq!(workspace.run_command(&format!("{deposit}0"))[0]["is_from_earlier_run"], true);
 }

@@ -147,12 +147,28 @@ fn check_batches(fixture: &Fixture) {
     let transfer = "transfer --key payer.key --asset USD";
     let supplier = fixture.get_address("supplier");
     let order = format!("{transfer} --to {supplier} --amount 12.50 --reference INV-1 --batch order-1");
-    assert_eq!(fixture.run_command(&order)["id"], fixture.expected["batches"]["order-1"]["id"]);
+    let payroll = format!("{transfer} --file payroll.csv --batch january");
+    let new_order = order.replace("order-1", "order-2");
+    let get_error_code =
+        |command: &str| fixture.workspace.run_until_error(&fixture.add_chain_options(command)).1["code"].take();
+    let balances = ["supplier", "employee"].map(|name| fixture.fetch_balance(name));
+    assert_eq!(get_error_code(&new_order), "changeover_required");
 
-    assert_eq!(fixture.fetch_balance("employee"), "111.00");
-    let report = fixture.run_command(&format!("{transfer} --file payroll.csv --batch january"));
-    assert_eq!([&report["paid_count"], &report["paid_earlier_count"]], [4, 3], "{report}");
-    assert_eq!(fixture.fetch_balance("employee"), "1111.00");
+    // Receipts without keys name no batch, so other journals could have further ones.
+    let has_keys = fixture.minor_version >= 4;
+    let change_over = "account change-over --key payer.key --confirm-stopped --accept-key-price";
+    if !has_keys {
+        assert_eq!(get_error_code(change_over), "history_gap");
+    }
+    let statement = if has_keys { "" } else { "--accept-history-gap" };
+    assert_eq!(fixture.run_command(&format!("{change_over} {statement}"))["journal_count"], 1);
+    match has_keys {
+        true => assert_eq!(fixture.run_command(&order)["id"], fixture.expected["batches"]["order-1"]["id"]),
+        false => assert_eq!(get_error_code(&order), "earlier_order"),
+    }
+    assert_eq!(get_error_code(&payroll), "earlier_order");
+    assert_eq!(["supplier", "employee"].map(|name| fixture.fetch_balance(name)), balances);
+    assert_eq!(fixture.run_command(&new_order)["id"], fixture.run_command(&new_order)["id"]);
 }
 
 /// Each file has the rows and the signature that the release has written.
@@ -209,26 +225,28 @@ fn clients_continue_from_the_files_of_release_0_5() {
     check_release(5);
 }
 
-/// Releases before 0.4.0 have no idempotency keys, and the service looks up nothing else.
+/// Releases before 0.4.0 have no idempotency keys, so only their journals name a batch.
 #[test]
-#[should_panic(expected = "known issue: the service pays the batch again")]
-fn known_issue_service_repeats_a_batch_of_a_release_without_keys() {
+fn service_refuses_a_batch_of_a_release_without_keys() {
     const TOKEN: &str = "0123456789abcdef";
     let workspace = Workspace::create();
     let fixture = Fixture::start(&workspace, 3);
     fixture.switch_to_latest_version();
     workspace.write_secret_file("token", TOKEN);
     let serve = fixture.add_chain_options("serve --key payer.key --token-file token --listen 127.0.0.1:0");
-    let _service = workspace.spawn_command(&serve, "service.out");
-    wait_until("the service listens", || !workspace.read_output("service.out").is_empty());
-    let url = format!("{}/v1/payouts/order-1", workspace.read_output("service.out")[0]["url"].as_str().unwrap());
-    let deadline = jiff::Timestamp::from_second(jiff::Timestamp::now().as_second() + 600).unwrap().to_string();
     let recipient = fixture.get_address("supplier");
-    let payout =
-        json!({ "to": recipient, "amount": "12.50", "asset": "USD", "reference": "INV-1", "deadline": deadline });
-    let request = reqwest::Client::builder().no_proxy().build().unwrap().put(url).bearer_auth(TOKEN).json(&payout);
-    let response = RUNTIME.block_on(async { request.send().await?.json::<Value>().await }).unwrap();
-    let paid_id = fixture.expected["batches"]["order-1"]["id"].as_str().unwrap();
-    let is_repeated = response["status"] == "paid" && !response.to_string().contains(paid_id);
-    assert!(!is_repeated, "known issue: the service pays the batch again");
+    let payout = json!({ "to": recipient, "amount": "12.50", "asset": "USD", "reference": "INV-1" });
+    let request_payout = |output_name: &str| {
+        let _service = workspace.spawn_command(&serve, output_name);
+        wait_until("the service listens", || !workspace.read_output(output_name).is_empty());
+        let url = format!("{}/v1/payouts/order-1", workspace.read_output(output_name)[0]["url"].as_str().unwrap());
+        let request = reqwest::Client::builder().no_proxy().build().unwrap().put(url).bearer_auth(TOKEN).json(&payout);
+        RUNTIME.block_on(async { request.send().await?.json::<Value>().await }).unwrap()
+    };
+    let balance = fixture.fetch_balance("supplier");
+    assert_eq!(request_payout("before.out")["code"], "changeover_required");
+    let change_over = "account change-over --key payer.key --confirm-stopped --accept-key-price --accept-history-gap";
+    fixture.run_command(change_over);
+    assert_eq!(request_payout("after.out")["code"], "earlier_order");
+    assert_eq!(fixture.fetch_balance("supplier"), balance);
 }

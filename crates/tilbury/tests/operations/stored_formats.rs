@@ -155,12 +155,11 @@ fn assert_opens_and_continues(fixture_name: &str) {
     let (merchant, id) = (expected["merchant"].as_str().unwrap(), expected["id"].as_str().unwrap());
     let url = gateway.get_gateway_url();
     workspace.run_command(&format!("light fetch-proof --state light.state --gateway {url} --output old.proof {id}"));
-    // No gateway has this address, so only the journal can report the batch.
-    let repeated = workspace.run_command(&format!(
-        "transfer --genesis genesis.json --gateway http://127.0.0.1:0 --key payer.key --to {merchant} --asset USD \
-         --amount 12.50 --reference INV-1 --batch order-1 --dry-run"
-    ));
-    assert_eq!(repeated, [json!({ "row_count": 1, "paid_earlier_count": 1, "unknown_count": 0 })]);
+    // The journal names the batch, so the changeover lists it.
+    let options = format!("--genesis genesis.json --gateway {url} --key payer.key");
+    let command = format!("account change-over {options} --confirm-stopped --accept-key-price --accept-history-gap");
+    let changeover = workspace.run_command(&command).remove(0);
+    assert!(changeover["journal_count"] == 1 && changeover["key_count"].as_u64() >= Some(1), "{changeover}");
     let second = pay_invoice(&workspace, &gateway, merchant, 2, "");
     let records = workspace.run_command("payments --genesis genesis.json --state till.db");
     let outcomes: Vec<_> = records.iter().map(|record| json!([record["event"], record["id"]])).collect();

@@ -66,7 +66,7 @@ fn till_and_journal_keep_their_invoices_holds_refunds_and_batches() {
         assert_eq!(devnet.run_command(Current, order)[key], result[key].as_str().unwrap(), "{order}");
     }
     assert_eq!(devnet.run_command(Current, &refund)["id"], refund_id);
-    devnet.run_command(Current, &format!("transfer {payer} --amount 5 --reference open --batch fifth --allow-repeat"));
+    devnet.run_command(Current, &format!("transfer {payer} --amount 5 --reference open --new-order"));
     devnet.run_command(Current, &format!("{terminal} --until-sequence 5"));
     let (payments, statuses) = read_till(&devnet, Current);
     // The previous release has opened that invoice, so it has no nonce.

@@ -28,7 +28,7 @@ impl Version {
             Self::Current => std::env::var("CURRENT_BINARY").unwrap_or(env!("CARGO_BIN_EXE_tilbury").into()),
         };
         let mut command = Command::new(program);
-        command.arg("--json");
+        command.arg("--json").env("TILBURY_NEW_ORDER", "1");
         command
     }
 }

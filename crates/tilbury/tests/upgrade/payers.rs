@@ -1,4 +1,4 @@
-//! Batches that a released payer has started, and that the current one completes.
+//! Batches that a released payer has started, which the current one must not continue.
 
 use crate::DEFAULT_SLOT_DURATION_MS;
 use crate::cluster::Devnet;
@@ -39,16 +39,17 @@ impl<'a> HalfPaidBatch<'a> {
         )
     }
 
-    /// Pays four rows with the current payer, and checks that each was paid once.
+    /// Checks that the current payer refuses a fourth row, that the release pays it, and that each row was paid once.
     pub(crate) fn complete(&self, keeps_journal: bool) {
-        let Self { devnet, account_index, chain_options, recipient } = self;
-        let journal = if keeps_journal { "" } else { "--journal new.journal" };
+        let Self { devnet, chain_options, recipient, .. } = self;
         let transfer = self.write_payroll(4);
-        let report = devnet.run_command(Current, &format!("{transfer} {journal}"));
+        let output = devnet.build_command(Current, &transfer).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains(r#""code":"earlier_order""#), "{output:?}");
+        let journal = if keeps_journal { "" } else { "--journal new.journal" };
+        let report = devnet.run_command(Released, &format!("{transfer} {journal}"));
         assert!(report["paid_count"] == 4 && report["paid_earlier_count"].as_u64() >= Some(2), "{report}");
-        // The release has the idempotency keys of the current payer, so it finds the receipts.
-        let repeat = format!("{transfer} --journal old-{account_index} --allow-repeat");
-        assert_eq!(devnet.run_command(Released, &repeat)["paid_earlier_count"], 4);
+        // The current payer derives the same keys, so it finds the receipts.
+        assert_eq!(devnet.run_command(Current, &transfer)["paid_earlier_count"], 4);
         let account = devnet.run_command(Current, &format!("balance {chain_options} {recipient}"));
         assert_eq!(account["balances"][0]["value"], "1111.00");
     }

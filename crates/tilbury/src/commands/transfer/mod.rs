@@ -10,30 +10,30 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tilbury_api::FinalityMode;
 use tilbury_client::{PaymentRequest, QueryClient, QueryConfig, parse_reference_text, write_file_atomically};
 use tilbury_light::LightClient;
-use tilbury_payer::{BatchName, Fate, Payer, PayerConfig, Row, RowResult};
-use tilbury_payment_file::{DecimalSeparator, PaymentFileError, PaymentRow, ReadOptions, RowProblem};
+use tilbury_payer::{BatchName, BatchOptions, Payer, PayerConfig, Row, RowOutcome, RowResult};
+use tilbury_payment_file::{DecimalSeparator, PaymentRow, ReadOptions};
 use tilbury_types::{Address, Lane, Reference, ShortBytes, TransactionId, Transfer, encode};
 
-pub(super) use self::report::{ProgressDisplay, report_file, write_partial_results};
+pub(super) use self::report::{report_file, write_partial_results};
 use super::assets::AssetList;
 use super::client_arguments::{create_finality_parser, create_lane_parser, create_runtime};
 use super::file_arguments::FileArguments;
 use super::governance::Demand;
-use super::payer_arguments::print_progress;
-use super::payer_outcome::{OutcomeError, check_result, report_run};
-use super::sender_arguments::{Sender, SenderArguments};
+use super::payer_arguments::RunEffect;
+use super::payer_outcome::{OutcomeError, check_report, check_result};
+use super::sender_arguments::{Sender, SenderArguments, get_effect};
 use crate::output::Output;
 
-/// Send one payment or a file of payments, and prove the fate of each. It fails unless every payment is final.
+/// Send one payment or a file of payments, and prove the outcome of each. It fails unless every payment is final.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key --to til1... --amount 12.50
-  tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key --file payroll.csv
+  tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key --to til1... --amount 12.50 --batch order-1042
+  tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key --file payroll.csv --batch 2027-01
 
 A file has a header with the columns recipient and amount, and optionally asset, lane, and one of reference,
-partner_address and refund per row. After a crash or a timeout, run the same command again: no row is paid twice.
+partner_address and refund per row. After a crash or a timeout, run it again with the same --batch: no row is paid twice.
 
-Exit codes: 0 every row is paid; 1 refused, and nothing is in flight; 3 a row has failed or expired; 4 a row may be paid.")]
+Exit codes: 0 every row is paid; 1 refused, and this run has nothing in flight; 3 a row has failed or expired; 4 a row may be paid.")]
 pub(crate) struct Arguments {
     #[command(flatten)]
     sender: SenderArguments,
@@ -76,9 +76,9 @@ pub(crate) struct Arguments {
     /// The payment to the sender that this one refunds. It must come from --to. It names the batch, so --batch has no effect.
     #[arg(long, value_name = "ID", group = "purpose", help_heading = "One payment")]
     refund: Option<TransactionId>,
-    /// The position of this refund among those of the payment. Each number is paid once, however often the command runs.
+    /// The position of this refund among those of the payment. Each number executes once, and a failure uses it up.
     #[arg(long, value_name = "N", default_value = "1", requires = "refund", help_heading = "One payment")]
-    refund_number: std::num::NonZeroUsize,
+    refund_number: std::num::NonZeroU32,
     /// A payment request from `tilbury invoice`, instead of --to. It is paid once, however often the command runs.
     #[arg(long, value_name = "URI", conflicts_with_all = ["to", "amount", "asset", "lane", "purpose", "batch", "file", "unsigned"])]
     #[arg(help_heading = "One payment")]
@@ -87,11 +87,11 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "FILE", help_heading = "One payment")]
     proof: Option<PathBuf>,
 
-    /// A CSV or .xlsx file with one payment per row. The default of --batch is its absolute path.
+    /// A CSV or .xlsx file with one payment per row.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount", "lane", "purpose", "proof"])]
     #[arg(help_heading = "A file")]
     file: Option<PathBuf>,
-    /// The CSV file that receives each row's fate. The default is --file with the extension .results.csv.
+    /// The CSV file that receives each row's outcome. The default is --file with the extension .results.csv.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "request"], help_heading = "A file")]
     results: Option<PathBuf>,
     /// The decimal separator of the amounts. It is needed only if they are ambiguous, as 1,250 is.
@@ -108,22 +108,19 @@ fn create_separator_parser() -> impl TypedValueParser<Value = DecimalSeparator> 
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let mut sender = arguments.sender.load_sender(output)?;
-    let mut config =
-        PayerConfig { is_balance_checked: !arguments.skip_balance_check, ..arguments.sender.build_config() };
+    let mut config = arguments.sender.build_config();
     config.subscription.finality = arguments.finality;
-    // The user can pay a row by hand if that request fails or is interrupted. The run reports any error of the journal.
-    if !arguments.dry_run && arguments.needs_assets_for_valid_rows(&sender.assets) {
-        config.start_id = arguments.get_batch_name().and_then(|name| sender.record_start(config, &name)).ok();
-    }
-    let (batch_name, rows) = match &arguments.request {
+    let mut options =
+        BatchOptions { is_balance_checked: !arguments.skip_balance_check, ..arguments.sender.build_options() };
+    let (request_name, payments) = match &arguments.request {
         Some(uri) => {
             let request = sender.parse_input(|genesis, assets| {
                 PaymentRequest::parse_uri(uri, genesis.compute_chain_id(), &assets.records)
                     .context("--request is refused")
             })?;
-            config.expiry_ms = request.expiry_ms;
+            options.request_expiry_ms = request.expiry_ms;
             (
-                BatchName::Request(request.derive_batch_name()),
+                Some(BatchName::Request(request.derive_batch_name())),
                 vec![PaymentRow { line_number: 1, transfer: request.to_transfer() }],
             )
         }
@@ -133,50 +130,52 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             // waits for them, unless it cannot be read twice.
             let is_rereadable = arguments.file.as_ref().is_some_and(|path| path.is_file());
             sender.refresh_assets(if is_rereadable { Demand::Optional } else { Demand::Required });
-            config.requires_all_assets = true;
             let rows = match is_rereadable {
                 true => sender.parse_input(|_, assets| arguments.read_rows(assets, output))?,
                 false => arguments.read_rows(&sender.assets, output)?,
             };
-            (arguments.get_batch_name()?, rows)
+            options.asset_count = Some(sender.assets.records.len());
+            (None, rows)
         }
-        None => {
-            let rows = sender.parse_input(|_, assets| arguments.read_rows(assets, output))?;
-            (arguments.get_batch_name()?, rows)
-        }
+        None => (None, sender.parse_input(|_, assets| arguments.read_rows(assets, output))?),
+    };
+    let rows = Vec::from_iter(payments.iter().map(Row::from));
+    let batch_name = match (request_name, arguments.refund) {
+        (Some(name), _) => name,
+        (None, Some(original_id)) => BatchName::Refund { original_id, number: arguments.refund_number.get() },
+        (None, None) if arguments.dry_run && arguments.sender.batch.is_none() => BatchName::Unnamed,
+        (None, None) => arguments.sender.choose_batch_name(&rows, arguments.file.is_some(), output)?,
     };
     let results_path = arguments
         .file
         .as_ref()
         .map(|file| arguments.results.clone().unwrap_or_else(|| file.with_extension("results.csv")));
     if arguments.dry_run {
-        let results = check_rows(&sender, config, &batch_name, &rows)?;
-        return report::print_dry_run(&sender.assets.records, &rows, &results, config.is_failure_final, output);
+        let results = check_rows(&sender, config, options, &batch_name, &rows)?;
+        return report::print_dry_run(&sender.assets.records, &payments, &results, output);
     }
     let unsigned_path = &arguments.sender.unsigned;
     for (option, path) in [("--results", &results_path), ("--proof", &arguments.proof), ("--unsigned", unsigned_path)] {
         path.iter().try_for_each(|path| arguments.sender.check_output_path(option, path, arguments.file.as_deref()))?;
     }
     if let Some(path) = unsigned_path {
-        return sender.write_unsigned_file(path, config, batch_name, &Vec::from_iter(rows.iter().map(Row::from)));
+        return sender.write_unsigned_file(path, options, &batch_name, &rows);
     }
-    let pay_rows = async |payer: &mut Payer| {
-        let mut display = ProgressDisplay::new(rows.len(), output);
-        let result = payer.pay_rows(&batch_name, &rows, |progress| display.show_progress(progress)).await;
+    let pay_rows = async |payer: &Payer| {
+        let report = payer.execute_rows(&batch_name, &rows, options).await;
         results_path
             .iter()
-            .for_each(|path| write_partial_results(payer, (&sender.assets.records, &rows), path, output));
-        result
+            .for_each(|path| write_partial_results(&report, &sender.assets.records, &payments, path, output));
+        report.into_result()
     };
-    let (results, payer) = sender.run_payer((config, false), pay_rows)?;
+    let (results, light_client) = sender.run_payer(config, get_effect(&batch_name), pay_rows)?;
     if let Some(results_path) = results_path {
-        return report_file(payer, (&sender.assets.records, &rows, &results), &results_path, output);
+        return report_file(&sender.assets.records, &payments, &results, &results_path, output);
     }
-    report_run(payer, |payer| {
-        report::print_result(results[0], output)?;
-        let written = create_runtime()?.block_on(arguments.write_proof(results[0], payer.get_light_client().clone()));
+    check_report(report::print_result(results[0], output).and_then(|()| {
+        let written = create_runtime()?.block_on(arguments.write_proof(results[0], light_client));
         written.context("the transfer has executed, but its --proof was not written")
-    })?;
+    }))?;
     check_result("transfer", results[0])
 }
 
@@ -184,14 +183,16 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
 fn check_rows(
     sender: &Sender,
     mut config: PayerConfig,
+    options: BatchOptions,
     batch_name: &BatchName,
-    rows: &[PaymentRow],
+    rows: &[Row],
 ) -> anyhow::Result<Vec<RowResult>> {
     config.query.retry_timeout = Duration::ZERO;
-    let check_rows = async |payer: &mut Payer| {
-        Ok(payer.check_rows(batch_name, rows, |progress| print_progress(progress, sender.output)).await)
+    let check_rows = async |payer: &Payer| match payer.check_rows(batch_name, rows, options).await {
+        Err(error @ tilbury_payer::PayError::Client(_)) => Err(error),
+        result => Ok(result),
     };
-    match sender.run_payer((config, true), check_rows) {
+    match sender.run_payer(config, RunEffect::None, check_rows) {
         Ok((results, _)) => Ok(results?),
         Err(error) if OutcomeError::is_interruption(&error) => Err(error),
         Err(error) => {
@@ -205,21 +206,6 @@ impl Arguments {
     fn build_read_options(&self, assets: &AssetList) -> anyhow::Result<ReadOptions> {
         let default_asset = assets.select_asset(self.asset.as_deref())?;
         Ok(ReadOptions { default_asset, decimal_separator: self.decimal_separator })
-    }
-
-    /// Returns whether the command requests the chain's assets before its run, and its rows can be valid with those. The known
-    /// ones are `assets`. It prints nothing.
-    fn needs_assets_for_valid_rows(&self, assets: &AssetList) -> bool {
-        let (Ok(options), false) = (self.build_read_options(assets), assets.is_unverified) else { return true };
-        let Some(path) = self.file.as_deref().filter(|path| path.exists()) else { return false };
-        let is_unknown_asset =
-            |(_, problem): &(u64, RowProblem)| matches!(problem, RowProblem::InvalidCell { column: "asset", .. });
-        // A pipe cannot be read twice.
-        !path.is_file()
-            || match self.layout.read_file(path, &assets.records, options) {
-                Err(PaymentFileError::InvalidRows(problems)) => problems.0.iter().all(is_unknown_asset),
-                result => result.is_ok(),
-            }
     }
 
     fn read_rows(&self, assets: &AssetList, output: Output) -> anyhow::Result<Vec<PaymentRow>> {
@@ -240,23 +226,8 @@ impl Arguments {
         }])
     }
 
-    fn get_batch_name(&self) -> anyhow::Result<BatchName> {
-        if let Some(original_id) = self.refund {
-            return Ok(BatchName::Refund { original_id, number: self.refund_number.get() });
-        }
-        match (self.sender.get_explicit_batch(), &self.file) {
-            (Some(name), _) => Ok(name),
-            (None, Some(file)) => match file.canonicalize() {
-                Ok(path) => Ok(BatchName::Derived(path.display().to_string())),
-                Err(_) if self.dry_run => Ok(BatchName::Derived(file.display().to_string())),
-                Err(error) => Err(error).with_context(|| format!("{} needs --batch", file.display())),
-            },
-            (None, None) => Ok(BatchName::Unnamed),
-        }
-    }
-
     async fn write_proof(&self, result: RowResult, light_client: LightClient) -> anyhow::Result<()> {
-        if let (Some(path), Some(id), Some(Fate::Executed { .. })) = (&self.proof, result.id, result.fate) {
+        if let (Some(path), Some(id), Some(RowOutcome::Executed { .. })) = (&self.proof, result.id, result.outcome) {
             let mut client =
                 QueryClient::new(self.sender.payer.chain.gateways.create_pool()?, light_client, QueryConfig::default());
             write_file_atomically(path, &encode(&client.fetch_receipt(&id).await?.1))?;

@@ -10,7 +10,6 @@ fn balance_check_counts_account_prices_and_the_latest_block_also_in_a_dry_run() 
     workspace.run_command(&format!("issuer set-fees {chain} --key devnet/keys/authority.key {fees}"));
     // A proof has the state before its block, so the new fees are provable later than their receipt. This waits for that.
     workspace.run_command(&format!("governance {chain}"));
-    // The upgrade of the account costs one of the three fees.
     let format_transfer = |name: &str, recipient: &str, amounts: &[&str]| {
         let rows: String = amounts.iter().map(|amount| format!("{recipient},{amount}\n")).collect();
         workspace.write_file(name, format!("recipient,amount\n{rows}"));
@@ -18,7 +17,7 @@ fn balance_check_counts_account_prices_and_the_latest_block_also_in_a_dry_run() 
     };
     let (new_recipient, recipient) = (cluster.generate_key("new.key"), cluster.get_address(2).to_string());
     let [new_transfer, transfer] = [("new.csv", &new_recipient), ("all.csv", &recipient)]
-        .map(|(name, recipient)| format_transfer(name, recipient, &["900000.00", "99999.88"]));
+        .map(|(name, recipient)| format_transfer(name, recipient, &["900000.00", "99999.89"]));
     workspace.run_command(&format!("{transfer} --dry-run"));
     for option in ["--dry-run", ""] {
         let error = workspace.run_failing_command(&format!("{new_transfer} {option}"));
@@ -52,8 +51,7 @@ fn machine_without_an_asset_list_uses_the_current_assets_and_fees() {
     workspace.run_command(&format!("issuer freeze {options} --holder {holder}"));
     assert!(workspace.run_failing_command(&deposit).ends_with("recipient_frozen"));
     workspace.run_command(&format!("issuer unfreeze {options} --holder {holder}"));
-    let error = workspace.run_failing_command(&format!("{deposit} --timeout-s 0"));
-    assert!(error.contains("has no proven fate"), "{error}");
+    assert_eq!(workspace.run_until_error(&format!("{deposit} --timeout-s 0")).0, 4);
     workspace.run_command(&deposit);
 
     workspace.run_command(&format!("issuer set-fees {options} --fee 400 --account-price 0"));
@@ -73,5 +71,5 @@ fn machine_without_an_asset_list_uses_the_current_assets_and_fees() {
     let bond = format!("staking bond {chain} --key devnet/keys/owner-0.key --batch top-up --amount");
     workspace.run_command(&format!("{bond} 1"));
     let error = workspace.run_failing_command(&format!("{bond} 2 --journal new.journal"));
-    assert!(error.contains("has already sent another action"), "{error}");
+    assert!(error.contains("has already executed"), "{error}");
 }

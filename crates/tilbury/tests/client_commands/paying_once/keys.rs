@@ -26,8 +26,7 @@ fn replicas_with_two_amounts_for_one_key_pay_one() {
         let sender = &Sender::create();
         let exit_codes = std::thread::scope(|scope| {
             let threads = ["258.00", "258.10"].map(|amount| {
-                let arguments =
-                    format!("--to TO --amount {amount} --batch order-7 --journal {amount}.journal {option}");
+                let arguments = format!("--to TO --amount {amount} --batch order-7 {option}");
                 let command = sender.format_transfer_through(&sender.get_gateway_url(), &arguments);
                 scope.spawn(move || sender.workspace.build_command(&command).output().unwrap().status.code().unwrap())
             });
@@ -44,15 +43,14 @@ fn exit_codes_tell_refused_failed_and_unknown_apart() {
     let payment = format!("--to TO --batch order-1 --no-retry {deadline} --amount");
     assert_eq!(sender.run_failing_transfer(&format!("{payment} 20000")), json!([1, "insufficient_funds"]));
     assert_eq!(sender.run_failing_transfer(&format!("{payment} 20000 --skip-balance-check")), json!([3, "failed"]));
-    assert_eq!(sender.run_failing_transfer(&format!("{payment} 20000 --journal second")), json!([3, "failed"]));
-    assert_eq!(sender.run_failing_transfer(&format!("{payment} 5 --journal third")), json!([1, "conflict"]));
-    let other_deadline = payment.replace(&deadline, &format_deadline(7200));
-    assert_eq!(
-        sender.run_failing_transfer(&format!("{other_deadline} 20000 --journal fourth")),
-        json!([1, "conflict"])
-    );
+    assert_eq!(sender.run_failing_transfer(&format!("{payment} 5")), json!([1, "conflict"]));
+    // The failure is final under any deadline, and without one.
+    for option in [deadline.clone(), format_deadline(7200), String::new()] {
+        let retry = format!("--to TO --batch order-1 --amount 20000 {option}");
+        assert_eq!(sender.run_failing_transfer(&retry), json!([3, "failed"]));
+    }
     let late_payment = format!("--to TO --amount 5 --batch order-2 {}", format_deadline(-60));
-    assert_eq!(sender.run_failing_transfer(&late_payment), json!([1, "deadline_passed"]));
+    assert_eq!(sender.run_failing_transfer(&late_payment), json!([4, "deadline_passed"]));
     let cancellation =
         sender.format_command(&format!("batch cancel --key payer.key --batch order-2 {}", format_deadline(-60)));
     assert_eq!(sender.workspace.run_command(&cancellation)[0]["status"], "cancelled");
@@ -62,8 +60,10 @@ fn exit_codes_tell_refused_failed_and_unknown_apart() {
     let command = sender.format_transfer_through(&proxy.url, &format!("{payment} --timeout-s 1"));
     let (exit_code, error) = sender.workspace.run_until_error(&command);
     assert_eq!(json!([exit_code, error["code"]]), json!([4, "unknown"]));
-    assert_eq!(sender.run_failing_transfer(&payment.replace(&deadline, &format_deadline(20))), json!([4, "conflict"]));
-    assert_eq!(sender.run_transfer(&format!("{payment} --journal fifth"))["id"], sender.run_transfer(&payment)["id"]);
+    assert_eq!(
+        sender.run_transfer(&payment.replace(&deadline, &format_deadline(60)))["id"],
+        sender.run_transfer(&payment)["id"]
+    );
     assert_eq!(sender.fetch_balance(), "5.00");
 }
 
@@ -76,9 +76,8 @@ fn cancellation_revokes_a_signed_file_and_counts_the_paid_rows() {
     let build = format!("transfer --account {} --asset USD {file} --unsigned out.json", sender.address);
     sender.workspace.run_command(&sender.format_command(&build));
     sender.workspace.run_command("transaction sign out.json --genesis genesis.json --key payer.key");
-    for journal in ["first", "second"] {
-        let command =
-            sender.format_command(&format!("batch cancel --key payer.key --batch january --journal {journal}"));
+    for _ in 0..2 {
+        let command = sender.format_command("batch cancel --key payer.key --batch january");
         let report = &sender.workspace.run_command(&command)[0];
         // The `paid_count` of `transfer` includes refund rows, so this count must not have that name.
         assert_eq!((report.get("paid_non_refund_count"), report.get("paid_count")), (Some(&json!(1)), None));
@@ -94,21 +93,41 @@ fn cancellation_revokes_a_signed_file_and_counts_the_paid_rows() {
 }
 
 #[test]
-fn deleted_file_is_cancelled_by_its_relative_path() {
+fn timed_id_pays_once_within_its_ten_minutes_and_is_then_proven_to_have_expired() {
     let sender = Sender::create();
-    sender.workspace.run_command(&sender.format_command("batch cancel --key payer.key --batch payroll.csv"));
-    sender.write_payroll("payroll.csv", &[("1.00", "a")]);
-    assert_eq!(sender.run_failing_transfer("--file payroll.csv"), json!([1, "cancelled"]));
+    let format_payment = |age_ms: i64| {
+        let id = tilbury_payer::OrderId::generate(get_unix_time_ms().saturating_add_signed(-age_ms), &rand::random());
+        format!("--to TO --amount 5 --batch {}", id.as_str())
+    };
+    let payment = format_payment(500_000);
+    assert_eq!(sender.run_transfer(&payment)["id"], sender.run_transfer(&payment)["id"]);
+    assert_eq!(sender.run_failing_transfer(&format_payment(601_000)), json!([3, "expired"]));
+    assert_eq!(sender.run_failing_transfer(&format_payment(-3_600_000)), json!([1, "future_id"]));
+    // This ID expires while its transaction is lost.
+    let proxy = sender.start_proxy(ProxyFault::LostSubmissions);
+    let (exit_code, error) =
+        sender.workspace.run_until_error(&sender.format_transfer_through(&proxy.url, &format_payment(595_000)));
+    assert_eq!(json!([exit_code, error["code"]]), json!([3, "expired"]));
+    assert_eq!(sender.fetch_balance(), "5.00");
 }
 
 #[test]
-fn cancellation_of_a_relative_path_has_one_result() {
+fn cancellation_revokes_the_refund_rows_of_a_file_that_it_is_hidden_from() {
     let sender = Sender::create();
-    sender.write_payroll("payroll.csv", &[("1.00", "a")]);
-    sender.run_transfer("--file payroll.csv");
-    let reports =
-        sender.workspace.run_command(&sender.format_command("batch cancel --key payer.key --batch payroll.csv"));
-    assert_eq!(Vec::from_iter(reports.iter().map(|report| &report["paid_non_refund_count"])), [1]);
+    let ids = ["5", "7"].map(|amount| sender.run_transfer(&format!("--to TO --amount {amount}"))["id"].clone());
+    let write_refunds = |count: usize| {
+        let rows = ids[..count].iter().map(|id| format!("{},2,{}\n", sender.address, id.as_str().unwrap()));
+        sender.workspace.write_file("refunds.csv", format!("recipient,amount,refund\n{}", rows.collect::<String>()));
+    };
+    let file = "--key recipient.key --file refunds.csv --batch returns";
+    write_refunds(1);
+    assert_eq!(sender.run_transfer(file)["paid_count"], 1);
+    sender.workspace.run_command(&sender.format_command("batch cancel --key recipient.key --batch returns"));
+    write_refunds(2);
+    assert_eq!(sender.run_failing_transfer(file), json!([1, "cancelled"]));
+    let proxy = sender.start_proxy(ProxyFault::DeniedKeys);
+    sender.workspace.run_until_error(&sender.format_transfer_through(&proxy.url, &format!("{file} --timeout-s 8")));
+    assert_eq!(sender.fetch_balance(), "10.00");
 }
 
 #[test]
@@ -135,8 +154,8 @@ fn joined_files_execute_together_or_not_at_all() {
     sign_exchange("quote-1", 91, &["payer", "recipient"]);
     assert!(workspace.run_failing_command(&submit).ends_with("aborted"));
     sign_exchange("quote-2", 30, &["payer", "recipient"]);
-    for journal in ["first", "second"] {
-        workspace.run_command(&format!("{submit} --journal {journal}"));
+    for _ in 0..2 {
+        workspace.run_command(&submit);
     }
     // A party that pays its order without the others makes the exchange impossible.
     for (name, arguments) in [

@@ -1,4 +1,4 @@
-//! Reruns with another signer, journal or chain, and after a result was lost.
+//! Reruns with another signer, and after a result was lost.
 
 use std::fs::File;
 use std::process::{Command, Stdio};
@@ -15,7 +15,6 @@ fn format_chain(sender: &Sender) -> String {
 fn batch_that_the_key_has_paid_needs_no_offline_signature() {
     let sender = Sender::create();
     sender.write_payroll("payroll.csv", &[("1.00", "a"), ("2.00", "b")]);
-    // This receipt has no key and matches a row, but the key file's journal attributes it.
     sender.run_transfer("--to TO --amount 1");
     sender.run_transfer("--file payroll.csv --batch january");
     let build = format!(
@@ -23,62 +22,19 @@ fn batch_that_the_key_has_paid_needs_no_offline_signature() {
         format_chain(&sender),
         sender.address
     );
-    for journal in ["", "--journal payer.key.journal", "--journal new"] {
-        let error = sender.workspace.run_failing_command(&format!("{build} january {journal}"));
-        assert!(error.starts_with("nothing needs a signature"), "{error}");
-    }
-    sender.workspace.run_command(&format!("{build} february --journal new"));
+    let error = sender.workspace.run_failing_command(&format!("{build} january"));
+    assert!(error.starts_with("nothing needs a signature"), "{error}");
+    sender.workspace.run_command(&format!("{build} february"));
 }
 
 #[test]
 fn payment_whose_result_was_not_printed_is_continued() {
     let sender = Sender::create();
-    let command = sender.format_transfer_through(&sender.get_gateway_url(), "--to TO --amount 5");
+    let command = sender.format_transfer_through(&sender.get_gateway_url(), "--to TO --amount 5 --batch order");
     let full_disk = File::options().write(true).open("/dev/full").unwrap();
     assert_eq!(sender.workspace.build_command(&command).stdout(full_disk).output().unwrap().status.code(), Some(4));
-    assert_eq!(sender.run_transfer("--to TO --amount 5")["is_from_earlier_run"], true);
-    assert_eq!(sender.run_transfer("--to TO --amount 5")["is_from_earlier_run"], false);
-    assert_eq!(sender.fetch_balance(), "10.00");
-}
-
-#[test]
-fn extended_file_that_repeats_an_unprinted_payment_keeps_its_name() {
-    let (sender, file) = (Sender::create(), "--file payroll.csv --batch january");
-    sender.write_payroll("payroll.csv", &[("1.00", "a")]);
-    sender.run_transfer(file);
-    let command = sender.format_transfer_through(&sender.get_gateway_url(), "--to TO --amount 5 --reference b");
-    let full_disk = File::options().write(true).open("/dev/full").unwrap();
-    assert_eq!(sender.workspace.build_command(&command).stdout(full_disk).output().unwrap().status.code(), Some(4));
-    sender.write_payroll("payroll.csv", &[("1.00", "a"), ("5.00", "b")]);
-    sender.assert_refused(file, "run that batch's own command again");
-    assert_eq!(sender.run_transfer(&format!("{file} --allow-repeat"))["paid_earlier_count"], 1);
-    assert_eq!(sender.fetch_balance(), "11.00");
-}
-
-#[test]
-fn rerun_of_an_interrupted_repetition_repeats_nothing() {
-    let (sender, repetition) = (Sender::create(), "--to TO --amount 5 --allow-repeat");
-    drop(sender.start_blind_transfer(repetition, "5.00"));
-    assert_eq!(sender.run_transfer(repetition)["is_from_earlier_run"], true);
-    drop(sender.start_blind_transfer(repetition, "10.00"));
-    sender.run_transfer("--to TO --amount 1");
-    sender.assert_refused(repetition, "which stopped without a result");
-    assert_eq!(sender.fetch_balance(), "11.00");
-}
-
-#[test]
-fn file_that_another_chain_has_paid_is_refused_until_confirmed() {
-    let sender = Sender::create();
-    sender.write_payroll("payroll.csv", &[("1.00", "a")]);
-    sender.lose_transfer("--file payroll.csv");
-    let journal = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("payer.key.journal")).unwrap();
-    journal.execute_batch("UPDATE sender SET chain_id = zeroblob(32)").unwrap();
-    drop(journal);
-    let bytes = sender.workspace.read_file("payer.key.journal");
-    sender.assert_refused("--file payroll.csv", "on another chain");
-    sender.run_transfer("--file payroll.csv --allow-repeat");
-    assert_eq!(sender.run_transfer("--file payroll.csv")["paid_earlier_count"], 1);
-    assert!(sender.workspace.read_file("payer.key.journal") == bytes);
+    assert_eq!(sender.run_transfer("--to TO --amount 5 --batch order")["is_from_earlier_run"], true);
+    assert_eq!(sender.fetch_balance(), "5.00");
 }
 
 #[test]
@@ -93,24 +49,13 @@ fn rerun_reports_an_action_that_has_removed_its_own_signer() {
 }
 
 #[test]
-fn paid_row_that_is_edited_and_renamed_is_refused_until_confirmed() {
-    let sender = Sender::create();
-    sender.write_payroll("payroll.csv", &[("100", "salary")]);
-    sender.run_transfer("--file payroll.csv");
-    sender.write_payroll("corrected.csv", &[("90", "salary")]);
-    sender.assert_refused("--file corrected.csv", "line 2 may already be paid");
-    sender.run_transfer("--file corrected.csv --batch february");
-    assert_eq!(sender.fetch_balance(), "190.00");
-}
-
-#[test]
-fn key_file_does_not_repeat_a_pending_offline_row_under_any_name() {
+fn key_file_does_not_repeat_a_pending_offline_row() {
     let (sender, payment) = (Sender::create(), "--to TO --amount 5 --batch");
-    submit_lost_payment(&sender, "");
-    sender.assert_refused(&format!("{payment} retry"), "stopped without a result");
+    submit_lost_payment(&sender);
     // The key file's own transaction expires, but the signed one can still pay the row.
     let proxy = sender.start_proxy(ProxyFault::LostSubmissions);
-    let command = sender.format_transfer_through(&proxy.url, &format!("{payment} january --validity-s 1"));
+    let command =
+        sender.format_transfer_through(&proxy.url, &format!("{payment} january --validity-s 1 --timeout-s 4"));
     assert_eq!(sender.workspace.run_until_error(&command).1["code"], "unknown");
     sender.run_transfer(&format!("{payment} january"));
     let result = sender.workspace.run_command(&format!("transaction submit out.json {}", format_chain(&sender)));
@@ -142,8 +87,8 @@ fn eleventh_signer_leaves_the_file_readable() {
 #[test]
 fn two_kinds_of_signer_with_a_row_in_flight_pay_it_once() {
     let sender = Sender::create();
-    submit_lost_payment(&sender, "--journal offline.journal");
-    let submit = format!("transaction submit out.json {} --journal offline.journal", format_chain(&sender));
+    submit_lost_payment(&sender);
+    let submit = format!("transaction submit out.json {}", format_chain(&sender));
     std::thread::scope(|scope| {
         scope.spawn(|| sender.workspace.run_command(&submit));
         sender.run_transfer("--to TO --amount 5 --batch january");
@@ -151,34 +96,14 @@ fn two_kinds_of_signer_with_a_row_in_flight_pay_it_once() {
     assert_eq!(sender.fetch_balance(), "5.00");
 }
 
-#[test]
-fn each_kind_of_signer_sees_the_pending_rows_of_the_other_in_any_journal() {
-    let sender = Sender::create();
-    submit_lost_payment(&sender, "--journal offline.journal");
-    sender.assert_refused("--to TO --amount 5 --batch retry", "stopped without a result");
-    for (amount, journal) in [(7, ""), (9, "--journal payroll.journal")] {
-        let payment = format!("--to {} --amount {amount}", sender.recipient);
-        sender.lose_transfer(&format!("{payment} {journal}"));
-        let build = format!(
-            "transfer {} --account {} --asset USD {payment} --unsigned new.json",
-            format_chain(&sender),
-            sender.address
-        );
-        assert_eq!(sender.workspace.run_until_error(&build).1["code"], "possible_repeat");
-    }
-    std::fs::remove_file(sender.workspace.get_path("offline.journal")).unwrap();
-    sender.run_transfer("--to TO --amount 5 --batch february");
-}
-
-/// Submits an offline payment of 5 USD as the batch `january`, with `arguments`, through a proxy that loses it.
-fn submit_lost_payment(sender: &Sender, arguments: &str) {
-    sender.upgrade_account();
+/// Submits an offline payment of 5 USD as the batch `january` through a proxy that loses it.
+fn submit_lost_payment(sender: &Sender) {
     let (workspace, proxy) = (&sender.workspace, sender.start_proxy(ProxyFault::LostSubmissions));
     let payment = format!("--account {} --asset USD --to {} --amount 5", sender.address, sender.recipient);
     workspace.run_command(&format!("transfer {} {payment} --batch january --unsigned out.json", format_chain(sender)));
     workspace.run_command("transaction sign out.json --genesis genesis.json --key payer.key");
     let submit = format!("transaction submit out.json --genesis genesis.json --gateway {} --timeout-s 1", proxy.url);
-    assert!(workspace.run_failing_command(&format!("{submit} {arguments}")).contains("no proven fate"));
+    assert!(workspace.run_failing_command(&submit).contains("no proven outcome"));
 }
 
 #[test]
@@ -186,10 +111,10 @@ fn interrupted_dry_run_fails_and_lists_no_row() {
     const SIGTERM_MASK: u64 = 1 << 14;
     let (sender, payment) = (Sender::create(), "--to TO --amount 5 --batch january");
     sender.run_transfer(payment);
-    // The dry run handles signals before it opens the journal, and then waits for this lock.
-    let journal = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("payer.key.journal")).unwrap();
-    journal.execute_batch("BEGIN EXCLUSIVE").unwrap();
-    let command = sender.format_transfer_through(&sender.get_gateway_url(), &format!("{payment} --dry-run"));
+    // The dry run handles signals before its first request, which this listener never answers.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let command = sender.format_transfer_through(&url, &format!("{payment} --dry-run"));
     let mut command = sender.workspace.build_command(&command);
     let process = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     wait_until("the dry run handles SIGTERM", || {
@@ -198,7 +123,6 @@ fn interrupted_dry_run_fails_and_lists_no_row() {
         u64::from_str_radix(mask.trim(), 16).unwrap() & SIGTERM_MASK != 0
     });
     assert!(Command::new("sh").args(["-c", &format!("kill -TERM {}", process.id())]).status().unwrap().success());
-    drop(journal);
     let output = process.wait_with_output().unwrap();
     let error = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.code() == Some(1) && output.stdout.is_empty() && error.contains("interrupted"), "{output:?}");

@@ -66,9 +66,10 @@ fn name_executes_once_as_an_exchange_a_hold_a_transfer_or_a_cancellation() {
         commands.push(format!("transfer --key alice.key {payment} --batch {name}"));
         corridor.run_command(&commands.remove(first_index));
         let expected_amounts = corridor.fetch_amounts(&corridor.alice, "KES");
-        if name == "exchange" {
+        if name != "hold" {
             // The sponsored transfer is the batch's row.
-            assert_eq!(corridor.run_command(&commands.remove(1))["is_from_earlier_run"], true);
+            let index = usize::from(name == "exchange");
+            assert_eq!(corridor.run_command(&commands.remove(index))["is_from_earlier_run"], true);
         }
         commands.iter().for_each(|command| corridor.assert_error(command, 1, "conflict"));
         let cancellation = corridor.run_command(&format!("batch cancel --key alice.key --batch {name}"));
@@ -86,14 +87,13 @@ fn sponsor_lets_a_customer_spend_a_whole_balance() {
         format!("exchange sponsor --customer {alice} --amount 1000 --asset KES --to {recipient} --output quote.json");
     let accept = "exchange accept --key alice.key --yes quote.json";
 
-    // This sponsor can pay the fee, but not the recipient's account price.
-    corridor.run_command(&format!("transfer --key bob.key --asset KES --amount 7 --to {}", corridor.issuer));
+    // This sponsor can pay the fee and the name's price, but not the recipient's account price.
+    corridor.run_command(&format!("transfer --key bob.key --asset KES --amount 5 --to {}", corridor.issuer));
     corridor.run_command(&format!("{sponsor} --key bob.key --batch A"));
     for _ in 0..2 {
         corridor.assert_error(accept, 3, "failed");
     }
     corridor.run_command(&format!("{sponsor} --key issuer.key --batch B --expires-in-s 3600 --deadline {deadline}"));
-    corridor.assert_error(accept, 1, "conflict");
     for is_from_earlier_run in [false, true] {
         let options = format!("--deadline {deadline} --journal {is_from_earlier_run}.journal");
         assert_eq!(corridor.run_command(&format!("{accept} {options}"))["is_from_earlier_run"], is_from_earlier_run);

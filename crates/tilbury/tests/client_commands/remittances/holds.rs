@@ -20,7 +20,8 @@ fn locked_hold_is_placed_and_captured_once_and_others_end_unpaid() {
     corridor.assert_error(&format!("{pick_up} --amount 90 --secret-file code"), 1, "conflict");
     corridor.assert_error(&format!("{pick_up} --amount 900 --secret-file other-code"), 1, "conflict");
     cluster.workspace.write_secret_file("other-code", "123456789012345678901234");
-    assert_eq!(corridor.fetch_amounts(alice, "KES"), ["999.00", "900.00", "99.00"]);
+    // Each named hold pays a fee of 1 and the account price of 2.
+    assert_eq!(corridor.fetch_amounts(alice, "KES"), ["997.00", "900.00", "97.00"]);
     corridor.assert_error(
         &format!("transfer --key alice.key --to {bob} --asset KES --amount 100"),
         1,
@@ -52,7 +53,7 @@ fn locked_hold_is_placed_and_captured_once_and_others_end_unpaid() {
     let show = format!("hold show --hold {}", get_text(&expiring, "hold_id"));
     wait_until("the hold has expired", || corridor.run_command(&show)["status"] == "expired");
     corridor.assert_error(&format_end("capture", &expiring), 1, "hold_ended");
-    assert_eq!(corridor.fetch_amounts(alice, "KES"), ["97.00", "0.00", "97.00"]);
+    assert_eq!(corridor.fetch_amounts(alice, "KES"), ["91.00", "0.00", "91.00"]);
 
     wait_until("five steps of holds and the capture are delivered", || receiver.read_state().1.len() >= 6);
     let steps = receiver.read_state().1.into_iter().filter(|body| body["holder"] == json!(alice));
@@ -138,5 +139,5 @@ fn ending_a_hold_without_a_gateway_has_the_code_chain_unavailable() {
     let (hold_id, address) = ("ab".repeat(16), socket.local_addr().unwrap());
     let arguments = format!("hold release --key bob.key --hold {hold_id} {genesis} --gateway http://{address}");
     let (exit_code, error) = cluster.workspace.run_until_error(&arguments);
-    assert_eq!((exit_code, &error["code"]), (1, &json!("chain_unavailable")), "{error}");
+    assert_eq!((exit_code, &error["code"]), (4, &json!("chain_unavailable")), "{error}");
 }

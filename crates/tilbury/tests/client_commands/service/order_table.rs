@@ -1,7 +1,6 @@
 //! One table of cases for every kind of order, in the commands, the service and the npm payer. No step has a journal.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use super::*;
 use crate::cluster::Cluster;
@@ -53,7 +52,6 @@ struct Fixture {
     sender: Sender,
     dealer: Sender,
     hold_expiry: String,
-    journal_count: AtomicU32,
 }
 
 fn parse_time_ms(time: &str) -> i64 {
@@ -73,7 +71,7 @@ fn check_kinds<T: Send>(check_kind: impl Fn(Kind) -> T + Sync) -> [T; 3] {
 impl Fixture {
     fn new(tool: Tool, create_sender: impl Fn() -> Sender) -> Self {
         let (sender, dealer, hold_expiry) = (create_sender(), create_sender(), format_deadline(7200));
-        Self { tool, sender, dealer, hold_expiry, journal_count: 0.into() }
+        Self { tool, sender, dealer, hold_expiry }
     }
 
     /// Checks the USD that the recipient has received, and that the sender holds.
@@ -88,8 +86,7 @@ impl Fixture {
     /// Runs the command `arguments` for `order`, and returns its status or its error's code.
     fn run_command(&self, gateway_url: &str, arguments: &str, order: &Order) -> String {
         let Order { name, deadline, timeout_s, .. } = order;
-        let index = self.journal_count.fetch_add(1, Ordering::Relaxed);
-        let options = format!("--journal {index}.journal --batch {name} --deadline {deadline} --gateway {gateway_url}");
+        let options = format!("--batch {name} --deadline {deadline} --gateway {gateway_url}");
         let command =
             self.sender.format_command(&format!("{arguments} --key payer.key --timeout-s {timeout_s} {options}"));
         let output = self.sender.workspace.build_command(&command).output().unwrap();
@@ -182,7 +179,9 @@ fn check_other_content(fixture: &Fixture, order: Order) -> u32 {
 
 fn check_other_deadline(fixture: &Fixture, order: Order) -> u32 {
     fixture.assert_outcome(&order, "paid");
-    fixture.assert_outcome(&Order { deadline: format_deadline(3600), ..order }, "conflict");
+    // Another deadline makes another quote, which the npm payer tells from the first although it has the same transfer.
+    let expected = if matches!(fixture.tool, Tool::Npm) && order.kind == Kind::Quote { "conflict" } else { "paid" };
+    fixture.assert_outcome(&Order { deadline: format_deadline(3600), ..order }, expected);
     order.amount
 }
 
@@ -226,7 +225,8 @@ fn check_expiry(fixture: &Fixture, order: Order) -> u32 {
     fixture.assert_outcome(&order, "paid");
     let proxy = fixture.sender.start_proxy(ProxyFault::PrunedKeys);
     let outcome = fixture.execute_order(fixture.tool, &proxy.url, &order);
-    assert!(["paid", "unknown", "missing_receipts"].contains(&&outcome[..]), "{order:?} is {outcome} after pruning");
+    let open_outcomes = ["paid", "unknown", "missing_receipts", "deadline_passed", "quote_expired"];
+    assert!(open_outcomes.contains(&&outcome[..]), "{order:?} is {outcome} after pruning");
     order.amount
 }
 

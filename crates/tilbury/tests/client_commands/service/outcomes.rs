@@ -198,3 +198,22 @@ fn reads_of_an_open_hold_share_the_wait_for_a_block() {
     let request_count = proxy.get_hold_request_count() - initial_count;
     assert!((READ_COUNT..=4 * READ_COUNT).contains(&request_count), "request_count is {request_count}");
 }
+
+#[test]
+fn command_and_service_give_a_refund_the_same_number_after_a_failure() {
+    let (sender, deadline) = (Sender::create(), format_deadline(600));
+    let id = sender.run_transfer("--to TO --amount 100")["id"].as_str().unwrap().to_owned();
+    let replica = Replica::start(&sender, &sender.get_gateway_url(), "--key recipient.key");
+    sender.run_transfer(&format!("--key recipient.key --to {} --amount 50", sender.address));
+    for (number, amount, expected) in [(1, "100", "200 failed"), (2, "10", "200 paid")] {
+        let (path, refund) =
+            (format!("/v1/receipts/{id}/refunds/{number}"), json!({ "amount": amount, "deadline": deadline }));
+        assert_eq!(summarize_response(replica.put_json(&path, &refund)), expected);
+    }
+    let command = format!(
+        "transfer --key recipient.key --to {} --asset USD --refund {id} --amount 10 --refund-number 2",
+        sender.address
+    );
+    assert_eq!(sender.workspace.run_command(&sender.format_command(&command))[0]["is_from_earlier_run"], true);
+    assert_eq!(sender.fetch_balance(), "40.00");
+}

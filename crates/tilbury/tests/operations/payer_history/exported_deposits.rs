@@ -33,6 +33,16 @@ fn start_exported_chain(workspace: &Workspace, network: &mut Network) {
     network.start_nodes();
 }
 
+/// An exported chain does not show whether an earlier release has paid, so each account states that none has.
+fn change_over(workspace: &Workspace, network: &Network, key: &str) {
+    let command = format!(
+        "account change-over {} --key {key} --confirm-stopped --accept-key-price",
+        network.format_chain_arguments()
+    );
+    assert_eq!(workspace.run_until_error(&command).1["code"], "history_gap");
+    workspace.run_command(&format!("{command} --accept-history-gap"));
+}
+
 #[test]
 fn deposit_that_is_open_at_an_export_is_minted_once() {
     let workspace = Workspace::create();
@@ -45,14 +55,14 @@ fn deposit_that_is_open_at_an_export_is_minted_once() {
     let paid_deposit = deposit.replace("W1", "W3");
     workspace.run_command(&paid_deposit);
     start_exported_chain(&workspace, &mut network);
-    assert!(workspace.run_failing_command(&paid_deposit).contains("on another chain"));
-    // Without the old journal, the missing history stops it, and after a false confirmation the exported key.
-    assert_eq!(workspace.run_until_error(&format!("{paid_deposit} --journal new.journal")).1["code"], "history_gap");
-    let (exit_code, error) =
-        workspace.run_until_error(&format!("{paid_deposit} --journal new.journal --validity-s 4 --accept-history-gap"));
+    assert_eq!(workspace.run_until_error(&paid_deposit).1["code"], "changeover_required");
+    change_over(&workspace, &network, "issuer.key");
+    // The depositor's missing history stops it, and after a false confirmation the exported key.
+    assert_eq!(workspace.run_until_error(&paid_deposit).1["code"], "history_gap");
+    let (exit_code, error) = workspace.run_until_error(&format!("{paid_deposit} --accept-history-gap"));
     assert_eq!((exit_code, error["code"].as_str()), (4, Some("missing_receipts")));
     // The failed deposit has used its key too, so it gets a new reference.
-    for reference in ["W1-B --accept-history-gap", "W1-B", "W2"] {
+    for reference in ["W1-B --accept-history-gap", "W1-B", "W2 --accept-history-gap"] {
         workspace.run_command(&deposit.replace("W1", reference));
     }
     network.wait_for_balance(&holder, "EUR", "150.00", "");
@@ -61,7 +71,7 @@ fn deposit_that_is_open_at_an_export_is_minted_once() {
 }
 
 #[test]
-fn deposit_in_the_journal_of_a_former_issuer_is_refused_after_an_export() {
+fn deposit_of_a_former_issuer_needs_a_confirmation_after_an_export() {
     let workspace = Workspace::create();
     let ((mut network, options), successor) =
         (start_network(&workspace), generate_account(&workspace, "successor.key"));
@@ -69,9 +79,9 @@ fn deposit_in_the_journal_of_a_former_issuer_is_refused_after_an_export() {
     workspace.run_command(&format!("{deposit} issuer.key"));
     workspace.run_command(&format!("issuer hand-over {options} --key issuer.key --to {successor}"));
     start_exported_chain(&workspace, &mut network);
-    assert_eq!(workspace.run_until_error(&format!("{deposit} successor.key")).1["code"], "history_gap");
-    let command = format!("{deposit} successor.key --former-journal issuer.key.journal");
-    assert!(workspace.run_failing_command(&command).contains("of a former issuer"));
+    change_over(&workspace, &network, "successor.key");
+    let command = format!("{deposit} successor.key");
+    assert_eq!(workspace.run_until_error(&command).1["code"], "history_gap");
     workspace.run_command(&command.replace("W1", "W2 --accept-history-gap"));
 }
 

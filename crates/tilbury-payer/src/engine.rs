@@ -1,0 +1,461 @@
+//! The one loop that executes an order: read its parts, subtract them, send the next one, and repeat.
+//!
+//! Safety rests on two facts. Part N is prepared from the proven receipts of all lower parts, and the ledger executes its
+//! key once. A gateway's denial only decides whether to try, so hiding a part can cost a fee and never a second payment.
+
+use tilbury_orders::{Conflict, IdError, OrderId, OrderState};
+use tilbury_types::{Height, IdempotencyKey, KeyId, Leg, MAX_LEG_COUNT, ResultCode, TransactionId};
+
+use crate::chain::{AttemptResult, Chain, Part, Submission};
+use crate::error::PayError;
+use crate::expiry::{ReceiptScan, TimeRange};
+use crate::outcome::{Progress, RowOutcome, RowResult};
+
+/// A transaction with more legs can expire on a slow link. The next attempt has its legs divided by [`SHRINK_DIVISOR`].
+const MAX_SMALL_LEG_COUNT: usize = 256;
+const SHRINK_DIVISOR: usize = 8;
+
+/// What a caller wants to execute once.
+#[derive(Clone, Copy)]
+pub(crate) struct Order<'a> {
+    /// Without one, the parts have no keys. The run then signs each row only once, and a rerun is a new order.
+    pub(crate) id: Option<&'a OrderId>,
+    pub(crate) legs: &'a [Leg],
+    /// Whether all rows form one part.
+    pub(crate) is_indivisible: bool,
+    /// Whether the order's failures are final, even if its ID is a name.
+    pub(crate) is_failure_final: bool,
+    /// The Unix time after which this run's transactions must not execute.
+    pub(crate) limit_ms: Option<u64>,
+    /// The index of its first part. The lower ones are other refunds of the same payment.
+    pub(crate) first_part_index: u32,
+    /// Whether this run has generated the ID, so that no other one has used it.
+    pub(crate) is_new: bool,
+    /// Whether its transactions are already signed, by a run that has compared it with the account's changeover.
+    pub(crate) is_presigned: bool,
+}
+
+impl<'a> Order<'a> {
+    /// Returns the order with `id` whose `legs` form one part, and whose failure is final.
+    pub(crate) fn from_legs(id: Option<&'a OrderId>, legs: &'a [Leg]) -> Self {
+        Self {
+            id,
+            legs,
+            is_indivisible: true,
+            is_failure_final: true,
+            limit_ms: None,
+            first_part_index: 0,
+            is_new: false,
+            is_presigned: false,
+        }
+    }
+}
+
+/// What the engine has decided about the next part.
+pub(crate) struct PartPlan<'a> {
+    pub(crate) state: &'a OrderState<'a>,
+    pub(crate) legs: &'a [Leg],
+    /// The parts that have executed.
+    pub(crate) parts: &'a [Part],
+    /// The key of a part that starts with the first due row.
+    pub(crate) key: Option<IdempotencyKey>,
+    /// The Unix time by the local clock, or by the latest block if that is later.
+    pub(crate) time_ms: u64,
+    /// The expiry of a transaction that is signed now.
+    pub(crate) valid_until_ms: u64,
+    pub(crate) max_leg_count: usize,
+    /// Whether the latest audit is a settled one, so that a refusal ends the run.
+    pub(crate) is_settled: bool,
+}
+
+/// Turns a plan into a transaction. It is all that differs between payments, signed files, holds and exchanges.
+pub(crate) trait PartBuilder: Send {
+    /// Returns the next part, with the indices of its rows, or `None` to end the run. Its key must have the plan's ID,
+    /// and its rows must be due.
+    fn build_part(
+        &mut self,
+        plan: &PartPlan<'_>,
+    ) -> impl Future<Output = Result<Option<(Submission, Vec<usize>)>, PayError>> + Send;
+}
+
+/// The part that this run has sent, until it has a receipt.
+struct SentPart {
+    first_id: TransactionId,
+    row_indices: Vec<usize>,
+    /// Whether the run has sent an earlier attempt, which can execute even if the latest one is refused.
+    has_earlier_attempt: bool,
+}
+
+/// One execution of an order.
+pub(crate) struct Run<'a, C> {
+    chain: &'a C,
+    order: Order<'a>,
+    state: OrderState<'a>,
+    parts: Vec<Part>,
+    /// For each of `parts`, whether this run has sent an attempt of it.
+    is_own_part: Vec<bool>,
+    sent_part: Option<SentPart>,
+    /// The block that proves that the due rows have expired.
+    expiry_height: Option<Height>,
+    /// The account's next sequence number at the start. No receipt of a new or keyless order precedes it.
+    start_sequence: u64,
+    max_leg_count: usize,
+}
+
+impl<'a, C: Chain> Run<'a, C> {
+    pub(crate) fn new(chain: &'a C, order: Order<'a>) -> Self {
+        Self {
+            chain,
+            order,
+            state: OrderState::new(chain.get_account_settings().address, order.id, order.legs, order.is_indivisible),
+            parts: Vec::new(),
+            is_own_part: Vec::new(),
+            sent_part: None,
+            expiry_height: None,
+            start_sequence: chain.get_audit().record.outgoing_sequence + 1,
+            max_leg_count: MAX_LEG_COUNT,
+        }
+    }
+
+    pub(crate) fn get_state(&self) -> &OrderState<'a> {
+        &self.state
+    }
+
+    pub(crate) fn get_parts(&self) -> &[Part] {
+        &self.parts
+    }
+
+    pub(crate) fn get_next_part_index(&self) -> u32 {
+        self.order.first_part_index + self.parts.len() as u32
+    }
+
+    /// Returns the key that the next part or a cancellation would use.
+    pub(crate) fn derive_next_key_id(&self) -> Option<KeyId> {
+        self.order.id.map(|id| id.derive_key_id(self.get_next_part_index()))
+    }
+
+    pub(crate) fn has_due_rows(&self) -> bool {
+        self.state.get_due_count() > 0 && self.expiry_height.is_none()
+    }
+
+    /// Subtracts `part`, which must be the next one.
+    pub(crate) fn apply_part(&mut self, part: Part) {
+        // A gateway can have hidden a part from before the start until this run sent its own.
+        let is_own = self.sent_part.take().is_some() && part[0].receipt.outgoing_sequence >= self.start_sequence;
+        self.state.apply_part(&part, is_own);
+        self.parts.push(part);
+        self.is_own_part.push(is_own);
+        let total_count = self.order.legs.len();
+        self.chain
+            .report_progress(|| Progress::Proven { count: total_count - self.state.get_due_count(), total_count });
+    }
+
+    /// Subtracts the next part if a gateway serves it, and returns whether one does.
+    pub(crate) async fn read_next_part(&mut self, is_thorough: bool) -> Result<bool, PayError> {
+        let Some(key_id) = self.derive_next_key_id() else { return Ok(false) };
+        let part = self.chain.find_part(&key_id, is_thorough).await?;
+        Ok(part.map(|part| self.apply_part(part)).is_some())
+    }
+
+    /// Subtracts the parts that the gateways serve, while a row is due.
+    pub(crate) async fn read_parts(&mut self, is_thorough: bool) -> Result<(), PayError> {
+        let is_unused = self.order.is_new && self.sent_part.is_none();
+        // No payer signs the part after a cancellation.
+        let is_open = |run: &Self| !matches!(run.state.get_conflict(), Some(Conflict::Cancelled(_)));
+        while !is_unused && self.has_due_rows() && is_open(self) && self.read_next_part(is_thorough).await? {}
+        Ok(())
+    }
+
+    /// Fails if a part that has executed forbids further rows.
+    pub(crate) fn check_conflict(&self) -> Result<(), PayError> {
+        match self.state.get_conflict() {
+            None => Ok(()),
+            Some(Conflict::Cancelled(id)) => Err(PayError::Cancelled(id)),
+            Some(Conflict::OtherContent(id)) => Err(PayError::OtherContent(id)),
+            Some(Conflict::EarlierRelease(_)) => Err(IdError::EarlierOrder.into()),
+        }
+    }
+
+    /// Returns the receipt ID of the first row that has failed and is due again.
+    pub(crate) fn find_due_failure(&self) -> Option<TransactionId> {
+        let row = self.state.iterate_due_rows().find_map(|index| self.state.get_receipt(index))?;
+        Some(self.parts[row.part_position][row.leg_index].receipt.id)
+    }
+
+    /// Returns the plan of the next part, or the reason why none may be signed. A row must be due.
+    pub(crate) fn plan_part(&self, is_settled: bool) -> Result<PartPlan<'_>, PayError> {
+        let account = self.chain.get_account_settings();
+        let audit = self.chain.get_audit();
+        self.check_conflict()?;
+        if self.order.is_failure_final
+            && let Some(id) = self.find_due_failure()
+        {
+            return Err(PayError::RetryableFailure(id));
+        }
+        let first_leg = &self.order.legs[self.state.iterate_due_rows().next().expect("a row is due")];
+        let part_index = self.get_next_part_index();
+        if let Some(id) = self.order.id {
+            id.check_signing(first_leg, audit.protocol_version, audit.timestamp_ms)?;
+            if !self.order.is_presigned {
+                account.earlier_orders.check_signing(id, part_index)?;
+            }
+        }
+        if let Some(reason) = &account.refusal {
+            return Err(PayError::Refused(reason.clone()));
+        }
+        let time_ms = self.get_time_ms();
+        if self.order.limit_ms.is_some_and(|limit_ms| limit_ms <= time_ms) {
+            return Err(PayError::DeadlinePassed);
+        }
+        let preferred_ms = time_ms + account.validity.as_millis() as u64;
+        Ok(PartPlan {
+            state: &self.state,
+            legs: self.order.legs,
+            parts: &self.parts,
+            key: self.order.id.map(|id| id.build_key(part_index, first_leg, self.order.is_failure_final)),
+            time_ms,
+            valid_until_ms: self.order.limit_ms.into_iter().chain(self.get_end_ms()).fold(preferred_ms, u64::min),
+            max_leg_count: self.max_leg_count,
+            is_settled,
+        })
+    }
+
+    fn get_time_ms(&self) -> u64 {
+        self.chain.get_local_time_ms().max(self.chain.get_audit().timestamp_ms)
+    }
+
+    /// Returns whether a row is due, and the order's ID has not expired.
+    pub(crate) fn can_send(&self) -> bool {
+        self.has_due_rows() && self.get_end_ms().is_none_or(|end_ms| end_ms > self.get_time_ms())
+    }
+
+    /// Returns the latest timestamp of a block that can execute the order's ID.
+    fn get_end_ms(&self) -> Option<u64> {
+        Some(u64::from(self.order.id?.get_deadline_s()?) * 1000 + 999)
+    }
+
+    /// Sends the due rows. After a timeout it returns `Ok`, and rows without an outcome remain.
+    pub(crate) async fn execute_rows(&mut self, builder: &mut impl PartBuilder) -> Result<(), PayError> {
+        while self.has_due_rows() {
+            let result = match self.chain.get_account_settings().timeout {
+                Some(timeout) => match tokio::time::timeout(timeout, self.advance_order(builder)).await {
+                    Ok(result) => result,
+                    // An earlier run's failure is not the result of a row that this run has yet to send.
+                    Err(_) if self.sent_part.is_none() && self.find_due_failure().is_some() => Err(PayError::TimedOut),
+                    Err(_) => Ok(false),
+                },
+                None => self.advance_order(builder).await,
+            };
+            let sent_id = self.sent_part.as_ref().map(|part| part.first_id);
+            if !result.map_err(|error| error.mark_unresolved(sent_id))? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `true` once the order has a further part or has expired, and `false` if `builder` has nothing to send.
+    async fn advance_order(&mut self, builder: &mut impl PartBuilder) -> Result<bool, PayError> {
+        let part_count = self.parts.len();
+        let mut is_settled = false;
+        let mut claim_count = 0;
+        loop {
+            self.read_parts(is_settled || claim_count > 0).await?;
+            if self.parts.len() > part_count {
+                return Ok(true);
+            }
+            // One gateway can make that claim falsely, and an honest one can be a block ahead of its receipts.
+            if claim_count > self.chain.get_account_settings().gateway_count {
+                return Err(PayError::KeyUsed);
+            }
+            if let Some(end_ms) = self.get_end_ms().filter(|end_ms| *end_ms <= self.get_time_ms()) {
+                return Box::pin(self.prove_expiry(end_ms)).await.map(|()| true);
+            }
+            let result = match self.plan_part(is_settled) {
+                Ok(plan) => builder.build_part(&plan).await,
+                Err(error) => Err(error),
+            };
+            let (submission, row_indices) = match result {
+                Ok(Some(part)) => part,
+                Ok(None) if is_settled => return Ok(false),
+                Err(error) if is_settled || error.is_conclusive() => return Err(error),
+                // The latest block, or a gateway that was not asked, can have the funds or this very order.
+                Ok(None) | Err(_) => {
+                    self.chain.fetch_settled_audit().await?;
+                    is_settled = true;
+                    continue;
+                }
+            };
+            match self.send_part(submission, row_indices, claim_count).await? {
+                KeyStatus::Resolved => return Ok(true),
+                KeyStatus::Claimed if claim_count > 0 => {
+                    self.chain.fetch_settled_audit().await?;
+                    claim_count += 1;
+                }
+                KeyStatus::Claimed => claim_count += 1,
+                KeyStatus::Open => is_settled = false,
+            }
+        }
+    }
+
+    async fn send_part(
+        &mut self,
+        submission: Submission,
+        row_indices: Vec<usize>,
+        gateway_index: usize,
+    ) -> Result<KeyStatus, PayError> {
+        let account = self.chain.get_account_settings();
+        let first_id = submission.compute_first_id(&account.chain_id, &account.address);
+        let row_count = row_indices.len();
+        let keyless_range = match &submission {
+            Submission::Signed { transaction, key: None, .. } => Some(TimeRange::from_body(&transaction.body)),
+            _ => None,
+        };
+        let has_earlier_attempt = self.sent_part.is_some();
+        self.sent_part = Some(SentPart { first_id, row_indices, has_earlier_attempt });
+        self.chain.report_progress(|| Progress::Signed { first_id, row_count });
+        match self.chain.submit_part(submission, gateway_index).await {
+            AttemptResult::Executed(part) => {
+                self.apply_part(part);
+                Ok(KeyStatus::Resolved)
+            }
+            AttemptResult::Refused(_, ResultCode::KEY_USED) => {
+                // The part is another run's, so its failures are due again.
+                self.sent_part.take_if(|part| !part.has_earlier_attempt);
+                match self.read_next_part(true).await? {
+                    true => Ok(KeyStatus::Resolved),
+                    false => Err(PayError::KeyUsed),
+                }
+            }
+            AttemptResult::Refused(id, code) => {
+                self.sent_part.take_if(|part| !part.has_earlier_attempt);
+                Err(PayError::RefusedByLedger(id, code))
+            }
+            AttemptResult::Forbidden(cause) => {
+                self.sent_part.take_if(|part| !part.has_earlier_attempt);
+                Err(PayError::Forbidden(cause))
+            }
+            AttemptResult::NotSent(cause) => Err(PayError::NotSent(cause)),
+            AttemptResult::KeyClaimed if keyless_range.is_none() => Ok(KeyStatus::Claimed),
+            AttemptResult::KeyClaimed | AttemptResult::Unanswered => match keyless_range {
+                // No key would refuse a second transaction, so the run ends with this one.
+                Some(range) => Box::pin(self.resolve_keyless_part(range)).await,
+                None => {
+                    if row_count > MAX_SMALL_LEG_COUNT {
+                        self.max_leg_count = row_count / SHRINK_DIVISOR;
+                    }
+                    Ok(KeyStatus::Open)
+                }
+            },
+        }
+    }
+
+    /// Finds the receipts of the sent part, whose transaction can execute in `range`, or proves that it has none.
+    async fn resolve_keyless_part(&mut self, range: TimeRange) -> Result<KeyStatus, PayError> {
+        let SentPart { first_id, row_indices, .. } = self.sent_part.as_ref().expect("the part is sent");
+        let (first_id, row_count) = (*first_id, row_indices.len());
+        // The caller's builder sends an offline transaction again while it is valid.
+        if range.is_offline && self.get_time_ms() < range.end_ms {
+            return Ok(KeyStatus::Open);
+        }
+        let first_sequence = (!range.is_offline).then_some(self.start_sequence);
+        let mut scan = ReceiptScan::start(self.chain, range, first_sequence).await?;
+        match scan.find_part(|receipt| (receipt.receipt.id == first_id).then_some(row_count)).await? {
+            Some(part) => self.apply_part(part),
+            None => self.mark_expired(scan.get_height()),
+        }
+        Ok(KeyStatus::Resolved)
+    }
+
+    /// Subtracts every part that the ID has, up to its last block at `end_ms`, and marks the other rows as expired.
+    async fn prove_expiry(&mut self, end_ms: u64) -> Result<(), PayError> {
+        let account = self.chain.get_account_settings();
+        let id = self.order.id.expect("only an ID expires");
+        // The receipts of a busy account take long to read, and another gateway can have those of the order.
+        self.read_parts(true).await?;
+        if !self.has_due_rows() {
+            return Ok(());
+        }
+        self.check_conflict()?;
+        if !self.order.is_new {
+            account.earlier_orders.check_lifetime(id).map_err(|error| PayError::UnprovenExpiry(error.to_string()))?;
+        }
+        let is_split = account.export_time_ms.is_some_and(|export_time_ms| export_time_ms >= id.get_start_ms());
+        if is_split && id.is_timed() && !self.order.is_new {
+            return Err(PayError::UnprovenExpiry("the chain from which this one was exported can have paid it".into()));
+        }
+        let range = TimeRange { start_ms: id.get_start_ms(), end_ms, is_offline: false };
+        let first_sequence = match self.parts.last() {
+            Some(part) => Some(part[part.len() - 1].receipt.outgoing_sequence + 1),
+            None => self.order.is_new.then_some(self.start_sequence),
+        };
+        let mut scan = ReceiptScan::start(self.chain, range, first_sequence).await?;
+        while self.has_due_rows() {
+            let prefix = id
+                .derive_key_id(self.get_next_part_index())
+                .compute_receipt_prefix(&account.chain_id, &account.address);
+            let get_leg_count = |receipt: &crate::FinalReceipt| {
+                Some(receipt.parse_id()).filter(|it| it.prefix == prefix).map(|it| usize::from(it.leg_count))
+            };
+            match scan.find_part(get_leg_count).await? {
+                Some(part) => self.apply_part(part),
+                None => {
+                    self.check_conflict()?;
+                    self.mark_expired(scan.get_height());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn mark_expired(&mut self, height: Height) {
+        self.sent_part = None;
+        self.expiry_height = Some(height);
+    }
+
+    /// Returns the state of each row.
+    pub(crate) fn list_results(&self) -> Vec<RowResult> {
+        let describe_row = |index| {
+            let Some(row) = self.state.get_receipt(index) else { return RowResult::NOT_SENT };
+            let crate::FinalReceipt { receipt, height, .. } = &self.parts[row.part_position][row.leg_index];
+            RowResult {
+                id: Some(receipt.id),
+                outcome: Some(RowOutcome::Executed { height: *height, code: receipt.code, is_final: row.is_final }),
+                is_from_earlier_run: !self.is_own_part[row.part_position],
+            }
+        };
+        let mut results = Vec::from_iter((0..self.order.legs.len()).map(describe_row));
+        if let Some(height) = self.expiry_height {
+            for index in self.state.iterate_due_rows() {
+                results[index] = RowResult { outcome: Some(RowOutcome::Expired { height }), ..RowResult::NOT_SENT };
+            }
+        }
+        if let Some(SentPart { first_id, row_indices, .. }) = &self.sent_part {
+            for (leg_index, index) in row_indices.iter().enumerate() {
+                results[*index] = RowResult { id: Some(first_id.to_receipt_id(leg_index)), ..RowResult::NOT_SENT };
+            }
+        }
+        results
+    }
+
+    /// Returns the receipts of an indivisible order that has executed, and whether they precede this run's attempts.
+    pub(crate) fn get_executed_part(&self) -> Result<(Part, bool), PayError> {
+        match (self.list_results()[0], self.state.get_receipt(0)) {
+            (RowResult { outcome: Some(RowOutcome::Executed { .. }), is_from_earlier_run, .. }, Some(row)) => {
+                Ok((self.parts[row.part_position].clone(), is_from_earlier_run))
+            }
+            (RowResult { outcome: Some(RowOutcome::Expired { height }), .. }, _) => Err(PayError::Expired(height)),
+            _ => Err(PayError::TimedOut),
+        }
+    }
+}
+
+/// What an attempt has shown about the key of the next part.
+enum KeyStatus {
+    /// The part is subtracted, or has expired.
+    Resolved,
+    /// A gateway claims that it is used.
+    Claimed,
+    /// Nothing.
+    Open,
+}

@@ -1,0 +1,174 @@
+//! `tilbury account change-over`, and the places in which payers find its file.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tilbury_payer::{
+    Changeover, ChangeoverSources, EarlierJournal, Payer, PayerConfig, PayerSetup, Signer, find_journals,
+    read_earlier_orders,
+};
+use tilbury_types::{Address, Genesis};
+
+use super::account_key::{AccountKey, get_token_uri};
+use super::client_arguments::create_runtime;
+use super::governance::ChainArguments;
+use super::trust_arguments::find_state_directory;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(super) struct ChangeoverArguments {
+    /// The file from `tilbury account change-over`, on a chain that release 0.5.0 has used. The default is the key's file
+    /// with the suffix .changeover, or else a file beside the default --state.
+    #[arg(long = "changeover", value_name = "FILE")]
+    path: Option<PathBuf>,
+}
+
+/// Returns the changeover at `path`, or `None` if there is no such file.
+fn read_changeover(path: &Path) -> anyhow::Result<Option<Changeover>> {
+    let read_file = || match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => anyhow::Ok(Some(Changeover::from_bytes(&result?)?)),
+    };
+    read_file().with_context(|| format!("cannot read the changeover {}", path.display()))
+}
+
+impl ChangeoverArguments {
+    /// Returns the paths at which the changeover of `account` can be, in order of preference.
+    fn list_paths(&self, genesis: &Genesis, account: &Address, key_path: Option<&Path>) -> Vec<PathBuf> {
+        if let Some(path) = &self.path {
+            return vec![path.clone()];
+        }
+        // Resolving symbolic links gives all names of a key the same file.
+        let key_path = key_path.filter(|path| get_token_uri(path).is_none()).and_then(|path| path.canonicalize().ok());
+        let state_path =
+            find_state_directory().map(|it| it.join(format!("{}.{account}.changeover", genesis.compute_chain_id())));
+        key_path.map(|path| path.with_added_extension("changeover")).into_iter().chain(state_path).collect()
+    }
+
+    /// Returns the changeover of `account` on the chain of `genesis`, if it has one.
+    pub(super) fn load_changeover(
+        &self,
+        genesis: &Genesis,
+        account: &Address,
+        key_path: Option<&Path>,
+    ) -> anyhow::Result<Option<Changeover>> {
+        let chain_id = genesis.compute_chain_id();
+        if let Some(path) = &self.path {
+            let changeover =
+                read_changeover(path)?.with_context(|| format!("--changeover {} does not exist", path.display()))?;
+            changeover.check_owner(&chain_id, account).with_context(|| format!("--changeover {}", path.display()))?;
+            return Ok(Some(changeover));
+        }
+        for path in self.list_paths(genesis, account, key_path).iter().filter(|_| genesis.has_earlier_orders()) {
+            // A key can have accounts on several chains, and sign for several accounts.
+            if let Some(changeover) = read_changeover(path)?.filter(|it| it.check_owner(&chain_id, account).is_ok()) {
+                return Ok(Some(changeover));
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[derive(clap::Args)]
+pub(super) struct Arguments {
+    #[command(flatten)]
+    chain: ChainArguments,
+    /// The account's key, beside which its journal is. Nothing is signed.
+    #[arg(long, value_name = "FILE", required_unless_present = "account")]
+    key: Option<PathBuf>,
+    /// The account. The default is the address of --key.
+    #[arg(long, value_name = "ADDRESS")]
+    account: Option<Address>,
+    #[command(flatten)]
+    changeover: ChangeoverArguments,
+    /// State that every payer of release 0.5.0 or earlier has stopped for this account, and that their transactions,
+    /// signed files and quotes have expired.
+    #[arg(long, required = true)]
+    confirm_stopped: bool,
+    /// Confirm that from now on, each transaction under a name that is no UUIDv7 also pays its asset's account price.
+    #[arg(long, required = true)]
+    accept_key_price: bool,
+    /// A journal of the account, in addition to those in the default places. Repeat it for each.
+    #[arg(long = "journal", value_name = "FILE")]
+    journals: Vec<PathBuf>,
+    /// State that no ID of a time for which neither a journal nor a gateway has the receipts will be used again.
+    #[arg(long)]
+    accept_history_gap: bool,
+    /// Read no receipts, and state that no ID outside the journals will be used again.
+    #[arg(long)]
+    skip_receipts: bool,
+}
+
+impl Arguments {
+    fn open_journals(&self, account: &Address) -> anyhow::Result<Vec<EarlierJournal>> {
+        let mut journals = Vec::new();
+        for path in &self.journals {
+            let journal = EarlierJournal::open(path)?;
+            ensure!(journal.account == *account, "--journal {} is that of account {}", path.display(), journal.account);
+            journals.push(journal);
+        }
+        for path in find_journals(self.key.as_slice(), find_state_directory().as_deref(), account) {
+            // Another key can have replaced the one that created it.
+            journals.extend(Some(EarlierJournal::open(&path)?).filter(|journal| journal.account == *account));
+        }
+        Ok(journals)
+    }
+}
+
+pub(super) fn change_over(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
+    let genesis = arguments.chain.genesis.read_genesis()?;
+    ensure!(
+        genesis.has_earlier_orders(),
+        "this chain has started with protocol version 6, so no account needs a changeover"
+    );
+    let account = match (arguments.account, &arguments.key) {
+        (Some(account), _) => account,
+        (None, key) => AccountKey::open(key.as_ref().context("--key or --account is required")?)?.get_address(),
+    };
+    let mut paths = arguments.changeover.list_paths(&genesis, &account, arguments.key.as_deref());
+    // Its keys are kept, because the receipts that it was made from can be pruned by now, or be those of an earlier chain.
+    let mut previous = None;
+    for path in paths.clone() {
+        match read_changeover(&path)? {
+            Some(changeover) if changeover.get_account() != account => paths.retain(|other_path| *other_path != path),
+            changeover => previous = previous.or(changeover),
+        }
+    }
+    ensure!(!paths.is_empty(), "pass the path of a new file as --changeover");
+    let sources = ChangeoverSources {
+        journals: arguments.open_journals(&account)?,
+        previous,
+        accepts_history_gap: arguments.accept_history_gap,
+        skips_receipts: arguments.skip_receipts,
+    };
+    let journal_count = sources.journals.len();
+    let pool = arguments.chain.gateways.create_pool()?;
+    let state = arguments.chain.trust.load_state(&genesis, &pool)?;
+    let changeover = create_runtime()?.block_on(async {
+        let setup = PayerSetup::new(&genesis, Signer::Offline(account), None, PayerConfig::default());
+        let connection = Payer::connect(pool, state.light_client.clone(), setup).await;
+        // Nothing is sent, so the account's receipts need not be followed.
+        let (payer, _) = connection.map_err(|error| state.explain_error(error))?;
+        let result = read_earlier_orders(&payer, sources).await;
+        state.save_state(&payer.get_light_client(), output);
+        anyhow::Ok(result?)
+    })?;
+    let bytes = changeover.to_bytes();
+    let write_file = |path: &PathBuf| {
+        path.parent().filter(|it| !it.as_os_str().is_empty()).map_or(Ok(()), tilbury_files::create_directory)?;
+        anyhow::Ok(tilbury_client::write_file_atomically(path, &bytes)?)
+    };
+    // A key's directory can be read-only, and one copy suffices.
+    let results = Vec::from_iter(paths.iter().map(|path| write_file(path).map(|()| path)));
+    let path = results.into_iter().reduce(Result::or).expect("there is a path")?;
+    let key_count = changeover.get_digests().len();
+    output.print_result(
+        &json!({ "account": account, "changeover": path, "key_count": key_count, "journal_count": journal_count }),
+        format_args!(
+            "wrote {}, with {key_count} earlier keys from the receipts and {journal_count} journals; give it to each payer of {account}",
+            path.display()
+        ),
+    )
+}

@@ -1,0 +1,111 @@
+# Paying once: one ID per order, and one engine
+
+## Problem
+
+Until 0.5.0 the ledger forgot every key at its deadline. So a payer had to work out whether an order had executed, from a local journal, a deadline that the
+caller had to repeat, and the denials of gateways. Four engines did that in four ways, and 17 known issues remained. With the deadlines of 15 days that the manual offered, the key
+table admitted only 116 keys/s.
+
+## Decision
+
+Every order has an ID, and the ledger refuses its repetition. A payer stores nothing.
+
+| ID | it can execute | the ledger keeps it | extra cost |
+|---|---|---|---|
+| a UUIDv7 | for ten minutes from its own time | for that time | none |
+| any other text | at any time | for ever | the account price |
+
+`engine.rs` has the one loop. It reads the receipts of parts 0, 1, 2 and so on, subtracts them, and signs the first part without one. A gateway that hides a part causes a
+refused transaction, and never a second payment. Payments, files, refunds, holds, exchanges and signed files differ only in their `PartBuilder`. `tilbury-orders` has the rules without
+I/O: keys, deadlines, the subtraction and the changeover. The npm package gets its keys and the changeover from that crate through WebAssembly, and keeps its own short loop for
+single payments.
+
+The sources of the payer, without its model, shrank from 10,842 to 6,574 lines, `tilbury-orders` included.
+
+## Costs
+
+An entry takes 27 bytes ([key-table.md](key-table.md)). These figures are calculated.
+
+| | entries | memory |
+|---|--:|--:|
+| UUIDv7s at 100,000/s, for ten minutes and the bucket's minute | 66 million | 1.8 GB |
+| all names, ever | at most 100 million | 2.7 GB |
+
+With four assets, each has a quota of 75 million, 90 million with short keys, and 25 million names. So one asset carries 100,000/s and a surge of 250,000/s for 15 s.
+
+- Names are finite. At one per second, 100 million last three years. A full quota refuses new names and repeats nothing.
+- A named payment costs 0.11 USD instead of 0.01 with the default prices. A file pays the price once per 16,384 rows.
+- `expired` reads all of the account's receipts of the ten minutes: 750,000 at 1,250/s.
+- Payments under two IDs are no longer compared. The old comparison could not see another machine's transaction in flight, so it was never a guarantee.
+- A file's part is signed only after the previous one is final. The old payer continued from a commit certificate.
+- A payer no longer notices that its earlier results came from an abandoned fork, because it has none. A rerun pays what the continuing chain lacks.
+
+## The changeover
+
+A name that 0.5.0 has used looks new once the ledger has forgotten it, and 0.5.0 can still pay after the switch to version 6. So on a chain that has started earlier, or
+from an export, a payer signs no name until the operator has run `account change-over`. That states that the old payers have stopped, and lists the old keys from receipts and
+journals in a file. The payer refuses the listed IDs. It proves no UUIDv7 `expired` whose lifetime precedes the changeover, because 0.5.0 can have paid it under any deadline.
+
+The genesis hash of a chain that starts with version 6 has its own suffix, so a payer knows offline that such a chain needs none of this.
+
+## Options that lost
+
+| option | why |
+|---|---|
+| A UUIDv7 lasts an hour | At 100,000/s that fills an asset's quota in 32 minutes. |
+| Only permanent keys | 5,000/s need 4.3 TB a year. |
+| Only timed IDs | Payrolls, deposits and refunds have names without a time, and every script would break. |
+| Order numbers in a compact set per account | A restored back end reuses a number, and a new order is reported as paid. Sparse numbers do not compress. |
+| A provable record per order | It takes 106 bytes instead of 27 ([payment-keys.md](payment-keys.md)). Safety needs no proof of absence, and a cancellation supplies a final answer. |
+| Treat a name as new unless a journal or a gateway shows it | It pays again where 0.5.0 stops with `history_gap`. |
+| Change over automatically at the first run | Only the operator knows that no payer of 0.5.0 remains. |
+| Record the changeover as a receipt | Gateways prune it, and it cannot hold the list of old names. |
+| Record the changeover in the ledger, and refuse old payers there | It needs a new provable record. The list of old names would still be a file. |
+| Send a permanent cancellation for each old name | It costs the price and the quota of every order in the account's history. |
+| Prove the chain's first version with header 1 | Pruned gateways lack it, and offline signers need the answer too. |
+| Normalize the case of a UUIDv7 | Release 0.5.0 derives the key from the exact text, and both must get the same key. |
+
+## The model
+
+`tilbury-payer/src/model` runs the real engine and changeover on the real ledger, with 300 seeds in CI. Stateless runs on several machines are interleaved and killed at every request.
+Gateways lose answers, lag, hide and prune receipts, and claim falsely that a key is used. Clocks are wrong, files are sorted, edited and cancelled, a payer of 0.5.0 precedes the
+changeover, and the chain is exported. No row may be paid twice, and no reported outcome may differ from the ledger's. With the changeover skipped, the model finds both faults.
+
+It does not cover the code between the engine and the gateways (`gateways/`), or the builders of refunds, holds, exchanges and signed files. Those have only tests on real clusters.
+
+## Replaced and deleted tests
+
+The old model tested the journal and the comparisons, and went with them. Paths are below `crates/tilbury/tests` unless they start with `payer`.
+
+| removed | what covers the accident now |
+|---|---|
+| payer `model/mod.rs`, `orders.rs` and `reruns.rs`: crashes, races, cancellations, final failures, expiry, exports and earlier releases | `no_row_is_paid_twice_and_every_report_is_true`; `model/cases.rs`; `service::order_table`; `crashes` |
+| payer `disabling_any_guard_causes_a_violation` | `model_finds_both_faults_of_a_payer_that_skips_the_changeover`. It is weaker: only that guard is disabled. |
+| all tests that a payment under another name, or a renamed file under a new one, is refused | Nothing, because two IDs are two orders: `known_issue_other_name_is_invisible`. A script without an ID is refused: `script_without_an_id_is_refused_and_a_new_order_prints_one_for_its_retry`. One comparison remains: `failed_row_that_was_paid_by_hand_is_retried_only_with_a_confirmation`. |
+| payer `model/forks.rs`, `journal_of_an_abandoned_fork_stops_the_run_until_it_is_renamed` | Nothing, because no result is stored. `frozen_payer_reports_no_row_as_paid` covers a conflict during a run. |
+| payer `migrations/tests.rs`, `released_journal_opens_with_every_attempt_and_becomes_one_file` | `journal_of_each_format_names_its_batch_and_no_other`; `operations/released_clients.rs` |
+| the tests that a batch of 0.1.0 to 0.4.0 continues | It is refused now: `released_clients.rs`; `upgrade/payers.rs`; `earlier_name_is_not_paid_again_without_its_journal_or_its_receipt` |
+| `journal_file_is_complete_by_itself_after_any_signal`, `rerun_after_a_crash_sends_the_same_transactions`, `edited_pending_row_is_paid_only_if_its_old_transaction_never_executed` | `copy_of_the_key_continues_a_file_after_any_signal`; `rerun_after_a_crash_pays_each_row_once_whether_or_not_its_transaction_was_lost`; `reverting_the_edit_of_a_paid_row_is_refused` |
+| `proves_that_a_discarded_transfer_never_executed_and_then_signs_it_again`, `audit_of_a_stale_block_proves_that_a_transfer_never_executed` | `timed_id_pays_once_within_its_ten_minutes_and_is_then_proven_to_have_expired`; `lost_transaction_without_a_key_is_proven_to_have_expired_and_is_not_signed_again` |
+| the cancellations of a file by its path | A path is no name: `cancellation_revokes_the_refund_rows_of_a_file_that_it_is_hidden_from` |
+| `service/missing_receipts.rs`: three tests with keys that lapse; npm's test of a lapsed key | the three tests that replace them there; `an order is paid once under any deadline, although its look-up is denied` |
+| `deposit_in_the_journal_of_a_former_issuer_is_refused_after_an_export` | `deposit_of_a_former_issuer_needs_a_confirmation_after_an_export` |
+| payer `model/timing.rs`, `options.rs`, and the cases of deposits, refund rows and joined files | Partly: `paying_once/funds.rs`, `keys.rs` and `reruns.rs`, and `payer_links`. A slow signer and a fee that rises during a run have no test. |
+
+| removed known issue | passing test |
+|---|---|
+| `order_with_another_deadline` | `order_with_another_deadline_is_not_paid_again_after_pruning` |
+| `resembles_a_default_one` | `final_failure_is_not_retried_by_a_run_without_a_deadline` |
+| `never_executed_ignores` | `name_is_not_reported_unpaid_while_another_machine_can_pay_it` |
+| `retries_a_failed_quote` | `failed_order_of_an_earlier_release_is_never_retried` |
+| `export_of_release_0_4` | `timed_id_that_was_paid_before_an_export_is_not_reported_as_expired`, and the model's exports |
+| `unnamed_payment_in_flight` | `script_without_an_id_is_refused_and_a_new_order_prints_one_for_its_retry` |
+| `misstate_the_signers` | `only_gateway_that_misstates_the_signers_of_a_dealer_gets_no_payment` |
+| `refund_numbers_differ` | `command_and_service_give_a_refund_the_same_number_after_a_failure` |
+| `release_without_keys` | `service_refuses_a_batch_of_a_release_without_keys` |
+| `blocks_keyed_npm_payments` | `a keyed payment is sent although one gateway has pruned its receipts and a spare one is down` |
+| `first_release_pays`, `order_overlaps_a_payment`, `refund_row_of_release_0_4` | None. They need a running payer of an earlier release, which the changeover excludes. |
+| `unpaid_batch_repeats_its_replacement` | None. It is a case of `other_name_is_invisible`, which remains. |
+
+Assertions that changed with the rules: a name costs the account price; another deadline is no conflict; a refund's failure is final, and uses its number; no account pays for an
+upgrade transaction. The proxy fault `LostReceipts` also drops key proofs, because the payer now asks for them.
