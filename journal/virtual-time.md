@@ -51,3 +51,8 @@ Regression seeds now have their own generator, and the default follows `LATEST_P
 
 In the seeds 200 to 1,999, 47,240 of 59,555 final blocks had version 6. One seed failed, 407. A Byzantine seat of five forged a signal while another seat was outdated, and the check
 had counted the forger as unable to signal. That exceeds the assumed third, so the check changed. The simulator still detected all 23 of its mutations.
+
+## The consumer's tests
+
+51 of them moved unchanged. Those with a webhook, a second thread or a proxy on sockets stay in real time. So do the tests of group commits, which need one write of
+over 8 KB to arrive at once.

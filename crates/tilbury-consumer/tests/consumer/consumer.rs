@@ -122,7 +122,7 @@ pub(crate) fn build_payout(amount: u64, partner_address: &[u8]) -> Transfer {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn terminal_records_each_imported_invoice_once_across_restarts() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("till.db"));
@@ -159,7 +159,7 @@ async fn terminal_records_each_imported_invoice_once_across_restarts() {
     assert_eq!(error.to_string(), "invoice \"A\" already exists with another asset or amount");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn bridge_parks_unpayable_items_and_continues() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("partner.db"));
@@ -199,7 +199,7 @@ impl PaymentHandler for FailingBridge {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn failed_commit_stores_nothing_and_skips_nothing() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("partner.db"));
@@ -214,7 +214,7 @@ async fn failed_commit_stores_nothing_and_skips_nothing() {
     assert_eq!(Bridge::read_balances(&path).unwrap()[0].amount, Amount(7));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn frozen_bridge_pays_nothing_until_a_checkpoint_is_imported() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));

@@ -72,7 +72,7 @@ async fn recover_from_fork<H: PaymentHandler + Default>(
     assert_eq!(list_amounts(read_abandoned_records(path).unwrap()), [2, 8, 16]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn recovered_bridge_pays_each_payment_of_the_continuing_chain_once() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let path = directory.path().join("partner.db");
@@ -80,7 +80,7 @@ async fn recovered_bridge_pays_each_payment_of_the_continuing_chain_once() {
     assert_eq!(Bridge::read_balances(&path).unwrap()[0].amount.0, 127);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn recovered_till_renumbers_the_payment_of_an_invoice() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (path, invoice) = (directory.path().join("till.db"), build_invoice("A", 4));
@@ -97,7 +97,7 @@ async fn recovered_till_renumbers_the_payment_of_an_invoice() {
     assert_eq!(checkout.read_invoice(&invoice.reference).unwrap().status, expected_status);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn recovered_bridge_pays_nothing_until_it_is_assigned_again() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let path = directory.path().join("partner.db");
@@ -124,7 +124,7 @@ async fn leave_fork<H: PaymentHandler + Default>(path: &Path, chain: &MockChain)
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn totals_that_reveal_a_fork_freeze_the_stopped_till() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (fork, path) = (chain.create_fork(), directory.path().join("till.db"));
@@ -137,7 +137,7 @@ async fn totals_that_reveal_a_fork_freeze_the_stopped_till() {
     assert!(tilbury_consumer::read_light_client(&path).unwrap().get_conflict().is_some(), "{failure_cause:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn rerun_of_an_abandoned_order_with_another_deadline_is_parked() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let path = directory.path().join("partner.db");
@@ -150,7 +150,7 @@ async fn rerun_of_an_abandoned_order_with_another_deadline_is_parked() {
     assert_eq!(list_outcomes(&read_payment_records::<Bridge>(&path, 5, 1).unwrap()), [(5, "possibly_processed")]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn bridge_that_has_seen_only_the_abandoned_fork_freezes_at_its_restart() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
@@ -163,7 +163,7 @@ async fn bridge_that_has_seen_only_the_abandoned_fork_freezes_at_its_restart() {
     assert!(tilbury_consumer::read_light_client(&path).unwrap().get_conflict().is_some());
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn recovered_bridge_parks_the_payments_whose_numbers_it_has_pruned_on_the_fork() {
     for last_pruned_sequence in [2, 5] {
         let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
@@ -182,7 +182,7 @@ async fn recovered_bridge_parks_the_payments_whose_numbers_it_has_pruned_on_the_
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn recovered_bridge_parks_the_payments_whose_numbers_it_has_skipped_on_the_fork() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));

@@ -79,7 +79,7 @@ fn assert_replaced<T: std::fmt::Debug>(result: Result<T, ClientError>, store_id:
     assert_eq!(result.unwrap_err().to_string(), expected_error.to_string());
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn replaced_bridge_pays_up_to_the_assignment_whether_it_runs_restarts_or_is_rolled_back() {
     let lane = Lane::create();
     let (path, store_id) = lane.create_store("first.db", None).await;
@@ -113,7 +113,7 @@ async fn replaced_bridge_pays_up_to_the_assignment_whether_it_runs_restarts_or_i
     assert_eq!([read_balance(&path), read_balance(&successor_path)], [1 + 2 + 16, 4 + 8]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn assignment_of_a_stranger_neither_starts_nor_stops_a_bridge() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let gateway = MockGateway::start(&chain, Fault::None);
@@ -131,7 +131,7 @@ async fn assignment_of_a_stranger_neither_starts_nor_stops_a_bridge() {
     assert_eq!(list_outcomes(&records), [(1, "no_partner_address"), (2, "fulfilled")]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn new_store_adopts_the_payments_of_a_lost_one_only_if_it_is_told_to() {
     for (first_sequence, expected_balance, last_skipped_sequence) in [(None, 8, 4), (Some(2), 2 + 4 + 8, 1)] {
         let lane = Lane::create();
@@ -147,7 +147,7 @@ async fn new_store_adopts_the_payments_of_a_lost_one_only_if_it_is_told_to() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn bridge_waits_at_a_gap_and_needs_a_new_assignment_once_it_is_skipped() {
     let lane = Lane::create();
     let (path, store_id) = lane.create_store("partner.db", None).await;

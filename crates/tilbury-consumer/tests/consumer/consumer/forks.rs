@@ -16,7 +16,7 @@ use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn cross_check_freezes_on_a_shorter_fork_in_the_same_or_an_earlier_term() {
     for lead_block_count in [6, 50] {
         let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
@@ -35,7 +35,7 @@ async fn cross_check_freezes_on_a_shorter_fork_in_the_same_or_an_earlier_term() 
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn gateway_that_is_only_behind_freezes_nothing() {
     let chain = MockChain::new();
     let earlier_chain = chain.create_fork();
@@ -47,7 +47,7 @@ async fn gateway_that_is_only_behind_freezes_nothing() {
     assert_eq!(client.cross_check_gateways().await.unwrap().len(), 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn frozen_till_opens_and_settles_no_invoice() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (fork, path) = (chain.create_fork(), directory.path().join("till.db"));
@@ -78,7 +78,7 @@ async fn frozen_till_opens_and_settles_no_invoice() {
     assert!(matches!(result, Err(StorageError::Invoice(InvoiceError::UnknownAcceptance(1)))), "{result:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: the client follows a false chain")]
 async fn known_issue_expired_client_accepts_a_false_checkpoint_of_a_leaked_key() {
     let chain = MockChain::new();
@@ -114,7 +114,7 @@ async fn assert_freeze<H: PaymentHandler>(path: &Path, mut consumer: Consumer<H>
     assert_eq!(read_payment_records::<H>(path, 1, 1).unwrap(), []);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn freeze_of_a_cross_check_precedes_the_payout() {
     use Fault::{None, RefusedFinalityProofs};
     for (block_count, fork_block_count, fault) in [(3, 0, None), (53, 0, RefusedFinalityProofs), (3, 50, None)] {
@@ -134,7 +134,7 @@ async fn freeze_of_a_cross_check_precedes_the_payout() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn payment_of_a_fork_below_a_confirmed_block_is_not_paid() {
     let chain = MockChain::new();
     let fork = chain.create_fork();
@@ -148,7 +148,7 @@ async fn payment_of_a_fork_below_a_confirmed_block_is_not_paid() {
     assert_bridge_freezes(&tempfile::tempdir().unwrap().path().join("partner.db"), &chain, &gateways).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn payment_that_a_fork_puts_in_a_gap_is_not_paid() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
@@ -170,7 +170,7 @@ async fn payment_that_a_fork_puts_in_a_gap_is_not_paid() {
     assert_freeze(&path, terminal).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn payout_of_a_longer_fork_waits_while_its_gateway_withholds_the_comparison() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
@@ -185,7 +185,7 @@ async fn payout_of_a_longer_fork_waits_while_its_gateway_withholds_the_compariso
     tokio::join!(assert_bridge_freezes(&path, &chain, &gateways), extend_chain);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn restarted_bridge_verifies_a_chain_with_other_sets_without_the_gateway_of_its_fork() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
@@ -198,7 +198,7 @@ async fn restarted_bridge_verifies_a_chain_with_other_sets_without_the_gateway_o
     assert_bridge_freezes(&path, &chain, &gateways).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn gateway_that_is_only_behind_stops_no_payout() {
     for block_count in [6, 50] {
         let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
@@ -216,7 +216,7 @@ async fn gateway_that_is_only_behind_stops_no_payout() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn gateway_that_answers_no_cross_check_stops_no_payout() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let faults = [Fault::None, Fault::UnansweredFinalityProofs, Fault::RefusedFinalityProofs];
@@ -240,7 +240,7 @@ async fn gateway_that_answers_no_cross_check_stops_no_payout() {
     assert_eq!(sequences, Vec::from_iter(1..=20));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn payout_waits_until_a_majority_of_the_gateways_prove_its_block() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let lagging_chain = chain.create_fork();
@@ -258,7 +258,7 @@ async fn payout_waits_until_a_majority_of_the_gateways_prove_its_block() {
     limit_time(wait_for_payout()).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn genesis_block_or_checkpoint_verifies_a_fork_that_no_stored_state_does() {
     for fault in [Fault::Silent, Fault::PrunedFirstTerm] {
         let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
@@ -281,7 +281,7 @@ const QUERY_CONFIG: QueryConfig =
     QueryConfig { max_staleness: TEST_TIMEOUT, response_timeout: TEST_TIMEOUT, retry_timeout: Duration::ZERO };
 
 /// `light sync --cross-check` makes the same calls. An earlier run can have dropped the sets that verify the fork.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn light_sync_freezes_on_a_fork_in_an_earlier_term_and_names_the_offenders() {
     for (is_second_run, has_other_sets) in [(false, false), (true, false), (true, true)] {
         let chain = MockChain::new();
@@ -306,7 +306,7 @@ async fn light_sync_freezes_on_a_fork_in_an_earlier_term_and_names_the_offenders
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn only_a_set_of_both_chains_displaces_the_evidence_of_a_false_checkpoint() {
     for has_forged_set in [true, false] {
         let chain = MockChain::new();

@@ -33,7 +33,7 @@ async fn start_till(
     till
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn conflict_in_the_notice_stream_freezes_the_database() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let fork = chain.create_fork();
@@ -47,7 +47,7 @@ async fn conflict_in_the_notice_stream_freezes_the_database() {
     assert!(read_light_client(&directory.path().join("till.db")).unwrap().get_conflict().is_some());
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn notices_get_an_active_connection_while_a_payment_is_expected() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let gateway = MockGateway::start(&chain, Fault::None);
@@ -75,7 +75,7 @@ async fn refuse_notices(
     (till, gateway)
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn forbidden_notice_account_does_not_block_the_exit() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (mut till, gateway) = refuse_notices(&directory, &chain, ErrorCode::Forbidden).await;
@@ -84,7 +84,7 @@ async fn forbidden_notice_account_does_not_block_the_exit() {
     limit_time(till.finish_hold_notices()).await.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn pruned_hold_notice_is_queued_once_a_gateway_serves_it() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let address = derive_notice_address(&build_setup(&chain).address).unwrap();

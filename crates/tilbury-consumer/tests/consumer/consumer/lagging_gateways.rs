@@ -20,7 +20,7 @@ fn append_old_blocks(chain: &MockChain) {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn lag_of_a_gateway_is_not_taken_for_an_error_of_the_local_clock() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("till.db"));

@@ -63,7 +63,7 @@ async fn list_refunds_after_recovery(path: &Path, script: &str, fault: Fault) ->
     records[..3].iter().map(|record| record.refunds.first().map(|refund| refund.precedes_freeze)).collect()
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn recovered_till_has_the_refunds_of_the_continuing_chain_and_expires_no_earlier_invoice() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("till.db");
@@ -75,14 +75,14 @@ async fn recovered_till_has_the_refunds_of_the_continuing_chain_and_expires_no_e
     assert_eq!(state.status, InvoiceStatus::Unknown);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn recovered_till_forgets_an_abandoned_refund_of_an_old_payment() {
     let (directory, script) = (tempfile::tempdir().unwrap(), "UPDATE payments SET timestamp_ms = 1");
     let refunds = list_refunds_after_recovery(&directory.path().join("till.db"), script, Fault::None).await;
     assert_eq!(refunds, [Some(false), None, Some(false)]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refund_that_no_gateway_can_confirm_after_a_freeze_is_kept_and_not_counted() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("till.db");
@@ -95,7 +95,7 @@ async fn refund_that_no_gateway_can_confirm_after_a_freeze_is_kept_and_not_count
     assert_eq!(prune_payment_records::<Terminal>(&path, 1 << 60).unwrap(), 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn every_refund_of_a_payment_counts_once() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let (path, transfer) =
@@ -136,7 +136,7 @@ async fn every_refund_of_a_payment_counts_once() {
     assert_eq!(limit_time(fetch_complete_total).await, Total { count: 1, amount: Amount(25) });
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn pruning_keeps_a_parked_payment_until_it_is_fully_refunded() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (path, transfer) =

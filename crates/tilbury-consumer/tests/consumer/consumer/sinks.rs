@@ -169,7 +169,7 @@ async fn wait_for_cursor(consumer: &mut SinkConsumer<FaultySink>, sink: &FaultyS
     sequences
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn concurrent_consumers_commit_each_payment_once_despite_lost_answers_and_cancellations() {
     let scenario = Scenario::start(5);
     let (sink, [mut first, mut second, mut third]) =
@@ -194,7 +194,7 @@ async fn concurrent_consumers_commit_each_payment_once_despite_lost_answers_and_
     assert!(!sequences.is_empty() && sequences.is_sorted_by(|earlier, later| earlier < later), "{sequences:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn running_consumer_completes_a_sink_that_was_restored_from_a_backup() {
     let scenario = Scenario::start(1);
     let (mut consumer, sink) = (scenario.create_consumer(Some(1), None), &scenario.sink);
@@ -208,7 +208,7 @@ async fn running_consumer_completes_a_sink_that_was_restored_from_a_backup() {
     assert_eq!(sink.read_ledger().paid_sequences, [1, 2, 3]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn cursor_waits_at_a_gap_until_a_gateway_serves_it_or_the_operator_skips_it() {
     let mut scenario = Scenario::start(4);
     // The mock prunes only its HTTP answers, and this proxy passes no WebSocket.
@@ -231,7 +231,7 @@ async fn cursor_waits_at_a_gap_until_a_gateway_serves_it_or_the_operator_skips_i
     assert_eq!(scenario.sink.read_ledger().paid_sequences, [3, 4]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn cursor_above_the_counter_stops_a_consumer_unless_its_block_is_later() {
     let scenario = Scenario::start(1);
     for (height, is_refuted) in [(Height(1 << 40), false), (Height(1), true)] {
@@ -245,7 +245,7 @@ async fn cursor_above_the_counter_stops_a_consumer_unless_its_block_is_later() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn fork_freezes_the_state_file_before_any_commit() {
     let chain = MockChain::new();
     let fork = chain.create_fork();
@@ -267,7 +267,7 @@ async fn fork_freezes_the_state_file_before_any_commit() {
     assert!(tilbury_consumer::read_light_client(&path).unwrap().get_conflict().is_some());
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn operator_cannot_skip_a_payment_that_a_gateway_serves() {
     for (fault, expected_text) in [(Fault::None, "serves payment #1"), (Fault::PrunedBelow(3), "serves payment #3")] {
         let scenario = Scenario::start(4);
@@ -278,7 +278,7 @@ async fn operator_cannot_skip_a_payment_that_a_gateway_serves() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn new_consumer_of_an_old_chain_waits_for_a_gateway() {
     let mut scenario = Scenario::start(0);
     scenario.pool = GatewayPool::new(["http://127.0.0.1:0"]).unwrap();
@@ -305,7 +305,7 @@ async fn create_sink(
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn empty_sink_starts_only_on_request_and_adopts_only_proven_payments() {
     let scenario = Scenario::start(3);
     let sink = FaultySink::default();
@@ -337,7 +337,7 @@ async fn wait_for_replacement(consumer: &mut SinkConsumer<FaultySink>) -> u64 {
     limit_time(wait).await
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn replaced_sink_pays_up_to_the_assignment_whether_it_runs_restarts_or_is_restored() {
     let scenario = Scenario::start(1);
     let [mut first, mut second] = [(); 2].map(|()| scenario.create_consumer(None, None));
@@ -355,7 +355,7 @@ async fn replaced_sink_pays_up_to_the_assignment_whether_it_runs_restarts_or_is_
 }
 
 /// The second sink is a backup from before the upgrade.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn only_the_first_assigned_conversion_of_a_sink_inherits_its_payments() {
     let scenario = Scenario::start(2);
     let sinks =
