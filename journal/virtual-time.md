@@ -56,3 +56,6 @@ had counted the forger as unable to signal. That exceeds the assumed third, so t
 
 51 of them moved unchanged. Those with a webhook, a second thread or a proxy on sockets stay in real time. So do the tests of group commits, which need one write of
 over 8 KB to arrive at once.
+
+Virtual time also exposed a test that failed in 2 of 6 real runs. `counter_below_the_cursor_in_a_later_block_stops_a_consumer` needed a block to arrive between a catch-up and
+the first audit. It now appends that block itself, and also requires that the audit before it passes.

@@ -144,18 +144,21 @@ async fn lagging_gateway_does_not_refute_the_first_sequence_on_a_clock_that_is_b
     assert_eq!(terminal.read_next_sequence().unwrap(), 2);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn counter_below_the_cursor_in_a_later_block_stops_a_consumer() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let path = directory.path().join("till.db");
     drop(reopen_database::<Terminal>(&path, &chain, None).unwrap());
     let script = "UPDATE consumer SET next_sequence = 3; INSERT INTO gaps VALUES (1, 2, 'pruned')";
     Connection::open(&path).unwrap().execute_batch(script).unwrap();
-    let chain = chain.start_blocks();
+    chain.append_blocks(2);
     let gateway = MockGateway::start(&chain, Fault::None);
     let config = SubscriptionConfig { audit_interval: Some(Duration::from_millis(100)), ..Default::default() };
     let database = reopen_database::<Terminal>(&path, &chain, None).unwrap();
     let mut terminal = Consumer::new(database, Terminal::default(), create_pool([&gateway]), config).unwrap();
+    // The first audit has the block of the catch-up, which could hold the payments that its state excludes.
+    assert_eq!(process_until_audit(&mut terminal).await.unwrap(), []);
+    chain.append_blocks(1);
     let error = process_until_audit(&mut terminal).await.unwrap_err();
     assert_eq!(error.to_string(), PositionError::CounterAhead { proven_count: 0, next_sequence: 3 }.to_string());
 }
