@@ -76,6 +76,16 @@ The ten terminal processes share nothing, so their row is the control.
 Real terminals get their delays from a TCP proxy, and not from an option of the command, so the binary runs as it ships. Before, half a round trip was added afterwards, which hid
 the comparison and the bridge's wait for a majority. **Latencies of this harness are therefore not comparable with earlier ones.** Compare builds with `--node-executable`.
 
+**The comparison takes half of the latency's budget**, which is the 200 ms between the network's limit and the target. Ten seats and ten gateways carried 300/s with the reference delays,
+on four busy cores. Each cell is the p50 and the p99 of one run of 30 s, with `--shared-verification`.
+
+| gateways that a terminal lists | ten real terminals | the fleet without the largest payee | the bridge, which always lists ten |
+|---|--:|--:|--:|
+| 3 | 1,515; 1,973 | 1,484; 1,942 | 1,651; 2,419 |
+| 1, so no comparison and no second region | 1,432; 1,851 | 1,403; 1,838 | 1,610; 2,259 |
+
+The fleet is within 31 ms of the real terminals. The comparison took 67 ms at the median and 239 at the p99. The table's limit leaves it out, because finality does not need it.
+
 What the fleet still omits is the database's fsync, and the handshake of an HTTP connection that has been idle, because its terminals share those connections.
 
 **10,000 terminals per block.** A Zipf exponent of 1 over 60,000 terminals pays about 8,000 at 100,000/s and 15,000 at 250,000/s (calculated). A round-robin would be exact, but even, and
@@ -85,11 +95,14 @@ needs coordination between shards. So the plan chooses the exponent for each rat
 
 Scaled-down plans ran with `run-host` on loopback addresses of one busy machine. They show that the commands work, and measure nothing.
 
-- Four hosts with two regions ran `full-load-curve` with the nodes of 0.5.0, and `full-flood`. Fifteen hosts with five regions ran `full-surge`.
+- Four hosts with two regions ran `full-load-curve` with the nodes of 0.5.0, and `full-flood`. Fifteen hosts with five regions ran `full-surge` and `full-region-failure`.
+- Eighty hosts ran the commands below with `full-crash-14`: all 70 nodes, a handoff of 15 seats, 100/s and slots of 2 s. No promise was violated. Every `full-` plan passes the check of open files.
 - The surge began with 17 of 300 terminals unsubscribed: they had started before their gateways, and were backing off. Terminals now wait for the gateways.
 - A host's results and archive took 24 to 68 KB.
 - A shard with 3,000 terminals had at most 8,894 open files, against a bound of 15,512. A gateway had 3,592 against an estimate of 3,103, which had spread the second subscriptions evenly.
-  The estimate now puts each at the nearest gateway of another region, as the SDK does.
+  The estimate now puts each at the nearest gateway of another region, as the SDK does. It then showed 17,195 files at one of Virginia's two gateways, because eight of nine
+  terminals in London listed the same one. They now take turns, which gives 11,648.
+- **Not rehearsed:** real delays between hosts, nodes with 100 million accounts, and 30,000 terminals at once.
 
 ## The commands for 80 machines
 
@@ -118,7 +131,8 @@ write_plan full-region-failure $large
 write_plan full-load-curve $small --node-executable bin/tilbury-0.5.0 --protocol-version 5
 ```
 
-Copy `plan.json` to every machine at once, because the delay runs from its creation. Each machine runs this, and the last command merges what they wrote:
+Copy `plan.json` to every machine at once, because the delay runs from the moment when it is written. Writing it takes 105 core-seconds with 100 million accounts.
+Each machine runs the first of these commands, and the second merges what they wrote:
 
 ```sh
 benchmarks/scenarios/run-host bin/tilbury plan.json "$HOST_NAME" "$DATA_DIRECTORY" "$RESULT_DIRECTORY/surge"

@@ -93,11 +93,14 @@ impl Regions {
         gateways
     }
 
-    /// Keeps those `max_count` of `gateways` that are nearest to client `client_index`, in their order. If they are all in
+    /// Keeps those `max_count` of `gateways` that are nearest to client `client_index`, in their order. The first stays. If they are all in
     /// one region, the nearest gateway of another region replaces the last.
     pub(crate) fn retain_nearest_gateways(&self, client_index: usize, gateways: &mut Vec<usize>, max_count: usize) {
         let mut nearest = gateways.clone();
-        nearest.sort_by_key(|gateway| (self.get_delay_ms(client_index, *gateway) * 1000.0) as u64);
+        let (region_count, region_size) = (self.get_count(), gateways.len().div_ceil(self.get_count()));
+        // The clients of a region take turns among equally near gateways, so that these get equal numbers of connections.
+        let get_turn = |gateway: usize| (gateway / region_count + client_index / region_count) % region_size;
+        nearest[1..].sort_by_key(|it| ((self.get_delay_ms(client_index, *it) * 1000.0) as u64, get_turn(*it)));
         let remote_index = nearest.iter().position(|it| it % self.get_count() != nearest[0] % self.get_count());
         if let Some(remote_index) = remote_index.filter(|index| max_count > 1 && *index >= max_count) {
             nearest.swap(max_count - 1, remote_index);
@@ -147,6 +150,17 @@ mod tests {
             build_regions().retain_nearest_gateways(1, &mut gateways, max_count);
             assert_eq!(gateways, expected);
         }
+    }
+
+    #[test]
+    fn terminals_of_a_region_list_the_gateways_of_the_next_one_equally_often() {
+        let mut list_counts = [0; 6];
+        for client_index in (1..60).step_by(3) {
+            let mut gateways = build_regions().rank_gateways(client_index, 6);
+            build_regions().retain_nearest_gateways(client_index, &mut gateways, 3);
+            gateways.into_iter().for_each(|gateway| list_counts[gateway] += 1);
+        }
+        assert_eq!(list_counts, [10, 20, 0, 10, 20, 0]);
     }
 
     #[test]
