@@ -6,7 +6,6 @@ pub mod guard;
 pub mod mock_chain;
 pub mod mock_gateway;
 pub mod network;
-pub mod token_proxy;
 
 use std::time::Duration;
 

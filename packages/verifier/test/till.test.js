@@ -498,12 +498,6 @@ test("the clock of a lagging gateway keeps a till whose own is behind from accep
   await assert.rejects(acceptPayment(2), /may be refunded/);
 });
 
-// Its inputs are those of the previous test: the local clock agrees with the blocks, and the `Date` header is 25 s ahead of both.
-testKnownIssue("known_issue_proxy_with_a_fast_clock_fails_an_npm_acceptance", async (context) => {
-  const { acceptPayment } = await parkOverpayment(context, [{ sendsDate: true, clockErrorMs: 25_000 }]);
-  return acceptPayment(2).then(Boolean, (error) => !/clocks of all gateways/.test(error.message));
-});
-
 testKnownIssue("known_issue_clock_and_gateways_that_all_lag_hide_a_refund_from_an_acceptance", async (context) => {
   const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs: 25_000 }], -25_000);
   refundPayment(2, "100.00");

@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::header::{self, HeaderMap, HeaderName, HeaderValue};
+use reqwest::header::{self, HeaderMap, HeaderName};
 use reqwest::{Client, Method, Request, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
@@ -148,8 +148,7 @@ impl Gateway {
     }
 
     /// Returns whether its URL has a password, such as an access token.
-    #[doc(hidden)]
-    pub fn has_credentials(&self) -> bool {
+    pub(crate) fn has_credentials(&self) -> bool {
         self.base_url.password().is_some()
     }
 
@@ -258,29 +257,6 @@ impl Gateway {
     pub async fn post_binary<T: BorshDeserialize>(&self, path: &str, body: Vec<u8>) -> Result<T, GatewayError> {
         let request = self.build_request(Method::POST, path).header(header::CONTENT_TYPE, BINARY_MEDIA_TYPE).body(body);
         Ok(decode(&self.send_request(request, MAX_RESPONSE_BODY_SIZE).await?)?)
-    }
-
-    /// As [`Gateway::post_binary`], and closes the connection. A refusal has no effect on later requests.
-    #[doc(hidden)]
-    pub async fn probe_binary<T: BorshDeserialize>(&self, path: &str, body: Vec<u8>) -> Result<T, GatewayError> {
-        let headers = [(header::CONTENT_TYPE, BINARY_MEDIA_TYPE), (header::CONNECTION, "close")];
-        let headers = headers.into_iter().map(|(name, value)| (name, HeaderValue::from_static(value))).collect();
-        Ok(decode(&self.relay_request(Method::POST, path, headers, body.into(), MAX_RESPONSE_BODY_SIZE).await?.1)?)
-    }
-
-    /// Returns whether the gateway's URL has credentials, and it refuses a `POST` request with `body` to `path` without them.
-    #[doc(hidden)]
-    pub async fn requires_credentials(&self, path: &str, body: Vec<u8>) -> Result<bool, GatewayError> {
-        if !self.has_credentials() {
-            return Ok(false);
-        }
-        let request = self.http_client.lock().post(format!("{self}{path}"));
-        let mut response =
-            self.follow_redirects(request.header(header::CONTENT_TYPE, BINARY_MEDIA_TYPE).body(body)).await?;
-        match response.status() {
-            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(true),
-            _ => read_response(&mut response, MAX_RESPONSE_BODY_SIZE, &self.received_size).await.map(|_| false),
-        }
     }
 
     /// Sends a `GET` request for `path_and_query`, and returns the response body.
