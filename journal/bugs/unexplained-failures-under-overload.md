@@ -14,6 +14,7 @@ Each ran beside builds, with a load average of 100 to 400 on 32 cores, of which 
 |---|---|
 | `pause_and_death_of_either_gateway_interrupt_no_client` | The reading was right: [the edge ignored the other gateway](edge-ignores-a-gateway-that-connects-during-a-request.md). |
 | `receipts_in_a_gap_are_reported_as_pruned` | A delay of 2 s in each fsync of the archive's threads gives exactly that failure, so the mechanism is the listing's limit. The answer is right, and retryable. What delayed the listing is unknown. The test's files are on tmpfs. We suspected the lock of `SeenSpans`, which the uploader holds at low priority during a write. But the test passed 96 of 96 times on one core beside 30 or 150 busy loops. The test is unchanged. |
+| `payroll_completes_over_a_link_that_is_too_slow_for_one_validity_period` | By reading: the payer of 0.5.0 ended its run when a small transaction expired. The order engine of 0.6.0 signs the same key again until `--timeout-s`. We did not reproduce the failure. |
 | `import_waits_for_the_older_headers_of_its_range` | [A race in the importer](import-started-a-store-per-header.md). |
 
 The gateway's suite then passed 8 of 9 runs with 48 threads on 2 cores. In the ninth, at a load average of about 400, an edge answered a request for a checkpoint with status 503
