@@ -59,12 +59,26 @@ the devnet and other work. The server checked the order.
 
 - A resumed snapshot of a terminal's memory releases again, and two running copies of a bridge's store both pay. Both are known issues with tests.
 - A terminal with several gateways still compares a payment's block with another gateway before it releases, for at most 0.5 s. That guards against
-  forks, not restores. With one gateway, a release takes one commit and no request.
+  forks, not restores, and added about 100 ms in one benchmark run with three gateways. With one gateway, a release takes one commit and no request.
 - The npm watcher and the C library keep their start check, which refuses a first sequence number that is too high. It still depends on clocks.
 - The seeded tests cover SQLite stores. Sinks have tests with mock gateways and with PostgreSQL.
 - The bridge of `devnet` and `bench` is assigned by a hidden method, without a transaction, so that its sequence numbers equal the load's. Their
   terminals open no sales, so those runs check recording, and not releases.
-- The reproductions labelled `@consumers`, `@connectors` and `@positions` are not adapted to assignments and nonces.
+
+## Reproductions
+
+[The patch](patches/reproductions-receiving-once.patch) adapts them to assignments and nonces. Only its author has checked that it keeps each trigger. They ran
+before the payers' change to one order ID, after which they also need `TILBURY_NEW_ORDER=1`.
+
+| label | result |
+|---|---|
+| `@consumers` | 25 of 26 pass. `transaction_timeout_ends_bridges` needs PostgreSQL 17, and was not run. |
+| `@connectors` | The five cases of tills and three of consumers pass. `expired_delegate_blocks_checkpoints` fails in its setup, because its nodes do not become ready; the cause is not traced. The cases of contracts and of the npm payer were not run. |
+| `@positions` | Four pass. A gateway stored 9,616 of 10,000 offered positions/s with a slowed fsync, against 5,000 to 7,000 before. An edge still forwards few to a distant gateway, which only delays terminals of 0.5.0. |
+| retired | `one_customer_evicts_positions` and `interrupted_recovery_forgets_rollback` need a consumer's position. `account_at_its_limit_deletes_only_its_own_positions` and `restored_database_needs_no_flag_and_has_each_payout_once` cover their accidents. |
+
+The controls of 23 of these cases pass too. Two cases check a new rule: after a rollback, a bridge may print its `paid` lines again, and the C example its
+`payment` lines. `import_checkpoint_pins_replaced_operator_key` now freezes a terminal, because its fork is in a gap.
 
 ## Replaced and deleted tests
 
