@@ -147,8 +147,7 @@ fn ctrl_z_suspends_payments_only_outside_a_transaction() {
     let sender = Sender::create();
     sender.run_transfer("--to TO --amount 1");
     let workspace = &sender.workspace;
-    workspace
-        .run_command(&sender.format_consumer("terminal --state till.db --adopt --first-sequence 1 --until-sequence 1"));
+    workspace.run_command(&sender.format_consumer("terminal --state till.db --first-sequence 1 --until-sequence 1"));
     // A writer keeps the command within its first read.
     let writer = Connection::open(workspace.get_path("till.db")).unwrap();
     writer.execute_batch("BEGIN EXCLUSIVE").unwrap();
