@@ -142,6 +142,8 @@ define_report! {
     slot_count,
     /// Final blocks.
     block_count,
+    /// Blocks that honest validators built, including rivals that lost.
+    built_block_count,
     /// Final blocks of the latest protocol version.
     latest_version_block_count,
     /// Final blocks after the switch to a scheduled protocol version.

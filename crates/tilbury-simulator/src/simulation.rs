@@ -176,6 +176,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             }
             Observation::Executed { block, batches, executed, is_built } => {
                 self.safety.observe_block(&block, &batches, &executed, (is_built && is_honest).then_some(node))?;
+                self.report.built_block_count += u64::from(is_built && is_honest);
                 self.faults.fire_trigger(now_us, Trigger::Proposal(executed.id.height));
             }
             Observation::Published(update, time_us) if is_honest => {

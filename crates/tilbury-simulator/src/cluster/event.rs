@@ -41,6 +41,8 @@ pub(super) enum ProcessEvent {
     Downloaded(Packet),
     /// A client's request, or the result of a job.
     Input(Box<ReplicaInput>),
+    /// A job of the ledger or of a verifier may have ended.
+    CpuJobEnd,
     /// The storage thread takes the queued jobs.
     StorageStart,
     /// Their writes are on disk.

@@ -15,7 +15,7 @@ use super::cost::{INPUT_US, MeteredScheme};
 use super::disk::Disk;
 use super::environment::Environment;
 use super::event::{Observation, Packet, ProcessEvent, ProcessId};
-use super::workers::{VERIFIER_COUNT, Workers};
+use super::workers::Workers;
 use crate::GENESIS_TIME_MS;
 use crate::format::format_input;
 use crate::keys::{get_vote_key, to_network_key};
@@ -111,7 +111,7 @@ impl Process {
             genesis,
             own_key: to_network_key(id.node),
             role,
-            verifier_count: VERIFIER_COUNT,
+            verifier_count: environment.scenario.timing.core_count,
             snapshot_interval_blocks: environment.scenario.snapshot_interval_blocks,
             random_seed: environment.random.random(),
         };
@@ -122,7 +122,7 @@ impl Process {
             status: engine.get_status(),
             replica: Replica::new(config, engine, sync, chain),
             clock_error_ms,
-            workers: Workers::new(id, restored.base.ledger),
+            workers: Workers::new(id, restored.base.ledger, environment.scenario.timing.core_count),
             peers: vec![None; node_count],
             deferred_events: Vec::new(),
             clock,

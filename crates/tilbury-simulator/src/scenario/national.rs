@@ -35,6 +35,7 @@ pub(super) const NATIONAL_SCENARIOS: &[NamedScenario] = &[
         scenario.clients.measured_range_ms = Some(start_ms..start_ms + 15_000);
         impair_seats(scenario, (u64::from(scenario.parameters.seat_count) - 1) / 3, SlowCpu(10));
     }),
+    NamedScenario::new("starved-seats", starve_seats),
     NamedScenario::new("national-region-failure", add_region_failure),
     NamedScenario::new("stall", |scenario| {
         set_load(scenario, 3000);
@@ -72,6 +73,20 @@ fn set_load(scenario: &mut Scenario, transfers_per_second: u64) {
     timing.transaction_signature_us = 5 * slowdown;
     (clients.is_hedging, clients.has_failover, clients.drops_refusals) = (true, true, true);
     clients.max_repetition_delay_ms = 3000;
+}
+
+/// Gives every seat a fraction of one core, and offers more than its ledger can execute. An execution then takes longer
+/// than the delay of the first backups.
+fn starve_seats(scenario: &mut Scenario) {
+    set_load(scenario, 20_000);
+    scenario.set_rate(1500);
+    let start_ms = compute_event_ms(scenario);
+    scenario.clients.burst = Some(Burst { start_ms, ramp_ms: 0, duration_ms: 9000, factor: 6.0 });
+    let timing = &mut scenario.timing;
+    timing.core_count = 1;
+    timing.execution_ms = 5..=200;
+    timing.transaction_execution_ns = 60_000;
+    timing.transaction_signature_us = 40;
 }
 
 /// Adds a fault that starts `start_ms` after the first slot.

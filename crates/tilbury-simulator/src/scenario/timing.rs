@@ -22,6 +22,8 @@ pub struct Timing {
     pub vote_delay_ms: u64,
     /// The upload and the download capacity of each node.
     pub link_mbit_per_second: u64,
+    /// Number of cores of each node, which its ledger and its verifiers share.
+    pub core_count: usize,
     /// Time to execute or build a block, whatever its size.
     pub execution_ms: RangeInclusive<u64>,
     /// Time that each transaction adds to that.
@@ -42,6 +44,7 @@ impl Timing {
             jitter_ms: 2,
             vote_delay_ms: 0,
             link_mbit_per_second: 1000,
+            core_count: 4,
             execution_ms: 30..=60,
             transaction_execution_ns: 2000,
             transaction_signature_us: 5,

@@ -1,0 +1,148 @@
+//! The cores of one machine, which its ledger thread and its verifier threads share equally, as under a fair scheduler.
+
+use std::collections::VecDeque;
+
+/// The threads on which a job can run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ThreadKind {
+    /// The one thread that owns the ledger.
+    Ledger,
+    /// One thread per core.
+    Verifier,
+}
+
+/// A job that has ended.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct FinishedJob<T> {
+    pub(super) output: T,
+    pub(super) end_us: u64,
+    /// The wall time since a thread took the job, which includes the wait for a core.
+    pub(super) duration_us: u64,
+}
+
+struct CpuJob<T> {
+    output: T,
+    thread_kind: ThreadKind,
+    /// The CPU time that the job still needs. See [`Cpu::get_ticks_per_us`].
+    remaining_ticks: u64,
+    start_us: u64,
+}
+
+pub(super) struct Cpu<T> {
+    core_count: u64,
+    /// The time as of which `remaining_ticks` holds for every job.
+    now_us: u64,
+    running_jobs: Vec<CpuJob<T>>,
+    /// The jobs that wait for a thread of their kind.
+    queued_jobs: VecDeque<CpuJob<T>>,
+    finished_jobs: Vec<FinishedJob<T>>,
+}
+
+impl<T> Cpu<T> {
+    pub(super) fn new(core_count: usize) -> Self {
+        Self {
+            core_count: core_count as u64,
+            now_us: 0,
+            running_jobs: Vec::new(),
+            queued_jobs: VecDeque::new(),
+            finished_jobs: Vec::new(),
+        }
+    }
+
+    /// Queues a job at `start_us` that needs `cpu_us` of one core, and then yields `output`.
+    pub(super) fn queue_job(&mut self, thread_kind: ThreadKind, start_us: u64, cpu_us: u64, output: T) {
+        self.advance_time(start_us);
+        let remaining_ticks = cpu_us * (self.core_count + 1);
+        self.queued_jobs.push_back(CpuJob { output, thread_kind, remaining_ticks, start_us });
+        self.start_queued_jobs();
+    }
+
+    /// Returns the time at which the next job ends, unless another one starts before.
+    pub(super) fn find_next_end_us(&self) -> Option<u64> {
+        let remaining_ticks = self.running_jobs.iter().map(|job| job.remaining_ticks).min()?;
+        Some(self.now_us + remaining_ticks.div_ceil(self.get_ticks_per_us()))
+    }
+
+    /// Removes the jobs that have ended by `time_us`, or by the latest `start_us` of [`Self::queue_job`].
+    pub(super) fn take_finished_jobs(&mut self, time_us: u64) -> Vec<FinishedJob<T>> {
+        self.advance_time(time_us);
+        std::mem::take(&mut self.finished_jobs)
+    }
+
+    /// Returns the progress of each running job. There is one thread more than cores, so a microsecond of a core has
+    /// `core_count + 1` ticks, and a share is exact. Rounding would let frequent calls stop all progress.
+    fn get_ticks_per_us(&self) -> u64 {
+        self.core_count + u64::from(self.running_jobs.len() as u64 <= self.core_count)
+    }
+
+    fn advance_time(&mut self, time_us: u64) {
+        while let Some(end_us) = self.find_next_end_us().filter(|end_us| *end_us <= time_us) {
+            self.charge_jobs(end_us);
+            for job in self.running_jobs.extract_if(.., |job| job.remaining_ticks == 0) {
+                self.finished_jobs.push(FinishedJob { output: job.output, end_us, duration_us: end_us - job.start_us });
+            }
+            self.start_queued_jobs();
+        }
+        self.charge_jobs(time_us.max(self.now_us));
+    }
+
+    /// Gives each running job its share of the time until `time_us`.
+    fn charge_jobs(&mut self, time_us: u64) {
+        let tick_count = (time_us - self.now_us) * self.get_ticks_per_us();
+        for job in &mut self.running_jobs {
+            job.remaining_ticks = job.remaining_ticks.saturating_sub(tick_count);
+        }
+        self.now_us = time_us;
+    }
+
+    fn start_queued_jobs(&mut self) {
+        while let Some(index) = self.queued_jobs.iter().position(|job| self.has_idle_thread(job.thread_kind))
+            && let Some(job) = self.queued_jobs.remove(index)
+        {
+            self.running_jobs.push(CpuJob { start_us: self.now_us, ..job });
+        }
+    }
+
+    fn has_idle_thread(&self, thread_kind: ThreadKind) -> bool {
+        let thread_count = if thread_kind == ThreadKind::Ledger { 1 } else { self.core_count };
+        (self.running_jobs.iter().filter(|job| job.thread_kind == thread_kind).count() as u64) < thread_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ThreadKind::{Ledger, Verifier};
+    use super::*;
+
+    /// Returns the index, the end and the duration of each of `jobs`, which are given by thread, start and CPU time.
+    fn run_jobs(core_count: usize, jobs: &[(ThreadKind, u64, u64)]) -> Vec<(usize, u64, u64)> {
+        let mut cpu = Cpu::new(core_count);
+        for (index, &(thread_kind, start_us, cpu_us)) in jobs.iter().enumerate() {
+            cpu.queue_job(thread_kind, start_us, cpu_us, index);
+        }
+        Vec::from_iter(cpu.take_finished_jobs(1000).into_iter().map(|job| (job.output, job.end_us, job.duration_us)))
+    }
+
+    #[test]
+    fn jobs_on_cores_of_their_own_take_their_cpu_time() {
+        assert_eq!(run_jobs(2, &[(Ledger, 0, 100), (Verifier, 10, 50)]), [(1, 60, 50), (0, 100, 100)]);
+    }
+
+    #[test]
+    fn verifier_on_the_only_core_halves_the_speed_of_the_ledger() {
+        assert_eq!(run_jobs(1, &[(Ledger, 0, 100), (Verifier, 10, 50)]), [(1, 110, 100), (0, 150, 150)]);
+    }
+
+    #[test]
+    fn frequent_calls_do_not_slow_jobs_down() {
+        let mut cpu = Cpu::new(1);
+        [Ledger, Verifier].into_iter().for_each(|thread_kind| cpu.queue_job(thread_kind, 0, 100, ()));
+        assert!((0..200).all(|time_us| cpu.take_finished_jobs(time_us).is_empty()));
+        assert_eq!(cpu.take_finished_jobs(200).len(), 2);
+    }
+
+    #[test]
+    fn wait_for_a_thread_is_no_part_of_the_duration() {
+        assert_eq!(run_jobs(4, &[(Ledger, 0, 100), (Ledger, 0, 50)]), [(0, 100, 100), (1, 150, 50)]);
+    }
+}
