@@ -38,6 +38,8 @@ pub struct StallModel {
     pub rank_us: u64,
     /// `Δ`: the longest time of a message, an execution and a write together, plus the difference of two clocks.
     pub delay_us: u64,
+    /// `E`: the longest time for which a ledger works in a round before its node's first ack.
+    pub ledger_wait_us: u64,
     /// `b`: the longest run of seats in the fallback order that are not up. `None` if all such seats are silent.
     pub faulty_run_length: Option<u64>,
 }
@@ -45,7 +47,7 @@ pub struct StallModel {
 impl StallModel {
     /// Returns the longest time without a new final block.
     pub fn compute_bound_us(&self) -> u64 {
-        let failed_round_us = 3 * self.rank_us + 2 * self.delay_us;
+        let failed_round_us = 2 * self.rank_us + self.rank_us.max(self.ledger_wait_us) + 2 * self.delay_us;
         let failed_round_count = self.faulty_run_length.map_or(0, |length| length + REGULAR_ROUND_COUNT);
         let repair_us = self.status_interval_us + 2 * self.delay_us + failed_round_us;
         let decision_us = failed_round_count * failed_round_us + self.slot_us.max(2 * self.delay_us);
@@ -57,12 +59,26 @@ impl StallModel {
 mod tests {
     use super::*;
 
+    const REFERENCE_MODEL: StallModel = StallModel {
+        slot_us: 750_000,
+        status_interval_us: 250_000,
+        rank_us: 325_000,
+        delay_us: 250_000,
+        ledger_wait_us: 60_000,
+        faulty_run_length: None,
+    };
+
     #[test]
     fn stall_bound_has_the_documented_values_on_the_reference_network() {
-        let compute_bound_ms = |faulty_run_length| {
-            let (slot_us, status_interval_us, rank_us, delay_us) = (750_000, 250_000, 325_000, 250_000);
-            StallModel { slot_us, status_interval_us, rank_us, delay_us, faulty_run_length }.compute_bound_us() / 1000
-        };
+        let compute_bound_ms =
+            |faulty_run_length| StallModel { faulty_run_length, ..REFERENCE_MODEL }.compute_bound_us() / 1000;
         assert_eq!([None, Some(1), Some(2), Some(14)].map(compute_bound_ms), [4975, 18_250, 22_675, 75_775]);
+    }
+
+    #[test]
+    fn only_the_ledgers_work_beyond_the_rank_delay_prolongs_a_failed_round() {
+        let compute_bound_ms =
+            |ledger_wait_us| StallModel { ledger_wait_us, ..REFERENCE_MODEL }.compute_bound_us() / 1000;
+        assert_eq!([0, 325_000, 425_000].map(compute_bound_ms), [4975, 4975, 5075]);
     }
 }

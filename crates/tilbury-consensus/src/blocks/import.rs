@@ -43,13 +43,19 @@ pub(crate) struct ImportPlan {
     pub(crate) missing_blocks: Requests,
     pub(crate) missing_batches: Requests,
     pub(crate) executable_blocks: BTreeSet<BlockId>,
+    /// The blocks whose execution has been requested, and is no longer needed.
+    pub(crate) abandoned_blocks: BTreeSet<BlockId>,
     pub(crate) unused_blocks: Vec<BlockId>,
 }
 
 impl ImportPlan {
     pub(crate) fn new(tree: &BlockTree, needs: &[Need]) -> Self {
         let (mut plan, mut used_blocks) = (Self::default(), BTreeSet::new());
+        plan.abandoned_blocks = tree.iter().filter(|entry| entry.is_executing()).map(|entry| entry.id).collect();
         for need in needs {
+            if need.demand == Demand::Execute && !plan.abandoned_blocks.is_empty() {
+                tree.iterate_branch(need.block).for_each(|entry| _ = plan.abandoned_blocks.remove(&entry.id));
+            }
             for entry in tree.iterate_branch(need.block) {
                 if !used_blocks.insert(entry.id) {
                     break;

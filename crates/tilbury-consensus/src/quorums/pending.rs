@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tilbury_types::NetworkKey;
 
 use crate::blocks::{BlockTree, Branch, Demand, Need};
-use crate::quorum::{Claim, Progress, Quorum};
+use crate::quorum::{Claim, Progress, Quorum, RoundId};
 use crate::verification::Verified;
 
 /// Of each kind, this many of the lowest and of the highest quorums wait. The lowest ones can take effect first, and
@@ -67,6 +67,15 @@ impl PendingQuorums {
             block: claim.get_block(),
             demand: Demand::Execute,
             holder: pending.sender,
+        })
+    }
+
+    /// Returns whether a certificate ends `round` once its block is executed, for which nothing has to be fetched.
+    pub(crate) fn has_executable_certificate(&self, round: RoundId, tree: &BlockTree) -> bool {
+        self.0.keys().any(|claim| {
+            matches!(claim, Claim::Certificate(ack) if ack.term == round.term
+                && RoundId::from_statement(ack) >= round
+                && tree.get_branch(ack.block) == Branch::Available)
         })
     }
 

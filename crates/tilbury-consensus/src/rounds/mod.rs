@@ -5,12 +5,15 @@
 
 mod duties;
 mod forecast;
+mod ledger_wait;
 pub(crate) mod order;
 mod proposals;
 mod starvation;
 mod state;
 
-pub(crate) use duties::{Action, RoundView, find_first_seat, list_contending_blocks, list_duties};
+pub(crate) use duties::{
+    Action, RoundView, find_first_seat, is_proposal_obsolete, list_contending_blocks, list_duties,
+};
 pub(crate) use forecast::predict_proposers;
 pub(crate) use proposals::{ProposalError, check_proposal};
 pub(crate) use starvation::Starvation;

@@ -13,6 +13,7 @@ mod peers;
 mod pending_quorums;
 mod recovery;
 mod restart;
+mod rivals;
 mod rounds;
 mod starvation;
 mod votes;

@@ -7,13 +7,13 @@ use crate::chain::*;
 use crate::node::*;
 
 /// Returns a node with `seat` at the start of round 1.
-fn start_first_round(seat: usize) -> TestNode {
+pub(crate) fn start_first_round(seat: usize) -> TestNode {
     let mut node = TestNode::new(seat);
     node.wait_until(SLOT_MS);
     node
 }
 
-fn build_first_block(proposer: usize) -> TestBlock {
+pub(crate) fn build_first_block(proposer: usize) -> TestBlock {
     TestBlock::from_genesis().build_child(proposer, &[])
 }
 
@@ -461,22 +461,6 @@ fn the_parent_is_repeated_if_the_slot_clock_has_stepped_back_to_its_slot() {
     let is_repeat =
         |effect: &Effect| matches!(effect, Effect::Broadcast(Message::Proposal(proposal)) if proposal.block.is_none());
     assert!(node.engine.handle(time, Input::Timer).iter().any(is_repeat));
-}
-
-#[test]
-fn the_first_backup_also_waits_for_two_executions_up_to_t() {
-    // The average has half of the one execution's time. Seats 5 and 4 are the first and the third backup of round 2.
-    for (seat, execution_ms, delay_ms) in [(5, 200, T_MS + 200), (5, 500, 2 * T_MS), (4, 200, 3 * T_MS)] {
-        let (mut node, block) = (start_first_round(seat), build_first_block(1));
-        node.is_held = |input| matches!(input, Input::BlockExecuted { .. });
-        node.send_proposal(block.to_proposal(1, None));
-        node.wait_until(SLOT_MS + execution_ms);
-        node.release_held_inputs();
-        let signers: Vec<usize> = (0..SEAT_COUNT).filter(|signer| *signer != seat).collect();
-        node.send_signatures(&signers, Statement::RoundAck(block.in_round(1)));
-        node.wait_until(4 * SLOT_MS);
-        assert_eq!(node.find_proposal_time_ms(2), Some(2 * SLOT_MS + delay_ms), "seat {seat}");
-    }
 }
 
 #[test]

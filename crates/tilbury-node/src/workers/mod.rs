@@ -64,7 +64,7 @@ impl Workers {
     ) -> Result<(Self, mpsc::UnboundedReceiver<JobResult>), NodeError> {
         let (sender, receiver) = mpsc::unbounded_channel();
         let results = ResultSender(sender);
-        // Consensus bounds the number of blocks for which ledger jobs exist, and at most one snapshot is outstanding.
+        // At most one ledger job, one delta and one snapshot are outstanding.
         let ((ledger, jobs), sender) = (unbounded(), results.clone());
         supervisor.spawn_thread("ledger", move || ledger_worker.run_jobs(&jobs, &sender))?;
         let ((deltas, jobs), sender, delta_worker) = (unbounded(), results.clone(), snapshot_worker.clone());

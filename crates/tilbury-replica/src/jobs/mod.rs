@@ -15,7 +15,7 @@ use crate::Finalization;
 /// Work for the driver, which answers with [`crate::ReplicaInput::Done`]. If a job fails, the node stops.
 #[derive(Debug)]
 pub enum Job {
-    /// Call [`run_ledger_job`], in order with the other ledger jobs.
+    /// Call [`run_ledger_job`]. At most one is outstanding.
     Ledger(LedgerJob),
     /// Call [`run_storage_jobs`], in order with the other storage jobs, and with all that are queued at once.
     Storage(StorageJob),

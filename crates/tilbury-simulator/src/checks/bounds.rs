@@ -64,13 +64,14 @@ pub(super) fn compute_stall_bound_ms(
     let (parameters, height) = (&scenario.parameters, chain.get_tip().height.0);
     let Timeouts { status_interval_us, rank_us } = Timeouts::new(parameters);
     let (slot_us, delay_us) = (1000 * parameters.slot_duration_ms, 1000 * compute_delay_ms(scenario));
+    let ledger_wait_us = 1000 * scenario.timing.execution_ms.end();
     let compute_bound_us = |term: Term| {
         let set = chain.get_set(term);
         let order = build_fallback_order(&chain.chain_id, term, set.validators.len()).repeat(2);
         let run_lengths =
             order.split(|seat| up.contains(set.validators[usize::from(seat.0)])).map(|run| run.len() as u64);
         let faulty_run_length = set.iterate_seats(disturbing).next().and(run_lengths.max());
-        let model = StallModel { slot_us, status_interval_us, rank_us, delay_us, faulty_run_length };
+        let model = StallModel { slot_us, status_interval_us, rank_us, delay_us, ledger_wait_us, faulty_run_length };
         find_required_limit_us(scenario, set, disturbing).unwrap_or_else(|| model.compute_bound_us())
     };
     let heights = [height.saturating_sub(MAX_LAG), height + MAX_LAG];

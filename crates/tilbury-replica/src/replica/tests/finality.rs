@@ -106,6 +106,19 @@ fn block_whose_parent_an_import_has_passed_is_not_invalid() {
 }
 
 #[test]
+fn ledger_gets_one_job_at_a_time_and_none_for_a_cancelled_execution() {
+    let mut harness = Harness::new(NO_SNAPSHOTS);
+    (1..=2).for_each(|height| harness.request_execution(height));
+    assert_eq!(harness.ledger_jobs.len(), 1);
+    harness.emit_effect(Effect::CancelExecution(harness.get_block(2).executed.id.hash));
+    harness.run_ledger_jobs();
+    assert_eq!(harness.take_engine_inputs(), ["executed 1"]);
+    harness.request_execution(2);
+    harness.run_ledger_jobs();
+    assert_eq!(harness.take_engine_inputs(), ["executed 2"]);
+}
+
+#[test]
 fn block_with_a_wrong_state_root_is_invalid() {
     let mut harness = Harness::new(NO_SNAPSHOTS);
     let mut block = harness.get_block(1).stored.block.clone();

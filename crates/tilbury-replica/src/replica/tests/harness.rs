@@ -153,7 +153,7 @@ impl Harness {
     /// Queues the ledger job of a sync that has downloaded the blocks up to `last_height`.
     pub(crate) fn start_import(&mut self, last_height: u64) {
         let blocks = (1..=last_height).map(|height| StoredBlock::clone(&self.get_block(height).stored)).collect();
-        self.ledger_jobs.push_back(LedgerJob::Import(blocks, Arc::new(self.build_proof(last_height))));
+        self.queue_ledger_job(LedgerJob::Import(blocks, Arc::new(self.build_proof(last_height))));
     }
 
     /// Queues the ledger job of a sync that has downloaded the snapshot at `height`.
@@ -164,11 +164,16 @@ impl Harness {
             ledger.finalize(&executed.id.hash).unwrap();
         }
         let stored = Box::new(StoredBlock::clone(&self.get_block(height).stored));
-        self.ledger_jobs.push_back(LedgerJob::Replace {
+        self.queue_ledger_job(LedgerJob::Replace {
             ledger: ledger.into(),
             stored,
             proof: Arc::new(self.build_proof(height)),
         });
+    }
+
+    fn queue_ledger_job(&mut self, job: LedgerJob) {
+        self.replica.router.run_ledger_job(job);
+        self.run_steps();
     }
 
     pub(crate) fn emit_effect(&mut self, effect: Effect) {
