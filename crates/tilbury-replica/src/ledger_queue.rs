@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use tilbury_mempool::LedgerLoad;
 use tilbury_types::Hash;
 
 use crate::LedgerJob;
@@ -12,7 +13,8 @@ use crate::LedgerJob;
 #[derive(Default)]
 pub(crate) struct LedgerQueue {
     waiting_jobs: VecDeque<LedgerJob>,
-    is_job_running: bool,
+    /// The load of the job whose result is outstanding.
+    running_load: LedgerLoad,
 }
 
 impl LedgerQueue {
@@ -22,17 +24,18 @@ impl LedgerQueue {
 
     /// Removes the next job, unless the result of the previous one is outstanding.
     pub(crate) fn start_job(&mut self) -> Option<LedgerJob> {
-        let job = self.waiting_jobs.pop_front_if(|_| !self.is_job_running)?;
-        self.is_job_running = true;
+        let job = self.waiting_jobs.pop_front_if(|_| self.running_load == LedgerLoad::Idle)?;
+        self.running_load = get_job_load(&job);
         Some(job)
     }
 
     pub(crate) fn finish_job(&mut self) {
-        self.is_job_running = false;
+        self.running_load = LedgerLoad::Idle;
     }
 
-    pub(crate) fn is_busy(&self) -> bool {
-        self.is_job_running || !self.waiting_jobs.is_empty()
+    /// Returns the highest load of any job. So a job's priority rises when an awaited one is queued behind it.
+    pub(crate) fn get_load(&self) -> LedgerLoad {
+        self.waiting_jobs.iter().map(get_job_load).fold(self.running_load, LedgerLoad::max)
     }
 
     /// Drops the jobs that execute the block `block_hash` or hash its state.
@@ -45,5 +48,12 @@ impl LedgerQueue {
     /// Drops the jobs that build this node's own blocks.
     pub(crate) fn cancel_builds(&mut self) {
         self.waiting_jobs.retain(|job| !matches!(job, LedgerJob::Build(..) | LedgerJob::Announce { is_last: true, .. }));
+    }
+}
+
+fn get_job_load(job: &LedgerJob) -> LedgerLoad {
+    match job {
+        LedgerJob::Execute(..) | LedgerJob::Build(..) | LedgerJob::Announce { is_last: true, .. } => LedgerLoad::Awaited,
+        _ => LedgerLoad::Preparing,
     }
 }

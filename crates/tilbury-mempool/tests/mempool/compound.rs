@@ -228,5 +228,6 @@ fn legs_do_not_count_as_signatures_in_the_capacity_of_the_verifiers() {
         node.submit_input(MempoolInput::Verified { result, duration_us: 48_000 });
         node.mempool.get_metrics().block_limit
     });
-    assert_eq!(block_limits, [5000, 15_000]);
+    // The verifiers alone would allow 5,000 and 15,000. The ledger's core takes the difference.
+    assert_eq!(block_limits, [4848, 13_714]);
 }

@@ -9,6 +9,7 @@ mod floods;
 mod hints;
 mod node;
 mod operations;
+mod scheduling;
 mod selection;
 mod waiting;
 mod window;
