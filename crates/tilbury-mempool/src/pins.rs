@@ -32,6 +32,10 @@ struct PinnedBlock {
     executed: Option<Arc<ExecutedBlock>>,
     /// Whether `executed` waits for the signature checks.
     is_verdict_due: bool,
+    /// See [`crate::MempoolInput::SkipSignatures`]. It is set only while no batch is missing.
+    is_skipped: bool,
+    /// Whether [`MempoolEffect::Unverified`] has reported the block, so that consensus may have built on it.
+    is_reported_unverified: bool,
     operation_status: OperationStatus,
     /// The time at which it was pinned, and at which its newest batch was.
     arrival_range_us: Range<u64>,
@@ -58,6 +62,8 @@ impl PinnedBlock {
             transaction_count,
             executed,
             is_verdict_due,
+            is_skipped: false,
+            is_reported_unverified: false,
             operation_status,
             arrival_range_us: now_us..now_us,
         }
@@ -151,7 +157,22 @@ impl PinnedBlocks {
         self.0.get(hash).map(|pinned| pinned.arrival_range_us.start)
     }
 
+    /// Stops or resumes the signature checks of the block `hash`.
+    pub(crate) fn set_skipped(&mut self, pool: &mut BatchPool, hash: &Hash, is_skipped: bool) {
+        let Some(pinned) = self.0.get_mut(hash).filter(|pinned| pinned.missing.is_empty()) else { return };
+        if std::mem::replace(&mut pinned.is_skipped, is_skipped) == is_skipped {
+            return;
+        }
+        pinned.is_verdict_due |= pinned.is_reported_unverified && !is_skipped;
+        for digest in &pinned.held {
+            pool.update_batch(digest, |pooled| {
+                pooled.skip_count = if is_skipped { pooled.skip_count + 1 } else { pooled.skip_count - 1 };
+            });
+        }
+    }
+
     pub(crate) fn unpin_block(&mut self, environment: &mut Environment, pool: &mut BatchPool, hash: Hash) {
+        self.set_skipped(pool, &hash, false);
         let Some(pinned) = self.0.remove(&hash) else { return };
         pinned.held.iter().for_each(|digest| pool.update_batch(digest, |pooled| pooled.pin_count -= 1));
         if !pinned.missing.is_empty() {
@@ -189,7 +210,7 @@ impl PinnedBlocks {
         }
     }
 
-    /// Holds `executed` until its signatures are checked. If the block is pinned, returns its transaction count and
+    /// Holds `executed` until its signatures are checked. For a pinned block's first result, returns its transaction count and
     /// the time for which it waited for its batches.
     pub(crate) fn record_execution(
         &mut self,
@@ -212,8 +233,10 @@ impl PinnedBlocks {
                 environment.start_task(Task::Operations(OperationSource::Block(executed.id.hash), operations));
             }
         }
-        (pinned.executed, pinned.is_verdict_due) = (Some(executed), true);
-        Some((pinned.transaction_count, pinned.arrival_range_us.end - pinned.arrival_range_us.start))
+        pinned.is_verdict_due = true;
+        // The ledger answers a repeated execution from its cache, so its time says nothing about the capacity.
+        let is_first = pinned.executed.replace(executed).is_none();
+        is_first.then_some((pinned.transaction_count, pinned.arrival_range_us.end - pinned.arrival_range_us.start))
     }
 
     pub(crate) fn record_operation_result(
@@ -237,10 +260,17 @@ impl PinnedBlocks {
             let get_validity = |digest: &Hash| pool.get_batch(digest)?.has_valid_signatures;
             pinned.unverified.retain(|digest| get_validity(digest) != Some(true));
             let invalid_digest = pinned.unverified.iter().find(|digest| get_validity(digest) == Some(false));
-            rejections.extend(invalid_digest.map(|digest| (*hash, InvalidBlock::Batch(*digest))));
-            let is_valid = pinned.unverified.is_empty() && pinned.operation_status == OperationStatus::Valid;
+            if let Some(digest) = invalid_digest {
+                // Only a Byzantine quorum attests such a block. Once reported, it must stay pinned, and gets no vote.
+                rejections.extend((!pinned.is_reported_unverified).then_some((*hash, InvalidBlock::Batch(*digest))));
+                continue;
+            }
+            let is_verified = pinned.unverified.is_empty();
+            let is_valid = (is_verified || pinned.is_skipped) && pinned.operation_status == OperationStatus::Valid;
             if is_valid && std::mem::take(&mut pinned.is_verdict_due) {
-                environment.effects.extend(pinned.executed.clone().map(MempoolEffect::Valid));
+                pinned.is_reported_unverified |= !is_verified;
+                let to_effect = if is_verified { MempoolEffect::Valid } else { MempoolEffect::Unverified };
+                environment.effects.extend(pinned.executed.clone().map(to_effect));
             }
         }
         rejections.into_iter().for_each(|(hash, reason)| self.reject_block(environment, pool, hash, reason));
@@ -249,6 +279,7 @@ impl PinnedBlocks {
     /// Lists the unverified digests of each complete block, the shortest list first.
     pub(crate) fn list_unverified(&self) -> Vec<&[Hash]> {
         let waiting = self.0.values().filter(|pinned| pinned.missing.is_empty() && !pinned.unverified.is_empty());
+        let waiting = waiting.filter(|pinned| !pinned.is_skipped);
         let mut lists: Vec<_> = waiting.map(|pinned| &pinned.unverified[..]).collect();
         lists.sort_by_key(|digests| digests.len());
         lists

@@ -47,13 +47,16 @@ impl LedgerQueue {
 
     /// Drops the jobs that build this node's own blocks.
     pub(crate) fn cancel_builds(&mut self) {
-        self.waiting_jobs.retain(|job| !matches!(job, LedgerJob::Build(..) | LedgerJob::Announce { is_last: true, .. }));
+        self.waiting_jobs
+            .retain(|job| !matches!(job, LedgerJob::Build(..) | LedgerJob::Announce { is_last: true, .. }));
     }
 }
 
 fn get_job_load(job: &LedgerJob) -> LedgerLoad {
     match job {
-        LedgerJob::Execute(..) | LedgerJob::Build(..) | LedgerJob::Announce { is_last: true, .. } => LedgerLoad::Awaited,
+        LedgerJob::Execute(..) | LedgerJob::Build(..) | LedgerJob::Announce { is_last: true, .. } => {
+            LedgerLoad::Awaited
+        }
         _ => LedgerLoad::Preparing,
     }
 }

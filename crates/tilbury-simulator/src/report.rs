@@ -144,6 +144,8 @@ define_report! {
     block_count,
     /// Blocks that honest validators built, including rivals that lost.
     built_block_count,
+    /// Blocks whose signatures an honest validator skipped, added over the validators.
+    unverified_block_count,
     /// Final blocks of the latest protocol version.
     latest_version_block_count,
     /// Final blocks after the switch to a scheduled protocol version.

@@ -181,6 +181,10 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             }
             Observation::Published(update, time_us) if is_honest => {
                 self.safety.check_update(&self.cluster, node, &update)?;
+                if let (ChainUpdate::Executed(executed), Some(_)) = (&update, validator) {
+                    let is_skipped = self.safety.check_accepted_block(&self.cluster, node, executed.id)?;
+                    self.report.unverified_block_count += u64::from(is_skipped);
+                }
                 if let ChainUpdate::Finalized(finalization) = &update {
                     let tip = finalization.proof.get_proven_header().compute_id();
                     self.workload.record_final_blocks(&self.safety.chain, tip)?;

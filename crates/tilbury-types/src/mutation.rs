@@ -43,6 +43,10 @@ pub enum Mutation {
     NoSourceLimit,
     /// The new set votes from the term's root.
     NewSetVotesFromRoot,
+    /// A validator votes for a block whose transaction signatures it has skipped.
+    VoteWithoutSignatures,
+    /// A validator skips the transaction signatures of a block that a quorum has only acked.
+    SkipSignaturesAfterAcks,
     /// A validator signs no checkpoint after that of the first handoff.
     SkipLaterCheckpoints,
     /// The finality proof of a term's root is not on disk before that term's votes leave.

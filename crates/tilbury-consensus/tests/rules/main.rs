@@ -15,5 +15,6 @@ mod recovery;
 mod restart;
 mod rivals;
 mod rounds;
+mod skipped_signatures;
 mod starvation;
 mod votes;

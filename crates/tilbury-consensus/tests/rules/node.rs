@@ -146,7 +146,9 @@ impl TestNode {
     fn answer_effect(&mut self, effect: &Effect) -> Option<Input> {
         Some(match effect.clone() {
             Effect::ExecuteBlock { hash, .. } if self.invalid_blocks.contains(&hash) => Input::BlockInvalid(hash),
-            Effect::ExecuteBlock { hash, .. } => Input::BlockExecuted { hash, child_elected_set: SET.clone() },
+            Effect::ExecuteBlock { hash, .. } => {
+                Input::BlockExecuted { hash, child_elected_set: SET.clone(), has_skipped_signatures: false }
+            }
             Effect::BuildBlock { template, .. } => {
                 let BlockTemplate { parent, slot, proposer, attestations, .. } = template;
                 let block =

@@ -19,7 +19,8 @@ fn count_cancelled_builds(node: &TestNode) -> usize {
 }
 
 fn count_executions(node: &TestNode, block: &TestBlock) -> usize {
-    let is_match = |effect: &Effect| matches!(effect, Effect::ExecuteBlock { hash, .. } if *hash == block.get_id().hash);
+    let is_match =
+        |effect: &Effect| matches!(effect, Effect::ExecuteBlock { hash, .. } if *hash == block.get_id().hash);
     node.effects.iter().filter(|(_, effect)| is_match(effect)).count()
 }
 

@@ -47,6 +47,8 @@ pub(crate) struct PooledBatch {
     pub(crate) is_verifying: bool,
     /// Number of pinned blocks that name it.
     pub(crate) pin_count: usize,
+    /// Number of those whose signatures are skipped. The batch is not verified ahead while there is one.
+    pub(crate) skip_count: usize,
     /// Number of recent final blocks that name it.
     pub(crate) final_count: usize,
     /// `None` if it is settled, evicted, or only known from a block.
@@ -58,7 +60,17 @@ pub(crate) struct PooledBatch {
 impl PooledBatch {
     pub(super) fn new(batch: Arc<Batch>) -> Self {
         let (has_valid_signatures, is_verifying, pin_count, final_count, pending, is_lost) = Default::default();
-        Self { batch, has_valid_signatures, hints: Vec::new(), is_verifying, pin_count, final_count, pending, is_lost }
+        Self {
+            batch,
+            has_valid_signatures,
+            hints: Vec::new(),
+            is_verifying,
+            pin_count,
+            skip_count: 0,
+            final_count,
+            pending,
+            is_lost,
+        }
     }
 
     pub(crate) fn get_weight(&self) -> usize {

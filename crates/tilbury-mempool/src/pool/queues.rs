@@ -28,7 +28,7 @@ pub(super) struct OriginQueue {
 pub(super) struct OriginQueues(BTreeMap<NetworkKey, OriginQueue>);
 
 fn get_unchecked_key(pooled: &PooledBatch, pending: &Pending) -> Option<(bool, u64)> {
-    let is_waiting = pending.fee_status == FeeStatus::Unchecked && !pooled.is_verifying;
+    let is_waiting = pending.fee_status == FeeStatus::Unchecked && !pooled.is_verifying && pooled.skip_count == 0;
     is_waiting.then_some((pending.relay_status != RelayStatus::Requested, pending.sequence))
 }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tilbury_fetch::{FetchInput, Item};
-use tilbury_mempool::{Gossip, InvalidBlock, MempoolEffect, MempoolInput};
-use tilbury_types::Batch;
+use tilbury_mempool::{Gossip, InvalidBlock, LedgerLoad, MempoolEffect, MempoolInput};
+use tilbury_types::{Batch, Hash};
 
 use crate::node::*;
 
@@ -99,6 +99,43 @@ fn forged_batch_invalidates_its_block_and_does_not_penalize_the_peer_that_served
         assert!(matches!(node.effects[1..], [MempoolEffect::Invalid(_, reason)] if reason == expected));
         assert_eq!(node.mempool.list_block_batches(&hash), None);
     }
+}
+
+/// Returns a validator whose ledger has executed a block with `batches`, whose signatures are skipped, and its hash.
+fn skip_block(batches: &[Arc<Batch>]) -> (Node, Hash) {
+    let mut node = Node::start_validator();
+    node.held_jobs = Some(Vec::new());
+    // Otherwise the batches would be verified on arrival.
+    node.submit_input(MempoolInput::LedgerLoad(LedgerLoad::Awaited));
+    let (block, executed) = node.build_block(batches, &[]);
+    batches.iter().for_each(|batch| node.receive_batch(4, batch));
+    let hash = node.pin_block(&block, &[]);
+    node.submit_input(MempoolInput::SkipSignatures(hash));
+    node.submit_input(MempoolInput::Executed { executed, busy_us: 1 });
+    node.submit_input(MempoolInput::LedgerLoad(LedgerLoad::Idle));
+    node.release_jobs();
+    assert!(matches!(node.effects[1..], [MempoolEffect::Unverified(_)]));
+    (node, hash)
+}
+
+/// Returns four batches, each of which fills a job for a block.
+fn build_many_batches() -> Vec<Arc<Batch>> {
+    Vec::from_iter((0..4).map(|index| build_batch(index * 512..(index + 1) * 512)))
+}
+
+#[test]
+fn skipped_signatures_are_verified_only_on_request() {
+    let (mut node, hash) = skip_block(&build_many_batches());
+    assert_eq!(node.job_count, 1, "only the job that had started before the skip");
+    node.submit_input(MempoolInput::VerifySignatures(hash));
+    assert!(matches!((node.job_count, &node.effects[2..]), (4, [MempoolEffect::Valid(_)])));
+}
+
+#[test]
+fn batches_of_a_skipped_block_that_loses_are_verified_before_they_are_proposed() {
+    let (mut node, hash) = skip_block(&build_many_batches());
+    node.submit_input(MempoolInput::Unpin(hash));
+    assert_eq!((node.job_count, node.select_batches().len()), (2, 4));
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod light_clients;
 mod liveness;
 mod offers;
 mod proposals;
+mod signatures;
 mod statements;
 mod turnover;
 mod violation;
@@ -112,6 +113,7 @@ impl Safety {
         };
         if !faulty.ever_controlled.contains(validator) {
             self.statements.check_history(validator, statement)?;
+            signatures::check_vote(cluster, &self.chain.store, node, statement)?;
             durability::check_statement(&self.chain, node, &machine.hardware.disk, &statement)?;
         }
         self.certify_statement(cluster.get_now_ms(), faulty, statement, signers)
@@ -211,6 +213,11 @@ impl Safety {
             ChainUpdate::Stored(finalization) => &finalization.proof,
         };
         durability::check_reported_block(node, disk, proof.get_proven_header())
+    }
+
+    /// Checks the `block` that the honest validator `node` accepts as valid. Returns whether it has skipped signatures.
+    pub(crate) fn check_accepted_block(&self, cluster: &Cluster<'_>, node: usize, block: BlockId) -> CheckResult<bool> {
+        signatures::check_accepted_block(cluster, &self.chain.store, &self.statements, node, block)
     }
 
     /// Checks a change of the status of the honest `node`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tilbury_types::{Round, Statement, Term, Vote};
+use tilbury_types::{BlockId, Round, Statement, Term, Vote};
 
 use super::violation::{CheckResult, Violation};
 use crate::keys::ValidatorMask;
@@ -60,6 +60,12 @@ impl StatementRecord {
     /// Iterates over every sent statement with its signers.
     pub(crate) fn iterate_statements(&self) -> impl Iterator<Item = (Statement, ValidatorMask)> {
         self.tallies.iter().map(|(statement, tally)| (*statement, tally.signers))
+    }
+
+    /// Returns whether the sent votes and the Byzantine keys can form an attestation whose target is `block`.
+    pub(super) fn has_attestation(&self, block: BlockId) -> bool {
+        let is_for_block = |statement: &Statement| matches!(statement, Statement::Vote(vote) if vote.target == block);
+        self.tallies.iter().any(|(statement, tally)| tally.is_certified && is_for_block(statement))
     }
 
     pub(super) fn has_sent(&self, validator: usize, statement: &Statement) -> bool {

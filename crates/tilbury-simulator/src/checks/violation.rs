@@ -41,6 +41,22 @@ pub enum Violation {
         /// The pair.
         statements: Box<[Statement; 2]>,
     },
+    /// An honest validator voted for a block without verifying its transaction signatures.
+    #[error("n{node} sent {} without verifying that block's signatures", format_statement(statement))]
+    VoteWithoutSignatures {
+        /// The node.
+        node: usize,
+        /// The vote or the commit vote.
+        statement: Box<Statement>,
+    },
+    /// An honest validator accepted a block whose transaction signatures neither it nor a quorum had verified.
+    #[error("n{node} skipped the signatures of {}, which no attestation has as its target", format_block(*block))]
+    UnattestedBlockSkipped {
+        /// The node.
+        node: usize,
+        /// The block.
+        block: BlockId,
+    },
     /// P2: a statement left a node before everything that it depends on was on disk.
     #[error("P2: n{node} sent {} before {missing_data} was on disk", format_statement(statement))]
     SentBeforeSync {

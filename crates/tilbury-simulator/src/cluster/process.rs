@@ -9,7 +9,7 @@ use rand::RngExt;
 use tilbury_consensus::{Config, Consensus, RecoveryRequest, RestoredState, SigningStatus, SlotClock, Status};
 use tilbury_replica::{NetworkEvent, Replica, ReplicaConfig, ReplicaEffect, ReplicaInput, RestoredChain, Role};
 use tilbury_sync::{ChainSync, SyncConfig};
-use tilbury_types::{Priority, Time};
+use tilbury_types::{Batch, Priority, Time};
 
 use super::cost::{INPUT_US, MeteredScheme};
 use super::disk::Disk;
@@ -65,6 +65,11 @@ impl Process {
     /// Returns the end of the last job that a fault has slowed down. It can be long after the end of that fault.
     pub(crate) fn get_slowed_until_ms(&self) -> u64 {
         self.workers.slowed_until_us / 1000
+    }
+
+    /// Returns whether a verification job of this process has checked the signatures of `batch`.
+    pub(crate) fn has_verified(&self, batch: &Batch) -> bool {
+        self.workers.verified_lists.contains(batch)
     }
 
     /// Starts a process from the disk of `hardware`, with the vote key of `validator`.

@@ -18,6 +18,7 @@ mod overload;
 mod regressions;
 mod scheduled_version;
 mod seeds;
+mod slow_validators;
 mod snapshot_catch_up;
 mod split_votes;
 mod tail_latency;

@@ -1,0 +1,70 @@
+//! A seat that lacks the CPU time to verify every signature follows the chain, and votes only for what it has verified.
+
+use tilbury_simulator::{Fault, FaultKind, Scenario};
+
+use crate::{build_fault, build_height_trigger, record_events, run_variants};
+
+const SLOW_NODE: usize = 3;
+
+/// Signatures take 62% of a seat's one core and executions 5%. At half the speed, a seat has three quarters of that time.
+fn slow_down_seat(scenario: &mut Scenario) {
+    scenario.set_rate(1000);
+    scenario.timing.core_count = 1;
+    scenario.timing.execution_ms = 5..=10;
+    scenario.timing.transaction_execution_ns = 40_000;
+    scenario.timing.transaction_signature_us = 620;
+    scenario.handoff_count = 3;
+    scenario.permanent_validators = vec![SLOW_NODE];
+    let fault = build_fault(build_height_trigger(2), 0, [SLOW_NODE], FaultKind::SlowCpu(2));
+    scenario.faults.push(Fault { duration_ms: None, ..fault });
+}
+
+#[test]
+fn seat_with_three_quarters_of_the_needed_cpu_time_trails_by_less_than_3_s() {
+    let events = record_events(&crate::build_variant(0, slow_down_seat));
+    // The time at which a node first had each height as final, by height.
+    let list_final_times_s = |node: usize| {
+        let mut times_s = Vec::new();
+        for (time_s, text) in events.iter().filter(|(_, text)| text.starts_with(&format!("n{node} is in "))) {
+            let height: usize = text.split_once(" final ").unwrap().1.split_once(':').unwrap().0.parse().unwrap();
+            times_s.resize(height.max(times_s.len()), *time_s);
+        }
+        times_s
+    };
+    let (fast_times_s, slow_times_s) = (list_final_times_s(0), list_final_times_s(SLOW_NODE));
+    let max_delay_s =
+        fast_times_s.iter().zip(&slow_times_s).map(|(fast_s, slow_s)| slow_s - fast_s).fold(0.0, f64::max);
+    assert!(slow_times_s.len() >= 24 && max_delay_s < 1.5, "{} blocks, {max_delay_s} s late", slow_times_s.len());
+}
+
+#[test]
+fn slow_seat_skips_signatures_and_needs_no_sync() {
+    let report = run_variants(4, slow_down_seat);
+    assert!(report.unverified_block_count > 0 && report.sync_count == 0, "{report}");
+}
+
+#[cfg(tilbury_mutations)]
+mod mutations {
+    use tilbury_simulator::Violation;
+    use tilbury_types::mutation::Mutation;
+
+    use super::*;
+    use crate::assert_detected;
+
+    #[test]
+    fn detects_vote_for_a_block_with_skipped_signatures() {
+        let is_expected = |violation: &Violation| matches!(violation, Violation::VoteWithoutSignatures { .. });
+        assert_detected(Mutation::VoteWithoutSignatures, slow_down_seat, is_expected);
+    }
+
+    /// The votes for a block are late, so its child exists before its attestation does.
+    #[test]
+    fn detects_skip_of_a_block_that_is_only_certified() {
+        let is_expected = |violation: &Violation| matches!(violation, Violation::UnattestedBlockSkipped { .. });
+        let configure_scenario = |scenario: &mut Scenario| {
+            slow_down_seat(scenario);
+            scenario.timing.vote_delay_ms = 400;
+        };
+        assert_detected(Mutation::SkipSignaturesAfterAcks, configure_scenario, is_expected);
+    }
+}
