@@ -165,6 +165,9 @@ impl Consensus {
             }
             self.effects.push(Effect::Broadcast(Message::Quorum(Quorum::clone(&certificate))));
         }
+        if self.tree.iter().any(|entry| entry.id.height == ack.block.height && entry.id != ack.block) {
+            self.effects.push(Effect::RestoreBranch(ack.block.hash));
+        }
         self.rounds.finish_round(certificate);
         self.counters.round_count += 1;
         self.counters.fallback_round_count += u64::from(self.rounds.is_fallback());

@@ -52,13 +52,16 @@ fn votes_that_are_400_ms_late_stall_honest_rounds_of_the_first_seeds_for_at_most
     assert!(report.max_honest_stall_ms <= 3800, "{report}");
 }
 
-/// These seeds stall for 3,825 ms on version 2. After a Byzantine round at a root, finality needs six sequential vote delays.
+/// After a Byzantine round at a root, finality needs six sequential vote delays. About one seed in 200 then stalls for
+/// 3,825 ms, and many do with the slowest executions, fsyncs and uniform round trips that random scenarios have.
 #[test]
 #[should_panic(expected = "known issue: honest rounds stalled")]
 fn known_issue_late_votes_prolong_the_honest_rounds_of_a_small_set() {
-    let seeds = [334, 831, 929, 964];
-    let report = run_variants(seeds.len() as u64, |scenario| {
-        *scenario = Scenario { protocol_version: 2, ..build_scenario(seeds[scenario.seed as usize], 400) };
+    let report = run_variants(SEED_COUNT, |scenario| {
+        *scenario = build_scenario(scenario.seed, 400);
+        scenario.timing.round_trips_ms = vec![vec![300]];
+        scenario.timing.execution_ms = 60..=60;
+        scenario.timing.sync_ms = 8..=8;
     });
     let stall_ms = report.max_honest_stall_ms;
     assert!(stall_ms <= 3800, "known issue: honest rounds stalled for {stall_ms} ms");
