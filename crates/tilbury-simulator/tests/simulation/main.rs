@@ -21,6 +21,7 @@ mod seeds;
 mod slow_validators;
 mod snapshot_catch_up;
 mod split_votes;
+mod starved_seats;
 mod tail_latency;
 mod version_4;
 mod version_5;
