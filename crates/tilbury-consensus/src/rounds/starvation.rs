@@ -1,4 +1,4 @@
-//! Detects that this node's download is starved, so that its next block would lack most batches.
+//! Detects that this node's download or its CPU is starved, so that its next block would lack most batches.
 //!
 //! The evidence is a proposal whose batches are still missing when a quorum has acked it. That quorum held them, so less
 //! than a third of the stake is starved in any round, even if all links are full. See `journal/starved-proposer.md`.
@@ -36,6 +36,13 @@ impl Starvation {
             }
         }
         self
+    }
+
+    /// Records that this node has executed the block of `round` without its signatures. It has then verified few later
+    /// batches too. That block's child exists, so the next turn that it can leave is two rounds on. The block's voters
+    /// are a quorum, so less than a third of the stake leaves that turn.
+    pub(crate) fn record_skipped_signatures(&mut self, round: RoundId) {
+        self.starved_round = Some(round.next());
     }
 
     /// Returns whether this node leaves its turn in `round` to the next rank.

@@ -52,6 +52,16 @@ fn votes_that_are_400_ms_late_stall_honest_rounds_of_the_first_seeds_for_at_most
     assert!(report.max_honest_stall_ms <= 3800, "{report}");
 }
 
+/// These seeds stalled for 3,825 ms on version 2 with release 0.5.0.
+#[test]
+fn seeds_that_once_exceeded_3800_ms_stay_within_it() {
+    let seeds = [334, 831, 929, 964];
+    let report = run_variants(seeds.len() as u64, |scenario| {
+        *scenario = Scenario { protocol_version: 2, ..build_scenario(seeds[scenario.seed as usize], 400) };
+    });
+    assert!(report.max_honest_stall_ms <= 3800, "{report}");
+}
+
 /// After a Byzantine round at a root, finality needs six sequential vote delays. About one seed in 200 then stalls for
 /// 3,825 ms, and many do with the slowest executions, fsyncs and uniform round trips that random scenarios have.
 #[test]

@@ -43,6 +43,19 @@ fn slow_seat_skips_signatures_and_needs_no_sync() {
     assert!(report.unverified_block_count > 0 && report.sync_count == 0, "{report}");
 }
 
+/// The slow seat has verified few of the waiting batches, so most transfers would miss a block of its own.
+#[test]
+fn slow_seat_yields_its_turns_and_adds_little_latency() {
+    let healthy = run_variants(4, |scenario| {
+        slow_down_seat(scenario);
+        scenario.faults.clear();
+    });
+    let report = run_variants(4, slow_down_seat);
+    let [healthy_ms, slow_ms] = [&healthy, &report].map(|report| report.latency_ms.compute_percentile(99));
+    println!("XP {healthy_ms} {slow_ms} {}", report.yield_count);
+    assert!(report.yield_count > 0 && slow_ms <= healthy_ms + 300, "{healthy_ms} ms without the fault, and {report}");
+}
+
 #[cfg(tilbury_mutations)]
 mod mutations {
     use tilbury_simulator::Violation;
