@@ -1,6 +1,6 @@
 //! A seat that lacks the CPU time to verify every signature follows the chain, and votes only for what it has verified.
 
-use tilbury_simulator::{Fault, FaultKind, Scenario};
+use tilbury_simulator::{Fault, FaultKind, Scenario, run_seeds};
 
 use crate::{build_fault, build_height_trigger, record_events, run_variants};
 
@@ -52,8 +52,23 @@ fn slow_seat_yields_its_turns_and_adds_little_latency() {
     });
     let report = run_variants(4, slow_down_seat);
     let [healthy_ms, slow_ms] = [&healthy, &report].map(|report| report.latency_ms.compute_percentile(99));
-    println!("XP {healthy_ms} {slow_ms} {}", report.yield_count);
     assert!(report.yield_count > 0 && slow_ms <= healthy_ms + 300, "{healthy_ms} ms without the fault, and {report}");
+}
+
+/// Random scenarios verify too quickly to skip anything. Here signatures take about 70% of each node's only core, so a node that
+/// a fault has delayed skips some. P4's time limits assume spare CPU time, but a halt still fails the run.
+#[test]
+fn skipping_keeps_the_promises_under_random_faults() {
+    let build_scenario = |seed| {
+        let mut scenario = Scenario { checks_liveness_bounds: false, ..Scenario::generate(seed) };
+        scenario.timing.core_count = 1;
+        scenario.set_rate(100);
+        scenario.timing.transaction_signature_us = 6000;
+        scenario
+    };
+    let (report, failures) = run_seeds(0..40, 0, build_scenario, |_| {}).unwrap();
+    assert_eq!(failures, []);
+    assert!(report.unverified_block_count >= 20, "{report}");
 }
 
 #[cfg(tilbury_mutations)]
@@ -70,13 +85,13 @@ mod mutations {
         assert_detected(Mutation::VoteWithoutSignatures, slow_down_seat, is_expected);
     }
 
-    /// The votes for a block are late, so its child exists before its attestation does.
+    /// Four of the seven seats are slow for a while, so a fast seat proposes a child before a quorum has voted.
     #[test]
     fn detects_skip_of_a_block_that_is_only_certified() {
         let is_expected = |violation: &Violation| matches!(violation, Violation::UnattestedBlockSkipped { .. });
         let configure_scenario = |scenario: &mut Scenario| {
             slow_down_seat(scenario);
-            scenario.timing.vote_delay_ms = 400;
+            scenario.faults = vec![build_fault(build_height_trigger(2), 3000, 0..4, FaultKind::SlowCpu(3))];
         };
         assert_detected(Mutation::SkipSignaturesAfterAcks, configure_scenario, is_expected);
     }
