@@ -12,9 +12,10 @@ use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tilbury_api::{AmountView, ControlsView, format_amount, parse_amount, paths};
 use tilbury_client::{ClientError, GatewayPool, QueryConfig, limit_response_time};
-use tilbury_types::{Address, Amount, AssetId, AssetRecord, Leg, Transfer};
+use tilbury_types::{Address, Amount, AssetId, AssetRecord, Transfer};
 use tokio::time::{Instant, timeout_at};
 
+use crate::error::ControlError;
 use crate::gateways::Payer;
 
 /// Time for which a claim can let further orders pass. It is below the time in which a transaction becomes final.
@@ -25,41 +26,6 @@ const CACHED_CLAIM_COUNT: usize = 1024;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time before a refusal is confirmed. The block that ends its cause can be final for its sender, and not yet here.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(750);
-
-/// The gateways report that an account cannot take its part in a transaction.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub enum ControlError {
-    /// The account is frozen in the asset with this code.
-    #[error("the issuer of {1} has frozen account {0}")]
-    Frozen(Address, String),
-    /// The asset with this code is restricted, and the account is not admitted.
-    #[error("{1} is restricted, and its issuer has not admitted account {0}")]
-    NotAdmitted(Address, String),
-    /// The account's balance without its holds is too low.
-    #[error(
-        "insufficient_funds: account {account} needs {required} {asset_code}, but {available} is available and {held} is held"
-    )]
-    InsufficientFunds {
-        /// The account.
-        account: Address,
-        /// The asset.
-        asset_code: Box<str>,
-        /// The amount that the transaction debits or reserves.
-        required: Box<str>,
-        /// The balance without `held`.
-        available: Box<str>,
-        /// The sum of the account's open holds.
-        held: Box<str>,
-    },
-}
-
-impl ControlError {
-    /// Returns whether a chain with free releases executes `leg` despite this error, in a transaction of its own.
-    pub(crate) fn permits_leg(&self, leg: &Leg) -> bool {
-        matches!((self, leg), (Self::Frozen(..) | Self::NotAdmitted(..), Leg::Release { .. }))
-    }
-}
 
 /// Returns each gateway's claim of the signers of `account`. A signature depends on them, so the caller checks them all.
 /// It waits for `min_count` gateways, and then [`CLAIM_TIMEOUT`] for the others.

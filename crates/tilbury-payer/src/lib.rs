@@ -25,13 +25,12 @@ mod transaction_file;
 
 pub use chain::FinalReceipt;
 pub use config::{PayerConfig, PayerSetup, ProgressListener};
-pub use controls::ControlError;
-pub use error::{PayError, RefundProblem};
+pub use error::{ControlError, HoldError, PayError, RefundProblem};
 pub use gateways::Payer;
 pub use migrations::{ChangeoverSources, EarlierJournal, find_journals, read_earlier_orders};
 pub use orders::{
-    BatchOptions, BatchReport, Cancellation, ExchangeResult, HoldEnd, HoldError, HoldResult, MAX_OFFLINE_DAY_COUNT,
-    OrderOptions, fetch_hold_for_end,
+    BatchOptions, BatchReport, Cancellation, ExchangeResult, HoldEnd, HoldResult, MAX_OFFLINE_DAY_COUNT, OrderOptions,
+    fetch_hold_for_end,
 };
 pub use outcome::{Progress, RowOutcome, RowResult};
 pub use result_file::{BYTE_ORDER_MARK, escape_formulas, format_results};

@@ -6,12 +6,11 @@ use tilbury_types::{
     TransactionBody, decode, encode,
 };
 
-use super::hold::HoldError;
 use super::request::choose_invoice_expiry;
 use crate::chain::{Chain, Submission};
 use crate::controls::Requirements;
 use crate::engine::{PartBuilder, PartPlan};
-use crate::error::PayError;
+use crate::error::{HoldError, PayError};
 use crate::funds::DueRow;
 use crate::gateways::Payer;
 

@@ -19,7 +19,7 @@ use self::builder::RowBuilder;
 pub use self::cancellation::Cancellation;
 pub use self::exchange::ExchangeResult;
 pub(crate) use self::hold::HoldQueries;
-pub use self::hold::{HoldEnd, HoldError, HoldResult, fetch_hold_for_end};
+pub use self::hold::{HoldEnd, HoldResult, fetch_hold_for_end};
 pub use self::unsigned_file::MAX_OFFLINE_DAY_COUNT;
 use crate::chain::{FinalReceipt, Part};
 use crate::engine::{Order, PartBuilder, Run};

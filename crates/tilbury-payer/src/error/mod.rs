@@ -1,5 +1,8 @@
 //! The reasons for which an order stops.
 
+mod control;
+mod hold;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -8,8 +11,8 @@ use tilbury_offer::QuoteError;
 use tilbury_orders::IdError;
 use tilbury_types::{Address, Height, ResultCode, TransactionId};
 
-use crate::controls::ControlError;
-use crate::orders::HoldError;
+pub use self::control::ControlError;
+pub use self::hold::HoldError;
 use crate::signer::SignError;
 
 /// An order has stopped. Only [`Self::Failed`], [`Self::Cancelled`] and [`Self::Expired`] prove that it is unpaid. Unless
