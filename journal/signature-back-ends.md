@@ -101,6 +101,18 @@ The host withheld CPU time in the first run.
 That is 57%, 51% and 52% of 0.5.0, against a goal of at most half. Both new builds also execute blocks in parts, which probably raises the ledger's column.
 They precede SHA-512 in lanes, the interleaved SHA-256 and the fee check by weight, which runs on the verifier threads. Each of the six seats relays a sixth of the batches, and verifies those without hints. With 45 seats, that share is a 45th.
 
+The following runs have all of those changes, but only three cores of the busy Xeon for the whole cluster, with 1 million accounts. So they are noisier, and each seat relays a larger share.
+
+| µs per transfer, in alternating runs | 0.5.0 | this release | ratio | verifier threads: 0.5.0 | this release |
+|---|--:|--:|--:|--:|--:|
+| IFMA, 4 seats, 36,000/s offered | 8.7; 7.4; 9.3 | 6.6; 6.8; 7.0 | 76%; 92%; 76% | 4.9; 4.2; 5.1 | 2.6; 2.6; 2.7 |
+| AVX-512 hidden, 3 seats, 33,000/s offered | 17.5; 25.2; 23.0 | 9.2; 11.3; 10.7 | 53%; 45%; 47% | 13.1; 19.2; 17.4 | 4.7; 5.7; 5.5 |
+
+With IFMA, the goal of 70% is missed. The last two runs of 0.5.0 without AVX-512 saturated the cores, and executed only 24,000/s and 26,000/s, so their ratios are no evidence for the goal of a half.
+**Signatures are now about 45% of a validator's time on the EPYC.** The ledger and the network take 5.4 µs there, so a third of 0.5.0's cost cannot be reached by signatures alone.
+
+A transaction that is in two batches is still verified twice. That is 1% of the national mix, and a cache of verdicts would add a look-up for every signature. It would have to be keyed by all signed bytes and the authorization, since an ID excludes the signatures.
+
 ## Invalid signatures
 
 In 0.5.0, one invalid signature made a gateway's submission of 512 cost 32 ms instead of 8.6 on a plain CPU, and 27 instead of 3.4 with IFMA: it was verified again from its bytes, and then one by one.
@@ -121,8 +133,8 @@ The last row is over twice as slow as verifying each alone. So a batch's search 
 - **The proof.** The plan was interval arithmetic for the limb bounds. Giving each value its polynomial as well took about 50 more lines, and proves the results too. It trusts that each of a dozen integer operations maps to the right instruction, and a test compares those with fiat-crypto.
 - **The tests can fail.** Each of eleven inserted defects failed at least one: a lost carry in each radix, a skipped curve equation, constant weights, an ignored invalid key or commitment, an unreduced response, a cofactor of 4, a loose identity check, a zero hint, and a wrong subtraction in the bisection.
 - **Zebra's confirmation can hide defects from a test.** It overrules false rejections, and finds an accepted forgery next to a rejected one. So the tests count its checks, and put seven valid signatures between invalid ones.
-- **Fuzzing** ran 48,000 inputs in 13 minutes on all four back ends, before SHA-512 in lanes, and found nothing.
+- **Fuzzing** ran 48,000 inputs in 13 minutes on all four back ends, and 11,000 more after SHA-512 in lanes was added. It found nothing.
 - **Review.** The crate was reviewed by reading, by a model that wrote none of it, and no defect was found. `challenges.rs` was added after that review.
 - **aarch64.** The crate's tests pass in qemu-user. An aarch64 node opened an x86-64 node's data, chose the portable back end and finalized a block alone.
   It could not be tested with peers: that emulator returns 4 bytes for `TCP_INFO`, on which the `nix` crate panics.
-- **Mixed releases.** Two seats and a gateway of 0.5.0, with two seats and a gateway of this release, executed 33,000/s with hints between the new seats. All promises held.
+- **Mixed releases.** Two seats and a gateway of 0.5.0, with two seats and a gateway of this release, executed 33,000/s with compact batches and hints between the new nodes. Nothing was refused, and all promises held.
