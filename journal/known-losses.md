@@ -18,6 +18,8 @@ Earlier attempts are in [validator-limits.md](validator-limits.md) and [bugs/](b
 | `is_exported_as_an_original` | The export treated a missing `origin` file as an original | It uses the rule of `node --trust-block`: stored blocks without that file are unproven | Refusing the export: a failing machine may not start again | A quorum that moves straight from 0.4.0 needs `--trust-block` |
 | `c_library_of_the_release_profile` | Cargo sets the panic strategy per profile | A build that aborts refuses every call, and names the right profile | A compile error fails the workspace's release build. Unwinding in that profile would let a node continue after a panic | a constant condition |
 
+The redesign of the consumers has since deleted the mechanism of the first row.
+
 ## Reduced
 
 **`slash_a_signer_of_the_checkpoint`.** In protocol version 6, the nodes' policy is a rule of the ledger: a false checkpoint slashes only signers that can be a retired
