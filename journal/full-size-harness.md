@@ -88,6 +88,10 @@ The fleet is within 31 ms of the real terminals. The comparison took 67 ms at th
 
 What the fleet still omits is the database's fsync, and the handshake of an HTTP connection that has been idle, because its terminals share those connections.
 
+**The largest payee is of the fleet, so two fifths of the payments are verified but not stored.** `--largest-payee-process` makes it a real terminal. In one run at 20,000 payments/s, on four saturated cores that it shared with
+the whole cluster, it had a p99 of 4,781 against 2,418 for the fleet. Its own limit was not measured, and the target needs 100,000/s of it in the surge. The `full-` scenarios leave the flag off, so that it cannot hide the nodes'
+figures. A claim of the whole target needs one run with it.
+
 **10,000 terminals per block.** A Zipf exponent of 1 over 60,000 terminals pays about 8,000 at 100,000/s and 15,000 at 250,000/s (calculated). A round-robin would be exact, but even, and
 needs coordination between shards. So the plan chooses the exponent for each rate. At 40,000/s a block has only 8,300 payments beside the largest payee's, so `full-40000` gives 85% of the recipients a terminal, not 70%.
 
@@ -145,5 +149,6 @@ bin/tilbury bench report --plan plan.json --report surge.json --plot surge.svg F
 - Run the plans of one size consecutively: `run-host` keeps the derived accounts. `harness.last_node_start_ms` then shows by how much the delay can shrink.
 - The other rows are `full-40000`, `full-100000`, `full-region-failure-100000`, `full-crash-14`, `full-overload` and `full-flood`. For 1% loss, set it on the network and repeat one of them.
   `full-headroom` needs validators with 8 cores, and no `--validator-cores`.
+- Add `--largest-payee-process` to one run of `full-100000`.
 - Read the rows `load generator` and `fleet` first. A p99 above 50 ms there is the harness's, and is part of the latency.
 - If a shard has no result, `--allow-missing-shards` still prints the nodes' part of the table.
