@@ -61,6 +61,9 @@ the devnet and other work. The server checked the order.
 - A terminal with several gateways still compares a payment's block with another gateway before it releases, for at most 0.5 s. That guards against
   forks, not restores, and added about 100 ms in one benchmark run with three gateways. With one gateway, a release takes one commit and no request.
 - The npm watcher and the C library keep their start check, which refuses a first sequence number that is too high. It still depends on clocks.
+- With `CONSUMER_SEED_COUNT=2000`, the model of bridges passes. That of sales passes seeds 0 to 1,446, and fails at 1,447: a backup brings another machine's
+  clock error, so a sale expires at its opening, and its payment is parked. Nothing is released twice. The stored error is older than this change, but the
+  default expiry now exposes every invoice to it (`known_issue_clock_that_is_corrected_during_a_stop_…`). CI runs 100 seeds.
 - The seeded tests cover SQLite stores. Sinks have tests with mock gateways and with PostgreSQL.
 - The bridge of `devnet` and `bench` is assigned by a hidden method, without a transaction, so that its sequence numbers equal the load's. Their
   terminals open no sales, so those runs check recording, and not releases.

@@ -235,6 +235,13 @@ impl Shop {
         self.append_payment(SentPayment { id, transfer, sale_index });
     }
 
+    /// Pays the sale `sale_index` as requested.
+    fn pay_sale(&mut self, sale_index: usize) {
+        let reference = Reference::Invoice(self.sales[sale_index].payment_reference.clone());
+        let transfer = self.chain.build_transfer(PRICE, reference);
+        self.append_payment(SentPayment { id: TransactionId([1; 32]), transfer, sale_index });
+    }
+
     fn append_payment(&mut self, payment: SentPayment) {
         self.chain.append_receipt(payment.id, payment.transfer.clone());
         self.log.push(format!("payment {} for sale {}", self.chain.get_payment_count(), payment.sale_index));
@@ -459,9 +466,7 @@ fn known_issue_memory_snapshot_repeats_a_sale() {
     shop.follow_gateway(0, 0).unwrap();
     shop.open_sale(0);
     shop.take_backup(0);
-    let reference = Reference::Invoice(shop.sales[0].payment_reference.clone());
-    let transfer = shop.chain.build_transfer(PRICE, reference);
-    shop.append_payment(SentPayment { id: TransactionId([1; 32]), transfer, sale_index: 0 });
+    shop.pay_sale(0);
     shop.follow_gateway(0, 1).unwrap();
 
     let machine = &mut shop.machines[0];
@@ -471,4 +476,26 @@ fn known_issue_memory_snapshot_repeats_a_sale() {
     database.execute("UPDATE consumer SET commit_count = ?", [commit_count]).unwrap();
     machine.process.as_mut().unwrap().cursor.next_sequence = 1;
     assert_eq!(shop.follow_gateway(0, 1), Ok(()), "known issue: the sale is released twice");
+}
+
+/// The database keeps the clock's error, and only the next audit shows that the clock was corrected.
+#[test]
+#[should_panic(expected = "known issue: the sale has expired at its opening")]
+fn known_issue_clock_that_is_corrected_during_a_stop_shortens_the_first_invoices() {
+    let directory = create_directory();
+    let mut shop = create_shop(0, directory.path());
+    shop.machines[0].clock_offset_ms = 3_600_000;
+    shop.restart_terminal(0, None);
+    for _ in 0..3 {
+        shop.chain.advance_time(100);
+        shop.follow_gateway(0, 0).unwrap();
+    }
+    // The last audited block bounds the time from below, so the stop must outlast the sale's validity.
+    shop.chain.advance_time(2000);
+    shop.machines[0].clock_offset_ms = 0;
+    shop.restart_terminal(0, None);
+    shop.machines[0].process.as_ref().unwrap().recorder.update_clock_offset().unwrap();
+    shop.open_sale(0);
+    shop.pay_sale(0);
+    assert_eq!(shop.check_completion(0), Ok(()), "known issue: the sale has expired at its opening");
 }
