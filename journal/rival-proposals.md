@@ -46,6 +46,15 @@ Compare goodputs only between the runs that shared the machine: the first, the s
 
 The aim of at most 1.5 builds per block was missed in two of three runs with 45 seats. The count includes empty blocks, and one round in which the last 41 seats become due adds up to 1.7 to it. Whether that explains the excess was not traced.
 
+## In the simulator
+
+No test reproduces the stall of 0.5.0 yet. [`patches/ignore-ledger-load.patch`](patches/ignore-ledger-load.patch) adds a mutation that turns off the wait, the empty blocks and the order of CPU work. With it, `starved-seats` with 15 seats did not
+violate P4 in the few seeds that ran for 45 s, probably because execution in parts hides most of the time. Seven seats with executions of 400 to 550 ms did in seed 23, but only before the first final block, which is too weak for a test.
+The next step is 45 seats whose speeds differ, of which 14 withhold proposals.
+
+The 4-seat overload test with 100 µs per execution had a p99 of 3,543, 3,498, 3,551 and 3,473 ms in seeds 0 to 3, and 3,532, 3,218, 3,269 and 5,639 without the wait and the order of CPU work. So these rules remove the worst runs, and can
+lengthen the admission queue of the best ones. The cause of that is not traced.
+
 ## Returning to the winner
 
 With 6 seats and votes that are 400 ms late, 5 of 60 seeds stalled for over 3,800 ms with the old rules, and 4 with the new ones, against 0.4% in 0.5.0. The simulator had begun to charge for executing a branch again. After a round with rivals, the next

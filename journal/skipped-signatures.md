@@ -31,4 +31,4 @@ Four seats with 4 AMD EPYC cores each carried 250,000/s of the national mix. One
 | with skipping | 2,782 ms | 2,830 to 3,245 |
 
 **The wrong guess** was that a seat which keeps up harms nobody. One that is far behind is silent, and its backup proposes at once. One that keeps up takes its turns, late and with the few batches that it has verified.
-So a seat that has skipped a block now [yields](yielding.md) the turn two rounds later. The block's voters are a quorum, so less than a third of the stake yields that turn. That rule was measured only in the simulator.
+So a seat that has skipped a block now [yields](yielding.md) the turn two rounds later. The block's voters are a quorum, so less than a third of the stake yields that turn. In the simulator, with 7 seats of which one has three quarters of the CPU time that voting needs, the p99 is then 1,887 ms, against 1,832 without a slow seat.
