@@ -34,7 +34,21 @@ can only waste time. The speculative block of 0.5.0, with its hidden result, is 
 | Fill the block early, in order of arrival | A flood then displaces a small origin's transfer that arrives just before the slot. That transfer reaches the block in 0.5.0 |
 | Announce only the oldest half of the limit | Exact, but half of a full block stays on the path, which is when it matters. It is the rule during a recovery and on late links |
 | Reserve a quarter for late batches | It needs a guess, and 250,000/s is already about 70% of the limit |
-| **Choose at the slot as before, and append that to the announced batches** | No transfer can miss a block. A flooded block can reach 1.5 times the limit, but its excess ran before the slot. A ledger that falls behind enters the round later, and so announces less |
+| **Choose at the slot as before, and append that to the announced batches** | No transfer can miss a block. A flooded block can reach 1.45 times the limit, but its excess ran before the slot. A ledger that falls behind enters the round later, and so announces less |
+
+At first the whole limit could be announced. Every full block then exceeded it by the batches of the slot, and the simulator's overload of the ledger failed its p99 of 3,500 ms. The share trades that tail against the latency of a load exactly at the capacity. Three or four seeds each:
+
+| share of the limit that may be announced | overload: p99 | its transfers, in thousands | at the capacity: p99 |
+|--:|--:|--:|--:|
+| 100% | 3,473 to 3,551 | 127 to 130 | 1,883 to 2,180 |
+| 97% | 3,463 to 3,648 | 127 to 130 | 1,988 to 2,358 |
+| **95%** | 3,089 to 3,236 | 125 to 127 | 2,133 to 2,340 |
+| 93% | 3,153 to 3,651 | 125 to 127 | 2,071 to 2,496 |
+| 90% | 3,049 to 3,118 | 123 to 126 | 2,358 to 2,787 |
+| 80% | 3,047 to 3,149 | 119 to 120 | |
+| 50% | 3,063 to 3,195 | 108 to 109 | |
+
+Only 95% passes both tests with their own seeds, the second by 6 ms. The overload's tail is not monotonic in the share, and its cause is not traced. So this is a compromise, not a fix of that cause.
 
 **Operations are fixed by the first part**, because they execute before the transactions. A later one waits for one block. Executing them last would have changed the protocol.
 
@@ -74,11 +88,15 @@ without AVX-512. The rate rises to 250,000/s within 4 s. Each row is three alter
 | paid per second, over the whole run | 154,032; 181,713; 161,120 | 173,808; 171,946; 159,190 |
 | a validator's cores | 3.52; 3.46; 3.46 | 3.47; 3.50; 3.55 |
 
+**With the vector signatures and the [rules for backups](rival-proposals.md) and the [order of CPU work](cpu-deadlines.md)**, the same four seats carry 250,000/s. The median block is justified 235 ms after its slot, against 165 ms on an idle chain.
+
 **A mixed cluster** of two seats and a gateway of each release carried 20,000/s without a violation.
 
 ### In the simulator
 
-With executions of 300 ms, the median latency is within 60 ms of that with 2 ms. A load that keeps the ledger busy for 560 ms of each slot was an overload for 0.5.0. It now has no refusal and a p99 of 1,875 ms.
+4,000 fresh random seeds passed, before the limit of 95% and the rules for backups, and so did 20 seeds with 14 of 45 seats that announce falsely.
+
+With executions of 300 ms, the median latency is within 60 ms of that with 2 ms. A load that keeps the ledger busy for 560 ms of each slot was an overload for 0.5.0. It now has no refusal and a p99 of 2,194 ms.
 
 What a lie costs: 45 seats, executions of 300 ms, and 14 seats that withhold half of their proposals. Three seeds each, with the [rules for backups](../docs/consensus.md#rounds) that wait for the ledger:
 
