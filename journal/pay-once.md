@@ -39,6 +39,10 @@ With four assets, each has a quota of 75 million, 90 million with short keys, an
 - Payments under two IDs are no longer compared. The old comparison could not see another machine's transaction in flight, so it was never a guarantee.
 - A file's part is signed only after the previous one is final. The old payer continued from a commit certificate.
 - A payer no longer notices that its earlier results came from an abandoned fork, because it has none. A rerun pays what the continuing chain lacks.
+- A paid name that is retried after its deadline, at gateways that miss its key, gets `deadline_passed` or `quote_expired`. Release 0.5.0 searched the account's receipts, and reported it as paid.
+  A placed hold that is retried after its expiry at such gateways gets `invalid_expiry`. None of these errors proves that the order is unpaid. The tests were changed to match: `check_expiry` accepts
+  those errors, and the test of the hold has an honest second gateway.
+- The command needs 11.6 s for 100,000 rows, where 0.4.0 needed 6.8 s on other cores ([payer-interfaces.md](payer-interfaces.md)).
 
 ## The changeover
 
@@ -71,7 +75,10 @@ The genesis hash of a chain that starts with version 6 has its own suffix, so a 
 Gateways lose answers, lag, hide and prune receipts, and claim falsely that a key is used. Clocks are wrong, files are sorted, edited and cancelled, a payer of 0.5.0 precedes the
 changeover, and the chain is exported. No row may be paid twice, and no reported outcome may differ from the ledger's. With the changeover skipped, the model finds both faults.
 
-It does not cover the code between the engine and the gateways (`gateways/`), or the builders of refunds, holds, exchanges and signed files. Those have only tests on real clusters.
+It does not cover the code between the engine and the gateways (`gateways/`), or the builders of refunds, holds, exchanges and signed files. Those have only tests on real clusters. Nor does it compare `not_sent` with the ledger. So it missed that a smaller second attempt made the other
+rows of the first look unsent, which `row_of_an_unanswered_attempt_is_unknown_after_a_smaller_attempt` now covers.
+
+Two concurrent runs of one ID can both report `is_from_earlier_run: false`, although it pays once.
 
 ## Replaced and deleted tests
 

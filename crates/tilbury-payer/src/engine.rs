@@ -3,6 +3,8 @@
 //! Safety rests on two facts. Part N is prepared from the proven receipts of all lower parts, and the ledger executes its
 //! key once. A gateway's denial only decides whether to try, so hiding a part can cost a fee and never a second payment.
 
+use std::collections::BTreeMap;
+
 use tilbury_orders::{Conflict, IdError, OrderId, OrderState};
 use tilbury_types::{Height, IdempotencyKey, KeyId, Leg, MAX_LEG_COUNT, ResultCode, TransactionId};
 
@@ -82,8 +84,18 @@ pub(crate) trait PartBuilder: Send {
 struct SentPart {
     first_id: TransactionId,
     row_indices: Vec<usize>,
-    /// Whether the run has sent an earlier attempt, which can execute even if the latest one is refused.
-    has_earlier_attempt: bool,
+    /// The receipt ID of each row of the run's earlier attempts. Those can have more rows, and can execute even if the
+    /// latest one is refused.
+    earlier_ids: BTreeMap<usize, TransactionId>,
+}
+
+impl SentPart {
+    /// Returns the receipt ID of each row of any attempt. That of a later attempt follows that of an earlier one.
+    fn iterate_ids(&self) -> impl Iterator<Item = (usize, TransactionId)> {
+        let latest_ids =
+            (0..).zip(&self.row_indices).map(|(leg_index, it)| (*it, self.first_id.to_receipt_id(leg_index)));
+        self.earlier_ids.iter().map(|(index, id)| (*index, *id)).chain(latest_ids)
+    }
 }
 
 /// One execution of an order.
@@ -311,8 +323,8 @@ impl<'a, C: Chain> Run<'a, C> {
             Submission::Signed { transaction, key: None, .. } => Some(TimeRange::from_body(&transaction.body)),
             _ => None,
         };
-        let has_earlier_attempt = self.sent_part.is_some();
-        self.sent_part = Some(SentPart { first_id, row_indices, has_earlier_attempt });
+        let earlier_ids = self.sent_part.iter().flat_map(SentPart::iterate_ids).collect();
+        self.sent_part = Some(SentPart { first_id, row_indices, earlier_ids });
         self.chain.report_progress(|| Progress::Signed { first_id, row_count });
         match self.chain.submit_part(submission, gateway_index).await {
             AttemptResult::Executed(part) => {
@@ -321,18 +333,18 @@ impl<'a, C: Chain> Run<'a, C> {
             }
             AttemptResult::Refused(_, ResultCode::KEY_USED) => {
                 // The part is another run's, so its failures are due again.
-                self.sent_part.take_if(|part| !part.has_earlier_attempt);
+                self.sent_part.take_if(|part| part.earlier_ids.is_empty());
                 match self.read_next_part(true).await? {
                     true => Ok(KeyStatus::Resolved),
                     false => Err(PayError::KeyUsed),
                 }
             }
             AttemptResult::Refused(id, code) => {
-                self.sent_part.take_if(|part| !part.has_earlier_attempt);
+                self.sent_part.take_if(|part| part.earlier_ids.is_empty());
                 Err(PayError::RefusedByLedger(id, code))
             }
             AttemptResult::Forbidden(cause) => {
-                self.sent_part.take_if(|part| !part.has_earlier_attempt);
+                self.sent_part.take_if(|part| part.earlier_ids.is_empty());
                 Err(PayError::Forbidden(cause))
             }
             AttemptResult::NotSent(cause) => Err(PayError::NotSent(cause)),
@@ -430,10 +442,8 @@ impl<'a, C: Chain> Run<'a, C> {
                 results[index] = RowResult { outcome: Some(RowOutcome::Expired { height }), ..RowResult::NOT_SENT };
             }
         }
-        if let Some(SentPart { first_id, row_indices, .. }) = &self.sent_part {
-            for (leg_index, index) in row_indices.iter().enumerate() {
-                results[*index] = RowResult { id: Some(first_id.to_receipt_id(leg_index)), ..RowResult::NOT_SENT };
-            }
+        for (index, id) in self.sent_part.iter().flat_map(SentPart::iterate_ids) {
+            results[index] = RowResult { id: Some(id), ..RowResult::NOT_SENT };
         }
         results
     }

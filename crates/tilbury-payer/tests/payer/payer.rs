@@ -119,6 +119,21 @@ async fn withheld_receipt_is_never_a_reason_to_pay_again() {
 }
 
 #[tokio::test]
+async fn row_of_an_unanswered_attempt_is_unknown_after_a_smaller_attempt() {
+    let sender = Sender::start();
+    let gateway = MockGateway::start(&sender.chain, Fault::DiscardedTransactions);
+    let (validity, timeout) = (Duration::from_secs(1), Some(Duration::from_secs(5)));
+    let setup = build_setup(&sender.chain, PayerConfig { validity, timeout, ..PayerConfig::default() });
+    let (payer, driver) = Payer::connect(create_pool([&gateway]), sender.chain.create_client(), setup).await.unwrap();
+    let rows = Vec::from_iter(build_rows(&[1; 400]).iter().map(Row::from));
+    let report = tokio::select! {
+        error = driver => panic!("{error}"),
+        report = limit_time(payer.execute_rows(&sender.name, &rows, BatchOptions::default())) => report,
+    };
+    assert_eq!(list_statuses(&report.results), [("unknown", false); 400]);
+}
+
+#[tokio::test]
 async fn pays_through_the_next_gateway_when_one_discards_transactions() {
     let sender = Sender::start();
     let gateway = MockGateway::start(&sender.chain, Fault::DiscardedTransactions);
