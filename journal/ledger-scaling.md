@@ -21,6 +21,7 @@ in parallel. On 4 cores, an execution of 187,500 fell from 198 to 257 ms to 153,
 
 **Hashing during the loop.** After each run of 4,096 transfers, the loop hands a copy of its receipts to the worker threads, which hash them and free the run. A copy costs less than storing the receipts in segments would,
 because gateways read them by index. The indices that the loop reads are gathered in parallel beforehand, and an account with several assets is searched once per change instead of twice.
+**Their gain is not established.** Three alternating runs on 4 cores of a saturated machine took 126, 155 and 104 ms before, and 135, 98 and 116 ms after.
 
 **Three messages at once on the SHA extensions.** `commonware-cryptography` interleaves only messages of 64 or 72 bytes, and our nodes have 65. So `tilbury-sha256` has a kernel of its own, in safe intrinsics, with one `unsafe` call
 after the detection of the CPU. Its tests compare every length up to 260 bytes with `sha2`. The best of 3,000 runs on an Intel Xeon, in ns per message:
@@ -31,6 +32,8 @@ after the detection of the CPU. Its tests compare every length up to 260 bytes w
 | 65 | 111 | 72 | 69 | 69 |
 | 162 | 152 | 114 | 103 | 100 |
 
+On an idle AMD EPYC, a separate prototype of the same design took 30 ns instead of 60 for 33 bytes, and 56 instead of 92 for 65 bytes. The gain of a whole node was not measured alone.
+
 ## What was not worth doing
 
 - **Reusing buffers.** Page faults were under 1% of the benchmark's profile, with `MIMALLOC_PURGE_DELAY=-1`, and the allocator about 4%.
@@ -38,6 +41,8 @@ after the detection of the CPU. Its tests compare every length up to 260 bytes w
 - **Nested parallel steps**, such as indexing while hashing. A worker that waits for another spins, which is what [failed before](bugs/threads-lost-their-share-of-a-saturated-machine.md) on saturated cores. It was not tried.
 
 ## What remains
+
+The aim that 8 cores execute a block of 750,000 at least 2.5 times as fast as one was not measured. The limit of 8 worker threads stays, because no run with more has shown a gain yet.
 
 The profile of the loop is flat. Its largest items are cache misses on accounts that other cores have loaded, the key table's ordered maps, and encoding the receipts of legs. Preparation could overlap the loop too,
 but the look-ups of all runs are resolved together, so that needs an index step between the runs. Hashing is still the largest single cost without AVX-512.
