@@ -21,6 +21,7 @@ mod migrations;
 mod payment;
 mod queries;
 mod sink;
+mod store_id;
 mod tables;
 mod terminal;
 mod webhook;
@@ -39,6 +40,7 @@ pub use rusqlite;
 #[cfg(feature = "postgres")]
 pub use sink::PostgresLedger;
 pub use sink::{PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup, upgrade_sink};
+pub use store_id::is_valid_store_id;
 pub use tables::checksum::add_to_checksum;
 pub use tables::invoices::{Invoice, Settlement};
 pub use terminal::{Checkout, InvoiceState, InvoiceStatus, Terminal, generate_reference};

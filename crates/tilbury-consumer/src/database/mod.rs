@@ -16,11 +16,12 @@ use tilbury_client::{PositionError, StateStore, StorageError};
 use tilbury_files::FileLock;
 use tilbury_light::{LightClient, Settings, VerifiedHeader};
 use tilbury_terminal::ownership::{Backlog, FirstSequenceEffect, LaneStatus, Ownership};
-use tilbury_types::{Address, Lane, StoreId};
+use tilbury_types::{Address, Lane};
 
 use crate::guard::Guard;
 use crate::migrations::{FORMAT, check_current_format, drop_obsolete_columns};
 use crate::payment::{LaneId, PaymentHandler};
+use crate::store_id::generate_store_id;
 use crate::tables::checksum::check_checksum;
 use crate::tables::consumer_row::{
     self, check_role, read_lane_id, read_light_client, read_ownership, read_pending_first_sequence, write_light_client,
@@ -162,7 +163,7 @@ impl ConsumerDatabase {
     /// genesis. It is for tests and benchmarks, which create the chain and so know that the lane has no other store.
     #[doc(hidden)]
     pub fn assume_genesis_assignment(&self) -> Result<(), StorageError> {
-        let store_id = self.read_ownership()?.map_or_else(|| StoreId(rand::random()), |ownership| ownership.store_id);
+        let store_id = self.read_ownership()?.map_or_else(generate_store_id, |ownership| ownership.store_id);
         let status = LaneStatus::Active { first_sequence: 1, assignment_sequence: 0 };
         Ok(write_ownership(&self.connection, Ownership { store_id, status })?)
     }
@@ -234,7 +235,7 @@ fn check_setup<H: PaymentHandler>(database: &Connection, setup: &ConsumerSetup) 
 
 /// Makes `database` wait for its assignment. It gets its ID only here, so that no assignment to it precedes its first cursor.
 fn start_waiting(database: &Connection, backlog: Backlog) -> Result<(), StorageError> {
-    let store_id = read_ownership(database)?.map_or_else(|| StoreId(rand::random()), |ownership| ownership.store_id);
+    let store_id = read_ownership(database)?.map_or_else(generate_store_id, |ownership| ownership.store_id);
     Ok(write_ownership(database, Ownership { store_id, status: LaneStatus::Waiting(backlog) })?)
 }
 

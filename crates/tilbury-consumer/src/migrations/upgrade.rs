@@ -7,12 +7,12 @@ use tilbury_client::database::Database;
 use tilbury_client::internal::try_lock_file;
 use tilbury_client::{PositionError, StorageError};
 use tilbury_terminal::ownership::{Backlog, LaneStatus, Ownership};
-use tilbury_types::StoreId;
 
 use super::format::{FORMAT, has_old_format};
 use super::side_files::{Markers, is_copied_file};
 use super::{tables, webhook_files};
 use crate::payment::{LaneId, PaymentHandler};
+use crate::store_id::generate_store_id;
 use crate::tables::consumer_row::{
     check_role, read_lane_id, read_ownership, write_ownership, write_pending_first_sequence,
 };
@@ -112,7 +112,7 @@ fn convert_position<H: PaymentHandler>(
     write_pending_first_sequence(database, first_sequence.filter(|sequence| *sequence > next_sequence))?;
     if H::NEEDS_ASSIGNMENT {
         let status = LaneStatus::Waiting(Backlog::Inherited);
-        write_ownership(database, Ownership { store_id: StoreId(rand::random()), status })?;
+        write_ownership(database, Ownership { store_id: generate_store_id(), status })?;
     }
     Ok(())
 }

@@ -9,6 +9,7 @@ use super::interface::{PaymentSink, SinkCursor, SinkError};
 use crate::migrations::UpgradeResult;
 use crate::payment::LaneId;
 use crate::queries::{check_gap, prove_first_sequence};
+use crate::store_id::generate_store_id;
 
 /// The lane of a [`crate::SinkConsumer`], and where it starts.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +47,7 @@ impl SinkSetup {
                     return Err(SinkError::MissingCursor);
                 }
                 // The ID exists only with the cursor, so no assignment to it precedes that cursor.
-                let first_cursor = self.prove_first_cursor(client, StoreId(rand::random())).await?;
+                let first_cursor = self.prove_first_cursor(client, generate_store_id()).await?;
                 sink.create_cursor(lane_id, first_cursor).await?;
                 continue;
             };
@@ -92,8 +93,7 @@ pub async fn upgrade_sink(sink: &mut impl PaymentSink, lane_id: LaneId) -> Resul
         if cursor.ownership.is_some() {
             return Ok(UpgradeResult { lane_id, next_sequence: cursor.next_sequence, ownership: cursor.ownership });
         }
-        let ownership =
-            Ownership { store_id: StoreId(rand::random()), status: LaneStatus::Waiting(Backlog::Inherited) };
+        let ownership = Ownership { store_id: generate_store_id(), status: LaneStatus::Waiting(Backlog::Inherited) };
         sink.commit_payments(lane_id, cursor, SinkCursor { ownership: Some(ownership), ..cursor }, &[]).await?;
     }
 }

@@ -1,5 +1,7 @@
 //! `tilbury lane`
 
+use anyhow::ensure;
+use tilbury_consumer::is_valid_store_id;
 use tilbury_types::{Amount, Lane, Leg, StoreId, Transfer};
 
 use super::client_arguments::create_lane_parser;
@@ -27,12 +29,18 @@ The assignment is a payment of one base unit from the account to that lane, so i
         #[arg(long, default_value = "0", value_parser = create_lane_parser())]
         lane: Lane,
         /// The ID that the bridge, or `tilbury upgrade`, has printed.
-        #[arg(long, value_name = "ID")]
+        #[arg(long, value_name = "ID", value_parser = parse_store_id)]
         store: StoreId,
         /// The asset of the fee. It is optional if the genesis document has one asset.
         #[arg(long, value_name = "CODE")]
         asset: Option<String>,
     },
+}
+
+fn parse_store_id(text: &str) -> anyhow::Result<StoreId> {
+    let store_id = text.parse()?;
+    ensure!(is_valid_store_id(store_id), "its checksum is wrong; copy the ID from the bridge's output again");
+    Ok(store_id)
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {

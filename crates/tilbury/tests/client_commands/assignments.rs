@@ -136,6 +136,19 @@ fn bridge_of_a_stranger_neither_pays_nor_blocks_the_first_start() {
 }
 
 #[test]
+fn mistyped_store_id_is_not_assigned() {
+    let sender = Sender::create();
+    let store_id = sender.read_store_id("--state partner.db");
+    for index in [0, store_id.len() - 1] {
+        let mut mistyped_id = store_id.clone();
+        mistyped_id.replace_range(index..=index, if store_id.as_bytes()[index] == b'0' { "1" } else { "0" });
+        let arguments = sender.format_command(&format!("lane assign --key recipient.key --store {mistyped_id}"));
+        let output = sender.workspace.build_command(&arguments).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("checksum is wrong"), "{output:?}");
+    }
+}
+
+#[test]
 fn bridge_needs_no_state_directory() {
     let sender = create_used_bridge();
     // A directory below a regular file is not writable for root either.
