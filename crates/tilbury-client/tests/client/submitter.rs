@@ -81,3 +81,16 @@ async fn bounds_its_queue_and_gives_up_at_expiry() {
     wait_until(|| submitter.get_pending_count() == 0).await;
     assert_eq!(*refusals.lock(), [Refusal { tag: 1, was_accepted: false, reason: RefusalReason::Expired }]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn overload_of_every_gateway_is_retried_with_backoff_and_not_at_each_gateway_at_once() {
+    const TRANSACTION_COUNT: usize = 10_000;
+    let chain = MockChain::start();
+    let gateways = [(); 4].map(|()| MockGateway::start(&chain, Fault::RefusedTransactions(ErrorCode::Overloaded)));
+    let (submitter, _) = start_submitter(&chain, &create_pool(&gateways), SubmitterConfig::default());
+    (1..=TRANSACTION_COUNT as u64).for_each(|amount| submit_amount(&chain, &submitter, amount).unwrap());
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    // The shortest waits are 0.1, 0.2, 0.4 and then 0.8 s, which allows nine attempts. The budget adds less than one.
+    let received_count: usize = gateways.iter().map(MockGateway::get_received_count).sum();
+    assert!((4 * TRANSACTION_COUNT..=10 * TRANSACTION_COUNT).contains(&received_count), "{received_count}");
+}

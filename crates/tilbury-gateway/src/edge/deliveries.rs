@@ -134,19 +134,8 @@ impl Delivery {
             self.missing = queued;
             queued_period_count += 1;
         };
-        self.split_delivery(self.gateway_index, queued, None).spawn_monitor();
+        Self { deliveries: self.deliveries.clone(), missing: queued, suspected_index: None, ..self }.spawn_monitor();
         self.repeat_submission().await;
-    }
-
-    fn split_delivery(
-        &self,
-        gateway_index: usize,
-        missing: Vec<EncodedTransaction>,
-        suspected_index: Option<usize>,
-    ) -> Self {
-        let deliveries = self.deliveries.clone();
-        let repetition_count = self.repetition_count.saturating_add(1);
-        Self { deliveries, gateway_index, missing, repetition_count, suspected_index, ..*self }
     }
 
     /// Asks the gateway about the late transactions, if that can save their repetition. It releases those that were final
@@ -203,7 +192,10 @@ impl Delivery {
                 let mut errors = errors.iter();
                 let accepted = self.missing.extract_if(.., |_| errors.next().is_some_and(Option::is_none)).collect();
                 let suspected_index = Some(self.gateway_index).filter(|index| is_suspected && *index != gateway_index);
-                self.split_delivery(gateway_index, accepted, suspected_index).spawn_monitor();
+                let deliveries = self.deliveries.clone();
+                let repetition_count = self.repetition_count.saturating_add(1);
+                Self { deliveries, gateway_index, missing: accepted, repetition_count, suspected_index, ..self }
+                    .spawn_monitor();
             }
             if !self.missing.is_empty() {
                 attempt_count += 1;

@@ -11,6 +11,7 @@
 use tilbury_types::{BatchEntry, Height};
 
 use super::Origin;
+use super::gate::SMALL_SUBMISSION_SIZE;
 use super::usage::{RANK_COUNT, Rank, RankTotals};
 use crate::capacity::Capacity;
 use crate::environment::Environment;
@@ -51,6 +52,12 @@ impl Allowance {
         has_room
     }
 
+    /// Counts `unverified_weights` as queued. In an overload, a large submission is not worth its verification if those
+    /// that are being verified would fill the queue.
+    fn add_unverified(&mut self, unverified_weights: &RankTotals) {
+        self.preceding_weights.add_totals(unverified_weights);
+    }
+
     fn count_admitted_ranks(&self) -> usize {
         if self.free_weight > 0 { RANK_COUNT } else { self.preceding_weights.count_ranks_below(self.queue_limit) }
     }
@@ -69,30 +76,20 @@ impl Origin {
         }
     }
 
-    /// As [`Self::measure_allowance`], for a transaction that is not verified yet. In an overload, it is not worth its
-    /// verification if those that are being verified would fill the queue.
-    fn measure_unverified_allowance(
-        &mut self,
-        environment: &Environment,
-        pool: &BatchPool,
-        capacity: &Capacity,
-    ) -> Allowance {
-        let mut allowance = self.measure_allowance(environment, pool, capacity);
-        allowance.preceding_weights.add_totals(&self.submissions.unverified_weights);
-        allowance
-    }
-
     /// Tells the [`super::AdmissionGate`] what [`Self::submit_entries`] would admit now.
     pub(super) fn publish_allowance(&mut self, environment: &Environment, pool: &BatchPool, capacity: &Capacity) {
         // With nothing in the queue or on its way there, no rank is refused, and the backlog need not be counted.
-        let (rank_count, queue_percent) = if self.queue.is_empty() && self.submissions.is_empty() {
-            (RANK_COUNT, 0)
+        let (rank_counts, queue_percent) = if self.queue.is_empty() && self.submissions.is_empty() {
+            ([RANK_COUNT; 2], 0)
         } else {
-            let allowance = self.measure_unverified_allowance(environment, pool, capacity);
-            (allowance.count_admitted_ranks(), 100 * self.queue.get_total_weight() / allowance.queue_limit)
+            let mut allowance = self.measure_allowance(environment, pool, capacity);
+            let small_rank_count = allowance.count_admitted_ranks();
+            allowance.add_unverified(&self.submissions.unverified_weights);
+            let queue_percent = 100 * self.queue.get_total_weight() / allowance.queue_limit;
+            ([allowance.count_admitted_ranks(), small_rank_count], queue_percent)
         };
         let delay_percent = queue_percent.clamp(MIN_RETRY_DELAY_PERCENT, MAX_RETRY_DELAY_PERCENT) as u64;
-        self.gate.publish_state(rank_count, 10 * delay_percent * environment.get_parameters().slot_duration_ms);
+        self.gate.publish_state(rank_counts, 10 * delay_percent * environment.get_parameters().slot_duration_ms);
     }
 
     /// See [`crate::MempoolInput::Submit`].
@@ -108,7 +105,10 @@ impl Origin {
             let results = vec![Err(SubmitError::NotCaughtUp); entries.len()];
             return environment.effects.push(MempoolEffect::Reply(id, results));
         }
-        let mut allowance = self.measure_unverified_allowance(environment, pool, capacity);
+        let mut allowance = self.measure_allowance(environment, pool, capacity);
+        if entries.iter().map(|entry| entry.as_bytes().len()).sum::<usize>() > SMALL_SUBMISSION_SIZE {
+            allowance.add_unverified(&self.submissions.unverified_weights);
+        }
         let view = environment.get_view();
         self.warm_entries(entries.iter());
         view.state.warm_replay_window(&entries);

@@ -15,15 +15,16 @@ use super::usage::{RANK_COUNT, Rank, RankTotals, UsageTable};
 const UNANSWERED_SIZE_PER_VERIFIER: usize = 3 << 20;
 /// With more verifier threads than this, the replica's thread is the limit.
 const MAX_COUNTED_VERIFIER_COUNT: usize = 4;
-/// Size up to which a submission has twice the limit. Verification takes such submissions first, so they wait less.
-const SMALL_SUBMISSION_SIZE: usize = 4096;
+/// Size up to which a submission is small. It has twice that limit, because verification takes it first. Its verification
+/// also costs too little to be worth saving, so unverified transactions, which anyone can send, do not count against it.
+pub(super) const SMALL_SUBMISSION_SIZE: usize = 4096;
 
 /// What a gateway's mempool currently admits. See [`crate::Mempool::get_admission_gate`].
 #[derive(Debug)]
 pub struct AdmissionGate {
     pub(super) usage: UsageTable,
-    /// Number of ranks, from the lowest, for which the backlog has room.
-    admitted_rank_count: AtomicUsize,
+    /// Number of ranks, from the lowest, for which the backlog has room: in a large submission, and in a small one.
+    admitted_rank_counts: [AtomicUsize; 2],
     retry_delay_us: AtomicU64,
     /// The size of the transactions that have passed the gate and have no result yet.
     unanswered_sizes: [AtomicUsize; RANK_COUNT],
@@ -41,15 +42,17 @@ impl AdmissionGate {
     pub(super) fn new(usage: UsageTable, verifier_count: usize) -> Self {
         Self {
             usage,
-            admitted_rank_count: AtomicUsize::new(RANK_COUNT),
+            admitted_rank_counts: [RANK_COUNT; 2].map(AtomicUsize::new),
             retry_delay_us: AtomicU64::new(0),
             unanswered_sizes: Default::default(),
             max_unanswered_size: UNANSWERED_SIZE_PER_VERIFIER * verifier_count.min(MAX_COUNTED_VERIFIER_COUNT),
         }
     }
 
-    pub(super) fn publish_state(&self, admitted_rank_count: usize, retry_delay_us: u64) {
-        self.admitted_rank_count.store(admitted_rank_count, Ordering::Relaxed);
+    pub(super) fn publish_state(&self, admitted_rank_counts: [usize; 2], retry_delay_us: u64) {
+        for (published_count, count) in self.admitted_rank_counts.iter().zip(admitted_rank_counts) {
+            published_count.store(count, Ordering::Relaxed);
+        }
         self.retry_delay_us.store(retry_delay_us, Ordering::Relaxed);
     }
 
@@ -65,11 +68,13 @@ impl AdmissionGate {
         transactions: impl Iterator<Item = (Address, usize, usize)> + Clone,
     ) -> (Vec<bool>, AdmissionTicket) {
         let submission_size: usize = transactions.clone().map(|(_, _, size)| size).sum();
-        let max_size = self.max_unanswered_size * if submission_size <= SMALL_SUBMISSION_SIZE { 2 } else { 1 };
+        let is_small = submission_size <= SMALL_SUBMISSION_SIZE;
+        let max_size = self.max_unanswered_size * if is_small { 2 } else { 1 };
         let unanswered_sizes = RankTotals(self.unanswered_sizes.each_ref().map(|size| size.load(Ordering::Relaxed)));
         // A rank counts only itself and the lower ones, so a large sender cannot use up the CPU of smaller ones.
         let rank_count = unanswered_sizes.count_ranks_below(max_size);
-        let first_refused_rank = Rank(rank_count.min(self.admitted_rank_count.load(Ordering::Relaxed)));
+        let first_refused_rank =
+            Rank(rank_count.min(self.admitted_rank_counts[usize::from(is_small)].load(Ordering::Relaxed)));
         self.usage.warm_senders(transactions.clone().map(|(sender, _, _)| sender));
         let mut sizes = RankTotals::default();
         let admit_transaction = |(sender, weight, size)| {

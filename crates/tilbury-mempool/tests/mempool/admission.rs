@@ -151,6 +151,20 @@ fn forged_transactions_count_neither_as_backlog_nor_against_the_sender_that_they
 }
 
 #[test]
+fn senders_without_accounts_exclude_no_small_submission_during_an_overload() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(2, 0..1));
+    build_entries(1, 0..5000).chunks(500).for_each(|chunk| _ = node.submit_entries(chunk));
+    node.held_jobs = Some(Vec::new());
+    node.submit_input(MempoolInput::Submit(SubmissionId(1), build_entries(FUNDED_COUNT, 0..2048)));
+    let descriptions = entries.iter().map(|entry| (entry.get_sender(), 1, entry.as_bytes().len()));
+    assert_eq!(node.mempool.get_admission_gate().admit_transactions(descriptions).0, [true]);
+    node.submit_input(MempoolInput::Submit(SubmissionId(2), entries.clone()));
+    node.release_jobs();
+    node.advance_time(100);
+    assert!(node.take_sent_entries().contains(&entries[0]));
+}
+
+#[test]
 fn unverified_flood_of_a_peer_does_not_make_a_gateway_refuse() {
     let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..2));
     for first_salt in (1..5).map(|index| index * 10_000) {
