@@ -69,6 +69,8 @@ impl Origin {
         let delivery_limit = &self.unsettled.relays.limit;
         // Slow links would need many slots for the share that a gateway is assumed to have.
         let min_queue_limit = capacity.get_block_limit().div_ceil(MIN_SHARE_DIVISOR).min(delivery_limit.get_weight());
+        // One large transaction can occupy full links for a whole slot, in which the gateway then sends nothing.
+        let min_queue_limit = self.window.measure_link_weight(environment, delivery_limit).unwrap_or(min_queue_limit);
         Allowance {
             free_weight: self.window.compute_admissible_weight(environment, capacity, delivery_limit, occupancy),
             preceding_weights: *self.queue.get_weights(),

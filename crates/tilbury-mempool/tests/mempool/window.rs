@@ -99,6 +99,18 @@ fn full_links_raise_the_delivery_delay_at_once_and_cause_refusals_only_after_a_s
 }
 
 #[test]
+fn queue_of_a_large_sender_on_full_links_leaves_a_slot_of_room_for_smaller_ones() {
+    let mut node = Node::start_gateway();
+    node.has_timely_relays = false;
+    node.advance_time(2 * SLOT_MS);
+    assert!(node.submit_entries(&build_entries(1, 0..3000)).iter().all(Result::is_ok));
+    node.advance_time(2 * SLOT_MS);
+    assert_eq!(node.submit_entries(&build_entries(1, 3000..3001)), [Err(SubmitError::Overloaded)]);
+    let accepted_counts = (2..FUNDED_COUNT).map(|index| node.submit_entries(&build_entries(index, 0..60)));
+    assert_eq!(accepted_counts.flatten().flatten().count(), 360);
+}
+
+#[test]
 fn many_peers_delay_small_batches_but_neither_full_ones_nor_a_large_sender() {
     let mut node = Node::start_gateway();
     let build_peer = |index| PeerInfo {
