@@ -19,6 +19,16 @@ An address is the only identity of such a client, and it can be an edge or a NAT
 The screen verifies groups of 1, 2, 4 and so on, so a submission of nothing but forgeries costs eight single checks. The first version let the limit of 8 cut off other clients in an edge's merged request, which an existing
 test showed. The edge now submits those again alone.
 
+On a quiet machine, with two gateways of two cores, the builds alternated. *Before* is 1f9c8c66, which already stops at a submission's eighth invalid signature.
+
+| 200,000 forgeries/s | before | after |
+|---|---|---|
+| beside 20,500 valid transfers/s: goodput | 14,971, 14,432, 13,537 | 20,511, 20,522, 20,524 |
+| the same: a gateway's cores | 2.00, 2.00, 2.00 | 0.62, 0.63, 0.61 |
+| in one account's name: a gateway's cores | 1.57, 1.50, 1.56 | 0.42, 0.46, 0.41 |
+
+In the last row, neither build refused that account's own transfers. The limit of 8 had already shortened the queue enough at this rate.
+
 A client can still earn credit with known transactions and spend it on forgeries, one for one, and each new address has one unscreened round. Both cost the gateway about twice as much as valid traffic.
 
 ## Look-ups
@@ -26,7 +36,7 @@ A client can still earn credit with known transactions and spend it on forgeries
 24 requests per second with 8,192 unknown IDs each saturated a gateway's look-up threads, and the p99 of a single query rose from 10 ms to 411 and 1,033 ms. An ID cost 7 µs on a young chain and 15 µs on an older one.
 
 Charging `max_requests_per_second` per ID was rejected. It would allow six full look-ups per second, which is less than a bank needs, and it would refuse the single queries of everyone at that address. Every read queue now
-shares its threads' measured time among flows. A flow is an address or customer with a size class.
+shares its threads' measured time among flows. A flow is an address or customer with a size class. The p99 of a single query fell from 570, 557 and 676 ms to 13, 11 and 12 ms.
 
 ## An edge's accepted transfers
 

@@ -22,6 +22,8 @@ use crate::verification::{CheckedEntry, SubmissionId};
 /// The queue's limit, in percent of what the gateway sends per slot. It must outlast the pauses of the send window, and
 /// it is the time that the senders at the limit wait.
 const QUEUE_LIMIT_PERCENT: usize = 75;
+/// The same once the queue has lasted a slot. It then absorbs no burst, and only adds delay.
+const STANDING_QUEUE_LIMIT_PERCENT: usize = 40;
 /// A gateway that has sent nothing has no measured share, and is assumed to have this fraction of a block.
 const MIN_SHARE_DIVISOR: usize = 16;
 /// Factor by which the queue's limit is higher after verification. A refusal then would waste that work, so it only
@@ -71,10 +73,12 @@ impl Origin {
         let min_queue_limit = capacity.get_block_limit().div_ceil(MIN_SHARE_DIVISOR).min(delivery_limit.get_weight());
         // One large transaction can occupy full links for a whole slot, in which the gateway then sends nothing.
         let min_queue_limit = self.window.measure_link_weight(environment, delivery_limit).unwrap_or(min_queue_limit);
+        let is_standing = self.window.has_old_queue(environment);
+        let limit_percent = if is_standing { STANDING_QUEUE_LIMIT_PERCENT } else { QUEUE_LIMIT_PERCENT };
         Allowance {
             free_weight: self.window.compute_admissible_weight(environment, capacity, delivery_limit, occupancy),
             preceding_weights: *self.queue.get_weights(),
-            queue_limit: (self.window.get_sent_weight(environment) * QUEUE_LIMIT_PERCENT / 100).max(min_queue_limit),
+            queue_limit: (self.window.get_sent_weight(environment) * limit_percent / 100).max(min_queue_limit),
         }
     }
 
