@@ -32,3 +32,14 @@ Four seats with 4 AMD EPYC cores each carried 250,000/s of the national mix. One
 
 **The wrong guess** was that a seat which keeps up harms nobody. One that is far behind is silent, and its backup proposes at once. One that keeps up takes its turns, late and with the few batches that it has verified.
 So a seat that has skipped a block now [yields](yielding.md) the turn two rounds later. The block's voters are a quorum, so less than a third of the stake yields that turn. In the simulator, with 7 seats of which one has three quarters of the CPU time that voting needs, the p99 is then 1,887 ms, against 1,832 without a slow seat.
+
+Three more runs of the four real seats had that rule, and the later changes of admission. The hosts of the virtual machine delayed its CPUs in two of them:
+
+| the CPUs waited for the host | the slow seat trails by up to | executed per second | p99 of five sampled seconds | refused as overload |
+|--:|--:|--:|---|--:|
+| 3 s | 2,453 ms | 263,866 | 2,042 to 2,862 | 22,370 |
+| 187 s | 366 ms | 147,116 | 5,280 to 11,699 | 1,169,872 |
+| 158 s | 439 ms | 131,830 | 5,078 to 11,853 | 1,081,788 |
+
+The bench reported no violated promise in any. So yielding removes only part of the cost: the one quiet run is still slower than that without skipping, and has refusals. Those causes are not traced. With four seats, the slow one has a quarter
+of the turns, and one more slow seat sets the capacity.
