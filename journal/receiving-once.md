@@ -25,7 +25,7 @@ The seeded tests and the process tests forced these additions:
 | A restored till accepts an old parked payment for a new sale. | An acceptance releases goods only if every payment has a nonce of the present run. |
 | After a fork, a capture of both chains settled a later invoice with its name. | A repeated payment settles an invoice again only if it has that invoice's nonce, and is no capture. |
 | A gap can hide an assignment. | A bridge passes no gap. After `--skip-gap`, and after a fork, it needs a new assignment. |
-| Two copies of one database of 0.5.0 are converted. | They get different IDs, and only the first that is assigned inherits the payments since its cursor. |
+| Two copies of one database of 0.5.0 are converted. | They get different IDs, and only the first that is assigned inherits the payments since its cursor. The other stops until the operator says who pays them, because it can be the first one's restored backup. |
 | An operator passes `--first-sequence` for a takeover, as in 0.5.0, and the previous store restarts. | A bridge refuses that flag without `--adopt`. |
 | A mistyped ID is assigned, so a period belongs to no store. | An ID ends with a checksum, which `lane assign` verifies. |
 | A bridge of 0.5.0 runs on a converted sink. | A `CHECK` on `max_sequence`, which only the new release raises, fails its commit. |
@@ -65,7 +65,7 @@ the devnet and other work. The server checked the order.
 - With `CONSUMER_SEED_COUNT=2000`, the model of bridges passes. That of sales passes seeds 0 to 1,446, and fails at 1,447: a backup brings another machine's
   clock error, so a sale expires at its opening, and its payment is parked. Nothing is released twice. The stored error is older than this change, but the
   default expiry now exposes every invoice to it (`known_issue_clock_that_is_corrected_during_a_stop_…`). CI runs 100 seeds.
-- A test by another model found four cases that only the manual covers, and that have no tests:
+- A test by another model found four cases that are now known issues:
   - A bridge of 0.5.0 ignores assignments, so it pays beside a successor unless it is upgraded first.
   - An `invoice --wait` of 0.5.0 survives `tilbury upgrade`, and exits with 0 for a sale that is also listed as recorded.
   - `sale deliver` succeeds for a sale that `transfer --refund`, or a lost database, has refunded. The terminal searches only for the refunds of parked payments.

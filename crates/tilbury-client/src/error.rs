@@ -325,6 +325,18 @@ pub enum PositionError {
         /// The sequence number of its successor's assignment.
         assignment_sequence: u64,
     },
+    /// A converted store was not the first one to which its lane was assigned.
+    #[error(
+        "this converted store continues at payment #{next_sequence}, but the lane was assigned to another store before payment \
+         #{assignment_sequence} assigned it to this one. If that store has not paid the payments between them, or a restore has undone \
+         its payouts, start once with `--adopt --first-sequence {next_sequence}`. Otherwise pass {assignment_sequence} instead"
+    )]
+    DisputedBacklog {
+        /// The store's cursor.
+        next_sequence: u64,
+        /// The sequence number of its own assignment.
+        assignment_sequence: u64,
+    },
     /// No gap starts at this sequence number.
     #[error("no gap starts at payment #{0}")]
     UnknownGap(u64),

@@ -129,6 +129,12 @@ impl AssignmentSearch {
         self.next_sequence
     }
 
+    /// Returns whether the store has met another store's assignment instead of inheriting. That store can have paid the backlog, or
+    /// can be an earlier conversion that a restore has undone. Only the operator knows, so the store must not activate by itself.
+    pub fn has_disputed_backlog(&self) -> bool {
+        self.ownership.status == LaneStatus::Waiting(Backlog::Inherited) && self.backlog == Backlog::Foreign
+    }
+
     /// Examines the next payment, which is an assignment if it has an `assigned_store`.
     pub fn examine_payment(&mut self, assigned_store: Option<StoreId>) -> Option<Activation> {
         let assignment_sequence = self.next_sequence;

@@ -240,6 +240,10 @@ impl<H: PaymentHandler> Recorder<H> {
             return Ok(ControlFlow::Continue(()));
         };
         let skipped_sequence = self.read_next_sequence()?;
+        if search.has_disputed_backlog() {
+            let assignment_sequence = activation.next_sequence;
+            return Err(PositionError::DisputedBacklog { next_sequence: skipped_sequence, assignment_sequence }.into());
+        }
         if activation.next_sequence > skipped_sequence {
             let block = verified.get_block();
             recovery::record_passed_block(database, skipped_sequence, block.get_id(), Some(block.get_timestamp_ms()))?;

@@ -150,6 +150,18 @@ impl<S: PaymentSink> SinkConsumer<S> {
         let cursor = self.cursor.expect("a search starts at a cursor");
         for payment in self.list_pending_payments() {
             let Some(activation) = search.examine_payment(payment.get_assigned_store()) else { continue };
+            if search.has_disputed_backlog() {
+                // Another process can have adopted the backlog meanwhile.
+                if self.read_cursor().await? != cursor {
+                    return Ok(self.unsubscribe());
+                }
+                let assignment_sequence = payment.sequence;
+                return Err(PositionError::DisputedBacklog {
+                    next_sequence: cursor.next_sequence,
+                    assignment_sequence,
+                }
+                .into());
+            }
             let new_cursor = SinkCursor {
                 next_sequence: activation.next_sequence,
                 height: payment.block.height.max(cursor.height),

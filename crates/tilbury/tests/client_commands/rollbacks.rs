@@ -168,3 +168,41 @@ fn sale_is_refunded_once_after_its_first_refund_has_failed() {
         assert_eq!(sender.fetch_balance(), "500.00");
     }
 }
+
+/// Returns an account whose stopped terminal has recorded the sale A, of which `transfer --refund` has then returned `amount`.
+fn refund_recorded_sale(amount: u64) -> Sender {
+    let (sender, terminal) = start_till();
+    drop(terminal);
+    let id = pay_sale(&sender, 100)["id"].take();
+    sender.run_transfer("--to TO --amount 500 --lane 1");
+    let refund = format!("--to {} --amount {amount} --refund {}", sender.address, id.as_str().unwrap());
+    sender.run_transfer(&format!("--key recipient.key {refund}"));
+    sender.workspace.run_command(&format_terminal(&sender, "--until-sequence 1"));
+    sender.workspace.run_command(&format_terminal(&sender, "--until-current"));
+    sender
+}
+
+fn deliver_sale(sender: &Sender) -> bool {
+    sender
+        .workspace
+        .build_command("sale deliver --genesis genesis.json --state till.db 1")
+        .output()
+        .unwrap()
+        .status
+        .success()
+}
+
+#[test]
+#[should_panic(expected = "known issue: the refunded sale is delivered")]
+fn known_issue_refunded_sale_can_be_delivered() {
+    assert!(!deliver_sale(&refund_recorded_sale(100)), "known issue: the refunded sale is delivered");
+}
+
+#[test]
+#[should_panic(expected = "known issue: no command settles the sale")]
+fn known_issue_partly_refunded_sale_stays_refunding() {
+    let sender = refund_recorded_sale(30);
+    let command = sender.format_command("sale refund --key recipient.key --terminal till.db 1");
+    let is_refunded = sender.workspace.build_command(&command).output().unwrap().status.success();
+    assert!(is_refunded || deliver_sale(&sender), "known issue: no command settles the sale");
+}

@@ -133,3 +133,49 @@ fn upgraded_till_finds_the_refunds_that_its_release_passed_over() {
         "3.00"
     );
 }
+
+#[test]
+#[ignore = "needs the released binary, which scripts/check-upgrade builds"]
+#[should_panic(expected = "known issue: both bridges have the payout")]
+fn known_issue_released_bridge_ignores_an_assignment() {
+    let (devnet, chain, [_, address]) = start_chain();
+    let bridge = format!("bridge {chain} --address {address} --state");
+    devnet.run_command(Released, &format!("{bridge} old.db --until-current"));
+    let output = devnet.build_command(Current, &format!("{bridge} new.db --until-current")).output().unwrap();
+    let mut lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>().map(Result::unwrap);
+    let store_id = lines.find_map(|line| line["store_id"].as_str().map(str::to_owned)).unwrap();
+    let payer = format!("{chain} --asset USD --key net/keys/account");
+    devnet.run_command(Current, &format!("lane assign {payer}-1.key --store {store_id}"));
+    devnet.run_command(
+        Current,
+        &format!("transfer {payer}-0.key --to {address} --amount 1 --partner-address A --new-order"),
+    );
+    let payouts = [(Released, "old.db"), (Current, "new.db")].map(|(version, path)| {
+        let output = devnet.build_command(version, &format!("{bridge} {path} --until-sequence 2")).output().unwrap();
+        list_payouts(String::from_utf8(output.stdout).unwrap().lines())
+    });
+    assert_ne!(payouts, [[2], [2]], "known issue: both bridges have the payout");
+}
+
+#[test]
+#[ignore = "needs the released binary, which scripts/check-upgrade builds"]
+#[should_panic(expected = "known issue: the recorded sale is released")]
+fn known_issue_released_invoice_command_outlives_the_upgrade() {
+    let (devnet, chain, [_, merchant]) = start_chain();
+    let terminal = format!("terminal {chain} --address {merchant} --state till.db");
+    devnet.run_command(Released, &format!("{terminal} --until-current"));
+    let invoice = "invoice --genesis net/genesis.json --state till.db --reference A --amount 5 --asset USD --wait";
+    let mut waiter = Process::spawn(&mut devnet.build_command(Released, invoice), &devnet.get_path("invoice"));
+    wait_until("the invoice is open", || !read_lines(&devnet.get_path("invoice.out")).is_empty());
+    devnet.run_command(Current, UPGRADE_TILL);
+    let payment =
+        format!("--key net/keys/account-0.key --to {merchant} --asset USD --amount 5 --reference A --new-order");
+    devnet.run_command(Current, &format!("transfer {chain} {payment}"));
+    devnet.run_command(Current, &format!("{terminal} --until-sequence 1"));
+    wait_until("the command has exited", || !waiter.is_running());
+    let is_paid = |line: &String| serde_json::from_str::<Value>(line).unwrap()["status"] == "paid";
+    assert!(
+        !read_lines(&devnet.get_path("invoice.out")).iter().any(is_paid),
+        "known issue: the recorded sale is released"
+    );
+}

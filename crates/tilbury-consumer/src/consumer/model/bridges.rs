@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rusqlite::params;
 use tilbury_client::database::{Database, DatabaseFormat};
 use tilbury_client::internal::SIMULATED_TIMES_MS;
+use tilbury_client::{PositionError, StorageError};
 use tilbury_test_support::guard::assert_guards_are_needed;
 use tilbury_types::{Reference, ShortBytes, StoreId, TransactionId};
 
@@ -147,11 +148,19 @@ impl Lane {
 
     /// Delivers the payments up to `last_sequence`. The store can return to its cursor, and read some twice.
     fn follow_gateway(&mut self, index: usize, last_sequence: u64) -> CheckResult {
-        let process = self.stores[index].process.as_mut().unwrap();
+        let store = &mut self.stores[index];
         self.chain.set_clock(0);
-        while process.cursor.next_sequence <= last_sequence {
+        while let Some(process) = store.process.as_mut().filter(|it| it.cursor.next_sequence <= last_sequence) {
             let message = self.chain.prove_payment(process.cursor.next_sequence).unwrap();
-            for record in process.deliver_message(message).map_err(|error| error.to_string())? {
+            let result = process.deliver_message(message);
+            // The operator states that the other store pays the backlog.
+            if let Err(StorageError::Position(PositionError::DisputedBacklog { assignment_sequence, .. })) = result {
+                store.process = None;
+                let process = Process::start(&self.chain, &store.path, Some(assignment_sequence), Bridge).unwrap();
+                assert!(store.process.insert(process).prove_start(&self.chain, self.chain.get_payment_count()));
+                continue;
+            }
+            for record in result.map_err(|error| error.to_string())? {
                 let sequence = record.payment.sequence;
                 self.log.push(format!("store {index}: payment {sequence} is {:?}", record.outcome));
                 if record.outcome == Outcome::Fulfilled && *self.payers.entry(sequence).or_insert(index) != index {

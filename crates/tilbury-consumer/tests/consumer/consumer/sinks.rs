@@ -371,6 +371,16 @@ async fn only_the_first_assigned_conversion_of_a_sink_inherits_its_payments() {
         scenario.chain.execute_transfers([build_assignment(store_id), build_own_payout(1)]);
     }
     let [mut first, mut second] = sinks.each_ref().map(|sink| scenario.create_consumer_of(sink, build_sink_setup()));
+    let error = limit_time(async {
+        loop {
+            if let Err(error) = second.process_event().await {
+                break error.to_string();
+            }
+        }
+    })
+    .await;
+    assert!(error.contains("`--adopt --first-sequence 2`. Otherwise pass 5"), "{error}");
+    second = scenario.create_consumer_of(&sinks[1], SinkSetup { first_sequence: Some(5), ..build_sink_setup() });
     tokio::join!(wait_for_replacement(&mut first), wait_for_cursor(&mut second, &sinks[1], 7));
     assert_eq!(sinks.map(|sink| sink.read_ledger().paid_sequences), [vec![2, 4], vec![6]]);
 }

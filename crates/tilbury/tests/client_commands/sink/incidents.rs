@@ -122,6 +122,16 @@ fn postgres_sink_of_release_0_5_continues_after_its_upgrade_and_refuses_that_rel
     run_bridge(&sender, &server, "").unwrap();
     assert_eq!(server.run_query("SELECT amount FROM tilbury_partner_balances").unwrap(), "200");
     commit_as_released().unwrap_err();
+
+    // A backup from before the upgrade is restored, and gets another ID.
+    server.run_query(&format!("{script}; DELETE FROM tilbury_payments; DELETE FROM tilbury_partner_balances")).unwrap();
+    let output = build_sink_command(&sender.workspace, &server, &upgrade).output().unwrap();
+    sender.assign_lane(
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["store_id"].as_str().unwrap(),
+    );
+    assert_refused(run_bridge(&sender, &server, ""), "--adopt --first-sequence 2");
+    run_bridge(&sender, &server, "--adopt --first-sequence 2").unwrap();
+    assert_eq!(server.run_query("SELECT amount FROM tilbury_partner_balances").unwrap(), "200");
 }
 
 #[test]
