@@ -56,7 +56,8 @@ fn submit_input(consensus: &mut Consensus, now_ms: u64, input: Input) {
             Effect::Persist { id, .. } => Some(Input::Persisted(id)),
             Effect::FetchBatches { hash, .. } => Some(Input::BatchesAvailable(hash)),
             Effect::ExecuteBlock { hash, .. } => {
-                Some(Input::BlockExecuted { hash, child_elected_set: TIP.child_elected_set.clone() })
+                let child_elected_set = TIP.child_elected_set.clone();
+                Some(Input::BlockExecuted { hash, child_elected_set, has_skipped_signatures: false })
             }
             Effect::Send { to, message: Message::Signer(SignerMessage::LeaseRequest(request)) } => {
                 let response = SignerMessage::LeaseResponse(LeaseResponse {
