@@ -238,7 +238,15 @@ impl<'a, C: Chain> Run<'a, C> {
 
     /// Returns whether a row is due, and the order's ID has not expired.
     pub(crate) fn can_send(&self) -> bool {
-        self.has_due_rows() && self.get_end_ms().is_none_or(|end_ms| end_ms > self.get_time_ms())
+        self.has_due_rows() && self.find_passed_end_ms().is_none()
+    }
+
+    /// Returns the end of the order's ID, once this run can send nothing more before it.
+    fn find_passed_end_ms(&self) -> Option<u64> {
+        let end_ms = self.get_end_ms()?;
+        // A request expires within the last second of its ID. The rest of that second is worth waiting for the proof.
+        let last_second_limit_ms = self.order.limit_ms.filter(|limit_ms| limit_ms / 1000 == end_ms / 1000);
+        (last_second_limit_ms.unwrap_or(end_ms) <= self.get_time_ms()).then_some(end_ms)
     }
 
     /// Returns the latest timestamp of a block that can execute the order's ID.
@@ -280,7 +288,7 @@ impl<'a, C: Chain> Run<'a, C> {
             if claim_count > self.chain.get_account_settings().gateway_count {
                 return Err(PayError::KeyUsed);
             }
-            if let Some(end_ms) = self.get_end_ms().filter(|end_ms| *end_ms <= self.get_time_ms()) {
+            if let Some(end_ms) = self.find_passed_end_ms() {
                 return Box::pin(self.prove_expiry(end_ms)).await.map(|()| true);
             }
             let result = match self.plan_part(is_settled) {
@@ -290,6 +298,7 @@ impl<'a, C: Chain> Run<'a, C> {
             let (submission, row_indices) = match result {
                 Ok(Some(part)) => part,
                 Ok(None) if is_settled => return Ok(false),
+                Err(PayError::DeadlinePassed) if self.find_passed_end_ms().is_some() => continue,
                 Err(error) if is_settled || error.is_conclusive() => return Err(error),
                 // The latest block, or a gateway that was not asked, can have the funds or this very order.
                 Ok(None) | Err(_) => {

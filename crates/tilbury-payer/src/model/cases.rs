@@ -117,6 +117,26 @@ fn name_is_not_reported_unpaid_while_another_machine_can_pay_it() {
 }
 
 #[test]
+fn request_is_proven_to_have_expired_within_the_last_second_of_its_id() {
+    let case = Case::new(EarlierOrders::None);
+    let time_ms = {
+        let mut network = case.network.lock();
+        let delay_ms = 1000 - network.time_ms % 1000;
+        network.append_block(delay_ms, Vec::new());
+        network.time_ms
+    };
+    let machine = Machine::new(&case.network, EarlierOrders::None, 0);
+    let id = OrderId::with_deadline("request", (time_ms / 1000) as u32);
+    let legs = [Leg::Transfer(build_transfer(5, "row"))];
+    let order = Order { limit_ms: Some(time_ms), ..Order::from_legs(Some(&id), &legs) };
+    let run = crate::engine::Run::new(&machine, order);
+    assert!(!run.can_send());
+    let (results, error) = complete_future(&case.network, machine.execute_order(order));
+    assert!(error.is_none(), "{error:?}");
+    assert_eq!((results[0].get_status(), case.count_payments()), ("expired", 0));
+}
+
+#[test]
 fn lost_transaction_without_a_key_is_proven_to_have_expired_and_is_not_signed_again() {
     let case = Case::new(EarlierOrders::None);
     let machine = Machine::new(&case.network, EarlierOrders::None, 0);
