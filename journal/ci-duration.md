@@ -58,3 +58,16 @@ they set `min_gateway_count` to 1, with which a gateway that is silent for 10 s 
 A run of 0.5.0 took 24 minutes. CI now builds [one release instead of four](end-of-old-programs.md), and runs 12 upgrade tests instead of one set per release.
 Their gain was not measured alone. The longest chain is `scripts/check-programs`: the build, the libraries with sockets in turn, the three cluster executables in turn, the tests with
 external servers, the upgrades and the checked history. Overlapping those needs their time limits to leave the tests, so the order is unchanged.
+
+One run with a partly filled target directory, beside other builds, took 978 s. Three of its steps failed, so it is no result for a fresh clone.
+
+| step of that chain | seconds |
+|---|--:|
+| builds | 143 |
+| tests with sockets: the libraries 144, `client_commands` 100, `cluster` 71, `operations` 128 | 457 |
+| beside them, at low priority: the build of 0.5.0, which ended that step | 485 |
+| tests with external servers | 165 |
+| upgrades | 65 |
+| the checked history | 120 |
+
+The random simulations ended after 885 s, so shortening only that chain would gain at most 93 s.
