@@ -27,6 +27,8 @@ The seeded tests and the process tests forced these additions:
 | A gap can hide an assignment. | A bridge passes no gap. After `--skip-gap`, and after a fork, it needs a new assignment. |
 | Two copies of one database of 0.5.0 are converted. | They get different IDs, and only the first that is assigned inherits the payments since its cursor. The other stops until the operator says who pays them, because it can be the first one's restored backup. |
 | An operator passes `--first-sequence` for a takeover, as in 0.5.0, and the previous store restarts. | A bridge refuses that flag without `--adopt`. |
+| A new store is assigned a lane that a bridge of 0.5.0 has used. | On a chain of an earlier release, `lane assign` needs `--confirm-upgraded`. |
+| A recorded sale is refunded by another command, or before a restore. | `sale deliver` and `sale refund` read its refunds from the chain. |
 | A mistyped ID is assigned, so a period belongs to no store. | An ID ends with a checksum, which `lane assign` verifies. |
 | A bridge of 0.5.0 runs on a converted sink. | A `CHECK` on `max_sequence`, which only the new release raises, fails its commit. |
 | A backup of 0.5.0 is restored after the conversion. | The conversion makes the old markers unreadable for that release, on the same machine. |
@@ -65,11 +67,10 @@ the devnet and other work. The server checked the order.
 - With `CONSUMER_SEED_COUNT=2000`, the model of bridges passes. That of sales passes seeds 0 to 1,446, and fails at 1,447: a backup brings another machine's
   clock error, so a sale expires at its opening, and its payment is parked. Nothing is released twice. The stored error is older than this change, but the
   default expiry now exposes every invoice to it (`known_issue_clock_that_is_corrected_during_a_stop_…`). CI runs 100 seeds.
-- A test by another model found four cases that are now known issues:
-  - A bridge of 0.5.0 ignores assignments, so it pays beside a successor unless it is upgraded first.
+- A test by another model found two cases that are now known issues:
+  - A bridge of 0.5.0 ignores assignments, so it pays beside a successor unless it is upgraded first. `lane assign` demands that
+    statement, but cannot verify it.
   - An `invoice --wait` of 0.5.0 survives `tilbury upgrade`, and exits with 0 for a sale that is also listed as recorded.
-  - `sale deliver` succeeds for a sale that `transfer --refund`, or a lost database, has refunded. The terminal searches only for the refunds of parked payments.
-  - A `sale refund` that sends nothing leaves the sale `refunding`. After a partial refund, nothing ends that state.
 - The seeded tests cover SQLite stores. Sinks have tests with mock gateways and with PostgreSQL.
 - The bridge of `devnet` and `bench` is assigned by a hidden method, without a transaction, so that its sequence numbers equal the load's. Their
   terminals open no sales, so those runs check recording, and not releases.

@@ -43,7 +43,7 @@ pub use sink::{PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup, upgr
 pub use store_id::is_valid_store_id;
 pub use tables::checksum::add_to_checksum;
 pub use tables::invoices::{Invoice, Settlement};
-pub use terminal::{Checkout, InvoiceState, InvoiceStatus, Terminal, generate_reference};
+pub use terminal::{Checkout, InvoiceState, InvoiceStatus, RefundedPayment, Terminal, generate_reference};
 pub use tilbury_terminal::ownership::{Backlog, LaneStatus, Ownership};
 pub use tilbury_terminal::sale::split_reference;
 pub use webhook::{HoldWebhook, NoticeRecord, Webhook, WebhookError};

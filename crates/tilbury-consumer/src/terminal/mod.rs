@@ -9,3 +9,4 @@ mod settlement;
 pub use checkout::{Checkout, generate_reference};
 pub use handler::Terminal;
 pub use invoice_state::{InvoiceState, InvoiceStatus};
+pub use settlement::RefundedPayment;

@@ -3,15 +3,17 @@
 //! A sale leaves the status `recorded` once, so a delivery and a refund exclude each other. The refund is stored before it is sent.
 
 use rusqlite::Connection;
-use tilbury_client::{InvoiceError, StorageError};
+use tilbury_client::{ClientError, GatewayPool, InvoiceError, StorageError};
 use tilbury_terminal::invoice::Phase;
 use tilbury_terminal::sale::UNKNOWN_SALE_REASON;
-use tilbury_types::Reference;
+use tilbury_types::{Amount, Reference};
 
 use super::checkout::Checkout;
 use crate::payment::{Outcome, Payment, PaymentRecord};
+use crate::queries::{RefundReceipts, create_query_client, fetch_refunds};
 use crate::tables::invoices::{Settlement, StoredInvoice, get_settled_name, read_invoice, set_settlement};
 use crate::tables::records::{mark_accepted, query_records};
+use crate::tables::refunds::is_refund_of;
 
 /// What a payment settles.
 enum Sale {
@@ -42,7 +44,52 @@ fn find_sale(database: &Connection, sequence: u64) -> Result<(PaymentRecord, Sal
     }
 }
 
+/// Returns the payments that have settled a sale together with `record`, in sequence order.
+fn list_sale_payments(database: &Connection, record: PaymentRecord) -> Result<Vec<Payment>, StorageError> {
+    let Some(name) = &record.accepted_reference else { return Ok(vec![record.payment]) };
+    let records = query_records(database, "WHERE accepted_reference = ? ORDER BY sequence", [name.as_slice()])?;
+    Ok(records.into_iter().map(|record| record.payment).collect())
+}
+
+/// A payment of a sale, with the refunds that the chain has for it.
+#[derive(Clone, Debug)]
+pub struct RefundedPayment {
+    /// The payment.
+    pub payment: Payment,
+    /// The number of its successful refunds.
+    pub refund_count: u32,
+    /// The amount that they have not returned.
+    pub remainder: Amount,
+}
+
 impl Checkout {
+    /// Returns the payments of the sale that the payment `sequence` settles, or `None` unless `gateways`, or else those of the
+    /// database, prove all their refunds. The database stores only the refunds of parked payments.
+    ///
+    /// # Errors
+    /// Returns [`ClientError`] if that payment was released or settles no sale, or no gateway answers.
+    pub async fn fetch_sale_refunds(
+        &self,
+        sequence: u64,
+        gateways: Option<&GatewayPool>,
+    ) -> Result<Option<Vec<RefundedPayment>>, ClientError> {
+        let (payments, client) = self.reader.read_snapshot(|database| {
+            let payments = list_sale_payments(database, find_sale(database, sequence)?.0)?;
+            Ok::<_, StorageError>((payments, create_query_client(database, gateways)?))
+        })?;
+        let Some(mut client) = client else { return Ok(None) };
+        let mut refunds = RefundReceipts::new();
+        let Payment { transfer, block, .. } = &payments[0];
+        let is_complete = fetch_refunds(&mut client, transfer.recipient, block.height, &mut refunds).await?;
+        let subtract_refunds = |payment: Payment| {
+            let receipts = refunds.get(&payment.id).into_iter().flatten().filter(|it| is_refund_of(it, &payment));
+            let amounts = Vec::from_iter(receipts.filter_map(|it| Some(it.get_payment()?.0.amount.0)));
+            let remainder = Amount(amounts.iter().copied().fold(payment.transfer.amount.0, u64::saturating_sub));
+            RefundedPayment { payment, refund_count: amounts.len() as u32, remainder }
+        };
+        Ok(is_complete.then(|| payments.into_iter().map(subtract_refunds).collect()))
+    }
+
     /// Returns the payments that await [`Self::mark_delivered`] or a refund, in sequence order. Of several that were accepted for
     /// one invoice, it has the last.
     ///
@@ -96,10 +143,7 @@ impl Checkout {
             if stored.settlement == Some(Settlement::Pending) {
                 set_settlement(transaction, &stored.invoice.reference, Some(Settlement::Refunding))?;
             }
-            let Some(name) = &record.accepted_reference else { return Ok(vec![record.payment]) };
-            let records =
-                query_records(transaction, "WHERE accepted_reference = ? ORDER BY sequence", [name.as_slice()])?;
-            Ok(records.into_iter().map(|record| record.payment).collect())
+            list_sale_payments(transaction, record)
         })
     }
 

@@ -22,7 +22,7 @@ enum LaneState {
 /// Returns what the operator of the store `store_id` must do so that it pays the payments of `lane`.
 pub(super) fn describe_missing_assignment(lane: Lane, store_id: StoreId) -> String {
     format!(
-        "this store pays nothing until its account runs `tilbury lane assign --lane {lane} --store {store_id}`. Upgrade \
+        "this store pays nothing until its account runs `tilbury lane assign --lane {lane} --store {store_id} --asset CODE`. Upgrade \
          any other bridge of that lane first: release 0.5.0 ignores assignments, and keeps paying. If this store must also \
          pay earlier payments, as those of a lost store, first restart it with --adopt --first-sequence N"
     )

@@ -34,6 +34,9 @@ The assignment is a payment of one base unit from the account to that lane, so i
         /// The asset of the fee. It is optional if the genesis document has one asset.
         #[arg(long, value_name = "CODE")]
         asset: Option<String>,
+        /// State that no bridge of release 0.5.0 or earlier can still follow the lane. A chain of such a release needs it.
+        #[arg(long)]
+        confirm_upgraded: bool,
     },
 }
 
@@ -44,10 +47,15 @@ fn parse_store_id(text: &str) -> anyhow::Result<StoreId> {
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let Command::Assign { mut sender, lane, store, asset } = arguments.command;
+    let Command::Assign { mut sender, lane, store, asset, confirm_upgraded } = arguments.command;
     // A repetition moves no funds, so a script needs no --batch.
     sender.new_order = true;
-    sender.execute_action(output, |_, assets, account| {
+    sender.execute_action(output, |genesis, assets, account| {
+        ensure!(
+            confirm_upgraded || !genesis.has_earlier_orders(),
+            "a bridge of release 0.5.0 or earlier ignores assignments, and would pay beside this store. Run `tilbury upgrade` on \
+             each one of this lane, or delete its store, and then pass --confirm-upgraded"
+        );
         let asset = assets.require_asset(asset.as_deref())?;
         Ok(Leg::Transfer(Transfer {
             recipient: account,

@@ -2,13 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use tilbury_consumer::{Checkout, Payment, PaymentHandler, Terminal, read_payment_records};
+use tilbury_client::ClientError;
+use tilbury_consumer::{Checkout, Payment, PaymentHandler, RefundedPayment, Terminal, read_payment_records};
 use tilbury_payer::BatchName;
 use tilbury_types::{Genesis, Lane, Leg, Reference, Transfer};
 
-use super::client_arguments::{GenesisArguments, check_chain};
+use super::client_arguments::{GenesisArguments, RefundGatewayArguments, check_chain, create_runtime};
 use super::record_view::RecordView;
 use super::sender_arguments::SenderArguments;
 use crate::output::Output;
@@ -44,8 +45,13 @@ enum Command {
         /// The sequence numbers that `sale list` shows.
         #[arg(value_name = "PAYMENT", required = true, value_parser = clap::value_parser!(u64).range(1..1 << 62))]
         sequences: Vec<u64>,
+        #[command(flatten)]
+        gateways: RefundGatewayArguments,
+        /// Ask no gateway whether the sale is refunded.
+        #[arg(long)]
+        skip_refund_check: bool,
     },
-    /// Return a sale's payments in full. It cannot be delivered afterwards, and a repeated command pays nothing again.
+    /// Return what remains of a sale's payments. It cannot be delivered afterwards, and a repeated command pays nothing again.
     Refund {
         #[command(flatten)]
         sender: Box<SenderArguments>,
@@ -63,6 +69,32 @@ fn open_checkout(path: &Path, genesis: &Genesis) -> anyhow::Result<Checkout> {
     Ok(Checkout::open(path)?)
 }
 
+/// Fails if the sale of the payment `sequence` is refunded in full, or if no gateway proves its refunds.
+fn check_refunds(
+    checkout: &Checkout,
+    sequence: u64,
+    gateways: &RefundGatewayArguments,
+    output: Output,
+) -> anyhow::Result<()> {
+    let advice = "check `tilbury statement`, and pass --skip-refund-check";
+    let result = create_runtime()?.block_on(checkout.fetch_sale_refunds(sequence, gateways.create_pool()?.as_ref()));
+    let payments = match result {
+        Err(error @ ClientError::Storage(_)) => return Err(error.into()),
+        Err(error) => bail!("cannot read the refunds of payment #{sequence}: {error}. Retry, or {advice}"),
+        Ok(payments) => {
+            payments.with_context(|| format!("no gateway proves all refunds of payment #{sequence}; {advice}"))?
+        }
+    };
+    ensure!(
+        payments.iter().any(|it| it.remainder.0 > 0),
+        "payment #{sequence} is refunded in full; `tilbury sale refund` records that, and sends nothing"
+    );
+    if payments.iter().any(|it| it.refund_count > 0) {
+        output.print_warning(format_args!("the sale of payment #{sequence} is partly refunded"));
+    }
+    Ok(())
+}
+
 fn refund_sale(arguments: &SenderArguments, path: &Path, sequence: u64, output: Output) -> anyhow::Result<()> {
     let mut sender = arguments.load_sender(output)?;
     let checkout = open_checkout(path, &sender.genesis)?;
@@ -71,20 +103,35 @@ fn refund_sale(arguments: &SenderArguments, path: &Path, sequence: u64, output: 
         let recipient = record.payment.transfer.recipient;
         ensure!(recipient == account, "the terminal's account is {recipient}, but the refund's sender is {account}");
     }
-    let payments = checkout.begin_refund(sequence)?;
+    let pool = arguments.payer.chain.gateways.create_pool()?;
+    let proven_payments = create_runtime()?.block_on(checkout.fetch_sale_refunds(sequence, Some(&pool)))?;
+    // The payer refuses a refund that exceeds the remainder, so one that is unknown here only causes an error.
+    let assume_no_refund =
+        |payment: Payment| RefundedPayment { refund_count: 0, remainder: payment.transfer.amount, payment };
+    let payments = Vec::from_iter(checkout.begin_refund(sequence)?.into_iter().map(assume_no_refund));
+    let mut payments = proven_payments.unwrap_or(payments);
+    payments.retain(|it| it.remainder.0 > 0);
     ensure!(
-        arguments.unsigned.is_none() || payments.len() == 1,
+        arguments.unsigned.is_none() || payments.len() <= 1,
         "--unsigned holds one refund, and this sale has {} payments; pass each to `tilbury transfer --refund`",
         payments.len()
     );
-    for Payment { id, sender: customer, transfer, .. } in payments {
-        let refund = Transfer { recipient: customer, lane: Lane(0), reference: Reference::Refund(id), ..transfer };
-        // `transfer --refund` has the same name, so the two commands cannot both return a payment.
-        sender.complete_actions(BatchName::for_whole_refund(id), &[Leg::Transfer(refund).into()])?;
+    for RefundedPayment { payment, refund_count, remainder } in &payments {
+        let Payment { id, sender: recipient, ref transfer, .. } = *payment;
+        let reference = Reference::Refund(id);
+        let refund = Transfer { recipient, lane: Lane(0), asset: transfer.asset, amount: *remainder, reference };
+        // `transfer --refund` has the same names, so the two commands cannot both return an amount.
+        let name = match refund_count {
+            0 => BatchName::for_whole_refund(id),
+            count => BatchName::Refund { original_id: id, number: count + 1 },
+        };
+        sender.complete_actions(name, &[Leg::Transfer(refund).into()])?;
     }
     // An unsigned file has not paid anything yet.
-    if arguments.unsigned.is_none() {
+    if arguments.unsigned.is_none() || payments.is_empty() {
         checkout.finish_refund(sequence)?;
+        let fields = json!({ "event": "refunded", "sequence": sequence });
+        output.print_result(&fields, format_args!("refunded: the sale of payment #{sequence}"))?;
     }
     Ok(())
 }
@@ -99,9 +146,12 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             })
         }
         Command::Refund { sender, terminal, sequence } => refund_sale(&sender, &terminal, sequence, output),
-        Command::Deliver { terminal, sequences } => {
+        Command::Deliver { terminal, sequences, gateways, skip_refund_check } => {
             let checkout = open_checkout(&terminal.state, &terminal.genesis.read_genesis()?)?;
             sequences.into_iter().try_for_each(|sequence| {
+                if !skip_refund_check {
+                    check_refunds(&checkout, sequence, &gateways, output)?;
+                }
                 checkout.mark_delivered(sequence)?;
                 let fields = json!({ "event": "delivered", "sequence": sequence });
                 output.print_result(&fields, format_args!("delivered: the goods of payment #{sequence}"))

@@ -70,10 +70,15 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         (None, None) => bail!("pass --state, or --sink with --address"),
     };
     let UpgradeResult { lane_id: LaneId { lane, .. }, next_sequence, ownership } = result;
+    if let Some(first_sequence) = arguments.first_sequence.filter(|sequence| *sequence != next_sequence) {
+        bail!(
+            "--first-sequence is {first_sequence}, but the database is converted, and continues at payment #{next_sequence}"
+        );
+    }
     let store_id = ownership.map(|ownership| ownership.store_id);
     let changes = match store_id {
         Some(store_id) => format!(
-            "It pays nothing until the account runs: tilbury lane assign --lane {lane} --store {store_id}\n{BRIDGE_CHANGES}"
+            "It pays nothing until the account runs: tilbury lane assign --lane {lane} --store {store_id} --asset CODE --confirm-upgraded\n{BRIDGE_CHANGES}"
         ),
         None => TERMINAL_CHANGES.into(),
     };

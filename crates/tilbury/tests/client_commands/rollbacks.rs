@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use crate::sender::Sender;
 use crate::workspace::{Process, wait_until};
 
+const DELIVERY: &str = "sale deliver --genesis genesis.json --state till.db 1";
 const INVOICE: &str = "invoice --genesis genesis.json --state till.db --reference A";
 
 fn run_script(sender: &Sender, script: &str) {
@@ -145,7 +146,7 @@ fn sale_that_was_paid_during_a_restart_is_refunded_once_and_not_delivered() {
         assert_eq!(sender.fetch_balance(), "500.00");
     }
     assert_eq!(sender.workspace.run_command(&format!("{INVOICE} --status"))[0]["status"], "refunded");
-    let error = sender.workspace.run_failing_command("sale deliver --genesis genesis.json --state till.db 1");
+    let error = sender.workspace.run_failing_command(DELIVERY);
     assert!(error.contains("refunded"), "{error}");
 }
 
@@ -182,27 +183,23 @@ fn refund_recorded_sale(amount: u64) -> Sender {
     sender
 }
 
-fn deliver_sale(sender: &Sender) -> bool {
-    sender
-        .workspace
-        .build_command("sale deliver --genesis genesis.json --state till.db 1")
-        .output()
-        .unwrap()
-        .status
-        .success()
+/// Refunds the sale A twice, and checks that the customer has got exactly its price.
+fn check_sale_refund(sender: &Sender) {
+    for _ in 0..2 {
+        sender.workspace.run_command(&sender.format_command("sale refund --key recipient.key --terminal till.db 1"));
+        assert_eq!(sender.fetch_balance(), "500.00");
+    }
+    assert_eq!(sender.workspace.run_command(&format!("{INVOICE} --status"))[0]["status"], "refunded");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the refunded sale is delivered")]
-fn known_issue_refunded_sale_can_be_delivered() {
-    assert!(!deliver_sale(&refund_recorded_sale(100)), "known issue: the refunded sale is delivered");
+fn sale_that_another_command_has_refunded_is_not_delivered() {
+    let sender = refund_recorded_sale(100);
+    assert!(sender.workspace.run_failing_command(DELIVERY).contains("refunded in full"));
+    check_sale_refund(&sender);
 }
 
 #[test]
-#[should_panic(expected = "known issue: no command settles the sale")]
-fn known_issue_partly_refunded_sale_stays_refunding() {
-    let sender = refund_recorded_sale(30);
-    let command = sender.format_command("sale refund --key recipient.key --terminal till.db 1");
-    let is_refunded = sender.workspace.build_command(&command).output().unwrap().status.success();
-    assert!(is_refunded || deliver_sale(&sender), "known issue: no command settles the sale");
+fn refund_of_a_partly_refunded_sale_returns_the_remainder() {
+    check_sale_refund(&refund_recorded_sale(30));
 }

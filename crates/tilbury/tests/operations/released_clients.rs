@@ -122,10 +122,19 @@ fn check_bridge(fixture: &Fixture) {
     let error = fixture.workspace.run_failing_command(upgrade);
     assert!(error.contains("--first-sequence"), "{error}");
     let store_id = fixture.workspace.run_command(&format!("{upgrade} --first-sequence 3"))[0]["store_id"].take();
+    assert!(
+        fixture
+            .workspace
+            .run_failing_command(&format!("{upgrade} --first-sequence 2"))
+            .contains("continues at payment #3")
+    );
     let error =
         fixture.workspace.run_failing_command(&fixture.add_chain_options(&format!("{bridge} --state partner.db")));
     assert!(error.contains("tilbury lane assign"), "{error}");
-    fixture.run_command(&format!("lane assign --key partner.key --asset USD --store {}", store_id.as_str().unwrap()));
+    let assignment = format!("lane assign --key partner.key --asset USD --store {}", store_id.as_str().unwrap());
+    let error = fixture.workspace.run_failing_command(&fixture.add_chain_options(&assignment));
+    assert!(error.contains("pass --confirm-upgraded"), "{error}");
+    fixture.run_command(&format!("{assignment} --confirm-upgraded"));
     let delivered_count = fixture.expected["bridge"]["delivered_count"].as_u64().unwrap();
     // These releases have sent numeric webhook IDs, and their databases do not show how many.
     let numeric_option = match fixture.minor_version {
