@@ -50,6 +50,17 @@ A name that 0.5.0 has used looks new once the ledger has forgotten it, and 0.5.0
 from an export, a payer signs no name until the operator has run `account change-over`. That states that the old payers have stopped, and lists the old keys from receipts and
 journals in a file. The payer refuses the listed IDs. It proves no UUIDv7 `expired` whose lifetime precedes the changeover, because 0.5.0 can have paid it under any deadline.
 
+The first version of the command had two faults, which a test with release 0.5.0 found:
+
+- It ran on protocol version 5, where the next error told the user to pay names with 0.5.0. The list then lacked those names, and one was paid twice. It now needs version 6. The model had
+  changed over on version 5 too, but always stopped its old payer, so it missed this.
+- It ignored signed files. The first guess was that `pending_parts` has them, but `--unsigned` records only a batch with unpaid rows, and no expiry. So the command refuses each such batch whose first key has no
+  receipt, and `--accept-unsent-batches` is the way out for one that never had a file. Refusing every batch with unpaid rows lost, because journals keep that mark for holds and failed orders too.
+  The journal's modification time lost as a bound, because every run and every copy changes it. `outdated_file` and `earlier_order` no longer say that the order cannot be paid.
+
+One double payment remains: `known_issue_timed_id_outlasts_its_earlier_key`. Reading the journal in every run would not cover another machine or npm, and refusing every UUIDv7 before the changeover would stop all
+payments of the current release on version 5.
+
 The genesis hash of a chain that starts with version 6 has its own suffix, so a payer knows offline that such a chain needs none of this.
 
 ## Options that lost

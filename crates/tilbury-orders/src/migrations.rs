@@ -137,8 +137,8 @@ pub enum EarlierOrders {
 impl EarlierOrders {
     /// Checks that part `part_index` of `id` cannot repeat an order of an earlier release.
     ///
-    /// Before the changeover, an ID that expires is as safe as it was: the earlier key outlasts it, unless the caller has
-    /// chosen a shorter deadline, which stops this payer too.
+    /// Before the changeover, an ID that expires is accepted, because the earlier key outlasts it. A key with a shorter
+    /// deadline does not, so the retry must repeat that deadline (docs/known-issues.md).
     ///
     /// # Errors
     /// Returns [`IdError`].

@@ -113,12 +113,20 @@ pub enum PayError {
     /// The chain has an asset with this code, which the rows were read without.
     #[error("the rows were read without the chain's asset {0}, which they may name; run the command again")]
     OutdatedAssets(String),
-    /// A signed file cannot pay its row at this line.
+    /// This release cannot submit the row at this line of a signed file.
     #[error(
-        "line {0} has no receipt, and no transaction of the file can still pay it: the file has expired, another run has \
-         used its idempotency key, or an earlier release has built it. Build it again with --unsigned"
+        "no gateway serves a receipt of line {0}, and this release cannot submit its transaction: the file has expired, \
+         another run has used its idempotency key, or an earlier release has built it and can submit it until it \
+         expires. That does not prove that the line is unpaid. Build it again with --unsigned, under the same ID"
     )]
     OutdatedFile(u64),
+    /// The chain has this protocol version, under which only release 0.5.0 can pay a name.
+    #[error(
+        "a changeover needs protocol version 6, and the chain has version {0}. Pay with release 0.5.0 until `tilbury \
+         governance` shows version 6, then stop those payers, and run this command again"
+    )]
+    #[strum(serialize = "unsupported_version")]
+    EarlyChangeover(u16),
     /// The input or the caller forbids sending, for this reason.
     #[error("{0}")]
     Refused(String),

@@ -1,10 +1,11 @@
 //! Collects the IDs that an account has used under releases up to 0.5.0, from its receipts and its journals.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use tilbury_orders::{Changeover, KeyDigest};
 use tilbury_types::{
-    Address, ChainId, KeyId, KeyedReceiptId, MAX_KEY_LIFETIME_S, ReceiptDetail, Reference, ResultCode, TransactionId,
+    Address, ChainId, KeyId, KeyedReceiptId, MAX_KEY_LIFETIME_S, ProtocolRules, ReceiptDetail, Reference, ResultCode,
+    TransactionId,
 };
 
 use super::journal::EarlierJournal;
@@ -15,6 +16,8 @@ use crate::row::format_refund_name;
 
 /// Number of keys in a changeover. Its file then has 160 MB, and every payer of the account reads it at its start.
 const MAX_KEY_COUNT: usize = 10_000_000;
+/// Number of batch names in an error message, which must stay readable.
+const MAX_PRINTED_NAME_COUNT: usize = 20;
 
 /// What [`read_earlier_orders`] reads, and what the account's operator has stated.
 #[derive(Default)]
@@ -27,6 +30,8 @@ pub struct ChangeoverSources {
     pub accepts_history_gap: bool,
     /// Whether to read no receipts, which implies that statement.
     pub skips_receipts: bool,
+    /// The statement that no batch which a journal shows as unsent has a signed file that is still valid.
+    pub accepts_unsent_batches: bool,
 }
 
 /// What a changeover needs of a receipt.
@@ -81,6 +86,8 @@ struct KeyCollector {
     has_seen_key: bool,
     /// The first successful receipt that can belong to a batch of a release without keys, whose name no source has.
     unattributed_sequence: Option<u64>,
+    /// The names of the journals' unsent batches on the present chain, by their first key, until a receipt shows that key.
+    unsent_batches: BTreeMap<KeyDigest, String>,
 }
 
 impl KeyCollector {
@@ -100,7 +107,11 @@ impl KeyCollector {
     fn add_receipt(&mut self, chain_id: &ChainId, receipt: &EarlierReceipt) {
         self.add_keys(chain_id, receipt);
         // The account's first key has closed it to the releases whose batches have none.
-        self.has_seen_key |= receipt.find_key(chain_id).is_some();
+        if let Some(key) = receipt.find_key(chain_id) {
+            self.has_seen_key = true;
+            // Another machine, with another journal, can have submitted or cancelled the batch.
+            self.unsent_batches.remove(&key);
+        }
         if !self.has_seen_key && receipt.code == ResultCode::SUCCESS && !self.attributed_ids.contains(&receipt.id) {
             self.unattributed_sequence.get_or_insert(receipt.sequence);
         }
@@ -114,17 +125,32 @@ fn describe_gap(cause: impl std::fmt::Display) -> PayError {
     ))
 }
 
+fn describe_unsent_batches(batches: &BTreeMap<KeyDigest, String>) -> PayError {
+    let names = Vec::from_iter(batches.values().take(MAX_PRINTED_NAME_COUNT));
+    PayError::Refused(format!(
+        "the journals have {} unsent batches, including {names:?}. A signed file of such a batch can execute for up to \
+         seven days after its build, and no later release can revoke it. Submit or cancel each with release 0.5.0, or \
+         pass --accept-unsent-batches to confirm that none has a signed file that is still valid",
+        batches.len()
+    ))
+}
+
 /// Returns the changeover of the account of `chain`. Its operator has stated that no earlier release can pay any more.
 pub(crate) async fn collect_keys(chain: &impl Chain, sources: ChangeoverSources) -> Result<Changeover, PayError> {
     let settings = chain.get_account_settings();
     let chain_id = &settings.chain_id;
     let audit = chain.fetch_settled_audit().await?;
+    // Until then, only release 0.5.0 can pay a name, and the list would lack the names that it pays later.
+    if !ProtocolRules::for_version(audit.protocol_version).has_permanent_keys {
+        return Err(PayError::EarlyChangeover(audit.protocol_version));
+    }
     let mut collector = KeyCollector {
         account: settings.address,
         digests: sources.previous.iter().flat_map(Changeover::get_digests).copied().collect(),
         attributed_ids: HashSet::new(),
         has_seen_key: false,
         unattributed_sequence: None,
+        unsent_batches: BTreeMap::new(),
     };
     for journal in &sources.journals {
         if let Some(expiry_ms) = journal.find_pending_expiry_ms()?.filter(|it| *it >= audit.timestamp_ms) {
@@ -133,6 +159,10 @@ pub(crate) async fn collect_keys(chain: &impl Chain, sources: ChangeoverSources)
                 "a journal has a transaction without a result that can execute for another {remaining_s} s; wait until then, \
                  or finish or cancel its batch with release 0.5.0"
             )));
+        }
+        // A signed file executes only on the chain for which it was built.
+        if journal.chain_id == *chain_id && !sources.accepts_unsent_batches {
+            collector.unsent_batches.extend(journal.list_unsent_batches()?);
         }
         collector.digests.extend(journal.list_keys()?);
         journal.visit_receipts(0..=i64::MAX as u64, |receipt| {
@@ -177,6 +207,9 @@ pub(crate) async fn collect_keys(chain: &impl Chain, sources: ChangeoverSources)
             break;
         }
     }
+    if !collector.unsent_batches.is_empty() {
+        return Err(describe_unsent_batches(&collector.unsent_batches));
+    }
     let unattributed = collector.unattributed_sequence.map(|sequence| {
         format!("the account's receipt {sequence} precedes its first key, so it can belong to a batch of a release before 0.4.0")
     });
@@ -197,7 +230,8 @@ pub(crate) async fn collect_keys(chain: &impl Chain, sources: ChangeoverSources)
 /// and their transactions, signed files and quotes have expired.
 ///
 /// # Errors
-/// Returns [`PayError::HistoryGap`] if an earlier ID can be missing, and the operator has not accepted that.
+/// Returns [`PayError::HistoryGap`] if an earlier ID can be missing, and the operator has not accepted that. Returns
+/// [`PayError::EarlyChangeover`] before protocol version 6, and [`PayError::Refused`] if a journal has an open batch.
 pub async fn read_earlier_orders(payer: &Payer, sources: ChangeoverSources) -> Result<Changeover, PayError> {
     collect_keys(payer, sources).await
 }

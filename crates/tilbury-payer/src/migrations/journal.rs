@@ -93,11 +93,28 @@ impl EarlierJournal {
         PayError::Storage(self.path.clone(), error.to_string())
     }
 
+    fn derive_first_key(&self, name: &str) -> KeyDigest {
+        KeyDigest::from_key(&self.account, &KeyId::derive(convert_name(name).as_bytes(), 0))
+    }
+
+    /// Returns the first key and the name of each batch that has unpaid rows and no receipt in the journal.
+    /// That is all that `--unsigned` has recorded: the journal has neither the file's transactions nor their expiry.
+    pub(super) fn list_unsent_batches(&self) -> Result<Vec<(KeyDigest, String)>, PayError> {
+        if self.format < LAST_FORMAT {
+            return Ok(Vec::new());
+        }
+        let query = "SELECT name FROM runs WHERE due_sequence IS NOT NULL \
+                     AND run_id NOT IN (SELECT run_id FROM history WHERE run_id IS NOT NULL)";
+        let add_key = |name: String| (self.derive_first_key(&name), name);
+        let read_batches = || self.database.prepare(query)?.query_map([], |row| row.get(0).map(add_key))?.collect();
+        let batches: rusqlite::Result<_> = read_batches();
+        batches.map_err(|error| self.describe_error(error))
+    }
+
     /// Returns the first key of each batch that the journal names, whether or not it has sent anything.
     pub(super) fn list_keys(&self) -> Result<Vec<KeyDigest>, PayError> {
         let query = if self.format == LAST_FORMAT { "SELECT name FROM runs" } else { "SELECT name FROM batches" };
-        let to_digest =
-            |name: String| KeyDigest::from_key(&self.account, &KeyId::derive(convert_name(&name).as_bytes(), 0));
+        let to_digest = |name: String| self.derive_first_key(&name);
         let read_keys = || self.database.prepare(query)?.query_map([], |row| row.get(0).map(to_digest))?.collect();
         let keys: rusqlite::Result<_> = read_keys();
         keys.map_err(|error| self.describe_error(error))

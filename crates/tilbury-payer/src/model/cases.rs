@@ -43,10 +43,15 @@ impl Case {
 
     /// Sends the order `id` with a key that lasts a week, as release 0.5.0 does.
     fn pay_with_earlier_release(&self, id: &str, amount: u64) {
+        self.pay_with_key_lifetime(id, amount, 7 * DAY_MS);
+    }
+
+    /// Sends the order `id` as release 0.5.0 does with a `--deadline` that is `lifetime_ms` ahead.
+    fn pay_with_key_lifetime(&self, id: &str, amount: u64, lifetime_ms: u64) {
         let mut network = self.network.lock();
         let key = IdempotencyKey {
             id: OrderId::parse(id).derive_key_id(0),
-            deadline_s: ((network.time_ms + 7 * DAY_MS) / 1000) as u32,
+            deadline_s: ((network.time_ms + lifetime_ms) / 1000) as u32,
         };
         network.execute_action(
             get_payer_key(),
@@ -63,8 +68,12 @@ impl Case {
 
     /// Lets a month pass, after which no gateway has the receipts so far.
     fn prune_receipts(&self) {
+        self.prune_receipts_after(30 * DAY_MS);
+    }
+
+    fn prune_receipts_after(&self, delay_ms: u64) {
         let mut network = self.network.lock();
-        network.append_block(30 * DAY_MS, Vec::new());
+        network.append_block(delay_ms, Vec::new());
         network.pruned_count = network.receipts.len();
     }
 
@@ -158,6 +167,40 @@ fn earlier_name_is_not_paid_again_without_its_journal_or_its_receipt() {
     assert_eq!([case.pay_amount("january", 5), case.pay_amount("february", 5)], ["earlier_order", "paid"]);
     assert_eq!(case.change_over(), Err("history_gap"));
     assert_eq!(case.count_payments(), 2);
+}
+
+#[test]
+fn changeover_is_refused_before_version_6() {
+    let mut case = Case::new(EarlierOrders::Unknown);
+    case.network.lock().protocol_version = 5;
+    assert_eq!(case.change_over(), Err("unsupported_version"));
+    case.pay_with_earlier_release("january", 5);
+    case.network.lock().protocol_version = 6;
+    assert_eq!(case.change_over(), Ok(()));
+    case.prune_receipts();
+    assert_eq!((case.pay_amount("january", 5), case.count_payments()), ("earlier_order", 1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the ID is paid twice")]
+fn known_issue_timed_id_outlasts_its_earlier_key() {
+    let case = Case::new(EarlierOrders::Unknown);
+    let id = case.generate_id();
+    case.pay_with_key_lifetime(&id, 5, 120_000);
+    assert_eq!(case.count_payments(), 1);
+    case.prune_receipts_after(300_000);
+    case.pay_amount(&id, 5);
+    assert_eq!(case.count_payments(), 1, "known issue: the ID is paid twice");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a paid name gets deadline_passed")]
+fn known_issue_paid_name_gets_deadline_passed() {
+    let case = Case::new(EarlierOrders::None);
+    assert_eq!(case.pay_amount("order", 5), "paid");
+    case.prune_receipts();
+    let status = case.run_order(Some("order"), Leg::Transfer(build_transfer(5, "row")), |it| it.limit_ms = Some(0));
+    assert_ne!(status, "deadline_passed", "known issue: a paid name gets deadline_passed");
 }
 
 #[test]

@@ -202,7 +202,9 @@ impl Scenario {
     }
 
     fn change_over(&mut self) {
-        if self.earlier_orders != EarlierOrders::Unknown || self.skips_changeover {
+        // `collect_keys` refuses an earlier version, as `changeover_is_refused_before_version_6` checks.
+        let is_too_early = self.network.lock().protocol_version < 6;
+        if self.earlier_orders != EarlierOrders::Unknown || self.skips_changeover || is_too_early {
             return;
         }
         self.has_earlier_payer = false;

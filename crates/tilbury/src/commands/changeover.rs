@@ -99,6 +99,9 @@ pub(super) struct Arguments {
     /// Read no receipts, and state that no ID outside the journals will be used again.
     #[arg(long)]
     skip_receipts: bool,
+    /// State that no batch which a journal shows as unsent has a signed file that is still valid.
+    #[arg(long)]
+    accept_unsent_batches: bool,
 }
 
 impl Arguments {
@@ -142,6 +145,7 @@ pub(super) fn change_over(arguments: &Arguments, output: Output) -> anyhow::Resu
         previous,
         accepts_history_gap: arguments.accept_history_gap,
         skips_receipts: arguments.skip_receipts,
+        accepts_unsent_batches: arguments.accept_unsent_batches,
     };
     let journal_count = sources.journals.len();
     let pool = arguments.chain.gateways.create_pool()?;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use serde_json::{Value, json};
 use tilbury_devnet::PortLease;
 use tilbury_node::{ChainWriter, read_genesis_file};
+use tilbury_payer::{BatchName, EarlierJournal};
 use tilbury_types::{Height, Term};
 use walkdir::WalkDir;
 
@@ -155,11 +156,13 @@ fn assert_opens_and_continues(fixture_name: &str) {
     let (merchant, id) = (expected["merchant"].as_str().unwrap(), expected["id"].as_str().unwrap());
     let url = gateway.get_gateway_url();
     workspace.run_command(&format!("light fetch-proof --state light.state --gateway {url} --output old.proof {id}"));
-    // The journal names the batch, so the changeover lists it.
+    // The fixture lacks the authority's key, so its chain stays below version 6. `released_clients` has the changeovers.
     let options = format!("--genesis genesis.json --gateway {url} --key payer.key");
     let command = format!("account change-over {options} --confirm-stopped --accept-key-price --accept-history-gap");
-    let changeover = workspace.run_command(&command).remove(0);
-    assert!(changeover["journal_count"] == 1 && changeover["key_count"].as_u64() >= Some(1), "{changeover}");
+    assert_eq!(workspace.run_until_error(&command).1["code"], "unsupported_version");
+    assert!(!workspace.get_path("payer.key.changeover").exists());
+    let journal = EarlierJournal::open(&workspace.get_path("payer.key.journal")).unwrap();
+    assert!(journal.contains_batch(&BatchName::Explicit("order-1".into())).unwrap());
     let second = pay_invoice(&workspace, &gateway, merchant, 2, "");
     let records = workspace.run_command("payments --genesis genesis.json --state till.db");
     let outcomes: Vec<_> = records.iter().map(|record| json!([record["event"], record["id"]])).collect();

@@ -4,6 +4,7 @@
 //! the slot duration. `CURRENT_BINARY` replaces the binary that Cargo has built.
 
 mod administration;
+mod changeover;
 mod checks;
 mod client_files;
 mod clients;
