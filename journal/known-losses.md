@@ -43,6 +43,8 @@ These have had no new attempt:
 | `asset_file_is_not_authenticated` | Put the governance proof and its checkpoint into the file. The commands that read it are being rewritten |
 | `renewal_extends_a_handover` | Refuse to delegate twice to one key, which needs a record of the earlier delegations |
 
+A model that wrote none of these fixes read them, and found the replaced tests as strict. No test covers the threshold of a third in `has_claims_of_third`.
+
 ## Replaced tests
 
 | test | replacement | why |
