@@ -8,8 +8,6 @@ use tilbury_light::{CheckpointFileError, Recovery, StateError, VerifyError};
 use tilbury_types::{Address, BlockId, ChainId, DecodeError, Height, TransactionId};
 use tokio_tungstenite::tungstenite;
 
-use crate::invoice_error::InvoiceError;
-
 /// Maximum number of characters of a gateway's message that an error repeats.
 const MAX_QUOTED_MESSAGE_LENGTH: usize = 300;
 
@@ -193,7 +191,7 @@ impl From<tungstenite::Error> for GatewayError {
     }
 }
 
-/// A state file or a database cannot be used.
+/// A file or a [`crate::StateStore`] cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
     /// A file operation failed.
@@ -204,151 +202,18 @@ pub enum StorageError {
         /// The system's error.
         cause: std::io::Error,
     },
-    /// A consumer's database has the format of an earlier release, which can be read but not changed.
-    #[error(
-        "the database is from an earlier release, so it can only be read. Stop its terminal or bridge, and convert it with \
-         `tilbury upgrade --state FILE`, which lists what changes for your programs"
-    )]
-    NeedsUpgrade,
-    /// SQLite failed.
-    #[error("database error: {0}")]
-    Database(String),
-    /// A transaction of another process did not end in time.
-    #[error("database error: database is locked")]
-    Busy,
-    /// The file is not an SQLite database.
-    #[error("{} is not a database", .0.display())]
-    NotDatabase(PathBuf),
-    /// Another process holds the file's lock.
-    #[error("{} is in use by another process", .0.display())]
-    Locked(PathBuf),
-    /// The file belongs to another application, chain, account or format version.
-    #[error("stored {name} is {stored}, expected {expected}")]
-    Mismatch {
-        /// The field that differs.
-        name: &'static str,
-        /// Its value in the file.
-        stored: String,
-        /// The value that the caller needs.
-        expected: String,
-    },
     /// The stored light-client state is invalid.
     #[error(transparent)]
     State(#[from] StateError),
-    /// A stored value is not a canonical encoding.
+    /// Another implementation of [`crate::StateStore`] failed with its own error.
     #[error(transparent)]
-    Decode(#[from] DecodeError),
-    /// The stored values contradict each other.
-    #[error("the database is inconsistent: {0}")]
-    Corrupt(&'static str),
-    /// An invoice's reference is already in use.
-    #[error("invoice \"{0}\" already exists with another asset or amount")]
-    InvoiceConflict(String),
-    /// An operation on an invoice is refused.
-    #[error(transparent)]
-    Invoice(#[from] InvoiceError),
-    /// Records of the requested period are pruned, or were stored without their time.
-    #[error(
-        "the period must start at Unix time {listed_since_ms} ms or later: earlier payments are pruned, or version 0.1.0 \
-         stored them without their time"
-    )]
-    UnlistedPeriod {
-        /// The time from which the records are complete.
-        listed_since_ms: u64,
-    },
-    /// A sum of payments exceeds the largest amount.
-    #[error("a total exceeds the largest amount; select a shorter period")]
-    TotalOverflow,
-    /// A consumer cannot tell which payment is its next.
-    #[error(transparent)]
-    Position(#[from] PositionError),
+    Store(Box<dyn std::error::Error + Send + Sync>),
 }
 
 impl StorageError {
     /// Returns a function that adds `path` to an error of the system.
     pub fn from_io(path: &Path) -> impl FnOnce(std::io::Error) -> Self {
         |cause| Self::Io { path: path.into(), cause }
-    }
-}
-
-/// A consumer would repeat or skip payments if it continued.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PositionError {
-    /// A bridge's database of an earlier release may not be the latest copy.
-    #[error(
-        "this database is a copy, or another one has continued its lane. Pass --first-sequence with the first payment that no \
-         bridge has processed, which is at least {min_sequence}. An original of release 0.1.0 looks like a copy, and one of \
-         0.2.0 can"
-    )]
-    OutdatedCopy {
-        /// The first payment that no known database has processed.
-        min_sequence: u64,
-    },
-    /// The operator's first sequence number would skip a payment that does not exist yet.
-    #[error("--first-sequence {0} is too high: no gateway proves that payment #{previous} exists", previous = .0 - 1)]
-    UnprovenFirstSequence(u64),
-    /// The operator would skip the payment with this sequence number, which is in no gap.
-    #[error(
-        "a gateway serves payment #{0}, which is in no gap: remove --skip-gap, or pass a --first-sequence of at most {0}"
-    )]
-    RetainedPayment(u64),
-    /// `first_sequence` contradicts the store.
-    #[error(
-        "--first-sequence is {first_sequence}, but this store continues at payment #{next_sequence}. Remove the flag, which a \
-         restart or a restore does not need"
-    )]
-    FirstSequenceConflict {
-        /// The requested first sequence number.
-        first_sequence: u64,
-        /// The store's next sequence number.
-        next_sequence: u64,
-    },
-    /// The lane has fewer payments than the consumer counts as processed.
-    #[error(
-        "the lane has {proven_count} payments, but the next one to process is #{next_sequence}, so payments would be \
-         skipped: the store followed another fork (see \"Frozen bridge\" in the runbook)"
-    )]
-    CounterAhead {
-        /// The lane's proven counter.
-        proven_count: u64,
-        /// The consumer's next sequence number.
-        next_sequence: u64,
-    },
-    /// The lane's account has assigned the lane to another store.
-    #[error(
-        "payment #{assignment_sequence} has assigned this lane to another store, which pays all later ones. To return the lane \
-         to this store, run `tilbury lane assign --store {store_id}`, and start it again"
-    )]
-    Replaced {
-        /// The ID of the replaced store.
-        store_id: tilbury_types::StoreId,
-        /// The sequence number of its successor's assignment.
-        assignment_sequence: u64,
-    },
-    /// A converted store was not the first one to which its lane was assigned.
-    #[error(
-        "this converted store continues at payment #{next_sequence}, but the lane was assigned to another store before payment \
-         #{assignment_sequence} assigned it to this one. If that store has not paid the payments between them, or a restore has undone \
-         its payouts, start once with `--adopt --first-sequence {next_sequence}`. Otherwise pass {assignment_sequence} instead"
-    )]
-    DisputedBacklog {
-        /// The store's cursor.
-        next_sequence: u64,
-        /// The sequence number of its own assignment.
-        assignment_sequence: u64,
-    },
-    /// No gap starts at this sequence number.
-    #[error("no gap starts at payment #{0}")]
-    UnknownGap(u64),
-}
-
-#[cfg(feature = "database")]
-impl From<rusqlite::Error> for StorageError {
-    fn from(error: rusqlite::Error) -> Self {
-        match error.sqlite_error_code() {
-            Some(rusqlite::ErrorCode::DatabaseBusy) => Self::Busy,
-            _ => Self::Database(error.to_string()),
-        }
     }
 }
 

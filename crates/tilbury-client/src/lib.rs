@@ -14,15 +14,11 @@
 #![forbid(unsafe_code)]
 
 mod clock;
-#[cfg(feature = "database")]
-#[doc(hidden)]
-pub mod database;
 mod error;
 mod gateway;
 mod hold_state;
 #[doc(hidden)]
 pub mod internal;
-mod invoice_error;
 mod query;
 pub mod statement;
 mod storage;
@@ -31,12 +27,11 @@ mod subscription;
 mod timeouts;
 
 pub use clock::get_unix_time_ms;
-pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, StorageError, describe_failures};
+pub use error::{ClientError, GatewayConfigError, GatewayError, StorageError, describe_failures};
 pub use gateway::{
     Gateway, GatewayAnswers, GatewayPool, ProbingResolver, create_http_client_builder, limit_response_time,
 };
 pub use hold_state::{HoldState, HoldStatus, HoldView};
-pub use invoice_error::InvoiceError;
 pub use query::{
     CatchUpStatistics, KeyReceipts, QueryClient, QueryConfig, ReceiptsResult, Search, SearchScope, fetch_claim,
 };

@@ -1,4 +1,4 @@
-//! Durable storage of a light client's state, and the file operations that all stores share.
+//! Durable storage of a light client's state, and of the other small files of clients.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -90,10 +90,4 @@ pub fn read_small_file(path: &Path) -> Result<Vec<u8>, StorageError> {
 /// Returns [`StorageError::Io`] if `path` exists and is not a regular file, or if a write, a sync or the rename fails.
 pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> Result<(), StorageError> {
     tilbury_files::replace_file(path, bytes).map_err(StorageError::from_io(path))
-}
-
-/// Takes the exclusive lock that guards `path`, or fails with [`StorageError::Locked`].
-pub fn try_lock_file(path: &Path) -> Result<FileLock, StorageError> {
-    let lock = FileLock::try_acquire(&get_lock_path(path)).map_err(StorageError::from_io(path))?;
-    lock.ok_or_else(|| StorageError::Locked(path.into()))
 }

@@ -3,12 +3,12 @@
 use std::path::Path;
 
 use rusqlite::{Connection, OptionalExtension, params};
-use tilbury_client::StorageError;
-use tilbury_client::database::read_amount;
 use tilbury_types::{Amount, AssetId, Reference, Transfer};
 
 use crate::database::access::open_shared_database;
+use crate::error::StorageError;
 use crate::payment::{ASSIGNMENT_REASON, Outcome, Payment, PaymentHandler};
+use crate::sqlite::read_amount;
 use crate::tables::checksum::add_to_checksum;
 
 /// The balance of one account of the partner ledger in one asset.

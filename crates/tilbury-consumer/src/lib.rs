@@ -15,12 +15,14 @@
 mod bridge;
 mod consumer;
 mod database;
+mod error;
 mod error_text;
 mod guard;
 mod migrations;
 mod payment;
 mod queries;
 mod sink;
+mod sqlite;
 mod store_id;
 mod tables;
 mod terminal;
@@ -34,6 +36,7 @@ pub use database::listing::{
     read_payment_records, read_pruned_ranges, read_skipped_ranges,
 };
 pub use database::{ConsumerDatabase, ConsumerSetup};
+pub use error::{ConsumerError, InvoiceError, PositionError, StorageError};
 pub use migrations::{UpgradeResult, upgrade_database};
 pub use payment::{Completeness, Demand, LaneId, Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
 pub use rusqlite;

@@ -5,12 +5,10 @@ use std::time::Duration;
 
 use rusqlite::Connection;
 use tilbury_api::{ErrorCode, ReceiptStream};
-use tilbury_client::{
-    ClientError, GatewayError, GatewayPool, PositionError, QueryClient, ReceiptsResult, StorageError,
-    SubscriptionConfig,
-};
+use tilbury_client::{ClientError, GatewayError, GatewayPool, QueryClient, ReceiptsResult, SubscriptionConfig};
 use tilbury_types::{Address, BlockId, Height, Receipt, TransactionId};
 
+use crate::error::{ConsumerError, PositionError, StorageError};
 use crate::tables::consumer_row::read_light_client;
 use crate::tables::refunds::get_refunded_id;
 
@@ -33,7 +31,7 @@ pub(crate) async fn prove_first_sequence(
     client: &mut QueryClient,
     stream: ReceiptStream,
     first_sequence: Option<u64>,
-) -> Result<u64, ClientError> {
+) -> Result<u64, ConsumerError> {
     let Some(first_sequence) = first_sequence else {
         let (account, _) = client.fetch_account(&stream.get_address()).await?;
         return Ok(stream.get_counter(account.get_record()) + 1);
@@ -55,7 +53,7 @@ pub(crate) async fn check_gap(
     stream: ReceiptStream,
     mut sequence: u64,
     end_sequence: u64,
-) -> Result<(), ClientError> {
+) -> Result<(), ConsumerError> {
     while sequence < end_sequence {
         let error = match client.fetch_receipts(stream, sequence, Some(sequence)).await? {
             ReceiptsResult::Pruned { first_retained_sequence } => {

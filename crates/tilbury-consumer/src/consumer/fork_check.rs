@@ -7,6 +7,7 @@ use tilbury_client::{ClientError, QueryClient};
 use tilbury_types::BlockId;
 
 use crate::database::ConsumerDatabase;
+use crate::error::ConsumerError;
 use crate::queries::{has_refusal, is_abandoned};
 use crate::tables::recovery::{compute_min_comparable_time_ms, read_previous_block, rewind_database};
 
@@ -16,7 +17,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) async fn leave_abandoned_fork(
     database: &mut ConsumerDatabase,
     client: &mut QueryClient,
-) -> Result<(), ClientError> {
+) -> Result<(), ConsumerError> {
     let (mut first_sequence, mut abandoned_block) = (None, None);
     while let Some((sequence, block, timestamp_ms)) = read_previous_block(&database.connection, first_sequence)? {
         if abandoned_block != Some(block) && !wait_for_comparison(client, sequence, block, timestamp_ms).await? {

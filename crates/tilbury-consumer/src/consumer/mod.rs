@@ -16,8 +16,8 @@ use recorder::{Commit, Recorder};
 use search::{Finding, HeadRequests, compare_start_state, request_heads, search_receipts};
 use tilbury_api::{ErrorCode, ReceiptStream};
 use tilbury_client::{
-    ClientError, Event, EventKind, GatewayError, GatewayPool, PositionError, QueryClient, StateStore, StorageError,
-    Subscription, SubscriptionConfig, get_unix_time_ms,
+    ClientError, Event, EventKind, GatewayError, GatewayPool, QueryClient, StateStore, Subscription,
+    SubscriptionConfig, get_unix_time_ms,
 };
 use tilbury_light::LightClient;
 use tilbury_terminal::ownership::{LaneStatus, Ownership};
@@ -25,6 +25,7 @@ use tilbury_types::Term;
 use tokio::time::{Instant, sleep_until};
 
 use crate::database::ConsumerDatabase;
+use crate::error::{ConsumerError, PositionError, StorageError};
 use crate::payment::{MAX_GROUP_EVENT_COUNT, PaymentHandler, PaymentRecord};
 use crate::queries::{check_gap, is_temporary, prove_first_sequence};
 use crate::tables::consumer_row::{read_confirmed_client, read_pending_first_sequence, write_confirmed_client};
@@ -154,7 +155,7 @@ impl<H: PaymentHandler> Consumer<H> {
     ///
     /// # Errors
     /// As [`Self::process_event`].
-    pub async fn finish_hold_notices(&mut self) -> Result<(), ClientError> {
+    pub async fn finish_hold_notices(&mut self) -> Result<(), ConsumerError> {
         self.start_notices()?;
         let light_client = self.subscription.get_light_client();
         let (end_height, slot_duration_ms) =
@@ -207,9 +208,10 @@ impl<H: PaymentHandler> Consumer<H> {
     }
 
     /// Returns the `result` of the notices' subscription, after comparing its trusted state with the lane's.
-    fn check_notice(&mut self, result: Result<Event, ClientError>) -> Result<Event, ClientError> {
+    fn check_notice(&mut self, result: Result<Event, ClientError>) -> Result<Event, ConsumerError> {
         let copy = self.notices.as_ref().map(|notices| notices.get_light_client().clone());
-        copy.map_or(Ok(()), |copy| self.compare_state(&copy)).and(result)
+        copy.map_or(Ok(()), |copy| self.compare_state(&copy))?;
+        Ok(result?)
     }
 
     /// Makes the consumer process no payment after `last_sequence`. Its subscription can pass them, and the next consumer of
@@ -251,15 +253,15 @@ impl<H: PaymentHandler> Consumer<H> {
     /// fsyncs. The result is then the last event, with the records of all.
     ///
     /// # Errors
-    /// Returns [`ClientError`] if the trusted state is expired or frozen, the consumer could skip a payment, the lane is
+    /// Returns [`ConsumerError`] if the trusted state is expired or frozen, the consumer could skip a payment, the lane is
     /// assigned to a successor, or the commit fails. Drop the consumer then.
-    pub async fn process_event(&mut self) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
+    pub async fn process_event(&mut self) -> Result<(Event, Vec<PaymentRecord>), ConsumerError> {
         if let Some(error) = self.deferred_error.take() {
-            return Err(error);
+            return Err(error.into());
         }
         while !self.is_started {
             match Box::pin(self.prepare_cursor()).await {
-                Err(error) if is_temporary(&error) => {
+                Err(ConsumerError::Client(error)) if is_temporary(&error) => {
                     tracing::warn!(%error, "cannot verify the first payment yet");
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
@@ -271,7 +273,7 @@ impl<H: PaymentHandler> Consumer<H> {
     }
 
     /// Leaves any abandoned fork, and proves the first payment if the database needs that. It is safe to cancel and to repeat.
-    async fn prepare_cursor(&mut self) -> Result<(), ClientError> {
+    async fn prepare_cursor(&mut self) -> Result<(), ConsumerError> {
         let mut client = self.subscription.create_query_client();
         let result = self.commit_start(&mut client).await;
         self.compare_copy(&client).and(result)?;
@@ -280,7 +282,7 @@ impl<H: PaymentHandler> Consumer<H> {
         Ok(())
     }
 
-    async fn commit_start(&mut self, client: &mut QueryClient) -> Result<(), ClientError> {
+    async fn commit_start(&mut self, client: &mut QueryClient) -> Result<(), ConsumerError> {
         if recovery::needs_fork_check(&self.recorder.database.connection).map_err(StorageError::from)? {
             fork_check::leave_abandoned_fork(&mut self.recorder.database, client).await?;
         }
@@ -310,7 +312,7 @@ impl<H: PaymentHandler> Consumer<H> {
     }
 
     /// Returns the next input. The first one waits until its gateway has been compared with the state of the previous process.
-    async fn receive_compared_input(&mut self) -> Result<Input, ClientError> {
+    async fn receive_compared_input(&mut self) -> Result<Input, ConsumerError> {
         if self.first_input.is_none() {
             let input = self.receive_input().await?;
             let is_catching_up = |event: &Event| matches!(event.kind, EventKind::Advanced | EventKind::Disconnected(_));
@@ -329,7 +331,7 @@ impl<H: PaymentHandler> Consumer<H> {
         Ok(self.first_input.take().expect("the input is stored above"))
     }
 
-    fn commit_input(&mut self, input: Input) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
+    fn commit_input(&mut self, input: Input) -> Result<(Event, Vec<PaymentRecord>), ConsumerError> {
         match input {
             Input::Group(events, error) => self.commit_group(events, error),
             Input::Finding(finding) => self.commit_finding(*finding),
@@ -340,7 +342,7 @@ impl<H: PaymentHandler> Consumer<H> {
         }
     }
 
-    async fn receive_input(&mut self) -> Result<Input, ClientError> {
+    async fn receive_input(&mut self) -> Result<Input, ConsumerError> {
         loop {
             let is_resumed = Instant::now() >= self.resume_time;
             tokio::select! {
@@ -396,14 +398,14 @@ impl<H: PaymentHandler> Consumer<H> {
     }
 
     /// Stores the conflict and fails, if the state of `client` is frozen or contradicts that of the subscription.
-    fn compare_copy(&mut self, client: &QueryClient) -> Result<(), ClientError> {
+    fn compare_copy(&mut self, client: &QueryClient) -> Result<(), ConsumerError> {
         self.compare_state(client.get_light_client())
     }
 
-    fn compare_state(&mut self, copy: &LightClient) -> Result<(), ClientError> {
+    fn compare_state(&mut self, copy: &LightClient) -> Result<(), ConsumerError> {
         let Err(error) = self.subscription.compare_copy(copy) else { return Ok(()) };
         self.recorder.database.save_light_client(self.subscription.get_light_client())?;
-        Err(error)
+        Err(error.into())
     }
 
     /// Follows the application's tables, which other processes can change.
@@ -426,7 +428,7 @@ impl<H: PaymentHandler> Consumer<H> {
         Ok(())
     }
 
-    fn collect_group(&mut self, first_result: Result<Event, ClientError>) -> Result<Input, ClientError> {
+    fn collect_group(&mut self, first_result: Result<Event, ClientError>) -> Result<Input, ConsumerError> {
         let (mut events, mut next_result) = (Vec::new(), Some(first_result));
         while let Some(Ok(event)) = next_result.take_if(|result| result.is_ok()) {
             let can_extend = matches!(event.kind, EventKind::Receipts(_)) && events.len() + 1 < MAX_GROUP_EVENT_COUNT;
@@ -438,7 +440,7 @@ impl<H: PaymentHandler> Consumer<H> {
         {
             // The payments of `events` can be on either side of the conflict.
             self.recorder.database.save_light_client(self.subscription.get_light_client())?;
-            return Err(error);
+            return Err(error.into());
         }
         Ok(Input::Group(events, next_result.and_then(Result::err)))
     }
@@ -447,13 +449,13 @@ impl<H: PaymentHandler> Consumer<H> {
         &mut self,
         mut events: Vec<Event>,
         error: Option<ClientError>,
-    ) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
+    ) -> Result<(Event, Vec<PaymentRecord>), ConsumerError> {
         let (records, is_interrupted) = match events.first().map(|event| &event.kind) {
             Some(EventKind::Subscribed | EventKind::Disconnected(_)) => (Vec::new(), false),
             _ => self.commit_events(&events).map(|commit| (commit.records, commit.is_interrupted))?,
         };
         let Some(mut event) = events.pop() else {
-            return Err(error.expect("the first result is an event or an error"));
+            return Err(error.expect("the first result is an event or an error").into());
         };
         self.deferred_error = error;
         event.kind = match is_interrupted {
@@ -528,7 +530,7 @@ impl<H: PaymentHandler> Consumer<H> {
         Ok(())
     }
 
-    fn commit_finding(&mut self, finding: Finding) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
+    fn commit_finding(&mut self, finding: Finding) -> Result<(Event, Vec<PaymentRecord>), ConsumerError> {
         let Finding { client, stream, last_sequence, page } = finding;
         self.compare_copy(&client)?;
         let (page, gateway_index, mut records) = (page?, client.get_gateway_index(), Vec::new());

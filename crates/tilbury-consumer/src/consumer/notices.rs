@@ -4,13 +4,14 @@
 
 use rusqlite::{Connection, params};
 use tilbury_api::ReceiptStream;
-use tilbury_client::database::begin_write;
-use tilbury_client::{EventKind, GatewayPool, StorageError, Subscription, SubscriptionConfig};
+use tilbury_client::{EventKind, GatewayPool, Subscription, SubscriptionConfig};
 use tilbury_light::VerifiedReceipts;
 use tilbury_terminal::gaps::subtract_range;
 use tilbury_types::{HoldNotice, HoldStep, derive_notice_address, encode};
 
 use crate::database::ConsumerDatabase;
+use crate::error::StorageError;
+use crate::sqlite::begin_write;
 use crate::tables::ranges::Range;
 
 /// Subscribes to the notices that `database` lacks, with the trusted state of the lane's `subscription`. Returns `None` for an

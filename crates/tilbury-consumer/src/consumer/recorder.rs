@@ -6,8 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use tilbury_client::database::begin_write;
-use tilbury_client::{Event, EventKind, PositionError, StateStore, StorageError, get_unix_time_ms};
+use tilbury_client::{Event, EventKind, StateStore, get_unix_time_ms};
 use tilbury_light::{LightClient, VerifiedAccount, VerifiedHeader, VerifiedReceipts};
 use tilbury_terminal::audit::AuditRecord;
 use tilbury_terminal::clock::{AuditAge, MIN_CLOCK_OFFSET_MS};
@@ -16,11 +15,13 @@ use tilbury_types::{Height, Receipt};
 
 use super::chain_clock::ChainClock;
 use crate::database::ConsumerDatabase;
+use crate::error::{PositionError, StorageError};
 use crate::guard::Guard;
 use crate::payment::{
     ASSIGNMENT_REASON, Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, list_payments,
     report_foreign_payments,
 };
+use crate::sqlite::begin_write;
 use crate::tables::audit_record::{read_audit_record, read_pending_request, write_audit_record};
 use crate::tables::checksum::add_to_checksum;
 use crate::tables::consumer_row::{check_role, read_ownership, read_pending_first_sequence, write_ownership};

@@ -3,15 +3,15 @@
 use std::path::Path;
 
 use rusqlite::Connection;
-use tilbury_client::database::{Database, begin_write, is_database};
-use tilbury_client::internal::try_lock_file;
-use tilbury_client::{InvoiceError, StateFile, StateStore, StorageError, get_unix_time_ms, read_small_file};
+use tilbury_client::{StateFile, StateStore, get_unix_time_ms, read_small_file};
 use tilbury_files::FileLock;
 use tilbury_light::LightClient;
 use tilbury_types::Address;
 
+use crate::error::{InvoiceError, StorageError};
 use crate::migrations::{FORMAT, check_current_format};
 use crate::payment::PaymentHandler;
+use crate::sqlite::{Database, begin_write, is_database, try_lock_file};
 use crate::tables::consumer_row::{self, check_role, write_light_client};
 use crate::tables::recovery::record_recovery;
 
@@ -87,16 +87,16 @@ impl ConsumerState {
 }
 
 impl StateStore for ConsumerState {
-    fn load_light_client(&self) -> Result<LightClient, StorageError> {
-        consumer_row::read_light_client(&self.database)
+    fn load_light_client(&self) -> Result<LightClient, tilbury_client::StorageError> {
+        Ok(consumer_row::read_light_client(&self.database)?)
     }
 
-    fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
+    fn save_light_client(&self, light_client: &LightClient) -> Result<(), tilbury_client::StorageError> {
         // Every format stores a frozen state, and no release acts on one.
         if light_client.get_conflict().is_some() {
-            return write_light_client(&self.database, light_client);
+            return Ok(write_light_client(&self.database, light_client)?);
         }
-        commit_shared_write(&self.database, |transaction| {
+        Ok(commit_shared_write(&self.database, |transaction| {
             let stored_client = consumer_row::read_light_client(transaction)?;
             if stored_client.get_conflict().is_some() {
                 record_recovery(transaction)?;
@@ -108,7 +108,7 @@ impl StateStore for ConsumerState {
             }
             consumer_row::record_replaced_key(transaction, &stored_client, light_client)?;
             write_light_client(transaction, light_client)
-        })
+        })?)
     }
 }
 

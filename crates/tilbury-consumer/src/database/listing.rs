@@ -6,15 +6,16 @@ use std::path::Path;
 use std::time::Duration;
 
 use rusqlite::Connection;
-use tilbury_client::internal::try_lock_file;
-use tilbury_client::{GatewayPool, StorageError};
+use tilbury_client::GatewayPool;
 use tilbury_types::{Amount, AssetId, BlockId, Hash, Height, Receipt};
 
 use super::access::{commit_shared_write, open_any_database, open_shared_database, store_conflict};
+use crate::error::StorageError;
 use crate::guard::Guard;
 use crate::migrations::DatabaseReader;
 use crate::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund, sum_confirmed_refunds};
 use crate::queries::{RefundReceipts, create_query_client, fetch_refunds};
+use crate::sqlite::try_lock_file;
 use crate::tables::checksum::add_to_checksum;
 use crate::tables::consumer_row::{read_lane_id, read_role, read_webhook_position};
 use crate::tables::invoices::has_invoices;

@@ -10,17 +10,17 @@ pub(crate) mod run_lock;
 use std::path::Path;
 
 use rusqlite::{Connection, Transaction, params};
-use tilbury_client::database::{Database, begin_write, check_field};
-use tilbury_client::internal::try_lock_file;
-use tilbury_client::{PositionError, StateStore, StorageError};
+use tilbury_client::StateStore;
 use tilbury_files::FileLock;
 use tilbury_light::{LightClient, Settings, VerifiedHeader};
 use tilbury_terminal::ownership::{Backlog, FirstSequenceEffect, LaneStatus, Ownership};
 use tilbury_types::{Address, Lane};
 
+use crate::error::{PositionError, StorageError};
 use crate::guard::Guard;
 use crate::migrations::{FORMAT, check_current_format, drop_obsolete_columns};
 use crate::payment::{LaneId, PaymentHandler};
+use crate::sqlite::{Database, begin_write, check_field, try_lock_file};
 use crate::store_id::generate_store_id;
 use crate::tables::checksum::check_checksum;
 use crate::tables::consumer_row::{
@@ -291,11 +291,11 @@ fn is_earlier_start(database: &Connection, sequence: u64) -> rusqlite::Result<bo
 }
 
 impl StateStore for ConsumerDatabase {
-    fn load_light_client(&self) -> Result<LightClient, StorageError> {
-        read_light_client(&self.connection)
+    fn load_light_client(&self) -> Result<LightClient, tilbury_client::StorageError> {
+        Ok(read_light_client(&self.connection)?)
     }
 
-    fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
-        write_light_client(&self.connection, light_client)
+    fn save_light_client(&self, light_client: &LightClient) -> Result<(), tilbury_client::StorageError> {
+        Ok(write_light_client(&self.connection, light_client)?)
     }
 }

@@ -1,10 +1,10 @@
 //! The versions of a consumer's database.
 
 use rusqlite::Connection;
-use tilbury_client::StorageError;
-use tilbury_client::database::DatabaseFormat;
 
 use super::tables;
+use crate::error::StorageError;
+use crate::sqlite::DatabaseFormat;
 
 pub(crate) const FORMAT: DatabaseFormat = DatabaseFormat {
     application_id: 0x5449_4c43,

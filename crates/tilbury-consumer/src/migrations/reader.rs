@@ -3,10 +3,10 @@
 use std::cell::RefCell;
 
 use rusqlite::Connection;
-use tilbury_client::StorageError;
-use tilbury_client::database::Database;
 
 use super::format::{FORMAT, has_old_format};
+use crate::error::StorageError;
+use crate::sqlite::Database;
 
 /// A database whose consumer can be running, and can be of an earlier release.
 pub(crate) struct DatabaseReader {

@@ -11,10 +11,10 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use rusqlite::Connection;
 use sha2::{Digest, Sha256};
-use tilbury_client::StorageError;
 use tilbury_files::{get_lock_path, read_creation_time, read_file_id};
 use tilbury_types::encode;
 
+use crate::error::StorageError;
 use crate::payment::LaneId;
 use crate::tables::consumer_row::{read_lane_id, read_light_client, read_role};
 use crate::tables::ranges::{self, MISSING};

@@ -1,10 +1,10 @@
 //! The tables of each format, as changes to those of the previous one.
 
 use rusqlite::Connection;
-use tilbury_client::StorageError;
-use tilbury_client::database::read_amount;
 use tilbury_types::{ProtocolRules, Receipt, decode};
 
+use crate::error::StorageError;
+use crate::sqlite::read_amount;
 use crate::tables::consumer_row::read_light_client;
 use crate::tables::invoices::has_invoices;
 use crate::tables::ranges::{SKIPPED, insert_range, read_last_skipped_sequence, read_ranges};

@@ -3,15 +3,14 @@
 use std::path::Path;
 
 use rusqlite::Connection;
-use tilbury_client::database::Database;
-use tilbury_client::internal::try_lock_file;
-use tilbury_client::{PositionError, StorageError};
 use tilbury_terminal::ownership::{Backlog, LaneStatus, Ownership};
 
 use super::format::{FORMAT, has_old_format};
 use super::side_files::{Markers, is_copied_file};
 use super::{tables, webhook_files};
+use crate::error::{PositionError, StorageError};
 use crate::payment::{LaneId, PaymentHandler};
+use crate::sqlite::{Database, try_lock_file};
 use crate::store_id::generate_store_id;
 use crate::tables::consumer_row::{
     check_role, read_lane_id, read_ownership, write_ownership, write_pending_first_sequence,

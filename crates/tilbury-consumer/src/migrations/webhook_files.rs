@@ -8,9 +8,10 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
-use tilbury_client::{StorageError, get_unix_time_ms};
+use tilbury_client::get_unix_time_ms;
 
 use super::side_files::read_marker_directory;
+use crate::error::StorageError;
 use crate::payment::LaneId;
 use crate::tables::consumer_row::read_lane_id;
 use crate::tables::ranges::read_first_unprocessed_sequence;

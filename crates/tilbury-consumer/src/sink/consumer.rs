@@ -5,14 +5,14 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use tilbury_api::ErrorCode;
 use tilbury_client::{
-    ClientError, Event, EventKind, GatewayPool, PositionError, QueryClient, StateStore, Subscription,
-    SubscriptionConfig,
+    ClientError, Event, EventKind, GatewayPool, QueryClient, StateStore, Subscription, SubscriptionConfig,
 };
 use tilbury_light::LightClient;
 use tilbury_terminal::ownership::{AssignmentSearch, LaneStatus, Ownership};
 
 use super::interface::{PaymentSink, SinkCursor, SinkError};
 use super::setup::SinkSetup;
+use crate::error::PositionError;
 use crate::payment::{LaneId, MAX_GROUP_EVENT_COUNT, Payment, PaymentRecord, list_payments, report_foreign_payments};
 use crate::queries::{self, has_refusal, is_abandoned};
 

@@ -1,9 +1,10 @@
 //! What a sink implements.
 
-use tilbury_client::{ClientError, PositionError, StorageError};
+use tilbury_client::ClientError;
 use tilbury_terminal::ownership::Ownership;
 use tilbury_types::{BlockId, Height};
 
+use crate::error::{ConsumerError, PositionError, StorageError};
 use crate::payment::{LaneId, Outcome, Payment};
 
 /// The position of a sink in a lane.
@@ -99,20 +100,21 @@ pub enum SinkError {
     Position(#[from] PositionError),
     /// The trusted state is expired or frozen, or cannot be stored.
     #[error(transparent)]
-    Client(ClientError),
+    Client(#[from] ClientError),
 }
 
-impl From<ClientError> for SinkError {
-    fn from(error: ClientError) -> Self {
-        match error {
-            ClientError::Storage(StorageError::Position(error)) => Self::Position(error),
-            error => Self::Client(error),
-        }
+impl From<tilbury_client::StorageError> for SinkError {
+    fn from(error: tilbury_client::StorageError) -> Self {
+        Self::Client(error.into())
     }
 }
 
-impl From<StorageError> for SinkError {
-    fn from(error: StorageError) -> Self {
-        ClientError::from(error).into()
+impl From<ConsumerError> for SinkError {
+    fn from(error: ConsumerError) -> Self {
+        match error {
+            ConsumerError::Client(error) => Self::Client(error),
+            ConsumerError::Storage(StorageError::Position(error)) => Self::Position(error),
+            ConsumerError::Storage(error) => tilbury_client::StorageError::from(error).into(),
+        }
     }
 }

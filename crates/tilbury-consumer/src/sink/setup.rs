@@ -1,11 +1,12 @@
 //! The first cursor of a lane, and the operator's changes to it.
 
 use tilbury_api::ReceiptStream;
-use tilbury_client::{PositionError, QueryClient};
+use tilbury_client::QueryClient;
 use tilbury_terminal::ownership::{Backlog, FirstSequenceEffect, LaneStatus, Ownership};
 use tilbury_types::{Address, Lane, StoreId};
 
 use super::interface::{PaymentSink, SinkCursor, SinkError};
+use crate::error::PositionError;
 use crate::migrations::UpgradeResult;
 use crate::payment::LaneId;
 use crate::queries::{check_gap, prove_first_sequence};

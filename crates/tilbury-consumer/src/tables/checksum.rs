@@ -1,8 +1,8 @@
 //! The checksum that ties an application's own tables to the stored payments.
 
 use rusqlite::Connection;
-use tilbury_client::StorageError;
 
+use crate::error::StorageError;
 use crate::guard::Guard;
 use crate::payment::PaymentHandler;
 

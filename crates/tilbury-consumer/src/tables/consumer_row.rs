@@ -1,13 +1,13 @@
 //! The single rows of the tables `consumer` and `webhook`.
 
 use rusqlite::Connection;
-use tilbury_client::StorageError;
-use tilbury_client::database::check_field;
 use tilbury_light::LightClient;
 use tilbury_terminal::ownership::Ownership;
 use tilbury_types::{Address, Lane};
 
+use crate::error::StorageError;
 use crate::payment::{LaneId, PaymentHandler};
+use crate::sqlite::check_field;
 
 pub(crate) fn read_lane_id(database: &Connection) -> Result<LaneId, StorageError> {
     let (address, lane) = database.query_row("SELECT address, lane FROM consumer", [], |row| row.try_into())?;

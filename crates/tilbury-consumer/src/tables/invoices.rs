@@ -1,15 +1,16 @@
 //! The table of a terminal's invoices.
 
 use rusqlite::{Connection, OptionalExtension, params};
-use tilbury_client::database::read_amount;
-use tilbury_client::{InvoiceError, StorageError, get_unix_time_ms};
+use tilbury_client::get_unix_time_ms;
 use tilbury_terminal::invoice::{AssetAmount, Lifetime, NamedInvoice, Phase};
 use tilbury_terminal::sale::{NamedSale, Nonce, join_reference, split_reference};
 use tilbury_types::{Amount, AssetId, HoldId, Reference, ShortBytes};
 
 use super::checksum::add_to_checksum;
+use crate::error::{InvoiceError, StorageError};
 use crate::guard::Guard;
 use crate::payment::{Outcome, PaymentRecord};
+use crate::sqlite::read_amount;
 
 /// `reference` is the invoice's name, without the `nonce`. `first_sequence` is the lane's next payment when the invoice was
 /// opened, at the local time `opening_time_ms`. It is zero if an abandoned fork, or a lost database of an earlier release, may

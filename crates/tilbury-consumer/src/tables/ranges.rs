@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use rusqlite::{Connection, OptionalExtension, params};
 use tilbury_terminal::gaps::subtract_range;
 
-use tilbury_client::{PositionError, StorageError};
+use crate::error::{PositionError, StorageError};
 
 pub(crate) type Range = RangeInclusive<u64>;
 

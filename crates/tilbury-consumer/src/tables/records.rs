@@ -1,12 +1,12 @@
 //! The tables `payments` and `abandoned_payments`.
 
 use rusqlite::{Connection, Params, Row, params};
-use tilbury_client::StorageError;
-use tilbury_client::database::read_amount;
 use tilbury_types::{BlockId, Hash, Height, Receipt, ShortBytes, TransactionId, decode, encode};
 
 use super::checksum::add_to_checksum;
+use crate::error::StorageError;
 use crate::payment::{Outcome, Payment, PaymentRecord, Refund};
+use crate::sqlite::read_amount;
 
 const RECORD_COLUMNS: &str =
     "height, block_hash, receipt, parked_reason, timestamp_ms, accepted_reference, is_recorded";

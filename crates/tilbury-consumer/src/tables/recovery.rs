@@ -12,8 +12,6 @@
 //! row or record are in that row's block or its ancestors.
 
 use rusqlite::{Connection, OptionalExtension, Row, params};
-use tilbury_client::StorageError;
-use tilbury_client::database::begin_write;
 use tilbury_light::LightClient;
 use tilbury_terminal::ownership::{Backlog, LaneStatus};
 use tilbury_types::{BlockId, Hash, Height, KeyedReceiptId, ShortBytes};
@@ -24,8 +22,10 @@ use super::invoices::{self, has_invoices};
 use super::ranges::{MISSING, read_next_sequence};
 use super::records::{query_abandoned_records, query_records, record_unknown_acceptances};
 use super::refunds::restart_refund_search;
+use crate::error::StorageError;
 use crate::guard::Guard;
 use crate::payment::{Outcome, Payment, PaymentRecord};
+use crate::sqlite::begin_write;
 
 /// Prepares `database` to continue from a checkpoint, inside an open transaction.
 pub(crate) fn record_recovery(database: &Connection) -> rusqlite::Result<()> {

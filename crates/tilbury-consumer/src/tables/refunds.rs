@@ -11,13 +11,13 @@
 use std::collections::HashMap;
 
 use rusqlite::{Connection, params};
-use tilbury_client::StorageError;
 use tilbury_light::{VerifiedAccount, VerifiedReceipts};
 use tilbury_terminal::refunds::RefundSearch;
 use tilbury_types::{Height, Receipt, Reference, TransactionId, decode, encode};
 
 use super::ranges::{self, MISSING, Range};
 use super::records::{read_refundable_payments, read_refunds};
+use crate::error::StorageError;
 use crate::guard::Guard;
 use crate::payment::{Payment, sum_confirmed_refunds};
 

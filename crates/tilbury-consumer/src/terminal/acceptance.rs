@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rusqlite::Connection;
 use tilbury_api::ReceiptStream;
-use tilbury_client::{GatewayPool, InvoiceError, QueryClient, ReceiptsResult, StorageError, get_unix_time_ms};
+use tilbury_client::{GatewayPool, QueryClient, ReceiptsResult, get_unix_time_ms};
 use tilbury_terminal::audit::MAX_AUDIT_AGE_MS;
 use tilbury_terminal::clock::MIN_CLOCK_OFFSET_MS;
 use tilbury_terminal::invoice::{self, AssetAmount, SelectionError, UnresolvedPayment};
@@ -13,6 +13,7 @@ use tilbury_terminal::sale::{UNKNOWN_SALE_REASON, can_release, split_reference};
 use tilbury_types::{Address, Height, Reference};
 
 use super::invoice_state::names_invoice;
+use crate::error::{InvoiceError, StorageError};
 use crate::guard::Guard;
 use crate::payment::{Outcome, Payment, PaymentRecord};
 use crate::queries::create_query_client;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rusqlite::Connection;
-use tilbury_client::{GatewayPool, InvoiceError, PaymentRequest, StorageError, get_unix_time_ms};
+use tilbury_client::{GatewayPool, PaymentRequest, get_unix_time_ms};
 use tilbury_terminal::audit::MAX_AUDIT_AGE_MS;
 use tilbury_terminal::invoice::{Phase, compute_expiry_ms};
 use tilbury_terminal::sale::{DEFAULT_VALIDITY_MS, MAX_NAME_LENGTH, MAX_VALIDITY_MS, can_release, encode_nonce};
@@ -16,6 +16,7 @@ use super::handler::Terminal;
 use super::invoice_state::{InvoiceState, InvoiceStatus, find_invoice, read_state};
 use crate::database::access::{commit_shared_write, open_shared_database, store_conflict};
 use crate::database::run_lock::is_consumer_running;
+use crate::error::{InvoiceError, StorageError};
 use crate::guard::Guard;
 use crate::migrations::DatabaseReader;
 use crate::payment::Payment;

@@ -6,12 +6,12 @@
 use std::path::Path;
 
 use rusqlite::{Connection, params};
-use tilbury_client::StorageError;
 use tilbury_terminal::invoice::{AssetAmount, IncomingPayment, Phase};
 use tilbury_terminal::sale::{Decision, NamedSale, decide_payment, split_reference};
 use tilbury_types::{AssetId, HoldId, Reference, Transfer};
 
 use crate::database::access::{commit_shared_write, open_shared_database};
+use crate::error::StorageError;
 use crate::guard::Guard;
 use crate::payment::{Completeness, Demand, Outcome, Payment, PaymentHandler};
 use crate::tables::checksum::add_to_checksum;

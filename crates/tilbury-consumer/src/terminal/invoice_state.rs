@@ -1,11 +1,12 @@
 //! What a terminal's database shows of an invoice.
 
 use rusqlite::Connection;
-use tilbury_client::{InvoiceError, PaymentRequest, StorageError, get_unix_time_ms};
+use tilbury_client::{PaymentRequest, get_unix_time_ms};
 use tilbury_terminal::invoice::Phase;
 use tilbury_terminal::sale::split_reference;
 use tilbury_types::{Address, Lane, Reference, ShortBytes};
 
+use crate::error::{InvoiceError, StorageError};
 use crate::payment::{Payment, PaymentRecord};
 use crate::tables::audit_record::read_audit_record;
 use crate::tables::invoices::{Settlement, StoredInvoice, describe_reference, read_invoice};

@@ -3,12 +3,13 @@
 //! A sale leaves the status `recorded` once, so a delivery and a refund exclude each other. The refund is stored before it is sent.
 
 use rusqlite::Connection;
-use tilbury_client::{ClientError, GatewayPool, InvoiceError, StorageError};
+use tilbury_client::GatewayPool;
 use tilbury_terminal::invoice::Phase;
 use tilbury_terminal::sale::UNKNOWN_SALE_REASON;
 use tilbury_types::{Amount, Reference};
 
 use super::checkout::Checkout;
+use crate::error::{ConsumerError, InvoiceError, StorageError};
 use crate::payment::{Outcome, Payment, PaymentRecord};
 use crate::queries::{RefundReceipts, create_query_client, fetch_refunds};
 use crate::tables::invoices::{Settlement, StoredInvoice, get_settled_name, read_invoice, set_settlement};
@@ -67,12 +68,12 @@ impl Checkout {
     /// database, prove all their refunds. The database stores only the refunds of parked payments.
     ///
     /// # Errors
-    /// Returns [`ClientError`] if that payment was released or settles no sale, or no gateway answers.
+    /// Returns [`ConsumerError`] if that payment was released or settles no sale, or no gateway answers.
     pub async fn fetch_sale_refunds(
         &self,
         sequence: u64,
         gateways: Option<&GatewayPool>,
-    ) -> Result<Option<Vec<RefundedPayment>>, ClientError> {
+    ) -> Result<Option<Vec<RefundedPayment>>, ConsumerError> {
         let (payments, client) = self.reader.read_snapshot(|database| {
             let payments = list_sale_payments(database, find_sale(database, sequence)?.0)?;
             Ok::<_, StorageError>((payments, create_query_client(database, gateways)?))

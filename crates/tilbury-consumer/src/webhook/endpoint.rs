@@ -8,9 +8,10 @@ use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::{Client, Url, header};
 use sha2::{Digest, Sha256};
-use tilbury_client::{StorageError, create_http_client_builder, get_unix_time_ms};
+use tilbury_client::{create_http_client_builder, get_unix_time_ms};
 use tilbury_types::{ChainId, TransactionId};
 
+use crate::error::StorageError;
 use crate::error_text::describe_error;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);

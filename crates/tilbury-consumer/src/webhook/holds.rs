@@ -5,13 +5,13 @@
 use std::path::Path;
 
 use rusqlite::OptionalExtension;
-use tilbury_client::StorageError;
-use tilbury_client::database::Database;
 use tilbury_types::{Height, HoldNotice, decode};
 
 use super::endpoint::Endpoint;
 use super::payments::Webhook;
 use crate::database::access::open_any_database;
+use crate::error::StorageError;
+use crate::sqlite::Database;
 
 /// A verified step of a hold.
 #[derive(Clone, Debug, PartialEq, Eq)]

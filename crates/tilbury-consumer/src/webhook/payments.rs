@@ -11,15 +11,14 @@ use std::num::NonZeroU16;
 use std::path::Path;
 
 use sha2::{Digest, Sha256};
-use tilbury_client::StorageError;
-use tilbury_client::database::Database;
-use tilbury_client::internal::try_lock_file;
 use tilbury_types::{ChainId, HoldId};
 
 use super::endpoint::{Endpoint, WebhookError};
 use crate::database::access::open_any_database;
+use crate::error::StorageError;
 use crate::migrations::check_current_format;
 use crate::payment::{Payment, PaymentHandler, PaymentRecord};
+use crate::sqlite::{Database, try_lock_file};
 use crate::tables::consumer_row::check_role;
 use crate::tables::ranges::{MISSING, read_ranges};
 use crate::tables::records::read_record_page;

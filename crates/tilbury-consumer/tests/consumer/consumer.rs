@@ -15,13 +15,12 @@ mod webhook;
 
 use std::path::{Path, PathBuf};
 
-use tilbury_client::{
-    ClientError, EventKind, GatewayPool, StateStore, StorageError, SubscriptionConfig, get_unix_time_ms,
-};
+use tilbury_client::{ClientError, EventKind, GatewayPool, StateStore, SubscriptionConfig, get_unix_time_ms};
 use tilbury_consumer::rusqlite::{self, Connection};
 use tilbury_consumer::{
-    Bridge, Checkout, Consumer, ConsumerDatabase, ConsumerSetup, Invoice, InvoiceStatus, Outcome, PartnerBalance,
-    Payment, PaymentFilter, PaymentHandler, PaymentRecord, Terminal, open_state_store, read_payment_records,
+    Bridge, Checkout, Consumer, ConsumerDatabase, ConsumerError, ConsumerSetup, Invoice, InvoiceStatus, Outcome,
+    PartnerBalance, Payment, PaymentFilter, PaymentHandler, PaymentRecord, StorageError, Terminal, open_state_store,
+    read_payment_records,
 };
 use tilbury_light::{Settings, VerifyError};
 use tilbury_types::fixtures::derive_authority_key;
@@ -88,7 +87,7 @@ fn open_with_min_gateways<H: PaymentHandler>(
 
 pub(crate) async fn process_until_audit<H: PaymentHandler>(
     consumer: &mut Consumer<H>,
-) -> Result<Vec<PaymentRecord>, ClientError> {
+) -> Result<Vec<PaymentRecord>, ConsumerError> {
     let mut all_records = Vec::new();
     limit_time(async {
         loop {
@@ -206,8 +205,8 @@ async fn failed_commit_stores_nothing_and_skips_nothing() {
     chain.execute_transfers([build_payout(1, b"A"), build_payout(2, b"A")]);
     chain.execute_transfers([build_payout(4, b"A")]);
     let mut bridge = open_consumer(&path, &chain, create_pool([&gateway]), FailingBridge);
-    assert!(matches!(process_until_audit(&mut bridge).await, Err(ClientError::Storage(StorageError::Database(_)))));
-    assert!(matches!(process_until_audit(&mut bridge).await, Err(ClientError::Storage(StorageError::Corrupt(_)))));
+    assert!(matches!(process_until_audit(&mut bridge).await, Err(ConsumerError::Storage(StorageError::Database(_)))));
+    assert!(matches!(process_until_audit(&mut bridge).await, Err(ConsumerError::Storage(StorageError::Corrupt(_)))));
     assert_eq!(Bridge::read_balances(&path).unwrap(), []);
     drop(bridge);
     process_until_audit(&mut open_consumer(&path, &chain, create_pool([&gateway]), Bridge)).await.unwrap();
@@ -224,11 +223,17 @@ async fn frozen_bridge_pays_nothing_until_a_checkpoint_is_imported() {
     let open_bridge = || open_consumer(&path, &chain, create_pool(&gateways[..1]), Bridge);
     assert_eq!(list_outcomes(&process_until_audit(&mut open_bridge()).await.unwrap()), [(1, "fulfilled")]);
     let mut bridge = open_consumer(&path, &chain, create_pool(&gateways), Bridge);
-    assert!(matches!(process_until_audit(&mut bridge).await, Err(ClientError::Unusable(VerifyError::Frozen))));
+    assert!(matches!(
+        process_until_audit(&mut bridge).await,
+        Err(ConsumerError::Client(ClientError::Unusable(VerifyError::Frozen)))
+    ));
     drop(bridge);
 
     chain.execute_transfers([build_payout(2, b"A")]);
-    assert!(matches!(process_until_audit(&mut open_bridge()).await, Err(ClientError::Unusable(VerifyError::Frozen))));
+    assert!(matches!(
+        process_until_audit(&mut open_bridge()).await,
+        Err(ConsumerError::Client(ClientError::Unusable(VerifyError::Frozen)))
+    ));
 
     let mut operator =
         tilbury_client::QueryClient::new(create_pool(&gateways[..1]), chain.create_client(), Default::default());

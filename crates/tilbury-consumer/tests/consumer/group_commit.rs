@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
 use tilbury_api::ServerMessage;
-use tilbury_client::{ClientError, EventKind, GatewayError, StorageError};
+use tilbury_client::{ClientError, EventKind, GatewayError};
 use tilbury_consumer::rusqlite::{self, Connection};
 use tilbury_consumer::{
-    Bridge, Consumer, Outcome, Payment, PaymentHandler, PaymentRecord, Terminal, read_light_client,
-    read_payment_records,
+    Bridge, Consumer, ConsumerError, Outcome, Payment, PaymentHandler, PaymentRecord, StorageError, Terminal,
+    read_light_client, read_payment_records,
 };
 use tilbury_light::VerifyError;
 use tilbury_types::Transfer;
@@ -150,7 +150,7 @@ fn assert_stored_payments<H: TestHandler>(path: &Path, payment_count: u64) -> Ve
 /// Returns the last event and the records of the first commit that has payments.
 async fn process_first_group<H: PaymentHandler>(
     consumer: &mut Consumer<H>,
-) -> Result<(EventKind, Vec<PaymentRecord>), ClientError> {
+) -> Result<(EventKind, Vec<PaymentRecord>), ConsumerError> {
     limit_time(async {
         loop {
             let (event, records) = consumer.process_event().await?;
@@ -174,10 +174,10 @@ async fn check_handler_errors<H: TestHandler>() {
         let hook = |sequence| if sequence == failing_sequence { Err(rusqlite::Error::InvalidQuery) } else { Ok(()) };
         let mut consumer = fixture.open_grouping_consumer(&path, HookedHandler { handler: H::default(), hook });
         let result = process_first_group(&mut consumer).await;
-        assert!(matches!(result, Err(ClientError::Storage(StorageError::Database(_)))), "{result:?}");
+        assert!(matches!(result, Err(ConsumerError::Storage(StorageError::Database(_)))), "{result:?}");
         // A caller that ignores the error must not move the stored counter past the group.
         let result = process_until_audit(&mut consumer).await;
-        assert!(matches!(result, Err(ClientError::Storage(StorageError::Corrupt(_)))), "{result:?}");
+        assert!(matches!(result, Err(ConsumerError::Storage(StorageError::Corrupt(_)))), "{result:?}");
         drop(consumer);
         fixture.assert_rollback_and_recovery::<H>(&path).await;
     }
@@ -200,7 +200,7 @@ async fn check_state_write_errors<H: TestHandler>() {
         );
         database.execute_batch(&create_trigger).unwrap();
         let result = process_first_group(&mut fixture.open_grouping_consumer(&path, H::default())).await;
-        assert!(matches!(result, Err(ClientError::Storage(StorageError::Database(_)))), "{result:?}");
+        assert!(matches!(result, Err(ConsumerError::Storage(StorageError::Database(_)))), "{result:?}");
         database.execute_batch("DROP TRIGGER fail_update").unwrap();
         fixture.assert_rollback_and_recovery::<H>(&path).await;
     }
@@ -276,7 +276,10 @@ async fn check_conflict<H: TestHandler>() {
     let mut consumer = fixture.open_consumer(&path, H::default());
     let result = process_first_group(&mut consumer).await;
     assert!(read_light_client(&path).unwrap().get_conflict().is_some());
-    assert!(matches!(result, Err(ClientError::Unusable(VerifyError::ConflictDetected { .. }))), "{result:?}");
+    assert!(
+        matches!(result, Err(ConsumerError::Client(ClientError::Unusable(VerifyError::ConflictDetected { .. })))),
+        "{result:?}"
+    );
     assert_stored_payments::<H>(&path, 0);
 }
 

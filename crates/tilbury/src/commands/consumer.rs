@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tilbury_api::FinalityMode;
-use tilbury_client::{
-    ClientError, EventKind, GatewayPool, PositionError, QueryClient, QueryConfig, StorageError, SubscriptionConfig,
-};
+use tilbury_client::{EventKind, GatewayPool, QueryClient, QueryConfig, SubscriptionConfig};
 use tilbury_consumer::{
-    Consumer, ConsumerDatabase, ConsumerSetup, PaymentHandler, Terminal, open_state_store, read_light_client,
+    Consumer, ConsumerDatabase, ConsumerError, ConsumerSetup, PaymentHandler, PositionError, StorageError, Terminal,
+    open_state_store, read_light_client,
 };
 use tilbury_light::{LightClient, Settings};
 use tilbury_types::{Address, AssetId, Genesis, Lane};
@@ -227,6 +226,13 @@ impl ConsumerArguments {
         Ok(create_runtime()?.block_on(client.collect_evidence())?)
     }
 
+    fn explain_consumer_error(&self, error: ConsumerError) -> anyhow::Error {
+        match error {
+            ConsumerError::Client(error) => explain_error(error, Some(&self.state)),
+            ConsumerError::Storage(error) => error.into(),
+        }
+    }
+
     /// Runs `consumer` until it may exit. Returns [`PositionError::Replaced`] if that is the cause.
     async fn process_events<H: PaymentHandler>(
         &self,
@@ -237,10 +243,10 @@ impl ConsumerArguments {
         consumer.read_gaps()?.iter().try_for_each(|gap| print_gap(gap, output))?;
         while !self.has_reached_sequence(&consumer)? {
             let (event, records) = match consumer.process_event().await {
-                Err(ClientError::Storage(StorageError::Position(error @ PositionError::Replaced { .. }))) => {
+                Err(ConsumerError::Storage(StorageError::Position(error @ PositionError::Replaced { .. }))) => {
                     return Ok(Some(error));
                 }
-                result => result.map_err(|error| explain_error(error, Some(&self.state)))?,
+                result => result.map_err(|error| self.explain_consumer_error(error))?,
             };
             printer.print_event(&event, &records, consumer.read_next_sequence()?)?;
             self.check_exit_is_possible::<H>(&event.kind)?;
@@ -248,7 +254,7 @@ impl ConsumerArguments {
                 break;
             }
         }
-        consumer.finish_hold_notices().await.map_err(|error| explain_error(error, Some(&self.state)))?;
+        consumer.finish_hold_notices().await.map_err(|error| self.explain_consumer_error(error))?;
         Ok(None)
     }
 

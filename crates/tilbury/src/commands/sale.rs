@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use tilbury_client::ClientError;
-use tilbury_consumer::{Checkout, Payment, PaymentHandler, RefundedPayment, Terminal, read_payment_records};
+use tilbury_consumer::{
+    Checkout, ConsumerError, Payment, PaymentHandler, RefundedPayment, Terminal, read_payment_records,
+};
 use tilbury_payer::BatchName;
 use tilbury_types::{Genesis, Lane, Leg, Reference, Transfer};
 
@@ -79,7 +80,7 @@ fn check_refunds(
     let advice = "check `tilbury statement`, and pass --skip-refund-check";
     let result = create_runtime()?.block_on(checkout.fetch_sale_refunds(sequence, gateways.create_pool()?.as_ref()));
     let payments = match result {
-        Err(error @ ClientError::Storage(_)) => return Err(error.into()),
+        Err(error @ ConsumerError::Storage(_)) => return Err(error.into()),
         Err(error) => bail!("cannot read the refunds of payment #{sequence}: {error}. Retry, or {advice}"),
         Ok(payments) => {
             payments.with_context(|| format!("no gateway proves all refunds of payment #{sequence}; {advice}"))?

@@ -10,17 +10,17 @@ use std::path::{Path, PathBuf};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rusqlite::params;
-use tilbury_client::database::{Database, DatabaseFormat};
 use tilbury_client::internal::SIMULATED_TIMES_MS;
-use tilbury_client::{PositionError, StorageError};
 use tilbury_test_support::guard::assert_guards_are_needed;
 use tilbury_types::{Reference, ShortBytes, StoreId, TransactionId};
 
 use super::chain::Chain;
 use super::process::Process;
 use super::seeds::{DEFAULT_SEED_COUNT, assert_no_violation, create_directory};
+use crate::error::{PositionError, StorageError};
 use crate::guard::Guard;
 use crate::migrations::FORMAT;
+use crate::sqlite::{Database, DatabaseFormat};
 use crate::{Bridge, Outcome, PaymentHandler, read_payment_records, upgrade_database};
 
 const STEP_COUNT: usize = 60;

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use tilbury_client::{InvoiceError, StorageError};
 use tilbury_types::{Amount, AssetId, Reference, Transfer};
 
 use super::chain::{Chain, LANE};
 use super::process::Process;
 use super::seeds::create_directory;
+use crate::error::{InvoiceError, StorageError};
 use crate::tables::audit_record::request_later_audit;
 use crate::{Checkout, Invoice, PaymentRecord, Terminal, generate_reference};
 

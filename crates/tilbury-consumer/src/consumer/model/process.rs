@@ -9,10 +9,11 @@ use tilbury_api::{ReceiptStream, ServerMessage};
 
 use super::chain::{Chain, LANE};
 use crate::consumer::recorder::Recorder;
+use crate::error::StorageError;
 use crate::tables::consumer_row::read_pending_first_sequence;
 use crate::{Completeness, ConsumerDatabase, ConsumerSetup, Outcome, Payment, PaymentHandler, PaymentRecord, Terminal};
 use tilbury_client::internal::{AcceptedMessage, Cursor, DEFAULT_MAX_STALENESS, check_age};
-use tilbury_client::{Event, EventKind, StateStore, StorageError, get_unix_time_ms};
+use tilbury_client::{Event, EventKind, StateStore, get_unix_time_ms};
 
 /// A terminal whose write fails after it has applied a payment, while `is_failing` is set.
 #[derive(Default)]

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tilbury_client::SubscriptionConfig;
 use tilbury_client::internal::SIMULATED_TIMES_MS;
-use tilbury_client::{InvoiceError, StorageError, SubscriptionConfig};
 use tilbury_consumer::{
-    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceState, PaymentFilter, Terminal, read_light_client,
+    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceError, InvoiceState, PaymentFilter, StorageError,
+    Terminal, read_light_client,
 };
 use tilbury_types::{Reference, ShortBytes, Transfer};
 

@@ -3,8 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
-use tilbury_client::{ClientError, EventKind, GatewayPool, PositionError, StorageError, SubscriptionConfig};
-use tilbury_consumer::{Bridge, Consumer, ConsumerDatabase, ConsumerSetup, PaymentHandler, read_skipped_ranges};
+use tilbury_client::{EventKind, GatewayPool, SubscriptionConfig};
+use tilbury_consumer::{
+    Bridge, Consumer, ConsumerDatabase, ConsumerError, ConsumerSetup, PaymentHandler, PositionError, StorageError,
+    read_skipped_ranges,
+};
 use tilbury_test_support::mock_chain::{MockChain, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
 use tilbury_test_support::{TEST_TIMEOUT, limit_time};
@@ -68,13 +71,13 @@ impl Lane {
         (path, store_id)
     }
 
-    async fn run_bridge(&self, path: &Path) -> Result<(), ClientError> {
+    async fn run_bridge(&self, path: &Path) -> Result<(), ConsumerError> {
         process_until_audit(&mut self.start_bridge(path, None)).await.map(drop)
     }
 }
 
 #[track_caller]
-fn assert_replaced<T: std::fmt::Debug>(result: Result<T, ClientError>, store_id: StoreId, assignment_sequence: u64) {
+fn assert_replaced<T: std::fmt::Debug>(result: Result<T, ConsumerError>, store_id: StoreId, assignment_sequence: u64) {
     let expected_error = PositionError::Replaced { store_id, assignment_sequence };
     assert_eq!(result.unwrap_err().to_string(), expected_error.to_string());
 }

@@ -4,10 +4,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use tilbury_api::{ApiError, ErrorCode, ReceiptStream, ServerMessage};
-use tilbury_client::{ClientError, InvoiceError, QueryClient, QueryConfig, StorageError, SubscriptionConfig};
+use tilbury_client::{ClientError, QueryClient, QueryConfig, SubscriptionConfig};
 use tilbury_consumer::{
-    Bridge, Checkout, Consumer, ConsumerSetup, PaymentHandler, Terminal, open_state_store, read_light_client,
-    read_payment_records,
+    Bridge, Checkout, Consumer, ConsumerSetup, InvoiceError, PaymentHandler, StorageError, Terminal, open_state_store,
+    read_light_client, read_payment_records,
 };
 use tilbury_types::{Lane, Stake};
 

@@ -4,11 +4,12 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use tilbury_client::{ClientError, InvoiceError, PositionError, StorageError, SubscriptionConfig};
+use tilbury_client::SubscriptionConfig;
 use tilbury_consumer::rusqlite::Connection;
 use tilbury_consumer::{
-    Bridge, Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceStatus, PaymentHandler, Terminal,
-    prune_payment_records, read_payment_records, read_skipped_ranges,
+    Bridge, Checkout, Consumer, ConsumerDatabase, ConsumerError, ConsumerSetup, InvoiceError, InvoiceStatus,
+    PaymentHandler, PositionError, StorageError, Terminal, prune_payment_records, read_payment_records,
+    read_skipped_ranges,
 };
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
@@ -33,7 +34,7 @@ async fn run_consumer<H: PaymentHandler + Default>(
     path: &Path,
     chain: &MockChain,
     first_sequence: Option<u64>,
-) -> Result<Vec<u64>, ClientError> {
+) -> Result<Vec<u64>, ConsumerError> {
     let gateway = MockGateway::start(chain, Fault::None);
     let database = open_database::<H>(path, &ConsumerSetup { first_sequence, ..build_setup(chain) });
     let records = process_until_audit(&mut create_consumer::<H>(database, &gateway)).await?;

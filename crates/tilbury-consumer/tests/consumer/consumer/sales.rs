@@ -4,8 +4,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tilbury_client::{InvoiceError, PaymentRequest, StorageError, get_unix_time_ms};
-use tilbury_consumer::{Checkout, Consumer, InvoiceStatus, Settlement, Terminal, prune_payment_records};
+use tilbury_client::{PaymentRequest, get_unix_time_ms};
+use tilbury_consumer::{
+    Checkout, Consumer, InvoiceError, InvoiceStatus, Settlement, StorageError, Terminal, prune_payment_records,
+};
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
 use tilbury_types::{Amount, Reference, Transfer};

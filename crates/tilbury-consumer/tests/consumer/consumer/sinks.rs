@@ -3,10 +3,10 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tilbury_client::{ClientError, EventKind, GatewayPool, PositionError, StateFile, SubscriptionConfig};
+use tilbury_client::{ClientError, EventKind, GatewayPool, StateFile, SubscriptionConfig};
 use tilbury_consumer::{
-    LaneId, LaneStatus, Outcome, Ownership, Payment, PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup,
-    upgrade_sink,
+    LaneId, LaneStatus, Outcome, Ownership, Payment, PaymentSink, PositionError, SinkConsumer, SinkCursor, SinkError,
+    SinkSetup, upgrade_sink,
 };
 use tilbury_test_support::mock_chain::{MockChain, get_address};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};

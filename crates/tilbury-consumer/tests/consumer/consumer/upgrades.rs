@@ -5,11 +5,11 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use tilbury_client::{PositionError, StorageError};
 use tilbury_consumer::rusqlite::Connection;
 use tilbury_consumer::{
-    Backlog, Bridge, Checkout, ConsumerDatabase, ConsumerSetup, InvoiceStatus, LaneStatus, PaymentFilter, Terminal,
-    Webhook, open_state_store, prune_payment_records, read_light_client, read_payment_records, upgrade_database,
+    Backlog, Bridge, Checkout, ConsumerDatabase, ConsumerSetup, InvoiceStatus, LaneStatus, PaymentFilter,
+    PositionError, StorageError, Terminal, Webhook, open_state_store, prune_payment_records, read_light_client,
+    read_payment_records, upgrade_database,
 };
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway};
@@ -52,7 +52,7 @@ fn every_write_to_a_database_of_an_earlier_release_needs_the_upgrade() {
                 Checkout::open(&path).unwrap().cancel_invoice(&invoice.reference).map(drop),
                 prune_payment_records::<Terminal>(&path, 0).map(drop),
                 Webhook::reset_position(&path),
-                open_state_store(&path).and_then(|store| store.save_light_client(&setup.light_client)),
+                open_state_store(&path).and_then(|store| Ok(store.save_light_client(&setup.light_client)?)),
             ]
         };
         for result in list_results() {

@@ -1,4 +1,4 @@
-//! The SQLite databases of clients.
+//! The SQLite connection of a consumer.
 //!
 //! A database uses a rollback journal, not a write-ahead log. When a commit returns, the database file alone holds it,
 //! so a copy of that one file is complete. A commit whose fsync fails, or that a crash interrupts, leaves its journal,
@@ -12,9 +12,10 @@ use std::time::Duration;
 
 use rusqlite::types::Type;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Row, Transaction, TransactionBehavior};
+use tilbury_files::{FileLock, get_lock_path};
 use tilbury_types::Amount;
 
-use crate::StorageError;
+use crate::error::StorageError;
 
 thread_local! {
     /// It is false during [`Database::run_without_waiting`]. Replacing the busy handler would need a mutable connection.
@@ -22,18 +23,18 @@ thread_local! {
 }
 
 /// Changes a database from one format version to the next, inside an open transaction.
-pub type Migration = fn(&Connection) -> Result<(), StorageError>;
+pub(crate) type Migration = fn(&Connection) -> Result<(), StorageError>;
 
 /// The identity and the history of one kind of database.
-pub struct DatabaseFormat {
+pub(crate) struct DatabaseFormat {
     /// The `application_id` in the file's header.
-    pub application_id: i32,
+    pub(crate) application_id: i32,
     /// The migration at index `i` changes format version `i` to `i + 1`. Version 0 is the empty database.
-    pub migrations: &'static [Migration],
+    pub(crate) migrations: &'static [Migration],
 }
 
 /// A connection to a database of a known kind.
-pub struct Database(Connection);
+pub(crate) struct Database(Connection);
 
 impl Deref for Database {
     type Target = Connection;
@@ -46,7 +47,7 @@ impl Deref for Database {
 impl Database {
     /// Opens or creates the database at `path`, and migrates it to the latest version of `format`.
     /// `initialize` fills a new database, in the transaction of the migrations.
-    pub fn open_or_create(
+    pub(crate) fn open_or_create(
         path: &Path,
         format: &DatabaseFormat,
         initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
@@ -58,7 +59,7 @@ impl Database {
     }
 
     /// Migrates this database, whose file is `path`, as [`Self::open_or_create`] does.
-    pub fn migrate_file(
+    pub(crate) fn migrate_file(
         &self,
         path: &Path,
         format: &DatabaseFormat,
@@ -72,7 +73,7 @@ impl Database {
     }
 
     /// As [`Self::migrate_file`], and passes the previous format version to `finish`, in the transaction of the migrations.
-    pub fn migrate_file_with(
+    pub(crate) fn migrate_file_with(
         &self,
         path: &Path,
         format: &DatabaseFormat,
@@ -88,7 +89,7 @@ impl Database {
     }
 
     /// Opens the existing database at `path` in any known version of `format`, and does not migrate it.
-    pub fn open_existing(path: &Path, format: &DatabaseFormat) -> Result<Self, StorageError> {
+    pub(crate) fn open_existing(path: &Path, format: &DatabaseFormat) -> Result<Self, StorageError> {
         let database = Self::connect_existing(path)?;
         match read_format_version(&database, format)? {
             0 => Err(StorageError::Corrupt("it has no tables")),
@@ -96,26 +97,24 @@ impl Database {
         }
     }
 
-    /// Creates a database in the latest version of `format` that is lost when it is dropped.
-    pub fn open_in_memory(format: &DatabaseFormat) -> Result<Self, StorageError> {
-        Self(Connection::open_in_memory()?).apply_migrations(format)
-    }
-
     /// Returns a copy in memory in the latest version of `format`. The original stays in its own version.
-    pub fn migrate_in_memory(&self, format: &DatabaseFormat) -> Result<Self, StorageError> {
+    pub(crate) fn migrate_in_memory(&self, format: &DatabaseFormat) -> Result<Self, StorageError> {
         let mut copy = Connection::open_in_memory()?;
         rusqlite::backup::Backup::new(self, &mut copy)?.run_to_completion(i32::MAX, Duration::from_millis(10), None)?;
         Self(copy).apply_migrations(format)
     }
 
     /// Checks the structure of every page and the constraints of every row. It reads the whole file.
-    pub fn check_pages(&self) -> Result<(), StorageError> {
+    pub(crate) fn check_pages(&self) -> Result<(), StorageError> {
         let verdict: String = self.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
         if verdict == "ok" { Ok(()) } else { Err(StorageError::Database(format!("the file is damaged: {verdict}"))) }
     }
 
     /// Runs `access`, which fails with [`StorageError::Busy`] where it would wait for another connection's lock.
-    pub fn run_without_waiting<T>(&self, access: impl FnOnce() -> Result<T, StorageError>) -> Result<T, StorageError> {
+    pub(crate) fn run_without_waiting<T>(
+        &self,
+        access: impl FnOnce() -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
         WAITS_FOR_LOCKS.set(false);
         let result = access();
         WAITS_FOR_LOCKS.set(true);
@@ -184,7 +183,7 @@ fn read_format_version(database: &Connection, format: &DatabaseFormat) -> Result
 
 /// Returns whether `path` is a database. SQLite reads the header itself, because closing another descriptor of a
 /// database would release this process's locks on it.
-pub fn is_database(path: &Path) -> Result<bool, StorageError> {
+pub(crate) fn is_database(path: &Path) -> Result<bool, StorageError> {
     match Database::connect_existing(path) {
         Err(StorageError::NotDatabase(_)) => Ok(false),
         result => result.map(|_| true),
@@ -192,21 +191,31 @@ pub fn is_database(path: &Path) -> Result<bool, StorageError> {
 }
 
 /// Starts a transaction that holds the write lock from its start, so that a concurrent writer cannot abort it.
-pub fn begin_write(connection: &Connection) -> rusqlite::Result<Transaction<'_>> {
+pub(crate) fn begin_write(connection: &Connection) -> rusqlite::Result<Transaction<'_>> {
     Transaction::new_unchecked(connection, TransactionBehavior::Immediate)
 }
 
 /// Reads an amount, which is stored as decimal text because SQLite's integers are signed.
-pub fn read_amount(row: &Row, column_index: usize) -> rusqlite::Result<Amount> {
+pub(crate) fn read_amount(row: &Row, column_index: usize) -> rusqlite::Result<Amount> {
     (row.get::<_, String>(column_index)?.parse())
         .map_err(|error| rusqlite::Error::FromSqlConversionFailure(column_index, Type::Text, Box::new(error)))
 }
 
-pub fn check_field<T: PartialEq + Display>(name: &'static str, stored: T, expected: T) -> Result<(), StorageError> {
+pub(crate) fn check_field<T: PartialEq + Display>(
+    name: &'static str,
+    stored: T,
+    expected: T,
+) -> Result<(), StorageError> {
     if stored == expected {
         return Ok(());
     }
     Err(StorageError::Mismatch { name, stored: stored.to_string(), expected: expected.to_string() })
+}
+
+/// Takes the exclusive lock that guards `path`, or fails with [`StorageError::Locked`].
+pub(crate) fn try_lock_file(path: &Path) -> Result<FileLock, StorageError> {
+    let lock = FileLock::try_acquire(&get_lock_path(path)).map_err(StorageError::from_io(path))?;
+    lock.ok_or_else(|| StorageError::Locked(path.into()))
 }
 
 #[cfg(all(test, target_os = "linux"))]
