@@ -43,6 +43,7 @@ pub use rusqlite;
 #[cfg(feature = "postgres")]
 pub use sink::PostgresLedger;
 pub use sink::{PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup, upgrade_sink};
+pub use sqlite::is_database;
 pub use store_id::is_valid_store_id;
 pub use tables::checksum::add_to_checksum;
 pub use tables::invoices::{Invoice, Settlement};

@@ -183,7 +183,7 @@ fn read_format_version(database: &Connection, format: &DatabaseFormat) -> Result
 
 /// Returns whether `path` is a database. SQLite reads the header itself, because closing another descriptor of a
 /// database would release this process's locks on it.
-pub(crate) fn is_database(path: &Path) -> Result<bool, StorageError> {
+pub fn is_database(path: &Path) -> Result<bool, StorageError> {
     match Database::connect_existing(path) {
         Err(StorageError::NotDatabase(_)) => Ok(false),
         result => result.map(|_| true),

@@ -6,12 +6,11 @@ use anyhow::{Context, ensure};
 use clap::ArgGroup;
 use serde_json::json;
 use tilbury_api::FinalityMode;
-use tilbury_client::database::is_database;
 use tilbury_client::{
     GatewayPool, QueryClient, QueryConfig, StateFile, describe_failures, get_unix_time_ms, read_small_file,
     to_finality_rule, write_file_atomically,
 };
-use tilbury_consumer::{is_operator_key_replaced, open_state_store, read_light_client};
+use tilbury_consumer::{is_database, is_operator_key_replaced, open_state_store, read_light_client};
 use tilbury_keys::resolve_secret_argument;
 use tilbury_light::{CheckpointFile, DelegationChain, LightClient, Settings};
 use tilbury_types::{Address, BlockId, Hash, Height};
