@@ -2,6 +2,10 @@
 
 use std::collections::VecDeque;
 
+/// A microsecond of one core. Any percentage of it divides evenly among up to 16 jobs. Rounding would let frequent calls
+/// stop all progress.
+const TICKS_PER_US: u64 = 100 * 720_720;
+
 /// The threads on which a job can run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ThreadKind {
@@ -23,13 +27,15 @@ pub(super) struct FinishedJob<T> {
 struct CpuJob<T> {
     output: T,
     thread_kind: ThreadKind,
-    /// The CPU time that the job still needs. See [`Cpu::get_ticks_per_us`].
+    /// The CPU time that the job still needs. See [`TICKS_PER_US`].
     remaining_ticks: u64,
     start_us: u64,
 }
 
 pub(super) struct Cpu<T> {
     core_count: u64,
+    /// The CPU time that all threads get together, in percent of one core.
+    available_percent: u64,
     /// The time as of which `remaining_ticks` holds for every job.
     now_us: u64,
     running_jobs: Vec<CpuJob<T>>,
@@ -42,6 +48,7 @@ impl<T> Cpu<T> {
     pub(super) fn new(core_count: usize) -> Self {
         Self {
             core_count: core_count as u64,
+            available_percent: 100 * core_count as u64,
             now_us: 0,
             running_jobs: Vec::new(),
             queued_jobs: VecDeque::new(),
@@ -49,10 +56,16 @@ impl<T> Cpu<T> {
         }
     }
 
+    /// From `time_us` on, gives all threads together `limit_percent` of one core, or all cores if that is `None`.
+    pub(super) fn set_limit(&mut self, time_us: u64, limit_percent: Option<u64>) {
+        self.advance_time(time_us);
+        self.available_percent = limit_percent.unwrap_or(u64::MAX).min(100 * self.core_count);
+    }
+
     /// Queues a job at `start_us` that needs `cpu_us` of one core, and then yields `output`.
     pub(super) fn queue_job(&mut self, thread_kind: ThreadKind, start_us: u64, cpu_us: u64, output: T) {
         self.advance_time(start_us);
-        let remaining_ticks = cpu_us * (self.core_count + 1);
+        let remaining_ticks = cpu_us * TICKS_PER_US;
         self.queued_jobs.push_back(CpuJob { output, thread_kind, remaining_ticks, start_us });
         self.start_queued_jobs();
     }
@@ -69,10 +82,10 @@ impl<T> Cpu<T> {
         std::mem::take(&mut self.finished_jobs)
     }
 
-    /// Returns the progress of each running job. There is one thread more than cores, so a microsecond of a core has
-    /// `core_count + 1` ticks, and a share is exact. Rounding would let frequent calls stop all progress.
+    /// Returns the progress of each running job.
     fn get_ticks_per_us(&self) -> u64 {
-        self.core_count + u64::from(self.running_jobs.len() as u64 <= self.core_count)
+        let job_count = self.running_jobs.len().max(1) as u64;
+        (TICKS_PER_US / 100 * self.available_percent / job_count).min(TICKS_PER_US)
     }
 
     fn advance_time(&mut self, time_us: u64) {
@@ -88,7 +101,7 @@ impl<T> Cpu<T> {
 
     /// Gives each running job its share of the time until `time_us`.
     fn charge_jobs(&mut self, time_us: u64) {
-        let tick_count = (time_us - self.now_us) * self.get_ticks_per_us();
+        let tick_count = (time_us - self.now_us).saturating_mul(self.get_ticks_per_us());
         for job in &mut self.running_jobs {
             job.remaining_ticks = job.remaining_ticks.saturating_sub(tick_count);
         }
@@ -131,6 +144,14 @@ mod tests {
     #[test]
     fn verifier_on_the_only_core_halves_the_speed_of_the_ledger() {
         assert_eq!(run_jobs(1, &[(Ledger, 0, 100), (Verifier, 10, 50)]), [(1, 110, 100), (0, 150, 150)]);
+    }
+
+    #[test]
+    fn limit_slows_jobs_down_only_while_they_exceed_it_together() {
+        let mut cpu = Cpu::new(4);
+        cpu.set_limit(0, Some(150));
+        [(Ledger, 130), (Verifier, 30), (Verifier, 30)].into_iter().for_each(|it| cpu.queue_job(it.0, 0, it.1, ()));
+        assert_eq!(Vec::from_iter(cpu.take_finished_jobs(1000).iter().map(|job| job.end_us)), [60, 60, 160]);
     }
 
     #[test]

@@ -57,6 +57,12 @@ impl ActiveFaults {
         self.iterate_kinds(node).map(|kind| if let FaultKind::SlowCpu(factor) = kind { factor } else { 1 }).product()
     }
 
+    /// Returns the CPU time to which faults limit `node`, in percent of one core.
+    pub(crate) fn find_cpu_limit_percent(&self, node: usize) -> Option<u64> {
+        let to_percent = |kind| if let FaultKind::LimitCpu(percent) = kind { Some(percent) } else { None };
+        self.iterate_kinds(node).filter_map(to_percent).min()
+    }
+
     /// Returns the time that faults add to the execution of a block on `node`.
     pub(crate) fn get_execution_delay_us(&self, node: usize) -> u64 {
         self.iterate_kinds(node)

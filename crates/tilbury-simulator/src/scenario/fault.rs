@@ -67,6 +67,8 @@ pub enum FaultKind {
     LimitDownload(u64),
     /// Makes all computation take this many times as long.
     SlowCpu(u64),
+    /// Limits the ledger and the verifiers together to this percentage of one core, as a host with other tenants does.
+    LimitCpu(u64),
     /// Adds this many milliseconds to the execution of each block.
     DelayExecution(u64),
     /// Suspends the processes.
