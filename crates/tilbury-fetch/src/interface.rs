@@ -11,8 +11,6 @@ pub struct PeerInfo {
     pub key: NetworkKey,
     /// The stake of the seat whose vote key it has proven, or zero.
     pub stake: Stake,
-    /// Whether the peer has no seat, and the final state names it as a validator that can get one or has just had one.
-    pub is_standby: bool,
     /// The round trip to it, or `None` until that is measured.
     pub round_trip_us: Option<u64>,
     /// Shows which messages it can decode.

@@ -17,7 +17,6 @@ impl Harness {
         let build_peer = |index: u8| PeerInfo {
             key: NetworkKey([index; 32]),
             stake: Stake(1),
-            is_standby: false,
             round_trip_us: Some(u64::from(index) * 10_000),
             version: PeerVersion::LATEST,
         };
@@ -160,13 +159,8 @@ fn fetch_without_peers_starts_when_one_connects() {
     let mut harness = Harness::new(0);
     assert_eq!(harness.submit_input(build_block_input(0)), []);
     assert_eq!(harness.fetcher.get_next_deadline_us(), None);
-    let peer = PeerInfo {
-        key: NetworkKey([9; 32]),
-        stake: Stake(0),
-        is_standby: false,
-        round_trip_us: None,
-        version: PeerVersion::LATEST,
-    };
+    let peer =
+        PeerInfo { key: NetworkKey([9; 32]), stake: Stake(0), round_trip_us: None, version: PeerVersion::LATEST };
     assert_eq!(harness.submit_input(FetchInput::Peers([peer].into())), [9]);
 }
 

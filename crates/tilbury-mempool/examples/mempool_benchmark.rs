@@ -113,7 +113,6 @@ fn main() -> Result<()> {
         let build_peer = |index| PeerInfo {
             key: NetworkKey([index; 32]),
             stake: Stake(1),
-            is_standby: false,
             round_trip_us: Some(1000),
             version: PeerVersion::LATEST,
         };

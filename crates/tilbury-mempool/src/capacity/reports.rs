@@ -73,7 +73,6 @@ mod tests {
         let build_peer = |(index, stake)| PeerInfo {
             key: NetworkKey([index; 32]),
             stake: Stake(stake),
-            is_standby: false,
             round_trip_us: None,
             version: PeerVersion::LATEST,
         };

@@ -219,13 +219,8 @@ fn proposer_forwards_the_batches_of_an_origin_that_a_seat_has_reported_up_to_a_l
 #[test]
 fn gateway_with_one_seated_peer_sends_a_small_batch_through_it() {
     let mut node = Node::start_gateway();
-    let peer = PeerInfo {
-        key: get_peer(0),
-        stake: Stake(1),
-        is_standby: false,
-        round_trip_us: Some(100_000),
-        version: PeerVersion::LATEST,
-    };
+    let peer =
+        PeerInfo { key: get_peer(0), stake: Stake(1), round_trip_us: Some(100_000), version: PeerVersion::LATEST };
     node.submit_input(MempoolInput::Peers([peer].into()));
     node.submit_entries(&build_entries(1, 0..1));
     assert_eq!(take_relays(&mut node), [peer.key]);

@@ -83,7 +83,6 @@ impl Cluster {
         let build_peer = |index| PeerInfo {
             key: get_peer(index),
             stake: Stake(u64::from(index < SEAT_COUNT)),
-            is_standby: false,
             round_trip_us: Some(0),
             version: PeerVersion::LATEST,
         };

@@ -15,7 +15,6 @@ fn start_mixed_validator(genesis: &(Genesis, Vec<Allocation>)) -> Node {
     let build_peer = |index| PeerInfo {
         key: get_peer(index),
         stake: Stake(u64::from(index < 4)),
-        is_standby: false,
         round_trip_us: Some(0),
         version: if index == 1 { PeerVersion(PROTOCOL_VERSION_5) } else { PeerVersion::LATEST },
     };

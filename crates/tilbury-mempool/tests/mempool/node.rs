@@ -146,7 +146,6 @@ impl Node {
         let build_peer = |index: u8| PeerInfo {
             key: get_peer(index),
             stake: Stake(u64::from(index < SEATED_PEER_COUNT)),
-            is_standby: false,
             round_trip_us: Some(u64::from(index) * 100_000),
             version: PeerVersion::LATEST,
         };

@@ -46,7 +46,6 @@ fn unseated_peers_cannot_fill_the_pool_or_delay_a_seat() {
     let build_peer = |index| PeerInfo {
         key: get_peer(index),
         stake: tilbury_types::Stake(u64::from(index == 200)),
-        is_standby: false,
         round_trip_us: None,
         version: PeerVersion::LATEST,
     };

@@ -116,7 +116,6 @@ fn many_peers_delay_small_batches_but_neither_full_ones_nor_a_large_sender() {
     let build_peer = |index| PeerInfo {
         key: get_peer(index),
         stake: Stake(u64::from(index < 3)),
-        is_standby: false,
         round_trip_us: Some(0),
         version: PeerVersion::LATEST,
     };
@@ -155,7 +154,6 @@ fn count_refusals_after_a_longer_round_trip(rate: u64) -> usize {
     let build_peer = |index| PeerInfo {
         key: get_peer(index),
         stake: Stake(1),
-        is_standby: false,
         round_trip_us: Some(0),
         version: PeerVersion::LATEST,
     };
