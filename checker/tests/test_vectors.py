@@ -13,7 +13,7 @@ from history_checker.protocol.genesis import decode_genesis
 from history_checker.protocol.ledger import Ledger
 from history_checker.protocol.light_client import LightClient
 from history_checker.protocol.merkle import AppendOnlyTree, compute_path_root
-from history_checker.protocol.proofs import read_proof
+from history_checker.protocol.proofs import read_multiproof, read_proof
 from history_checker.protocol.signatures import verify_possession, verify_statement
 from history_checker.protocol.statements import read_statement
 from history_checker.protocol.transactions import read_transaction, verify_authorization
@@ -32,6 +32,7 @@ ENCODINGS, PROOFS, CHAIN, CHAIN_2, CHAIN_3, CHAIN_4, HOLDS = (
 CHAIN_SETTINGS = json.loads((VECTOR_DIRECTORY / "chain-settings.json").read_text())
 CHAIN_5 = json.loads((VECTOR_DIRECTORY / "chain-version-5.json").read_text())
 CHAIN_6 = json.loads((VECTOR_DIRECTORY / "chain-version-6.json").read_text())
+MULTIPROOFS = json.loads((VECTOR_DIRECTORY / "multiproofs.json").read_text())
 CHAIN_ID = bytes.fromhex(ENCODINGS["chain_id"])
 VOTE_KEY = bytes.fromhex(ENCODINGS["vote_key"]["public_key"])
 GENESIS = decode_genesis(bytes.fromhex(CHAIN["genesis_encoding"]))
@@ -96,6 +97,18 @@ def test_chain_replays_to_expected_receipts_and_state(chain: dict[str, Any]) -> 
         assert [receipt.encode().hex() for receipt in receipts] == case["receipts"]
         assert ledger.applied_operation_count - count_before == case["applied_operation_count"]
         ledger.verify_supply()
+
+
+@pytest.mark.parametrize("case", MULTIPROOFS["cases"], ids=lambda case: case["name"])
+def test_multiproof_has_expected_result(case: dict[str, Any]) -> None:
+    client, encoding = LightClient(GENESIS, False), bytes.fromhex(case["multiproof"])
+    if case["payment_proof"] is None:
+        with pytest.raises(InvalidDataError):
+            client.verify_proof(decode(encoding, read_multiproof), MULTIPROOFS["now_ms"])
+    else:
+        proof = decode(encoding, read_multiproof)
+        assert proof == decode(bytes.fromhex(case["payment_proof"]), read_proof)
+        assert client.verify_proof(proof, MULTIPROOFS["now_ms"]).proven_header.height == 1
 
 
 @pytest.mark.parametrize("case", PROOFS["cases"], ids=lambda case: case["name"])

@@ -24,6 +24,7 @@ _MESSAGE_READERS: dict[int, Callable[[Reader], proofs.Proof]] = {
     3: proofs.read_finality,
     4: lambda reader: decode(reader.read_bytes(), proofs.read_catch_up_page),
     5: proofs.read_account,
+    7: proofs.read_multiproof,
 }
 
 

@@ -51,6 +51,32 @@ def compute_path_root(node: bytes, index: int, leaf_count: int, path: Sequence[b
     return compute_hash(Domain.MERKLE_ROOT, encode_u64(leaf_count) + node)
 
 
+def expand_multiproof(
+    leaves: Mapping[int, bytes], leaf_count: int, siblings: Sequence[bytes]
+) -> dict[int, list[bytes]]:
+    """Return the path of each of `leaves`, by its index, from the `siblings` of a multiproof."""
+    require(max(leaves) < leaf_count, f"index {max(leaves)} is not below leaf_count {leaf_count}")
+    paths: dict[int, list[bytes]] = {index: [] for index in leaves}
+    nodes, unused_siblings = dict(leaves), iter(siblings)
+    for level in range((leaf_count - 1).bit_length()):
+        for index in sorted(nodes):
+            if index ^ 1 not in nodes and index ^ 1 <= (leaf_count - 1) >> level:
+                nodes[index ^ 1] = next(unused_siblings, b"")
+                require(nodes[index ^ 1] != b"", "the multiproof has too few siblings")
+        for index, path in paths.items():
+            if (index >> level) ^ 1 in nodes:
+                path.append(nodes[(index >> level) ^ 1])
+        nodes = {
+            index // 2: sha256(_MERKLE_NODE + node + nodes[index + 1]).digest()
+            if index + 1 in nodes
+            else node
+            for index, node in nodes.items()
+            if index % 2 == 0
+        }
+    require(next(unused_siblings, None) is None, "the multiproof has too many siblings")
+    return paths
+
+
 def compute_sparse_path_root(node: bytes, path: bytes, siblings: Sequence[bytes]) -> bytes:
     """Return the root of the sparse tree that has `node` on `path`, below `siblings`."""
     require(len(siblings) <= PATH_BIT_COUNT, f"the state path has {len(siblings)} siblings")

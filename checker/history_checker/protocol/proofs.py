@@ -5,6 +5,7 @@ from typing import NamedTuple
 from .blocks import Header, read_header
 from .encoding import Reader, require
 from .genesis import Parameters
+from .merkle import expand_multiproof
 from .transactions import Receipt, read_receipt
 from .validator_set import (
     QuorumSignature,
@@ -14,6 +15,7 @@ from .validator_set import (
 )
 
 MAX_PAGE_LENGTH = 49_152
+MAX_MULTIPROOF_RECEIPT_COUNT = 256
 
 
 class AncestryProof(NamedTuple):
@@ -115,6 +117,20 @@ def read_payment(reader: Reader) -> PaymentProof:
         reader.read_u32(),
         reader.read_list(lambda r: ReceiptProof(read_receipt(r), r.read_u32(), r.read_hashes())),
     )
+
+
+def read_multiproof(reader: Reader) -> PaymentProof:
+    """Read a `PaymentMultiproof`, and return its single proofs, which the caller must verify."""
+    header, receipt_count = _read_header_proof(reader), reader.read_u32()
+    entries = reader.read_list(lambda r: (r.read_u32(), read_receipt(r)))
+    require(
+        1 <= len(entries) <= MAX_MULTIPROOF_RECEIPT_COUNT,
+        f"the multiproof has {len(entries)} receipts",
+    )
+    leaves = {index: receipt.compute_leaf() for index, receipt in entries}
+    paths = expand_multiproof(leaves, receipt_count, reader.read_hashes())
+    receipts = [ReceiptProof(receipt, index, paths[index]) for index, receipt in entries]
+    return PaymentProof(header, receipt_count, receipts)
 
 
 def _read_state_leaf(reader: Reader) -> bytes:

@@ -16,6 +16,10 @@ pub const MAX_LOOKUP_ID_COUNT: usize = 8192;
 pub const MAX_PAGE_RECEIPT_COUNT: usize = 256;
 /// Maximum number of receipts in a [`crate::ServerMessage::Payment`].
 pub const MAX_MESSAGE_RECEIPT_COUNT: usize = 64;
+/// Maximum number of [`crate::ServerMessage::PendingReceipts`] that a client holds.
+pub const MAX_PENDING_MESSAGE_COUNT: usize = 512;
+/// Maximum size of their multiproofs. It fits the 75,000 payments per block of a payee that receives 100,000 per second.
+pub const MAX_PENDING_SIZE: usize = 16 << 20;
 /// Maximum number of additions or removals in a [`crate::MultiplexedRequest`].
 pub const MAX_STREAM_CHANGE_COUNT: usize = 4096;
 /// Maximum number of accounts in an [`crate::AccountsProof`]. Its size is at most [`MAX_RESPONSE_BODY_SIZE`].

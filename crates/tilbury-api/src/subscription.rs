@@ -11,7 +11,10 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
-use tilbury_types::{AccountProof, Address, FinalityProof, HandoffProof, Height, Lane, PaymentProof, Term};
+use tilbury_types::{
+    AccountProof, Address, FinalityProof, HandoffProof, HeaderProof, Height, Lane, PaymentMultiproof, PaymentProof,
+    ReceiptMultiproof, Term,
+};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{ApiError, MultiplexedQuery, ReceiptStream};
@@ -21,6 +24,13 @@ pub const CHAIN_ID_HEADER: &str = "tilbury-chain-id";
 
 /// The header with the server's Unix time in seconds, in every answer that no cache stores. A proxy keeps it, unlike `Date`.
 pub const TIME_HEADER: &str = "tilbury-time";
+
+/// The header and the value with which a handshake asks for [`ServerMessage::Multiproof`]s (RFC 7240). A server of release
+/// 0.5.0 ignores the header, but would refuse a query parameter.
+pub const MULTIPROOF_PREFERENCE: (&str, &str) = ("prefer", "multiproofs");
+
+/// With [`MULTIPROOF_PREFERENCE`], it permits [`ServerMessage::PendingReceipts`] in a subscription to one stream.
+pub const PENDING_RECEIPTS_PREFERENCE: (&str, &str) = ("prefer", "pending-receipts");
 
 /// The certificates that a subscriber accepts as proof of finality.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -119,6 +129,44 @@ pub enum ServerMessage {
     Account(AccountProof),
     /// The gateway ends the subscription.
     Error(ApiError),
+    /// It replaces `Payment` for a client that has sent [`MULTIPROOF_PREFERENCE`].
+    Multiproof(PaymentMultiproof),
+    /// Receipts of a block that is not final. They prove nothing, and the client only holds them: at most
+    /// [`crate::MAX_PENDING_MESSAGE_COUNT`] messages with [`crate::MAX_PENDING_SIZE`] bytes.
+    PendingReceipts {
+        /// Whether the client first discards those that it holds.
+        is_first: bool,
+        /// The receipts.
+        multiproof: ReceiptMultiproof,
+    },
+    /// It stands for one `Multiproof` with this header for each held `PendingReceipts`, in their order, and consumes them.
+    PendingHeader(HeaderProof),
+}
+
+impl ServerMessage {
+    /// The first byte of an encoded [`Self::Payment`]. The tags let a large message be built or routed without decoding it.
+    pub const PAYMENT_TAG: u8 = 1;
+    /// The first byte of an encoded [`Self::Multiproof`].
+    pub const MULTIPROOF_TAG: u8 = 7;
+    /// The first byte of an encoded [`Self::PendingReceipts`].
+    pub const PENDING_RECEIPTS_TAG: u8 = 8;
+    /// The first byte of an encoded [`Self::PendingHeader`].
+    pub const PENDING_HEADER_TAG: u8 = 9;
+
+    /// Returns the header proof of `message` if that is an encoded `Payment` or `Multiproof`. It decodes no receipt.
+    pub fn decode_payment_header(message: &[u8]) -> Option<HeaderProof> {
+        let (&(Self::PAYMENT_TAG | Self::MULTIPROOF_TAG), mut fields) = message.split_first()? else { return None };
+        BorshDeserialize::deserialize(&mut fields).ok()
+    }
+
+    /// Returns the number of receipts in a `Payment` or a `Multiproof`, and zero for another message.
+    pub fn count_receipts(&self) -> usize {
+        match self {
+            Self::Payment(proof) => proof.receipts.len(),
+            Self::Multiproof(proof) => proof.multiproof.receipts.len(),
+            _ => 0,
+        }
+    }
 }
 
 /// A binary message from a subscriber to a gateway.

@@ -5,8 +5,8 @@ use alloc::sync::Arc;
 use tilbury_types::bls::SignatureBatch;
 use tilbury_types::{
     AccountProof, Address, ChainId, ChainParameters, CheckpointCertificate, FinalityProof, GENESIS_FORMAT_VERSION,
-    Genesis, GenesisError, GovernanceProof, HandoffProof, Header, HeaderProof, Height, PaymentProof, Proof, Term,
-    ValidatorSet,
+    Genesis, GenesisError, GovernanceProof, HandoffProof, Header, HeaderProof, Height, PaymentMultiproof, PaymentProof,
+    Proof, Term, ValidatorSet,
 };
 
 use crate::conflict::are_conflicting;
@@ -248,6 +248,26 @@ impl LightClient {
         check_receipts(proof)?;
         let block = self.verify_header(&proof.header, now_ms)?;
         Ok(VerifiedReceipts { block, receipts: proof.receipts.iter().map(|entry| entry.receipt.clone()).collect() })
+    }
+
+    /// Verifies that the receipts of a multiproof are in a final block. It accepts exactly the proofs whose
+    /// [`PaymentMultiproof::to_payment_proof`] exists and is accepted by [`Self::verify_payment`].
+    ///
+    /// # Errors
+    /// As [`Self::verify_header`], and if `proof` is not well formed or a receipt is not in that block.
+    pub fn verify_multiproof(
+        &mut self,
+        proof: &PaymentMultiproof,
+        now_ms: u64,
+    ) -> Result<VerifiedReceipts, VerifyError> {
+        self.check_usable(now_ms)?;
+        let header = proof.header.get_proven_header();
+        if proof.multiproof.compute_root()? != header.receipts_root {
+            return Err(VerifyError::MultiproofMismatch { height: header.height });
+        }
+        let block = self.verify_header(&proof.header, now_ms)?;
+        let receipts = proof.multiproof.receipts.iter().map(|(_, receipt)| receipt.clone()).collect();
+        Ok(VerifiedReceipts { block, receipts })
     }
 
     /// Verifies the record of `address`, or its absence, in the state of a final block.

@@ -1,7 +1,9 @@
 //! Reasons for which the client refuses a proof.
 
 use tilbury_types::merkle::MerkleError;
-use tilbury_types::{Address, BlsError, DecodeError, Hash, Height, QuorumError, Term, ValidatorSetError};
+use tilbury_types::{
+    Address, BlsError, DecodeError, Hash, Height, MultiproofError, QuorumError, Term, ValidatorSetError,
+};
 
 /// The client refused a proof.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -122,6 +124,15 @@ pub enum VerifyError {
     ReceiptMismatch {
         /// The receipt's leaf index.
         index: u32,
+    },
+    /// A multiproof is not well formed.
+    #[error(transparent)]
+    Multiproof(#[from] MultiproofError),
+    /// A multiproof does not lead to the header's `receipts_root`.
+    #[error("multiproof does not match receipts_root of the header at height {height}")]
+    MultiproofMismatch {
+        /// Height of the header.
+        height: Height,
     },
     /// An account proof is about another account.
     #[error("account proof is for {proven_address}, expected {expected_address}")]

@@ -17,8 +17,9 @@ use tilbury_types::state::{
 use tilbury_types::{
     AccountProof, AccountRecord, Address, AncestryProof, Attestation, BlsSecretKey, ChainId, ChainParameters,
     Checkpoint, CheckpointCertificate, CommitVote, FinalityCertificate, FinalityProof, Genesis, GovernancePath,
-    GovernanceProof, GovernanceState, HandoffProof, Hash, Header, HeaderProof, Height, PaymentProof, QuorumSignature,
-    Receipt, ReceiptProof, Seat, SeatIndex, SetDifference, SignerBitmap, Stake, Statement, Term, ValidatorSet, Vote,
+    GovernanceProof, GovernanceState, HandoffProof, Hash, Header, HeaderProof, Height, PaymentMultiproof, PaymentProof,
+    QuorumSignature, Receipt, ReceiptMultiproof, ReceiptProof, Seat, SeatIndex, SetDifference, SignerBitmap, Stake,
+    Statement, Term, ValidatorSet, Vote,
 };
 
 use crate::{LightClient, SignedRoot, TermSource};
@@ -303,6 +304,13 @@ impl TestChain {
             receipt_count: receipts.len() as u32,
             receipts: indices.iter().map(prove_receipt).collect(),
         }
+    }
+
+    /// Returns the multiproof of the receipts at `indices` in the block that `header` proves.
+    pub fn build_multiproof(&self, header: HeaderProof, indices: &[u32]) -> PaymentMultiproof {
+        let PaymentProof { header, receipt_count, receipts } = self.prove_payment(header, indices);
+        let multiproof = ReceiptMultiproof::from_single_proofs(receipt_count, &receipts).expect("indices are valid");
+        PaymentMultiproof { header, multiproof }
     }
 
     /// Returns the proof of the record or absence of `address` in the block that `header` proves.

@@ -205,6 +205,11 @@ impl Session {
     fn verify_message(&mut self, input: &[u8], now_ms: u64) -> Result<Value, CallError> {
         let proof = match decode(input).map_err(VerifyError::Decode)? {
             ServerMessage::Payment(proof) => Proof::Payment(proof),
+            ServerMessage::Multiproof(proof) => Proof::Payment(proof.to_payment_proof().map_err(VerifyError::from)?),
+            ServerMessage::PendingReceipts { .. } | ServerMessage::PendingHeader(_) => {
+                let message = "gateway sent pending receipts, which this verifier does not request".into();
+                return Err(CallError { message, recovery: Some("change_gateway") });
+            }
             ServerMessage::Handoff(proof) => Proof::Handoff(proof),
             ServerMessage::Finality(proof) => Proof::Finality(proof),
             ServerMessage::Account(proof) => Proof::Account(proof),

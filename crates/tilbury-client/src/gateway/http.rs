@@ -12,7 +12,8 @@ use reqwest::{Client, Method, Request, RequestBuilder, Response, StatusCode, Url
 use serde::de::DeserializeOwned;
 use tilbury_api::{
     ApiError, BINARY_MEDIA_TYPE, CHAIN_ID_HEADER, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE,
-    REACHABLE_PREFERENCE, RETRY_DELAY_HEADER, ReceiptPage, ReceiptStream, RetentionScope, Status, paths,
+    MULTIPROOF_PREFERENCE, PENDING_RECEIPTS_PREFERENCE, REACHABLE_PREFERENCE, RETRY_DELAY_HEADER, ReceiptPage,
+    ReceiptStream, RetentionScope, Status, paths,
 };
 use tilbury_light::MAX_PAGE_SIZE;
 use tilbury_types::{ChainId, Height, Term, decode, encode};
@@ -339,7 +340,9 @@ impl Gateway {
             .header(header::CONNECTION, "Upgrade")
             .header(header::UPGRADE, "websocket")
             .header(header::SEC_WEBSOCKET_VERSION, "13")
-            .header(header::SEC_WEBSOCKET_KEY, &key);
+            .header(header::SEC_WEBSOCKET_KEY, &key)
+            .header(MULTIPROOF_PREFERENCE.0, MULTIPROOF_PREFERENCE.1)
+            .header(PENDING_RECEIPTS_PREFERENCE.0, PENDING_RECEIPTS_PREFERENCE.1);
         let response = self.follow_redirects(request).await?;
         if response.status() != StatusCode::SWITCHING_PROTOCOLS {
             return match self.read_body(response, MAX_RESPONSE_BODY_SIZE).await {

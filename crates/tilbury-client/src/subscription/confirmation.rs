@@ -9,13 +9,14 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tilbury_api::ServerMessage;
 use tilbury_light::{LightClient, VerifiedClaim, VerifyError};
-use tilbury_types::{BlockId, HeaderProof, decode};
+use tilbury_types::{BlockId, HeaderProof};
 
 use super::event::{Event, EventKind};
 use crate::query::{MAX_CROSS_CHECK_COUNT, QueryClient};
 
-/// Maximum number of events in the queue. An event has at most 64 payments.
-const MAX_EVENT_COUNT: usize = 256;
+/// Maximum number of events in the queue. An event has at most 256 payments, so the largest payee's block is verified
+/// during its comparison.
+const MAX_EVENT_COUNT: usize = 512;
 
 /// What an event waits for.
 #[derive(Clone, Copy)]
@@ -107,12 +108,10 @@ fn find_claim(event: &Event, light_client: &LightClient) -> Option<VerifiedClaim
     };
     let finalized = light_client.get_finalized();
     // A block below the finalized one that has its own certificate can be on another fork than that one.
-    let is_ancestor = match decode(&event.message) {
-        Ok(ServerMessage::Payment(proof)) => match &proof.header {
-            HeaderProof::Finality(proof) => proof.header == *finalized.get_header(),
-            HeaderProof::Ancestry(_) => true,
-        },
-        _ => false,
+    let is_ancestor = match ServerMessage::decode_payment_header(&event.message) {
+        Some(HeaderProof::Finality(proof)) => proof.header == *finalized.get_header(),
+        Some(HeaderProof::Ancestry(_)) => true,
+        None => false,
     };
     Some(light_client.create_claim(if is_ancestor { finalized } else { block }))
 }

@@ -21,6 +21,7 @@ mod event;
 mod failback;
 mod fork_check;
 mod multiplexed;
+mod pending_receipts;
 mod polling;
 mod session;
 mod source;

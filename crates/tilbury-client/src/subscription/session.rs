@@ -14,6 +14,7 @@ use super::config::SubscriptionConfig;
 use super::cursor::{AcceptedMessage, Cursor, get_position};
 use super::event::{Event, EventKind};
 use super::fork_check::ForkCheck;
+use super::pending_receipts::PendingReceipts;
 use super::polling::PollingConnection;
 use super::stall::StallMonitor;
 use super::websocket::{WebSocketConnection, open_websocket, to_heartbeat_ms};
@@ -50,6 +51,7 @@ pub(super) struct Session {
     stall_monitor: Option<Box<StallMonitor>>,
     /// A message that waits for the verification of the certificate to which it refers.
     postponed_message: Option<Bytes>,
+    pending_receipts: PendingReceipts,
     /// The gateway that was ahead when this one failed as stale.
     pub(super) successor_index: Option<usize>,
 }
@@ -113,6 +115,7 @@ impl Session {
                 processing_start_time: None,
                 stall_monitor: None,
                 postponed_message: None,
+                pending_receipts: PendingReceipts::default(),
                 successor_index: None,
             };
             session.start_audits(query.height);
@@ -152,16 +155,15 @@ impl Session {
         }
         for _ in 0..MAX_MESSAGE_COUNT_PER_POLL {
             let mut message = ready!(self.poll_message(context, cursor))?;
-            let (received_time, start_time) = (SystemTime::now(), Instant::now());
-            let mut decoded = decode(&message).map_err(GatewayError::from)?;
-            if let ServerMessage::Payment(proof) = &decoded {
-                // Each receipt advances the cursor, or else ends the session.
-                self.audits.exclude_download(message.len().min(proof.receipts.len() * MAX_RECEIPT_PROOF_SIZE));
+            if self.pending_receipts.handle_message(&message)? {
+                continue;
             }
-            if let ServerMessage::Payment(proof) = &mut decoded
-                && cursor.skip_duplicates(proof, first_sequence)
-            {
-                if proof.receipts.is_empty() {
+            let (received_time, start_time) = (SystemTime::now(), Instant::now());
+            let mut decoded: ServerMessage = decode(&message).map_err(GatewayError::from)?;
+            // Each receipt advances the cursor, or else ends the session.
+            self.audits.exclude_download(message.len().min(decoded.count_receipts() * MAX_RECEIPT_PROOF_SIZE));
+            if cursor.skip_duplicates(&mut decoded, first_sequence)? {
+                if decoded.count_receipts() == 0 {
                     continue;
                 }
                 message = encode(&decoded).into();
@@ -198,7 +200,7 @@ impl Session {
     }
 
     fn poll_message(&mut self, context: &mut Context<'_>, cursor: &mut Cursor) -> Poll<Result<Bytes, Failure>> {
-        if let Some(message) = self.postponed_message.take() {
+        if let Some(message) = self.postponed_message.take().or_else(|| self.pending_receipts.pop_multiproof()) {
             return Poll::Ready(Ok(message));
         }
         while self.stall_monitor.as_mut().is_some_and(|monitor| monitor.poll_leader(context).is_ready()) {

@@ -9,15 +9,15 @@ use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
 use tilbury_api::{
     CHAIN_ID_HEADER, DEFAULT_HEARTBEAT_MS, ErrorCode, MAX_HEARTBEAT_MS, MAX_STREAM_CHANGE_COUNT, MIN_HEARTBEAT_MS,
-    MultiplexedQuery, SubscriptionQuery, paths,
+    MULTIPROOF_PREFERENCE, MultiplexedQuery, PENDING_RECEIPTS_PREFERENCE, SubscriptionQuery, paths,
 };
 
 use super::admission::Client;
-use super::request::{Query, parse_retention_scope};
+use super::request::{Query, has_preference, parse_retention_scope};
 use super::upgrade::upgrade_connection;
 use crate::failure::{Failure, Result};
 use crate::prover::check_stream_position;
-use crate::push::{ClientState, Session, run_multiplexed_subscription, run_subscription};
+use crate::push::{ClientState, ProofFormat, Session, run_multiplexed_subscription, run_subscription};
 use crate::service::{ApiService, SharedService};
 use crate::websocket::ReadLimits;
 
@@ -40,8 +40,9 @@ pub(super) async fn open_subscription(
         client.register_terminal(&service, query.address, lane);
     }
     let scope = parse_retention_scope(request.headers());
+    let accepts_pending = has_preference(request.headers(), PENDING_RECEIPTS_PREFERENCE);
     open_session(service, client, query.to_multiplexed_query(), request, CONTROL_READ_LIMITS, move |session| {
-        run_subscription(session, query.get_stream(), query.from_sequence, scope)
+        run_subscription(session, query.get_stream(), query.from_sequence, scope, accepts_pending)
     })
 }
 
@@ -76,10 +77,15 @@ fn open_session<F: Future<Output = ()> + Send + 'static>(
         return Err(Failure::new(ErrorCode::MalformedRequest, message));
     }
     let permit = service.limits.subscriptions.reserve(1)?;
+    let format = match has_preference(request.headers(), MULTIPROOF_PREFERENCE) {
+        true => ProofFormat::Multiproof,
+        false => ProofFormat::SingleProofs,
+    };
     let headers = [(CHAIN_ID_HEADER, service.chain_id.to_string())];
     let response = upgrade_connection(request, limits, service.limits.write_buffers.clone(), move |socket| {
         let state = ClientState { known_term: query.term, height: query.height };
-        let session = Session::new(service, client, socket, state, query.finality, Duration::from_millis(heartbeat_ms));
+        let session =
+            Session::new(service, client, socket, state, query.finality, format, Duration::from_millis(heartbeat_ms));
         serve_session(session).map(move |()| drop(permit))
     });
     Ok((headers, response).into_response())

@@ -17,15 +17,20 @@ use crate::recent_blocks::IndexedBlock;
 /// Maximum number of blocks that are prepared and not final. A further block is prepared when it is finalized.
 pub(crate) const MAX_PREPARED_BLOCK_COUNT: usize = 16;
 /// Number of receipts in those blocks up to which their deliveries are encoded in advance. An edge's gateway can invent them.
-const MAX_PREPARED_RECEIPT_COUNT: usize = 600_000;
+const MAX_PREPARED_RECEIPT_COUNT: u64 = 600_000;
 
 type SharedBlock = Arc<Mutex<PreparedBlock>>;
+
+enum PreparerTask {
+    Prepare(SharedBlock),
+    OfferPending(SharedBlock),
+}
 
 pub(crate) struct Dispatcher {
     parameters: ChainParameters,
     tips: Arc<ChainTips>,
     subscribers: Arc<SubscriberRegistry>,
-    preparer: SyncSender<SharedBlock>,
+    preparer: SyncSender<PreparerTask>,
     prepared_blocks: BTreeMap<BlockId, SharedBlock>,
     deferred_commit: Option<Arc<FinalityProof>>,
 }
@@ -38,13 +43,18 @@ impl Dispatcher {
         tips: Arc<ChainTips>,
         subscribers: Arc<SubscriberRegistry>,
     ) -> std::io::Result<Self> {
-        let (preparer, blocks) = sync_channel::<SharedBlock>(MAX_PREPARED_BLOCK_COUNT);
+        let (preparer, tasks) = sync_channel(3 * MAX_PREPARED_BLOCK_COUNT);
         let registry = subscribers.clone();
         std::thread::Builder::new().name("gateway-prepare".into()).spawn(move || {
-            for block in blocks {
-                let start_time = Instant::now();
-                registry.prepare_deliveries(&mut block.lock());
-                metrics::histogram!("tilbury_gateway_prepare_block_seconds").record(start_time.elapsed());
+            for task in tasks {
+                match task {
+                    PreparerTask::Prepare(block) => {
+                        let start_time = Instant::now();
+                        registry.prepare_deliveries(&mut block.lock());
+                        metrics::histogram!("tilbury_gateway_prepare_block_seconds").record(start_time.elapsed());
+                    }
+                    PreparerTask::OfferPending(block) => registry.offer_pending_deliveries(&block.lock()),
+                }
             }
         })?;
         let prepared_blocks = BTreeMap::new();
@@ -60,11 +70,23 @@ impl Dispatcher {
         }
         let prepared = self.prepared_blocks.entry(id).or_insert(create_shared_block(&block));
         self.tips.pending_blocks.send_modify(|blocks| blocks.push(block));
-        let receipt_count: usize =
-            self.tips.pending_blocks.borrow().iter().map(|it| it.executed.get_receipts().len()).sum();
+        // The first `get_receipts` decodes the whole block, which on this thread would delay the push of its parent.
+        let receipt_count: u64 =
+            self.tips.pending_blocks.borrow().iter().map(|it| it.executed.get_tree().get_leaf_count()).sum();
         // Publishing prepares whatever that thread has not.
         if receipt_count <= MAX_PREPARED_RECEIPT_COUNT {
-            let _ = self.preparer.try_send(prepared.clone());
+            let _ = self.preparer.try_send(PreparerTask::Prepare(prepared.clone()));
+            self.offer_pending_blocks();
+        }
+    }
+
+    /// Lets the large deliveries of the next height be sent before they are final. Those of a later height would delay the
+    /// proof of their parent, which uses the same connection.
+    fn offer_pending_blocks(&self) {
+        let next_height = self.tips.get_finalized_height().next();
+        // Rivals are rare, and a client holds the receipts of one block.
+        if let Some((_, block)) = self.prepared_blocks.iter().find(|(id, _)| id.height == next_height) {
+            let _ = self.preparer.try_send(PreparerTask::OfferPending(block.clone()));
         }
     }
 
@@ -113,6 +135,7 @@ impl Dispatcher {
         }
         let height = self.tips.get_finalized_height();
         self.prepared_blocks.retain(|id, _| id.height > height);
+        self.offer_pending_blocks();
         self.tips.pending_blocks.send_modify(|blocks| blocks.retain(|block| block.get_height() > height));
         blocks
     }

@@ -7,6 +7,8 @@
 mod client_state;
 mod dispatcher;
 mod multiplexed;
+mod pending_delivery;
+mod proof_format;
 mod registry;
 mod session;
 mod subscription;
@@ -14,6 +16,7 @@ mod subscription;
 pub(crate) use client_state::ClientState;
 pub(crate) use dispatcher::{Dispatcher, MAX_PREPARED_BLOCK_COUNT};
 pub(crate) use multiplexed::run_multiplexed_subscription;
+pub(crate) use proof_format::ProofFormat;
 pub(crate) use registry::SubscriberRegistry;
 pub(crate) use session::Session;
 pub(crate) use subscription::run_subscription;

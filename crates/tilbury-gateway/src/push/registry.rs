@@ -7,35 +7,34 @@ use std::time::Instant;
 
 use hashbrown::HashMap;
 use parking_lot::{Mutex, RwLock};
-use tilbury_api::{FinalityMode, MAX_MESSAGE_RECEIPT_COUNT, ReceiptStream};
-use tilbury_types::{Header, Height, encode_into};
+use tilbury_api::{FinalityMode, ReceiptStream};
+use tilbury_types::{Header, Height};
 use tokio::sync::Notify;
 
+use super::proof_format::ProofFormat;
 use crate::receipt_block::ReceiptBlock;
 
 /// Maximum number of blocks that wait for one subscriber.
 const SUBSCRIBER_QUEUE_CAPACITY: usize = 8;
 /// Number of receipts that are matched per acquisition of the lock, which new subscriptions wait for.
 const MATCH_CHUNK_SIZE: usize = 1024;
-/// Typical encoded size of a receipt with its path.
-const ESTIMATED_RECEIPT_PROOF_SIZE: usize = 768;
 
-/// All receipts of one stream in one block, encoded for all of that stream's subscribers.
+/// All receipts of one stream in one block, encoded for all of that stream's subscribers of one format.
 pub(super) struct Delivery {
     pub(super) header: Arc<Header>,
     pub(super) first_sequence: u64,
     pub(super) last_sequence: u64,
-    /// The fields of a `PaymentProof` after its header, for each [`MAX_MESSAGE_RECEIPT_COUNT`] receipts. It is
-    /// empty once the registry has evicted the delivery.
+    pub(super) format: ProofFormat,
+    /// The parts in `format`, all but the last of which are full. It is empty once the registry has evicted the delivery.
     pub(super) encoded_parts: RwLock<Vec<Vec<u8>>>,
 }
 
 /// The deliveries of one block.
 pub(super) struct PreparedBlock {
     executed: Arc<dyn ReceiptBlock>,
-    /// The streams up to this generation have been matched against the block.
+    /// The groups up to this generation have been matched against the block.
     generation: u64,
-    /// Each delivery with its stream and the generation of that stream's entry.
+    /// Each delivery with its stream and the generation of its group.
     deliveries: Vec<(ReceiptStream, u64, Arc<Delivery>)>,
 }
 
@@ -45,11 +44,22 @@ impl PreparedBlock {
     }
 }
 
+/// The receipts of a block that one group gets.
+struct GroupMatch {
+    stream: ReceiptStream,
+    generation: u64,
+    format: ProofFormat,
+    first_sequence: u64,
+    indices: Vec<u32>,
+}
+
 /// The deliveries that wait for one subscriber. A channel would take 1.3 KB while it is empty.
 #[derive(Default)]
 struct DeliveryQueue {
     /// Each delivery with the time at which its block's proof arrived.
     deliveries: Mutex<VecDeque<(Arc<Delivery>, Instant)>>,
+    /// The latest large delivery whose block is not final, but is a child of the finalized one.
+    pending_delivery: Mutex<Option<Weak<Delivery>>>,
     arrival: Notify,
     /// The highest block whose delivery found the queue full, or zero.
     dropped_height: AtomicU64,
@@ -74,8 +84,10 @@ impl Subscriber {
     }
 }
 
-struct StreamEntry {
-    /// The number of entries created up to this one.
+/// The subscribers of one stream and one format.
+#[derive(Default)]
+struct SubscriberGroup {
+    /// The number of groups created up to this one, or zero while it has no subscriber.
     generation: u64,
     subscribers: Vec<Subscriber>,
 }
@@ -83,7 +95,24 @@ struct StreamEntry {
 #[derive(Default)]
 struct StreamTable {
     generation: u64,
-    entries: HashMap<ReceiptStream, StreamEntry>,
+    /// The groups of each stream, in the order of [`ProofFormat::ALL`]. At least one of them has a subscriber.
+    entries: HashMap<ReceiptStream, [SubscriberGroup; 2]>,
+}
+
+impl StreamTable {
+    /// Returns the subscribers for which a delivery was prepared, unless their group has been dissolved since.
+    fn get_subscribers(&mut self, stream: &ReceiptStream, generation: u64) -> &mut [Subscriber] {
+        let group = self.entries.get_mut(stream).into_iter().flatten().find(|group| group.generation == generation);
+        group.map_or(&mut [], |group| &mut group.subscribers)
+    }
+}
+
+/// What the registry has for a subscriber.
+pub(super) enum Arrival {
+    /// A delivery of a final block, and the time at which that block's proof arrived.
+    Final(Arc<Delivery>, Instant),
+    /// A delivery that arrives again as [`Self::Final`] if its block becomes final. The block owns it until then.
+    Pending(Weak<Delivery>),
 }
 
 pub(crate) struct SubscriberRegistry {
@@ -102,11 +131,14 @@ pub(super) struct Registration {
 }
 
 impl Registration {
-    /// Returns the next delivery, and the time at which its block's proof arrived. It is safe to cancel.
-    pub(super) async fn receive_delivery(&self) -> (Arc<Delivery>, Instant) {
+    /// Returns the next delivery. Those of final blocks come first. It is safe to cancel.
+    pub(super) async fn receive_delivery(&self) -> Arrival {
         loop {
-            if let Some(entry) = self.queue.deliveries.lock().pop_front() {
-                return entry;
+            if let Some((delivery, proof_time)) = self.queue.deliveries.lock().pop_front() {
+                return Arrival::Final(delivery, proof_time);
+            }
+            if let Some(delivery) = self.queue.pending_delivery.lock().take() {
+                return Arrival::Pending(delivery);
             }
             self.queue.arrival.notified().await;
         }
@@ -120,9 +152,14 @@ impl Registration {
 impl Drop for Registration {
     fn drop(&mut self) {
         let mut table = self.registry.table.lock();
-        let entry = table.entries.get_mut(&self.stream).expect("a registered stream has an entry");
-        entry.subscribers.retain(|subscriber| !Arc::ptr_eq(&subscriber.queue, &self.queue));
-        if entry.subscribers.is_empty() {
+        let groups = table.entries.get_mut(&self.stream).expect("a registered stream has an entry");
+        for group in &mut *groups {
+            group.subscribers.retain(|subscriber| !Arc::ptr_eq(&subscriber.queue, &self.queue));
+            if group.subscribers.is_empty() {
+                *group = SubscriberGroup::default();
+            }
+        }
+        if groups.iter().all(|group| group.subscribers.is_empty()) {
             table.entries.remove(&self.stream);
         }
     }
@@ -133,15 +170,21 @@ impl SubscriberRegistry {
         Arc::new(Self { table: Mutex::default(), published: Mutex::default(), max_unsent_size })
     }
 
-    pub(super) fn register_subscriber(self: &Arc<Self>, stream: ReceiptStream, mode: FinalityMode) -> Registration {
+    pub(super) fn register_subscriber(
+        self: &Arc<Self>,
+        stream: ReceiptStream,
+        mode: FinalityMode,
+        format: ProofFormat,
+    ) -> Registration {
         let queue = Arc::<DeliveryQueue>::default();
         let subscriber = Subscriber { mode, queue: queue.clone(), queued_height: Height(0) };
         let StreamTable { generation, entries } = &mut *self.table.lock();
-        let entry = entries.entry(stream).or_insert_with(|| {
+        let group = &mut entries.entry(stream).or_default()[format as usize];
+        if group.subscribers.is_empty() {
             *generation += 1;
-            StreamEntry { generation: *generation, subscribers: Vec::with_capacity(1) }
-        });
-        entry.subscribers.push(subscriber);
+            *group = SubscriberGroup { generation: *generation, subscribers: Vec::with_capacity(1) };
+        }
+        group.subscribers.push(subscriber);
         Registration { queue, stream, registry: self.clone() }
     }
 
@@ -153,39 +196,60 @@ impl SubscriberRegistry {
         }
         block.generation = *new_generations.end();
         let receipts = block.executed.get_receipts();
-        // Sorting groups the matches by stream, in the order of the block.
-        let mut matches: Vec<(u64, u32, ReceiptStream, u64)> = Vec::new();
+        // The first transfers of a block have waited longest, so pushing them first keeps the fan-out time out of the
+        // highest latencies. The matches are therefore in the order of their first receipts.
+        let mut matches: Vec<GroupMatch> = Vec::new();
+        let mut positions_by_generation: HashMap<u64, usize> = HashMap::new();
         for (first_index, chunk) in (0..).step_by(MATCH_CHUNK_SIZE).zip(receipts.chunks(MATCH_CHUNK_SIZE)) {
             let table = self.table.lock();
             for (index, receipt) in (first_index..).zip(chunk) {
-                ReceiptStream::list_positions(receipt).for_each(|(stream, sequence)| {
-                    let generation = table.entries.get(&stream).map(|entry| entry.generation);
-                    if let Some(generation) = generation.filter(|generation| new_generations.contains(generation)) {
-                        matches.push((generation, index, stream, sequence));
+                ReceiptStream::list_positions(receipt).for_each(|(stream, first_sequence)| {
+                    let groups = table.entries.get(&stream).into_iter().flatten().zip(ProofFormat::ALL);
+                    for (group, format) in groups.filter(|(group, _)| new_generations.contains(&group.generation)) {
+                        let generation = group.generation;
+                        let position = *positions_by_generation.entry(generation).or_insert_with(|| {
+                            matches.push(GroupMatch {
+                                stream,
+                                generation,
+                                format,
+                                first_sequence,
+                                indices: Vec::new(),
+                            });
+                            matches.len() - 1
+                        });
+                        matches[position].indices.push(index);
                     }
                 });
             }
         }
-        matches.sort_unstable_by_key(|(generation, index, ..)| (*generation, *index));
         let header = Arc::new(block.executed.get_header().clone());
-        // The first transfers of a block have waited longest, so pushing them first keeps the fan-out time out of the
-        // highest latencies.
-        let mut groups: Vec<_> = matches.chunk_by(|first, second| first.0 == second.0).collect();
-        groups.sort_unstable_by_key(|group| group[0].1);
-        for group in groups {
-            let (generation, _, stream, first_sequence) = group[0];
-            let encoded_parts = (group.chunks(MAX_MESSAGE_RECEIPT_COUNT))
-                .map(|part| encode_part(&*block.executed, part.iter().map(|(_, index, ..)| *index)))
+        for GroupMatch { stream, generation, format, first_sequence, indices } in matches {
+            let encoded_parts = (indices.chunks(format.get_part_length()))
+                .map(|part| format.encode_part(&*block.executed, part.iter().copied()))
                 .collect();
             // An edge prepares blocks that no certificate has confirmed, whose receipts can have any value.
-            let last_sequence = first_sequence.saturating_add(group.len() as u64 - 1);
+            let last_sequence = first_sequence.saturating_add(indices.len() as u64 - 1);
             let delivery = Delivery {
                 header: header.clone(),
                 first_sequence,
                 last_sequence,
+                format,
                 encoded_parts: RwLock::new(encoded_parts),
             };
             block.deliveries.push((stream, generation, Arc::new(delivery)));
+        }
+    }
+
+    /// Offers the large deliveries of `block`, a child of the finalized block, to be sent before it is final. One part fits a
+    /// connection's window, so sending it early would gain nothing.
+    pub(super) fn offer_pending_deliveries(&self, block: &PreparedBlock) {
+        for (stream, generation, delivery) in &block.deliveries {
+            if delivery.format == ProofFormat::Multiproof && delivery.encoded_parts.read().len() > 1 {
+                for subscriber in self.table.lock().get_subscribers(stream, *generation) {
+                    *subscriber.queue.pending_delivery.lock() = Some(Arc::downgrade(delivery));
+                    subscriber.queue.arrival.notify_one();
+                }
+            }
         }
     }
 
@@ -224,9 +288,7 @@ impl SubscriberRegistry {
         proof_time: Instant,
     ) {
         for (stream, generation, delivery) in deliveries {
-            let mut table = self.table.lock();
-            let entry = table.entries.get_mut(stream).filter(|entry| entry.generation == *generation);
-            for subscriber in entry.into_iter().flat_map(|entry| &mut entry.subscribers) {
+            for subscriber in self.table.lock().get_subscribers(stream, *generation) {
                 let accepts_proof = mode == FinalityMode::DirectChild || subscriber.mode == mode;
                 if accepts_proof && subscriber.queued_height < height {
                     subscriber.queue_delivery(delivery, proof_time);
@@ -236,17 +298,6 @@ impl SubscriberRegistry {
     }
 }
 
-/// Encodes `receipt_count` and `receipts` of the `PaymentProof` for the receipts of `block` at `indices`.
-pub(super) fn encode_part(block: &dyn ReceiptBlock, indices: impl ExactSizeIterator<Item = u32>) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(indices.len() * ESTIMATED_RECEIPT_PROOF_SIZE);
-    let (receipts, tree) = (block.get_receipts(), block.get_tree());
-    encode_into(&(receipts.len() as u32, indices.len() as u32), &mut bytes);
-    for index in indices {
-        encode_into(&(&receipts[index as usize], index, tree.build_path(index.into())), &mut bytes);
-    }
-    bytes
-}
-
 #[cfg(test)]
 mod tests {
     use tilbury_ledger::fixture::GenesisBuilder;
@@ -254,6 +305,7 @@ mod tests {
     use tilbury_types::{Address, Amount, BlockId, Receipt, ReceiptDetail, ResultCode, TransactionId};
 
     use super::*;
+    use crate::push::proof_format::ESTIMATED_RECEIPT_PROOF_SIZE;
 
     const STREAM: ReceiptStream = ReceiptStream::Outgoing { address: Address([1; 32]) };
 
@@ -294,7 +346,7 @@ mod tests {
     #[test]
     fn uncertified_block_can_have_any_sequence_numbers() {
         let (registry, mut block) = (SubscriberRegistry::new(0), build_block(1, [u64::MAX; 2]));
-        let _registration = registry.register_subscriber(STREAM, FinalityMode::DirectChild);
+        let _registration = registry.register_subscriber(STREAM, FinalityMode::DirectChild, ProofFormat::Multiproof);
         registry.prepare_deliveries(&mut block);
         assert_eq!(block.deliveries.len(), 1);
     }
@@ -302,7 +354,7 @@ mod tests {
     #[test]
     fn slow_subscriber_holds_only_the_newest_deliveries_within_the_limit() {
         let registry = SubscriberRegistry::new(200 * ESTIMATED_RECEIPT_PROOF_SIZE);
-        let registration = registry.register_subscriber(STREAM, FinalityMode::DirectChild);
+        let registration = registry.register_subscriber(STREAM, FinalityMode::DirectChild, ProofFormat::SingleProofs);
         for height in 1..=6 {
             let mut block = build_block(height, 100 * height..100 * (height + 1));
             registry.publish_block(&mut block, FinalityMode::DirectChild, Instant::now());

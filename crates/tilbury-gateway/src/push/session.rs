@@ -6,22 +6,20 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_api::{
-    ErrorCode, FinalityMode, IDLE_HEARTBEAT_MS, MAX_HANDOFF_DEFERRAL_MS, MAX_MESSAGE_RECEIPT_COUNT, ServerMessage,
-};
+use tilbury_api::{ErrorCode, FinalityMode, IDLE_HEARTBEAT_MS, MAX_HANDOFF_DEFERRAL_MS, ServerMessage};
 use tilbury_types::{AncestryProof, ChainParameters, Header, Height, PaymentProof, Term, decode, encode};
 use tokio::time::{Instant, timeout_at};
 use tokio_tungstenite::tungstenite::Message;
 
 use super::client_state::ClientState;
+use super::proof_format::ProofFormat;
 use crate::chain_tips::Tip;
 use crate::failure::Failure;
 use crate::http::Client;
 use crate::service::ApiService;
 use crate::websocket::{Closure, Frames, Socket};
 
-/// The Borsh tags of [`ServerMessage::Payment`] and [`tilbury_types::HeaderProof::Ancestry`].
-pub(super) const PAYMENT_TAG: u8 = 1;
+/// The Borsh tag of [`tilbury_types::HeaderProof::Ancestry`].
 const ANCESTRY_TAG: u8 = 1;
 /// Number of blocks by which other gateways can be ahead after a restart. A client that is further ahead fails over.
 const MAX_LOST_BLOCK_COUNT: u64 = 16;
@@ -48,6 +46,7 @@ pub(crate) struct Session {
     socket: Socket,
     pub(super) client: Client,
     pub(super) mode: FinalityMode,
+    pub(super) format: ProofFormat,
     client_state: ClientState,
     /// Number of blocks after an election at which this subscriber gets the handoff.
     handoff_delay: u64,
@@ -69,11 +68,12 @@ impl Session {
         socket: Socket,
         client_state: ClientState,
         mode: FinalityMode,
+        format: ProofFormat,
         heartbeat_interval: Duration,
     ) -> Self {
         let handoff_delay = draw_handoff_delay(&service.genesis.parameters, heartbeat_interval);
         let last_send_time = Instant::now();
-        Self { service, client, socket, mode, client_state, handoff_delay, heartbeat_interval, last_send_time }
+        Self { service, client, socket, mode, format, client_state, handoff_delay, heartbeat_interval, last_send_time }
     }
 
     /// Returns the height of the header to which the next ancestry proofs must refer.
@@ -235,13 +235,19 @@ impl Session {
 
     /// Sends `proofs`, which refer to [`Self::get_anchor_height`]. They are freed before the socket is awaited.
     pub(super) fn send_proofs(&mut self, proofs: Vec<PaymentProof>) -> impl Future<Output = Result<()>> + use<'_> {
+        let frames = self.encode_proofs(proofs);
+        async move { self.send_frames(frames?).await }
+    }
+
+    fn encode_proofs(&self, proofs: Vec<PaymentProof>) -> Result<Frames> {
         let mut frames = Frames::default();
         for PaymentProof { header, receipt_count, receipts } in proofs {
-            for part in receipts.chunks(MAX_MESSAGE_RECEIPT_COUNT) {
-                frames.push_message(&[&encode(&(PAYMENT_TAG, &header, receipt_count, part))]);
+            let prefix = encode(&(self.format.get_message_tag(), header));
+            for part in receipts.chunks(self.format.get_part_length()) {
+                frames.push_message(&[&prefix, &self.format.encode_proofs(receipt_count, part)?]);
             }
         }
-        self.send_frames(frames)
+        Ok(frames)
     }
 
     /// Makes the final block at `height` provable against [`Self::get_anchor_height`].

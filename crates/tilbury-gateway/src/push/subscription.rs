@@ -1,18 +1,16 @@
 //! The task that serves a subscription to one stream. As in [`super::session`], the futures of rare paths are boxed.
 
-use std::sync::LazyLock;
 use std::sync::atomic::Ordering;
+use std::sync::{LazyLock, Weak};
 use std::time::Duration;
 
-use tilbury_api::{
-    ClientMessage, FinalityMode, MAX_MESSAGE_RECEIPT_COUNT, MIN_AUDIT_INTERVAL_MS, ReceiptStream, RetentionScope,
-    ServerMessage,
-};
-use tilbury_types::{AccountProof, HeaderProof, Height, ReceiptProof, decode, encode};
+use tilbury_api::{ClientMessage, FinalityMode, MIN_AUDIT_INTERVAL_MS, ReceiptStream, RetentionScope, ServerMessage};
+use tilbury_types::{AccountProof, HeaderProof, Height, decode};
 use tokio::time::{Instant, sleep_until};
 
-use super::registry::{Delivery, Registration};
-use super::session::{PAYMENT_TAG, Result, Session};
+use super::pending_delivery::PendingDelivery;
+use super::registry::{Arrival, Delivery, Registration};
+use super::session::{Result, Session};
 use crate::websocket::Frames;
 
 static PUSH_DELAY: LazyLock<metrics::Histogram> = LazyLock::new(|| metrics::histogram!("tilbury_gateway_push_seconds"));
@@ -27,6 +25,9 @@ struct Subscription {
     replayed_height: Height,
     /// The earliest time of the next audit's answer.
     next_audit_time: Instant,
+    /// Whether the client has asked for [`ServerMessage::PendingReceipts`].
+    accepts_pending: bool,
+    pending_delivery: Option<PendingDelivery>,
 }
 
 /// Sends the receipts of `stream` from `from_sequence` on, until either side ends `session`.
@@ -35,15 +36,18 @@ pub(crate) fn run_subscription(
     stream: ReceiptStream,
     from_sequence: u64,
     scope: RetentionScope,
+    accepts_pending: bool,
 ) -> impl Future<Output = ()> {
     let mut subscription = Subscription {
-        registration: session.service.subscribers.register_subscriber(stream, session.mode),
+        registration: session.service.subscribers.register_subscriber(stream, session.mode, session.format),
         session,
         stream,
         scope,
         next_sequence: from_sequence,
         replayed_height: Height(0),
         next_audit_time: Instant::now(),
+        accepts_pending,
+        pending_delivery: None,
     };
     async move {
         let Err(ending) = subscription.serve_client().await;
@@ -58,13 +62,12 @@ fn build_frames(
     sent_count: usize,
     header_proof: &[u8],
 ) -> Result<Option<Frames>> {
-    let parts = delivery.encoded_parts.read();
+    let (parts, tag) = (delivery.encoded_parts.read(), delivery.format.get_message_tag());
     let Some(encoded_part) = parts.get(part_index) else { return Ok(None) };
     if sent_count == 0 {
-        return Ok(Some(Frames::from_parts(&[&[PAYMENT_TAG], header_proof, encoded_part])));
+        return Ok(Some(Frames::from_parts(&[&[tag], header_proof, encoded_part])));
     }
-    let (receipt_count, receipts): (u32, Vec<ReceiptProof>) = decode(encoded_part)?;
-    Ok(Some(Frames::from_parts(&[&[PAYMENT_TAG], header_proof, &encode(&(receipt_count, &receipts[sent_count..]))])))
+    Ok(Some(Frames::from_parts(&[&[tag], header_proof, &delivery.format.skip_receipts(encoded_part, sent_count)?])))
 }
 
 impl Subscription {
@@ -74,12 +77,17 @@ impl Subscription {
         self.session.send_heartbeat().await?;
         let mut timer = std::pin::pin!(sleep_until(self.session.get_heartbeat_time()));
         loop {
+            let has_pending_part =
+                self.pending_delivery.as_ref().is_some_and(|it| it.has_next_part(self.next_sequence));
             tokio::select! {
                 biased;
-                (delivery, proof_time) = self.registration.receive_delivery() => {
-                    Box::pin(self.send_delivery(&delivery)).await?;
-                    PUSH_DELAY.record(proof_time.elapsed());
-                }
+                arrival = self.registration.receive_delivery() => match arrival {
+                    Arrival::Final(delivery, proof_time) => {
+                        Box::pin(self.send_delivery(&delivery)).await?;
+                        PUSH_DELAY.record(proof_time.elapsed());
+                    }
+                    Arrival::Pending(delivery) => self.select_pending_delivery(delivery),
+                },
                 () = &mut timer => {
                     self.session.send_due_sets().await?;
                     if self.has_skipped_blocks() {
@@ -93,6 +101,12 @@ impl Subscription {
                 message = self.session.receive_message() => {
                     if let Some(ClientMessage::Audit) = message? {
                         Box::pin(self.send_account_proof()).await?;
+                    }
+                }
+                // Pending receipts are not urgent, so every other task and every other message comes first.
+                () = tokio::task::yield_now(), if has_pending_part => {
+                    if let Some(frames) = self.pending_delivery.as_mut().and_then(PendingDelivery::build_next_frames) {
+                        Box::pin(self.session.send_frames(frames)).await?;
                     }
                 }
             }
@@ -111,14 +125,37 @@ impl Subscription {
         skipped_height > self.replayed_height && service.backend.can_replay_block(skipped_height)
     }
 
+    /// Makes `delivery` the one whose parts are sent while the connection is idle. A block is offered repeatedly.
+    fn select_pending_delivery(&mut self, delivery: Weak<Delivery>) {
+        if self.accepts_pending && self.pending_delivery.as_ref().is_none_or(|it| !it.is_delivery(delivery.as_ptr())) {
+            self.pending_delivery = Some(PendingDelivery::new(delivery));
+        }
+    }
+
+    /// Proves the receipts of the final `delivery` that the client holds, unless it has got any of them by a replay.
+    async fn send_pending_header(&mut self, delivery: &Delivery) -> Result<()> {
+        let pending = self.pending_delivery.take_if(|pending| pending.is_delivery(delivery));
+        let sent_count = pending.map_or(0, |pending| pending.count_sent_receipts(delivery));
+        if sent_count > 0 && delivery.first_sequence == self.next_sequence {
+            let header_proof = self.session.encode_header_proof(&delivery.header).await?;
+            self.session
+                .send_frames(Frames::from_parts(&[&[ServerMessage::PENDING_HEADER_TAG], &header_proof]))
+                .await?;
+            self.next_sequence += sent_count;
+        }
+        Ok(())
+    }
+
     async fn send_delivery(&mut self, delivery: &Delivery) -> Result<()> {
         if delivery.first_sequence > self.next_sequence {
             let parent_height = delivery.header.height.previous().unwrap_or_default();
             Box::pin(self.replay_through(parent_height, delivery.first_sequence - 1)).await?;
         }
-        let first_sequences = (delivery.first_sequence..=delivery.last_sequence).step_by(MAX_MESSAGE_RECEIPT_COUNT);
+        self.send_pending_header(delivery).await?;
+        let part_length = delivery.format.get_part_length();
+        let first_sequences = (delivery.first_sequence..=delivery.last_sequence).step_by(part_length);
         for (part_index, first_sequence) in first_sequences.enumerate() {
-            let end_sequence = (first_sequence + MAX_MESSAGE_RECEIPT_COUNT as u64).min(delivery.last_sequence + 1);
+            let end_sequence = (first_sequence + part_length as u64).min(delivery.last_sequence + 1);
             if end_sequence <= self.next_sequence {
                 continue;
             }

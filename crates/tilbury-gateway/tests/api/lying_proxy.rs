@@ -13,10 +13,11 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use tilbury_api::{BlockFeedMessage, ServerMessage, Status, paths};
-use tilbury_types::{Height, PaymentProof, decode, encode};
+use tilbury_types::{Height, PaymentMultiproof, PaymentProof, ReceiptMultiproof, decode, encode};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio_tungstenite::tungstenite;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 
 use crate::scripted_chain::ScriptedChain;
 
@@ -100,7 +101,7 @@ async fn relay_request(
     body: Bytes,
 ) -> Result<Response, StatusCode> {
     if let Ok(upgrade) = upgrade {
-        return Ok(upgrade.on_upgrade(async move |socket| _ = relay_messages(&state, &uri, socket).await));
+        return Ok(upgrade.on_upgrade(async move |socket| _ = relay_messages(&state, &uri, &headers, socket).await));
     }
     if let Some(answer) = state.fixed_answers.lock().get(uri.path()) {
         return Ok(answer.clone().into_response());
@@ -121,8 +122,12 @@ async fn relay_request(
     }
 }
 
-async fn relay_messages(state: &ProxyState, uri: &Uri, mut client: WebSocket) -> Option<()> {
-    let (mut server, _) = tokio_tungstenite::connect_async(format!("ws://{}{uri}", state.server_address)).await.ok()?;
+async fn relay_messages(state: &ProxyState, uri: &Uri, headers: &HeaderMap, mut client: WebSocket) -> Option<()> {
+    let mut request = format!("ws://{}{uri}", state.server_address).into_client_request().ok()?;
+    for preference in headers.get_all("prefer") {
+        request.headers_mut().append("prefer", preference.clone());
+    }
+    let (mut server, _) = tokio_tungstenite::connect_async(request).await.ok()?;
     loop {
         tokio::select! {
             message = client.recv() => server.send(tungstenite::Message::binary(message?.ok()?.into_data())).await.ok()?,
@@ -187,6 +192,16 @@ pub(crate) fn edit_payments(
     move |_, answer| match decode(&answer) {
         Ok(ServerMessage::Payment(proof)) => {
             edit_proof(proof).into_iter().map(|it| encode(&ServerMessage::Payment(it))).collect()
+        }
+        Ok(ServerMessage::Multiproof(proof)) => {
+            let encode_multiproof = |PaymentProof { header, receipt_count, receipts }| {
+                // An edit can remove every receipt.
+                let empty_multiproof = ReceiptMultiproof { receipt_count, receipts: Vec::new(), siblings: Vec::new() };
+                let multiproof =
+                    ReceiptMultiproof::from_single_proofs(receipt_count, &receipts).unwrap_or(empty_multiproof);
+                encode(&ServerMessage::Multiproof(PaymentMultiproof { header, multiproof }))
+            };
+            edit_proof(proof.to_payment_proof().unwrap()).into_iter().map(encode_multiproof).collect()
         }
         _ => vec![answer],
     }

@@ -8,7 +8,7 @@ use tilbury_client::{EventKind, GatewayError, GatewayPool, Subscription, Subscri
 use tilbury_light::{CatchUpPage, VerifyError};
 use tilbury_types::*;
 
-use crate::lying_proxy::{GatewayPair, LyingProxy, forge_fee, omit_first_receipt};
+use crate::lying_proxy::{GatewayPair, LyingProxy, edit_payments, forge_fee, omit_first_receipt};
 use crate::scripted_chain::{EPOCH_LENGTH, ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
 
 /// A change of every answer's parts of one kind.
@@ -31,7 +31,9 @@ const CASES: [Case; 10] = [
     (Lie::Payment(|it| vec![it.clone(), it]), |it| {
         *it == GatewayError::OutOfSequence { sequence: 1, expected_sequence: 3 }
     }),
-    (Lie::Payment(forge_fee), |it| *it == GatewayError::InvalidProof(VerifyError::ReceiptMismatch { index: 0 })),
+    (Lie::Payment(forge_fee), |it| {
+        *it == GatewayError::InvalidProof(VerifyError::MultiproofMismatch { height: Height(1) })
+    }),
     (Lie::Page(|page| drop(page.steps.remove(0))), is_invalid_proof),
     (Lie::Page(|page| page.steps.extend_from_within(..)), is_invalid_proof),
     (Lie::Page(|page| *page = CatchUpPage { steps: Vec::new(), head: None }), is_invalid_proof),
@@ -64,9 +66,6 @@ fn edit_encoding<T: BorshDeserialize + BorshSerialize>(bytes: &[u8], edit_value:
 impl Lie {
     fn edit_message(self, mut message: ServerMessage) -> Vec<ServerMessage> {
         match (self, &mut message) {
-            (Self::Payment(edit_proof), ServerMessage::Payment(proof)) => {
-                return edit_proof(proof.clone()).into_iter().map(ServerMessage::Payment).collect();
-            }
             (Self::Page(edit_page), ServerMessage::CatchUp(bytes)) => {
                 *bytes = edit_encoding(bytes, edit_page).remove(0)
             }
@@ -79,6 +78,7 @@ impl Lie {
 
     fn edit_answer(self, path: &str, answer: Vec<u8>) -> Vec<Vec<u8>> {
         match (self, path) {
+            (Self::Payment(edit_proof), paths::SUBSCRIPTION) => edit_payments(edit_proof)(path, answer),
             (_, paths::SUBSCRIPTION) => self.edit_message(decode(&answer).unwrap()).iter().map(encode).collect(),
             (Self::Payment(edit_proof), paths::RECEIPT_PROOFS) => edit_encoding(&answer, |page: &mut ReceiptPage| {
                 page.proofs = page.proofs.drain(..).flat_map(edit_proof).collect()

@@ -20,6 +20,7 @@ mod lying_proxy;
 mod lying_servers;
 mod memory_limits;
 mod multiplexing;
+mod multiproofs;
 mod positions;
 mod proofs;
 mod retention;

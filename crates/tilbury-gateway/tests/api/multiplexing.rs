@@ -151,7 +151,7 @@ async fn thousands_of_accounts_get_one_certificate_per_block() {
     let (mut chain, certificate_count) = (expose_chain(ScriptedChain::start_recent()), Arc::new(AtomicUsize::new(0)));
     let counter = certificate_count.clone();
     let proxy = LyingProxy::start(&chain.address, move |_, answer| {
-        if let Ok(ServerMessage::Payment(PaymentProof { header: HeaderProof::Finality(_), .. })) = decode(&answer) {
+        if let Some(HeaderProof::Finality(_)) = ServerMessage::decode_payment_header(&answer) {
             counter.fetch_add(1, Ordering::Relaxed);
         }
         vec![answer]
@@ -220,7 +220,8 @@ async fn lying_server_is_left_before_an_audit_succeeds() {
     assert_eq!(lie(|_| Vec::new()).await, withheld);
     assert_eq!(lie(omit_first_receipt).await, withheld);
     assert_eq!(lie(|proof| vec![proof.clone(), proof]).await, []);
-    assert_eq!(lie(forge_fee).await, [GatewayError::InvalidProof(VerifyError::ReceiptMismatch { index: 0 })]);
+    let mismatch = VerifyError::MultiproofMismatch { height: Height(1) };
+    assert_eq!(lie(forge_fee).await, [GatewayError::InvalidProof(mismatch)]);
 
     let hide_account = |_: &str, answer: Vec<u8>| match decode(&answer) {
         Ok(MultiplexedReply::Accounts(mut proof)) => {

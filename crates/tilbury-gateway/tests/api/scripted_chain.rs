@@ -409,6 +409,12 @@ impl ScriptedChain {
         self.send_event(ChainEvent::Executed(executed)).await;
     }
 
+    /// Makes the next block a rival of the head, which is not final.
+    pub(crate) fn abandon_head(&mut self) {
+        let header = &self.unfinalized_blocks.pop().unwrap().header;
+        self.head = BlockId { height: header.height.previous().unwrap(), hash: header.parent_hash };
+    }
+
     fn sign_statement(&self, block: &ExecutedBlock, statement: &Statement) -> QuorumSignature {
         let is_seated =
             |index: &usize| block.validator_set.find_seat(&derive_vote_key(*index).get_public_key()).is_some();

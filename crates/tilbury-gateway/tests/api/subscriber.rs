@@ -2,9 +2,10 @@
 
 use futures_util::{SinkExt, StreamExt};
 use tilbury_api::{ApiError, ClientMessage, FinalityMode, ReceiptStream, ServerMessage, SubscriptionQuery};
-use tilbury_light::{CatchUpPage, FinalityRule, LightClient, Settings};
-use tilbury_types::{HeaderProof, decode, encode};
+use tilbury_light::{CatchUpPage, FinalityRule, LightClient, Settings, VerifiedReceipts};
+use tilbury_types::{HeaderProof, PaymentMultiproof, ReceiptMultiproof, decode, encode};
 use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
@@ -13,7 +14,19 @@ use crate::scripted_chain::{NOW_MS, ScriptedChain, TIMEOUT};
 pub(crate) type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
 
 pub(crate) async fn open_socket(chain: &ScriptedChain, path: &str) -> Result<Socket, ApiError> {
-    match tokio_tungstenite::connect_async(format!("ws://{}{path}", chain.address)).await {
+    open_socket_with(chain, path, &[]).await
+}
+
+pub(crate) async fn open_socket_with(
+    chain: &ScriptedChain,
+    path: &str,
+    headers: &[(&'static str, &'static str)],
+) -> Result<Socket, ApiError> {
+    let mut request = format!("ws://{}{path}", chain.address).into_client_request().unwrap();
+    for (name, value) in headers {
+        request.headers_mut().append(*name, value.parse().unwrap());
+    }
+    match tokio_tungstenite::connect_async(request).await {
         Ok((socket, _)) => Ok(socket),
         Err(Error::Http(response)) => Err(serde_json::from_slice(response.body().as_ref().unwrap()).unwrap()),
         Err(error) => panic!("{error}"),
@@ -29,6 +42,7 @@ pub(crate) struct Subscriber {
     pub(crate) light_client: LightClient,
     stream: ReceiptStream,
     pub(crate) next_sequence: u64,
+    pending_multiproofs: Vec<ReceiptMultiproof>,
 }
 
 impl Subscriber {
@@ -44,6 +58,17 @@ impl Subscriber {
         light_client: LightClient,
         finality: FinalityMode,
     ) -> Self {
+        Self::connect_with_headers(chain, stream, from_sequence, light_client, finality, &[]).await
+    }
+
+    pub(crate) async fn connect_with_headers(
+        chain: &ScriptedChain,
+        stream: ReceiptStream,
+        from_sequence: u64,
+        light_client: LightClient,
+        finality: FinalityMode,
+        headers: &[(&'static str, &'static str)],
+    ) -> Self {
         let finality_rule = match finality {
             FinalityMode::DirectChild => FinalityRule::DirectChild,
             FinalityMode::Commit => FinalityRule::Commit,
@@ -58,8 +83,8 @@ impl Subscriber {
             finality,
             heartbeat_ms: Some(100),
         };
-        let socket = open_socket(chain, &query.to_path_and_query()).await.unwrap();
-        Self { socket, light_client, stream, next_sequence: from_sequence }
+        let socket = open_socket_with(chain, &query.to_path_and_query(), headers).await.unwrap();
+        Self { socket, light_client, stream, next_sequence: from_sequence, pending_multiproofs: Vec::new() }
     }
 
     pub(crate) async fn request_audit(&mut self) {
@@ -72,14 +97,25 @@ impl Subscriber {
         match decode(&receive_bytes(&mut self.socket).await).unwrap() {
             ServerMessage::Heartbeat { .. } => "heartbeat".into(),
             ServerMessage::Payment(proof) => {
-                let (verified, first_sequence) = (client.verify_payment(&proof, NOW_MS).unwrap(), self.next_sequence);
-                for receipt in verified.get_receipts() {
-                    assert_eq!(self.stream.get_sequence(receipt), Some(self.next_sequence));
-                    self.next_sequence += 1;
-                }
-                let kind = if matches!(proof.header, HeaderProof::Finality(_)) { "certificate" } else { "ancestry" };
-                let height = verified.get_block().get_height();
-                format!("receipts {first_sequence}..={} at {height} by {kind}", self.next_sequence - 1)
+                let verified = client.verify_payment(&proof, NOW_MS).unwrap();
+                format!("receipts {}", self.count_receipts(&[verified], &proof.header))
+            }
+            ServerMessage::Multiproof(proof) => {
+                let verified = client.verify_multiproof(&proof, NOW_MS).unwrap();
+                format!("multiproof {}", self.count_receipts(&[verified], &proof.header))
+            }
+            ServerMessage::PendingReceipts { is_first, multiproof } => {
+                let description = format!("{} pending", multiproof.receipts.len());
+                self.pending_multiproofs.retain(|_| !is_first);
+                self.pending_multiproofs.push(multiproof);
+                description
+            }
+            ServerMessage::PendingHeader(header) => {
+                let verify_multiproof = |multiproof| {
+                    client.verify_multiproof(&PaymentMultiproof { header: header.clone(), multiproof }, NOW_MS).unwrap()
+                };
+                let verified = Vec::from_iter(self.pending_multiproofs.drain(..).map(verify_multiproof));
+                format!("header of {}", self.count_receipts(&verified, &header))
             }
             ServerMessage::Handoff(proof) => {
                 client.verify_handoff(&proof, NOW_MS).unwrap();
@@ -102,6 +138,17 @@ impl Subscriber {
             }
             ServerMessage::Error(error) => format!("error {}", error.code),
         }
+    }
+
+    /// Asserts that `parts`, which `header` has proven, continue the stream, and returns a description of them.
+    fn count_receipts(&mut self, parts: &[VerifiedReceipts], header: &HeaderProof) -> String {
+        let first_sequence = self.next_sequence;
+        for receipt in parts.iter().flat_map(VerifiedReceipts::get_receipts) {
+            assert_eq!(self.stream.get_sequence(receipt), Some(self.next_sequence));
+            self.next_sequence += 1;
+        }
+        let kind = if matches!(header, HeaderProof::Finality(_)) { "certificate" } else { "ancestry" };
+        format!("{first_sequence}..={} at {} by {kind}", self.next_sequence - 1, parts[0].get_block().get_height())
     }
 
     /// Asserts that the backlog, which ends at the first heartbeat, is `expected`.

@@ -4,6 +4,8 @@
 
 #[path = "multiplexing.rs"]
 mod multiplexing;
+#[path = "multiproofs.rs"]
+mod multiproofs;
 #[path = "submission.rs"]
 mod submission;
 #[path = "subscriptions.rs"]

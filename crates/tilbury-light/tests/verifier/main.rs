@@ -4,6 +4,7 @@ mod catch_up;
 mod checkpoint_files;
 mod conflicts;
 mod finality;
+mod multiproofs;
 mod payments;
 mod planner;
 mod set_changes;

@@ -213,15 +213,18 @@ impl MultiplexedSubscription {
     /// Verifies `message`, whose encoding has `size` bytes.
     fn handle_message(&mut self, message: ServerMessage, size: usize) -> Result<Option<MultiplexedEvent>, Failure> {
         let State::Connected(connection) = &mut self.state else { unreachable!("only a connection has messages") };
-        let ServerMessage::Payment(proof) = message else {
-            let known_term = self.light_client.get_known_term();
-            verify_chain_message(&mut self.light_client, message)?;
-            if self.light_client.get_known_term() > known_term {
-                connection.audits.exclude_download(size);
+        let verified = match message {
+            ServerMessage::Payment(proof) => self.light_client.verify_payment(&proof, get_unix_time_ms())?,
+            ServerMessage::Multiproof(proof) => self.light_client.verify_multiproof(&proof, get_unix_time_ms())?,
+            message => {
+                let known_term = self.light_client.get_known_term();
+                verify_chain_message(&mut self.light_client, message)?;
+                if self.light_client.get_known_term() > known_term {
+                    connection.audits.exclude_download(size);
+                }
+                return Ok(None);
             }
-            return Ok(None);
         };
-        let verified = self.light_client.verify_payment(&proof, get_unix_time_ms())?;
         let Some(receipts) = StreamReceipts::advance_table(&mut self.table, verified) else { return Ok(None) };
         // New payments never end, so they must not postpone an audit's deadline.
         if receipts.get_block().get_timestamp_ms() < self.audit_round.request_time_ms {

@@ -2,12 +2,11 @@
 
 use std::sync::{Arc, Weak};
 
-use tilbury_api::{MAX_MESSAGE_RECEIPT_COUNT, ReceiptStream};
+use tilbury_api::ReceiptStream;
 use tilbury_types::{Address, Height, Receipt};
 
 use super::MultiplexedSubscription;
-use crate::push::registry::encode_part;
-use crate::push::session::{PAYMENT_TAG, Result};
+use crate::push::session::Result;
 use crate::recent_blocks::IndexedBlock;
 use crate::websocket::Frames;
 
@@ -54,6 +53,7 @@ impl MultiplexedSubscription {
         (height, block): &(Height, Weak<IndexedBlock>),
         addresses: Option<&[Address]>,
     ) -> Result<()> {
+        let format = self.session.format;
         let mut candidates = None;
         while let Some(block) = block.upgrade() {
             let candidates = match &mut candidates {
@@ -62,13 +62,15 @@ impl MultiplexedSubscription {
             };
             let matches =
                 candidates.take(MATCH_STEP_SIZE).filter(|index| self.advance_streams(block.get_receipt(*index)));
-            let indices = Vec::from_iter(matches.take(MAX_MESSAGE_RECEIPT_COUNT));
+            let indices = Vec::from_iter(matches.take(format.get_part_length()));
             if !indices.is_empty() {
                 let (header, part) =
-                    (block.executed.get_header().clone(), encode_part(&*block.executed, indices.into_iter()));
+                    (block.executed.get_header().clone(), format.encode_part(&*block.executed, indices.into_iter()));
                 drop(block);
                 let header_proof = self.session.encode_header_proof(&header).await?;
-                self.session.send_frames(Frames::from_parts(&[&[PAYMENT_TAG], &header_proof, &part])).await?;
+                self.session
+                    .send_frames(Frames::from_parts(&[&[format.get_message_tag()], &header_proof, &part]))
+                    .await?;
             }
             if candidates.len() == 0 {
                 return Ok(());

@@ -7,6 +7,7 @@ mod compound_chain;
 mod configured_chain;
 mod encodings;
 mod governed_chain;
+mod multiproofs;
 mod proofs;
 mod seeded_chains;
 
@@ -53,6 +54,7 @@ fn chain_and_proof_vectors_are_unchanged() {
     let scenario = chain::run_scenario();
     assert_matches_file("chain.json", &chain::build_vectors(&scenario));
     assert_matches_file("proofs.json", &proofs::build_vectors(&scenario));
+    assert_matches_file("multiproofs.json", &multiproofs::build_vectors(&scenario));
 }
 
 #[test]
