@@ -9,8 +9,6 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 const MIN_PARALLEL_WORK_COUNT: usize = 8192;
 /// Number of accounts or entries from which [`map_reading_tasks`] starts two threads per core.
 const MIN_READING_POOL_WORK_COUNT: usize = 1 << 22;
-/// Maximum number of worker threads.
-const MAX_THREAD_COUNT: usize = 8;
 /// Number of items whose cache misses [`warm_cache`] should overlap.
 pub(crate) const WARM_GROUP_LENGTH: usize = 64;
 
@@ -18,7 +16,7 @@ pub(crate) const WARM_GROUP_LENGTH: usize = 64;
 static THREAD_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| build_pool("ledger", 1));
 
 fn build_pool(name: &'static str, threads_per_core: usize) -> Option<ThreadPool> {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let builder = ThreadPoolBuilder::new().num_threads(threads_per_core * core_count);
     builder.thread_name(move |index| format!("{name}-{index}")).build().ok()
 }

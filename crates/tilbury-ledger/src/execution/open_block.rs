@@ -10,17 +10,14 @@ use std::sync::Arc;
 use tilbury_types::{Batch, Block, Hash, Header, Operation, STAKING_ASSET};
 
 use super::preparation::prepare_runs;
+use super::receipt_tree::ReceiptTreeBuilder;
 use super::transactions::Executor;
 use super::{CheckedBlock, ExecutedBlock};
 use crate::Receipts;
 use crate::parallel::map_produced_tasks;
-use crate::receipts::append_hashes;
+use crate::receipts::ReceiptRun;
 use crate::state::accounts::WorkingSet;
 use crate::state::{State, StateCache};
-
-/// A part reserves memory for the receipts of this many parts of its own size. So the receipts are copied to a larger
-/// allocation before the slot, and seldom by the last part, for which a vote waits.
-const RESERVED_PART_COUNT: usize = 3;
 
 /// A block of which the operations and the first batches are executed.
 ///
@@ -32,8 +29,8 @@ pub(crate) struct OpenBlock {
     operations: Vec<Operation>,
     applied_operations: Vec<Operation>,
     executor: Executor,
-    /// The roots of the complete subtrees of the receipts so far, by height. The leaves always have an element here.
-    receipt_levels: Vec<Vec<Hash>>,
+    receipt_runs: Vec<ReceiptRun>,
+    receipt_tree: ReceiptTreeBuilder,
 }
 
 impl fmt::Debug for OpenBlock {
@@ -56,7 +53,8 @@ impl OpenBlock {
             staking: parent.staking.clone(),
             governance: parent.governance.clone(),
             action_counts: BTreeMap::new(),
-            receipts: Receipts::new(),
+            batches: Vec::new(),
+            receipts: ReceiptRun::default(),
         };
         executor.staking.rules = header.get_rules();
         executor.governance.advance_caps(parent.get_time_ms(), time_ms);
@@ -70,19 +68,20 @@ impl OpenBlock {
             operations: body.operations.clone(),
             applied_operations,
             executor,
-            receipt_levels: vec![Vec::new()],
+            receipt_runs: Vec::new(),
+            receipt_tree: ReceiptTreeBuilder::default(),
         }
     }
 
     /// Returns the number of executed batches.
     pub(crate) fn count_batches(&self) -> usize {
-        self.executor.receipts.batches.len()
+        self.executor.batches.len()
     }
 
     /// Returns whether executing `block` starts with what this block has executed.
     pub(crate) fn is_prefix_of(&self, Block { header, body, .. }: &Block) -> bool {
         let list_fields = |it: &Header| (it.parent_hash, it.slot, it.protocol_version, it.proposer, it.extension_hash);
-        let digests = Vec::from_iter(self.executor.receipts.batches.iter().map(|batch| batch.get_digest()));
+        let digests = Vec::from_iter(self.executor.batches.iter().map(|batch| batch.get_digest()));
         list_fields(header) == list_fields(&self.header)
             && body.operations == self.operations
             && body.batch_digests.starts_with(&digests)
@@ -91,15 +90,14 @@ impl OpenBlock {
     /// Executes those of the block's `batches` that are not executed yet. A later part, or [`Self::finish_block`], can
     /// add more.
     pub(crate) fn execute_part(&mut self, parent: &State, batches: &[Arc<Batch>]) {
-        self.execute_batches(parent, batches, RESERVED_PART_COUNT);
+        self.execute_batches(parent, batches);
         // The lookups of the next part find this part's entries only through the indices.
         self.executor.replay.finish_part();
         self.executor.keys.finish_part();
-        self.executor.receipts.extend_levels(&mut self.receipt_levels);
     }
 
-    /// Executes those of `batches` that are not executed yet, and reserves memory for `part_count` such parts.
-    fn execute_batches(&mut self, parent: &State, batches: &[Arc<Batch>], part_count: usize) {
+    /// Executes those of `batches` that are not executed yet.
+    fn execute_batches(&mut self, parent: &State, batches: &[Arc<Batch>]) {
         let first_index = self.count_batches();
         let executor = &mut self.executor;
         let prepared = prepare_runs(batches, first_index, executor.time_ms, self.header.get_rules());
@@ -111,19 +109,17 @@ impl OpenBlock {
         executor.replay.start_part(replay_lookups);
         executor.keys.start_part(key_lookups);
         let weight: usize = batches[first_index..].iter().map(|batch| batch.get_weight()).sum();
-        let leg_count: usize = runs.iter().map(|run| run.compound_leg_count).sum();
-        executor.receipts.reserve_receipts(part_count * weight, part_count * leg_count);
-        executor.receipts.batches.extend_from_slice(&batches[first_index..]);
+        executor.batches.extend_from_slice(&batches[first_index..]);
         let indices = executor.list_run_indices(&runs);
         // The worker threads hash the receipts of a run and free its memory while this thread executes the next ones.
-        let mut copied_count = self.receipt_levels[0].len();
         let executed_runs = runs.into_iter().zip(indices).map(|(run, indices)| {
             executor.execute_run(&run, indices);
-            let first_index = std::mem::replace(&mut copied_count, executor.receipts.len());
-            (run, executor.receipts.copy_run(first_index))
+            (run, std::mem::take(&mut executor.receipts))
         });
-        let leaves = map_produced_tasks(executed_runs, weight, |(_, receipts)| receipts.hash_leaves(batches));
-        append_hashes(&mut self.receipt_levels[0], leaves);
+        let hashed_runs = map_produced_tasks(executed_runs, weight, |(_, receipts)| (receipts.hash_leaves(batches), receipts));
+        let (leaves, receipt_runs): (Vec<_>, Vec<_>) = hashed_runs.into_iter().unzip();
+        self.receipt_runs.extend(receipt_runs);
+        self.receipt_tree.append_leaves(leaves);
     }
 
     /// Removes the block's entries from the memory of `parent`.
@@ -137,8 +133,8 @@ impl OpenBlock {
     /// The returned state has the accounts of `parent` until the returned buffer is committed.
     pub(crate) fn finish_block(mut self, parent: &State, checked: &CheckedBlock) -> (ExecutedBlock, State, WorkingSet) {
         let CheckedBlock { block: Block { header, attestations, .. }, batches, .. } = checked;
-        self.execute_batches(parent, batches, 1);
-        let Self { mut executor, applied_operations, receipt_levels, .. } = self;
+        self.execute_batches(parent, batches);
+        let Self { mut executor, applied_operations, mut receipt_runs, mut receipt_tree, .. } = self;
         executor.governance.holdings.commit_changes();
         let rewards =
             executor.staking.settle_block(header, attestations, &mut executor.fee_pools, &executor.governance);
@@ -147,13 +143,15 @@ impl OpenBlock {
         let Executor { accounts, replay, keys, fee_pools, mut staking, mut governance, receipts, time_ms, .. } =
             executor;
         let (replay, keys) = (replay.finish_block(time_ms), keys.finish_block());
-        let receipt_tree = receipts.build_tree(receipt_levels);
+        receipt_tree.append_leaves(vec![receipts.hash_leaves(batches)]);
+        receipt_runs.push(receipts);
+        let receipt_tree = receipt_tree.build_tree();
         let header = Header { receipts_root: receipt_tree.compute_root(), ..header.clone() };
         staking.advance_term(&header, &mut governance);
         let executed = ExecutedBlock {
             id: header.compute_id(),
             header: header.clone(),
-            receipts,
+            receipts: Receipts::new(batches.clone(), receipt_runs),
             receipt_tree,
             validator_set: Arc::clone(&parent.staking.validator_set),
             elected_set: Arc::clone(&parent.staking.elected_set),

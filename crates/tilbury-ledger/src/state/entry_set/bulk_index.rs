@@ -76,6 +76,6 @@ impl EntrySet {
         let tasks = itertools::izip!(&parts, &positions, positions.iter().skip(1).chain([&used_counts]));
         map_tasks(tasks, entry_count, |(part, starts, ends)| part.stage_slots(&shards, starts, ends));
         map_tasks(shards.iter_mut().zip(used_counts), entry_count, |(shard, count)| shard.insert_staged_slots(count));
-        Self { lists: (0..).zip(lists).collect(), shards, entry_count, ..Self::default() }
+        Self { lists: lists.into_iter().map(Some).collect(), shards, entry_count, ..Self::default() }
     }
 }
