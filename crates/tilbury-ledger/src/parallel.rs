@@ -1,24 +1,31 @@
 //! The worker threads for large blocks. A process that executes only small blocks never starts them.
 
+use std::collections::VecDeque;
 use std::sync::LazyLock;
 
+use parking_lot::Mutex;
 use rayon::slice::ParallelSliceMut;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// Number of transactions or accounts from which a job runs on the worker threads.
-const MIN_PARALLEL_WORK_COUNT: usize = 8192;
-/// Number of accounts or entries from which [`map_reading_tasks`] starts two threads per core.
-const MIN_READING_POOL_WORK_COUNT: usize = 1 << 22;
+/// Number of transactions or accounts for which one more thread pays. They take about 20 times as long as waking it.
+const WORK_COUNT_PER_THREAD: usize = 1024;
+/// Number of transactions or accounts from which a job runs on several threads.
+const MIN_PARALLEL_WORK_COUNT: usize = 2 * WORK_COUNT_PER_THREAD;
+/// Number of accounts or entries from which [`map_reading_tasks`] starts threads.
+const MIN_READING_WORK_COUNT: usize = 8192;
+/// Number of accounts or entries from which [`map_reading_tasks`] uses two threads per core.
+const MIN_DOUBLE_READING_WORK_COUNT: usize = 1 << 22;
 /// Number of items whose cache misses [`warm_cache`] should overlap.
 pub(crate) const WARM_GROUP_LENGTH: usize = 64;
 
-/// `None` if the operating system refuses the threads.
 static THREAD_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| build_pool("ledger", 1));
 
+/// Returns a pool that has `threads_per_core` together with the calling thread, or `None` if it needs no thread or the
+/// operating system refuses them.
 fn build_pool(name: &'static str, threads_per_core: usize) -> Option<ThreadPool> {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let builder = ThreadPoolBuilder::new().num_threads(threads_per_core * core_count);
-    builder.thread_name(move |index| format!("{name}-{index}")).build().ok()
+    let thread_count = threads_per_core * std::thread::available_parallelism().map_or(1, usize::from) - 1;
+    let builder = ThreadPoolBuilder::new().num_threads(thread_count);
+    (thread_count > 0).then(|| builder.thread_name(move |index| format!("{name}-{index}")).build().ok()).flatten()
 }
 
 fn find_pool(work_count: usize) -> Option<&'static ThreadPool> {
@@ -39,7 +46,7 @@ pub(crate) fn map_tasks<T: Send, U: Send>(
     work_count: usize,
     run_task: impl Fn(T) -> U + Send + Sync,
 ) -> Vec<U> {
-    map_on_pool(find_pool(work_count), tasks, run_task)
+    map_on_pool(find_pool(work_count), tasks, work_count, run_task)
 }
 
 /// As [`map_tasks`], for tasks that read chunks. They get threads of their own, because a read can wait for a download
@@ -49,36 +56,35 @@ pub(crate) fn map_reading_tasks<T: Send, U: Send>(
     work_count: usize,
     run_task: impl Fn(T) -> U + Send + Sync,
 ) -> Vec<U> {
-    let threads_per_core = if work_count >= MIN_READING_POOL_WORK_COUNT { 2 } else { 1 };
-    let pool = (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| build_pool("ledger-load", threads_per_core)).flatten();
-    map_on_pool(pool.as_ref(), tasks, run_task)
+    let threads_per_core = if work_count >= MIN_DOUBLE_READING_WORK_COUNT { 2 } else { 1 };
+    let pool = (work_count >= MIN_READING_WORK_COUNT).then(|| build_pool("ledger-load", threads_per_core)).flatten();
+    map_on_pool(pool.as_ref(), tasks, work_count, run_task)
 }
 
+/// The calling thread and the workers each take the next task from one queue. So the job starts without waiting for a
+/// wakeup, and a worker that gets no core delays at most the one task that it has taken.
 fn map_on_pool<T: Send, U: Send>(
     pool: Option<&ThreadPool>,
     tasks: impl IntoIterator<Item = T>,
+    work_count: usize,
     run_task: impl Fn(T) -> U + Send + Sync,
 ) -> Vec<U> {
-    match pool {
-        Some(pool) => spawn_tasks(pool, Vec::from_iter(tasks).into_iter(), run_task),
-        None => tasks.into_iter().map(run_task).collect(),
-    }
-}
-
-fn spawn_tasks<T: Send, U: Send>(
-    pool: &ThreadPool,
-    tasks: impl ExactSizeIterator<Item = T>,
-    run_task: impl Fn(T) -> U + Send + Sync,
-) -> Vec<U> {
-    let run_task = &run_task;
-    let mut results = Vec::from_iter((0..tasks.len()).map(|_| None));
-    // In a parallel iterator, workers wait for each other with `sched_yield`, which takes long on a saturated core.
-    pool.in_place_scope_fifo(|scope| {
-        for (task, result) in tasks.zip(&mut results) {
-            scope.spawn_fifo(move |_| *result = Some(run_task(task)));
-        }
-    });
-    results.into_iter().map(|result| result.expect("the scope has run every task")).collect()
+    let Some(pool) = pool else { return tasks.into_iter().map(run_task).collect() };
+    let tasks = Vec::from_iter(tasks);
+    let thread_count = tasks.len().min(work_count / WORK_COUNT_PER_THREAD).min(pool.current_num_threads() + 1);
+    fill_results(tasks.len(), |results| {
+        let queue = Mutex::new(tasks.into_iter().zip(results));
+        let drain_queue = || {
+            for (task, result) in std::iter::from_fn(|| queue.lock().next()) {
+                *result = Some(run_task(task));
+            }
+        };
+        // In a parallel iterator, workers wait for each other with `sched_yield`, which takes long on a saturated core.
+        pool.in_place_scope_fifo(|scope| {
+            (1..thread_count).for_each(|_| scope.spawn_fifo(|_| drain_queue()));
+            drain_queue();
+        });
+    })
 }
 
 /// Maps `tasks` in order, like [`map_tasks`], but starts each as soon as the iterator has produced it. So the work that
@@ -88,10 +94,33 @@ pub(crate) fn map_produced_tasks<T: Send, U: Send>(
     work_count: usize,
     run_task: impl Fn(T) -> U + Send + Sync,
 ) -> Vec<U> {
-    match find_pool(work_count) {
-        Some(pool) => spawn_tasks(pool, tasks, run_task),
-        None => tasks.map(run_task).collect(),
-    }
+    let Some(pool) = find_pool(work_count) else { return tasks.map(run_task).collect() };
+    let task_count = tasks.len();
+    fill_results(task_count, |results| {
+        let queue = Mutex::new(VecDeque::<(T, &mut Option<U>)>::new());
+        let drain_queue = || {
+            for (task, result) in std::iter::from_fn(|| queue.lock().pop_front()) {
+                *result = Some(run_task(task));
+            }
+        };
+        pool.in_place_scope_fifo(|scope| {
+            for (index, item) in tasks.zip(results).enumerate() {
+                queue.lock().push_back(item);
+                // The calling thread is free for the last task, so it needs no worker.
+                if index + 1 < task_count {
+                    scope.spawn_fifo(|_| drain_queue());
+                }
+            }
+            drain_queue();
+        });
+    })
+}
+
+/// Returns the `task_count` results that `run_tasks` stores.
+fn fill_results<U>(task_count: usize, run_tasks: impl FnOnce(&mut [Option<U>])) -> Vec<U> {
+    let mut results = Vec::from_iter((0..task_count).map(|_| None));
+    run_tasks(&mut results);
+    results.into_iter().map(|result| result.expect("every task has run")).collect()
 }
 
 /// Performs the independent `loads` in one short loop, so that their cache misses overlap. Unlike a prefetch
@@ -111,10 +140,22 @@ mod tests {
     }
 
     #[test]
+    fn produced_tasks_keep_their_order() {
+        let results = map_produced_tasks(0..100, MIN_PARALLEL_WORK_COUNT, |task| 2 * task);
+        assert_eq!(results, Vec::from_iter((0..200).step_by(2)));
+    }
+
+    #[test]
     fn reading_tasks_occupy_no_worker_thread() {
-        let is_worker_thread = |()| THREAD_POOL.as_ref().unwrap().current_thread_index().is_some();
-        assert_eq!(map_tasks([()], MIN_PARALLEL_WORK_COUNT, is_worker_thread), [true]);
-        assert_eq!(map_reading_tasks([()], MIN_PARALLEL_WORK_COUNT, is_worker_thread), [false]);
+        let pool = THREAD_POOL.as_ref().expect("the test needs two cores");
+        // Each of two tasks waits for the other, so the calling thread runs exactly one.
+        let barrier = std::sync::Barrier::new(2);
+        let count_workers = |()| {
+            barrier.wait();
+            usize::from(pool.current_thread_index().is_some())
+        };
+        assert_eq!(map_tasks([(); 2], MIN_PARALLEL_WORK_COUNT, count_workers).iter().sum::<usize>(), 1);
+        assert_eq!(map_reading_tasks([(); 2], MIN_READING_WORK_COUNT, count_workers), [0, 0]);
     }
 
     #[test]

@@ -116,7 +116,8 @@ impl OpenBlock {
             executor.execute_run(&run, indices);
             (run, std::mem::take(&mut executor.receipts))
         });
-        let hashed_runs = map_produced_tasks(executed_runs, weight, |(_, receipts)| (receipts.hash_leaves(batches), receipts));
+        let hashed_runs =
+            map_produced_tasks(executed_runs, weight, |(_, receipts)| (receipts.hash_leaves(batches), receipts));
         let (leaves, receipt_runs): (Vec<_>, Vec<_>) = hashed_runs.into_iter().unzip();
         self.receipt_runs.extend(receipt_runs);
         self.receipt_tree.append_leaves(leaves);
