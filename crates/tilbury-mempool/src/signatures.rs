@@ -1,13 +1,17 @@
 //! Verification of the signatures of many transactions in one group, which is much cheaper than one at a time.
 
+use std::sync::Arc;
+
 use tilbury_signatures::{Backend, Group, Hint, SignedMessage};
-use tilbury_types::BatchEntry;
+use tilbury_types::{Batch, BatchEntry};
 
 /// Transactions that get one [`ListVerdict`]: a batch or a submission.
 #[derive(Clone, Debug)]
 pub struct EntryList<'a> {
     /// The transactions.
     pub entries: Vec<&'a BatchEntry>,
+    /// The batch that consists of exactly `entries`, unless the list is a submission.
+    pub batch: Option<&'a Arc<Batch>>,
     /// The number of invalid transactions after which the rest of the list stays unverified. It must not be zero.
     ///
     /// Finding one costs as much as verifying hundreds of valid ones, so this bounds what a sender can make a node spend.
@@ -21,7 +25,18 @@ pub struct EntryList<'a> {
 impl<'a> EntryList<'a> {
     /// Returns a list without hints.
     pub fn new(entries: impl IntoIterator<Item = &'a BatchEntry>, max_invalid_count: usize) -> Self {
-        Self { entries: entries.into_iter().collect(), max_invalid_count, hints: &[], creates_hints: false }
+        Self {
+            entries: entries.into_iter().collect(),
+            batch: None,
+            max_invalid_count,
+            hints: &[],
+            creates_hints: false,
+        }
+    }
+
+    /// Returns the list of `batch`, without hints. One invalid signature makes the whole batch invalid.
+    pub fn from_batch(batch: &'a Arc<Batch>) -> Self {
+        Self { batch: Some(batch), ..Self::new(batch.get_entries(), 1) }
     }
 }
 
@@ -83,14 +98,14 @@ fn append_messages(list: &EntryList, messages: &mut Vec<SignedMessage>) -> Vec<u
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use tilbury_types::fixtures::derive_account_key;
     use tilbury_types::{Action, Authorization, ChainId, StakingAction, Transaction};
 
     use super::*;
 
     /// Returns a transaction with one signature for each of `validity`, which says whether that signature is valid.
-    fn build_entry(salt: u64, validity: &[bool]) -> BatchEntry {
+    pub(crate) fn build_entry(salt: u64, validity: &[bool]) -> BatchEntry {
         let action = Action::Staking(StakingAction::Withdraw);
         let mut transaction = Transaction::sign(&ChainId::ZERO, &derive_account_key(0), salt, 0, action);
         let message = transaction.body.compute_id(&ChainId::ZERO).to_message();

@@ -193,11 +193,10 @@ fn verify_batches(verifier: &dyn Verifier, tasks: &[BatchTask], fee_check: &FeeC
             task.has_valid_signatures.is_none() && (task.is_pinned || verdict.pays_fees != Some(false))
         })
         .unzip();
-    // One invalid signature makes the whole batch invalid.
     let lists = unverified_tasks.iter().map(|task| EntryList {
         hints: &task.hints,
         creates_hints: task.creates_hints,
-        ..EntryList::new(task.batch.get_entries(), 1)
+        ..EntryList::from_batch(&task.batch)
     });
     for (verdict, list_verdict) in open_verdicts.into_iter().zip(verifier.verify_lists(&Vec::from_iter(lists))) {
         verdict.has_valid_signatures = Some(list_verdict.invalid_indices.is_empty());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
-use tilbury_mempool::{CryptoVerifier, VerificationJob};
+use tilbury_mempool::{CryptoVerifier, DeduplicatingVerifier, VerificationJob};
 use tilbury_replica::JobResult;
 use tilbury_types::ChainId;
 
@@ -58,11 +58,12 @@ pub(super) struct VerifierPool(Arc<JobQueue>);
 impl VerifierPool {
     pub(super) fn start(supervisor: &Supervisor, chain_id: ChainId, results: &ResultSender) -> Result<Self, NodeError> {
         let pool = Self(Arc::default());
+        let verifier = Arc::new(DeduplicatingVerifier::new(CryptoVerifier(chain_id)));
         for thread_index in 0..get_verifier_count() {
-            let (queue, results) = (pool.0.clone(), results.clone());
+            let (queue, results, verifier) = (pool.0.clone(), results.clone(), verifier.clone());
             supervisor.spawn_thread("verifier", move || {
                 while let Some(job) = queue.wait_for_job(thread_index) {
-                    let (start, result) = (Instant::now(), job.run(&CryptoVerifier(chain_id)));
+                    let (start, result) = (Instant::now(), job.run(&*verifier));
                     results.send_result(JobResult::Verify { result, duration_us: start.elapsed().as_micros() as u64 });
                 }
                 Ok(())
